@@ -1,0 +1,34 @@
+cmake_minimum_required(VERSION 3.28)
+project(exactsplit VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+
+# The error bounds of the scoring filter assume that the compiler does not fuse operations.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
+
+include(cmake/dependencies.cmake)
+include(cmake/components.cmake)
+enable_testing()
+
+# Each component depends only on those above it.
+add_component(common nlohmann_json::nlohmann_json spdlog::spdlog OpenSSL::Crypto xxhash double-conversion gmpxx gmp mpfr)
+add_component(model exactsplit_common)
+add_component(histogram exactsplit_model hwy)
+add_component(search exactsplit_histogram hwy_contrib)
+add_component(protocol exactsplit_common exactsplit_proto)
+add_component(store exactsplit_common Arrow::arrow_shared aws-cpp-sdk-s3 aws-cpp-sdk-core aws-crt-cpp)
+add_component(cache exactsplit_common)
+add_component(input exactsplit_model exactsplit_store exactsplit_cache Parquet::parquet_shared hwy)
+add_component(net exactsplit_common OpenSSL::SSL exactsplit_httplib)
+add_component(steps exactsplit_search exactsplit_input exactsplit_protocol)
+add_component(worker exactsplit_steps exactsplit_net prometheus-cpp-core)
+add_component(cli exactsplit_worker)
+
+if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cc)
+  add_executable(exactsplit src/main.cc)
+  target_link_libraries(exactsplit PRIVATE exactsplit_cli)
+endif()

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+namespace exactsplit {
+
+enum class ErrorKind {
+  kInternal,     // A violated invariant or corrupt internal data. Exit code 1.
+  kRefused,      // The job, its input or a request is invalid. A retry cannot succeed. Exit code 2.
+  kUnavailable,  // A worker, the store or an input file is unreachable. A retry may succeed. Exit code 3.
+  kMismatch,     // `verify` found a difference. Exit code 4.
+};
+
+// The exception type of all expected failures. `what()` is shown to the user.
+class Error : public std::runtime_error {
+ public:
+  Error(ErrorKind kind, const std::string& message) : std::runtime_error(message), kind_(kind) {}
+  [[nodiscard]] ErrorKind get_kind() const { return kind_; }
+
+ private:
+  ErrorKind kind_;
+};
+
+template <typename... Arguments>
+[[noreturn]] void throw_internal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw Error(ErrorKind::kInternal, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+template <typename... Arguments>
+[[noreturn]] void throw_refused(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw Error(ErrorKind::kRefused, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+template <typename... Arguments>
+[[noreturn]] void throw_unavailable(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw Error(ErrorKind::kUnavailable, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+
+namespace exactsplit {
+
+struct TileLayout {
+  // Tiles with the same group_index have the same owner, in every step of a job. Consecutive groups have different
+  // owners.
+  uint32_t group_index = 0;
+  // Estimated size of one worker's encoded partial sum. Flow control charges this many bytes of credit for the tile.
+  uint64_t partial_bytes = 0;
+};
+
+// The tiles of one step, in their global order. Every worker must derive the same layout.
+struct StepLayout {
+  std::string phase;  // Such as "validate", "freeze", "level 3" or "cutoffs". The run report sums times by phase.
+  std::vector<TileLayout> tiles;
+  // Estimated fractions of the job that are complete before and after this step.
+  double progress_begin = 0;
+  double progress_end = 0;
+};
+
+struct TileTask {
+  uint32_t tile_index = 0;
+  // True if the owner finalized every tile of this group in the previous step with retained_state set. All workers get
+  // the same value, but it may differ when the tile is repeated in a later epoch. The tile's result must not differ.
+  bool owner_has_state = false;
+};
+
+// Small results by key, such as the winning split by node id. The union over all tiles is the step's decision.
+using ResultEntries = std::map<uint64_t, Bytes>;
+
+struct TileResult {
+  ResultEntries entries;
+  bool retained_state = false;  // The owner keeps this tile's merged counts until the next step is decided.
+};
+
+}  // namespace exactsplit

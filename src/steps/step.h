@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <span>
+
+#include "common/bytes.h"
+#include "common/range_set.h"
+#include "protocol/step_layout.h"
+
+namespace exactsplit {
+
+// A shard is a non-empty row range that one task processes. Its bounds are arbitrary: it may span files, and a worker
+// with little memory uses smaller shards.
+inline constexpr uint64_t kMaxShardRows = uint64_t{1} << 21;
+
+// One round of the pattern: compute locally, merge by tile, finalize at the owner, merge small results.
+// A step knows nothing of workers, epochs or failures. All methods are called concurrently, and any call may be
+// repeated, also while the first call still runs. Errors:
+//   kRefused: the job is refused with this message.
+//   kUnavailable from compute_partial: the shard is assigned to another worker.
+//   Any other: the worker discards the step's partial sums and the tile is repeated. Repeated errors fail the job.
+class Step {
+ public:
+  virtual ~Step() = default;
+
+  [[nodiscard]] virtual StepLayout get_layout() const = 0;
+
+  // Returns the encoded partial sum of the tile over the rows of `shard`.
+  virtual Bytes compute_partial(const TileTask& task, RowRange shard) = 0;
+
+  // Returns the encoded sum of two or more `partials`, which cover disjoint rows and have no particular order.
+  virtual Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) = 0;
+
+  // Runs at the tile's owner. The one or more `partials` together cover every input row exactly once.
+  virtual TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) = 0;
+
+  // The strict total order between entries that different tiles return for one key. It runs on the protocol thread.
+  // A step whose tiles use distinct keys needs no override.
+  [[nodiscard]] virtual bool is_better_entry(ByteView /*candidate*/, ByteView /*incumbent*/) const { return false; }
+};
+
+struct JobOutput {
+  Bytes result;            // What `exactsplit result` prints, such as the policy bytes.
+  nlohmann::json details;  // An object that is stored in the outcome: row_count, manifest, data_fingerprint.
+};
+
+// The sequence of steps of one job. Every member runs its own copy, whose state is a pure function of the JobContext
+// and the decisions so far. A worker that joins late calls create_step and apply_decision without running any tile.
+// No method is called concurrently with another, or with a task of one of the program's steps.
+class JobProgram {
+ public:
+  virtual ~JobProgram() = default;
+
+  // Returns the next step, which has at least one tile and may refer to the program, or null after the last step.
+  virtual std::unique_ptr<Step> create_step() = 0;
+
+  // Applies the decision of the last created step, which is already destroyed. May throw kRefused.
+  virtual void apply_decision(const ResultEntries& decision) = 0;
+
+  // Stores the objects that the outcome cites, such as a frozen manifest, and returns the output. Called after the last
+  // step, usually on one member, and again after kUnavailable.
+  virtual JobOutput build_output() = 0;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/worker_identity.h"
+
+namespace exactsplit {
+
+class InventoryService;
+class JobStore;
+class ObjectRelay;
+class Store;
+class Transport;
+class WorkerDirectory;
+
+struct EngineOptions {
+  WorkerIdentity identity;
+  uint32_t thread_count = 1;
+  uint64_t memory_limit = 0;
+  uint64_t disk_limit = 0;
+  std::filesystem::path cache_directory;
+  std::filesystem::path data_directory;  // Root of local:// paths, or empty.
+  uint32_t reduction_radix = 32;
+  std::chrono::milliseconds failure_timeout{3000};
+};
+
+// The services must outlive the engine.
+struct EngineServices {
+  Store& store;
+  JobStore& job_store;
+  WorkerDirectory& worker_directory;
+  ObjectRelay& object_relay;
+  InventoryService& inventory_service;
+  Transport& transport;
+};
+
+struct JobProgress {
+  std::string state;   // "queued", "running" or "waiting".
+  std::string phase;   // "inventory", "planning", a step's phase, or "save".
+  std::string detail;  // Why the job is queued or waiting, with the unreachable rows.
+  double fraction = 0;
+  uint64_t step_index = 0;
+  uint64_t finished_tile_count = 0;
+  uint64_t tile_count = 0;
+  uint64_t epoch = 0;
+  uint64_t worker_count = 0;
+  uint64_t row_count = 0;
+};
+
+struct EngineStatistics {
+  uint64_t active_job_count = 0;
+  uint64_t adopted_plan_count = 0;
+  uint64_t cache_memory_bytes = 0;
+  uint64_t cache_disk_bytes = 0;
+  double task_seconds = 0;
+};
+
+// Runs this worker's part of every job: it connects the protocol to the thread pool, the transport and the store, and
+// adopts unfinished jobs that no live worker runs. Thread-safe.
+class JobEngine {
+ public:
+  JobEngine(EngineOptions options, EngineServices services);
+  ~JobEngine();
+
+  // Starts a job whose record this worker has made durable. Does nothing if the job already runs here.
+  void start_job(const std::string& job_id);
+
+  // Stops the job on all members. Call it after storing an outcome, such as a cancellation.
+  void stop_job(const std::string& job_id);
+
+  // Returns nothing unless this worker plans the job or is a member of its plan.
+  [[nodiscard]] std::optional<JobProgress> get_progress(const std::string& job_id) const;
+
+  // Reads the job's latest plan from the store and returns its members, the root first.
+  [[nodiscard]] std::vector<WorkerIdentity> load_members(const std::string& job_id) const;
+
+  // Blocks until get_progress(job_id) would return nothing, or for `timeout`.
+  void wait_for_job(const std::string& job_id, std::chrono::milliseconds timeout) const;
+
+  // Declines new jobs, asks for plans without this worker, and returns when it is in no plan, or after `timeout`.
+  void drain_jobs(std::chrono::milliseconds timeout);
+
+  [[nodiscard]] EngineStatistics get_statistics() const;
+
+  // The transport's callbacks. `is_terminated` means that the peer's incarnation no longer listens at its address.
+  void handle_frame(const WorkerIdentity& sender, Bytes header, Bytes payload);
+  void handle_connection_failure(const WorkerIdentity& peer, bool is_terminated);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace exactsplit
