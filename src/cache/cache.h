@@ -1,0 +1,146 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+#include "cache/buffer.h"
+
+namespace exactsplit {
+
+struct CacheOptions {
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;          // 0 disables spilling.
+  std::filesystem::path directory;  // Created at the first spill. The files in it have no names.
+};
+
+struct CacheStatistics {
+  uint64_t memory_bytes = 0;  // Entries, erased entries that are still referenced, and reservations.
+  uint64_t reserved_bytes = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t memory_hit_count = 0;
+  uint64_t disk_hit_count = 0;
+  uint64_t miss_count = 0;
+  uint64_t eviction_count = 0;
+};
+
+// The memory and disk budget of one worker, and the recomputable data that fills it. Jobs use it through a JobCache.
+//
+// To make room, the cache evicts, in this order:
+//   1. entries that no running job has used, least recently used first;
+//   2. entries of running jobs that hold more than an equal share, for a job that holds less;
+//   3. for an object or a reservation, buffers of running jobs, newest first.
+// Otherwise the new entry is not kept, so a job that cycles over 3x the capacity keeps a stable third. A referenced
+// entry is never evicted. Thread-safe. Must outlive everything that is obtained from it.
+class Cache {
+ public:
+  explicit Cache(const CacheOptions& options);
+  ~Cache();
+
+  [[nodiscard]] CacheStatistics get_statistics() const;
+
+ private:
+  friend class JobCache;
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// Each scope has its own keys.
+enum class CacheScope {
+  kWorker,  // Shared with concurrent and later jobs, so the key must determine the content.
+  kJob,     // Visible only through one JobCache, and erased with it.
+};
+
+struct CacheKey {
+  std::string name;  // Begin it with a prefix that identifies the type of the entry, such as "bins/".
+  CacheScope scope = CacheScope::kWorker;
+};
+
+enum class SpillPolicy { kNever, kAllowed };
+
+template <typename Object>
+struct SizedObject {
+  std::shared_ptr<Object> object;
+  uint64_t size_bytes = 0;
+};
+
+// Memory that the caller allocates itself. It is charged to the budget until the last copy is destroyed.
+class Reservation {
+ public:
+  Reservation() = default;
+  explicit Reservation(std::shared_ptr<void> charge) : charge_(std::move(charge)) {}
+
+ private:
+  std::shared_ptr<void> charge_;
+};
+
+// One running job's access to the Cache. Any entry may be missing at any time. Returned pointers stay valid while they
+// are held, also after the JobCache is destroyed. Thread-safe. Disk errors are misses, never exceptions.
+class JobCache {
+ public:
+  explicit JobCache(Cache& cache);
+  ~JobCache();
+  JobCache(const JobCache&) = delete;
+  JobCache& operator=(const JobCache&) = delete;
+
+  // Returns `size` bytes, which are not charged until they are inserted. Large buffers reuse freed huge pages, so this
+  // is also the cheapest scratch memory: it usually causes no page fault.
+  [[nodiscard]] Buffer allocate_buffer(size_t size);
+
+  // Keeps `buffer` in memory if there is room, or else writes it to disk in the background if `spill_policy` allows
+  // that, blocking while the write queue is full. Does nothing if `key` exists. Returns the content in all cases.
+  SharedBuffer insert_buffer(const CacheKey& key, Buffer buffer, SpillPolicy spill_policy);
+
+  // Returns the buffer from memory, or reads it from disk and verifies its checksum, or returns null.
+  [[nodiscard]] SharedBuffer find_buffer(const CacheKey& key);
+
+  // Starts to read the buffer in the background if it is on disk. Call it one task ahead of find_buffer.
+  void prefetch_buffer(const CacheKey& key);
+
+  // Returns the object of `key`. If there is none, `create` runs on the calling thread while concurrent callers with
+  // the same key wait. Its exception reaches only its own caller. The object is returned even if it cannot be kept.
+  // `create` may use the cache with other keys. All users of a key must name the same type, which may be const.
+  template <typename Object>
+  std::shared_ptr<Object> find_or_create_object(const CacheKey& key,
+                                                const std::function<SizedObject<Object>()>& create) {
+    return std::static_pointer_cast<Object>(find_or_create_untyped(key, [&create] {
+      auto [object, size_bytes] = create();
+      return SizedObject<void>{std::const_pointer_cast<std::remove_const_t<Object>>(std::move(object)), size_bytes};
+    }));
+  }
+
+  // Returns the object of `key`, or null. Does not wait for a creation.
+  template <typename Object>
+  [[nodiscard]] std::shared_ptr<Object> find_object(const CacheKey& key) {
+    return std::static_pointer_cast<Object>(find_untyped(key));
+  }
+
+  // Returns whether `key` is in memory or on disk, without reading it. Like a find, it marks the entry as used.
+  [[nodiscard]] bool contains_entry(const CacheKey& key);
+
+  // Erase buffers and objects. The second erases all keys of prefix.scope whose name begins with prefix.name.
+  void erase_entry(const CacheKey& key);
+  void erase_entries_with_prefix(const CacheKey& prefix);
+
+  // Return whether new buffers of `size_bytes` in total would now be kept in memory, or would fit on disk.
+  [[nodiscard]] bool can_keep_in_memory(uint64_t size_bytes) const;
+  [[nodiscard]] bool can_keep_on_disk(uint64_t size_bytes) const;
+
+  // Charges `size_bytes`, evicting entries as needed. Returns nothing if that cannot make enough room.
+  [[nodiscard]] std::optional<Reservation> try_reserve(uint64_t size_bytes);
+
+ private:
+  std::shared_ptr<void> find_untyped(const CacheKey& key);
+  std::shared_ptr<void> find_or_create_untyped(const CacheKey& key, const std::function<SizedObject<void>()>& create);
+  [[nodiscard]] std::string qualify_key(const CacheKey& key) const;
+
+  Cache::Implementation& cache_;
+  uint64_t job_number_;
+};
+
+}  // namespace exactsplit
