@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "common/bytes.h"
+#include "common/worker_identity.h"
+
+namespace exactsplit {
+
+// An accepted request. It never changes.
+struct JobRecord {
+  std::string id;
+  std::string request_id;  // Empty if the client gave none.
+  std::string kind;
+  nlohmann::json job_document;  // The job file, with absolute input paths.
+  nlohmann::json parameters = nlohmann::json::object();
+  uint32_t worker_count = 0;  // Requested number of members. 0 is automatic.
+  Incarnation acceptor = 0;
+  int64_t submission_time_ms = 0;  // Unix time on the acceptor's clock.
+};
+
+enum class OutcomeState { kSucceeded, kRefused, kCancelled, kFailed };
+
+// How a job ended. A job has at most one outcome.
+struct Outcome {
+  OutcomeState state = OutcomeState::kFailed;
+  Bytes result;       // Empty unless the job succeeded.
+  std::string error;  // Empty if the job succeeded.
+  nlohmann::json details = nlohmann::json::object();
+  std::string inventory_digest;  // Empty if the job ended before pinning its inventory.
+  nlohmann::json run_report = nlohmann::json::object();
+
+  // JobStore::save_outcome sets the remaining members.
+  std::string result_digest;
+  nlohmann::json job_document;
+  std::string release;
+  int64_t completion_time_ms = 0;
+};
+
+// Returns 24 hexadecimal digits: a function of `request_id`, or random if it is empty.
+std::string create_job_id(const std::string& request_id);
+
+int64_t get_unix_time_ms();
+
+// Returns "succeeded", "refused", "cancelled" or "failed".
+std::string get_state_name(OutcomeState state);
+
+// Returns all members of `outcome` except the result bytes.
+nlohmann::json describe_outcome(const Outcome& outcome);
+
+// The stored formats of docs/store.md. The decoders throw kInternal for malformed bytes.
+Bytes encode_job_record(const JobRecord& record);
+JobRecord decode_job_record(ByteView bytes);
+Bytes encode_outcome(const Outcome& outcome);
+Outcome decode_outcome(ByteView bytes);
+
+}  // namespace exactsplit
