@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/column.h"
+#include "model/settings.h"
+
+namespace exactsplit {
+
+inline constexpr size_t kMaxJobBytes = size_t{16} << 20;
+
+// input.csv: each key settles something that is otherwise detected.
+struct CsvOptions {
+  std::optional<char> delimiter;
+  std::optional<char> decimal_separator;  // '.' or ','.
+  std::optional<uint32_t> header_line;    // 1-based number of the line with the column names.
+};
+
+struct JobInput {
+  std::vector<std::string> paths;  // At least one. URIs, or paths as the document gives them.
+  std::optional<uint64_t> expected_row_count;
+  std::optional<std::string> inventory;  // Digest of a stored file list. The parser does not require it for local://.
+  CsvOptions csv;
+};
+
+// A validated job. input.filter is in settings.filter.
+struct Job {
+  JobInput input;
+  Settings settings;
+  std::vector<JobColumn> columns;  // The distinct features and scores, in UTF-8 byte order. May be empty.
+  uint32_t max_bins = 4096;
+  std::optional<std::string> manifest;  // Digest of a stored manifest.
+
+  // Returns the index of `name` in `columns`. Throws kInternal if it is absent.
+  [[nodiscard]] size_t get_column_index(std::string_view name) const;
+  // Returns the distinct names that every input file must have, sorted: `columns`, label, treatment and filter.
+  [[nodiscard]] std::vector<std::string> list_input_columns() const;
+};
+
+// Parses the text of a job file as JSON. A byte-order mark is skipped. Throws kRefused for invalid JSON, a duplicate
+// key, more than kMaxJobBytes, or deep nesting.
+nlohmann::json parse_job_document(std::string_view text);
+
+// Validates a job document and fills in the defaults. Throws kRefused with the JSON path of the first error.
+Job parse_job(const nlohmann::json& document);
+
+// Returns `document` with each relative path of input.paths made absolute against `job_directory`. URIs are unchanged.
+// Throws as parse_job does.
+nlohmann::json resolve_input_paths(nlohmann::json document, const std::filesystem::path& job_directory);
+
+// Returns whether `path` begins with SCHEME://.
+bool is_uri(std::string_view path);
+
+// Returns whether `text` is 64 lower-case hexadecimal digits.
+bool is_digest(std::string_view text);
+
+}  // namespace exactsplit

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "model/manifest.h"
+
+namespace exactsplit {
+
+// The compact encoding of one column, without a version or checksum, for step results. Edges that are float32 values
+// take 2 to 3 bytes each. Decoding recomputes sha256, and throws Error for malformed bytes.
+Bytes encode_manifest_column(const ManifestColumn& column);
+ManifestColumn decode_manifest_column(ByteView bytes);
+
+// The stored encoding: versioned, checksummed and permanent. Decoding throws Error for corrupt bytes.
+Bytes encode_manifest(const Manifest& manifest);
+Manifest decode_manifest(ByteView bytes);
+
+// The text of `manifest export` and `manifest import`:
+// {"columns": [{"edges": ["0.5", ...] | "categories": [...], "kind", "name"}], "format": 1}.
+// Import also accepts edges that are JSON numbers, and throws kRefused with the JSON path.
+std::string export_manifest_json(const Manifest& manifest);
+Manifest import_manifest_json(std::string_view text);
+
+}  // namespace exactsplit

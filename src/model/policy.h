@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/bytes.h"
+#include "model/settings.h"
+
+namespace exactsplit {
+
+// Row counts by class index, 2 * treatment + label.
+using ClassCounts = std::vector<uint64_t>;
+
+struct PolicySplit {
+  std::string feature;
+  std::optional<std::string> category;  // Present: left is x == category.
+  double threshold = 0;                 // Otherwise: left is x <= threshold, which may be infinite.
+  bool missing_goes_left = false;
+  double gain = 0;  // round_to_double of the exact gain.
+};
+
+struct PolicyNode {
+  uint32_t id = 1;  // The children are 2 * id (left) and 2 * id + 1.
+  ClassCounts counts;
+  uint32_t treatment = 0;  // Index in settings.treatment.values.
+  std::optional<PolicySplit> split;
+};
+
+enum class CutoffStatus { kSelected, kEmpty, kInfeasible };
+
+std::string_view get_name(CutoffStatus status);
+
+struct PolicyCutoff {
+  std::string name;
+  uint32_t node = 1;
+  CutoffStatus status = CutoffStatus::kInfeasible;
+  std::optional<double> threshold;    // Absent: "unbounded" if kSelected, else null.
+  std::optional<uint32_t> treatment;  // Only in a selected uplift cutoff.
+  ClassCounts counts;                 // Of the selected rows; zeros unless kSelected.
+  double value = 0;                   // round_to_double of the exact value; printed as null if kInfeasible.
+};
+
+struct Policy {
+  std::string manifest;  // Manifest::compute_digest(job.columns).
+  uint64_t row_count = 0;
+  uint64_t filtered_row_count = 0;  // Printed only if settings.filter is not empty.
+  Settings settings;
+  std::vector<PolicyNode> nodes;      // By id.
+  std::vector<PolicyCutoff> cutoffs;  // In job order, then by node.
+
+  // Returns null if there is no such node. Takes O(log nodes) time.
+  [[nodiscard]] const PolicyNode* find_node(uint32_t id) const;
+};
+
+// Returns the policy bytes: canonical JSON and one newline. Their SHA-256 is the policy's digest.
+Bytes encode_policy(const Policy& policy);
+
+// The inverse of encode_policy; any JSON layout is accepted. Checks that the nodes form a tree and that the cutoffs
+// match the settings. Throws kRefused with the JSON path.
+Policy parse_policy(ByteView bytes);
+
+}  // namespace exactsplit

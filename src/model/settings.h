@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/rational.h"
+
+namespace exactsplit {
+
+inline constexpr uint32_t kMaxTreatmentCount = 64;
+inline constexpr uint32_t kMaxTreeDepth = 20;
+
+enum class Criterion { kEuclidean, kChiSquared, kKl, kPayoff, kGini, kDeltaDeltaP };
+enum class Selection { kAtOrBelow, kAbove };
+enum class Objective { kVolume, kProfit, kUplift, kKs, kF1 };
+enum class Scope { kGlobal, kLeaf };
+enum class Comparison { kEqual, kNotEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };
+
+// Return the names used in job files and policies.
+std::string_view get_name(Criterion criterion);
+std::string_view get_name(Selection selection);
+std::string_view get_name(Objective objective);
+std::string_view get_name(Scope scope);
+std::string_view get_name(Comparison comparison);
+
+struct LabelSettings {
+  std::string column;
+  std::array<std::string, 2> values = {"0", "1"};  // Normalized text: negative, positive.
+};
+
+struct TreatmentSettings {
+  std::optional<std::string> column;          // Absent if the job has no treatment.
+  std::vector<std::string> values = {"all"};  // Normalized text, control first.
+  bool check_balance = true;
+};
+
+struct TreeSettings {
+  Criterion criterion = Criterion::kGini;
+  uint32_t max_depth = 6;
+  uint64_t min_leaf_rows = 100;
+  Rational min_z_score = 6;
+};
+
+struct CutoffSettings {
+  std::string name;
+  std::string score;
+  Selection select = Selection::kAbove;
+  Objective objective = Objective::kVolume;
+  Scope scope = Scope::kGlobal;
+  std::optional<uint32_t> treatment;  // Index, at least 1. Absent: the best treatment.
+  uint64_t min_selected_rows = 100;
+  Rational min_selected_fraction = 0;
+  Rational max_selected_fraction = 1;
+  Rational min_positive_rate = 0;
+  Rational max_positive_rate = 1;
+};
+
+// One comparison of input.filter. A row is counted if it passes all of them. A missing value passes none.
+struct FilterCondition {
+  std::string column;
+  Comparison comparison = Comparison::kEqual;
+  bool is_numeric = true;  // Selects how the column is read, and the operand.
+  double number = 0;
+  std::string text;
+
+  // For a numeric condition. NaN is missing.
+  [[nodiscard]] bool accepts_number(double value) const;
+  // For a text condition, in UTF-8 byte order. `value` is the trimmed text of the cell; empty is missing.
+  [[nodiscard]] bool accepts_text(std::string_view value) const;
+};
+
+// The part of a job that the policy repeats, with defaults filled in.
+struct Settings {
+  LabelSettings label;
+  TreatmentSettings treatment;
+  std::vector<std::array<Rational, 2>> payoffs = {{0, 1}};  // [treatment][label].
+  std::vector<std::string> features;                        // In UTF-8 byte order.
+  uint64_t min_treatment_rows = 10;
+  std::optional<TreeSettings> tree;
+  std::vector<CutoffSettings> cutoffs;
+  std::vector<FilterCondition> filter;
+
+  [[nodiscard]] uint32_t get_treatment_count() const { return static_cast<uint32_t>(treatment.values.size()); }
+  // A row's class index is 2 * treatment + label.
+  [[nodiscard]] uint32_t get_class_count() const { return 2 * get_treatment_count(); }
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "model/json_field.h"
+#include "model/settings.h"
+
+namespace exactsplit {
+
+// Reads and validates the settings in a job document. Throws kRefused with the JSON path.
+Settings parse_job_settings(const JsonField& job);
+
+// Returns the `settings` object of a policy. It has the key `filter` only if the job has a filter.
+nlohmann::json convert_settings_to_json(const Settings& settings);
+
+// The inverse of convert_settings_to_json. Throws kRefused with the JSON path.
+Settings parse_policy_settings(const JsonField& settings);
+
+}  // namespace exactsplit

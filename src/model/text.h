@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace exactsplit {
+
+// Returns `text` without surrounding spaces and tabs.
+constexpr std::string_view trim_text(std::string_view text) {
+  while (!text.empty() && (text.front() == ' ' || text.front() == '\t')) text.remove_prefix(1);
+  while (!text.empty() && (text.back() == ' ' || text.back() == '\t')) text.remove_suffix(1);
+  return text;
+}
+
+// Returns the form in which labels and treatments are compared: trimmed, `true` and `false` in lower case, and an
+// integer without a trailing ".0", ".00", ...
+std::string normalize_class_text(std::string_view text);
+
+}  // namespace exactsplit
