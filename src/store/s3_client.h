@@ -1,0 +1,73 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+
+namespace exactsplit {
+
+struct S3Location {
+  std::string bucket;
+  std::string key;  // An object's key, or a prefix of keys.
+};
+
+// Parses "s3://BUCKET[/KEY]". Throws kRefused for other text.
+S3Location parse_s3_uri(const std::string& uri);
+
+struct S3ObjectInfo {
+  std::string key;
+  uint64_t size = 0;
+  std::string etag;
+  std::chrono::system_clock::time_point modification_time;
+};
+
+struct S3Options {
+  std::string endpoint_url;                  // If empty: AWS_ENDPOINT_URL_S3, then AWS_ENDPOINT_URL, then Amazon S3.
+  std::chrono::milliseconds timeout{30000};  // No attempt starts later than this after the first one.
+};
+
+// An S3 client configured by the standard AWS_* variables and profile files. It contacts the instance or container
+// metadata service only if EXACTSPLIT_INSTANCE_CREDENTIALS=1. Construction is free: the first request starts the SDK.
+//
+// Transient failures are retried until `timeout`, and then throw kUnavailable. A denied request or a missing bucket
+// throws kRefused. Thread-safe.
+class S3Client {
+ public:
+  explicit S3Client(S3Options options = {});
+  ~S3Client();
+
+  // Returns the objects whose keys start with `prefix.key`, sorted by key.
+  [[nodiscard]] std::vector<S3ObjectInfo> list_objects(const S3Location& prefix);
+
+  [[nodiscard]] std::optional<S3ObjectInfo> head_object(const S3Location& location);
+
+  [[nodiscard]] std::optional<Bytes> get_object(const S3Location& location);
+
+  // Fills `destination` from `offset` on. The range must lie inside the object. Returns false if the object is absent
+  // or its ETag differs from `etag`.
+  [[nodiscard]] bool read_range(const S3Location& location, const std::string& etag, uint64_t offset,
+                                std::span<char> destination);
+
+  void put_object(const S3Location& location, ByteView bytes);
+
+  // Returns whether this call created the object, even if the response to the successful attempt was lost.
+  bool put_object_if_absent(const S3Location& location, ByteView bytes);
+
+  // Does nothing if the object is absent.
+  void delete_object(const S3Location& location);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// Returns the process-wide client with default options.
+S3Client& get_s3_client();
+
+}  // namespace exactsplit

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+
+namespace exactsplit {
+
+struct StoreEntry {
+  std::string key;
+  // From the store's clock, so compare it only with other entries. S3 has a resolution of one second.
+  std::chrono::system_clock::time_point modification_time;
+};
+
+// A write-once object store. An object appears whole or not at all, and carries a format version and a checksum.
+//
+// A key is a sequence of '/'-separated segments of [A-Za-z0-9._:@=,+-]. No segment is empty, starts with '.' or exceeds
+// 200 bytes, and no key may be the parent directory of another.
+//
+// Errors: kUnavailable for an outage or a full disk (a failed put may still have taken effect), kRefused for an invalid
+// key or an unknown format version, kInternal for a corrupt object. Thread-safe.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Stores `bytes` unless `key` exists, and returns whether this call stored them. In both cases the object at `key`
+  // is durable on return.
+  virtual bool put_if_absent(const std::string& key, ByteView bytes) = 0;
+
+  // Returns the object, after making it durable. Costs an fsync, or a put on S3, if the object exists.
+  [[nodiscard]] virtual std::optional<Bytes> get(const std::string& key) = 0;
+
+  // Returns the object although a power loss may still remove it. For leases, and for objects known to be durable.
+  [[nodiscard]] virtual std::optional<Bytes> get_without_barrier(const std::string& key) = 0;
+
+  // Costs one stat or HEAD request, and implies no durability.
+  [[nodiscard]] virtual bool contains(const std::string& key) = 0;
+
+  // Returns the objects at any depth whose keys start with `prefix`, sorted by key.
+  [[nodiscard]] virtual std::vector<StoreEntry> list(const std::string& prefix) = 0;
+
+  // Atomically creates or replaces an object, such as a lease. After a power loss it may be absent or older.
+  virtual void overwrite(const std::string& key, ByteView bytes) = 0;
+
+  // Removes the object if it exists. A power loss may undo the removal.
+  virtual void remove(const std::string& key) = 0;
+
+  // Throws kRefused if the store lets a put-if-absent replace an object. Costs two puts and a removal of a private key,
+  // so concurrent callers do not contend.
+  virtual void check_put_if_absent() = 0;
+};
+
+// Opens "s3://BUCKET[/PREFIX]", "file://PATH" or "PATH", without I/O. The first put creates a missing directory.
+// Throws kRefused for another scheme.
+std::unique_ptr<Store> open_store(const std::string& uri);
+
+}  // namespace exactsplit
