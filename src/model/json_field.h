@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -31,6 +32,8 @@ class JsonField {
 
   // Requires an object without other keys than `known_keys`.
   void check_keys(std::initializer_list<std::string_view> known_keys) const;
+  // Requires an object whose key "format" has this value.
+  void check_format(uint64_t format) const { std::ignore = get_member("format").get_integer(format, format); }
   [[nodiscard]] JsonField get_member(std::string_view key) const;
   [[nodiscard]] std::optional<JsonField> find_member(std::string_view key) const;
   // Requires the key, and returns nullopt if its value is null.
@@ -42,6 +45,8 @@ class JsonField {
   [[nodiscard]] const std::string& get_string() const;
   [[nodiscard]] bool get_boolean() const;
   [[nodiscard]] uint64_t get_integer(uint64_t minimum, uint64_t maximum = kMaxJsonInteger) const;
+  // Requires a number, or a string that format_number prints.
+  [[nodiscard]] double get_number() const;
   // Requires one of `names`, and returns its index.
   [[nodiscard]] size_t get_name_index(std::span<const std::string_view> names) const;
 

@@ -14,6 +14,6 @@ Settings parse_job_settings(const JsonField& job);
 nlohmann::json convert_settings_to_json(const Settings& settings);
 
 // The inverse of convert_settings_to_json. Throws kRefused with the JSON path.
-Settings parse_policy_settings(const JsonField& settings);
+Settings parse_policy_settings(const JsonField& field);
 
 }  // namespace exactsplit

@@ -1,0 +1,137 @@
+#include "model/job.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "common/canonical_json.h"
+#include "common/error.h"
+#include "model/json_field.h"
+#include "model/settings_fields.h"
+#include "model/settings_json.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr std::string_view kDocumentName = "job";
+
+std::string parse_digest(const JsonField& field) {
+  if (!is_digest(field.get_string())) field.throw_unexpected("a digest of 64 lower-case hexadecimal digits");
+  return field.get_string();
+}
+
+char parse_character(const JsonField& field, std::initializer_list<std::string_view> characters) {
+  const std::span names(characters);
+  return names[field.get_name_index(names)].front();
+}
+
+CsvOptions parse_csv_options(const JsonField& field) {
+  field.check_keys({"delimiter", "decimal_separator", "header_line"});
+  CsvOptions options;
+  if (const auto member = field.find_member("delimiter"))
+    options.delimiter = parse_character(*member, {",", ";", "\t", "|"});
+  if (const auto member = field.find_member("decimal_separator"))
+    options.decimal_separator = parse_character(*member, {".", ","});
+  if (const auto member = field.find_member("header_line")) options.header_line = member->get_integer(1, UINT32_MAX);
+  return options;
+}
+
+JobInput parse_input(const JsonField& field) {
+  field.check_keys({"paths", "expected_row_count", "inventory", "filter", "csv"});
+  const JsonField paths = field.get_member("paths");
+  JobInput input{.paths = parse_distinct_strings(paths, 1)};
+  for (const JsonField& path : paths.list_elements()) {
+    if (path.get_string().find('\0') != std::string::npos) path.throw_unexpected("a path without NUL characters");
+  }
+  if (const auto member = field.find_member("expected_row_count")) input.expected_row_count = member->get_integer(0);
+  if (const auto member = field.find_member("inventory")) input.inventory = parse_digest(*member);
+  if (const auto member = field.find_member("csv")) input.csv = parse_csv_options(*member);
+  return input;
+}
+
+std::set<std::string> parse_categorical(const JsonField& job, const Settings& settings) {
+  const auto field = job.find_member("categorical");
+  if (!field) return {};
+  const std::vector<std::string> names = parse_distinct_strings(*field);
+  for (const JsonField& element : field->list_elements()) {
+    if (!std::ranges::binary_search(settings.features, element.get_string()))
+      element.throw_unexpected("one of $.features");
+  }
+  return {names.begin(), names.end()};
+}
+
+std::vector<JobColumn> parse_columns(const JsonField& job, const Settings& settings) {
+  const std::set<std::string> categorical = parse_categorical(job, settings);
+  std::set<std::string> names(settings.features.begin(), settings.features.end());
+  if (const auto cutoffs = job.find_member("cutoffs")) {
+    for (const JsonField& cutoff : cutoffs->list_elements()) {
+      const JsonField score = cutoff.get_member("score");
+      if (categorical.contains(score.get_string()))
+        score.throw_unexpected("a numeric column that is not in $.categorical");
+      names.insert(score.get_string());
+    }
+  }
+  std::vector<JobColumn> columns;
+  columns.reserve(names.size());
+  for (const std::string& name : names) {
+    columns.push_back({.name = name,
+                       .kind = categorical.contains(name) ? ColumnKind::kCategorical : ColumnKind::kNumeric,
+                       .is_feature = std::ranges::binary_search(settings.features, name)});
+  }
+  return columns;
+}
+
+}  // namespace
+
+size_t Job::get_column_index(std::string_view name) const {
+  const auto column = std::ranges::lower_bound(columns, name, {}, &JobColumn::name);
+  if (column == columns.end() || column->name != name) throw_internal("the job has no column {}", quote_text(name));
+  return column - columns.begin();
+}
+
+std::vector<std::string> Job::list_input_columns() const {
+  std::set<std::string> names = {settings.label.column};
+  if (settings.treatment.column) names.insert(*settings.treatment.column);
+  for (const JobColumn& column : columns) names.insert(column.name);
+  for (const FilterCondition& condition : settings.filter) names.insert(condition.column);
+  return {names.begin(), names.end()};
+}
+
+nlohmann::json parse_job_document(std::string_view text) {
+  if (text.size() > kMaxJobBytes) throw_refused("invalid job: the file exceeds the limit of {} bytes", kMaxJobBytes);
+  return parse_strict_json(text, kDocumentName);
+}
+
+Job parse_job(const nlohmann::json& document) {
+  const JsonField root(document, kDocumentName);
+  root.check_keys({"input", "label", "treatment", "features", "categorical", "max_bins", "manifest", "payoffs",
+                   "min_treatment_rows", "tree", "cutoffs"});
+  Job job{.input = parse_input(root.get_member("input")), .settings = parse_job_settings(root)};
+  job.columns = parse_columns(root, job.settings);
+  if (const auto max_bins = root.find_member("max_bins")) {
+    if (root.find_member("manifest")) max_bins->throw_invalid("excludes $.manifest, which already fixes the bins");
+    job.max_bins = max_bins->get_integer(2, kMaxBinCount);
+  }
+  if (const auto manifest = root.find_member("manifest")) job.manifest = parse_digest(*manifest);
+  return job;
+}
+
+nlohmann::json resolve_input_paths(nlohmann::json document, const std::filesystem::path& job_directory) {
+  std::vector<std::string> paths = parse_job(document).input.paths;
+  for (std::string& path : paths) {
+    if (!is_uri(path)) path = std::filesystem::absolute(job_directory / path).string();
+  }
+  document["input"]["paths"] = paths;
+  return document;
+}
+
+bool is_uri(std::string_view path) {
+  const size_t scheme_length = path.find("://");
+  return scheme_length != std::string_view::npos && scheme_length > 0 && path.find('/') > scheme_length;
+}
+
+bool is_digest(std::string_view text) {
+  return text.size() == 64 && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+}  // namespace exactsplit

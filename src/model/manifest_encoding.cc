@@ -1,0 +1,171 @@
+// Stored manifest, format 1. A string is a varint length and its bytes.
+//
+//   manifest: "XSMF", u32 format, varint column count, each column as a string, u64 checksum of all earlier bytes
+//   column:   string name, u8 ColumnEncoding, varint element count, elements
+//
+// Categories are strings. Edges are the differences of their order-preserving integer keys, in blocks of 32: one byte
+// for the width, then each difference in that many bytes.
+#include "model/manifest_encoding.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "common/hash.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr ByteView kMagic = "XSMF";
+constexpr uint32_t kFormat = 1;
+constexpr size_t kBlockSize = 32;
+
+enum class ColumnEncoding : uint8_t { kFloat32Edges, kFloat64Edges, kCategories };
+
+template <typename Float>
+using SortKey = std::conditional_t<sizeof(Float) == 4, uint32_t, uint64_t>;
+
+template <typename Float>
+constexpr auto kSignBit = std::bit_cast<SortKey<Float>>(-Float{0});
+
+template <typename Float>
+SortKey<Float> convert_to_key(Float value) {
+  const auto bits = std::bit_cast<SortKey<Float>>(value);
+  return bits & kSignBit<Float> ? ~bits : bits | kSignBit<Float>;
+}
+
+template <typename Float>
+Float convert_from_key(SortKey<Float> key) {
+  return std::bit_cast<Float>(key & kSignBit<Float> ? key ^ kSignBit<Float> : ~key);
+}
+
+// Each difference is accessed as 8 bytes, of which the next difference overlaps those beyond the width.
+using BlockBuffer = std::array<char, kBlockSize * sizeof(uint64_t)>;
+
+template <typename Float>
+void write_edges(ByteWriter& writer, const std::vector<double>& edges) {
+  uint64_t previous_key = 0;
+  std::array<uint64_t, kBlockSize> differences{};
+  BlockBuffer buffer{};
+  for (size_t begin = 0; begin < edges.size(); begin += kBlockSize) {
+    const size_t count = std::min(kBlockSize, edges.size() - begin);
+    uint64_t used_bits = 1;
+    for (size_t index = 0; index < count; ++index) {
+      const uint64_t key = convert_to_key(static_cast<Float>(edges[begin + index]));
+      differences[index] = key - std::exchange(previous_key, key);
+      used_bits |= differences[index];
+    }
+    const size_t width = (std::bit_width(used_bits) + 7) / 8;
+    for (size_t index = 0; index < count; ++index)
+      std::memcpy(&buffer[index * width], &differences[index], sizeof(uint64_t));
+    writer.write_fixed(static_cast<uint8_t>(width));
+    writer.write_raw({buffer.data(), count * width});
+  }
+}
+
+template <typename Float>
+std::vector<double> read_edges(ByteReader& reader, size_t edge_count) {
+  std::vector<double> edges(edge_count);
+  uint64_t key = 0;
+  BlockBuffer buffer{};
+  for (size_t begin = 0; begin < edge_count; begin += kBlockSize) {
+    const size_t count = std::min(kBlockSize, edge_count - begin);
+    const size_t width = reader.read_fixed<uint8_t>();
+    if (width == 0 || width > sizeof(Float)) {
+      throw_internal("cannot decode manifest: width={}, expected 1 to {}", width, sizeof(Float));
+    }
+    reader.read_raw(count * width).copy(buffer.data(), buffer.size());
+    const uint64_t mask = UINT64_MAX >> (64 - 8 * width);
+    for (size_t index = 0; index < count; ++index) {
+      uint64_t difference = 0;
+      std::memcpy(&difference, &buffer[index * width], sizeof(difference));
+      key += difference & mask;
+      edges[begin + index] = convert_from_key<Float>(static_cast<SortKey<Float>>(key));
+    }
+  }
+  return edges;
+}
+
+ColumnEncoding select_encoding(const ManifestColumn& column) {
+  if (column.kind == ColumnKind::kCategorical) return ColumnEncoding::kCategories;
+  const bool fits_float32 =
+      std::ranges::all_of(column.edges, [](double edge) { return static_cast<float>(edge) == edge; });
+  return fits_float32 ? ColumnEncoding::kFloat32Edges : ColumnEncoding::kFloat64Edges;
+}
+
+ManifestColumn read_column(ByteReader& reader) {
+  std::string name(reader.read_string());
+  const auto encoding = reader.read_fixed<uint8_t>();
+  const uint64_t count = reader.read_varint();
+  if (count > kMaxEdgeCount)
+    throw_internal("cannot decode manifest: edge_count={}, expected at most {}", count, kMaxEdgeCount);
+  switch (static_cast<ColumnEncoding>(encoding)) {
+    case ColumnEncoding::kFloat32Edges:
+      return create_numeric_column(std::move(name), read_edges<float>(reader, count));
+    case ColumnEncoding::kFloat64Edges:
+      return create_numeric_column(std::move(name), read_edges<double>(reader, count));
+    case ColumnEncoding::kCategories: {
+      std::vector<std::string> categories;
+      while (categories.size() < count) categories.emplace_back(reader.read_string());
+      return create_categorical_column(std::move(name), std::move(categories));
+    }
+  }
+  throw_internal("cannot decode manifest: unknown column encoding {}", encoding);
+}
+
+void check_at_end(const ByteReader& reader) {
+  if (!reader.is_at_end()) throw_internal("cannot decode manifest: {} trailing bytes", reader.get_remaining().size());
+}
+
+}  // namespace
+
+Bytes encode_manifest_column(const ManifestColumn& column) {
+  const ColumnEncoding encoding = select_encoding(column);
+  ByteWriter writer;
+  writer.write_string(column.name);
+  writer.write_fixed(static_cast<uint8_t>(encoding));
+  writer.write_varint(column.get_edge_count());
+  if (encoding == ColumnEncoding::kFloat32Edges) write_edges<float>(writer, column.edges);
+  if (encoding == ColumnEncoding::kFloat64Edges) write_edges<double>(writer, column.edges);
+  for (const std::string& category : column.categories) writer.write_string(category);
+  return writer.take_bytes();
+}
+
+ManifestColumn decode_manifest_column(ByteView bytes) {
+  ByteReader reader(bytes);
+  ManifestColumn column = read_column(reader);
+  check_at_end(reader);
+  return column;
+}
+
+Bytes encode_manifest(const Manifest& manifest) {
+  ByteWriter writer;
+  writer.write_raw(kMagic);
+  writer.write_fixed(kFormat);
+  writer.write_varint(manifest.columns.size());
+  for (const ManifestColumn& column : manifest.columns) writer.write_string(encode_manifest_column(column));
+  Bytes bytes = writer.take_bytes();
+  writer.write_fixed(compute_checksum(bytes));
+  bytes += writer.take_bytes();
+  return bytes;
+}
+
+Manifest decode_manifest(ByteView bytes) {
+  const ByteView content = bytes.substr(0, bytes.size() - std::min(bytes.size(), sizeof(uint64_t)));
+  if (!content.starts_with(kMagic) ||
+      ByteReader(bytes.substr(content.size())).read_fixed<uint64_t>() != compute_checksum(content)) {
+    throw_internal("cannot decode manifest of {} bytes: wrong signature or checksum", bytes.size());
+  }
+  ByteReader reader(content.substr(kMagic.size()));
+  if (const auto format = reader.read_fixed<uint32_t>(); format != kFormat) {
+    throw_refused("cannot decode manifest: format={}, expected {}; use a newer release", format, kFormat);
+  }
+  std::vector<ManifestColumn> columns;
+  const uint64_t column_count = reader.read_varint();
+  while (columns.size() < column_count) columns.push_back(decode_manifest_column(reader.read_string()));
+  check_at_end(reader);
+  return create_manifest(std::move(columns));
+}
+
+}  // namespace exactsplit

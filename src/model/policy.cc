@@ -1,0 +1,82 @@
+#include "model/policy.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/canonical_json.h"
+#include "model/enum_names.h"
+#include "model/settings_json.h"
+
+namespace exactsplit {
+namespace {
+
+using Json = nlohmann::json;
+
+Json convert_counts_to_json(const ClassCounts& counts, const Settings& settings) {
+  if (counts.size() != settings.get_class_count()) {
+    throw_internal("cannot encode policy: {} counts, expected {}", counts.size(), settings.get_class_count());
+  }
+  Json pairs = Json::array();
+  for (size_t index = 0; index < counts.size(); index += 2)
+    pairs.push_back(Json::array({counts[index], counts[index + 1]}));
+  return pairs;
+}
+
+Json convert_split_to_json(const PolicySplit& split) {
+  return {
+      {"feature", split.feature},
+      {split.category ? "category" : "threshold", split.category ? *split.category : format_number(split.threshold)},
+      {"missing", split.missing_goes_left ? "left" : "right"},
+      {"gain", format_number(split.gain)}};
+}
+
+Json convert_to_json(const PolicyNode& node, const Settings& settings) {
+  return {{"id", node.id},
+          {"counts", convert_counts_to_json(node.counts, settings)},
+          {"treatment", settings.treatment.values.at(node.treatment)},
+          {"split", node.split ? convert_split_to_json(*node.split) : Json()}};
+}
+
+Json convert_to_json(const PolicyCutoff& cutoff, const Settings& settings) {
+  const std::string threshold = cutoff.threshold ? format_number(*cutoff.threshold) : "unbounded";
+  return {{"name", cutoff.name},
+          {"node", cutoff.node},
+          {"status", get_name(cutoff.status)},
+          {"threshold", cutoff.status == CutoffStatus::kSelected ? Json(threshold) : Json()},
+          {"treatment", cutoff.treatment ? Json(settings.treatment.values.at(*cutoff.treatment)) : Json()},
+          {"counts", convert_counts_to_json(cutoff.counts, settings)},
+          {"value", cutoff.status == CutoffStatus::kInfeasible ? Json() : Json(format_number(cutoff.value))}};
+}
+
+// Encodes one element at a time, because a document of a deep tree is many times larger than its text.
+template <typename Element>
+std::string encode_elements(const std::vector<Element>& elements, const Settings& settings) {
+  std::string text;
+  for (const Element& element : elements) {
+    if (!text.empty()) text += ',';
+    text += encode_canonical_json(convert_to_json(element, settings));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string_view get_name(CutoffStatus status) { return kCutoffStatusNames.at(static_cast<size_t>(status)); }
+
+const PolicyNode* Policy::find_node(uint32_t id) const {
+  const auto node = std::ranges::lower_bound(nodes, id, {}, &PolicyNode::id);
+  return node != nodes.end() && node->id == id ? &*node : nullptr;
+}
+
+Bytes encode_policy(const Policy& policy) {
+  const Settings& settings = policy.settings;
+  const std::string filtered_row_count =
+      settings.filter.empty() ? "" : fmt::format(R"("filtered_row_count":{},)", policy.filtered_row_count);
+  return fmt::format(R"({{"cutoffs":[{}],{}"format":1,"manifest":{},"nodes":[{}],"row_count":{},"settings":{}}})"
+                     "\n",
+                     encode_elements(policy.cutoffs, settings), filtered_row_count, quote_text(policy.manifest),
+                     encode_elements(policy.nodes, settings), policy.row_count,
+                     encode_canonical_json(convert_settings_to_json(settings)));
+}
+
+}  // namespace exactsplit

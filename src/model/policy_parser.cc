@@ -1,0 +1,113 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/canonical_json.h"
+#include "model/enum_names.h"
+#include "model/policy.h"
+#include "model/settings_fields.h"
+#include "model/settings_json.h"
+
+namespace exactsplit {
+namespace {
+
+ClassCounts parse_counts(const JsonField& field, const Settings& settings) {
+  ClassCounts counts;
+  for (const JsonField& pair : field.list_elements(settings.get_treatment_count(), settings.get_treatment_count())) {
+    for (const JsonField& count : pair.list_elements(2, 2)) counts.push_back(count.get_integer(0));
+  }
+  return counts;
+}
+
+PolicySplit parse_split(const JsonField& field, const Settings& settings) {
+  static constexpr auto kSideNames = std::to_array<std::string_view>({"left", "right"});
+  const auto category = field.find_member("category");
+  field.check_keys({"feature", category ? "category" : "threshold", "missing", "gain"});
+  const JsonField feature = field.get_member("feature");
+  if (!std::ranges::binary_search(settings.features, feature.get_string())) {
+    feature.throw_unexpected("one of $.settings.features");
+  }
+  return {.feature = feature.get_string(),
+          .category = category ? std::optional(category->get_string()) : std::nullopt,
+          .threshold = category ? 0 : field.get_member("threshold").get_number(),
+          .missing_goes_left = field.get_member("missing").get_name_index(kSideNames) == 0,
+          .gain = field.get_member("gain").get_number()};
+}
+
+PolicyNode parse_node(const JsonField& field, uint32_t expected_id, const Settings& settings) {
+  field.check_keys({"id", "counts", "treatment", "split"});
+  PolicyNode node{.id = static_cast<uint32_t>(field.get_member("id").get_integer(expected_id, expected_id)),
+                  .counts = parse_counts(field.get_member("counts"), settings),
+                  .treatment = parse_treatment_index(field.get_member("treatment"), settings.treatment)};
+  if (const auto split = field.get_nullable_member("split")) {
+    if (!settings.tree || node.id >> settings.tree->max_depth != 0)
+      split->throw_unexpected("null at the maximum depth");
+    node.split = parse_split(*split, settings);
+  }
+  return node;
+}
+
+std::vector<PolicyNode> parse_nodes(const JsonField& field, const Settings& settings) {
+  std::vector<PolicyNode> nodes;
+  std::vector<uint32_t> expected_ids = {1};
+  for (const JsonField& element : field.list_elements()) {
+    if (nodes.size() == expected_ids.size()) element.throw_invalid("the node has no parent with a split");
+    const PolicyNode& node = nodes.emplace_back(parse_node(element, expected_ids[nodes.size()], settings));
+    if (node.split) expected_ids.insert(expected_ids.end(), {2 * node.id, 2 * node.id + 1});
+  }
+  if (nodes.size() < expected_ids.size())
+    field.throw_invalid(fmt::format("node {} is missing", expected_ids[nodes.size()]));
+  return nodes;
+}
+
+// Fills in `cutoff`, whose name and node are the expected ones.
+void read_cutoff(const JsonField& field, const Settings& settings, PolicyCutoff& cutoff) {
+  field.check_keys({"name", "node", "status", "threshold", "treatment", "counts", "value"});
+  if (field.get_member("name").get_string() != cutoff.name || field.get_member("node").get_integer(1) != cutoff.node) {
+    field.throw_invalid(fmt::format("expected the cutoff {} of node {}", quote_text(cutoff.name), cutoff.node));
+  }
+  cutoff.status = static_cast<CutoffStatus>(field.get_member("status").get_name_index(kCutoffStatusNames));
+  cutoff.counts = parse_counts(field.get_member("counts"), settings);
+  if (cutoff.status != CutoffStatus::kSelected) return;
+  const JsonField threshold = field.get_member("threshold");
+  if (threshold.get_json() != "unbounded") cutoff.threshold = threshold.get_number();
+  if (const auto treatment = field.get_nullable_member("treatment")) {
+    cutoff.treatment = parse_treatment_index(*treatment, settings.treatment);
+  }
+  cutoff.value = field.get_member("value").get_number();
+}
+
+std::vector<PolicyCutoff> parse_policy_cutoffs(const JsonField& field, const Policy& policy) {
+  const std::vector<JsonField> elements = field.list_elements();
+  std::vector<PolicyCutoff> cutoffs;
+  for (const CutoffSettings& settings : policy.settings.cutoffs) {
+    for (const PolicyNode& node : policy.nodes) {
+      if (settings.scope == Scope::kGlobal && node.id != 1) break;
+      if (settings.scope == Scope::kLeaf && node.split) continue;
+      if (cutoffs.size() == elements.size()) {
+        field.throw_invalid(fmt::format("the cutoff {} of node {} is missing", quote_text(settings.name), node.id));
+      }
+      cutoffs.push_back({.name = settings.name, .node = node.id});
+      read_cutoff(elements[cutoffs.size() - 1], policy.settings, cutoffs.back());
+    }
+  }
+  if (cutoffs.size() < elements.size()) field.throw_unexpected(fmt::format("{} cutoffs", cutoffs.size()));
+  return cutoffs;
+}
+
+}  // namespace
+
+Policy parse_policy(ByteView bytes) {
+  const nlohmann::json document = parse_strict_json(bytes, "policy");
+  const JsonField root(document, "policy");
+  root.check_format(1);
+  root.check_keys({"format", "manifest", "row_count", "filtered_row_count", "settings", "nodes", "cutoffs"});
+  Policy policy{.manifest = root.get_member("manifest").get_string(),
+                .row_count = root.get_member("row_count").get_integer(0),
+                .settings = parse_policy_settings(root.get_member("settings"))};
+  if (!policy.settings.filter.empty()) policy.filtered_row_count = root.get_member("filtered_row_count").get_integer(0);
+  policy.nodes = parse_nodes(root.get_member("nodes"), policy.settings);
+  policy.cutoffs = parse_policy_cutoffs(root.get_member("cutoffs"), policy);
+  return policy;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,45 @@
+#include "model/settings.h"
+
+#include <cmath>
+#include <compare>
+
+#include "model/enum_names.h"
+
+namespace exactsplit {
+namespace {
+
+bool satisfies_comparison(Comparison comparison, std::partial_ordering order) {
+  switch (comparison) {
+    case Comparison::kEqual:
+      return std::is_eq(order);
+    case Comparison::kNotEqual:
+      return std::is_neq(order);
+    case Comparison::kLess:
+      return std::is_lt(order);
+    case Comparison::kLessOrEqual:
+      return std::is_lteq(order);
+    case Comparison::kGreater:
+      return std::is_gt(order);
+    case Comparison::kGreaterOrEqual:
+      return std::is_gteq(order);
+  }
+  return false;
+}
+
+}  // namespace
+
+std::string_view get_name(Criterion criterion) { return kCriterionNames.at(static_cast<size_t>(criterion)); }
+std::string_view get_name(Selection selection) { return kSelectionNames.at(static_cast<size_t>(selection)); }
+std::string_view get_name(Objective objective) { return kObjectiveNames.at(static_cast<size_t>(objective)); }
+std::string_view get_name(Scope scope) { return kScopeNames.at(static_cast<size_t>(scope)); }
+std::string_view get_name(Comparison comparison) { return kComparisonNames.at(static_cast<size_t>(comparison)); }
+
+bool FilterCondition::accepts_number(double value) const {
+  return !std::isnan(value) && satisfies_comparison(comparison, value <=> number);
+}
+
+bool FilterCondition::accepts_text(std::string_view value) const {
+  return !value.empty() && satisfies_comparison(comparison, value <=> std::string_view(text));
+}
+
+}  // namespace exactsplit

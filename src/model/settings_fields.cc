@@ -1,0 +1,202 @@
+#include "model/settings_fields.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "common/canonical_json.h"
+#include "model/enum_names.h"
+#include "model/text.h"
+
+namespace exactsplit {
+namespace {
+
+// Returns the text of a string, boolean or number, and empty text for any other value.
+std::string convert_scalar_to_text(const nlohmann::json& value) {
+  if (value.is_string()) return value.get<std::string>();
+  if (value.is_number_float()) return format_number(value.get<double>());
+  return value.is_number() || value.is_boolean() ? value.dump() : "";
+}
+
+std::string parse_class_value(const JsonField& field) {
+  std::string text = normalize_class_text(convert_scalar_to_text(field.get_json()));
+  if (text.empty()) field.throw_unexpected("a non-empty string, a number or a boolean");
+  return text;
+}
+
+void insert_distinct(std::set<std::string>& values, const std::string& value, const JsonField& field) {
+  if (!values.insert(value).second) field.throw_invalid(fmt::format("duplicate value {}", quote_text(value)));
+}
+
+void require_treatment(const JsonField& field, const Settings& settings) {
+  if (!settings.treatment.column) field.throw_invalid(quote_text(field.get_string()) + " requires $.treatment");
+}
+
+void read_constraint(const JsonField& cutoff, std::string_view key, Rational& value) {
+  const auto field = cutoff.find_member(key);
+  if (!field) return;
+  value = parse_rational_field(*field);
+  if (value < 0 || value > 1) field->throw_unexpected("a value from 0 to 1");
+}
+
+Objective parse_objective(const JsonField& field, const Settings& settings, bool has_payoffs) {
+  const auto objective = static_cast<Objective>(field.get_name_index(kObjectiveNames));
+  if (objective == Objective::kUplift) require_treatment(field, settings);
+  if (objective == Objective::kProfit) {
+    if (settings.treatment.column) field.throw_invalid(R"("profit" excludes $.treatment; use "uplift")");
+    if (!has_payoffs) field.throw_invalid(R"("profit" requires $.payoffs)");
+  }
+  return objective;
+}
+
+CutoffSettings parse_cutoff(const JsonField& field, const Settings& settings, bool has_payoffs) {
+  field.check_keys({"name", "score", "select", "objective", "scope", "treatment", "min_selected_rows",
+                    "min_selected_fraction", "max_selected_fraction", "min_positive_rate", "max_positive_rate"});
+  CutoffSettings cutoff;
+  cutoff.name = field.get_member("name").get_string();
+  cutoff.score = field.get_member("score").get_string();
+  cutoff.select = static_cast<Selection>(field.get_member("select").get_name_index(kSelectionNames));
+  cutoff.objective = parse_objective(field.get_member("objective"), settings, has_payoffs);
+  if (const auto scope = field.find_member("scope"))
+    cutoff.scope = static_cast<Scope>(scope->get_name_index(kScopeNames));
+  if (const auto treatment = field.find_member("treatment"); treatment && !treatment->get_json().is_null()) {
+    if (cutoff.objective != Objective::kUplift) treatment->throw_invalid(R"(applies only to the objective "uplift")");
+    cutoff.treatment = parse_treatment_index(*treatment, settings.treatment);
+    if (cutoff.treatment == 0) treatment->throw_unexpected("a treatment other than the control");
+  }
+  if (const auto row_count = field.find_member("min_selected_rows"))
+    cutoff.min_selected_rows = row_count->get_integer(1);
+  read_constraint(field, "min_selected_fraction", cutoff.min_selected_fraction);
+  read_constraint(field, "max_selected_fraction", cutoff.max_selected_fraction);
+  read_constraint(field, "min_positive_rate", cutoff.min_positive_rate);
+  read_constraint(field, "max_positive_rate", cutoff.max_positive_rate);
+  return cutoff;
+}
+
+FilterCondition parse_filter_condition(const JsonField& field) {
+  field.check_keys({"column", "op", "value"});
+  FilterCondition condition;
+  condition.column = field.get_member("column").get_string();
+  condition.comparison = static_cast<Comparison>(field.get_member("op").get_name_index(kComparisonNames));
+  const JsonField value = field.get_member("value");
+  if (value.get_json().is_boolean()) {
+    condition.number = value.get_boolean() ? 1 : 0;
+  } else if (value.get_json().is_number()) {
+    condition.number = value.get_number();
+  } else {
+    condition.is_numeric = false;
+    condition.text = trim_text(convert_scalar_to_text(value.get_json()));
+    if (condition.text.empty()) value.throw_unexpected("a number, a boolean or a non-empty string");
+    const bool uses_order = condition.comparison != Comparison::kEqual && condition.comparison != Comparison::kNotEqual;
+    if (uses_order && condition.text.find('/') == std::string::npos && parse_rational(condition.text)) {
+      value.throw_unexpected(R"(a JSON number such as 700 or 1e20, because strings compare as text ("9" > "10"))");
+    }
+  }
+  return condition;
+}
+
+}  // namespace
+
+Rational parse_rational_field(const JsonField& field) {
+  static const mpz_class kMaxMagnitude("1" + std::string(30, '0'), 10);
+  const auto value = parse_rational(trim_text(convert_scalar_to_text(field.get_json())));
+  if (!value) field.throw_unexpected(R"(a number, or a string such as "0.03" or "3/100")");
+  if (abs(value->get_num()) > kMaxMagnitude || value->get_den() > kMaxMagnitude) {
+    field.throw_unexpected("a numerator and a denominator of at most 10^30 in magnitude");
+  }
+  return *value;
+}
+
+std::vector<std::string> parse_distinct_strings(const JsonField& field, size_t min_count) {
+  std::vector<std::string> strings;
+  std::set<std::string> distinct_strings;
+  for (const JsonField& element : field.list_elements(min_count)) {
+    insert_distinct(distinct_strings, strings.emplace_back(element.get_string()), element);
+  }
+  return strings;
+}
+
+uint32_t parse_treatment_index(const JsonField& field, const TreatmentSettings& treatment) {
+  const auto value = std::ranges::find(treatment.values, parse_class_value(field));
+  if (value == treatment.values.end()) field.throw_unexpected(fmt::format("one of {}", treatment.values));
+  return value - treatment.values.begin();
+}
+
+LabelSettings parse_label(const JsonField& field) {
+  field.check_keys({"column", "negative", "positive"});
+  LabelSettings label{.column = field.get_member("column").get_string()};
+  const auto negative = field.find_member("negative");
+  const auto positive = field.find_member("positive");
+  if (negative) label.values[0] = parse_class_value(*negative);
+  if (positive) label.values[1] = parse_class_value(*positive);
+  if (label.values[0] == label.values[1]) {
+    (positive ? *positive : *negative)
+        .throw_invalid(
+            fmt::format("duplicate value {}: negative and positive must differ", quote_text(label.values[0])));
+  }
+  return label;
+}
+
+TreatmentSettings parse_treatment(const JsonField& field, const LabelSettings& label) {
+  field.check_keys({"column", "values", "check_balance"});
+  const JsonField column = field.get_member("column");
+  if (column.get_string() == label.column) column.throw_unexpected("a column other than the label column");
+  TreatmentSettings treatment{.column = column.get_string(), .values = {}};
+  std::set<std::string> distinct_values;
+  for (const JsonField& element : field.get_member("values").list_elements(2, kMaxTreatmentCount)) {
+    insert_distinct(distinct_values, treatment.values.emplace_back(parse_class_value(element)), element);
+  }
+  if (const auto check_balance = field.find_member("check_balance"))
+    treatment.check_balance = check_balance->get_boolean();
+  return treatment;
+}
+
+std::vector<FilterCondition> parse_filter(const JsonField& field) {
+  std::vector<FilterCondition> filter;
+  for (const JsonField& element : field.list_elements()) filter.push_back(parse_filter_condition(element));
+  return filter;
+}
+
+std::vector<std::string> parse_features(const JsonField& field, const Settings& settings) {
+  for (const JsonField& element : field.list_elements()) {
+    const std::string& name = element.get_string();
+    if (name == settings.label.column || name == settings.treatment.column) {
+      element.throw_unexpected("a column other than the label and treatment columns");
+    }
+  }
+  std::vector<std::string> features = parse_distinct_strings(field);
+  std::ranges::sort(features);
+  return features;
+}
+
+TreeSettings parse_tree(const JsonField& field, const Settings& settings, bool has_payoffs) {
+  field.check_keys({"criterion", "max_depth", "min_leaf_rows", "min_z_score"});
+  TreeSettings tree;
+  if (settings.treatment.column) tree.criterion = has_payoffs ? Criterion::kPayoff : Criterion::kEuclidean;
+  if (const auto criterion = field.find_member("criterion")) {
+    tree.criterion = static_cast<Criterion>(criterion->get_name_index(kCriterionNames));
+    if (tree.criterion != Criterion::kGini) require_treatment(*criterion, settings);
+  }
+  if (const auto depth = field.find_member("max_depth")) tree.max_depth = depth->get_integer(0, kMaxTreeDepth);
+  if (const auto row_count = field.find_member("min_leaf_rows")) tree.min_leaf_rows = row_count->get_integer(1);
+  if (const auto z_score = field.find_member("min_z_score")) {
+    tree.min_z_score = parse_rational_field(*z_score);
+    if (tree.min_z_score < 0) z_score->throw_unexpected("a value of at least 0");
+  }
+  if (settings.features.empty()) field.throw_invalid("a tree needs at least one feature in $.features");
+  return tree;
+}
+
+std::vector<CutoffSettings> parse_cutoffs(const JsonField& field, const Settings& settings, bool has_payoffs) {
+  std::vector<CutoffSettings> cutoffs;
+  std::set<std::string> names;
+  for (const JsonField& element : field.list_elements()) {
+    cutoffs.push_back(parse_cutoff(element, settings, has_payoffs));
+    insert_distinct(names, cutoffs.back().name, element.get_member("name"));
+  }
+  return cutoffs;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "model/json_field.h"
+#include "model/settings.h"
+
+// Parsers for the parts of the settings, most of which have one form in job files and policies. Each throws kRefused.
+namespace exactsplit {
+
+// A string, an integer, or another number, which means its shortest round-trip decimal.
+Rational parse_rational_field(const JsonField& field);
+
+// An array of distinct non-empty strings, in document order.
+std::vector<std::string> parse_distinct_strings(const JsonField& field, size_t min_count = 0);
+
+// Returns the index of the treatment that `field` names.
+uint32_t parse_treatment_index(const JsonField& field, const TreatmentSettings& treatment);
+
+LabelSettings parse_label(const JsonField& field);
+TreatmentSettings parse_treatment(const JsonField& field, const LabelSettings& label);
+std::vector<FilterCondition> parse_filter(const JsonField& field);
+
+// These need the label and treatment of `settings`. parse_tree also needs its features.
+std::vector<std::string> parse_features(const JsonField& field, const Settings& settings);
+TreeSettings parse_tree(const JsonField& field, const Settings& settings, bool has_payoffs);
+std::vector<CutoffSettings> parse_cutoffs(const JsonField& field, const Settings& settings, bool has_payoffs);
+
+}  // namespace exactsplit

@@ -1,0 +1,144 @@
+#include "model/settings_json.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "common/canonical_json.h"
+#include "model/enum_names.h"
+#include "model/settings_fields.h"
+#include "model/text.h"
+
+namespace exactsplit {
+namespace {
+
+using Json = nlohmann::json;
+using Payoffs = std::vector<std::array<Rational, 2>>;
+
+Payoffs parse_job_payoffs(const JsonField& field, const std::vector<std::string>& treatments) {
+  std::map<std::string, JsonField> members;
+  for (const std::string& key : field.list_keys()) {
+    const JsonField member = field.get_member(key);
+    const std::string treatment = normalize_class_text(key);
+    if (std::ranges::find(treatments, treatment) == treatments.end()) {
+      member.throw_invalid(fmt::format("unknown treatment; expected one of {}", treatments));
+    }
+    if (!members.emplace(treatment, member).second)
+      member.throw_invalid("duplicate treatment " + quote_text(treatment));
+  }
+  Payoffs payoffs;
+  for (const std::string& treatment : treatments) {
+    const JsonField member = members.contains(treatment) ? members.at(treatment) : field.get_member(treatment);
+    member.check_keys({"negative", "positive"});
+    payoffs.push_back(
+        {parse_rational_field(member.get_member("negative")), parse_rational_field(member.get_member("positive"))});
+  }
+  return payoffs;
+}
+
+Payoffs parse_policy_payoffs(const JsonField& field, size_t treatment_count) {
+  Payoffs payoffs;
+  for (const JsonField& element : field.list_elements(treatment_count, treatment_count)) {
+    const std::vector<JsonField> pair = element.list_elements(2, 2);
+    payoffs.push_back({parse_rational_field(pair[0]), parse_rational_field(pair[1])});
+  }
+  return payoffs;
+}
+
+// A policy prints numbers as strings, so the key of the operand gives its type.
+Json convert_condition_to_json(const FilterCondition& condition) {
+  return {{"column", condition.column},
+          {"op", get_name(condition.comparison)},
+          {condition.is_numeric ? "number" : "text",
+           condition.is_numeric ? format_number(condition.number) : condition.text}};
+}
+
+FilterCondition parse_policy_condition(const JsonField& field) {
+  const auto number = field.find_member("number");
+  field.check_keys({"column", "op", number ? "number" : "text"});
+  return {.column = field.get_member("column").get_string(),
+          .comparison = static_cast<Comparison>(field.get_member("op").get_name_index(kComparisonNames)),
+          .is_numeric = number.has_value(),
+          .number = number ? number->get_number() : 0,
+          .text = number ? "" : field.get_member("text").get_string()};
+}
+
+Json convert_tree_to_json(const TreeSettings& tree) {
+  return {{"criterion", get_name(tree.criterion)},
+          {"max_depth", tree.max_depth},
+          {"min_leaf_rows", tree.min_leaf_rows},
+          {"min_z_score", format_rational(tree.min_z_score)}};
+}
+
+Json convert_cutoff_to_json(const CutoffSettings& cutoff, const TreatmentSettings& treatment) {
+  return {{"name", cutoff.name},
+          {"score", cutoff.score},
+          {"select", get_name(cutoff.select)},
+          {"objective", get_name(cutoff.objective)},
+          {"scope", get_name(cutoff.scope)},
+          {"treatment", cutoff.treatment ? Json(treatment.values.at(*cutoff.treatment)) : Json()},
+          {"min_selected_rows", cutoff.min_selected_rows},
+          {"min_selected_fraction", format_rational(cutoff.min_selected_fraction)},
+          {"max_selected_fraction", format_rational(cutoff.max_selected_fraction)},
+          {"min_positive_rate", format_rational(cutoff.min_positive_rate)},
+          {"max_positive_rate", format_rational(cutoff.max_positive_rate)}};
+}
+
+}  // namespace
+
+Settings parse_job_settings(const JsonField& job) {
+  Settings settings;
+  settings.label = parse_label(job.get_member("label"));
+  if (const auto field = job.find_member("treatment")) settings.treatment = parse_treatment(*field, settings.label);
+  const auto payoffs = job.find_member("payoffs");
+  if (payoffs) settings.payoffs = parse_job_payoffs(*payoffs, settings.treatment.values);
+  if (const auto field = job.find_member("features")) settings.features = parse_features(*field, settings);
+  if (const auto field = job.find_member("min_treatment_rows")) settings.min_treatment_rows = field->get_integer(1);
+  if (const auto field = job.find_member("tree")) settings.tree = parse_tree(*field, settings, payoffs.has_value());
+  if (const auto field = job.find_member("cutoffs"))
+    settings.cutoffs = parse_cutoffs(*field, settings, payoffs.has_value());
+  if (const auto field = job.get_member("input").find_member("filter")) settings.filter = parse_filter(*field);
+  return settings;
+}
+
+nlohmann::json convert_settings_to_json(const Settings& settings) {
+  const auto& [label_column, labels] = settings.label;
+  const TreatmentSettings& treatment = settings.treatment;
+  Json document = {{"label", {{"column", label_column}, {"negative", labels[0]}, {"positive", labels[1]}}},
+                   {"treatment",
+                    {{"column", treatment.column ? Json(*treatment.column) : Json()},
+                     {"values", treatment.values},
+                     {"check_balance", treatment.check_balance}}},
+                   {"features", settings.features},
+                   {"min_treatment_rows", settings.min_treatment_rows},
+                   {"tree", settings.tree ? convert_tree_to_json(*settings.tree) : Json()},
+                   {"cutoffs", Json::array()}};
+  for (const auto& [negative, positive] : settings.payoffs) {
+    document["payoffs"].push_back(Json::array({format_rational(negative), format_rational(positive)}));
+  }
+  for (const auto& cutoff : settings.cutoffs) document["cutoffs"].push_back(convert_cutoff_to_json(cutoff, treatment));
+  for (const auto& condition : settings.filter) document["filter"].push_back(convert_condition_to_json(condition));
+  return document;
+}
+
+Settings parse_policy_settings(const JsonField& field) {
+  field.check_keys({"label", "treatment", "payoffs", "features", "min_treatment_rows", "tree", "cutoffs", "filter"});
+  Settings settings;
+  settings.label = parse_label(field.get_member("label"));
+  const JsonField treatment = field.get_member("treatment");
+  if (treatment.get_nullable_member("column")) settings.treatment = parse_treatment(treatment, settings.label);
+  settings.payoffs = parse_policy_payoffs(field.get_member("payoffs"), settings.get_treatment_count());
+  settings.features = parse_features(field.get_member("features"), settings);
+  settings.min_treatment_rows = field.get_member("min_treatment_rows").get_integer(1);
+  if (const auto tree = field.get_nullable_member("tree")) settings.tree = parse_tree(*tree, settings, true);
+  settings.cutoffs = parse_cutoffs(field.get_member("cutoffs"), settings, true);
+  if (const auto filter = field.find_member("filter")) {
+    for (const JsonField& element : filter->list_elements(1))
+      settings.filter.push_back(parse_policy_condition(element));
+  }
+  return settings;
+}
+
+}  // namespace exactsplit

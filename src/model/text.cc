@@ -1,0 +1,31 @@
+#include "model/text.h"
+
+#include <algorithm>
+
+namespace exactsplit {
+namespace {
+
+char convert_to_lower_case(char character) {
+  return character >= 'A' && character <= 'Z' ? static_cast<char>(character - 'A' + 'a') : character;
+}
+
+bool consists_of(std::string_view text, std::string_view characters) {
+  return !text.empty() && text.find_first_not_of(characters) == std::string_view::npos;
+}
+
+}  // namespace
+
+std::string normalize_class_text(std::string_view text) {
+  text = trim_text(text);
+  for (const std::string_view keyword : {"true", "false"}) {
+    if (std::ranges::equal(text, keyword, {}, convert_to_lower_case)) return std::string(keyword);
+  }
+  const size_t point_index = text.find('.');
+  if (point_index != std::string_view::npos && consists_of(text.substr(point_index + 1), "0")) {
+    const std::string_view integer = text.substr(0, point_index);
+    if (consists_of(integer.substr(integer.starts_with('-') ? 1 : 0), "0123456789")) return std::string(integer);
+  }
+  return std::string(text);
+}
+
+}  // namespace exactsplit
