@@ -1,0 +1,122 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "protocol/plan.h"
+
+namespace exactsplit {
+
+// The serialized wire::Entries of each decided step, in step order.
+using DecisionLog = std::vector<std::shared_ptr<const Bytes>>;
+
+// Identifies one step in one epoch. A reply with an outdated token is ignored.
+struct StepToken {
+  uint64_t epoch = 0;
+  uint32_t step_index = 0;
+  bool operator==(const StepToken&) const = default;
+};
+
+// Replies to actions.
+
+struct PreparedStep {
+  StepLayout layout;  // Has no tile after the job's last step.
+  std::function<bool(ByteView candidate, ByteView incumbent)> is_better_entry;
+};
+
+struct Admission {
+  wire::Capacity capacity;
+  RangeSet readable_rows;
+};
+
+struct Survey {
+  bool has_outcome = false;  // If true, the other fields are unused.
+  PlanPointer latest_plan;   // Null if the store has none.
+  wire::JobSummary job;
+  std::vector<WorkerIdentity> leased_workers;
+  DecisionLog checkpoints;
+  bool has_crashed_reader = false;
+};
+
+// Actions that a Participant asks its host to perform. Each comment names the method that takes the reply.
+
+// `peer` may be this worker.
+struct SendMessage {
+  WorkerIdentity peer;
+  wire::Message message;
+  Bytes payload;
+};
+
+// This worker is a member of `plan`. Tasks of earlier epochs may be dropped.
+struct BeginEpoch {
+  PlanPointer plan;
+  Slot slot = 0;
+};
+
+// Create the step that follows `decisions`. Reply: handle_step_prepared.
+struct PrepareStep {
+  StepToken token;
+  DecisionLog decisions;
+};
+
+// Compute partial sums over all of this member's rows. Reply: handle_tile_computed.
+struct ComputeTile {
+  StepToken token;
+  TileTask task;
+};
+
+// Reply: handle_tile_merged.
+struct MergeTile {
+  StepToken token;
+  TileTask task;
+  std::vector<Bytes> partials;
+};
+
+// Reply: handle_tile_finalized.
+struct FinalizeTile {
+  StepToken token;
+  TileTask task;
+  std::vector<Bytes> partials;
+};
+
+// Reserve memory for the job, unless that is done, and find the readable rows. Reply: handle_admission.
+struct RequestAdmission {
+  wire::JobSummary job;
+};
+
+struct ReleaseAdmission {};
+
+// Read the job's state from the store. Reply: handle_survey.
+struct SurveyStore {
+  bool needs_checkpoints = false;
+};
+
+// Put the plan if its epoch has none. Reply: handle_plan_stored.
+struct StorePlan {
+  PlanPointer plan;
+};
+
+// Store those of `decisions` that the store lacks. Failures are ignored.
+struct StoreCheckpoints {
+  DecisionLog decisions;
+};
+
+// All members' statistics when a step was decided. Only the root gets them.
+struct RecordStatistics {
+  std::vector<wire::MemberStatistics> members;
+};
+
+// Store the job's output, or `error`, unless the job has an outcome, and retry until that succeeds. Reply: finish_job.
+struct StoreOutcome {
+  std::optional<Error> error;
+};
+
+using Action =
+    std::variant<SendMessage, BeginEpoch, PrepareStep, ComputeTile, MergeTile, FinalizeTile, RequestAdmission,
+                 ReleaseAdmission, SurveyStore, StorePlan, StoreCheckpoints, RecordStatistics, StoreOutcome>;
+using ActionQueue = std::vector<Action>;
+
+}  // namespace exactsplit

@@ -1,0 +1,99 @@
+#include "protocol/member_assessment.h"
+
+#include <algorithm>
+
+#include "protocol/load.h"
+
+namespace exactsplit {
+namespace {
+
+using Members = std::map<Incarnation, const wire::PollReply*>;
+using FailedLink = std::pair<Incarnation, Incarnation>;
+
+// Returns a small set of workers that includes one end of every link: a greedy vertex cover.
+std::set<Incarnation> cover_links(std::set<FailedLink> links) {
+  std::set<Incarnation> cover;
+  while (!links.empty()) {
+    std::map<Incarnation, size_t> degrees;
+    for (const auto& [first, second] : links) {
+      ++degrees[first];
+      ++degrees[second];
+    }
+    const Incarnation worst =
+        std::ranges::max_element(degrees, {}, [](const auto& entry) { return entry.second; })->first;
+    cover.insert(worst);
+    std::erase_if(links, [worst](const FailedLink& link) { return link.first == worst || link.second == worst; });
+  }
+  return cover;
+}
+
+void assess_links(const Plan& previous, const Members& members, MemberAssessment& assessment) {
+  const auto& disputed = previous.get_content().disputed();
+  const std::set<Incarnation> previously_disputed(disputed.begin(), disputed.end());
+  std::set<FailedLink> repeated_failures;
+  for (const auto& [member, reply] : members) {
+    for (const Incarnation suspect : reply->suspects()) {
+      if (!members.contains(suspect)) continue;
+      assessment.disputed.insert({member, suspect});
+      if (previously_disputed.contains(member) || previously_disputed.contains(suspect)) {
+        repeated_failures.insert(std::minmax(member, suspect));
+      }
+    }
+  }
+  assessment.disconnected = cover_links(std::move(repeated_failures));
+}
+
+// Sets weights in proportion to rows per second, with the same sum as before.
+void measure_weights(const Plan& previous, const std::map<Incarnation, double>& relative_loads,
+                     MemberAssessment& assessment) {
+  double total_weight = 0;
+  double total_rate = 0;
+  for (const auto& [member, relative_load] : relative_loads) {
+    const Slot slot = *previous.find_slot(member);
+    double rate = 0;
+    for (const RowRange& range : previous.list_rows(slot)) rate += static_cast<double>(range.size()) / relative_load;
+    if (rate == 0) continue;
+    assessment.measured_weights[member] = rate;
+    total_rate += rate;
+    total_weight += previous.get_member(slot).weight();
+  }
+  for (auto& [member, weight] : assessment.measured_weights) weight *= total_weight / total_rate;
+}
+
+void assess_loads(const PlanRequest& request, const Members& members, MemberAssessment& assessment) {
+  std::vector<const wire::Load*> loads;
+  for (const auto& [member, reply] : members) {
+    loads.push_back(&reply->load());
+    if (reply->is_stalled()) assessment.stragglers.insert(member);
+  }
+  std::map<Incarnation, double> relative_loads;
+  bool is_uneven = false;
+  auto member = members.begin();
+  for (const double relative_load : compute_relative_loads(loads, request.load_window)) {
+    if (relative_load >= kEvictionLoad) {
+      assessment.stragglers.insert(member->first);
+    } else if (relative_load > 0) {
+      relative_loads[member->first] = relative_load;
+      is_uneven |= relative_load >= compute_rebalance_load(*request.previous);
+    }
+    ++member;
+  }
+  if (2 * assessment.stragglers.size() > members.size()) assessment.stragglers.clear();
+  if (is_uneven) measure_weights(*request.previous, relative_loads, assessment);
+}
+
+}  // namespace
+
+MemberAssessment assess_members(const PlanRequest& request) {
+  MemberAssessment assessment;
+  if (!request.previous) return assessment;
+  Members members;
+  for (const auto& [identity, reply] : request.candidates) {
+    if (request.previous->find_slot(identity.incarnation)) members[identity.incarnation] = &reply;
+  }
+  assess_links(*request.previous, members, assessment);
+  assess_loads(request, members, assessment);
+  return assessment;
+}
+
+}  // namespace exactsplit

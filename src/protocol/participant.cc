@@ -1,0 +1,291 @@
+#include "protocol/participant.h"
+
+#include <algorithm>
+
+#include "protocol/coverage.h"
+
+namespace exactsplit {
+namespace {
+
+// Many members may find the same error. Each slot waits this much longer before it writes to the store.
+constexpr Seconds kErrorDelayPerSlot = 0.005;
+
+}  // namespace
+
+Participant::Participant(ParticipantOptions options) : state_{.options = std::move(options)}, proposer_(state_) {}
+
+ActionQueue Participant::take_actions() {
+  for (Action& action : state_.actions) {
+    if (auto* send = std::get_if<SendMessage>(&action)) send->message.set_job_id(state_.options.job_id);
+  }
+  return std::exchange(state_.actions, {});
+}
+
+void Participant::adopt_job() {
+  if (!links_) proposer_->schedule_proposal(0, ProposalPurpose::kRequired);
+}
+
+void Participant::finish_job() {
+  if (std::exchange(status_, Status::kFinished) == Status::kFinished || !links_) return;
+  wire::Message message;
+  message.mutable_job_finished();
+  std::vector<Slot> neighbors = links_->get_decision_links().children;
+  if (const auto parent = links_->get_decision_links().parent) neighbors.push_back(*parent);
+  for (const Slot slot : neighbors) state_.actions.emplace_back(SendMessage{state_.plan->get_identity(slot), message});
+}
+
+void Participant::fail_job(const Error& error) {
+  if (error_store_time_) return;
+  pending_error_ = error;
+  error_store_time_ = state_.now + (links_ ? kErrorDelayPerSlot * links_->get_slot() : 0);
+  handle_tick(0);
+}
+
+void Participant::restart_epoch() {
+  if (!links_) return;
+  has_epoch_failed_ = true;
+  request_plan(true);
+}
+
+void Participant::drain_worker() {
+  is_draining_ = true;
+  if (links_) {
+    restart_epoch();
+  } else {
+    status_ = Status::kDetached;
+  }
+}
+
+void Participant::handle_tick(Seconds elapsed) {
+  const Timeouts timeouts = state_.get_timeouts();
+  state_.now += std::min(elapsed, timeouts.get_heartbeat_interval());
+  proposer_->advance_time();
+  if (pending_error_ && state_.now >= *error_store_time_) {
+    state_.actions.emplace_back(StoreOutcome{std::exchange(pending_error_, std::nullopt)});
+  }
+  const bool has_no_successor = is_draining_ && proposer_->get_blocker().kind != PlanBlocker::Kind::kNone;
+  const bool is_unused = !links_ && proposer_->is_idle() && state_.now - poll_time_ > timeouts.get_standby_timeout();
+  if (has_no_successor || is_unused) status_ = Status::kDetached;
+  if (!links_) return;
+  monitor_decisions();
+  if (state_.now - heartbeat_time_ < timeouts.get_heartbeat_interval()) return;
+  heartbeat_time_ = state_.now;
+  links_->send_heartbeats(get_reducer() != nullptr ? get_reducer()->get_load() : wire::Load());
+  monitor_peers();
+  monitor_own_load();
+}
+
+void Participant::monitor_peers() {
+  // The request is repeated, because it may be lost and its receiver may fail.
+  if (has_epoch_failed_ || !links_->list_suspects(state_.now).empty()) restart_epoch();
+}
+
+// Asks for a new plan if this member delays the others.
+void Participant::monitor_own_load() {
+  if (!sequencer_->has_pending_task()) task_completion_time_ = state_.now;
+  if (state_.now < next_load_request_time_ || links_->get_peer_count() == 0) return;
+  bool is_slow = is_stalled();
+  if (get_reducer() != nullptr) {
+    const wire::Load own_load = get_reducer()->get_load();
+    std::vector<const wire::Load*> loads = links_->list_loads();
+    loads.push_back(&own_load);
+    const std::vector<double> relative = compute_relative_loads(loads, state_.get_timeouts().get_load_window());
+    is_slow |= !relative.empty() && relative.back() >= compute_rebalance_load(*state_.plan) &&
+               relative.back() == std::ranges::max(relative);
+  }
+  if (!is_slow) return;
+  next_load_request_time_ = state_.now + state_.get_timeouts().failure;
+  request_plan(false);
+}
+
+// At a step boundary, the root writes checkpoints and looks for new workers. A short job does neither.
+void Participant::monitor_decisions() {
+  if (links_->get_decision_links().parent || checkpoint_count_ == state_.history.get_step_index()) return;
+  if (state_.now - checkpoint_time_ < state_.get_timeouts().failure / 2) return;
+  checkpoint_count_ = state_.history.get_step_index();
+  checkpoint_time_ = state_.now;
+  state_.actions.emplace_back(StoreCheckpoints{state_.history.get_decisions()});
+  if (state_.plan->get_member_count() < compute_useful_worker_count(state_.plan->get_content().job())) {
+    proposer_->schedule_proposal(0, ProposalPurpose::kAddWorkers);
+  }
+}
+
+// Asks the first unsuspected member for a plan. For a required plan, this member also proposes after a delay.
+void Participant::request_plan(bool is_required) {
+  const std::vector<Incarnation> suspects = links_->list_suspects(state_.now, 0.5);
+  std::vector<Slot> predecessors;
+  for (const Slot slot : state_.plan->get_topology().get_members()) {
+    if (slot == links_->get_slot()) break;
+    const Incarnation member = state_.plan->get_member(slot).incarnation();
+    if (!std::ranges::binary_search(suspects, member) && !state_.terminated_workers.contains(member)) {
+      predecessors.push_back(slot);
+    }
+  }
+  wire::Message message;
+  message.set_epoch(state_.get_epoch());
+  message.mutable_replan_request()->set_is_required(is_required);
+  const Slot receiver = predecessors.empty() ? links_->get_slot() : predecessors.front();
+  state_.actions.emplace_back(SendMessage{state_.plan->get_identity(receiver), std::move(message)});
+  if (is_required) {
+    proposer_->schedule_proposal(state_.get_timeouts().get_proposal_delay(predecessors.size()),
+                                 ProposalPurpose::kRequired);
+  }
+}
+
+bool Participant::is_stalled() const {
+  return state_.now - task_completion_time_ > state_.get_timeouts().get_stall_timeout();
+}
+
+void Participant::handle_connection_failure(Incarnation peer, bool is_terminated) {
+  const bool is_new_termination = is_terminated && state_.terminated_workers.insert(peer).second;
+  if (is_new_termination) proposer_->handle_termination(peer);
+  if (!links_) return;
+  const bool is_new_reset = links_->record_connection_failure(peer);
+  if (is_new_reset || (is_new_termination && state_.plan->find_slot(peer))) restart_epoch();
+}
+
+void Participant::learn_plan(const PlanPointer& plan) {
+  if (plan->get_epoch() <= state_.get_epoch()) return;
+  state_.plan = plan;
+  proposer_.emplace(state_);
+  sequencer_.reset();
+  const std::unique_ptr<PeerLinks> previous_links = std::move(links_);
+  const std::optional<Slot> slot = plan->find_slot(state_.options.identity.incarnation);
+  if (!slot) {
+    status_ = Status::kDetached;
+    return;
+  }
+  has_epoch_failed_ = is_draining_;
+  epoch_start_time_ = task_completion_time_ = state_.now;
+  state_.actions.emplace_back(BeginEpoch{plan, *slot});
+  links_ =
+      std::make_unique<PeerLinks>(plan, *slot, state_.get_timeouts(), state_.now, previous_links.get(), state_.actions);
+  sequencer_ =
+      std::make_unique<StepSequencer>(*links_, state_.history, state_.actions, state_.options.collect_statistics);
+  for (ReceivedMessage& received : std::exchange(early_messages_, {})) handle_epoch_message(std::move(received));
+}
+
+void Participant::announce_plan(const WorkerIdentity& peer) {
+  wire::Message message;
+  message.set_epoch(state_.get_epoch());
+  message.mutable_plan_announcement();
+  state_.actions.emplace_back(SendMessage{peer, std::move(message), state_.plan->get_bytes()});
+}
+
+void Participant::handle_message(ReceivedMessage received) {
+  const wire::Message& message = received.message;
+  if ((message.has_sync() || message.has_plan_announcement()) && message.epoch() > state_.get_epoch()) {
+    learn_plan(std::make_shared<const Plan>(std::exchange(received.payload, {})));
+  }
+  if (message.has_poll()) {
+    handle_poll(received);
+  } else if (message.has_poll_reply()) {
+    proposer_->handle_poll_reply(received.sender.incarnation, message.poll_reply());
+  } else if (message.has_poll_cancellation()) {
+    if (!links_) state_.actions.emplace_back(ReleaseAdmission{});
+  } else if (message.has_job_finished()) {
+    finish_job();
+  } else if (message.has_replan_request()) {
+    if (!links_ || message.epoch() != state_.get_epoch()) return;
+    const bool is_required = message.replan_request().is_required();
+    proposer_->schedule_proposal(0, is_required ? ProposalPurpose::kRequired : ProposalPurpose::kBalanceLoad);
+  } else if (!message.has_plan_announcement()) {
+    handle_epoch_message(std::move(received));
+  }
+}
+
+void Participant::handle_epoch_message(ReceivedMessage received) {
+  const wire::Message& message = received.message;
+  if (message.epoch() > state_.get_epoch()) {
+    if (!message.has_heartbeat()) early_messages_.push_back(std::move(received));
+    return;
+  }
+  if (!links_) return;
+  links_->record_message(received.sender.incarnation, message, state_.now);
+  if (!message.has_heartbeat()) {
+    if (is_from_plan(message, *state_.plan)) sequencer_->handle_message(std::move(received));
+  } else if (message.epoch() < state_.get_epoch() &&
+             state_.now - epoch_start_time_ > state_.get_timeouts().failure / 2) {
+    announce_plan(received.sender);  // The sender was evicted, or the plan did not reach it.
+  }
+}
+
+void Participant::handle_poll(const ReceivedMessage& received) {
+  poll_time_ = state_.now;
+  if (received.sender != state_.options.identity) proposer_->defer_proposal();
+  if (pending_polls_.empty()) state_.actions.emplace_back(RequestAdmission{received.message.poll().job()});
+  pending_polls_.emplace_back(received.sender, received.message.poll().poll_id());
+}
+
+void Participant::handle_admission(const std::optional<Admission>& admission) {
+  wire::Message message;
+  wire::PollReply& reply = *message.mutable_poll_reply();
+  if (is_draining_ || !admission) {
+    reply.set_status(is_draining_ ? wire::PollReply::DRAINING : wire::PollReply::BUSY);
+  } else {
+    *reply.mutable_capacity() = admission->capacity;
+    *reply.mutable_readable_rows() = encode_range_set(admission->readable_rows);
+  }
+  if (links_) {
+    // Workers that fail together are noticed up to a heartbeat interval apart, and should leave in one epoch.
+    for (const Incarnation suspect : links_->list_suspects(state_.now, 0.5)) reply.add_suspects(suspect);
+    reply.set_is_stalled(is_stalled());
+  }
+  if (get_reducer() != nullptr) *reply.mutable_load() = get_reducer()->get_load();
+  for (const auto& [proposer, poll_id] : std::exchange(pending_polls_, {})) {
+    reply.set_poll_id(poll_id);
+    state_.actions.emplace_back(SendMessage{proposer, message});
+  }
+}
+
+void Participant::handle_survey(const std::optional<Survey>& survey) {
+  if (survey && survey->has_outcome) return finish_job();
+  if (!proposer_->is_surveying()) return;
+  if (!survey) return proposer_->handle_store_failure();
+  if (const PlanPointer& plan = survey->latest_plan; plan && plan->get_epoch() > state_.get_epoch()) {
+    if (links_ || plan->find_slot(state_.options.identity.incarnation)) return learn_plan(plan);
+    state_.plan = plan;
+  }
+  if (!links_) {
+    if (const std::vector<WorkerIdentity> members = proposer_->list_leased_members(*survey); !members.empty()) {
+      announce_plan(members.front());  // The plan's proposer may have failed before it told any member.
+      status_ = Status::kDetached;
+      return;
+    }
+    uint32_t step_index = 0;
+    for (const auto& decision : survey->checkpoints) state_.history.add_decision(step_index++, *decision);
+  }
+  proposer_->handle_survey(*survey);
+}
+
+void Participant::handle_plan_stored(const PlanPointer& winning_plan) {
+  if (!winning_plan) return proposer_->handle_store_failure();
+  learn_plan(winning_plan);
+  announce_plan(state_.plan->get_identity(state_.plan->get_topology().get_members().front()));
+}
+
+StepSequencer* Participant::record_task_completion() {
+  task_completion_time_ = state_.now;
+  return sequencer_.get();
+}
+
+void Participant::handle_step_prepared(StepToken token, PreparedStep step) {
+  if (auto* sequencer = record_task_completion()) sequencer->handle_step_prepared(token, std::move(step));
+}
+
+void Participant::handle_tile_computed(StepToken token, uint32_t tile_index, std::vector<Bytes> partials,
+                                       Seconds seconds) {
+  if (auto* sequencer = record_task_completion()) {
+    sequencer->handle_tile_computed(token, tile_index, std::move(partials), seconds);
+  }
+}
+
+void Participant::handle_tile_merged(StepToken token, uint32_t tile_index, Bytes partial) {
+  if (auto* sequencer = record_task_completion()) sequencer->handle_tile_merged(token, tile_index, std::move(partial));
+}
+
+void Participant::handle_tile_finalized(StepToken token, uint32_t tile_index, const TileResult& result) {
+  if (auto* sequencer = record_task_completion()) sequencer->handle_tile_finalized(token, tile_index, result);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "protocol/proposer.h"
+#include "protocol/step_sequencer.h"
+
+namespace exactsplit {
+
+// One worker's part in one job. Takes messages, ticks and replies, and returns actions (protocol/actions.h).
+// Performs no I/O and reads no clock. Messages may be delayed, duplicated, reordered or lost. Not thread-safe.
+class Participant {
+ public:
+  enum class Status {
+    kActive,
+    kDetached,  // Other workers run the job. The host discards the participant after taking its last actions.
+    kFinished,  // The same, and the job has an outcome.
+  };
+
+  explicit Participant(ParticipantOptions options);
+  Participant(const Participant&) = delete;
+  Participant& operator=(const Participant&) = delete;
+
+  // Returns the actions requested since the last call, in order.
+  ActionQueue take_actions();
+
+  // Makes sure that the job runs: writes a plan, unless a member of the latest one holds a lease. The host calls it for
+  // a job that it accepted, and now and then for each unfinished job in the store for which it has no participant.
+  void adopt_job();
+  // Stops the job on all members. Call it when the store has an outcome.
+  void finish_job();
+  // Stores `error` as the outcome, unless another member stores one first.
+  void fail_job(const Error& error);
+  // Abandons the epoch's partial sums after a failed task, and asks for a new plan.
+  void restart_epoch();
+  // Asks for a plan without this worker, and declines later polls.
+  void drain_worker();
+
+  // Call it about every 50 ms. Time during which this process did not run is not counted against its peers.
+  void handle_tick(Seconds elapsed);
+  void handle_message(ReceivedMessage received);
+  // Messages to `peer` may have been lost. `is_terminated` means that its incarnation no longer exists.
+  void handle_connection_failure(Incarnation peer, bool is_terminated);
+
+  // Replies to actions. An empty argument means that the worker is busy, or that the store is unavailable.
+  void handle_admission(const std::optional<Admission>& admission);
+  void handle_survey(const std::optional<Survey>& survey);
+  void handle_plan_stored(const PlanPointer& winning_plan);
+  void handle_step_prepared(StepToken token, PreparedStep step);
+  // `partials` is empty if the member has no rows. `seconds` is their task time divided by the thread count.
+  void handle_tile_computed(StepToken token, uint32_t tile_index, std::vector<Bytes> partials, Seconds seconds);
+  void handle_tile_merged(StepToken token, uint32_t tile_index, Bytes partial);
+  void handle_tile_finalized(StepToken token, uint32_t tile_index, const TileResult& result);
+
+  [[nodiscard]] Status get_status() const { return status_; }
+  [[nodiscard]] const ParticipantState& get_state() const { return state_; }
+  [[nodiscard]] const Proposer& get_proposer() const { return *proposer_; }
+  // Returns null unless this worker is reducing a step's tiles.
+  [[nodiscard]] const TileReducer* get_reducer() const { return sequencer_ ? sequencer_->get_reducer() : nullptr; }
+
+ private:
+  void learn_plan(const PlanPointer& plan);
+  void announce_plan(const WorkerIdentity& peer);
+  void handle_epoch_message(ReceivedMessage received);
+  void handle_poll(const ReceivedMessage& received);
+  void monitor_peers();
+  void monitor_own_load();
+  void monitor_decisions();
+  void request_plan(bool is_required);
+  // Notes that a task completed. Returns null unless this worker is a member.
+  StepSequencer* record_task_completion();
+  [[nodiscard]] bool is_stalled() const;
+
+  ParticipantState state_;
+  Status status_ = Status::kActive;
+  bool is_draining_ = false;
+  std::optional<Proposer> proposer_;  // Always set. Replaced with each plan.
+  std::vector<std::pair<WorkerIdentity, uint64_t>> pending_polls_;
+  std::vector<ReceivedMessage> early_messages_;  // Of an epoch whose plan has not arrived.
+  std::optional<Error> pending_error_;
+  std::optional<Seconds> error_store_time_;
+  Seconds poll_time_ = 0;
+  uint32_t checkpoint_count_ = 0;
+  Seconds checkpoint_time_ = 0;
+
+  // Set while this worker is a member of the latest known plan.
+  std::unique_ptr<PeerLinks> links_;
+  std::unique_ptr<StepSequencer> sequencer_;
+  bool has_epoch_failed_ = false;
+  Seconds epoch_start_time_ = 0;
+  Seconds heartbeat_time_ = 0;
+  Seconds task_completion_time_ = 0;
+  Seconds next_load_request_time_ = 0;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+
+#include "protocol/job_history.h"
+#include "protocol/timeouts.h"
+
+namespace exactsplit {
+
+struct ParticipantOptions {
+  std::string job_id;
+  WorkerIdentity identity;
+  uint32_t radix = 32;
+  Timeouts timeouts;
+  std::function<wire::MemberStatistics()> collect_statistics = [] { return wire::MemberStatistics(); };
+};
+
+// The state that a Participant shares with its Proposer.
+struct ParticipantState {
+  ParticipantOptions options;
+  Seconds now = 0;
+  PlanPointer plan;  // The latest known plan, or null. This worker need not be a member.
+  JobHistory history;
+  std::set<Incarnation> terminated_workers;
+  ActionQueue actions;
+
+  [[nodiscard]] uint64_t get_epoch() const { return plan ? plan->get_epoch() : 0; }
+  [[nodiscard]] bool is_member() const { return plan && plan->find_slot(options.identity.incarnation); }
+  [[nodiscard]] Timeouts get_timeouts() const {
+    return options.timeouts.scale_for_host(plan ? plan->get_colocated_count() : 1);
+  }
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/range_set.h"
+
+namespace exactsplit {
+
+struct RowHolder {
+  double weight = 1;  // Greater than 0.
+  RangeSet readable_rows;
+  std::vector<RowRange> rows;  // In the order of assignment.
+};
+
+struct AssignmentOptions {
+  bool may_move_rows = false;   // Holders with more than their share give up their last rows.
+  bool may_spread_rows = true;  // If false, unassigned rows with the same readers go to one of them.
+};
+
+// Completes the `rows` of `holders`, which must be disjoint, so that row counts follow weights as closely as
+// readability allows. Holders keep the rows that they can still read, and with them their cached bins.
+// Returns the rows below `row_count` that no holder can read.
+RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, AssignmentOptions options);
+
+}  // namespace exactsplit

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cmath>
+#include <cstddef>
+
+namespace exactsplit {
+
+using Seconds = double;
+
+// Every protocol timeout, as a multiple of the failure timeout. None of them affects a result.
+struct Timeouts {
+  // A peer that was heard before and is then silent for this long is suspected.
+  Seconds failure = 3;
+
+  // Returns longer timeouts for `colocated_count` workers that compete for the cores of one host.
+  [[nodiscard]] Timeouts scale_for_host(size_t colocated_count) const {
+    return {failure * (1 + static_cast<double>(colocated_count - 1) / 100)};
+  }
+
+  [[nodiscard]] Seconds get_heartbeat_interval() const { return failure / 6; }
+  // Among hundreds of machines, the first packet to a peer can take seconds.
+  [[nodiscard]] Seconds get_first_contact_timeout() const { return 4 * failure; }
+  // Applies to a message that heartbeats have announced, and to a worker that completes none of its tasks.
+  [[nodiscard]] Seconds get_stall_timeout() const { return 20 * failure; }
+  [[nodiscard]] Seconds get_poll_timeout(size_t target_count) const {
+    return failure * (1 + static_cast<double>(target_count) / 100);
+  }
+  // A polled worker keeps its admission for this long without a plan.
+  [[nodiscard]] Seconds get_standby_timeout() const { return 20 * failure; }
+  // Members are compared over at least this much of the slowest one's work.
+  [[nodiscard]] Seconds get_load_window() const { return 0.8 * failure; }
+  // A member waits this long for the `rank` unsuspected members before it to propose a plan.
+  [[nodiscard]] Seconds get_proposal_delay(size_t rank) const {
+    return rank == 0 ? 0 : failure * (0.5 + 0.5 * std::log2(static_cast<double>(rank)));
+  }
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,56 @@
+#include "protocol/wire.h"
+
+namespace exactsplit {
+
+wire::Range encode_range(Range range) {
+  wire::Range encoded;
+  encoded.set_begin(range.begin);
+  encoded.set_end(range.end);
+  return encoded;
+}
+
+wire::RangeSet encode_range_set(const RangeSet& set) {
+  wire::RangeSet encoded;
+  for (const Range& range : set.get_ranges()) *encoded.add_ranges() = encode_range(range);
+  return encoded;
+}
+
+RangeSet decode_range_set(const wire::RangeSet& encoded) {
+  RangeSet set;
+  for (const wire::Range& range : encoded.ranges()) set.insert(Range{range.begin(), range.end()});
+  return set;
+}
+
+wire::Entries encode_entries(const ResultEntries& entries) {
+  wire::Entries encoded;
+  for (const auto& [key, value] : entries) {
+    wire::Entries::Entry& entry = *encoded.add_entries();
+    entry.set_key(key);
+    entry.set_value(value);
+  }
+  return encoded;
+}
+
+WorkerIdentity decode_identity(const wire::Member& member) {
+  return {member.incarnation(), member.api_address(), member.peer_address()};
+}
+
+ResultEntries decode_decision(ByteView bytes) {
+  wire::Entries encoded;
+  if (!encoded.ParseFromString(bytes)) throw_internal("cannot decode a decision of {} bytes", bytes.size());
+  ResultEntries entries;
+  for (wire::Entries::Entry& entry : *encoded.mutable_entries()) {
+    entries.emplace_hint(entries.end(), entry.key(), std::move(*entry.mutable_value()));
+  }
+  return entries;
+}
+
+bool is_bulk_message(const wire::Message& message) {
+  return message.has_partial() || message.has_report() || message.has_start();
+}
+
+bool can_create_participant(const wire::Message& message) {
+  return message.has_poll() || message.has_sync() || message.has_plan_announcement();
+}
+
+}  // namespace exactsplit
