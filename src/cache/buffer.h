@@ -8,11 +8,11 @@ namespace exactsplit {
 
 class PagePool;
 
-// Uninitialized bytes from JobCache::allocate_buffer. They are aligned to kAlignment, and kAlignment bytes past the end
+// Uninitialized bytes from JobCache::allocate_buffer. They are aligned to a page, and kPaddingBytes past the end
 // may be read and written, but are not preserved by a spill. Move-only. Must not outlive the Cache.
 class Buffer {
  public:
-  static constexpr size_t kAlignment = 64;
+  static constexpr size_t kPaddingBytes = 64;
 
   Buffer() = default;
   Buffer(PagePool& pool, size_t size);
@@ -39,7 +39,7 @@ class Buffer {
   void shrink_to(size_t size);
 
  private:
-  PagePool* pool_ = nullptr;  // Null if data_ is from the heap.
+  PagePool* pool_ = nullptr;
   std::byte* data_ = nullptr;
   size_t size_ = 0;
   size_t capacity_ = 0;

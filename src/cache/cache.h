@@ -16,7 +16,7 @@ namespace exactsplit {
 struct CacheOptions {
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;          // 0 disables spilling.
-  std::filesystem::path directory;  // Created at the first spill. The files in it have no names.
+  std::filesystem::path directory;  // Created when first needed. The spill file in it is unlinked.
 };
 
 struct CacheStatistics {
@@ -32,9 +32,10 @@ struct CacheStatistics {
 // The memory and disk budget of one worker, and the recomputable data that fills it. Jobs use it through a JobCache.
 //
 // To make room, the cache evicts, in this order:
-//   1. entries that no running job has used, least recently used first;
-//   2. entries of running jobs that hold more than an equal share, for a job that holds less;
-//   3. for an object or a reservation, buffers of running jobs, newest first.
+//   1. entries of finished jobs, least recently used first. Those that were used during a job that still runs may keep
+//      a quarter of the capacity, so a series of small jobs finds its entries while a large job fills the cache;
+//   2. entries of the running job that holds most, for a job that holds less;
+//   3. for an object or a reservation, the rest of 1, and then the buffers of running jobs, newest first.
 // Otherwise the new entry is not kept, so a job that cycles over 3x the capacity keeps a stable third. A referenced
 // entry is never evicted. Thread-safe. Must outlive everything that is obtained from it.
 class Cache {

@@ -1,0 +1,191 @@
+#include "cache/cache.h"
+
+#include <fmt/format.h>
+
+#include <future>
+#include <mutex>
+#include <unordered_map>
+
+#include "cache/disk_tier.h"
+#include "cache/entry_table.h"
+#include "cache/page_pool.h"
+
+namespace exactsplit {
+namespace {
+
+// The heap memory of one entry, without its key.
+constexpr uint64_t kEntryOverheadBytes = 384;
+
+}  // namespace
+
+struct Cache::Implementation {
+  explicit Implementation(const CacheOptions& options)
+      : memory_bytes(options.memory_bytes), page_pool(memory_bytes), memory(memory_bytes), disk(options, page_pool) {}
+
+  // Returns the buffer that the memory tier holds for `key`, or null if there is no room.
+  SharedBuffer keep_in_memory(uint64_t job_number, const std::string& key, const SharedBuffer& buffer) {
+    const SpaceRequest request{job_number, buffer->capacity() + key.size() + kEntryOverheadBytes};
+    return std::static_pointer_cast<const Buffer>(
+        memory.insert_entry(request, key, std::const_pointer_cast<Buffer>(buffer)));
+  }
+
+  // Objects and reservations are on the heap, so the pages of the buffers that they replace must leave the process.
+  void release_replaced_pages(uint64_t size_bytes) {
+    page_pool.release_free_pages(size_bytes, memory_bytes - std::min(memory_bytes, memory.get_used_bytes()));
+  }
+
+  void finish_creation(const std::string& key, std::promise<std::shared_ptr<void>>& promise,
+                       std::shared_ptr<void> object) {
+    const std::lock_guard lock(creation_mutex);
+    creations.erase(key);
+    promise.set_value(std::move(object));
+  }
+
+  const uint64_t memory_bytes;
+  PagePool page_pool;
+  EntryTable memory;
+  DiskTier disk;
+  std::mutex creation_mutex;
+  // The objects that are being created, by key. A failed creation yields null.
+  std::unordered_map<std::string, std::shared_future<std::shared_ptr<void>>> creations;
+  std::atomic<uint64_t> started_job_count = 0;
+  std::atomic<uint64_t> memory_hit_count = 0;
+  std::atomic<uint64_t> disk_hit_count = 0;
+  std::atomic<uint64_t> miss_count = 0;
+};
+
+Cache::Cache(const CacheOptions& options) : implementation_(std::make_unique<Implementation>(options)) {}
+
+Cache::~Cache() = default;
+
+CacheStatistics Cache::get_statistics() const {
+  const EntryTable& memory = implementation_->memory;
+  const EntryTable& disk = implementation_->disk.get_table();
+  return {.memory_bytes = memory.get_used_bytes(),
+          .reserved_bytes = memory.get_reserved_bytes(),
+          .disk_bytes = disk.get_used_bytes(),
+          .memory_hit_count = implementation_->memory_hit_count,
+          .disk_hit_count = implementation_->disk_hit_count,
+          .miss_count = implementation_->miss_count,
+          .eviction_count = memory.get_eviction_count() + disk.get_eviction_count()};
+}
+
+JobCache::JobCache(Cache& cache) : cache_(*cache.implementation_), job_number_(++cache_.started_job_count) {
+  cache_.memory.start_job(job_number_);
+  cache_.disk.get_table().start_job(job_number_);
+}
+
+JobCache::~JobCache() {
+  erase_entries_with_prefix({"", CacheScope::kJob});
+  cache_.memory.finish_job(job_number_);
+  cache_.disk.get_table().finish_job(job_number_);
+}
+
+Buffer JobCache::allocate_buffer(size_t size) { return {cache_.page_pool, size}; }
+
+SharedBuffer JobCache::insert_buffer(const CacheKey& key, Buffer buffer, SpillPolicy spill_policy) {
+  const std::string qualified_key = qualify_key(key);
+  SharedBuffer content = std::make_shared<Buffer>(std::move(buffer));
+  if (SharedBuffer kept = cache_.keep_in_memory(job_number_, qualified_key, content)) return kept;
+  if (spill_policy == SpillPolicy::kAllowed) cache_.disk.write_buffer(job_number_, qualified_key, content);
+  return content;
+}
+
+SharedBuffer JobCache::find_buffer(const CacheKey& key) {
+  const std::string qualified_key = qualify_key(key);
+  if (auto found = cache_.memory.find_entry(job_number_, qualified_key)) {
+    ++cache_.memory_hit_count;
+    return std::static_pointer_cast<const Buffer>(std::move(found));
+  }
+  SharedBuffer content = cache_.disk.read_buffer(job_number_, qualified_key);
+  ++(content ? cache_.disk_hit_count : cache_.miss_count);
+  if (!content) return nullptr;
+  SharedBuffer kept = cache_.keep_in_memory(job_number_, qualified_key, content);
+  return kept ? kept : content;
+}
+
+void JobCache::prefetch_buffer(const CacheKey& key) {
+  const std::string qualified_key = qualify_key(key);
+  if (!cache_.memory.find_entry(job_number_, qualified_key)) cache_.disk.prefetch_buffer(job_number_, qualified_key);
+}
+
+bool JobCache::contains_entry(const CacheKey& key) {
+  const std::string qualified_key = qualify_key(key);
+  return cache_.memory.find_entry(job_number_, qualified_key) ||
+         cache_.disk.get_table().find_entry(job_number_, qualified_key);
+}
+
+void JobCache::erase_entry(const CacheKey& key) {
+  const std::string qualified_key = qualify_key(key);
+  cache_.memory.erase_entry(qualified_key);
+  cache_.disk.get_table().erase_entry(qualified_key);
+}
+
+void JobCache::erase_entries_with_prefix(const CacheKey& prefix) {
+  const std::string qualified_prefix = qualify_key(prefix);
+  cache_.memory.erase_entries_with_prefix(qualified_prefix);
+  cache_.disk.get_table().erase_entries_with_prefix(qualified_prefix);
+}
+
+bool JobCache::can_keep_in_memory(uint64_t size_bytes) const {
+  // The additional page covers the key and overhead of one buffer.
+  return size_bytes <= cache_.memory_bytes &&
+         cache_.memory.can_make_room(
+             {job_number_, round_up_to_pages(size_bytes + Buffer::kPaddingBytes) + round_up_to_pages(1)});
+}
+
+bool JobCache::can_keep_on_disk(uint64_t size_bytes) const {
+  return cache_.disk.can_make_room({job_number_, size_bytes});
+}
+
+std::optional<Reservation> JobCache::try_reserve(uint64_t size_bytes) {
+  std::shared_ptr<void> charge = cache_.memory.reserve_space({job_number_, size_bytes, EntryPriority::kHigh});
+  if (!charge) return std::nullopt;
+  cache_.release_replaced_pages(size_bytes);
+  return Reservation(std::move(charge));
+}
+
+std::shared_ptr<void> JobCache::find_untyped(const CacheKey& key) {
+  std::shared_ptr<void> found = cache_.memory.find_entry(job_number_, qualify_key(key));
+  ++(found ? cache_.memory_hit_count : cache_.miss_count);
+  return found;
+}
+
+std::shared_ptr<void> JobCache::find_or_create_untyped(const CacheKey& key,
+                                                       const std::function<SizedObject<void>()>& create) {
+  const std::string qualified_key = qualify_key(key);
+  std::promise<std::shared_ptr<void>> promise;
+  while (true) {
+    std::unique_lock lock(cache_.creation_mutex);
+    if (auto found = find_untyped(key)) return found;
+    const auto [position, is_creator] = cache_.creations.try_emplace(qualified_key);
+    if (is_creator) {
+      position->second = promise.get_future();
+      break;
+    }
+    const auto creation = position->second;
+    lock.unlock();
+    if (creation.get()) return creation.get();
+  }
+
+  try {
+    auto [object, size_bytes] = create();
+    const SpaceRequest request{job_number_, size_bytes + qualified_key.size() + kEntryOverheadBytes,
+                               EntryPriority::kHigh};
+    if (auto kept = cache_.memory.insert_entry(request, qualified_key, object)) {
+      object = std::move(kept);
+      cache_.release_replaced_pages(size_bytes);
+    }
+    cache_.finish_creation(qualified_key, promise, object);
+    return object;
+  } catch (...) {
+    cache_.finish_creation(qualified_key, promise, nullptr);
+    throw;
+  }
+}
+
+std::string JobCache::qualify_key(const CacheKey& key) const {
+  return fmt::format("{}/{}", key.scope == CacheScope::kJob ? job_number_ : 0, key.name);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <future>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "cache/cache.h"
+#include "cache/entry_table.h"
+#include "cache/spill_file.h"
+
+namespace exactsplit {
+
+// The buffers that are spilled to disk. Queued writes and prefetched buffers each occupy at most 1/32 of
+// options.memory_bytes, or one buffer. The I/O threads start at the first write. Thread-safe.
+class DiskTier {
+ public:
+  // `page_pool` must outlive the tier.
+  DiskTier(const CacheOptions& options, PagePool& page_pool);
+  ~DiskTier();
+
+  [[nodiscard]] EntryTable& get_table() { return table_; }
+
+  [[nodiscard]] bool can_make_room(const SpaceRequest& request);
+
+  // Queues the write if there is room on disk. The buffer can be read at once.
+  void write_buffer(uint64_t job_number, const std::string& key, const SharedBuffer& buffer);
+
+  // Returns null if `key` is absent. Also returns null, and erases the entry, if it was not written or is corrupt.
+  SharedBuffer read_buffer(uint64_t job_number, const std::string& key);
+
+  void prefetch_buffer(uint64_t job_number, const std::string& key);
+
+ private:
+  class SpilledBuffer;
+  struct IoThreads;
+  struct Prefetch {
+    std::weak_ptr<SpilledBuffer> source;
+    uint64_t size_bytes = 0;
+    std::chrono::steady_clock::time_point expiry_time;
+    std::future<SharedBuffer> result;
+  };
+
+  // Limits the table to the space that the file system has. Returns false if spilling is disabled.
+  bool update_capacity();
+  std::future<SharedBuffer> take_prefetch(const std::shared_ptr<SpilledBuffer>& source);
+  std::list<Prefetch>::iterator find_prefetch(const std::shared_ptr<SpilledBuffer>& source);
+
+  const uint64_t max_disk_bytes_;
+  const uint64_t max_queue_bytes_;
+  PagePool& page_pool_;
+  SpillFile file_;
+  EntryTable table_{0};
+  std::mutex mutex_;
+  std::condition_variable write_finished_;
+  uint64_t queued_write_bytes_ = 0;
+  std::list<Prefetch> prefetches_;  // Newest first.
+  std::unique_ptr<IoThreads> io_threads_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,188 @@
+#include "cache/entry_table.h"
+
+#include <algorithm>
+#include <ranges>
+#include <unordered_set>
+#include <utility>
+
+namespace exactsplit {
+namespace {
+
+// Holds a value, and adds its size to a counter while it exists.
+class Charge {
+ public:
+  Charge(std::atomic<uint64_t>& counter, uint64_t size_bytes, std::shared_ptr<void> value)
+      : counter_(counter), size_bytes_(size_bytes), value_(std::move(value)) {
+    counter_ += size_bytes_;
+  }
+  Charge(const Charge&) = delete;
+  Charge& operator=(const Charge&) = delete;
+  ~Charge() {
+    value_.reset();
+    counter_ -= size_bytes_;
+  }
+
+ private:
+  std::atomic<uint64_t>& counter_;
+  uint64_t size_bytes_;
+  std::shared_ptr<void> value_;
+};
+
+}  // namespace
+
+// Collects unreferenced entries until their sizes sum to `required_bytes`.
+class EntryTable::VictimSelection {
+ public:
+  explicit VictimSelection(uint64_t required_bytes) : required_bytes_(required_bytes) {}
+
+  // Selects from `entries`, in order, until `max_bytes` is reached. Returns the bytes that it selected.
+  uint64_t select_entries(const std::list<Entry>& entries, uint64_t max_bytes) {
+    const uint64_t initial_bytes = selected_bytes_;
+    for (const Entry& entry : entries) {
+      if (is_complete() || selected_bytes_ - initial_bytes >= max_bytes) break;
+      if (entry.value.use_count() == 1 && victims_.insert(&entry).second) selected_bytes_ += entry.size_bytes;
+    }
+    return selected_bytes_ - initial_bytes;
+  }
+
+  uint64_t select_entries(const Owner& owner, uint64_t max_bytes) {
+    const uint64_t size_bytes = select_entries(owner.low_priority_entries, max_bytes);
+    return size_bytes + select_entries(owner.high_priority_entries, max_bytes - std::min(max_bytes, size_bytes));
+  }
+
+  [[nodiscard]] bool is_complete() const { return selected_bytes_ >= required_bytes_; }
+  [[nodiscard]] std::vector<const Entry*> get_victims() const { return {victims_.begin(), victims_.end()}; }
+
+ private:
+  uint64_t required_bytes_;
+  uint64_t selected_bytes_ = 0;
+  std::unordered_set<const Entry*> victims_;
+};
+
+void EntryTable::start_job(uint64_t job_number) {
+  const std::lock_guard lock(mutex_);
+  owners_by_job_number_.emplace(job_number, running_owners_.emplace(running_owners_.end()));
+}
+
+void EntryTable::finish_job(uint64_t job_number) {
+  const std::lock_guard lock(mutex_);
+  const OwnerIterator owner = owners_by_job_number_.at(job_number);
+  owner->is_finished = true;
+  owner->last_concurrent_job_number = owners_by_job_number_.rbegin()->first;
+  owners_by_job_number_.erase(job_number);
+  finished_owners_.splice(finished_owners_.end(), running_owners_, owner);
+  reduce_owner_size(owner, 0);
+}
+
+std::shared_ptr<void> EntryTable::find_entry(uint64_t job_number, const std::string& key) {
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_by_key_.find(key);
+  if (found == entries_by_key_.end()) return nullptr;
+  Entry& entry = *found->second;
+  if (entry.owner->is_finished) {
+    const OwnerIterator owner = owners_by_job_number_.at(job_number);
+    std::list<Entry>& entries = owner->get_entries(entry.priority);
+    entries.splice(entries.begin(), entry.owner->get_entries(entry.priority), found->second);
+    owner->size_bytes += entry.size_bytes;
+    reduce_owner_size(std::exchange(entry.owner, owner), entry.size_bytes);
+  }
+  return entry.value;
+}
+
+std::shared_ptr<void> EntryTable::insert_entry(const SpaceRequest& request, const std::string& key,
+                                               std::shared_ptr<void> value) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = entries_by_key_.find(key); found != entries_by_key_.end()) return found->second->value;
+  if (!make_room(request)) return nullptr;
+  void* address = value.get();
+  const auto charge = std::make_shared<Charge>(entry_bytes_, request.size_bytes, std::move(value));
+  const OwnerIterator owner = owners_by_job_number_.at(request.job_number);
+  std::list<Entry>& entries = owner->get_entries(request.priority);
+  entries.push_front({key, std::shared_ptr<void>(charge, address), request.size_bytes, request.priority, owner});
+  owner->size_bytes += request.size_bytes;
+  entries_by_key_.emplace(entries.front().key, entries.begin());
+  return entries.front().value;
+}
+
+std::shared_ptr<void> EntryTable::reserve_space(const SpaceRequest& request) {
+  const std::lock_guard lock(mutex_);
+  return make_room(request) ? std::make_shared<Charge>(reserved_bytes_, request.size_bytes, nullptr) : nullptr;
+}
+
+bool EntryTable::can_make_room(const SpaceRequest& request) const {
+  const std::lock_guard lock(mutex_);
+  return select_victims(request).has_value();
+}
+
+void EntryTable::erase_entry(const std::string& key) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = entries_by_key_.find(key); found != entries_by_key_.end()) remove_entry(found);
+}
+
+void EntryTable::erase_entries_with_prefix(const std::string& prefix) {
+  const std::lock_guard lock(mutex_);
+  auto position = entries_by_key_.lower_bound(prefix);
+  while (position != entries_by_key_.end() && position->first.starts_with(prefix)) position = remove_entry(position);
+}
+
+std::optional<std::vector<const EntryTable::Entry*>> EntryTable::select_victims(const SpaceRequest& request) const {
+  const uint64_t capacity_bytes = capacity_bytes_;
+  if (request.size_bytes > capacity_bytes) return std::nullopt;
+  VictimSelection selection(std::max(get_used_bytes() + request.size_bytes, capacity_bytes) - capacity_bytes);
+  if (selection.is_complete()) return selection.get_victims();
+
+  select_from_finished_jobs(selection, capacity_bytes / 4);
+
+  std::vector<const Owner*> owners;
+  for (const Owner& owner : running_owners_) owners.push_back(&owner);
+  std::ranges::sort(owners, std::greater{}, &Owner::size_bytes);
+  const uint64_t requester_bytes = owners_by_job_number_.at(request.job_number)->size_bytes + request.size_bytes;
+  for (const Owner* owner : owners) {
+    if (owner->size_bytes > requester_bytes) selection.select_entries(*owner, owner->size_bytes - requester_bytes);
+  }
+
+  if (request.priority == EntryPriority::kHigh) {
+    select_from_finished_jobs(selection, 0);
+    for (const Owner* owner : owners) selection.select_entries(owner->low_priority_entries, owner->size_bytes);
+  }
+  if (!selection.is_complete()) return std::nullopt;
+  return selection.get_victims();
+}
+
+void EntryTable::select_from_finished_jobs(VictimSelection& selection, uint64_t protected_bytes) const {
+  uint64_t remaining_bytes = 0;
+  for (const Owner& owner : finished_owners_) remaining_bytes += owner.size_bytes;
+  const uint64_t oldest_job_number = owners_by_job_number_.begin()->first;
+  for (const Owner& owner : finished_owners_) {
+    const uint64_t kept_bytes = owner.last_concurrent_job_number < oldest_job_number ? 0 : protected_bytes;
+    if (selection.is_complete() || remaining_bytes <= kept_bytes) return;
+    remaining_bytes -= selection.select_entries(owner, remaining_bytes - kept_bytes);
+  }
+}
+
+bool EntryTable::make_room(const SpaceRequest& request) {
+  const auto victims = select_victims(request);
+  if (!victims) return false;
+  for (const Entry* victim : *victims) remove_entry(entries_by_key_.find(victim->key));
+  eviction_count_ += victims->size();
+  return true;
+}
+
+EntryTable::EntryIndex::iterator EntryTable::remove_entry(EntryIndex::iterator position) {
+  const auto entry = position->second;
+  const OwnerIterator owner = entry->owner;
+  const uint64_t size_bytes = entry->size_bytes;
+  const auto next = entries_by_key_.erase(position);
+  owner->get_entries(entry->priority).erase(entry);
+  reduce_owner_size(owner, size_bytes);
+  return next;
+}
+
+void EntryTable::reduce_owner_size(OwnerIterator owner, uint64_t size_bytes) {
+  owner->size_bytes -= size_bytes;
+  if (owner->is_finished && owner->low_priority_entries.empty() && owner->high_priority_entries.empty()) {
+    finished_owners_.erase(owner);
+  }
+}
+
+}  // namespace exactsplit

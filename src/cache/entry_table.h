@@ -1,0 +1,99 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace exactsplit {
+
+enum class EntryPriority { kLow, kHigh };
+
+// A job's request for space. Job numbers increase in the order in which the jobs start.
+struct SpaceRequest {
+  uint64_t job_number = 0;
+  uint64_t size_bytes = 0;
+  EntryPriority priority = EntryPriority::kLow;
+};
+
+// The entries of one cache tier, under the eviction policy that cache/cache.h describes. A value is charged until it is
+// erased and the last pointer that the table returned for it is destroyed. Thread-safe. Values are destroyed under the
+// table's lock, so their destructors must not call it.
+class EntryTable {
+ public:
+  explicit EntryTable(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // All other methods take the number of a job that has started and not finished.
+  void start_job(uint64_t job_number);
+  void finish_job(uint64_t job_number);
+
+  // Returns the value of `key`, or null. An entry of a finished job is transferred to job `job_number`.
+  std::shared_ptr<void> find_entry(uint64_t job_number, const std::string& key);
+
+  // Returns the existing value of `key`, or else inserts and returns `value`, or returns null if there is no room.
+  std::shared_ptr<void> insert_entry(const SpaceRequest& request, const std::string& key, std::shared_ptr<void> value);
+
+  // Returns a pointer that holds a charge without an entry, or null if there is no room.
+  std::shared_ptr<void> reserve_space(const SpaceRequest& request);
+
+  [[nodiscard]] bool can_make_room(const SpaceRequest& request) const;
+  void erase_entry(const std::string& key);
+  void erase_entries_with_prefix(const std::string& prefix);
+
+  // Takes effect at the next request.
+  void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  [[nodiscard]] uint64_t get_used_bytes() const { return entry_bytes_ + reserved_bytes_; }
+  [[nodiscard]] uint64_t get_reserved_bytes() const { return reserved_bytes_; }
+  [[nodiscard]] uint64_t get_eviction_count() const { return eviction_count_; }
+
+ private:
+  struct Entry;
+  class VictimSelection;
+
+  // The entries that are attributed to one job. Each list is in eviction order: newest first, so that a repeated scan
+  // finds a prefix of its entries and does not evict those that it is about to use.
+  struct Owner {
+    std::list<Entry> low_priority_entries;
+    std::list<Entry> high_priority_entries;
+    uint64_t size_bytes = 0;
+    bool is_finished = false;
+    uint64_t last_concurrent_job_number = 0;
+
+    std::list<Entry>& get_entries(EntryPriority priority) {
+      return priority == EntryPriority::kLow ? low_priority_entries : high_priority_entries;
+    }
+  };
+  using OwnerIterator = std::list<Owner>::iterator;
+
+  struct Entry {
+    std::string key;
+    std::shared_ptr<void> value;
+    uint64_t size_bytes = 0;
+    EntryPriority priority = EntryPriority::kLow;
+    OwnerIterator owner;
+  };
+  using EntryIndex = std::map<std::string_view, std::list<Entry>::iterator>;
+
+  [[nodiscard]] std::optional<std::vector<const Entry*>> select_victims(const SpaceRequest& request) const;
+  void select_from_finished_jobs(VictimSelection& selection, uint64_t protected_bytes) const;
+  bool make_room(const SpaceRequest& request);
+  EntryIndex::iterator remove_entry(EntryIndex::iterator position);
+  void reduce_owner_size(OwnerIterator owner, uint64_t size_bytes);
+
+  std::atomic<uint64_t> capacity_bytes_;
+  std::atomic<uint64_t> entry_bytes_ = 0;
+  std::atomic<uint64_t> reserved_bytes_ = 0;
+  std::atomic<uint64_t> eviction_count_ = 0;
+  mutable std::mutex mutex_;
+  std::list<Owner> running_owners_;
+  std::list<Owner> finished_owners_;  // In the order in which they finished. None is empty.
+  std::map<uint64_t, OwnerIterator> owners_by_job_number_;
+  EntryIndex entries_by_key_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,70 @@
+#include "cache/page_pool.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+#include <new>
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kHugePageBytes = uint64_t{2} << 20;
+constexpr uint64_t kMaxRegionBytes = uint64_t{64} << 20;
+
+uint64_t round_up(uint64_t size, uint64_t unit) { return (size + unit - 1) / unit * unit; }
+
+}  // namespace
+
+size_t round_up_to_pages(size_t size) {
+  static const auto page_bytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+  return round_up(size, page_bytes);
+}
+
+PagePool::PagePool(uint64_t budget_bytes) : max_fragment_bytes_(std::max(budget_bytes / 32, kHugePageBytes)) {}
+
+PagePool::~PagePool() { unmap_free_pages(0); }
+
+std::byte* PagePool::allocate_pages(size_t size) {
+  const std::lock_guard lock(mutex_);
+  auto address = free_extents_.take_best_fit(size);
+  if (!address) {
+    unmap_free_pages(max_fragment_bytes_);
+    map_region(round_up(std::max<uint64_t>(size, std::min(max_fragment_bytes_, kMaxRegionBytes)), kHugePageBytes));
+    address = free_extents_.take_best_fit(size);
+  }
+  return std::bit_cast<std::byte*>(*address);
+}
+
+void PagePool::free_pages(std::byte* data, size_t size) {
+  const auto address = reinterpret_cast<uintptr_t>(data);
+  const std::lock_guard lock(mutex_);
+  free_extents_.add_extent({address, address + size});
+}
+
+void PagePool::release_free_pages(uint64_t size, uint64_t kept_bytes) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t free_bytes = free_extents_.get_total_size();
+  unmap_free_pages(std::max(kept_bytes, free_bytes - std::min(size, free_bytes)));
+}
+
+void PagePool::map_region(size_t size) {
+  void* region = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (region == MAP_FAILED) throw std::bad_alloc();
+  madvise(region, size, MADV_HUGEPAGE);
+  const auto address = reinterpret_cast<uintptr_t>(region);
+  free_extents_.add_extent({address, address + size});
+}
+
+void PagePool::unmap_free_pages(uint64_t kept_bytes) {
+  while (free_extents_.get_total_size() > kept_bytes) {
+    const Range extent =
+        free_extents_.take_longest_range(round_up_to_pages(free_extents_.get_total_size() - kept_bytes));
+    void* data = std::bit_cast<void*>(extent.begin);
+    // munmap fails if splitting the mapping would exceed vm.max_map_count.
+    if (munmap(data, extent.size()) != 0) madvise(data, extent.size(), MADV_DONTNEED);
+  }
+}
+
+}  // namespace exactsplit

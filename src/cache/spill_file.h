@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <optional>
+
+#include "cache/free_extent_set.h"
+
+namespace exactsplit {
+
+// A sparse, unlinked file with mode 0600, so the kernel frees it however the process ends. It uses direct I/O where the
+// file system supports that, so addresses, offsets and sizes must be page-aligned. Thread-safe.
+class SpillFile {
+ public:
+  explicit SpillFile(std::filesystem::path directory);
+  ~SpillFile();
+
+  // Creates the file if needed. Returns by how many bytes it may grow while leaving headroom for the file system's
+  // other users, such as the store, or 0 if it cannot be created. Call it before the first allocate_extent.
+  uint64_t measure_available_bytes();
+
+  [[nodiscard]] std::optional<Range> allocate_extent(uint64_t size);
+
+  // Also returns the extent's blocks to the file system.
+  void free_extent(Range extent);
+
+  // Return whether all of `extent` was transferred.
+  [[nodiscard]] bool write_extent(Range extent, const std::byte* data) const;
+  [[nodiscard]] bool read_extent(Range extent, std::byte* data) const;
+
+ private:
+  bool open_file();
+
+  const std::filesystem::path directory_;
+  std::mutex mutex_;
+  int descriptor_ = -1;
+  bool has_logged_failure_ = false;
+  FreeExtentSet free_extents_;
+};
+
+}  // namespace exactsplit
