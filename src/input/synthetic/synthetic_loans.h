@@ -1,11 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "input/synthetic/synthetic_kernels.h"
 
 namespace exactsplit {
 
@@ -18,6 +19,9 @@ struct SyntheticParameters {
   uint32_t treatment_count = 8;
   uint64_t seed = 1;
 };
+
+// Throws kRefused unless there are at most 2^53 - 1 rows, 1 to 100,000 features and 2 to 64 treatments.
+void validate_synthetic_parameters(const SyntheticParameters& parameters);
 
 // Throws kRefused for another data set name, or an unknown, repeated, absent or out-of-range parameter.
 SyntheticParameters parse_synthetic_uri(std::string_view uri);
@@ -45,7 +49,7 @@ class SyntheticLoans {
   [[nodiscard]] uint32_t get_label_column() const { return parameters_.feature_count + 2; }
   [[nodiscard]] uint32_t get_treatment_column() const { return parameters_.feature_count + 3; }
 
-  // Sets values[i] to the value of row first_row + i. Needs no alignment or padding.
+  // Sets values[i] to the value of row first_row + i. Needs no alignment or padding. At most 2^32 values.
   void generate_column(uint32_t column_index, uint64_t first_row, std::span<float> values) const;
 
   // Sets values[i] to the value of row base_row + row_offsets[i]. The offsets may have any order.
@@ -53,9 +57,13 @@ class SyntheticLoans {
                      std::span<float> values) const;
 
  private:
+  void generate_rows(uint32_t column_index, const synthetic::RowBatch& rows) const;
+
   SyntheticParameters parameters_;
   std::vector<std::string> column_names_;
   std::vector<std::string> treatment_names_;
+  std::vector<synthetic::Distribution> features_;
+  synthetic::OutcomeModel outcome_model_;
 };
 
 }  // namespace exactsplit
