@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+namespace exactsplit {
+
+inline constexpr size_t kMaxBatchRows = 4096;
+
+// The values of 1 to kMaxBatchRows consecutive rows: float32 only where that is exact, NaN (of any sign and payload)
+// for a missing value, and never -0. The type may differ between the batches of one column. There is no padding.
+using NumericBatch = std::variant<std::span<const float>, std::span<const double>>;
+
+// `offset` is the index of the batch's first value among the requested rows. `batch` is valid only during the call.
+using NumericConsumer = std::function<void(uint64_t offset, NumericBatch batch)>;
+
+// Row i has the text texts[codes[i]]. The texts are distinct, trimmed, valid UTF-8 and in order of first occurrence,
+// and each one occurs. A missing value is the empty text.
+struct TextColumn {
+  std::vector<uint32_t> codes;
+  std::vector<std::string> texts;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/range_set.h"
+#include "common/task_runner.h"
+#include "input/column_values.h"
+#include "input/inventory.h"
+
+namespace exactsplit {
+
+class JobCache;
+struct Job;
+
+struct RowLocation {
+  std::string uri;
+  uint64_t row_index = 0;  // Counts the file's data rows from 0.
+};
+
+// One job's access to the rows of its inventory. Any column can be read by name, whether or not the job uses it.
+// Thread-safe. Every read checks the versions of its files before it returns, so discard the batches of a read that
+// throws. Errors of reads:
+//   kRefused: a changed, corrupt or truncated file, a missing or duplicate column, or an invalid value.
+//   kUnavailable: this worker cannot reach the file, or its local:// replica is absent or has other content.
+class Dataset {
+ public:
+  // Performs no I/O and keeps no reference to `job`. `cache` and `task_runner` must outlive the dataset.
+  Dataset(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
+          JobCache& cache, TaskRunner& task_runner);
+  ~Dataset();
+
+  [[nodiscard]] uint64_t get_row_count() const;
+  // The digest determines every value, so with a row range and a column name it is a sufficient cache key.
+  [[nodiscard]] const std::string& get_inventory_digest() const;
+
+  // Returns all rows except those of local:// files of which this worker has no replica. A process hashes each version
+  // of a file once, so the first call after a restart can take seconds. Later calls cost one stat for each file.
+  [[nodiscard]] RangeSet find_readable_rows() const;
+
+  [[nodiscard]] RowLocation locate_row(uint64_t row) const;
+  // Returns the URIs of the files that hold `rows`.
+  [[nodiscard]] std::vector<std::string> list_files(RowRange rows) const;
+
+  // Throws as a read of `rows` would if a file has changed or is unreachable. Costs one stat or HEAD request a file.
+  void check_versions(RowRange rows) const;
+
+  // Passes the values of `rows` to `consume` in row order, on the calling thread.
+  void read_numbers(const std::string& column_name, RowRange rows, const NumericConsumer& consume) const;
+
+  // Returns the texts of `rows`, of which there are fewer than 2^32.
+  [[nodiscard]] TextColumn read_texts(const std::string& column_name, RowRange rows) const;
+
+  // Returns whether gather_numbers is available, which is so for a single synthetic:// input.
+  [[nodiscard]] bool is_random_access() const;
+
+  // Sets values[i] to the value of row base_row + row_offsets[i]. The offsets may have any order. A call has an
+  // overhead of one hash lookup, so pass cache-sized pieces.
+  void gather_numbers(const std::string& column_name, uint64_t base_row, std::span<const uint32_t> row_offsets,
+                      std::span<float> values) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace exactsplit {
+
+// Returns the sorted URIs of the files that `paths` (input.paths) reach, without reading them. Directories and S3
+// prefixes are listed recursively, following links and skipping names that begin with "." or "_". A local:// path
+// yields this worker's files under `data_directory`, and none if the path is absent or `data_directory` is empty.
+// Errors:
+//   kRefused: an unknown scheme, a path that does not exist, a link cycle, or a file that is reached twice.
+//   kUnavailable: an I/O error or an S3 outage.
+std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
+                                          const std::filesystem::path& data_directory);
+
+}  // namespace exactsplit

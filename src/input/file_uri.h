@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace exactsplit {
+
+inline constexpr std::string_view kLocalScheme = "local://";
+inline constexpr std::string_view kS3Scheme = "s3://";
+
+inline bool is_local_uri(std::string_view uri) { return uri.starts_with(kLocalScheme); }
+
+enum class FileFormat { kParquet, kCsv, kGzipCsv, kSynthetic };
+
+// Names that end in .csv or .tsv, in any case and optionally followed by .gz, are CSV. Other files are Parquet.
+FileFormat get_file_format(std::string_view uri);
+
+// Returns the path of a local:// URI under `data_directory`, or else `uri` itself. Throws kRefused if a local:// URI
+// has a ".." component, and kUnavailable if it is given with an empty `data_directory`.
+std::filesystem::path resolve_file_path(const std::string& uri, const std::filesystem::path& data_directory);
+
+// A column that a Hive-style directory NAME=VALUE supplies to the files below it.
+struct PartitionColumn {
+  std::string name;
+  std::string text;  // Percent-decoded. Empty for __HIVE_DEFAULT_PARTITION__.
+};
+
+std::vector<PartitionColumn> parse_partition_columns(std::string_view uri);
+
+}  // namespace exactsplit

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace exactsplit {
+
+struct CsvDialect {
+  char delimiter = ',';
+  char decimal_separator = '.';
+
+  bool operator==(const CsvDialect&) const = default;
+};
+
+// A run of whole CSV records that is parsed independently of the others.
+struct CsvBlock {
+  uint64_t size_bytes = 0;
+  uint64_t row_count = 0;
+
+  bool operator==(const CsvBlock&) const = default;
+};
+
+// The row index of a CSV file. Offsets and sizes refer to the decompressed content.
+struct CsvLayout {
+  CsvDialect dialect;
+  uint64_t header_offset = 0;
+  uint64_t header_size = 0;
+  std::vector<CsvBlock> blocks;  // Contiguous, from the end of the header to the end of the content.
+
+  bool operator==(const CsvLayout&) const = default;
+};
+
+// One pinned file of an inventory.
+struct InputFile {
+  std::string uri;      // An absolute path, or an s3://, local:// or synthetic:// URI.
+  std::string version;  // Path: size, inode, mtime and ctime. s3://: the ETag. local://: the SHA-256 of the content.
+  uint64_t size_bytes = 0;
+  uint64_t row_count = 0;
+  std::optional<CsvLayout> csv;
+  std::vector<std::string> column_names;  // Only if row_count is 0, because no worker opens such a file.
+
+  bool operator==(const InputFile&) const = default;
+};
+
+// Conversions for nlohmann::json. from_json validates the document and throws kRefused.
+void to_json(nlohmann::json& document, const InputFile& file);
+void from_json(const nlohmann::json& document, InputFile& file);
+
+}  // namespace exactsplit
