@@ -43,7 +43,7 @@ class Store {
   // Returns the objects at any depth whose keys start with `prefix`, sorted by key.
   [[nodiscard]] virtual std::vector<StoreEntry> list(const std::string& prefix) = 0;
 
-  // Atomically creates or replaces an object, such as a lease. After a power loss it may be absent or older.
+  // Atomically creates or replaces an object, such as a lease. After a power loss it may be absent, older or corrupt.
   virtual void overwrite(const std::string& key, ByteView bytes) = 0;
 
   // Removes the object if it exists. A power loss may undo the removal.

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+
+#include "common/bytes.h"
+
+// Whole-file operations. All throw kUnavailable, naming the path and the system's error. Thread-safe.
+namespace exactsplit {
+
+struct FileOptions {
+  mode_t mode = 0666;      // Before the umask.
+  bool is_durable = true;  // Whether to fsync the file and its directory.
+};
+
+// Returns nothing if `path` does not exist.
+std::optional<Bytes> read_file(const std::filesystem::path& path);
+
+// Creates or replaces `path` atomically. Its directory must exist.
+void replace_file(const std::filesystem::path& path, ByteView bytes, const FileOptions& options = {});
+
+// Creates `path` atomically unless it exists, and returns whether it did. Its directory must exist, and is synced in
+// both cases.
+bool create_file_if_absent(const std::filesystem::path& path, ByteView bytes, const FileOptions& options = {});
+
+// Makes the directory entry of `path` durable.
+void sync_parent_directory(const std::filesystem::path& path);
+
+// Creates `directory` and its ancestors, and makes all their entries durable, whichever process created them.
+void create_directories_durably(const std::filesystem::path& directory);
+
+}  // namespace exactsplit

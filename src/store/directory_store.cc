@@ -1,0 +1,159 @@
+#include "store/directory_store.h"
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <set>
+
+#include "common/file.h"
+#include "common/hash.h"
+#include "store/object_format.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxCachedDirectoryCount = 4096;
+
+class DirectoryStore final : public Store {
+ public:
+  explicit DirectoryStore(const fs::path& root) : root_(fs::absolute(root)) {}
+
+  bool put_if_absent(const std::string& key, ByteView bytes) override {
+    if (!contains(key)) return create_file_if_absent(prepare_path(key), encode_object(bytes));
+    sync_parent_directory(get_path(key));
+    return false;
+  }
+
+  // A writer syncs the content and the ancestors before it links the file, so only the file's entry can be volatile.
+  std::optional<Bytes> get(const std::string& key) override {
+    std::optional<Bytes> object = read_object(key);
+    if (!object) return std::nullopt;
+    sync_parent_directory(get_path(key));
+    return decode_object(key, std::move(*object));
+  }
+
+  std::optional<Bytes> get_without_barrier(const std::string& key) override {
+    std::optional<Bytes> object = read_object(key);
+    // A power loss can keep the rename of `overwrite` and drop the content.
+    if (!object || object->empty()) return std::nullopt;
+    return decode_object(key, std::move(*object));
+  }
+
+  bool contains(const std::string& key) override {
+    std::error_code error;
+    const bool exists = fs::is_regular_file(get_path(key), error);
+    check_error(error, "stat", key);
+    return exists;
+  }
+
+  std::vector<StoreEntry> list(const std::string& prefix) override {
+    validate_key_prefix(prefix);
+    std::vector<StoreEntry> entries;
+    collect_entries(prefix.substr(0, prefix.rfind('/') + 1), prefix, entries);
+    std::ranges::sort(entries, {}, &StoreEntry::key);
+    // A directory scan can return a concurrently replaced file twice.
+    entries.erase(std::ranges::unique(entries, {}, &StoreEntry::key).begin(), entries.end());
+    return entries;
+  }
+
+  void overwrite(const std::string& key, ByteView bytes) override {
+    replace_file(prepare_path(key), encode_object(bytes), {.is_durable = false});
+  }
+
+  void remove(const std::string& key) override {
+    std::error_code error;
+    if (contains(key)) fs::remove(get_path(key), error);
+    check_error(error, "remove", key);
+  }
+
+  void check_put_if_absent() override {
+    const std::string key = "checks/" + encode_hex(generate_random_bytes(8));
+    const auto put = [&] { return create_file_if_absent(prepare_path(key), encode_object(""), {.is_durable = false}); };
+    const bool is_write_once = put() && !put();
+    remove(key);
+    if (!is_write_once) throw_refused("cannot use store \"{}\": link replaced an existing file", root_.string());
+  }
+
+ private:
+  [[nodiscard]] fs::path get_path(const std::string& key) const {
+    validate_key(key);
+    return root_ / key;
+  }
+
+  // Returns the path of `key`, after creating its directories durably.
+  fs::path prepare_path(const std::string& key) {
+    fs::path path = get_path(key);
+    if (!has_root_) {
+      create_directories_durably(root_);
+      has_root_ = true;
+    }
+    for (size_t end = key.find('/'); end != std::string::npos; end = key.find('/', end + 1)) {
+      prepare_directory(key.substr(0, end));
+    }
+    return path;
+  }
+
+  void prepare_directory(const std::string& directory_key) {
+    std::error_code error;
+    const bool is_created = fs::create_directory(root_ / directory_key, error);
+    check_error(error, "create directory", directory_key);
+    if (const std::lock_guard lock(mutex_); !is_created && durable_directories_.contains(directory_key)) return;
+    sync_parent_directory(root_ / directory_key);
+    const std::lock_guard lock(mutex_);
+    if (durable_directories_.size() >= kMaxCachedDirectoryCount) durable_directories_.clear();
+    durable_directories_.insert(directory_key);
+  }
+
+  [[nodiscard]] std::optional<Bytes> read_object(const std::string& key) const {
+    std::optional<Bytes> object = read_file(get_path(key));
+    if (!object) check_root();
+    return object;
+  }
+
+  // `directory_key` is empty or ends with '/'.
+  void collect_entries(const std::string& directory_key, const std::string& prefix,
+                       std::vector<StoreEntry>& entries) const {
+    std::error_code error;
+    for (fs::directory_iterator file(root_ / directory_key, error); !error && file != fs::directory_iterator();
+         file.increment(error)) {
+      const std::string name = file->path().filename();
+      const std::string key = directory_key + name;
+      if (name.starts_with('.') || !key.starts_with(prefix)) continue;
+      std::error_code file_error;
+      if (file->is_directory(file_error)) {
+        collect_entries(key + '/', prefix, entries);
+      } else if (const auto time = file->last_write_time(file_error); !file_error) {
+        entries.push_back({key, std::chrono::file_clock::to_sys(time)});
+      }
+      check_error(file_error, "stat", key);
+    }
+    check_error(error, "list", directory_key);
+  }
+
+  // Throws for any error but a missing file.
+  void check_error(const std::error_code& error, std::string_view operation, const std::string& key) const {
+    if (error == std::errc::no_such_file_or_directory) return check_root();
+    if (error)
+      throw_unavailable("cannot {} \"{}\" in store \"{}\": {}", operation, key, root_.string(), error.message());
+  }
+
+  void check_root() const {
+    std::error_code error;
+    if (has_root_ && !fs::is_directory(root_, error)) {
+      throw_unavailable("cannot access store \"{}\": the directory no longer exists", root_.string());
+    }
+  }
+
+  const fs::path root_;
+  std::atomic<bool> has_root_ = false;
+  std::mutex mutex_;
+  std::set<std::string> durable_directories_;  // The store never removes a directory.
+};
+
+}  // namespace
+
+std::unique_ptr<Store> open_directory_store(const fs::path& root) { return std::make_unique<DirectoryStore>(root); }
+
+}  // namespace exactsplit

@@ -1,0 +1,236 @@
+#include "store/s3_client.h"
+
+#include <aws/s3/model/DeleteObjectRequest.h>
+#include <aws/s3/model/GetObjectRequest.h>
+#include <aws/s3/model/HeadObjectRequest.h>
+#include <aws/s3/model/ListObjectsV2Request.h>
+#include <aws/s3/model/PutObjectRequest.h>
+
+#include <algorithm>
+#include <mutex>
+#include <random>
+#include <sstream>
+#include <thread>
+
+#include "common/hash.h"
+#include "store/s3_sdk.h"
+
+namespace exactsplit {
+namespace {
+
+namespace s3 = Aws::S3::Model;
+using Aws::Http::HttpResponseCode;
+using Aws::S3::S3Error;
+
+constexpr std::chrono::milliseconds kInitialBackoff{20};
+constexpr std::chrono::milliseconds kMaxBackoff{1000};
+constexpr const char* kWriterMetadataName = "exactsplit-writer";
+
+bool is_transient(const S3Error& error) {
+  const int status = static_cast<int>(error.GetResponseCode());
+  if (status == 501) return false;
+  // Below 300, the connection failed. 409 reports a concurrent conditional write.
+  return status < 300 || status >= 500 || status == 408 || status == 409 || status == 429 ||
+         error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT;
+}
+
+template <typename Outcome>
+bool has_error_status(const Outcome& outcome, HttpResponseCode status) {
+  return !outcome.IsSuccess() && outcome.GetError().GetResponseCode() == status;
+}
+
+template <typename Outcome>
+bool is_object_absent(const Outcome& outcome) {
+  return has_error_status(outcome, HttpResponseCode::NOT_FOUND) &&
+         outcome.GetError().GetErrorType() != Aws::S3::S3Errors::NO_SUCH_BUCKET;
+}
+
+template <typename Outcome>
+void check_outcome(const Outcome& outcome, std::string_view operation, const S3Location& location) {
+  if (outcome.IsSuccess()) return;
+  const S3Error& error = outcome.GetError();
+  const int status = static_cast<int>(error.GetResponseCode());
+  throw Error(is_transient(error) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
+              fmt::format("cannot {} \"s3://{}/{}\": {}{}{}", operation, location.bucket, location.key,
+                          status >= 300 ? fmt::format("HTTP status {}: ", status) : "", error.GetMessage(),
+                          status == 403 ? "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set "
+                                          "EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance credentials"
+                                        : ""));
+}
+
+template <typename Request>
+Request create_request(const S3Location& location) {
+  Request request;
+  request.SetBucket(location.bucket);
+  request.SetKey(location.key);
+  return request;
+}
+
+void read_body(std::istream& body, std::span<char> destination, const S3Location& location) {
+  body.read(destination.data(), std::ssize(destination));
+  if (body.gcount() == std::ssize(destination)) return;
+  throw_unavailable("cannot read \"s3://{}/{}\": received {} bytes, expected {}", location.bucket, location.key,
+                    body.gcount(), destination.size());
+}
+
+}  // namespace
+
+class S3Client::Implementation {
+ public:
+  explicit Implementation(S3Options options) : options_(std::move(options)) {}
+
+  // Calls `send_attempt(sdk_client)` with randomized exponential backoff, and returns the last outcome.
+  template <typename Function>
+  auto send_with_retries(const Function& send_attempt) {
+    std::call_once(initialization_flag_, [this] { sdk_client_ = create_sdk_client(options_); });
+    const auto deadline = std::chrono::steady_clock::now() + options_.timeout;
+    for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
+      auto outcome = send_attempt(*sdk_client_);
+      if (outcome.IsSuccess() || !is_transient(outcome.GetError()) ||
+          std::chrono::steady_clock::now() + backoff > deadline) {
+        return outcome;
+      }
+      std::random_device random_device;
+      std::this_thread::sleep_for(backoff * std::uniform_real_distribution(0.5, 1.0)(random_device));
+    }
+  }
+
+  std::optional<s3::HeadObjectResult> send_head(const S3Location& location) {
+    const auto request = create_request<s3::HeadObjectRequest>(location);
+    auto outcome = send_with_retries([&](auto& client) { return client.HeadObject(request); });
+    if (is_object_absent(outcome)) return std::nullopt;
+    check_outcome(outcome, "stat", location);
+    return outcome.GetResultWithOwnership();
+  }
+
+  // Returns the outcome and the number of attempts.
+  std::pair<s3::PutObjectOutcome, size_t> send_put(s3::PutObjectRequest request, ByteView bytes) {
+    size_t attempt_count = 0;
+    auto outcome = send_with_retries([&](auto& client) {
+      ++attempt_count;
+      request.SetBody(std::make_shared<std::stringstream>(Bytes(bytes)));
+      return client.PutObject(request);
+    });
+    return {std::move(outcome), attempt_count};
+  }
+
+  s3::GetObjectOutcome send_get(const s3::GetObjectRequest& request) {
+    return send_with_retries([&](auto& client) { return client.GetObject(request); });
+  }
+
+ private:
+  const S3Options options_;
+  std::once_flag initialization_flag_;
+  std::unique_ptr<Aws::S3::S3Client> sdk_client_;
+};
+
+S3Client::S3Client(S3Options options) : implementation_(std::make_unique<Implementation>(std::move(options))) {}
+
+S3Client::~S3Client() = default;
+
+std::vector<S3ObjectInfo> S3Client::list_objects(const S3Location& prefix) {
+  s3::ListObjectsV2Request request;
+  request.SetBucket(prefix.bucket);
+  request.SetPrefix(prefix.key);
+  std::vector<S3ObjectInfo> objects;
+  for (bool is_truncated = true; is_truncated;) {
+    const auto outcome =
+        implementation_->send_with_retries([&](auto& client) { return client.ListObjectsV2(request); });
+    check_outcome(outcome, "list", prefix);
+    for (const s3::Object& object : outcome.GetResult().GetContents()) {
+      objects.push_back({object.GetKey(), static_cast<uint64_t>(object.GetSize()), object.GetETag(),
+                         object.GetLastModified().UnderlyingTimestamp()});
+    }
+    is_truncated = outcome.GetResult().GetIsTruncated();
+    request.SetContinuationToken(outcome.GetResult().GetNextContinuationToken());
+  }
+  std::ranges::sort(objects, {}, &S3ObjectInfo::key);
+  return objects;
+}
+
+std::optional<S3ObjectInfo> S3Client::head_object(const S3Location& location) {
+  const auto result = implementation_->send_head(location);
+  if (!result) return std::nullopt;
+  return S3ObjectInfo{location.key, static_cast<uint64_t>(result->GetContentLength()), result->GetETag(),
+                      result->GetLastModified().UnderlyingTimestamp()};
+}
+
+std::optional<Bytes> S3Client::get_object(const S3Location& location) {
+  const auto outcome = implementation_->send_get(create_request<s3::GetObjectRequest>(location));
+  if (is_object_absent(outcome)) return std::nullopt;
+  check_outcome(outcome, "read", location);
+  Bytes bytes(outcome.GetResult().GetContentLength(), '\0');
+  read_body(outcome.GetResult().GetBody(), bytes, location);
+  return bytes;
+}
+
+bool S3Client::read_range(const S3Location& location, const std::string& etag, uint64_t offset,
+                          std::span<char> destination) {
+  if (destination.empty()) {  // HTTP has no empty range.
+    const auto object = head_object(location);
+    return object && object->etag == etag;
+  }
+  auto request = create_request<s3::GetObjectRequest>(location);
+  request.SetIfMatch(etag);
+  request.SetRange(fmt::format("bytes={}-{}", offset, offset + destination.size() - 1));
+  const auto outcome = implementation_->send_get(request);
+  // A server may check the range of a shorter replacement before its ETag.
+  if (is_object_absent(outcome) || has_error_status(outcome, HttpResponseCode::PRECONDITION_FAILED) ||
+      has_error_status(outcome, HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE)) {
+    return false;
+  }
+  check_outcome(outcome, "read", location);
+  if (outcome.GetResult().GetETag() != etag) return false;
+  if (outcome.GetResult().GetContentLength() != std::ssize(destination)) {
+    throw_refused("cannot read \"s3://{}/{}\" at offset={}: the server sent {} bytes, expected {}", location.bucket,
+                  location.key, offset, outcome.GetResult().GetContentLength(), destination.size());
+  }
+  read_body(outcome.GetResult().GetBody(), destination, location);
+  return true;
+}
+
+void S3Client::put_object(const S3Location& location, ByteView bytes) {
+  check_outcome(implementation_->send_put(create_request<s3::PutObjectRequest>(location), bytes).first, "write",
+                location);
+}
+
+bool S3Client::put_object_if_absent(const S3Location& location, ByteView bytes) {
+  const std::string writer_id = encode_hex(generate_random_bytes(16));
+  auto request = create_request<s3::PutObjectRequest>(location);
+  request.SetIfNoneMatch("*");
+  request.AddMetadata(kWriterMetadataName, writer_id);
+  const auto [outcome, attempt_count] = implementation_->send_put(std::move(request), bytes);
+  if (!has_error_status(outcome, HttpResponseCode::PRECONDITION_FAILED)) {
+    check_outcome(outcome, "write", location);
+    return true;
+  }
+  if (attempt_count == 1) return false;
+  // An earlier attempt may have created the object. Equal content would not prove that: writers can have equal bytes.
+  const auto existing_object = implementation_->send_head(location);
+  if (!existing_object) return false;
+  const auto writer = existing_object->GetMetadata().find(kWriterMetadataName);
+  return writer != existing_object->GetMetadata().end() && writer->second == writer_id;
+}
+
+void S3Client::delete_object(const S3Location& location) {
+  const auto request = create_request<s3::DeleteObjectRequest>(location);
+  const auto outcome = implementation_->send_with_retries([&](auto& client) { return client.DeleteObject(request); });
+  if (!is_object_absent(outcome)) check_outcome(outcome, "delete", location);
+}
+
+S3Client& get_s3_client() {
+  // Never destroyed: the SDK's static state may be destroyed first, and other threads may have requests in progress.
+  static auto* const client = new S3Client();
+  return *client;
+}
+
+S3Location parse_s3_uri(const std::string& uri) {
+  constexpr std::string_view kScheme = "s3://";
+  const size_t bucket_end = std::min(uri.find('/', kScheme.size()), uri.size());
+  if (!uri.starts_with(kScheme) || bucket_end == kScheme.size()) {
+    throw_refused("cannot parse S3 URI {:?}: expected s3://BUCKET[/KEY]", uri);
+  }
+  return {uri.substr(kScheme.size(), bucket_end - kScheme.size()), uri.substr(std::min(bucket_end + 1, uri.size()))};
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,93 @@
+#include "store/s3_sdk.h"
+
+#include <aws/core/Aws.h>
+#include <aws/core/auth/AWSCredentialsProviderChain.h>
+#include <aws/core/client/DefaultRetryStrategy.h>
+#include <aws/core/internal/AWSHttpResourceClient.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+#include <mutex>
+
+namespace exactsplit {
+namespace {
+
+constexpr std::chrono::milliseconds kMaxStallTime{10000};
+constexpr unsigned kMaxConnectionCount = 256;
+
+// Returns the first non-empty value, or an empty string.
+std::string get_first_variable(std::initializer_list<const char*> names) {
+  for (const char* name : names) {
+    const char* value = std::getenv(name);
+    if (value != nullptr && *value != '\0') return value;
+  }
+  return {};
+}
+
+bool allows_instance_credentials() { return get_first_variable({"EXACTSPLIT_INSTANCE_CREDENTIALS"}) == "1"; }
+
+// The default of the packaged libcurl is a path in the build environment.
+std::string find_ca_file() {
+  if (std::string path = get_first_variable({"AWS_CA_BUNDLE", "SSL_CERT_FILE"}); !path.empty()) return path;
+  for (const char* path : {"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt",
+                           "/etc/ssl/ca-bundle.pem", "/etc/ssl/cert.pem"}) {
+    if (::access(path, R_OK) == 0) return path;
+  }
+  return {};
+}
+
+// The providers of the default chain that send no request.
+class LocalCredentialsChain final : public Aws::Auth::AWSCredentialsProviderChain {
+ public:
+  LocalCredentialsChain() {
+    AddProvider(std::make_shared<Aws::Auth::EnvironmentAWSCredentialsProvider>());
+    AddProvider(std::make_shared<Aws::Auth::ProfileConfigFileAWSCredentialsProvider>());
+    AddProvider(std::make_shared<Aws::Auth::ProcessCredentialsProvider>());
+  }
+};
+
+void initialize_sdk() {
+  std::signal(SIGPIPE, SIG_IGN);
+  Aws::SDKOptions options;
+  if (allows_instance_credentials()) return Aws::InitAPI(options);
+  // Requests use libcurl. Only remote credential providers need the event loop threads and the TLS context.
+  options.ioOptions.clientBootstrap_create_fn = [] { return nullptr; };
+  options.ioOptions.tlsConnectionOptions_create_fn = [] { return nullptr; };
+  Aws::InitAPI(options);
+  Aws::Internal::CleanupEC2MetadataClient();
+}
+
+Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options) {
+  Aws::S3::S3ClientConfiguration configuration(
+      Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = !allows_instance_credentials()});
+  configuration.endpointOverride = options.endpoint_url.empty()
+                                       ? get_first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"})
+                                       : options.endpoint_url;
+  configuration.useVirtualAddressing = configuration.endpointOverride.empty();
+  configuration.caFile = find_ca_file();
+  configuration.maxConnections = kMaxConnectionCount;
+  configuration.connectTimeoutMs = configuration.requestTimeoutMs = std::min(options.timeout, kMaxStallTime).count();
+  configuration.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(0);
+  configuration.disableExpectHeader = true;
+  // Many S3-compatible servers reject trailing checksums.
+  configuration.checksumConfig.requestChecksumCalculation = Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
+  configuration.checksumConfig.responseChecksumValidation = Aws::Client::ResponseChecksumValidation::WHEN_REQUIRED;
+  return configuration;
+}
+
+std::shared_ptr<Aws::Auth::AWSCredentialsProvider> create_credentials_provider() {
+  if (allows_instance_credentials()) return std::make_shared<Aws::Auth::DefaultAWSCredentialsProviderChain>();
+  return std::make_shared<LocalCredentialsChain>();
+}
+
+}  // namespace
+
+std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options) {
+  static std::once_flag initialization_flag;
+  std::call_once(initialization_flag, initialize_sdk);
+  return std::make_unique<Aws::S3::S3Client>(create_credentials_provider(), nullptr, create_configuration(options));
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <aws/s3/S3Client.h>
+
+#include <memory>
+
+#include "store/s3_client.h"
+
+namespace exactsplit {
+
+// Returns an AWS SDK client that makes one attempt for each request. The first call initializes the SDK for the rest of
+// the process. Thread-safe.
+std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options);
+
+}  // namespace exactsplit

@@ -1,0 +1,18 @@
+#include "store/store.h"
+
+#include "store/directory_store.h"
+#include "store/s3_store.h"
+
+namespace exactsplit {
+
+std::unique_ptr<Store> open_store(const std::string& uri) {
+  constexpr std::string_view kFileScheme = "file://";
+  if (uri.starts_with("s3://")) return open_s3_store(get_s3_client(), parse_s3_uri(uri));
+  const std::string path = uri.starts_with(kFileScheme) ? uri.substr(kFileScheme.size()) : uri;
+  if (path.empty() || path.find("://") != std::string::npos) {
+    throw_refused("cannot open store {:?}: expected a directory, file://PATH or s3://BUCKET[/PREFIX]", uri);
+  }
+  return open_directory_store(path);
+}
+
+}  // namespace exactsplit
