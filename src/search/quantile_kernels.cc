@@ -1,0 +1,139 @@
+#include "search/quantile_kernels.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "search/quantile_keys.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/quantile_kernels.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace exactsplit::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// At most 8 lanes, so that a mask fits in one byte.
+using KeyTag = hn::CappedTag<int64_t, 8>;
+constexpr size_t kBlockSize = 64;
+
+template <typename Value>
+size_t copy_present_values(const Value* values, size_t value_count, Value* output) {
+  const hn::ScalableTag<Value> tag;
+  size_t index = 0;
+  size_t output_count = 0;
+  for (; index + hn::Lanes(tag) <= value_count; index += hn::Lanes(tag)) {
+    const auto vector = hn::LoadU(tag, values + index);
+    const auto is_present = hn::Not(hn::IsNaN(vector));
+    hn::StoreU(hn::Compress(vector, is_present), tag, output + output_count);
+    output_count += hn::CountTrue(tag, is_present);
+  }
+  for (; index < value_count; ++index) {
+    if (!std::isnan(values[index])) output[output_count++] = values[index];
+  }
+  return output_count;
+}
+
+// Returns the keys of the values minus kZeroKey.
+template <typename Value>
+HWY_INLINE hn::Vec<KeyTag> load_signed_keys(const Value* values) {
+  const hn::Rebind<double, KeyTag> double_tag;
+  hn::Vec<decltype(double_tag)> vector;
+  if constexpr (std::is_same_v<Value, float>) {
+    vector = hn::PromoteTo(double_tag, hn::LoadU(hn::Rebind<float, KeyTag>(), values));
+  } else {
+    vector = hn::LoadU(double_tag, values);
+  }
+  const auto magnitudes = hn::BitCast(KeyTag(), hn::Abs(vector));
+  return hn::IfNegativeThenElse(hn::BitCast(KeyTag(), vector), hn::Neg(magnitudes), magnitudes);
+}
+
+// Returns a word whose bit i, for i < pair_count <= kBlockSize, is set if values i and i + 1 differ under `key_mask`.
+template <typename Value>
+HWY_INLINE uint64_t compare_neighbors(const Value* values, size_t pair_count, uint64_t key_mask) {
+  const KeyTag tag;
+  const auto key_masks = hn::Set(tag, static_cast<int64_t>(key_mask));
+  uint64_t result = 0;
+  size_t index = 0;
+  for (; index + hn::Lanes(tag) <= pair_count; index += hn::Lanes(tag)) {
+    const auto differences = hn::Xor(load_signed_keys(values + index), load_signed_keys(values + index + 1));
+    uint8_t mask_bytes[8];
+    hn::StoreMaskBits(tag, hn::Ne(hn::And(differences, key_masks), hn::Zero(tag)), mask_bytes);
+    result |= uint64_t{mask_bytes[0]} << index;
+  }
+  for (; index < pair_count; ++index) {
+    const uint64_t difference = convert_to_key(values[index]) ^ convert_to_key(values[index + 1]);
+    result |= uint64_t{(difference & key_mask) != 0} << index;
+  }
+  return result;
+}
+
+template <typename Value>
+void append_run_ends(std::span<const Value> values, int shift, std::vector<uint32_t>& run_ends) {
+  for (size_t begin = 0; begin + 1 < values.size(); begin += kBlockSize) {
+    const size_t pair_count = std::min(kBlockSize, values.size() - 1 - begin);
+    for (uint64_t bits = compare_neighbors(&values[begin], pair_count, ~uint64_t{0} << shift); bits != 0;
+         bits &= bits - 1) {
+      run_ends.push_back(begin + 1 + std::countr_zero(bits));
+    }
+  }
+  if (!values.empty()) run_ends.push_back(values.size());
+}
+
+}  // namespace
+}  // namespace exactsplit::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace exactsplit {
+
+template <typename Value>
+size_t sort_present_values(std::span<const Value> values, std::span<Value> output) {
+  HWY_EXPORT_T(CopyTable, copy_present_values<Value>);
+  const size_t present_count = HWY_DYNAMIC_DISPATCH_T(CopyTable)(values.data(), values.size(), output.data());
+  hwy::VQSort(output.data(), present_count, hwy::SortAscending());
+  return present_count;
+}
+
+template <typename Value>
+void find_run_ends(std::span<const Value> sorted_values, int shift, std::vector<uint32_t>& run_ends) {
+  run_ends.clear();
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(append_run_ends<Value>)(sorted_values, shift, run_ends);
+}
+
+// The binary searches of a batch advance together, so that their cache misses overlap.
+template <typename Value>
+std::vector<uint32_t> count_values_up_to(std::span<const Value> sorted_values, std::span<const uint64_t> keys) {
+  constexpr size_t kBatchSize = 128;
+  std::vector<uint32_t> counts(keys.size());
+  auto batch_values = sorted_values.first(0);
+  for (size_t begin = 0; begin < keys.size(); begin += kBatchSize) {
+    const size_t end = std::min(keys.size(), begin + kBatchSize);
+    batch_values = {batch_values.end(), std::ranges::upper_bound(batch_values.end(), sorted_values.end(), keys[end - 1],
+                                                                 {}, convert_to_key)};
+    std::fill_n(&counts[begin], end - begin, batch_values.data() - sorted_values.data());
+    for (size_t candidate_count = batch_values.size() + 1; candidate_count > 1;) {
+      const auto step = static_cast<uint32_t>(candidate_count / 2);
+      for (size_t index = begin; index < end; ++index) {
+        counts[index] += step * uint32_t{convert_to_key(sorted_values[counts[index] + step - 1]) <= keys[index]};
+      }
+      candidate_count -= step;
+    }
+  }
+  return counts;
+}
+
+template size_t sort_present_values(std::span<const float>, std::span<float>);
+template size_t sort_present_values(std::span<const double>, std::span<double>);
+template void find_run_ends(std::span<const float>, int, std::vector<uint32_t>&);
+template void find_run_ends(std::span<const double>, int, std::vector<uint32_t>&);
+template std::vector<uint32_t> count_values_up_to(std::span<const float>, std::span<const uint64_t>);
+template std::vector<uint32_t> count_values_up_to(std::span<const double>, std::span<const uint64_t>);
+
+}  // namespace exactsplit
+#endif

@@ -1,0 +1,197 @@
+#include "search/quantile_search.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "search/quantile_decision.h"
+#include "search/quantile_histogram.h"
+#include "search/quantile_kernels.h"
+
+// A partial is the number of values, and for each interval the number of values between it and the previous interval,
+// followed by its KeyHistogram. So the owner derives all ranks from the partials, and decisions hold no counts.
+// The decision of a column without values is empty.
+namespace exactsplit {
+namespace {
+
+// Keeps rank * max_bins below 2^64.
+constexpr uint64_t kMaxValueCount = uint64_t{1} << 47;
+constexpr size_t kUnlimitedBucketCount = size_t{1} << 32;
+constexpr size_t kFirstRoundBucketsPerBin = 4;
+constexpr size_t kMinBucketsPerRound = 4096;
+constexpr size_t kBucketsPerBin = 32;
+
+// Sums partials one interval at a time, so its memory does not grow with the number of intervals.
+class PartialMerger {
+ public:
+  PartialMerger(std::span<const ByteView> partials, size_t max_bucket_count)
+      : readers_(partials.begin(), partials.end()),
+        histograms_(partials.size(), KeyHistogram(max_bucket_count)),
+        sum_(max_bucket_count) {}
+
+  uint64_t read_count() {
+    uint64_t count = 0;
+    for (ByteReader& reader : readers_) count += reader.read_varint();
+    return count;
+  }
+
+  // The result is valid until the next call.
+  const KeyHistogram& read_histogram(KeyInterval interval) {
+    size_t count = 0;
+    for (ByteReader& reader : readers_) {
+      histograms_[count].assign_encoded(interval, reader);
+      count += static_cast<size_t>(!histograms_[count].get_buckets().empty());
+    }
+    for (size_t stride = 1; stride < count; stride *= 2) {
+      for (size_t index = 0; index + stride < count; index += 2 * stride) {
+        sum_.assign_sum(histograms_[index], histograms_[index + stride]);
+        std::swap(sum_, histograms_[index]);
+      }
+    }
+    return histograms_[0];
+  }
+
+ private:
+  std::vector<ByteReader> readers_;
+  std::vector<KeyHistogram> histograms_;
+  KeyHistogram sum_;
+};
+
+// Returns the smallest target rank ceil(j * value_count / max_bins) that is greater than `rank`.
+uint64_t find_next_target_rank(uint64_t rank, uint64_t value_count, uint64_t max_bins) {
+  return ((rank * max_bins / value_count + 1) * value_count + max_bins - 1) / max_bins;
+}
+
+// Returns the distinct keys of `sorted_values`, stopping after `max_count` of them.
+template <typename Value>
+std::vector<KeyInterval> list_distinct_keys(std::span<const Value> sorted_values, size_t max_count) {
+  std::vector<KeyInterval> keys;
+  for (auto position = sorted_values.begin(); position != sorted_values.end() && keys.size() < max_count;) {
+    const Value value = *position++;
+    keys.push_back({convert_to_key(value), 0});
+    if (position != sorted_values.end() && *position == value)
+      position = std::upper_bound(position, sorted_values.end(), value);
+  }
+  return keys;
+}
+
+}  // namespace
+
+QuantileSearch::QuantileSearch(uint32_t max_bins, bool is_single_round)
+    : max_bins_(max_bins), is_single_round_(is_single_round) {}
+
+template <typename Value>
+Bytes QuantileSearch::compute_partial(std::span<const Value> sorted_values) const {
+  std::vector<uint64_t> bounds;
+  bounds.reserve(2 * intervals_.size());
+  for (const KeyInterval& interval : intervals_) {
+    bounds.push_back(std::max<uint64_t>(interval.first_key, 1) - 1);  // No number has the key 0.
+    bounds.push_back(interval.get_last_key());
+  }
+  const std::vector<uint32_t> ranks = count_values_up_to(sorted_values, bounds);
+
+  ByteWriter writer;
+  writer.write_varint(sorted_values.size());
+  KeyHistogram histogram(get_max_bucket_count());
+  uint32_t end = 0;
+  for (size_t index = 0; index < intervals_.size(); ++index) {
+    const uint32_t begin = ranks[2 * index];
+    writer.write_varint(begin - end);
+    end = ranks[2 * index + 1];
+    histogram.assign_values(sorted_values.subspan(begin, end - begin));
+    histogram.encode_buckets(intervals_[index], writer);
+  }
+  return writer.take_bytes();
+}
+
+Bytes QuantileSearch::merge_partials(std::span<const ByteView> partials) const {
+  PartialMerger merger(partials, get_max_bucket_count());
+  ByteWriter writer;
+  writer.write_varint(merger.read_count());
+  for (const KeyInterval& interval : intervals_) {
+    writer.write_varint(merger.read_count());
+    merger.read_histogram(interval).encode_buckets(interval, writer);
+  }
+  return writer.take_bytes();
+}
+
+Bytes QuantileSearch::compute_decision(std::span<const ByteView> partials) const {
+  PartialMerger merger(partials, get_max_bucket_count());
+  const uint64_t value_count = merger.read_count();
+  if (value_count == 0 && is_first_round()) return {};
+  if (value_count == 0 || value_count > kMaxValueCount) {
+    throw_internal("cannot select quantiles: value_count={}, expected 1 to {}", value_count, kMaxValueCount);
+  }
+
+  std::vector<KeyInterval> children;
+  uint64_t rank = 0;
+  for (const KeyInterval& interval : intervals_) {
+    rank += merger.read_count();
+    const KeyHistogram& histogram = merger.read_histogram(interval);
+    uint64_t target_rank = find_next_target_rank(rank, value_count, max_bins_);
+    const bool selects_all =
+        is_first_round() && histogram.get_shift() == 0 && histogram.get_buckets().size() <= max_bins_;
+    const size_t previous_child_count = children.size();
+    for (const KeyHistogram::Bucket& bucket : histogram.get_buckets()) {
+      if (!selects_all && rank + bucket.cumulative_count < target_rank) continue;
+      children.push_back({bucket.first_key, histogram.get_shift()});
+      target_rank = find_next_target_rank(rank + bucket.cumulative_count, value_count, max_bins_);
+    }
+    if (children.size() == previous_child_count) {
+      throw_internal("cannot select quantiles: target_rank={} is not among the {} values after rank={}", target_rank,
+                     histogram.get_key_count(), rank);
+    }
+    rank += histogram.get_key_count();
+  }
+  return encode_subintervals(intervals_, children);
+}
+
+template <typename Value>
+Bytes QuantileSearch::compute_single_round_decision(std::span<const Value> sorted_values) const {
+  if (sorted_values.empty()) return {};
+  std::vector<KeyInterval> keys = list_distinct_keys(sorted_values, max_bins_ + 1);
+  if (keys.size() > max_bins_) {
+    keys.clear();
+    for (uint64_t rank = 0; rank < sorted_values.size();) {
+      rank = find_next_target_rank(rank, sorted_values.size(), max_bins_);
+      const uint64_t key = convert_to_key(sorted_values[rank - 1]);
+      if (keys.empty() || keys.back().first_key != key) keys.push_back({key, 0});
+    }
+  }
+  return encode_subintervals(intervals_, keys);
+}
+
+template Bytes QuantileSearch::compute_partial(std::span<const float>) const;
+template Bytes QuantileSearch::compute_partial(std::span<const double>) const;
+template Bytes QuantileSearch::compute_single_round_decision(std::span<const float>) const;
+template Bytes QuantileSearch::compute_single_round_decision(std::span<const double>) const;
+
+void QuantileSearch::apply_decision(ByteView decision) {
+  intervals_ =
+      decision.empty() && is_first_round() ? std::vector<KeyInterval>() : decode_subintervals(intervals_, decision);
+  const auto previous_count = std::ssize(found_values_);
+  for (const KeyInterval& interval : intervals_) {
+    if (interval.bit_count == 0) found_values_.push_back(convert_from_key(interval.first_key));
+  }
+  std::ranges::inplace_merge(found_values_, found_values_.begin() + previous_count);
+  std::erase_if(intervals_, [](const KeyInterval& interval) { return interval.bit_count == 0; });
+}
+
+uint64_t QuantileSearch::estimate_partial_bytes(uint64_t row_count) const {
+  const uint64_t bucket_count = std::min<uint64_t>(row_count, intervals_.size() * get_max_bucket_count());
+  return 4 * intervals_.size() + (is_first_round() ? 4 : 2) * bucket_count;
+}
+
+std::vector<double> QuantileSearch::take_edges() {
+  if (!found_values_.empty()) found_values_.pop_back();
+  found_values_.shrink_to_fit();
+  return std::move(found_values_);
+}
+
+size_t QuantileSearch::get_max_bucket_count() const {
+  if (is_single_round_) return kUnlimitedBucketCount;
+  if (is_first_round()) return std::max(kFirstRoundBucketsPerBin * max_bins_, kMinBucketsPerRound);
+  // The intervals share a constant number of buckets, so the last few finish in one round.
+  return std::max(kBucketsPerBin, std::max(kBucketsPerBin * max_bins_, kMinBucketsPerRound) / intervals_.size());
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,27 @@
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <tuple>
+
+#include "search/quantile_search.h"
+
+// The input is max_bins, followed for each round by a selector byte and a decision or two partials.
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using exactsplit::ByteView;
+  try {
+    exactsplit::ByteReader reader(ByteView(reinterpret_cast<const char*>(data), size));
+    exactsplit::QuantileSearch search(2 + reader.read_fixed<uint8_t>(), false);
+    while (!search.is_finished()) {
+      if (reader.read_fixed<uint8_t>() % 2 == 0) {
+        search.apply_decision(reader.read_string());
+      } else {
+        const std::array<ByteView, 2> partials{reader.read_string(), reader.read_string()};
+        std::ignore = search.merge_partials(partials);
+        search.apply_decision(search.compute_decision(partials));
+      }
+    }
+  } catch (const exactsplit::Error&) {
+    return 0;
+  }
+  return 0;
+}
