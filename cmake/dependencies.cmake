@@ -17,7 +17,7 @@ find_package(GTest CONFIG REQUIRED)
 find_package(benchmark CONFIG REQUIRED)
 
 add_library(exactsplit_httplib INTERFACE)
-target_compile_definitions(exactsplit_httplib INTERFACE CPPHTTPLIB_OPENSSL_SUPPORT)
+target_compile_definitions(exactsplit_httplib INTERFACE CPPHTTPLIB_OPENSSL_SUPPORT CPPHTTPLIB_EXPECT_100_THRESHOLD=0)
 target_link_libraries(exactsplit_httplib INTERFACE OpenSSL::SSL Threads::Threads anl)
 
 add_library(exactsplit_proto STATIC proto/protocol.proto)

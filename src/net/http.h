@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <map>
 #include <optional>
@@ -8,6 +9,9 @@
 #include "common/bytes.h"
 
 namespace exactsplit {
+
+// The server closes a connection that has no request for this long.
+constexpr std::chrono::seconds kHttpIdleTimeout{30};
 
 struct HttpRequest {
   std::string method = "GET";  // GET, POST, PUT or DELETE.
@@ -26,5 +30,15 @@ struct HttpResponse {
   // aborts the connection, so the client cannot mistake a truncated body for a complete one.
   std::function<std::optional<Bytes>()> read_chunk;
 };
+
+// Returns 400 (kRefused), 409 (kMismatch), 503 (kUnavailable) or 500 (kInternal).
+int get_error_status(ErrorKind kind);
+
+// Returns a response with the body {"error": MESSAGE, "kind": KIND}. KIND follows from `status`: "mismatch" (409),
+// "unavailable" (429, 502 to 504), "refused" (other 4xx) or "internal".
+HttpResponse create_error_response(int status, const std::string& message);
+
+// Unless the status is 2xx, throws the Error that `response` describes.
+void check_response(const HttpResponse& response);
 
 }  // namespace exactsplit

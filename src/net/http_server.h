@@ -13,8 +13,7 @@ namespace exactsplit {
 struct HttpRoute {
   std::string method;
   std::string pattern;  // A path in which a segment ":name" matches any segment. The first matching route is used.
-  // Runs on the connection's own thread, so it may block. An exception becomes {"error": MESSAGE} with status 400
-  // (kRefused), 409 (kMismatch), 503 (kUnavailable) or 500.
+  // Runs on the connection's own thread, so it may block. An exception becomes an error response.
   std::function<HttpResponse(const HttpRequest&)> handler;
   uint64_t max_body_size = uint64_t{16} << 20;
   bool requires_token = true;
@@ -27,7 +26,7 @@ struct HttpServerOptions {
 
 // An HTTP/1.1 server with one thread for each open connection. One port serves mutual TLS to any client and plain HTTP
 // to loopback clients. It checks "Authorization: Bearer TOKEN" (401), the route (404) and Content-Length (411, 413)
-// before it reads a body, and answers those with {"error": MESSAGE}. Not thread-safe.
+// before it reads a body, and answers those with create_error_response. Not thread-safe.
 class HttpServer {
  public:
   // Binds `listen_address` (HOST:PORT; port 0 selects a free one). Throws kUnavailable if it cannot be bound.

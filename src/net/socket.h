@@ -1,0 +1,36 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <chrono>
+#include <optional>
+#include <string>
+
+// Socket set-up that the transport and the HTTP server share.
+namespace exactsplit {
+
+using TcpSocket = asio::ip::tcp::socket;
+using TcpAcceptor = asio::ip::tcp::acceptor;
+
+// The pause after a failed accept, as when the process has no free file descriptor.
+constexpr std::chrono::milliseconds kAcceptRetryInterval{20};
+
+// Returns nothing if `host` needs name resolution. "localhost" is 127.0.0.1.
+std::optional<asio::ip::address> parse_ip_address(const std::string& host);
+
+bool is_loopback_ip_address(const asio::ip::address& ip_address);
+
+// Listens on HOST:PORT with the system's largest backlog. Throws kUnavailable on failure.
+TcpAcceptor open_acceptor(asio::io_context& context, const std::string& listen_address);
+
+// Returns whether the client of an accepted, readable socket starts a TLS handshake, and consumes nothing. Throws
+// kRefused for plaintext from a client that is not on loopback, or from any client if `requires_tls`.
+bool detect_tls_client(TcpSocket& socket, bool requires_tls);
+
+// Sets TCP_NODELAY, and makes the kernel reset the connection when the peer's host is silent for `send_timeout`.
+void configure_socket(TcpSocket& socket, std::chrono::milliseconds send_timeout);
+
+// Raises the soft limit on file descriptors to the hard limit.
+void raise_descriptor_limit();
+
+}  // namespace exactsplit
