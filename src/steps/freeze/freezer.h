@@ -2,9 +2,8 @@
 
 #include <functional>
 #include <memory>
-#include <span>
-#include <variant>
 
+#include "steps/freeze/shard_values.h"
 #include "steps/job_context.h"
 #include "steps/step.h"
 
@@ -12,11 +11,9 @@ namespace exactsplit {
 
 struct ManifestColumn;
 
-// The values of one numeric column for every row of a shard, filtered rows included. NaN is missing.
-using NumericValueSpan = std::variant<std::span<const float>, std::span<const double>>;
-
 // Called, concurrently and possibly repeatedly, when a column's final edges are known while its values are still in
 // memory, which happens if `shard` covers all rows. The callee can then bin the column without decoding it again.
+// `values` has one element for each row, filtered rows included.
 using FrozenColumnCallback = std::function<void(RowRange shard, const ManifestColumn& column, NumericValueSpan values)>;
 
 // The steps that compute the exact bin edges of the job's feature and score columns. A JobProgram runs them after its

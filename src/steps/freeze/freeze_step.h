@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "steps/freeze/column_freezer.h"
+
+namespace exactsplit {
+
+struct ActiveColumn {
+  uint32_t column_index = 0;  // In Job::columns. It is the key of the column's entry in the decision.
+  std::unique_ptr<ColumnFreezer> freezer;
+};
+
+// Returns the step that runs one round of each of `columns`, which must outlive it. It adds the tiles to `layout`.
+std::unique_ptr<Step> create_freeze_step(const JobContext& context, std::span<const ActiveColumn> columns,
+                                         StepLayout layout);
+
+// Returns the rows of one worker if they are spread evenly, and at least 1.
+uint64_t estimate_worker_row_count(const JobContext& context);
+
+}  // namespace exactsplit
