@@ -25,6 +25,12 @@ class Error : public std::runtime_error {
   ErrorKind kind_;
 };
 
+// Returns `exception` if it is an Error, or else a kInternal error with its message.
+inline Error convert_to_error(const std::exception& exception) {
+  const auto* error = dynamic_cast<const Error*>(&exception);
+  return error != nullptr ? *error : Error(ErrorKind::kInternal, exception.what());
+}
+
 template <typename... Arguments>
 [[noreturn]] void throw_internal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   throw Error(ErrorKind::kInternal, fmt::format(format, std::forward<Arguments>(arguments)...));

@@ -62,7 +62,10 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
   });
   const uint64_t seed = compute_checksum(survey_.job.inventory_digest());
   std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
-    return std::pair(unavailable_workers_.contains(worker.incarnation), compute_checksum(worker.api_address, seed));
+    // A worker that resumes a job must be a member, because it holds the checkpoints.
+    const bool holds_decisions = worker == state_.options.identity && state_.history.get_step_index() > 0;
+    return std::tuple(unavailable_workers_.contains(worker.incarnation), !holds_decisions,
+                      compute_checksum(worker.api_address, seed));
   });
   const size_t useful_count = compute_useful_worker_count(survey_.job);
   workers.resize(std::min(workers.size(), useful_count - std::min(useful_count, member_count)));

@@ -89,7 +89,7 @@ class JobEngine {
   [[nodiscard]] EngineStatistics get_statistics() const;
 
   // The transport's callbacks. `is_terminated` means that the peer's incarnation no longer listens at its address.
-  void handle_frame(const WorkerIdentity& sender, Bytes header, Bytes payload);
+  void handle_frame(const WorkerIdentity& sender, ByteView header, Bytes payload);
   void handle_connection_failure(const WorkerIdentity& peer, bool is_terminated);
 
  private:

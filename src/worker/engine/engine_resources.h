@@ -1,0 +1,21 @@
+#pragma once
+
+#include "cache/cache.h"
+#include "worker/engine/event_loop.h"
+#include "worker/engine/memory_budget.h"
+#include "worker/engine/task_pool.h"
+#include "worker/job_engine.h"
+
+namespace exactsplit {
+
+// What all jobs on one worker share. Members are in dependency order: running tasks use all that precede task_pool.
+struct EngineResources {
+  EngineOptions options;
+  EngineServices services;
+  MemoryBudget memory_budget{options.memory_limit, options.thread_count};
+  Cache cache{{memory_budget.get_cache_bytes(), options.disk_limit, options.cache_directory}};
+  EventLoop event_loop;
+  TaskPool task_pool{memory_budget.get_thread_count()};
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,59 @@
+#include "worker/engine/event_loop.h"
+
+#include "common/stopwatch.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr double kTickSeconds = 0.05;
+
+}  // namespace
+
+void EventLoop::start(std::function<void(double)> handle_tick) {
+  thread_ = std::thread([this, handle_tick = std::move(handle_tick)] { run_events(handle_tick); });
+}
+
+void EventLoop::post_event(std::function<void()> event) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_stopping_) return;
+    events_.push_back(std::move(event));
+  }
+  event_available_.notify_one();
+}
+
+void EventLoop::run_blocking(std::function<void()> call) {
+  blocking_calls_.push_back(
+      std::async(std::launch::async, [call = std::move(call)]() mutable { std::exchange(call, nullptr)(); }));
+}
+
+void EventLoop::stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  event_available_.notify_one();
+  thread_.join();
+  blocking_calls_.clear();
+}
+
+void EventLoop::run_events(const std::function<void(double)>& handle_tick) {
+  Stopwatch since_tick;
+  for (bool is_last_batch = false; !is_last_batch;) {
+    std::vector<std::function<void()>> events;
+    {
+      std::unique_lock lock(mutex_);
+      event_available_.wait_for(lock, std::chrono::duration<double>(kTickSeconds - since_tick.get_seconds()),
+                                [this] { return is_stopping_ || !events_.empty(); });
+      events.swap(events_);
+      is_last_batch = is_stopping_;
+    }
+    for (std::function<void()>& event : events) std::exchange(event, nullptr)();
+    if (since_tick.get_seconds() < kTickSeconds) continue;
+    handle_tick(since_tick.restart());
+    blocking_calls_.remove_if(
+        [](const auto& call) { return call.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+  }
+}
+
+}  // namespace exactsplit

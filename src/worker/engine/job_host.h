@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/participant.h"
+#include "worker/engine/run_report.h"
+#include "worker/engine/step_executor.h"
+
+namespace exactsplit {
+
+// Performs the actions of one job's Participant. All methods run on the event loop.
+class JobHost : public std::enable_shared_from_this<JobHost> {
+ public:
+  // `handle_update` is called after each update. It may discard the host, whose pending replies are then dropped.
+  JobHost(EngineResources& resources, const std::string& job_id, std::function<void(const JobHost&)> handle_update);
+  ~JobHost();
+
+  // Gives the participant an event, and performs the actions that follow from it.
+  void update_participant(const std::function<void(Participant&)>& event);
+
+  [[nodiscard]] const std::string& get_job_id() const { return loader_->get_job_id(); }
+  [[nodiscard]] Participant::Status get_status() const { return participant_.get_status(); }
+  // Returns nothing if this worker neither plans the job nor is a member.
+  [[nodiscard]] std::optional<JobProgress> get_progress() const;
+
+ private:
+  using Reply = std::function<void(Participant&)>;
+
+  // Returns a thread-safe function that runs a reply as an update, if the host still exists.
+  std::function<void(Reply)> create_reply_poster();
+  // Runs `call` on a blocking thread. Then runs the reply that it returns, or `handle_error`, as an update.
+  // `call` must not use the host.
+  void call_store(std::function<Reply(JobLoader&)> call, std::function<void(const Error&)> handle_error);
+  StepExecutor& get_executor();
+
+  void perform_action(SendMessage action);
+  void perform_action(const BeginEpoch& action);
+  void perform_action(const RequestAdmission& action);
+  void perform_action(const ReleaseAdmission& action);
+  void perform_action(const SurveyStore& action);
+  void perform_action(const StorePlan& action);
+  void perform_action(const StoreCheckpoints& action);
+  void perform_action(const RecordStatistics& action);
+  void perform_action(const StoreOutcome& action);
+
+  void handle_prepared_step(StepToken token, PreparedStep step);
+  void handle_task_error(StepToken token, const Error& error, RowRange shard);
+  // Logs `error`, and fails the job if it is a refusal or a repeated internal error. Returns whether a retry follows.
+  bool record_error(const Error& error);
+  [[nodiscard]] bool is_current(StepToken token) const;
+  [[nodiscard]] wire::MemberStatistics collect_statistics() const;
+
+  EngineResources& resources_;
+  std::function<void(const JobHost&)> handle_update_;
+  std::shared_ptr<JobLoader> loader_;
+  std::shared_ptr<StepExecutor> executor_;
+  Participant participant_;
+  std::optional<JobAdmission> admission_;
+
+  RangeSet unreadable_rows_;
+  Stopwatch since_read_failure_;
+  uint32_t internal_error_count_ = 0;
+  uint64_t failed_epoch_ = 0;
+  std::string last_error_;
+
+  RunReport report_;
+  StepLayout layout_;
+  uint64_t finished_tile_count_ = 0;
+  uint64_t bytes_sent_ = 0;
+  uint64_t messages_sent_ = 0;
+  double initial_cpu_seconds_ = measure_process().process_cpu_seconds();
+};
+
+}  // namespace exactsplit

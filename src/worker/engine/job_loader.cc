@@ -1,0 +1,127 @@
+#include "worker/engine/job_loader.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "input/dataset.h"
+#include "input/inventory.h"
+#include "worker/inventory_service.h"
+#include "worker/job_store.h"
+#include "worker/object_relay.h"
+#include "worker/worker_directory.h"
+
+namespace exactsplit {
+
+JobLoader::JobLoader(EngineResources& resources, std::string job_id)
+    : resources_(resources),
+      job_id_(std::move(job_id)),
+      recovery_store_(resources.services.store, job_id_),
+      cache_(resources.cache),
+      task_queue_(resources.task_pool) {}
+
+JobLoader::~JobLoader() = default;
+
+std::shared_ptr<const JobRecord> JobLoader::load_record(const Upstream& upstream) {
+  auto record = resources_.services.job_store.load_record(job_id_, upstream);
+  if (!record) throw_unavailable("cannot load job {}: the store has no record of it", job_id_);
+  return record;
+}
+
+std::shared_ptr<const Job> JobLoader::load_job(const Upstream& upstream) {
+  const auto record = load_record(upstream);
+  const std::lock_guard lock(mutex_);
+  if (!job_) job_ = std::make_shared<const Job>(parse_job(record->job_document));
+  return job_;
+}
+
+Dataset& JobLoader::load_dataset(const std::string& inventory_digest, const Upstream& upstream) {
+  const auto job = load_job(upstream);
+  const auto inventory = resources_.services.inventory_service.load_inventory(inventory_digest, upstream);
+  const std::lock_guard lock(mutex_);
+  if (!dataset_) {
+    dataset_ = std::make_unique<Dataset>(inventory, *job, resources_.options.data_directory, cache_, task_queue_);
+  }
+  return *dataset_;
+}
+
+JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
+  const std::optional<Slot> parent = plan.get_topology().get_decision_links(slot).parent;
+  const Upstream upstream = parent ? Upstream(plan.get_identity(*parent)) : std::nullopt;
+  const wire::Plan& content = plan.get_content();
+  const wire::Capacity& capacity = content.initial_capacity();
+  Dataset& dataset = load_dataset(content.job().inventory_digest(), upstream);
+  const auto record = load_record();
+  const auto job = load_job();
+  return {
+      .job_id = job_id_,
+      .kind = record->kind,
+      .parameters = record->parameters,
+      .job = job,
+      .manifest = job->manifest ? resources_.services.object_relay.load_manifest(*job->manifest, upstream) : nullptr,
+      .cluster = {content.initial_worker_count(), capacity.thread_count(), capacity.cache_bytes(),
+                  capacity.credit_bytes()},
+      .dataset = &dataset,
+      .cache = &cache_,
+      .store = &resources_.services.store,
+      .task_runner = &task_queue_};
+}
+
+wire::JobSummary JobLoader::summarize_job() {
+  const auto record = load_record();
+  const auto job = load_job();
+  InventoryService& inventories = resources_.services.inventory_service;
+  wire::JobSummary summary;
+  summary.set_inventory_digest(inventories.pin_inventory(*record, *job, task_queue_));
+  summary.set_row_count(inventories.load_inventory(summary.inventory_digest(), {})->row_count);
+  summary.set_column_count(job->columns.size());
+  summary.set_requested_worker_count(record->worker_count);
+  summary.set_has_local_input(
+      std::ranges::any_of(job->input.paths, [](const std::string& path) { return path.starts_with("local://"); }));
+  return summary;
+}
+
+Survey JobLoader::load_survey(const SurveyStore& request) {
+  // The three reads are independent, and each is a round trip to the store.
+  auto workers =
+      std::async(std::launch::async, [this] { return resources_.services.worker_directory.list_workers({}); });
+  auto outcome = std::async(std::launch::async, [this] { return resources_.services.job_store.load_outcome(job_id_); });
+  Survey survey{.latest_plan = recovery_store_.load_latest_plan()};
+  if (outcome.get()) return {.has_outcome = true};
+  survey.job = survey.latest_plan ? survey.latest_plan->get_content().job() : summarize_job();
+  survey.leased_workers = workers.get();
+  if (!survey.latest_plan) return survey;
+
+  const CrashHistory crashes = recovery_store_.load_crashes();
+  if (!crashes.repeated_rows.empty()) {
+    load_dataset(survey.job.inventory_digest());
+    throw_refused("cannot read {}: 2 workers crashed while reading them; rewrite or remove the files",
+                  describe_rows(crashes.repeated_rows));
+  }
+  survey.has_crashed_reader = crashes.has_crashed_reader;
+  const bool has_leased_member = std::ranges::any_of(survey.leased_workers, [&survey](const WorkerIdentity& worker) {
+    return survey.latest_plan->find_slot(worker.incarnation).has_value();
+  });
+  if (request.needs_checkpoints && !has_leased_member) {
+    survey.checkpoints = recovery_store_.load_checkpoints(*survey.latest_plan);
+  }
+  return survey;
+}
+
+std::string JobLoader::describe_rows(const RangeSet& rows) const {
+  constexpr size_t kMaxListedCount = 20;
+  const std::lock_guard lock(mutex_);
+  RangeSet listed_rows;
+  std::set<std::string> paths;
+  for (const RowRange& range : rows.get_ranges() | std::views::take(kMaxListedCount)) {
+    listed_rows.insert(range);
+    if (!dataset_) continue;
+    for (const std::string& path : dataset_->list_files(range)) paths.insert(path);
+  }
+  return fmt::format("{} rows, among them rows {} of the files {}", rows.size(), listed_rows.to_string(),
+                     paths | std::views::take(kMaxListedCount));
+}
+
+}  // namespace exactsplit

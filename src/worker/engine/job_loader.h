@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "model/job.h"
+#include "protocol/actions.h"
+#include "steps/job_context.h"
+#include "worker/engine/engine_resources.h"
+#include "worker/engine/recovery_store.h"
+#include "worker/job_record.h"
+
+namespace exactsplit {
+
+// Reads one job's stored objects, and owns what its tasks use. Methods that load block, and throw as the store does.
+// Thread-safe.
+class JobLoader {
+ public:
+  JobLoader(EngineResources& resources, std::string job_id);
+  ~JobLoader();
+
+  [[nodiscard]] const std::string& get_job_id() const { return job_id_; }
+  [[nodiscard]] const RecoveryStore& get_recovery_store() const { return recovery_store_; }
+  JobCache& get_cache() { return cache_; }
+  TaskQueue& get_task_queue() { return task_queue_; }
+
+  // `upstream` is the worker that relays stored objects to this one.
+  using Upstream = std::optional<WorkerIdentity>;
+  std::shared_ptr<const JobRecord> load_record(const Upstream& upstream = {});
+  Dataset& load_dataset(const std::string& inventory_digest, const Upstream& upstream = {});
+  JobContext load_context(const Plan& plan, Slot slot);
+
+  // Pins the inventory if the job has no plan. Throws kRefused if the same rows have crashed two readers.
+  Survey load_survey(const SurveyStore& request);
+
+  // Returns text such as "rows [0-99] of a.parquet". Does not block, and omits the files if no dataset is loaded.
+  [[nodiscard]] std::string describe_rows(const RangeSet& rows) const;
+
+ private:
+  std::shared_ptr<const Job> load_job(const Upstream& upstream = {});
+  wire::JobSummary summarize_job();
+
+  EngineResources& resources_;
+  std::string job_id_;
+  RecoveryStore recovery_store_;
+  JobCache cache_;
+  TaskQueue task_queue_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Job> job_;
+  std::unique_ptr<Dataset> dataset_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,61 @@
+#include "worker/engine/job_scanner.h"
+
+#include <algorithm>
+#include <condition_variable>
+
+#include "worker/engine/recovery_store.h"
+#include "worker/job_store.h"
+#include "worker/log.h"
+#include "worker/worker_directory.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr size_t kMaxScanIntervalSeconds = 120;
+
+}  // namespace
+
+JobScanner::JobScanner(EngineServices services, WorkerIdentity identity,
+                       std::function<void(const std::string&)> adopt_job)
+    : services_(services),
+      identity_(std::move(identity)),
+      adopt_job_(std::move(adopt_job)),
+      thread_([this](const std::stop_token& stop_token) { run_scans(stop_token); }) {}
+
+void JobScanner::run_scans(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  size_t idle_seconds = 0;
+  while (!stopped.wait_for(lock, stop_token, std::chrono::seconds(1), [&] { return stop_token.stop_requested(); })) {
+    try {
+      // The directory refreshes its listing by itself, and an old one is good enough to stagger the scans.
+      const std::vector<WorkerIdentity> workers = services_.worker_directory.list_workers(std::chrono::hours(1));
+      rank_ = std::ranges::find(workers, identity_) - workers.begin();
+      if (++idle_seconds <= std::min(rank_, kMaxScanIntervalSeconds)) continue;
+      idle_seconds = 0;
+      scan_jobs();
+    } catch (const std::exception& exception) {
+      log_debug("", "scan for unfinished jobs skipped: {}", exception.what());
+    }
+  }
+}
+
+void JobScanner::scan_jobs() {
+  const std::vector<std::string> job_ids = services_.job_store.list_unfinished_jobs();
+  const std::set<std::string> previous_job_ids = std::exchange(previous_job_ids_, {job_ids.begin(), job_ids.end()});
+  for (const std::string& job_id : job_ids) {
+    if (!previous_job_ids.contains(job_id)) continue;  // Most jobs end before the next scan.
+    const auto record = services_.job_store.load_record(job_id);
+    if (!record) continue;
+    const auto workers = services_.worker_directory.list_workers(std::chrono::seconds(1 + rank_ * rank_));
+    const PlanPointer plan = RecoveryStore(services_.store, job_id).load_latest_plan();
+    const auto is_responsible = [&](const WorkerIdentity& worker) {
+      return plan ? plan->find_slot(worker.incarnation).has_value() : worker.incarnation == record->acceptor;
+    };
+    // A responsible worker may not know the job, if a put that seemed to fail took effect.
+    if (is_responsible(identity_) || std::ranges::none_of(workers, is_responsible)) adopt_job_(job_id);
+  }
+}
+
+}  // namespace exactsplit

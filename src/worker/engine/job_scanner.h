@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+#include <thread>
+
+#include "worker/job_engine.h"
+
+namespace exactsplit {
+
+// Looks in the store for unfinished jobs whose workers may all be gone. The first worker in address order scans every
+// second, and later ones less often, so the store's load grows only slowly with the cluster.
+class JobScanner {
+ public:
+  // `adopt_job` is called on the scanner's thread.
+  JobScanner(EngineServices services, WorkerIdentity identity, std::function<void(const std::string&)> adopt_job);
+
+ private:
+  void run_scans(const std::stop_token& stop_token);
+  void scan_jobs();
+
+  EngineServices services_;
+  WorkerIdentity identity_;
+  std::function<void(const std::string&)> adopt_job_;
+  size_t rank_ = 0;
+  std::set<std::string> previous_job_ids_;
+  std::jthread thread_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/actions.h"
+#include "store/store.h"
+
+namespace exactsplit {
+
+struct CrashHistory {
+  bool has_crashed_reader = false;
+  RangeSet repeated_rows;  // Rows that two or more workers were reading when they crashed.
+};
+
+// One job's plans, checkpoints and crash records. Methods block and throw as Store does. Thread-safe.
+class RecoveryStore {
+ public:
+  // `store` must outlive this object.
+  RecoveryStore(Store& store, const std::string& job_id);
+
+  // Returns null if the job has no plan.
+  [[nodiscard]] PlanPointer load_latest_plan() const;
+  // Returns the plan of `plan`'s epoch, which is another one if that was stored first.
+  [[nodiscard]] PlanPointer store_plan(const PlanPointer& plan) const;
+
+  // Returns the stored decisions from the first step up to the first gap.
+  [[nodiscard]] DecisionLog load_checkpoints(const Plan& plan) const;
+  void store_checkpoints(const Plan& plan, const DecisionLog& decisions) const;
+
+  [[nodiscard]] CrashHistory load_crashes() const;
+  void store_crash(Incarnation incarnation, RowRange rows) const;
+
+ private:
+  [[nodiscard]] std::string get_checkpoint_prefix(const Plan& plan) const;
+
+  Store& store_;
+  std::string prefix_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,84 @@
+#include "worker/engine/run_report.h"
+
+#include <algorithm>
+#include <ctime>
+#include <fstream>
+
+namespace exactsplit {
+
+void RunReport::begin_phase(const std::string& name) {
+  if (name != get_phase()) phases_.push_back({name, stopwatch_.get_seconds()});
+}
+
+void RunReport::record_plan(const PlanPointer& plan) {
+  plan_ = plan;
+  plans_.push_back({{"epoch", plan->get_epoch()},
+                    {"begin_seconds", stopwatch_.get_seconds()},
+                    {"phase", get_phase()},
+                    {"worker_count", plan->get_member_count()},
+                    {"reason", plan->get_content().reason()}});
+}
+
+void RunReport::record_statistics(const std::vector<wire::MemberStatistics>& members) {
+  std::vector<double> step_seconds;
+  for (const wire::MemberStatistics& member : members) {
+    wire::MemberStatistics& previous = workers_[plan_->get_member(member.slot()).api_address()];
+    step_seconds.push_back(std::max(0.0, member.task_seconds() - previous.task_seconds()));
+    previous = member;
+  }
+  std::ranges::sort(step_seconds);
+  phases_.back().median_task_seconds += step_seconds[step_seconds.size() / 2];
+  phases_.back().max_task_seconds += step_seconds.back();
+}
+
+nlohmann::json RunReport::build_document(double total_seconds) const {
+  nlohmann::json phases = nlohmann::json::array();
+  for (auto phase = phases_.begin(); phase != phases_.end(); ++phase) {
+    const double end_seconds = phase + 1 == phases_.end() ? stopwatch_.get_seconds() : phase[1].begin_seconds;
+    phases.push_back({{"name", phase->name},
+                      {"seconds", end_seconds - phase->begin_seconds},
+                      {"median_task_seconds", phase->median_task_seconds},
+                      {"max_task_seconds", phase->max_task_seconds}});
+  }
+  std::map<std::string, uint64_t> row_counts;
+  for (const wire::Member& member : (plan_ ? plan_->get_content() : wire::Plan::default_instance()).slots()) {
+    for (const wire::Range& range : member.rows()) row_counts[member.api_address()] += range.end() - range.begin();
+  }
+  nlohmann::json workers = nlohmann::json::array();
+  uint64_t bytes_sent = 0;
+  uint64_t peak_memory_bytes = 0;
+  for (const auto& [address, worker] : workers_) {
+    bytes_sent += worker.bytes_sent();
+    peak_memory_bytes = std::max(peak_memory_bytes, worker.peak_memory_bytes());
+    workers.push_back({{"address", address},
+                       {"row_count", row_counts[address]},
+                       {"bytes_sent", worker.bytes_sent()},
+                       {"messages_sent", worker.messages_sent()},
+                       {"peer_count", worker.peer_count()},
+                       {"peak_memory_bytes", worker.peak_memory_bytes()},
+                       {"task_seconds", worker.task_seconds()},
+                       {"process_cpu_seconds", worker.process_cpu_seconds()}});
+  }
+  return {{"worker_count", plan_ ? plan_->get_member_count() : 0},
+          {"epochs", plan_ ? plan_->get_epoch() : 0},
+          {"total_seconds", total_seconds},
+          {"bytes_sent", bytes_sent},
+          {"peak_memory_bytes", peak_memory_bytes},
+          {"phases", phases},
+          {"plans", plans_},
+          {"workers", workers}};
+}
+
+wire::MemberStatistics measure_process() {
+  wire::MemberStatistics statistics;
+  statistics.set_process_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  // getrusage would include the peak of the process that started this one.
+  std::ifstream status("/proc/self/status");
+  constexpr std::string_view kField = "VmHWM:";
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(kField)) statistics.set_peak_memory_bytes(std::stoull(line.substr(kField.size())) * 1024);
+  }
+  return statistics;
+}
+
+}  // namespace exactsplit

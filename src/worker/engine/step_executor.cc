@@ -1,0 +1,165 @@
+#include "worker/engine/step_executor.h"
+
+#include "common/stopwatch.h"
+#include "input/dataset.h"
+#include "worker/engine/crash_reporter.h"
+
+namespace exactsplit {
+namespace {
+
+// A tile's local partial sums are merged whenever there are this many, so memory does not grow with the shard count.
+constexpr size_t kLocalMergeCount = 8;
+
+std::vector<ByteView> list_views(const std::vector<Bytes>& partials) { return {partials.begin(), partials.end()}; }
+
+}  // namespace
+
+struct StepExecutor::TileAccumulator {
+  std::mutex mutex;
+  size_t pending_shard_count = 0;
+  std::vector<Bytes> partials;
+  double seconds = 0;
+};
+
+StepExecutor::StepExecutor(EngineResources& resources, std::shared_ptr<JobLoader> loader, ExecutorCallbacks callbacks)
+    : resources_(resources), loader_(std::move(loader)), callbacks_(std::move(callbacks)) {}
+
+template <typename Lock>
+std::function<void()> StepExecutor::guard_task(typename Lock::mutex_type& mutex, StepToken token, RowRange shard,
+                                               std::function<void()> work) {
+  return [self = shared_from_this(), generation = generation_.load(), &mutex, token, shard, work = std::move(work)] {
+    try {
+      const Lock lock(mutex);
+      if (generation == self->generation_) work();
+    } catch (const std::exception& exception) {
+      self->callbacks_.post_error(token, convert_to_error(exception), shard);
+    }
+  };
+}
+
+void StepExecutor::submit_task(StepToken token, const TileTask& task, RowRange shard, std::function<void()> work) {
+  auto timed_work = [this, work = std::move(work)] {
+    const Stopwatch stopwatch;
+    work();
+    task_seconds_ += stopwatch.get_seconds() / resources_.memory_budget.get_thread_count();
+  };
+  // Lower tiles run first, so a tile is merged and scored while its counts are still in the CPU's cache.
+  loader_->get_task_queue().submit_task(
+      uint64_t{task.tile_index} + 1,
+      guard_task<std::shared_lock<std::shared_mutex>>(step_mutex_, token, shard, std::move(timed_work)));
+}
+
+void StepExecutor::cancel_tasks() { ++generation_; }
+
+// Shards are cut from the beginning of each range, so giving up a range's last rows changes only its last shard.
+void StepExecutor::start_action(const BeginEpoch& action) {
+  epoch_ = action;
+  shards_.clear();
+  const uint64_t shard_rows = resources_.memory_budget.get_shard_rows();
+  for (const RowRange& range : action.plan->list_rows(action.slot)) {
+    for (uint64_t begin = range.begin; begin < range.end; begin += shard_rows) {
+      shards_.push_back({begin, std::min(range.end, begin + shard_rows)});
+    }
+  }
+}
+
+void StepExecutor::start_action(PrepareStep action) {
+  ++generation_;
+  const StepToken token = action.token;
+  resources_.event_loop.run_blocking(guard_task<std::lock_guard<std::mutex>>(
+      preparation_mutex_, token, {}, [this, token, epoch = epoch_, decisions = std::move(action.decisions)] {
+        callbacks_.post_prepared_step(token, prepare_step(epoch, decisions));
+      }));
+}
+
+PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions) {
+  if (!context_) context_ = loader_->load_context(*epoch.plan, epoch.slot);
+  if (!program_ || applied_decision_count_ < decisions.size()) advance_program(decisions);
+  if (!step_) return {};
+  return {step_->get_layout(), [step = step_.get()](ByteView candidate, ByteView incumbent) {
+            return step->is_better_entry(candidate, incumbent);
+          }};
+}
+
+// After an exception program_ is null, so the next call replays all decisions on a new program.
+void StepExecutor::advance_program(const DecisionLog& decisions) {
+  const std::lock_guard lock(step_mutex_);
+  std::unique_ptr<JobProgram> program = std::move(program_);
+  if (!program) {
+    applied_decision_count_ = 0;
+    program = create_program(*context_);
+    step_ = program->create_step();
+  }
+  for (; applied_decision_count_ < decisions.size(); ++applied_decision_count_) {
+    step_.reset();
+    program->apply_decision(decode_decision(*decisions[applied_decision_count_]));
+    step_ = program->create_step();
+  }
+  program_ = std::move(program);
+}
+
+void StepExecutor::start_action(const ComputeTile& action) {
+  if (shards_.empty()) {
+    callbacks_.post_reply([action](Participant& participant) {
+      participant.handle_tile_computed(action.token, action.task.tile_index, {}, 0);
+    });
+  }
+  const auto accumulator = std::make_shared<TileAccumulator>();
+  accumulator->pending_shard_count = shards_.size();
+  for (const RowRange& shard : shards_) {
+    submit_task(action.token, action.task, shard, [=, this] { compute_shard(action, shard, *accumulator); });
+  }
+}
+
+void StepExecutor::compute_shard(const ComputeTile& action, RowRange shard, TileAccumulator& accumulator) {
+  const Stopwatch stopwatch;
+  Bytes partial;
+  {
+    const ReadingScope scope(loader_->get_job_id(), shard);
+    // Once a step, so that cached bins do not hide a changed file.
+    if (action.task.tile_index == 0) context_->dataset->check_versions(shard);
+    partial = step_->compute_partial(action.task, shard);
+  }
+  std::unique_lock lock(accumulator.mutex);
+  accumulator.partials.push_back(std::move(partial));
+  if (accumulator.partials.size() >= kLocalMergeCount) {
+    const std::vector<Bytes> partials = std::exchange(accumulator.partials, {});
+    lock.unlock();
+    Bytes merged = step_->merge_partials(action.task, list_views(partials));
+    lock.lock();
+    accumulator.partials.push_back(std::move(merged));
+  }
+  accumulator.seconds += stopwatch.get_seconds() / resources_.memory_budget.get_thread_count();
+  if (--accumulator.pending_shard_count != 0) return;
+  callbacks_.post_reply([action, partials = std::move(accumulator.partials),
+                         seconds = accumulator.seconds](Participant& participant) mutable {
+    participant.handle_tile_computed(action.token, action.task.tile_index, std::move(partials), seconds);
+  });
+}
+
+void StepExecutor::start_action(MergeTile action) {
+  submit_task(action.token, action.task, {},
+              [this, token = action.token, task = action.task, partials = std::move(action.partials)] {
+                Bytes merged = step_->merge_partials(task, list_views(partials));
+                callbacks_.post_reply([token, task, merged = std::move(merged)](Participant& participant) mutable {
+                  participant.handle_tile_merged(token, task.tile_index, std::move(merged));
+                });
+              });
+}
+
+void StepExecutor::start_action(FinalizeTile action) {
+  submit_task(action.token, action.task, {},
+              [this, token = action.token, task = action.task, partials = std::move(action.partials)] {
+                callbacks_.post_reply(
+                    [token, task, result = step_->finalize_tile(task, list_views(partials))](Participant& participant) {
+                      participant.handle_tile_finalized(token, task.tile_index, result);
+                    });
+              });
+}
+
+JobOutput StepExecutor::build_output() {
+  const std::lock_guard lock(preparation_mutex_);
+  return program_->build_output();
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <shared_mutex>
+#include <vector>
+
+#include "protocol/participant.h"
+#include "worker/engine/job_loader.h"
+
+namespace exactsplit {
+
+// Receives the results of a StepExecutor's tasks, on the tasks' threads.
+struct ExecutorCallbacks {
+  std::function<void(std::function<void(Participant&)> reply)> post_reply;
+  std::function<void(StepToken token, PreparedStep step)> post_prepared_step;
+  // `shard` is empty unless the task read rows.
+  std::function<void(StepToken token, const Error& error, RowRange shard)> post_error;
+};
+
+// Runs the tasks that a Participant requests on the job's program. The start methods are called from one thread, and
+// return at once. Tasks of an earlier step or epoch are skipped. Running tasks keep the executor alive.
+class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
+ public:
+  StepExecutor(EngineResources& resources, std::shared_ptr<JobLoader> loader, ExecutorCallbacks callbacks);
+
+  void start_action(const BeginEpoch& action);
+  void start_action(PrepareStep action);
+  void start_action(const ComputeTile& action);
+  void start_action(MergeTile action);
+  void start_action(FinalizeTile action);
+  void cancel_tasks();
+
+  // Blocks. Call it after the last step was prepared.
+  JobOutput build_output();
+
+  // Returns the time of all tasks, divided by the thread count. Thread-safe.
+  [[nodiscard]] double get_task_seconds() const { return task_seconds_; }
+
+ private:
+  struct TileAccumulator;
+
+  // Returns a function that runs `work` under `mutex` unless it is outdated by then, and posts its error.
+  template <typename Lock>
+  std::function<void()> guard_task(typename Lock::mutex_type& mutex, StepToken token, RowRange shard,
+                                   std::function<void()> work);
+  void submit_task(StepToken token, const TileTask& task, RowRange shard, std::function<void()> work);
+  void compute_shard(const ComputeTile& action, RowRange shard, TileAccumulator& accumulator);
+  PreparedStep prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions);
+  void advance_program(const DecisionLog& decisions);
+
+  EngineResources& resources_;
+  std::shared_ptr<JobLoader> loader_;
+  ExecutorCallbacks callbacks_;
+  BeginEpoch epoch_;
+  std::vector<RowRange> shards_;
+  std::atomic<uint64_t> generation_ = 0;  // Increases whenever earlier tasks become outdated.
+  std::atomic<double> task_seconds_ = 0;
+
+  std::mutex preparation_mutex_;  // Held for every use of program_.
+  std::shared_mutex step_mutex_;  // Shared by tasks. Exclusive while the program advances.
+  std::optional<JobContext> context_;
+  std::unique_ptr<JobProgram> program_;
+  std::unique_ptr<Step> step_;
+  size_t applied_decision_count_ = 0;
+};
+
+}  // namespace exactsplit
