@@ -18,6 +18,8 @@ enable_testing()
 add_component(common nlohmann_json::nlohmann_json spdlog::spdlog OpenSSL::Crypto xxhash double-conversion gmpxx gmp mpfr)
 add_component(model exactsplit_common)
 add_component(histogram exactsplit_model hwy)
+target_compile_definitions(exactsplit_histogram PUBLIC HWY_COMPILE_ALL_ATTAINABLE)  # Adds the scalar target.
+target_link_libraries(histogram_benchmark PRIVATE zstd)
 add_component(search exactsplit_histogram hwy_contrib)
 add_component(protocol exactsplit_common exactsplit_proto)
 add_component(store exactsplit_common Arrow::arrow_shared aws-cpp-sdk-s3 aws-cpp-sdk-core aws-crt-cpp)

@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "common/range_set.h"
+#include "histogram/index_lists.h"
 #include "histogram/row_order.h"
 #include "histogram/row_partition.h"
 
@@ -14,13 +16,26 @@ namespace exactsplit {
 // "List order" is by class, then by index in `node_ids`, then by position. Immutable. Refers to none of its arguments.
 class RowLists {
  public:
-  // `node_ids` are distinct leaves of `partition`. Takes about 2 ns and at most 6 bytes for each listed position.
+  // `node_ids` are distinct leaves of `partition`. Takes about 6 bytes for each listed position.
   RowLists(const RowOrder& order, const RowPartition& partition, std::span<const uint32_t> node_ids);
 
-  [[nodiscard]] size_t get_position_count() const;
+  [[nodiscard]] size_t get_position_count() const { return class_ranges_.back().end; }
+  [[nodiscard]] size_t get_node_count() const { return node_count_; }
+  [[nodiscard]] uint32_t get_class_count() const { return class_ranges_.size(); }
+  // Returns whether one node holds all positions. List order is then position order.
+  [[nodiscard]] bool is_whole_shard() const { return class_lists_.empty(); }
+  // Returns the part of the list order that a class occupies.
+  [[nodiscard]] Range get_class_range(uint32_t class_index) const { return class_ranges_[class_index]; }
+  // Returns the positions of a class, as one list for each node. Requires !is_whole_shard().
+  [[nodiscard]] const IndexLists& get_class_lists(uint32_t class_index) const { return class_lists_[class_index]; }
   // Returns the shard's input row of each listed position, in list order.
   [[nodiscard]] std::vector<uint32_t> list_input_rows(const RowOrder& order) const;
   [[nodiscard]] size_t get_memory_size() const;
+
+ private:
+  size_t node_count_;
+  std::vector<Range> class_ranges_;
+  std::vector<IndexLists> class_lists_;
 };
 
 }  // namespace exactsplit

@@ -3,9 +3,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "common/range_set.h"
+#include "histogram/index_lists.h"
 
 namespace exactsplit {
 
@@ -18,17 +18,18 @@ class RowOrder {
   RowOrder(std::span<const uint8_t> row_classes, uint32_t class_count);
 
   // Returns the row at each position.
-  [[nodiscard]] std::span<const uint32_t> get_rows() const { return rows_; }
-  [[nodiscard]] size_t get_position_count() const { return rows_.size(); }
-  [[nodiscard]] uint32_t get_class_count() const { return static_cast<uint32_t>(class_offsets_.size() - 1); }
+  [[nodiscard]] std::span<const uint32_t> get_rows() const { return class_rows_.get_indices(); }
+  // Returns the same rows as one list for each class.
+  [[nodiscard]] const IndexLists& get_class_rows() const { return class_rows_; }
+  [[nodiscard]] size_t get_position_count() const { return get_rows().size(); }
+  [[nodiscard]] uint32_t get_class_count() const { return class_rows_.get_list_count(); }
   [[nodiscard]] Range get_class_positions(uint32_t class_index) const {
-    return {class_offsets_[class_index], class_offsets_[class_index + 1]};
+    return class_rows_.get_list_range(class_index);
   }
-  [[nodiscard]] size_t get_memory_size() const;
+  [[nodiscard]] size_t get_memory_size() const { return class_rows_.get_memory_size(); }
 
  private:
-  std::vector<uint32_t> rows_;
-  std::vector<uint32_t> class_offsets_;
+  IndexLists class_rows_;
 };
 
 }  // namespace exactsplit

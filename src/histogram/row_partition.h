@@ -37,6 +37,8 @@ class RowPartition {
   [[nodiscard]] size_t get_memory_size() const;
 
  private:
+  [[nodiscard]] Range get_leaf_range(uint32_t node_id) const;
+
   std::vector<uint32_t> positions_;
   mutable std::mutex mutex_;
   std::unordered_map<uint32_t, Range> leaf_ranges_;  // Indices of positions_, for non-empty leaves. Guarded by mutex_.

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "common/range_set.h"
+
+// Read access to bin columns. All functions are thread-safe.
+namespace exactsplit {
+
+// The bins of one column of a shard, by position, in memory that the caller owns.
+struct BinColumnView {
+  static constexpr uint32_t kUnpackedBitWidth = 16;
+
+  const std::byte* data = nullptr;  // An array of uint16_t at kUnpackedBitWidth, else whole blocks (bit_packing.h).
+  size_t position_count = 0;
+  uint32_t bin_count = 0;  // Every bin is below it.
+  uint32_t bit_width = 0;
+};
+
+inline BinColumnView view_unpacked_bins(std::span<const uint16_t> bins, uint32_t bin_count) {
+  return {std::as_bytes(bins).data(), bins.size(), bin_count, BinColumnView::kUnpackedBitWidth};
+}
+
+// Columns are processed in chunks that fit in the L1 cache. Chunk i starts at position i * kChunkPositionCount.
+inline constexpr size_t kChunkPositionCount = 8192;
+
+struct alignas(64) ChunkBuffer {
+  std::array<uint16_t, kChunkPositionCount> bins;
+};
+
+// Returns the bins of the non-empty `positions`, up to the end of the chunk in which they start. The result refers to
+// `buffer` or to the column.
+std::span<const uint16_t> read_chunk(const BinColumnView& column, Range positions, ChunkBuffer& buffer);
+
+// Calls `visit` with the bins of each consecutive part of `positions`, of at most one chunk.
+template <typename Visit>
+void visit_chunks(const BinColumnView& column, Range positions, Visit visit) {
+  ChunkBuffer buffer;
+  while (!positions.empty()) {
+    const std::span<const uint16_t> bins = read_chunk(column, positions, buffer);
+    visit(bins);
+    positions.begin += bins.size();
+  }
+}
+
+// Writes the bins of the bins.size() positions from `first_position`.
+void unpack_bins(const BinColumnView& column, size_t first_position, std::span<uint16_t> bins);
+
+// Writes the bin at positions[i] to bins[i].
+void gather_bins(const BinColumnView& column, std::span<const uint32_t> positions, std::span<uint16_t> bins);
+
+}  // namespace exactsplit

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "common/bytes.h"
+
+// A segment is the counts of one class of a histogram, and an encoded histogram is its segments in class order.
+// A segment starts with its row count as a varint, which selects the form of the rest:
+//   Bin list: the uint16 bin of each row, in any order.
+//   Packed:   for each block of 512 cells of the stride, the least count (varint), the bit width of the differences
+//             from it (1 byte), their packed low 32 bits, and their packed high bits (bit_packing.h).
+// The encoding is exchanged between workers of one release, and is never stored. All functions are thread-safe.
+// Count is uint32_t or uint64_t, and `counts` has one element for each cell of the stride.
+namespace exactsplit {
+
+// Returns whether a segment is a bin list. At the limit, both forms take about 2 bits a cell.
+constexpr bool is_bin_list(uint64_t row_count, size_t stride) { return row_count <= 32 + stride / 8; }
+
+inline void append_varint(uint64_t value, Bytes& output) {
+  if (value < 0x80) return output.push_back(static_cast<char>(value));
+  ByteWriter writer;
+  writer.write_varint(value);
+  output += writer.take_bytes();
+}
+
+// Appends elements of a bin list.
+inline void append_bins(std::span<const uint16_t> bins, Bytes& output) {
+  output.append(reinterpret_cast<const char*>(bins.data()), bins.size_bytes());
+}
+
+// Appends the segment of `counts`, whose sum is `row_count`.
+template <typename Count>
+void append_segment(std::span<const Count> counts, uint64_t row_count, Bytes& output);
+
+// Reads the part of a segment that follows its `row_count`, and adds it to `counts`. Throws kInternal if it is
+// malformed.
+template <typename Count>
+void add_segment(ByteReader& reader, uint64_t row_count, std::span<Count> counts);
+
+}  // namespace exactsplit

@@ -1,0 +1,55 @@
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "histogram/bin_column.h"
+#include "histogram/histogram_encoding.h"
+
+namespace exactsplit {
+namespace {
+
+template <typename Count>
+void decode_and_subtract(HistogramShape shape, ByteView encoded) {
+  std::vector<Count> counts(shape.get_cell_count());
+  const HistogramView<Count> view{shape, counts.data()};
+  decode_histograms(std::array{encoded}, view);
+  Bytes output;
+  encode_histogram(view, output);
+  subtract_histogram(encoded, view, view);
+}
+
+void unpack_column(uint32_t bin_count, ByteReader& reader) {
+  std::vector<uint16_t> bins(reader.read_fixed<uint16_t>());
+  const ByteView remaining = reader.get_remaining();
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(remaining));
+  const std::vector<std::byte> aligned_bytes(bytes.begin(), bytes.end());
+  unpack_bins(view_packed_bins(aligned_bytes, bins.size(), bin_count), 0, bins);
+}
+
+void run_decoder(ByteReader reader) {
+  const auto selector = reader.read_fixed<uint8_t>();
+  const HistogramShape shape{1U + selector / 4 % 2, 2U + reader.read_fixed<uint16_t>() % 65535};
+  Bytes output;
+  switch (selector % 4) {
+    case 0:
+      return decode_and_subtract<uint32_t>(shape, reader.get_remaining());
+    case 1:
+      return decode_and_subtract<uint64_t>(shape, reader.get_remaining());
+    case 2:
+      return merge_histograms(shape, std::array{reader.read_string(), reader.get_remaining()}, output);
+    default:
+      return unpack_column(shape.bin_count, reader);
+  }
+}
+
+}  // namespace
+}  // namespace exactsplit
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  try {
+    exactsplit::run_decoder(exactsplit::ByteReader({reinterpret_cast<const char*>(data), size}));
+  } catch (const exactsplit::Error&) {
+    return 0;
+  }
+  return 0;
+}

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <random>
+#include <span>
+#include <vector>
+
+#include "histogram/bin_column.h"
+
+namespace exactsplit {
+
+// Returns uneven classes. About one row in ten is filtered.
+inline std::vector<uint8_t> generate_classes(size_t row_count, uint32_t class_count, std::mt19937_64& random) {
+  std::vector<uint8_t> classes(row_count);
+  for (uint8_t& class_index : classes) {
+    class_index = random() % 10 == 0 ? 255 : std::min(random() % class_count, random() % class_count);
+  }
+  return classes;
+}
+
+// Returns uniform bins, except that `frequent_percent` of the rows are in the first, middle or last bin.
+inline std::vector<uint16_t> generate_bins(size_t row_count, uint32_t bin_count, std::mt19937_64& random,
+                                           uint32_t frequent_percent = 0) {
+  std::vector<uint16_t> bins(row_count);
+  for (uint16_t& bin : bins) {
+    bin = random() % 100 < frequent_percent ? random() % 4 % 3 * (bin_count - 1) / 2 : random() % bin_count;
+  }
+  return bins;
+}
+
+// A packed column in a buffer of exactly its size, so that a sanitizer detects reads past its end.
+struct PackedColumn {
+  PackedColumn(std::span<const uint16_t> row_bins, const RowOrder& order, uint32_t bin_count)
+      : bytes(get_bin_column_size(order.get_position_count(), bin_count)) {
+    bytes.resize(pack_bin_column(row_bins, order, bin_count, bytes));
+    bytes.shrink_to_fit();
+    view = view_packed_bins(bytes, order.get_position_count(), bin_count);
+  }
+
+  std::vector<std::byte> bytes;
+  BinColumnView view;
+};
+
+inline std::vector<uint16_t> select_bins(std::span<const uint16_t> bins, std::span<const uint32_t> indices) {
+  std::vector<uint16_t> selected(indices.size());
+  std::ranges::transform(indices, selected.begin(), [&](uint32_t index) { return bins[index]; });
+  return selected;
+}
+
+}  // namespace exactsplit
