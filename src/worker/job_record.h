@@ -42,6 +42,8 @@ struct Outcome {
 // Returns 24 hexadecimal digits: a function of `request_id`, or random if it is empty.
 std::string create_job_id(const std::string& request_id);
 
+bool is_job_id(std::string_view text);
+
 int64_t get_unix_time_ms();
 
 // Returns "succeeded", "refused", "cancelled" or "failed".

@@ -10,7 +10,4 @@ uint32_t get_default_thread_count();
 // Returns 75% of the machine's memory or of this process's cgroup limit, whichever is lower.
 uint64_t get_default_memory_limit();
 
-// Raises the soft limit on open file descriptors to the hard limit.
-void raise_descriptor_limit();
-
 }  // namespace exactsplit

@@ -25,11 +25,11 @@ struct WorkerOptions {
   uint32_t thread_count = 0;              // 0: get_default_thread_count().
   uint64_t memory_limit = 0;              // 0: get_default_memory_limit().
   std::optional<uint64_t> disk_limit;     // Default: half of the space available in cache_directory.
-  std::filesystem::path cache_directory;  // Empty: a temporary directory that is removed on exit.
+  std::filesystem::path cache_directory;  // Empty: $TMPDIR, or else /var/tmp.
   std::filesystem::path data_directory;   // Root of local:// paths, or empty.
   std::chrono::milliseconds failure_timeout{3000};
   uint32_t reduction_radix = 32;
-  // If not 0, the worker is temporary: it exits without draining on SIGTERM, and when this process has exited it
+  // If not 0, the worker is temporary: it exits without draining on SIGTERM, and when this parent has exited it
   // cancels the unfinished jobs of its pool and exits.
   pid_t parent_pid = 0;
   std::string log_level = "info";  // "debug", "info", "warning", "error" or "off".

@@ -1,10 +1,17 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "common/worker_identity.h"
+#include "worker/lease.h"
+#include "worker/periodic_task.h"
 
 namespace exactsplit {
 
@@ -30,11 +37,52 @@ class WorkerDirectory {
   // cluster: idle callers should scale `max_age` with get_worker_count(). Throws kUnavailable.
   std::vector<WorkerIdentity> list_workers(std::chrono::milliseconds max_age);
 
+  [[nodiscard]] const WorkerIdentity& get_identity() const { return identity_; }
+
   // Returns the number of workers in the last listing, at least 1. Does not block.
   [[nodiscard]] size_t get_worker_count() const;
 
-  // Excludes a terminated incarnation from all later results and removes its lease in the background. Does not block.
+  // Excludes a terminated incarnation from later results and removes its lease in the background. Does not block.
+  // If the worker is alive after all (a firewall can refuse connections), it reappears after 30 s.
   void remove_lease(const WorkerIdentity& identity);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  // These return the delay until their next call.
+  std::chrono::milliseconds renew_lease();
+  std::chrono::milliseconds maintain_leases();
+
+  void record_renewal(const Lease& lease);
+  [[nodiscard]] std::chrono::milliseconds get_outage_allowance() const;
+  [[nodiscard]] bool has_listing(Clock::time_point call_time, std::chrono::milliseconds max_age) const;
+  void refresh_listing();
+  // Moves the leases of terminated workers to listing_.obsolete_names. Requires mutex_.
+  void schedule_removals();
+
+  Store& store_;
+  const std::string key_prefix_;
+  const WorkerIdentity identity_;
+  std::atomic<size_t> worker_count_ = 1;
+  std::atomic<bool> holds_lease_ = false;
+
+  // Used by one thread at a time: the renewal thread while it runs.
+  std::chrono::milliseconds put_latency_{0};
+  std::set<std::string> own_keys_;
+
+  std::mutex listing_mutex_;                  // Held during a listing. Acquired before mutex_.
+  Clock::time_point next_idle_listing_time_;  // Used by the maintenance thread.
+
+  mutable std::mutex mutex_;  // Guards the members below. Never held during I/O.
+  LeaseListing listing_;
+  std::optional<Clock::time_point> listing_time_;
+  std::map<Incarnation, Clock::time_point> termination_times_;
+  std::optional<Clock::time_point> renewal_deadline_;
+  Clock::duration outage_duration_{0};
+  Clock::time_point outage_allowance_end_;
+
+  PeriodicTask renewal_task_;
+  PeriodicTask maintenance_task_;
 };
 
 }  // namespace exactsplit

@@ -1,0 +1,330 @@
+openapi: 3.1.0
+info:
+  title: exactsplit worker API
+  version: "1"
+  description: Every worker serves this API and answers for any job. Clients off loopback also need mutual TLS.
+security:
+  - token: []
+paths:
+  /v1/jobs:
+    post:
+      operationId: submit_job
+      summary: Validate a job and make it durable
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Submission"}
+      responses:
+        "201": {$ref: "#/components/responses/Status"}
+        "200": {$ref: "#/components/responses/Status", description: The request id was seen before}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: list_jobs
+      summary: List jobs, the newest first
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+      responses:
+        "200":
+          description: Statuses without progress
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  jobs: {type: array, items: {$ref: "#/components/schemas/Status"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}:
+    get:
+      operationId: get_status
+      summary: Return the status when the outcome is durable, or after wait_ms
+      parameters:
+        - $ref: "#/components/parameters/JobId"
+        - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/result:
+    get:
+      operationId: get_result
+      summary: Return the exact result bytes, such as the policy
+      parameters: [$ref: "#/components/parameters/JobId"]
+      responses:
+        "200": {$ref: "#/components/responses/Document"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/outcome:
+    get:
+      operationId: get_outcome
+      summary: Return the stored outcome without the result bytes
+      parameters: [$ref: "#/components/parameters/JobId"]
+      responses:
+        "200":
+          description: The outcome
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Outcome"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/report:
+    get:
+      operationId: get_report
+      summary: Return the run report
+      parameters: [$ref: "#/components/parameters/JobId"]
+      responses:
+        "200": {$ref: "#/components/responses/Document"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/cancel:
+    post:
+      operationId: cancel_job
+      summary: Cancel a job unless it has an outcome
+      parameters: [$ref: "#/components/parameters/JobId"]
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/manifests:
+    get:
+      operationId: list_manifests
+      summary: List the stored manifests
+      responses:
+        "200":
+          description: The manifests in order of digest
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  manifests:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        digest: {$ref: "#/components/schemas/Digest"}
+                        creation_time_ms: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: import_manifest
+      summary: Store an exported manifest
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object}
+      responses:
+        "200":
+          description: The manifest is durable
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  digest: {$ref: "#/components/schemas/Digest"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/manifests/{digest}:
+    get:
+      operationId: show_manifest
+      summary: Describe a manifest's columns without their edges
+      parameters: [$ref: "#/components/parameters/Digest"]
+      responses:
+        "200":
+          description: The summary
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ManifestSummary"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/manifests/{digest}/export:
+    get:
+      operationId: export_manifest
+      summary: Return a manifest with all edges
+      parameters: [$ref: "#/components/parameters/Digest"]
+      responses:
+        "200": {$ref: "#/components/responses/Document"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/inventories:
+    post:
+      operationId: create_inventory
+      summary: Store the file list of a job's input, with every worker's local:// files
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [job]
+              additionalProperties: false
+              properties:
+                job: {$ref: "#/components/schemas/Job"}
+      responses:
+        "200":
+          description: The inventory is durable
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/InventorySummary"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/inventories/{digest}:
+    get:
+      operationId: get_inventory
+      summary: Return a stored inventory
+      parameters: [$ref: "#/components/parameters/Digest"]
+      responses:
+        "200": {$ref: "#/components/responses/Document"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workers:
+    get:
+      operationId: list_workers
+      summary: List the workers with a fresh lease
+      responses:
+        "200":
+          description: The workers in order of address
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workers/self:
+    get:
+      operationId: describe_self
+      summary: Describe the worker that serves the request
+      responses:
+        "200":
+          description: The worker, with all optional properties
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Worker"}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: check_health
+      summary: Respond with 200, or with 503 while the worker drains
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Document"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: get_metrics
+      summary: Return this worker's metrics
+      responses:
+        "200":
+          description: Prometheus text format
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The token in the first line of the credentials file}
+  parameters:
+    JobId: {name: id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{24}$"}}
+    Digest: {name: digest, in: path, required: true, schema: {$ref: "#/components/schemas/Digest"}}
+  responses:
+    Status:
+      description: The job's status
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Status"}
+    Document:
+      description: A JSON document
+      content:
+        application/json:
+          schema: {type: object}
+    Error:
+      description: An error. Retry if the status is 503
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+  schemas:
+    Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Job: {type: object, description: A job file whose input paths are absolute or URIs}
+    Error:
+      type: object
+      required: [error, kind]
+      properties:
+        error: {type: string}
+        kind: {enum: [refused, unavailable, mismatch, internal]}
+    Submission:
+      type: object
+      required: [job]
+      additionalProperties: false
+      properties:
+        job: {$ref: "#/components/schemas/Job"}
+        kind: {type: string, default: train}
+        parameters: {type: object, default: {}}
+        request_id: {type: string, minLength: 1, maxLength: 256}
+        worker_count: {type: integer, minimum: 0, maximum: 65536, default: 0}
+    Status:
+      type: object
+      required: [id, kind, request_id, submission_time_ms, state]
+      properties:
+        id: {type: string}
+        kind: {type: string}
+        request_id: {type: string}
+        submission_time_ms: {type: integer}
+        state: {enum: [queued, running, waiting, succeeded, refused, cancelled, failed]}
+        progress: {$ref: "#/components/schemas/Progress"}
+        completion_time_ms: {type: integer}
+        result_digest: {$ref: "#/components/schemas/Digest"}
+        details: {type: object}
+        error: {type: string}
+    Progress:
+      type: object
+      required: [phase, detail, fraction, step_index, finished_tile_count, tile_count, epoch, worker_count, row_count]
+      properties:
+        phase: {type: string}
+        detail: {type: string}
+        fraction: {type: number}
+        step_index: {type: integer}
+        finished_tile_count: {type: integer}
+        tile_count: {type: integer}
+        epoch: {type: integer}
+        worker_count: {type: integer}
+        row_count: {type: integer}
+    Outcome:
+      type: object
+      required: [format, state, result_digest, error, details, job, inventory, release, report, completion_time_ms]
+      properties:
+        format: {const: 1}
+        state: {enum: [succeeded, refused, cancelled, failed]}
+        result_digest: {type: string}
+        error: {type: string}
+        details: {type: object}
+        job: {$ref: "#/components/schemas/Job"}
+        inventory: {type: string}
+        release: {type: string}
+        report: {type: object}
+        completion_time_ms: {type: integer}
+    ManifestSummary:
+      type: object
+      required: [digest, format, columns]
+      properties:
+        digest: {$ref: "#/components/schemas/Digest"}
+        format: {const: 1}
+        columns:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              kind: {enum: [numeric, categorical]}
+              edge_count: {type: integer}
+              sha256: {$ref: "#/components/schemas/Digest"}
+    InventorySummary:
+      type: object
+      required: [digest, file_count, row_count]
+      properties:
+        digest: {$ref: "#/components/schemas/Digest"}
+        file_count: {type: integer}
+        row_count: {type: integer}
+    Worker:
+      type: object
+      required: [address, peer_address, incarnation]
+      properties:
+        address: {type: string}
+        peer_address: {type: string}
+        incarnation: {type: string}
+        pid: {type: integer}
+        pool: {type: string}
+        release: {type: string}
+        thread_count: {type: integer}
+        memory_limit: {type: integer}
+        active_job_count: {type: integer}

@@ -1,0 +1,50 @@
+#include "worker/api/handler.h"
+
+#include <charconv>
+
+#include "common/canonical_json.h"
+#include "worker/log.h"
+#include "worker/not_found_error.h"
+
+namespace exactsplit {
+
+std::function<HttpResponse(const HttpRequest&)> bind_handler(ApiContext& context, Handler handler) {
+  return [&context, handler](const HttpRequest& request) {
+    try {
+      return handler(context, request);
+    } catch (const NotFoundError& error) {
+      // Without a path parameter, the request body cited the missing object.
+      return create_error_response(request.path_parameters.empty() ? 400 : 404, error.what());
+    } catch (const Error& error) {
+      if (error.get_kind() == ErrorKind::kInternal)
+        log_error({}, "{} {}: {}", request.method, request.path, error.what());
+      throw;
+    }
+  };
+}
+
+HttpResponse create_json_response(const nlohmann::json& document, int status) {
+  return {.status = status, .body = document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"};
+}
+
+uint64_t get_query_integer(const HttpRequest& request, const IntegerParameter& parameter) {
+  const auto position = request.query.find(parameter.name);
+  if (position == request.query.end()) return parameter.default_value;
+  const std::string& text = position->second;
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size() || value < parameter.minimum ||
+      value > parameter.maximum) {
+    throw_refused("invalid query parameter {}={}: expected an integer from {} to {}", parameter.name, quote_text(text),
+                  parameter.minimum, parameter.maximum);
+  }
+  return value;
+}
+
+void check_serving(const ApiContext& context) {
+  if (context.state != WorkerState::kServing) {
+    throw_unavailable("worker={} is shutting down; use another worker", context.options.identity.api_address);
+  }
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "worker/api/routes.h"
+
+namespace exactsplit {
+
+using Handler = HttpResponse (*)(ApiContext&, const HttpRequest&);
+
+// Returns a route handler that calls `handler`, and responds to NotFoundError with 404.
+std::function<HttpResponse(const HttpRequest&)> bind_handler(ApiContext& context, Handler handler);
+
+HttpResponse create_json_response(const nlohmann::json& document, int status = 200);
+
+struct IntegerParameter {
+  const char* name;
+  uint64_t default_value;
+  uint64_t minimum;
+  uint64_t maximum;
+};
+
+// Throws kRefused if the query parameter is present and is no integer within the range.
+uint64_t get_query_integer(const HttpRequest& request, const IntegerParameter& parameter);
+
+// Throws kUnavailable if the worker is shutting down.
+void check_serving(const ApiContext& context);
+
+}  // namespace exactsplit

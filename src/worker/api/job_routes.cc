@@ -1,0 +1,143 @@
+#include "model/job.h"
+#include "model/json_field.h"
+#include "steps/job_context.h"
+#include "worker/api/handler.h"
+#include "worker/api/job_status.h"
+#include "worker/inventory_service.h"
+#include "worker/io_task_runner.h"
+#include "worker/job_store.h"
+#include "worker/log.h"
+#include "worker/not_found_error.h"
+#include "worker/object_relay.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr size_t kMaxRequestIdSize = 256;
+constexpr uint64_t kMaxWorkerCount = 65536;
+constexpr IntegerParameter kWaitParameter{"wait_ms", 0, 0, 60000};
+constexpr IntegerParameter kLimitParameter{"limit", 100, 1, 10000};
+
+JobRecord parse_submission(ByteView body) {
+  const nlohmann::json document = parse_strict_json(body, "submission");
+  const JsonField submission(document, "submission");
+  submission.check_keys({"job", "kind", "parameters", "request_id", "worker_count"});
+  JobRecord record{.kind = "train"};
+  record.job_document = submission.get_member("job").get_json();
+  if (const auto kind = submission.find_member("kind")) record.kind = kind->get_string();
+  if (const auto parameters = submission.find_member("parameters")) {
+    if (!parameters->get_json().is_object()) parameters->throw_unexpected("an object");
+    record.parameters = parameters->get_json();
+  }
+  if (const auto request_id = submission.find_member("request_id")) {
+    record.request_id = request_id->get_string();
+    if (record.request_id.size() > kMaxRequestIdSize) {
+      request_id->throw_invalid(
+          fmt::format("expected at most {} bytes, found {}", kMaxRequestIdSize, record.request_id.size()));
+    }
+  }
+  if (const auto worker_count = submission.find_member("worker_count")) {
+    record.worker_count = worker_count->get_integer(0, kMaxWorkerCount);
+  }
+  record.id = create_job_id(record.request_id);
+  return record;
+}
+
+// Throws kRefused for every error that can be found without reading the input.
+void validate_submission(const EngineServices& services, const JobRecord& record) {
+  const Job job = parse_job(record.job_document);
+  const auto manifest = job.manifest ? services.object_relay.load_manifest(*job.manifest, std::nullopt) : nullptr;
+  validate_request(record.kind, record.parameters, job, manifest.get());
+  services.inventory_service.validate_input(job);
+}
+
+std::shared_ptr<const JobRecord> find_record(ApiContext& context, const std::string& job_id) {
+  auto record = context.services.job_store.load_record(job_id);
+  if (!record) throw NotFoundError(fmt::format("cannot find job_id={} in the store", job_id));
+  return record;
+}
+
+const std::string& get_job_id(const HttpRequest& request) { return request.path_parameters.at("job_id"); }
+
+std::shared_ptr<const Outcome> find_outcome(ApiContext& context, const HttpRequest& request) {
+  const auto record = find_record(context, get_job_id(request));
+  auto outcome = context.services.job_store.load_outcome(record->id);
+  if (!outcome) throw_unavailable("job_id={} has not finished; wait for its status to be final", record->id);
+  return outcome;
+}
+
+nlohmann::json describe_stored_job(ApiContext& context, const std::string& job_id) {
+  return describe_job(*find_record(context, job_id), context.services.job_store.load_outcome(job_id).get());
+}
+
+HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
+  check_serving(context);
+  JobRecord record = parse_submission(request.body);
+  record.acceptor = context.options.identity.incarnation;
+  record.submission_time_ms = get_unix_time_ms();
+  validate_submission(context.services, record);
+  if (context.services.job_store.submit_job(record)) {
+    ++context.accepted_job_count;
+    log_info(record.id, "accepted the job: kind={}", record.kind);
+    context.engine.start_job(record.id);
+    return create_json_response(describe_job(record, nullptr), 201);
+  }
+  // The client repeats a request when it got no response, so the first acceptor may have died before it made a plan.
+  if (!context.services.job_store.has_outcome(record.id) && context.engine.load_members(record.id).empty()) {
+    context.engine.start_job(record.id);
+  }
+  return create_json_response(describe_stored_job(context, record.id));
+}
+
+HttpResponse list_jobs(ApiContext& context, const HttpRequest& request) {
+  const auto job_ids = context.services.job_store.list_jobs(get_query_integer(request, kLimitParameter));
+  std::vector<nlohmann::json> jobs(job_ids.size());
+  IoTaskRunner().run_parallel(jobs.size(),
+                              [&](size_t index) { jobs[index] = describe_stored_job(context, job_ids[index]); });
+  return create_json_response({{"jobs", jobs}});
+}
+
+HttpResponse get_status(ApiContext& context, const HttpRequest& request) {
+  const std::chrono::milliseconds timeout(get_query_integer(request, kWaitParameter));
+  return create_json_response(wait_for_status(context, *find_record(context, get_job_id(request)), timeout));
+}
+
+HttpResponse get_result(ApiContext& context, const HttpRequest& request) {
+  const auto outcome = find_outcome(context, request);
+  if (outcome->state == OutcomeState::kSucceeded) return {.body = outcome->result};
+  return create_error_response(outcome->state == OutcomeState::kRefused ? 400 : 500, outcome->error);
+}
+
+HttpResponse get_outcome(ApiContext& context, const HttpRequest& request) {
+  return create_json_response(describe_outcome(*find_outcome(context, request)));
+}
+
+HttpResponse get_report(ApiContext& context, const HttpRequest& request) {
+  return create_json_response(find_outcome(context, request)->run_report);
+}
+
+HttpResponse post_cancellation(ApiContext& context, const HttpRequest& request) {
+  cancel_job(context, get_job_id(request), "a client cancelled the job");
+  return create_json_response(describe_stored_job(context, get_job_id(request)));
+}
+
+}  // namespace
+
+void cancel_job(ApiContext& context, const std::string& job_id, const std::string& reason) {
+  context.services.job_store.save_outcome(*find_record(context, job_id),
+                                          {.state = OutcomeState::kCancelled, .error = reason});
+  context.engine.stop_job(job_id);
+}
+
+void add_job_routes(HttpServer& server, ApiContext& context) {
+  server.add_route({"POST", "/v1/jobs", bind_handler(context, submit_job)});
+  server.add_route({"GET", "/v1/jobs", bind_handler(context, list_jobs)});
+  server.add_route({"GET", "/v1/jobs/:job_id", bind_handler(context, get_status)});
+  server.add_route({"GET", "/v1/jobs/:job_id/result", bind_handler(context, get_result)});
+  server.add_route({"GET", "/v1/jobs/:job_id/outcome", bind_handler(context, get_outcome)});
+  server.add_route({"GET", "/v1/jobs/:job_id/report", bind_handler(context, get_report)});
+  server.add_route({"POST", "/v1/jobs/:job_id/cancel", bind_handler(context, post_cancellation)});
+  add_progress_route(server, context);
+}
+
+}  // namespace exactsplit

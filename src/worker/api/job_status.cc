@@ -1,0 +1,150 @@
+#include "worker/api/job_status.h"
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "worker/api/handler.h"
+#include "worker/job_store.h"
+#include "worker/log.h"
+#include "worker/peer_client.h"
+#include "worker/worker_directory.h"
+
+namespace exactsplit {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, state, phase, detail, fraction, step_index, finished_tile_count,
+                                   tile_count, epoch, worker_count, row_count)
+
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
+
+const std::string kProgressRoutePrefix = "/internal/progress/";
+// The store is read at least this often, because the watched worker may be cut off from the one that saves.
+constexpr milliseconds kOutcomeCheckInterval{1000};
+// Bounds of the exponential backoff while no worker reports progress.
+constexpr milliseconds kMinRetryDelay{5};
+constexpr milliseconds kMaxRetryDelay{250};
+constexpr milliseconds kMaxListingAge{5000};
+constexpr size_t kMaxCandidateCount = 3;
+
+// Waits until this worker stops running the job, or for `timeout`, and returns its progress then.
+std::optional<JobProgress> watch_local_job(JobEngine& engine, const std::string& job_id, milliseconds timeout) {
+  engine.wait_for_job(job_id, timeout);
+  return engine.get_progress(job_id);
+}
+
+// Follows one job for one request, on this worker or on another that runs it. Not thread-safe.
+class JobWatcher {
+ public:
+  JobWatcher(ApiContext& context, const JobRecord& record) : context_(context), record_(record) {}
+
+  // Returns the progress after `timeout`. Returns nothing, and earlier, if the job ended or no worker reports on it.
+  std::optional<JobProgress> watch_job(milliseconds timeout) {
+    if (context_.engine.get_progress(record_.id)) return watch_local_job(context_.engine, record_.id, timeout);
+    while (!context_.services.job_store.has_outcome(record_.id)) {
+      if (candidates_.empty()) candidates_ = find_candidates();
+      if (candidates_.empty()) break;
+      if (auto progress = watch_remote_job(candidates_.front(), timeout)) return progress;
+      candidates_.erase(candidates_.begin());
+      if (candidates_.empty()) break;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // Returns the plan's root and random other members, or the acceptor before the first plan.
+  std::vector<WorkerIdentity> find_candidates() {
+    std::vector<WorkerIdentity> workers = context_.engine.load_members(record_.id);
+    if (workers.empty()) {
+      workers = context_.services.worker_directory.list_workers(kMaxListingAge);
+      std::erase_if(workers, [this](const WorkerIdentity& worker) { return worker.incarnation != record_.acceptor; });
+    }
+    std::erase(workers, context_.options.identity);
+    if (workers.size() > kMaxCandidateCount) {
+      std::shuffle(workers.begin() + 1, workers.end(), std::minstd_rand(std::random_device()()));
+      workers.resize(kMaxCandidateCount);
+    }
+    return workers;
+  }
+
+  std::optional<JobProgress> watch_remote_job(const WorkerIdentity& worker, milliseconds timeout) {
+    const HttpRequest request{.path = kProgressRoutePrefix + record_.id,
+                              .query = {{"wait_ms", std::to_string(timeout.count())}}};
+    try {
+      const auto document = nlohmann::json::parse(context_.peer_client.send_request(worker, request, timeout));
+      if (!document.is_null()) return document.get<JobProgress>();
+    } catch (const std::exception& error) {
+      log_debug(record_.id, "cannot get progress from worker={}: {}", worker.api_address, error.what());
+    }
+    return std::nullopt;
+  }
+
+  ApiContext& context_;
+  const JobRecord& record_;
+  std::vector<WorkerIdentity> candidates_;
+};
+
+nlohmann::json describe_unfinished_job(const JobRecord& record, const std::optional<JobProgress>& progress) {
+  nlohmann::json status = describe_job(record, nullptr);
+  status["progress"] = progress.value_or(JobProgress{.state = "queued", .detail = "no reachable worker runs the job"});
+  status["state"] = status["progress"]["state"];
+  status["progress"].erase("state");
+  return status;
+}
+
+HttpResponse get_progress(ApiContext& context, const HttpRequest& request) {
+  const milliseconds timeout(get_query_integer(request, {"wait_ms", 0, 0, kOutcomeCheckInterval.count()}));
+  const auto progress = watch_local_job(context.engine, request.path_parameters.at("job_id"), timeout);
+  return create_json_response(progress ? nlohmann::json(*progress) : nlohmann::json());
+}
+
+}  // namespace
+
+nlohmann::json describe_job(const JobRecord& record, const Outcome* outcome) {
+  nlohmann::json status{{"id", record.id},
+                        {"kind", record.kind},
+                        {"request_id", record.request_id},
+                        {"submission_time_ms", record.submission_time_ms},
+                        {"state", outcome != nullptr ? get_state_name(outcome->state) : "running"}};
+  if (outcome == nullptr) return status;
+  status["completion_time_ms"] = outcome->completion_time_ms;
+  if (outcome->state == OutcomeState::kSucceeded) {
+    status["result_digest"] = outcome->result_digest;
+    status["details"] = outcome->details;
+  } else {
+    status["error"] = outcome->error;
+  }
+  return status;
+}
+
+nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, milliseconds timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  const auto limit_delay = [deadline](milliseconds delay) {
+    return std::clamp(std::chrono::ceil<milliseconds>(deadline - Clock::now()), milliseconds(0), delay);
+  };
+  JobWatcher watcher(context, record);
+  for (milliseconds retry_delay = kMinRetryDelay;;) {
+    const std::optional<JobProgress> progress = watcher.watch_job(limit_delay(kOutcomeCheckInterval));
+    try {
+      if (const auto outcome = context.services.job_store.load_outcome(record.id)) {
+        return describe_job(record, outcome.get());
+      }
+    } catch (const Error& error) {
+      // A job advances during a store outage.
+      if (error.get_kind() != ErrorKind::kUnavailable || !progress) throw;
+    }
+    if (Clock::now() >= deadline || context.state == WorkerState::kStopping) {
+      return describe_unfinished_job(record, progress);
+    }
+    if (!progress) std::this_thread::sleep_for(limit_delay(retry_delay));
+    retry_delay = progress ? kMinRetryDelay : std::min(2 * retry_delay, kMaxRetryDelay);
+  }
+}
+
+void add_progress_route(HttpServer& server, ApiContext& context) {
+  server.add_route({"GET", kProgressRoutePrefix + ":job_id", bind_handler(context, get_progress)});
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <chrono>
+#include <nlohmann/json.hpp>
+
+#include "worker/api/routes.h"
+#include "worker/job_record.h"
+
+namespace exactsplit {
+
+// Returns the status document of docs/api.md without `progress`. `outcome` is null for an unfinished job.
+nlohmann::json describe_job(const JobRecord& record, const Outcome* outcome);
+
+// Returns the status document as soon as the job's outcome is durable, or with the job's progress after `timeout`.
+// A worker that does not run the job asks one that does.
+nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, std::chrono::milliseconds timeout);
+
+// Adds the internal route on which wait_for_status asks another worker.
+void add_progress_route(HttpServer& server, ApiContext& context);
+
+}  // namespace exactsplit

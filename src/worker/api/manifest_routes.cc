@@ -1,0 +1,59 @@
+#include "model/enum_names.h"
+#include "model/manifest_encoding.h"
+#include "store/store.h"
+#include "worker/api/handler.h"
+#include "worker/object_relay.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kMaxImportSize = uint64_t{512} << 20;
+
+std::shared_ptr<const Manifest> find_manifest(ApiContext& context, const HttpRequest& request) {
+  return context.services.object_relay.load_manifest(request.path_parameters.at("digest"), std::nullopt);
+}
+
+HttpResponse list_manifests(ApiContext& context, const HttpRequest& /*request*/) {
+  const std::string prefix = "manifests/";
+  nlohmann::json manifests = nlohmann::json::array();
+  for (const StoreEntry& entry : context.services.store.list(prefix)) {
+    manifests.push_back(
+        {{"digest", entry.key.substr(prefix.size())},
+         {"creation_time_ms", entry.modification_time.time_since_epoch() / std::chrono::milliseconds(1)}});
+  }
+  return create_json_response({{"manifests", manifests}});
+}
+
+HttpResponse show_manifest(ApiContext& context, const HttpRequest& request) {
+  const auto manifest = find_manifest(context, request);
+  nlohmann::json columns = nlohmann::json::array();
+  for (const ManifestColumn& column : manifest->columns) {
+    columns.push_back({{"name", column.name},
+                       {"kind", kColumnKindNames[static_cast<size_t>(column.kind)]},
+                       {"edge_count", column.get_edge_count()},
+                       {"sha256", column.sha256}});
+  }
+  return create_json_response({{"digest", manifest->compute_digest()}, {"format", 1}, {"columns", columns}});
+}
+
+HttpResponse export_manifest(ApiContext& context, const HttpRequest& request) {
+  return {.body = export_manifest_json(*find_manifest(context, request))};
+}
+
+HttpResponse import_manifest(ApiContext& context, const HttpRequest& request) {
+  const Manifest manifest = import_manifest_json(request.body);
+  const std::string digest = manifest.compute_digest();
+  context.services.store.put_if_absent(get_manifest_key(digest), encode_manifest(manifest));
+  return create_json_response({{"digest", digest}});
+}
+
+}  // namespace
+
+void add_manifest_routes(HttpServer& server, ApiContext& context) {
+  server.add_route({"GET", "/v1/manifests", bind_handler(context, list_manifests)});
+  server.add_route({"POST", "/v1/manifests", bind_handler(context, import_manifest), kMaxImportSize});
+  server.add_route({"GET", "/v1/manifests/:digest", bind_handler(context, show_manifest)});
+  server.add_route({"GET", "/v1/manifests/:digest/export", bind_handler(context, export_manifest)});
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+
+#include "net/http_server.h"
+#include "worker/job_engine.h"
+
+namespace exactsplit {
+
+class PeerClient;
+
+enum class WorkerState { kServing, kDraining, kStopping };
+
+// What the handlers use. It and the referenced objects must outlive the serving of requests.
+struct ApiContext {
+  const EngineOptions& options;
+  std::string pool_name;
+  EngineServices services;
+  JobEngine& engine;
+  const PeerClient& peer_client;
+  std::atomic<WorkerState> state = WorkerState::kServing;
+  std::atomic<uint64_t> accepted_job_count = 0;
+};
+
+// Each adds one group of the routes in docs/api.md.
+void add_job_routes(HttpServer& server, ApiContext& context);
+void add_manifest_routes(HttpServer& server, ApiContext& context);
+void add_inventory_routes(HttpServer& server, ApiContext& context);
+void add_worker_routes(HttpServer& server, ApiContext& context);
+void add_metrics_route(HttpServer& server, ApiContext& context);
+
+// Stores a cancellation with the message `reason` unless the job has an outcome, and stops the job.
+void cancel_job(ApiContext& context, const std::string& job_id, const std::string& reason);
+
+}  // namespace exactsplit

@@ -1,0 +1,48 @@
+#include <unistd.h>
+
+#include "worker/api/handler.h"
+#include "worker/worker_directory.h"
+
+namespace exactsplit {
+namespace {
+
+nlohmann::json describe_worker(const WorkerIdentity& identity) {
+  return {{"address", identity.api_address},
+          {"peer_address", identity.peer_address},
+          {"incarnation", format_incarnation(identity.incarnation)}};
+}
+
+HttpResponse list_workers(ApiContext& context, const HttpRequest& /*request*/) {
+  nlohmann::json workers = nlohmann::json::array();
+  for (const WorkerIdentity& identity : context.services.worker_directory.list_workers(std::chrono::milliseconds(0))) {
+    workers.push_back(describe_worker(identity));
+  }
+  return create_json_response({{"workers", workers}});
+}
+
+HttpResponse describe_self(ApiContext& context, const HttpRequest& /*request*/) {
+  nlohmann::json worker = describe_worker(context.options.identity);
+  worker.update({{"pid", getpid()},
+                 {"pool", context.pool_name},
+                 {"release", EXACTSPLIT_VERSION},
+                 {"thread_count", context.options.thread_count},
+                 {"memory_limit", context.options.memory_limit},
+                 {"active_job_count", context.engine.get_statistics().active_job_count}});
+  return create_json_response(worker);
+}
+
+HttpResponse check_health(ApiContext& context, const HttpRequest& /*request*/) {
+  check_serving(context);
+  return create_json_response({{"status", "ok"}});
+}
+
+}  // namespace
+
+void add_worker_routes(HttpServer& server, ApiContext& context) {
+  server.add_route({"GET", "/v1/workers", bind_handler(context, list_workers)});
+  server.add_route({"GET", "/v1/workers/self", bind_handler(context, describe_self)});
+  server.add_route({"GET", "/healthz", bind_handler(context, check_health), /*max_body_size=*/0,
+                    /*requires_token=*/false});
+}
+
+}  // namespace exactsplit

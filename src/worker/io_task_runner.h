@@ -1,0 +1,23 @@
+#pragma once
+
+#include "common/task_runner.h"
+
+namespace exactsplit {
+
+// Runs tasks that mostly wait for the store, files or peers on temporary threads, outside the engine's thread pool.
+class IoTaskRunner : public TaskRunner {
+ public:
+  static constexpr size_t kDefaultThreadCount = 16;
+
+  explicit IoTaskRunner(size_t thread_count = kDefaultThreadCount) : thread_count_(thread_count) {}
+
+  // Starts no call after an exception, and rethrows that of the lowest index.
+  void run_parallel(size_t count, const std::function<void(size_t)>& function) override;
+
+  [[nodiscard]] size_t get_thread_count() const override { return thread_count_; }
+
+ private:
+  size_t thread_count_;
+};
+
+}  // namespace exactsplit

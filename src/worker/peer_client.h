@@ -1,0 +1,33 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+
+#include "common/worker_identity.h"
+#include "net/credentials.h"
+#include "net/http.h"
+
+namespace exactsplit {
+
+// Sends requests to the HTTP API of other workers, on one connection each. Methods throw the Error that the peer
+// reports, or kUnavailable if it is unreachable or transfers no byte within the timeout. Thread-safe.
+class PeerClient {
+ public:
+  PeerClient(Credentials credentials, std::chrono::milliseconds timeout)
+      : credentials_(std::move(credentials)), timeout_(timeout) {}
+
+  // Returns the response body. `processing_time` extends the timeout.
+  [[nodiscard]] Bytes send_request(const WorkerIdentity& peer, const HttpRequest& request,
+                                   std::chrono::milliseconds processing_time = {}) const;
+
+  // Passes the response body to `write_chunk` as it arrives.
+  void download_response(const WorkerIdentity& peer, const HttpRequest& request,
+                         const std::function<void(ByteView)>& write_chunk,
+                         std::chrono::milliseconds processing_time = {}) const;
+
+ private:
+  Credentials credentials_;
+  std::chrono::milliseconds timeout_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,162 @@
+#include "worker/worker_directory.h"
+
+#include <algorithm>
+#include <random>
+
+#include "worker/log.h"
+
+namespace exactsplit {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr milliseconds kMinIdleListingInterval{4000};
+// A pool of any size lists about twice a second in total.
+constexpr milliseconds kIdleListingIntervalPerWorker{500};
+constexpr seconds kTerminationRetention{30};
+// After a restart of the whole cluster every worker sees the same obsolete leases, so each removes a random sample.
+constexpr size_t kMaxRemovalsPerListing = 4;
+
+}  // namespace
+
+WorkerDirectory::WorkerDirectory(Store& store, const std::string& pool_id, WorkerIdentity identity)
+    : store_(store),
+      key_prefix_("leases/" + pool_id + ","),
+      identity_(std::move(identity)),
+      renewal_task_("renew the lease", [this] { return renew_lease(); }),
+      maintenance_task_("list and remove leases", [this] { return maintain_leases(); }) {}
+
+WorkerDirectory::~WorkerDirectory() { release_lease(); }
+
+void WorkerDirectory::acquire_lease() {
+  const milliseconds renewal_delay = renew_lease();
+  holds_lease_ = true;
+  renewal_task_.start(renewal_delay);
+  const milliseconds listing_delay = draw_delay(kMinIdleListingInterval / 8, kMinIdleListingInterval);
+  next_idle_listing_time_ = Clock::now() + listing_delay;
+  maintenance_task_.start(listing_delay);
+}
+
+void WorkerDirectory::release_lease() {
+  holds_lease_ = false;
+  renewal_task_.stop();
+  maintenance_task_.stop();
+  try {
+    for (const std::string& key : std::exchange(own_keys_, {})) store_.remove(key);
+  } catch (const Error& error) {
+    log_warning({}, "cannot remove the lease, which will expire: {}", error.what());
+  }
+}
+
+milliseconds WorkerDirectory::renew_lease() {
+  const Lease lease{identity_, compute_renewal_interval(worker_count_, put_latency_)};
+  const std::string key = key_prefix_ + encode_lease_name(lease);
+  const bool is_new_key = own_keys_.insert(key).second;
+  const Clock::time_point start_time = Clock::now();
+  store_.overwrite(key, "");
+  put_latency_ = std::chrono::duration_cast<milliseconds>(Clock::now() - start_time);
+  record_renewal(lease);
+  // A listing is not atomic, so the key of an earlier interval stays until the second renewal of its successor.
+  if (!is_new_key) {
+    for (const std::string& own_key : own_keys_) {
+      if (own_key != key) store_.remove(own_key);
+    }
+    own_keys_ = {key};
+  }
+  const milliseconds interval = lease.renewal_interval;
+  return draw_delay(interval * 3 / 4, interval);
+}
+
+// A late renewal may mean a store outage, in which no worker could renew. The delay is not counted against the other
+// leases until they have had one expiry period to renew.
+void WorkerDirectory::record_renewal(const Lease& lease) {
+  const std::scoped_lock lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  if (now >= outage_allowance_end_) outage_duration_ = {};
+  if (renewal_deadline_ && now > *renewal_deadline_ + lease.renewal_interval) {
+    outage_duration_ += now - *renewal_deadline_;
+    outage_allowance_end_ = now + lease.get_expiry_age();
+  }
+  renewal_deadline_ = now + lease.renewal_interval;
+}
+
+milliseconds WorkerDirectory::get_outage_allowance() const {
+  const std::scoped_lock lock(mutex_);
+  // A listing can show a late renewal before record_renewal has counted it.
+  const Clock::time_point now = Clock::now();
+  const Clock::duration overdue = std::max(Clock::duration(0), now - renewal_deadline_.value_or(now));
+  return std::chrono::duration_cast<milliseconds>(outage_duration_ + overdue);
+}
+
+std::vector<WorkerIdentity> WorkerDirectory::list_workers(milliseconds max_age) {
+  const Clock::time_point call_time = Clock::now();
+  if (!has_listing(call_time, max_age)) {
+    const std::scoped_lock listing_lock(listing_mutex_);
+    if (!has_listing(call_time, max_age)) refresh_listing();
+  }
+  const std::scoped_lock lock(mutex_);
+  std::vector<WorkerIdentity> workers;
+  if (holds_lease_) workers.push_back(identity_);
+  for (const Lease& lease : listing_.fresh_leases) {
+    if (lease.identity != identity_) workers.push_back(lease.identity);
+  }
+  std::ranges::sort(workers, {}, &WorkerIdentity::api_address);
+  return workers;
+}
+
+bool WorkerDirectory::has_listing(Clock::time_point call_time, milliseconds max_age) const {
+  const std::scoped_lock lock(mutex_);
+  return listing_time_ && std::chrono::ceil<milliseconds>(call_time - *listing_time_) <= max_age;
+}
+
+void WorkerDirectory::refresh_listing() {
+  const Clock::time_point start_time = Clock::now();
+  std::vector<StoreEntry> entries = store_.list(key_prefix_);
+  for (StoreEntry& entry : entries) entry.key.erase(0, key_prefix_.size());
+  LeaseListing listing = classify_leases(std::move(entries), identity_, get_outage_allowance());
+  worker_count_ = std::max<size_t>(1, listing.fresh_leases.size());
+  std::ranges::shuffle(listing.obsolete_names, std::minstd_rand(std::random_device()()));
+  listing.obsolete_names.resize(std::min(listing.obsolete_names.size(), kMaxRemovalsPerListing));
+
+  const std::scoped_lock lock(mutex_);
+  listing_ = std::move(listing);
+  listing_time_ = start_time;
+  std::erase_if(termination_times_,
+                [&](const auto& entry) { return start_time - entry.second > kTerminationRetention; });
+  schedule_removals();
+}
+
+size_t WorkerDirectory::get_worker_count() const { return worker_count_; }
+
+void WorkerDirectory::remove_lease(const WorkerIdentity& identity) {
+  const std::scoped_lock lock(mutex_);
+  termination_times_.emplace(identity.incarnation, Clock::now());
+  schedule_removals();
+}
+
+void WorkerDirectory::schedule_removals() {
+  std::erase_if(listing_.fresh_leases, [this](const Lease& lease) {
+    if (!termination_times_.contains(lease.identity.incarnation)) return false;
+    listing_.obsolete_names.push_back(encode_lease_name(lease));
+    return true;
+  });
+  if (!listing_.obsolete_names.empty()) maintenance_task_.wake();
+}
+
+milliseconds WorkerDirectory::maintain_leases() {
+  const auto get_listing_interval = [this] {
+    return std::max(kMinIdleListingInterval, kIdleListingIntervalPerWorker * static_cast<int64_t>(worker_count_));
+  };
+  if (Clock::now() >= next_idle_listing_time_) {
+    list_workers(get_listing_interval() / 2);
+    next_idle_listing_time_ = Clock::now() + draw_delay(get_listing_interval() / 2, get_listing_interval() * 3 / 2);
+  }
+  std::unique_lock lock(mutex_);
+  const std::vector<std::string> names = std::exchange(listing_.obsolete_names, {});
+  lock.unlock();
+  for (const std::string& name : names) store_.remove(key_prefix_ + name);
+  return std::chrono::ceil<milliseconds>(next_idle_listing_time_ - Clock::now());
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,10 @@
+#include "worker/job_record.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  try {
+    exactsplit::decode_job_record({reinterpret_cast<const char*>(data), size});
+  } catch (const exactsplit::Error&) {
+    return 0;
+  }
+  return 0;
+}

@@ -1,0 +1,121 @@
+#include "worker/job_store.h"
+
+#include "common/hash.h"
+#include "unit/error_matcher.h"
+#include "unit/wait_until.h"
+#include "unit/worker/service_fixture.h"
+#include "worker/io_task_runner.h"
+
+namespace exactsplit {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+JobRecord create_record(const std::string& request_id) {
+  return {.id = create_job_id(request_id),
+          .request_id = request_id,
+          .kind = "train",
+          .job_document = {{"payoff", -0.45}},
+          .worker_count = 7,
+          .acceptor = UINT64_MAX,
+          .submission_time_ms = 1799380891000};
+}
+
+class JobStoreTest : public testing::Test {
+ protected:
+  JobStore open_job_store(const std::string& pool_id = "pool") { return {*node_.store, node_.relay, pool_id}; }
+
+  TemporaryDirectory directory_;
+  RelayNode node_{directory_.get_path()};
+  JobStore job_store_ = open_job_store();
+  JobRecord record_ = create_record("nightly");
+};
+
+TEST_F(JobStoreTest, RetainsSubmittedRecordAfterRestart) {
+  EXPECT_TRUE(job_store_.submit_job(record_));
+  RelayNode restarted(directory_.get_path());
+  JobStore job_store(*restarted.store, restarted.relay, "pool");
+  EXPECT_EQ(encode_job_record(*job_store.load_record(record_.id)), encode_job_record(record_));
+  EXPECT_THAT(job_store.list_unfinished_jobs(), ElementsAre(record_.id));
+  EXPECT_EQ(job_store.load_record(create_job_id("other")), nullptr);
+}
+
+TEST_F(JobStoreTest, KeepsFirstRecordWhenRequestIsRepeated) {
+  job_store_.submit_job(record_);
+  record_.acceptor = 5;
+  EXPECT_FALSE(job_store_.submit_job(record_));
+  EXPECT_EQ(job_store_.load_record(record_.id)->acceptor, UINT64_MAX);
+}
+
+TEST_F(JobStoreTest, RefusesDifferentRequestWithSameRequestId) {
+  job_store_.submit_job(record_);
+  record_.job_document["payoff"] = 1;
+  EXPECT_THAT([&] { job_store_.submit_job(record_); }, throws_error(ErrorKind::kRefused, "request_id=\"nightly\""));
+}
+
+TEST_F(JobStoreTest, RestoresRecordWhenAcceptorStoredOnlyIndexEntry) {
+  node_.store->put_if_absent("active/pool," + record_.id, encode_job_record(record_));
+  EXPECT_THAT(job_store_.list_unfinished_jobs(), ElementsAre(record_.id));
+  EXPECT_EQ(job_store_.load_record(record_.id)->job_document, record_.job_document);
+}
+
+TEST_F(JobStoreTest, RestoresIndexEntryOnRetryWhenAcceptorStoredOnlyRecord) {
+  node_.store->put_if_absent("records/" + record_.id, encode_job_record(record_));
+  EXPECT_FALSE(job_store_.submit_job(record_));
+  EXPECT_THAT(job_store_.list_unfinished_jobs(), ElementsAre(record_.id));
+}
+
+TEST_F(JobStoreTest, HidesUnfinishedJobsFromOtherPools) {
+  open_job_store("pool2").submit_job(record_);
+  EXPECT_THAT(job_store_.list_unfinished_jobs(), IsEmpty());
+  EXPECT_THAT(job_store_.list_jobs(10), ElementsAre(record_.id));
+}
+
+TEST_F(JobStoreTest, ReturnsOneOutcomeToAllConcurrentWriters) {
+  std::vector<std::shared_ptr<const Outcome>> outcomes(8);
+  IoTaskRunner().run_parallel(outcomes.size(), [&](size_t index) {
+    outcomes[index] = open_job_store().save_outcome(
+        record_, {.state = OutcomeState::kSucceeded, .result = fmt::format("\n{}\n", index)});
+  });
+  for (const auto& outcome : outcomes) EXPECT_EQ(encode_outcome(*outcome), encode_outcome(*outcomes[0]));
+  EXPECT_EQ(outcomes[0]->result_digest, compute_sha256(outcomes[0]->result));
+  EXPECT_EQ(outcomes[0]->job_document, record_.job_document);
+}
+
+TEST_F(JobStoreTest, StoresErrorThatQuotesInvalidUtf8) {
+  job_store_.save_outcome(record_, {.state = OutcomeState::kRefused, .error = "label \xFF"});
+  EXPECT_EQ(open_job_store().load_outcome(record_.id)->error, "label \uFFFD");
+}
+
+TEST_F(JobStoreTest, RemovesStepsAndIndexEntryWhenWriterOfOutcomeCrashed) {
+  job_store_.submit_job(record_);
+  const std::string prefix = get_job_prefix(record_.id);
+  node_.store->put_if_absent(prefix + "steps/0", "");
+  node_.store->put_if_absent(prefix + "plans/1", "");
+  node_.store->put_if_absent("outcomes/" + record_.id, encode_outcome({}));
+  EXPECT_THAT(job_store_.list_unfinished_jobs(), IsEmpty());
+  ASSERT_TRUE(wait_until([&] { return node_.store->list("active/").empty(); }));
+  EXPECT_FALSE(node_.store->contains(prefix + "steps/0"));
+  EXPECT_TRUE(node_.store->contains(prefix + "plans/1"));
+}
+
+TEST_F(JobStoreTest, DeclinesOnlyNewJobsAtUnfinishedJobLimit) {
+  job_store_.submit_job(record_);
+  for (size_t index = 1; index < kMaxUnfinishedJobCount; ++index) {
+    node_.store->overwrite("active/pool," + create_job_id(std::to_string(index)), "");
+  }
+  EXPECT_THAT([&] { job_store_.submit_job(create_record("next")); },
+              throws_error(ErrorKind::kUnavailable, "limit=256"));
+  EXPECT_FALSE(job_store_.submit_job(record_));
+}
+
+TEST(JobRecordTest, RejectsMalformedBytes) {
+  for (const char* bytes : {"", "\n", "[]\n", "{\"format\":2}\n", "{\"format\":1,\"id\":3,\"state\":\"lost\"}\n"}) {
+    EXPECT_THAT([&] { decode_job_record(bytes); }, throws_error(ErrorKind::kInternal, "job record")) << bytes;
+    EXPECT_THAT([&] { decode_outcome(bytes); }, throws_error(ErrorKind::kInternal, "outcome")) << bytes;
+  }
+}
+
+}  // namespace
+}  // namespace exactsplit

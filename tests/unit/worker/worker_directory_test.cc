@@ -1,0 +1,137 @@
+#include "worker/worker_directory.h"
+
+#include <fstream>
+
+#include "unit/error_matcher.h"
+#include "unit/wait_until.h"
+#include "unit/worker/service_fixture.h"
+#include "worker/store_check.h"
+
+namespace exactsplit {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+WorkerIdentity create_identity(Incarnation incarnation, int port) {
+  return {incarnation, fmt::format("[::1]:{}", port), fmt::format("[::1]:{}", port + 100)};
+}
+
+StoreEntry create_entry(const Lease& lease, std::chrono::seconds store_time) {
+  return {encode_lease_name(lease), std::chrono::system_clock::time_point(store_time)};
+}
+
+const Lease kOwnLease{create_identity(UINT64_MAX, 1)};
+const Lease kPeerLease{create_identity(2, 2)};
+
+LeaseListing classify_peer(const Lease& peer, std::chrono::seconds age, std::chrono::seconds outage_allowance = 0s) {
+  return classify_leases({create_entry(peer, 1000s - age), create_entry(kOwnLease, 1000s)}, kOwnLease.identity,
+                         outage_allowance);
+}
+
+TEST(LeaseTest, DecodesOnlyWellFormedNames) {
+  EXPECT_EQ(decode_lease_name(encode_lease_name(kOwnLease)), kOwnLease);
+  for (const char* name : {"", "x,1,host,1,2", "1,1,host,1", "1,1,host,70000,2", "1,1,host,1,2,3"}) {
+    EXPECT_EQ(decode_lease_name(name), std::nullopt) << name;
+  }
+}
+
+TEST(LeaseTest, ExpiresAgainstOwnModificationTime) {
+  EXPECT_THAT(classify_peer(kPeerLease, 8s).fresh_leases, ElementsAre(kOwnLease, kPeerLease));
+  EXPECT_THAT(classify_peer(kPeerLease, -500s).fresh_leases, ElementsAre(kOwnLease, kPeerLease));
+  EXPECT_THAT(classify_peer(kPeerLease, 9s).fresh_leases, ElementsAre(kOwnLease));
+  EXPECT_THAT(classify_peer(kPeerLease, 16s).obsolete_names, IsEmpty());
+  EXPECT_THAT(classify_peer(kPeerLease, 17s).obsolete_names, ElementsAre(encode_lease_name(kPeerLease)));
+}
+
+TEST(LeaseTest, UsesRenewalIntervalOfHolderForExpiry) {
+  const Lease slow_lease{kPeerLease.identity, 16s};
+  EXPECT_THAT(classify_peer(slow_lease, 64s).fresh_leases, ElementsAre(kOwnLease, slow_lease));
+  EXPECT_THAT(classify_peer(slow_lease, 65s).fresh_leases, ElementsAre(kOwnLease));
+}
+
+TEST(LeaseTest, KeepsLeasesFreshAfterStoreOutage) {
+  EXPECT_THAT(classify_peer(kPeerLease, 65s, 60s).fresh_leases, ElementsAre(kOwnLease, kPeerLease));
+}
+
+TEST(LeaseTest, SelectsNewestIncarnationOfAddress) {
+  const Lease successor{create_identity(1, 2)};
+  const LeaseListing listing =
+      classify_leases({create_entry(successor, 11s), create_entry(kPeerLease, 10s)}, kOwnLease.identity, 0s);
+  EXPECT_THAT(listing.fresh_leases, ElementsAre(successor));
+}
+
+TEST(LeaseTest, ScalesRenewalIntervalWithWorkerCountAndPutLatency) {
+  EXPECT_EQ(compute_renewal_interval(1, 30ms), 1s);
+  EXPECT_EQ(compute_renewal_interval(200, 30ms), 4s);
+  EXPECT_EQ(compute_renewal_interval(1000, 30ms), 16s);
+  EXPECT_EQ(compute_renewal_interval(1, 900ms), 4s);
+  EXPECT_EQ(compute_renewal_interval(1, 24s), 16s);
+}
+
+class WorkerDirectoryTest : public testing::Test {
+ protected:
+  void write_lease(const Lease& lease) { store_->overwrite("leases/pool," + encode_lease_name(lease), ""); }
+  bool wait_for_lease_count(size_t count) {
+    return wait_until([&] { return store_->list("leases/").size() == count; });
+  }
+
+  TemporaryDirectory directory_;
+  std::unique_ptr<Store> store_ = open_store(directory_.get_path());
+  WorkerDirectory workers_{*store_, "pool", kOwnLease.identity};
+};
+
+TEST_F(WorkerDirectoryTest, ListsWorkersOfOwnPoolWhileTheyHoldLeases) {
+  WorkerDirectory peer(*store_, "pool", kPeerLease.identity);
+  WorkerDirectory other_pool(*store_, "pool2", create_identity(3, 3));
+  for (WorkerDirectory* directory : {&workers_, &peer, &other_pool}) directory->acquire_lease();
+  EXPECT_THAT(workers_.list_workers(0ms), ElementsAre(kOwnLease.identity, kPeerLease.identity));
+  EXPECT_EQ(workers_.get_worker_count(), 2);
+  peer.release_lease();
+  EXPECT_THAT(workers_.list_workers(0ms), ElementsAre(kOwnLease.identity));
+  EXPECT_THAT(peer.list_workers(0ms), ElementsAre(kOwnLease.identity));
+}
+
+TEST_F(WorkerDirectoryTest, RemovesLeaseOfTerminatedPeer) {
+  workers_.acquire_lease();
+  write_lease(kPeerLease);
+  ASSERT_EQ(workers_.list_workers(0ms).size(), 2);
+  workers_.remove_lease(kPeerLease.identity);
+  EXPECT_THAT(workers_.list_workers(1h), ElementsAre(kOwnLease.identity));
+  EXPECT_TRUE(wait_for_lease_count(1));
+}
+
+TEST_F(WorkerDirectoryTest, RemovesOlderIncarnationAtOwnAddress) {
+  write_lease({create_identity(9, 1), 3600s});
+  workers_.acquire_lease();
+  EXPECT_THAT(workers_.list_workers(0ms), ElementsAre(kOwnLease.identity));
+  EXPECT_TRUE(wait_for_lease_count(1));
+}
+
+TEST_F(WorkerDirectoryTest, RenewsLeaseAfterStoreOutage) {
+  const std::filesystem::path link = directory_.get_path() / "link";
+  const auto point_link_at = [&](const std::filesystem::path& target) {
+    std::filesystem::create_symlink(target, directory_.get_path() / "next");
+    std::filesystem::rename(directory_.get_path() / "next", link);
+  };
+  point_link_at(directory_.get_path());
+  const auto linked_store = open_store(link);
+  WorkerDirectory workers(*linked_store, "pool", kOwnLease.identity);
+  workers.acquire_lease();
+  std::ofstream(directory_.get_path() / "file").put(0);
+  point_link_at(directory_.get_path() / "file");
+  std::this_thread::sleep_for(1100ms);  // One renewal fails.
+  std::filesystem::remove_all(directory_.get_path() / "leases");
+  point_link_at(directory_.get_path());
+  EXPECT_TRUE(wait_for_lease_count(1));
+}
+
+TEST_F(WorkerDirectoryTest, RefusesStoreWithoutClusterId) {
+  register_cluster(*store_, "first");
+  EXPECT_NO_THROW(check_store(*store_, "first"));
+  EXPECT_THAT([&] { check_store(*store_, "second"); }, throws_error(ErrorKind::kRefused, "cluster_id=second"));
+}
+
+}  // namespace
+}  // namespace exactsplit
