@@ -1,0 +1,42 @@
+#include "net/credentials.h"
+
+#include <future>
+
+#include "unit/error_matcher.h"
+#include "unit/temporary_directory.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(CredentialsTest, GivesConcurrentCreatorsOnePrivateFile) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "new/credentials";
+  std::vector<std::future<Credentials>> results(8);
+  for (auto& result : results) result = std::async(std::launch::async, load_or_create_credentials, path);
+  const Credentials expected = load_or_create_credentials(path);
+  for (auto& result : results) EXPECT_EQ(result.get(), expected);
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+}
+
+TEST(CredentialsTest, RefusesMissingOrGroupReadableFile) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "credentials";
+  EXPECT_THAT([&] { load_credentials(path); }, throws_error(ErrorKind::kRefused, "does not exist"));
+  load_or_create_credentials(path);
+  fs::permissions(path, fs::perms::group_read, fs::perm_options::add);
+  EXPECT_THAT([&] { load_credentials(path); }, throws_error(ErrorKind::kRefused, "mode=0640"));
+}
+
+TEST(CredentialsTest, DecodesWholeEncodingAndRefusesEveryTruncation) {
+  const Credentials credentials = generate_credentials();
+  const Bytes bytes = encode_credentials(credentials);
+  EXPECT_EQ(decode_credentials(bytes), credentials);
+  for (size_t size = 0; size + 1 < bytes.size(); ++size) {
+    EXPECT_THAT([&] { decode_credentials(bytes.substr(0, size)); }, throws_error(ErrorKind::kRefused, "credentials"));
+  }
+}
+
+}  // namespace
+}  // namespace exactsplit

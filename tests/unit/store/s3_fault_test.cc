@@ -1,0 +1,116 @@
+#include <httplib.h>
+
+#include <deque>
+
+#include "store/object_format.h"
+#include "store/s3_store.h"
+#include "unit/error_matcher.h"
+#include "unit/store/minio_server.h"
+
+namespace exactsplit {
+namespace {
+
+using testing::ElementsAre;
+using testing::StartsWith;
+
+struct ScriptedResponse {
+  int status = 503;
+  Bytes body;
+  bool has_writer_id = false;  // Whether to return the writer id of the latest put.
+};
+
+// Runs the client against a server that returns scripted responses, and then 503.
+class S3FaultTest : public testing::Test {
+ protected:
+  void start_server(std::deque<ScriptedResponse> script, std::chrono::milliseconds timeout = std::chrono::seconds(30)) {
+    set_s3_test_variables();
+    script_ = std::move(script);
+    const auto handler = [this](const httplib::Request& request, httplib::Response& response) {
+      handle_request(request, response);
+    };
+    server_.Get(".*", handler).Put(".*", handler).Delete(".*", handler).set_keep_alive_max_count(1);
+    const int port = server_.bind_to_any_port("127.0.0.1");
+    thread_ = std::jthread([this] { server_.listen_after_bind(); });
+    server_.wait_until_ready();
+    client_.emplace(S3Options{fmt::format("http://127.0.0.1:{}", port), timeout});
+    store_ = open_s3_store(*client_, {"bucket", "root"});
+  }
+
+  void TearDown() override { server_.stop(); }
+
+  void handle_request(const httplib::Request& request, httplib::Response& response) {
+    constexpr const char* kWriterHeader = "x-amz-meta-exactsplit-writer";
+    const std::lock_guard lock(mutex_);
+    requests_.push_back(request.method + " " + request.target);
+    if (request.has_header(kWriterHeader)) writer_id_ = request.get_header_value(kWriterHeader);
+    if (script_.empty()) script_.emplace_back();
+    response.status = script_.front().status;
+    response.body = script_.front().body;
+    if (script_.front().has_writer_id) response.set_header(kWriterHeader, writer_id_);
+    script_.pop_front();
+  }
+
+  std::vector<std::string> take_requests() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(requests_, {});
+  }
+
+  std::mutex mutex_;
+  std::deque<ScriptedResponse> script_;
+  std::vector<std::string> requests_;
+  std::string writer_id_;
+  httplib::Server server_;
+  std::jthread thread_;
+  std::optional<S3Client> client_;
+  std::unique_ptr<Store> store_;
+};
+
+TEST_F(S3FaultTest, RetriesConflictAndServerError) {
+  start_server({{409}, {500}, {200}});
+  EXPECT_TRUE(client_->put_object_if_absent({"bucket", "key"}, "value"));
+  EXPECT_EQ(take_requests().size(), 3);
+}
+
+TEST_F(S3FaultTest, IdentifiesWinnerAfterAmbiguousAttempt) {
+  start_server({{504}, {412}, {.status = 200, .has_writer_id = true}, {504}, {412}, {200}});
+  EXPECT_TRUE(client_->put_object_if_absent({"bucket", "key"}, "value"));
+  EXPECT_FALSE(client_->put_object_if_absent({"bucket", "key"}, "value"));
+}
+
+TEST_F(S3FaultTest, RunsBarrierForWinnerLoserAndReader) {
+  start_server({{404}, {200}, {200}, {404}, {412}, {200}, {200, encode_object("value")}, {200}});
+  const auto barrier = StartsWith("PUT /bucket/root/.barriers/");
+  for (const bool is_winner : {true, false}) {
+    EXPECT_EQ(store_->put_if_absent("key", "value"), is_winner);
+    EXPECT_THAT(take_requests(), ElementsAre("HEAD /bucket/root/key", "PUT /bucket/root/key", barrier));
+  }
+  EXPECT_EQ(store_->get("key"), "value");
+  EXPECT_THAT(take_requests(), ElementsAre("GET /bucket/root/key", barrier));
+}
+
+TEST_F(S3FaultTest, WithholdsObjectWhenBarrierFails) {
+  start_server({{200, encode_object("value")}}, std::chrono::seconds(1));
+  EXPECT_THAT([&] { return store_->get("key"); }, throws_error(ErrorKind::kUnavailable, "s3://bucket/root/"));
+}
+
+TEST_F(S3FaultTest, RefusesServerThatIgnoresIfNoneMatch) {
+  start_server({{200}, {200}, {204}});
+  EXPECT_THAT([&] { store_->check_put_if_absent(); }, throws_error(ErrorKind::kRefused, "If-None-Match"));
+}
+
+TEST_F(S3FaultTest, RefusesDeniedRequestWithoutRetry) {
+  start_server({{403}});
+  EXPECT_THAT([&] { return store_->get("key"); }, throws_error(ErrorKind::kRefused, "AWS_ACCESS_KEY_ID"));
+}
+
+TEST_F(S3FaultTest, FollowsContinuationToken) {
+  start_server({{200,
+                 "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>page2</NextContinuationToken>"
+                 "<Contents><Key>root/a</Key></Contents></ListBucketResult>"},
+                {200, "<ListBucketResult><Contents><Key>root/b</Key></Contents></ListBucketResult>"}});
+  EXPECT_EQ(store_->list("").size(), 2);
+  EXPECT_THAT(take_requests().back(), testing::HasSubstr("continuation-token=page2"));
+}
+
+}  // namespace
+}  // namespace exactsplit
