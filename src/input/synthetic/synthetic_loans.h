@@ -48,6 +48,9 @@ class SyntheticLoans {
   [[nodiscard]] uint32_t get_uplift_score_column() const { return parameters_.feature_count + 1; }
   [[nodiscard]] uint32_t get_label_column() const { return parameters_.feature_count + 2; }
   [[nodiscard]] uint32_t get_treatment_column() const { return parameters_.feature_count + 3; }
+  [[nodiscard]] bool has_missing_values(uint32_t column_index) const {
+    return column_index < features_.size() && features_[column_index].has_missing;
+  }
 
   // Sets values[i] to the value of row first_row + i. Needs no alignment or padding. At most 2^32 values.
   void generate_column(uint32_t column_index, uint64_t first_row, std::span<float> values) const;

@@ -1,0 +1,132 @@
+#include "cli/command_line.h"
+
+#include <fmt/ranges.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <cmath>
+#include <filesystem>
+#include <map>
+#include <ranges>
+
+#include "common/error.h"
+
+namespace exactsplit {
+namespace {
+
+using Units = std::map<std::string, double>;
+
+int get_exit_code(ErrorKind kind) {
+  switch (kind) {
+    case ErrorKind::kRefused:
+      return 2;
+    case ErrorKind::kUnavailable:
+      return 3;
+    case ErrorKind::kMismatch:
+      return 4;
+    default:
+      return 1;
+  }
+}
+
+// Returns the number in `text` times the factor of its unit, rounded up.
+uint64_t parse_quantity(const std::string& name, const std::string& text, const Units& units, double minimum) {
+  constexpr double kMaxQuantity = 1e18;
+  double number = 0;
+  const auto [unit_begin, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  std::string unit_name(unit_begin);
+  for (char& character : unit_name) character = std::tolower(character, std::locale::classic());
+  const double quantity = units.contains(unit_name) ? std::ceil(number * units.at(unit_name)) : NAN;
+  if (error != std::errc() || !(quantity >= minimum && quantity <= kMaxQuantity)) {
+    throw_refused("invalid {} {:?}: expected a {} number with an optional unit ({})", name, text,
+                  minimum > 0 ? "positive" : "non-negative",
+                  fmt::join(units | std::views::keys | std::views::drop(1), ", "));
+  }
+  return static_cast<uint64_t>(quantity);
+}
+
+Units create_size_units() {
+  Units units = {{"", 1}, {"b", 1}};
+  double factor = 1;
+  for (const std::string prefix : {"k", "m", "g", "t"}) {
+    factor *= 1024;
+    for (const char* suffix : {"", "b", "ib"}) units[prefix + suffix] = factor;
+  }
+  return units;
+}
+
+}  // namespace
+
+CommandLine CommandLine::add_command(const std::string& name, const std::string& description,
+                                     const std::string& example) {
+  CLI::App* command = app_->require_subcommand(1)->add_subcommand(name, description);
+  command->footer(example.empty() ? "" : "Example:\n  exactsplit " + example);
+  return CommandLine(*command);
+}
+
+template <typename Value>
+void CommandLine::add_option(const std::string& name, Value& value, const std::string& description, Presence presence) {
+  CLI::Option* option = app_->add_option(name, value, description)->required(presence == Presence::kRequired);
+  if constexpr (std::is_same_v<Value, std::filesystem::path>) option->type_name("PATH");
+  if (value != Value()) option->capture_default_str();
+}
+
+template void CommandLine::add_option(const std::string&, std::string&, const std::string&, Presence);
+template void CommandLine::add_option(const std::string&, std::filesystem::path&, const std::string&, Presence);
+template void CommandLine::add_option(const std::string&, uint16_t&, const std::string&, Presence);
+template void CommandLine::add_option(const std::string&, uint32_t&, const std::string&, Presence);
+template void CommandLine::add_option(const std::string&, uint64_t&, const std::string&, Presence);
+
+void CommandLine::add_count_option(const std::string& name, uint32_t& count, const std::string& description) {
+  CLI::Option* option = app_->add_option(name, count, description)->check(CLI::Range(1, INT32_MAX).description(""));
+  if (count != 0) option->capture_default_str();
+}
+
+void CommandLine::add_size_option(const std::string& name, std::optional<uint64_t>& bytes,
+                                  const std::string& description) {
+  const auto parse_size = [name, &bytes](const std::string& text) {
+    bytes = parse_quantity(name, text, create_size_units(), 0);
+  };
+  app_->add_option_function<std::string>(name, parse_size, description)->type_name("SIZE");
+}
+
+void CommandLine::add_duration_option(const std::string& name, std::chrono::milliseconds& duration,
+                                      const std::string& description) {
+  const auto parse_duration = [name, &duration](const std::string& text) {
+    // Longer durations would overflow a time point.
+    constexpr std::chrono::milliseconds kMaxDuration = std::chrono::years(100);
+    const Units units = {{"", 1e3}, {"ms", 1}, {"s", 1e3}, {"m", 60e3}, {"h", 3600e3}};
+    duration = std::min(std::chrono::milliseconds(parse_quantity(name, text, units, 1)), kMaxDuration);
+  };
+  CLI::Option* option =
+      app_->add_option_function<std::string>(name, parse_duration, description)->type_name("DURATION");
+  if (duration.count() != 0) option->default_str(fmt::format("{}s", std::chrono::duration<double>(duration).count()));
+}
+
+void CommandLine::add_flag(const std::string& name, bool& value, const std::string& description) {
+  app_->add_flag(name, value, description);
+}
+
+void CommandLine::set_callback(std::function<void()> callback) { app_->callback(std::move(callback)); }
+
+int run_command_line(int argument_count, const char* const* arguments, void (*add_commands)(CommandLine)) {
+  CLI::App app("Exact, reproducible uplift trees and score cutoffs on a cluster.", "exactsplit");
+  try {
+    app.get_formatter()->enable_footer_formatting(false);
+    app.set_version_flag("--version", "exactsplit " EXACTSPLIT_VERSION);
+    app.footer(
+        "Example:\n  exactsplit generate --rows 1000000 --features 50 --output loans\n"
+        "  exactsplit run loans/job.json --output policy.json");
+    add_commands(CommandLine(app));
+    app.parse(argument_count, arguments);
+    return 0;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : get_exit_code(ErrorKind::kRefused);
+  } catch (const std::exception& exception) {
+    std::cerr << fmt::format("error: {}\n", exception.what());
+    const auto* error = dynamic_cast<const Error*>(&exception);
+    return get_exit_code(error != nullptr ? error->get_kind() : ErrorKind::kInternal);
+  }
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "cli/command_line.h"
+
+// Each function declares one top-level command, and is defined in NAME_command.cc.
+namespace exactsplit {
+
+void add_run_command(CommandLine parent);
+void add_submit_command(CommandLine parent);
+void add_status_command(CommandLine parent);
+void add_result_command(CommandLine parent);
+void add_cancel_command(CommandLine parent);
+void add_list_command(CommandLine parent);
+void add_manifest_command(CommandLine parent);
+void add_inventory_command(CommandLine parent);
+void add_generate_command(CommandLine parent);
+void add_cluster_command(CommandLine parent);
+void add_worker_command(CommandLine parent);
+
+// Declares all commands, in the order of --help.
+inline void add_all_commands(CommandLine program) {
+  add_run_command(program);
+  add_submit_command(program);
+  add_status_command(program);
+  add_result_command(program);
+  add_cancel_command(program);
+  add_list_command(program);
+  add_manifest_command(program);
+  add_inventory_command(program);
+  add_generate_command(program);
+  add_cluster_command(program);
+  add_worker_command(program);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,33 @@
+#include "cli/credentials_option.h"
+
+#include <cstdlib>
+
+#include "cli/files.h"
+#include "store/store.h"
+#include "worker/store_check.h"
+
+namespace exactsplit {
+
+CredentialsOption::CredentialsOption(std::filesystem::path path) : path_(std::move(path)) {
+  const char* environment_path = std::getenv("EXACTSPLIT_CREDENTIALS");
+  if (path_.empty() && environment_path != nullptr) path_ = environment_path;
+}
+
+void CredentialsOption::add_option(CommandLine command) {
+  command.add_option("--credentials", path_,
+                     "Credentials file. Default: $EXACTSPLIT_CREDENTIALS, else ~/.local/state/exactsplit/credentials");
+}
+
+std::filesystem::path CredentialsOption::get_path() const {
+  return is_default() ? get_home_directory() / "credentials" : std::filesystem::absolute(path_);
+}
+
+Credentials CredentialsOption::initialize_cluster(const std::string& store_uri) const {
+  const std::filesystem::path path = get_path();
+  create_private_directory(path.parent_path());
+  Credentials credentials = load_or_create_credentials(path);
+  register_cluster(*open_store(store_uri), credentials.cluster_id);
+  return credentials;
+}
+
+}  // namespace exactsplit

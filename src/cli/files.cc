@@ -1,0 +1,92 @@
+#include "cli/files.h"
+
+#include <pwd.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+#include <fstream>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "common/file.h"
+#include "model/job.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+void write_stream(std::ostream& stream, const std::string& name, ByteView bytes) {
+  if (!(stream << bytes << std::flush)) throw_internal("cannot write {}: {}", name, std::strerror(errno));
+}
+
+}  // namespace
+
+fs::path get_home_directory() {
+  constexpr const char* kPathInUserHome = ".local/state/exactsplit";
+  for (const auto& [variable, suffix] :
+       {std::pair{"EXACTSPLIT_HOME", ""}, {"XDG_STATE_HOME", "exactsplit"}, {"HOME", kPathInUserHome}}) {
+    const char* directory = std::getenv(variable);
+    if (directory != nullptr && *directory != '\0') return fs::absolute(directory) / suffix;
+  }
+  const passwd* user = getpwuid(getuid());
+  if (user == nullptr) throw_refused("cannot find the home directory of uid={}; set EXACTSPLIT_HOME", getuid());
+  return fs::path(user->pw_dir) / kPathInUserHome;
+}
+
+void create_private_directory(const fs::path& directory) {
+  std::error_code error;
+  const fs::path absolute_path = (fs::absolute(directory) / "").parent_path();
+  fs::create_directories(absolute_path.parent_path(), error);
+  if (!error && mkdir(absolute_path.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    error.assign(errno, std::generic_category());
+  if (error) throw_refused("cannot create directory {}: {}", directory.string(), error.message());
+}
+
+Bytes read_user_file(const fs::path& path, size_t max_bytes) {
+  std::ifstream stream(path, std::ios::binary);
+  Bytes bytes;
+  std::array<char, 65536> buffer{};
+  while (stream) {
+    bytes.append(buffer.data(), stream.read(buffer.data(), buffer.size()).gcount());
+    if (bytes.size() > max_bytes)
+      throw_refused("cannot read {}: it exceeds the limit of {} bytes", path.string(), max_bytes);
+  }
+  if (!stream.eof()) throw_refused("cannot read {}: {}", path.string(), std::strerror(errno));
+  return bytes;
+}
+
+nlohmann::json load_job_file(const fs::path& path) {
+  return resolve_input_paths(parse_job_document(read_user_file(path, kMaxJobBytes)), path.parent_path());
+}
+
+void check_output_path(const fs::path& path) {
+  if (path.empty() || fs::is_other(path)) return;
+  if (fs::is_directory(path)) throw_refused("cannot write {}: it is a directory", path.string());
+  const fs::path directory = fs::weakly_canonical(fs::absolute(path)).parent_path();
+  if (access(directory.c_str(), W_OK | X_OK) != 0) {
+    throw_refused("cannot write {}: directory {}: {}", path.string(), directory.string(), std::strerror(errno));
+  }
+}
+
+void write_output(const fs::path& path, ByteView bytes) {
+  if (path.empty()) return write_stream(std::cout, "standard output", bytes);
+  const fs::file_status status = fs::status(path);
+  if (fs::is_other(status)) {
+    std::ofstream device(path, std::ios::binary);
+    return write_stream(device, path.string(), bytes);
+  }
+  FileOptions options;
+  if (fs::exists(status)) options.mode = static_cast<mode_t>(status.permissions() & fs::perms::all);
+  replace_file(fs::weakly_canonical(fs::absolute(path)), bytes, options);
+}
+
+void print_line(std::string_view text) { write_output({}, fmt::format("{}\n", text)); }
+
+void print_json(const nlohmann::json& document) { print_line(document.dump(2)); }
+
+}  // namespace exactsplit

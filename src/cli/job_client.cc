@@ -1,0 +1,110 @@
+#include "cli/job_client.h"
+
+#include "cli/files.h"
+#include "cli/job_display.h"
+#include "common/hash.h"
+
+namespace exactsplit {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::milliseconds kLongPollDuration{500};
+
+// Returns whether the job has succeeded, and throws if it has any other outcome.
+bool check_outcome(const nlohmann::json& status) {
+  const std::string state = status.at("state");
+  if (state == "refused") throw_refused("{}", status.value("error", ""));
+  if (state == "failed" || state == "cancelled") {
+    throw_internal("job {} has state {}: {}", status.value("id", ""), state, status.value("error", ""));
+  }
+  return state == "succeeded";
+}
+
+// Returns a value that increases when the job advances. A new epoch or a change of state is no progress.
+std::tuple<uint64_t, uint64_t, double> get_position(const nlohmann::json& status) {
+  const nlohmann::json progress = get_progress(status);
+  return {progress.value("step_index", uint64_t{0}), progress.value("finished_tile_count", uint64_t{0}),
+          progress.value("fraction", 0.0)};
+}
+
+}  // namespace
+
+std::string get_job_path(const std::string& job_id, std::string_view suffix) {
+  if (job_id.empty() || job_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    throw_refused("invalid job id {:?}: expected the hexadecimal id that `submit` or `list` prints", job_id);
+  }
+  return fmt::format("/v1/jobs/{}{}", job_id, suffix);
+}
+
+nlohmann::json submit_job(ClusterClient& client, const JobRequest& request) {
+  const nlohmann::json body = {
+      {"kind", request.kind},
+      {"job", request.job},
+      {"parameters", request.parameters},
+      {"request_id", request.request_id.empty() ? encode_hex(generate_random_bytes(12)) : request.request_id},
+      {"worker_count", client.get_requested_worker_count()}};
+  return client.request_json({.method = "POST", .path = "/v1/jobs", .body = body.dump()});
+}
+
+nlohmann::json wait_for_job(ClusterClient& client, const std::string& job_id) {
+  const HttpRequest request{.path = get_job_path(job_id),
+                            .query = {{"wait_ms", std::to_string(kLongPollDuration.count())}}};
+  ProgressLine progress_line;
+  auto max_position = get_position(nlohmann::json::object());
+  Clock::time_point progress_time = Clock::now();
+  while (true) {
+    nlohmann::json status = client.request_json(request, kLongPollDuration);
+    if (check_outcome(status)) return status;
+    progress_line.show_status(status);
+    if (const auto position = get_position(status); position > max_position) {
+      max_position = position;
+      progress_time = Clock::now();
+    } else if (Clock::now() - progress_time >= client.get_timeout()) {
+      throw_unavailable("job {} made no progress for {} s: {}", job_id,
+                        std::chrono::duration<double>(client.get_timeout()).count(), describe_job_state(status));
+    }
+  }
+}
+
+nlohmann::json run_job(ClusterClient& client, const JobRequest& request) {
+  client.discover_workers();
+  return wait_for_job(client, submit_job(client, request).at("id"));
+}
+
+Bytes fetch_job_result(ClusterClient& client, const nlohmann::json& status) {
+  Bytes result = client.send_request({.path = get_job_path(status.at("id"), "/result")});
+  const std::string expected_digest = status.at("result_digest");
+  if (const std::string digest = compute_sha256(result); digest != expected_digest) {
+    throw_unavailable("cannot download the result: digest={}, expected {}", digest, expected_digest);
+  }
+  return result;
+}
+
+void write_run_report(ClusterClient& client, const nlohmann::json& status, const std::filesystem::path& path) {
+  if (path.empty()) return;
+  write_output(path, client.request_json({.path = get_job_path(status.at("id"), "/report")}).dump(2) + "\n");
+}
+
+void ResultFiles::add_options(CommandLine command) {
+  command.add_option("--output", output_path, "Write the result to this file instead of standard output");
+  command.add_option("--report", report_path, "Write the run report to this file, as JSON");
+}
+
+void ResultFiles::check_paths() const {
+  check_output_path(output_path);
+  check_output_path(report_path);
+}
+
+void ResultFiles::write_files(ClusterClient& client, const nlohmann::json& status) const {
+  const Bytes result = fetch_job_result(client, status);
+  write_run_report(client, status, report_path);
+  write_output(output_path, result);
+}
+
+void JobSelection::add_options(CommandLine command) {
+  command.add_option("JOB_ID", job_id, "The id that `submit` or `list` prints", Presence::kRequired);
+  cluster.add_connection_options(command);
+}
+
+}  // namespace exactsplit

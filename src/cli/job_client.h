@@ -1,0 +1,57 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "cli/cluster_client.h"
+
+namespace exactsplit {
+
+struct JobRequest {
+  std::string kind = "train";
+  nlohmann::json job;  // From load_job_file.
+  nlohmann::json parameters = nlohmann::json::object();
+  std::string request_id;  // Empty: a random one.
+};
+
+// Returns "/v1/jobs/JOB_ID" followed by `suffix`. Throws kRefused for a malformed id.
+std::string get_job_path(const std::string& job_id, std::string_view suffix = "");
+
+// Returns the job's status once the job is durable.
+nlohmann::json submit_job(ClusterClient& client, const JobRequest& request);
+
+// Returns the status of the job once it has succeeded, showing progress on a terminal until then. Throws kRefused for a
+// refused job, kInternal for a failed or cancelled one, and kUnavailable after the client's timeout without progress.
+nlohmann::json wait_for_job(ClusterClient& client, const std::string& job_id);
+
+// Submits the job and waits for it.
+nlohmann::json run_job(ClusterClient& client, const JobRequest& request);
+
+// Returns the result bytes of the succeeded job that has this `status`, after checking their digest.
+Bytes fetch_job_result(ClusterClient& client, const nlohmann::json& status);
+
+// Writes the run report of the succeeded job that has this `status`, unless `path` is empty.
+void write_run_report(ClusterClient& client, const nlohmann::json& status, const std::filesystem::path& path);
+
+// The options --output and --report.
+struct ResultFiles {
+  std::filesystem::path output_path;  // Empty: standard output.
+  std::filesystem::path report_path;  // Empty: no report.
+
+  void add_options(CommandLine command);
+  // Throws kRefused if a file cannot be written.
+  void check_paths() const;
+  // Writes the result and the run report of the succeeded job that has this `status`.
+  void write_files(ClusterClient& client, const nlohmann::json& status) const;
+};
+
+// The arguments of a command that refers to an existing job.
+struct JobSelection {
+  std::string job_id;
+  ClusterOptions cluster;
+
+  void add_options(CommandLine command);
+};
+
+}  // namespace exactsplit

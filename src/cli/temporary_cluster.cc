@@ -1,0 +1,57 @@
+#include "cli/temporary_cluster.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "cli/worker_resources.h"
+#include "common/hash.h"
+#include "worker/machine_resources.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint32_t kMaxStartCount = 4;
+constexpr std::chrono::seconds kStopGracePeriod{5};
+
+}  // namespace
+
+TemporaryCluster::TemporaryCluster(const WorkerArguments& arguments, uint32_t worker_count)
+    : arguments_(add_resource_shares(arguments, worker_count)), worker_count_(worker_count) {
+  arguments_.insert({{"--pool", "run-" + encode_hex(generate_random_bytes(8))},
+                     {"--parent-pid", std::to_string(getpid())},
+                     {"--log-level", "error"}});
+}
+
+TemporaryCluster::~TemporaryCluster() { stop_processes(processes_, kStopGracePeriod); }
+
+const std::vector<std::string>& TemporaryCluster::ensure_running() {
+  while (std::ranges::none_of(processes_, &ProcessIdentity::is_running)) {
+    if (start_count_ == kMaxStartCount) {
+      throw_unavailable("all {} worker processes exited {} times; run with --log-level info for details", worker_count_,
+                        start_count_);
+    }
+    ++start_count_;
+    start_workers();
+  }
+  return addresses_;
+}
+
+void TemporaryCluster::start_workers() {
+  raise_descriptor_limit();
+  std::deque<WorkerProcess> workers;
+  while (workers.size() < worker_count_) processes_.push_back(workers.emplace_back(arguments_, "").get_identity());
+  const auto deadline = std::chrono::steady_clock::now() + kWorkerStartTimeout;
+  addresses_.clear();
+  for (const WorkerProcess& worker : workers) {
+    std::string address = worker.wait_for_address(deadline);
+    if (!address.empty()) {
+      addresses_.push_back(std::move(address));
+    } else if (worker.reap_failed_worker()) {
+      throw_refused("cannot start workers: a worker refused its options or its store");
+    }
+  }
+}
+
+}  // namespace exactsplit
