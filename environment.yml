@@ -4,48 +4,50 @@ dependencies:
   # Toolchain
   - gxx=14.4
   - sysroot_linux-64=2.28
-  - cmake
-  - ninja
-  - ccache
-  - mold
-  - patchelf
-  - pkg-config
+  - cmake=4.4
+  - ninja=1.13
+  - ccache=4.14
+  - mold=2.40
+  - patchelf=0.19
+  - pkg-config=0.29
   - clang-tools=22.1
   - clangxx=22.1
   - compiler-rt=22.1
   # Libraries
   - libarrow=25.0
   - libparquet=25.0
+  - aws-sdk-cpp=1.11
   - asio=1.36
   - openssl=3.6
   - libhwy=1.4
   - gmp=6.3
   - mpfr=4.2
-  - xxhash
-  - cli11
-  - nlohmann_json
+  - xxhash=0.8
+  - cli11=2.7
+  - nlohmann_json=3.12
   - libprotobuf=7.35
-  - spdlog
-  - double-conversion
-  - fast_float
-  - cpp-httplib
-  - prometheus-cpp
+  - spdlog=1.17
+  - fmt=12.1
+  - double-conversion=3.4
+  - fast_float=8.1
+  - cpp-httplib=0.43
+  - prometheus-cpp=1.3
   # Tests
-  - gtest
-  - benchmark
-  - minio-server
+  - gtest=1.18
+  - benchmark=1.9
+  - minio-server=2025.01
   - python=3.11
-  - pip
-  - setuptools
+  - pip=26.2
+  - setuptools=84.0
   - pyarrow=25.0
-  - numpy
-  - pandas
-  - python-duckdb
-  - pytest
-  - pytest-xdist
-  - pytest-timeout
-  - ruff
-  - mypy
+  - numpy=2.4
+  - pandas=3.0
+  - python-duckdb=1.5
+  - pytest=9.1
+  - pytest-xdist=3.8
+  - pytest-timeout=2.4
+  - ruff=0.16
+  - mypy=2.3
   # Benchmarks
   - lightgbm=4.7
   - xgboost=3.4

@@ -1,3 +1,34 @@
+option(EXACTSPLIT_BUILD_BENCHMARKS "Build the programs in bench/micro" ON)
+option(EXACTSPLIT_BUILD_FUZZERS "Link the programs in tests/fuzz, which needs clang" OFF)
+
+# Defines the GoogleTest program NAME_test from the sources in DIRECTORY, linked to LIBRARY.
+function(add_test_program name directory library)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  if(sources)
+    add_executable(${name}_test ${sources})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${name}_test PRIVATE ${library} GTest::gmock GTest::gtest_main)
+    add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1 WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  endif()
+endfunction()
+
+# Defines one target for each tests/fuzz/*_fuzzer.cc, linked to the arguments.
+function(add_fuzzers)
+  file(GLOB sources CONFIGURE_DEPENDS tests/fuzz/*_fuzzer.cc)
+  foreach(source IN LISTS sources)
+    cmake_path(GET source STEM name)
+    if(EXACTSPLIT_BUILD_FUZZERS)
+      add_executable(${name} ${source})
+      target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    else()
+      # Gives clang-tidy a compile command.
+      add_library(${name} OBJECT EXCLUDE_FROM_ALL ${source})
+    endif()
+    target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${name} PRIVATE ${ARGN})
+  endforeach()
+endfunction()
+
 # Defines the library exactsplit_NAME from src/NAME, linked to the remaining arguments, the test
 # program NAME_test from tests/unit/NAME, and the program NAME_benchmark from bench/micro/NAME.
 function(add_component name)
@@ -12,16 +43,10 @@ function(add_component name)
   target_compile_definitions(exactsplit_${name} PUBLIC EXACTSPLIT_VERSION="${PROJECT_VERSION}")
   target_link_libraries(exactsplit_${name} PUBLIC ${ARGN})
 
-  file(GLOB test_sources CONFIGURE_DEPENDS tests/unit/${name}/*.cc)
-  if(test_sources)
-    add_executable(${name}_test ${test_sources})
-    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-    target_link_libraries(${name}_test PRIVATE exactsplit_${name} GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-  endif()
+  add_test_program(${name} tests/unit/${name} exactsplit_${name})
 
   file(GLOB benchmark_sources CONFIGURE_DEPENDS bench/micro/${name}/*.cc)
-  if(benchmark_sources)
+  if(benchmark_sources AND EXACTSPLIT_BUILD_BENCHMARKS)
     add_executable(${name}_benchmark ${benchmark_sources})
     target_include_directories(${name}_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/bench)
     target_link_libraries(${name}_benchmark PRIVATE exactsplit_${name} benchmark::benchmark_main)

@@ -5,6 +5,7 @@ list(APPEND CMAKE_PREFIX_PATH ${EXACTSPLIT_ENVIRONMENT})
 add_compile_options(-isystem${EXACTSPLIT_ENVIRONMENT}/include)
 link_directories(${EXACTSPLIT_ENVIRONMENT}/lib)
 set(CMAKE_BUILD_RPATH ${EXACTSPLIT_ENVIRONMENT}/lib)
+add_link_options(LINKER:--as-needed)
 
 find_package(Threads REQUIRED)
 find_package(OpenSSL REQUIRED)

@@ -1,0 +1,80 @@
+# Entry points for users and CI. docs/development.md describes the targets and variables.
+SHELL := bash
+.SHELLFLAGS := -eu -o pipefail -c
+
+PRESET ?= release
+JOBS ?= $(shell scripts/get_job_count.sh)
+PYTEST_OPTIONS ?=
+FUZZ_SECONDS ?= 5
+
+BUILD_DIRECTORY := build/$(PRESET)
+PROGRAM := $(BUILD_DIRECTORY)/bin/exactsplit
+PYTEST_DIRECTORIES := $(wildcard tests/integration tests/fault python/tests)
+LIST_FILES := git ls-files --cached --others --exclude-standard
+
+export CONDA_PREFIX := $(CURDIR)/.env
+export PATH := $(CONDA_PREFIX)/bin:$(PATH)
+export EXACTSPLIT_PROGRAM := $(CURDIR)/$(PROGRAM)
+export AWS_EC2_METADATA_DISABLED := true
+export MINIO_UPDATE := off
+export MINIO_CALLHOME_ENABLE := off
+export MINIO_BROWSER := off
+# The packaged protobuf does not annotate its containers.
+export ASAN_OPTIONS ?= detect_container_overflow=0
+export UBSAN_OPTIONS ?= print_stacktrace=1
+export TSAN_OPTIONS ?= halt_on_error=1 suppressions='$(CURDIR)/.ci/tsan_suppressions.txt'
+
+.PHONY: build environment configure build-all test test-unit test-end-to-end fuzz lint lint-format lint-python \
+	lint-cpp demo dist clean
+.NOTPARALLEL:
+
+build: configure
+	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) exactsplit
+
+environment:
+	@scripts/create_environment.sh
+
+configure: environment
+	cmake --preset $(PRESET) --log-level=WARNING
+
+build-all: configure
+	ninja -C $(BUILD_DIRECTORY) -j $(JOBS)
+
+test: test-unit test-end-to-end
+
+test-unit: build-all
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
+
+# Each of these tests starts several processes.
+test-end-to-end: build
+	pytest --numprocesses $$((($(JOBS) + 3) / 4)) $(PYTEST_OPTIONS) $(PYTEST_DIRECTORIES)
+
+fuzz:
+	$(MAKE) build-all PRESET=clang
+	basename -s .cc tests/fuzz/*_fuzzer.cc | xargs -P $(JOBS) -I {} \
+	  build/clang/bin/{} -max_total_time=$(FUZZ_SECONDS) -verbosity=0 -print_funcs=0 -artifact_prefix=build/clang/{}-
+
+lint: lint-format lint-python lint-cpp
+
+lint-format: environment
+	$(LIST_FILES) '*.cc' '*.h' | xargs clang-format --dry-run --Werror
+	ruff format --check
+
+lint-python: environment
+	ruff check
+	$(LIST_FILES) '*.py' ':!tests' ':!python/tests' | xargs mypy
+
+lint-cpp: configure
+	ninja -C $(BUILD_DIRECTORY) exactsplit_proto
+	$(LIST_FILES) '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy --quiet -p $(BUILD_DIRECTORY)
+
+demo: build
+	rm -rf build/demo
+	$(PROGRAM) generate --rows 500000 --features 100 --files 4 --output build/demo
+	$(PROGRAM) run build/demo/job.json --workers 4 --store build/demo/store --output build/demo/policy.json
+
+dist: build
+	python scripts/build_archive.py $(PROGRAM) dist
+
+clean:
+	rm -rf build dist
