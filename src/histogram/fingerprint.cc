@@ -44,15 +44,18 @@ uint64_t compute_fingerprint_key(std::string_view column_name) {
   return std::stoull(compute_sha256(column_name).substr(0, 16), nullptr, 16) | 1;
 }
 
-void add_fingerprint_columns(std::span<const FingerprintColumn> columns, std::span<uint64_t> row_sums) {
+void add_fingerprint_columns(std::span<const FingerprintColumn> columns, size_t first_position,
+                             std::span<uint64_t> row_sums) {
   // The sums of one batch stay in the L1 cache while all columns are added.
   constexpr size_t kBatchSize = 2048;
   for (size_t first = 0; first < row_sums.size(); first += kBatchSize) {
-    const Range positions{first, std::min(first + kBatchSize, row_sums.size())};
+    const Range positions{first_position + first, first_position + std::min(first + kBatchSize, row_sums.size())};
     for (const FingerprintColumn& column : columns) {
-      static_assert(kChunkPositionCount % kBatchSize == 0);
-      ChunkBuffer buffer;
-      HWY_DYNAMIC_DISPATCH(add_keyed_bins)(read_chunk(column.bins, positions, buffer), column.key, &row_sums[first]);
+      uint64_t* next_sum = &row_sums[first];
+      visit_chunks(column.bins, positions, [&](std::span<const uint16_t> bins) {
+        HWY_DYNAMIC_DISPATCH(add_keyed_bins)(bins, column.key, next_sum);
+        next_sum += bins.size();
+      });
     }
   }
 }

@@ -34,10 +34,11 @@ struct FingerprintColumn {
 
 uint64_t compute_fingerprint_key(std::string_view column_name);
 
-// Adds `columns` to `row_sums`, which has one element for each position and starts as zeros. Each of the job's columns
-// is added once, in any order. Several columns a call save memory traffic. Row sums over disjoint sets of columns may
-// be added element by element, modulo 2^64.
-void add_fingerprint_columns(std::span<const FingerprintColumn> columns, std::span<uint64_t> row_sums);
+// Adds `columns` to `row_sums`, which has one element for each position from `first_position` and starts as zeros. Each
+// of the job's columns is added once, in any order. Several columns a call save memory traffic. Row sums over disjoint
+// sets of columns may be added element by element, modulo 2^64.
+void add_fingerprint_columns(std::span<const FingerprintColumn> columns, size_t first_position,
+                             std::span<uint64_t> row_sums);
 
 // Returns the fingerprint of a shard whose `row_sums` cover all columns.
 Fingerprint finish_fingerprint(std::span<const uint64_t> row_sums, const RowOrder& order);

@@ -118,7 +118,7 @@ void measure_fingerprint(benchmark::State& state, size_t columns_per_call) {
   std::vector<uint64_t> row_sums(shard.bins.size());
   run_against_limit(state, row_sums.size() * columns.size(), {0, shard.get_bytes_per_bin(), "DRAM read"}, [&] {
     for (size_t first = 0; first < columns.size(); first += columns_per_call) {
-      add_fingerprint_columns(std::span(columns).subspan(first, columns_per_call), row_sums);
+      add_fingerprint_columns(std::span(columns).subspan(first, columns_per_call), 0, row_sums);
     }
   });
 }

@@ -31,7 +31,7 @@ Fingerprint compute_fingerprint(const std::vector<Row>& rows) {
   std::vector<uint64_t> row_sums(order.get_position_count());
   add_fingerprint_columns(std::array{FingerprintColumn{compute_fingerprint_key("income"), income.view},
                                      FingerprintColumn{compute_fingerprint_key("fico"), fico.view}},
-                          row_sums);
+                          0, row_sums);
   return finish_fingerprint(row_sums, order);
 }
 
