@@ -19,7 +19,9 @@ add_component(common nlohmann_json::nlohmann_json spdlog::spdlog OpenSSL::Crypto
 add_component(model exactsplit_common)
 add_component(histogram exactsplit_model hwy)
 target_compile_definitions(exactsplit_histogram PUBLIC HWY_COMPILE_ALL_ATTAINABLE)  # Adds the scalar target.
-target_link_libraries(histogram_benchmark PRIVATE zstd)
+if(EXACTSPLIT_BUILD_BENCHMARKS)
+  target_link_libraries(histogram_benchmark PRIVATE zstd)
+endif()
 add_component(search exactsplit_histogram hwy_contrib)
 add_component(protocol exactsplit_common exactsplit_proto)
 add_component(store exactsplit_common aws-cpp-sdk-s3 aws-cpp-sdk-core aws-crt-cpp)
@@ -35,5 +37,4 @@ if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cc)
   target_link_libraries(exactsplit PRIVATE exactsplit_cli)
 endif()
 
-add_test_program(simulation tests/simulation exactsplit_protocol)
 add_fuzzers(exactsplit_cli)

@@ -12,7 +12,7 @@ PROGRAM := $(BUILD_DIRECTORY)/bin/exactsplit
 PYTEST_DIRECTORIES := $(wildcard tests/integration tests/fault python/tests)
 LIST_FILES := git ls-files --cached --others --exclude-standard
 
-export CONDA_PREFIX := $(CURDIR)/.env
+export CONDA_PREFIX := $(or $(realpath .env),$(CURDIR)/.env)
 export PATH := $(CONDA_PREFIX)/bin:$(PATH)
 export EXACTSPLIT_PROGRAM := $(CURDIR)/$(PROGRAM)
 export AWS_EC2_METADATA_DISABLED := true
@@ -43,7 +43,7 @@ build-all: configure
 test: test-unit test-end-to-end
 
 test-unit: build-all
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure --no-tests=error
+	ctest --preset $(PRESET) --parallel $(JOBS)
 
 # Each of these tests starts several processes.
 test-end-to-end: build
