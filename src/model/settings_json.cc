@@ -92,6 +92,7 @@ Settings parse_job_settings(const JsonField& job) {
   Settings settings;
   settings.label = parse_label(job.get_member("label"));
   if (const auto field = job.find_member("treatment")) settings.treatment = parse_treatment(*field, settings.label);
+  settings.payoffs.assign(settings.get_treatment_count(), {0, 1});
   const auto payoffs = job.find_member("payoffs");
   if (payoffs) settings.payoffs = parse_job_payoffs(*payoffs, settings.treatment.values);
   if (const auto field = job.find_member("features")) settings.features = parse_features(*field, settings);

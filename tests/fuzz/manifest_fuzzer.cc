@@ -1,0 +1,17 @@
+#include "common/error.h"
+#include "common/hash.h"
+#include "model/manifest_encoding.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  try {
+    // A valid checksum lets the input reach the column decoders.
+    const exactsplit::ByteView content(reinterpret_cast<const char*>(data), size);
+    exactsplit::ByteWriter writer;
+    writer.write_raw(content);
+    writer.write_fixed(exactsplit::compute_checksum(content));
+    exactsplit::export_manifest_json(exactsplit::decode_manifest(writer.take_bytes()));
+  } catch (const exactsplit::Error&) {
+    return 0;
+  }
+  return 0;
+}
