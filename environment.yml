@@ -30,6 +30,7 @@ dependencies:
   - fmt=12.1
   - double-conversion=3.4
   - fast_float=8.1
+  - zlib=1.3
   - cpp-httplib=0.43
   - prometheus-cpp=1.3
   # Tests

@@ -25,4 +25,14 @@ struct TextColumn {
   std::vector<std::string> texts;
 };
 
+// kUnsupported: dates, times, lists and other types that a job cannot use.
+enum class ValueType { kNumber, kText, kUnsupported };
+
+struct ColumnDescription {
+  std::string name;
+  ValueType type = ValueType::kNumber;
+
+  bool operator==(const ColumnDescription&) const = default;
+};
+
 }  // namespace exactsplit

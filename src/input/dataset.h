@@ -58,7 +58,7 @@ class Dataset {
   [[nodiscard]] bool is_random_access() const;
 
   // Sets values[i] to the value of row base_row + row_offsets[i]. The offsets may have any order. A call has an
-  // overhead of one hash lookup, so pass cache-sized pieces.
+  // overhead of one name lookup, so pass cache-sized pieces.
   void gather_numbers(const std::string& column_name, uint64_t base_row, std::span<const uint32_t> row_offsets,
                       std::span<float> values) const;
 

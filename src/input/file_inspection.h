@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/task_runner.h"
+#include "input/column_values.h"
 #include "input/input_file.h"
 #include "input/inventory.h"
 #include "model/job.h"
@@ -25,16 +26,6 @@ std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const
 
 // Lists, inspects and assembles input.paths in this process alone.
 Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner);
-
-// kUnsupported: dates, times, lists and other types that a job cannot use.
-enum class ValueType { kNumber, kText, kUnsupported };
-
-struct ColumnDescription {
-  std::string name;
-  ValueType type = ValueType::kNumber;
-
-  bool operator==(const ColumnDescription&) const = default;
-};
 
 // Returns the file's columns in order, then its partition columns. A CSV or partition column is kNumber if its cells in
 // the first megabytes are all numeric or missing.

@@ -17,8 +17,11 @@ enum class FileFormat { kParquet, kCsv, kGzipCsv, kSynthetic };
 // Names that end in .csv or .tsv, in any case and optionally followed by .gz, are CSV. Other files are Parquet.
 FileFormat get_file_format(std::string_view uri);
 
-// Returns the path of a local:// URI under `data_directory`, or else `uri` itself. Throws kRefused if a local:// URI
-// has a ".." component, and kUnavailable if it is given with an empty `data_directory`.
+// Removes empty and "." components from a local:// URI. Throws kRefused for a ".." component.
+std::string normalize_local_uri(const std::string& uri);
+
+// Returns the path of a local:// URI under `data_directory`, or else `uri` itself. Throws kUnavailable for a local://
+// URI if `data_directory` is empty.
 std::filesystem::path resolve_file_path(const std::string& uri, const std::filesystem::path& data_directory);
 
 // A column that a Hive-style directory NAME=VALUE supplies to the files below it.

@@ -1,0 +1,122 @@
+#include "input/column_sink.h"
+
+#include <bit>
+#include <cmath>
+
+#include "common/canonical_json.h"
+#include "common/hash.h"
+#include "input/value_text.h"
+#include "model/text.h"
+
+namespace exactsplit {
+namespace {
+
+std::string_view suggest_remedy(std::string_view text, char decimal_separator) {
+  if (decimal_separator == '.' && parse_number(text, ',')) {
+    return R"(if a CSV file has decimal commas, set input.csv.decimal_separator to ","; thousands separators must be removed)";
+  }
+  if (decimal_separator == ',' && text.find('.') != std::string_view::npos) {
+    return R"(input.csv.decimal_separator is ",", and thousands separators must be removed)";
+  }
+  return "correct the value, or list the column in categorical";
+}
+
+}  // namespace
+
+void NumberSink::append_numbers(NumericBatch values) {
+  std::visit(
+      [this](auto remaining) {
+        while (!remaining.empty()) {
+          const size_t size = std::min(remaining.size(), kMaxBatchRows);
+          consume_(row_count_, remaining.first(size));
+          row_count_ += size;
+          remaining = remaining.subspan(size);
+        }
+      },
+      values);
+}
+
+void NumberSink::set_dictionary(std::span<const std::string_view> texts, char decimal_separator) {
+  dictionary_ = texts;
+  decimal_separator_ = decimal_separator;
+  dictionary_numbers_.assign(texts.size(), std::nullopt);
+}
+
+void NumberSink::append_indices(std::span<const uint32_t> indices) {
+  for (; !indices.empty(); indices = indices.subspan(batch_.size())) {
+    batch_.resize(std::min(indices.size(), kMaxBatchRows));
+    for (size_t row = 0; row < batch_.size(); ++row) {
+      std::optional<double>& number = dictionary_numbers_[indices[row]];
+      if (!number) number = convert_text(dictionary_[indices[row]], row_count_ + row);
+      batch_[row] = *number;
+    }
+    append_numbers(std::span<const double>(batch_));
+  }
+}
+
+double NumberSink::convert_text(std::string_view text, uint64_t row_offset) const {
+  if (const std::optional<double> number = parse_number(text, decimal_separator_)) return *number;
+  throw InvalidValueError(row_offset, fmt::format("value {} is not a number; {}", quote_excerpt(text),
+                                                  suggest_remedy(text, decimal_separator_)));
+}
+
+TextSink::TextSink(size_t expected_row_count) {
+  codes_.reserve(expected_row_count);
+  recent_numbers_.fill({std::bit_cast<uint64_t>(-0.0), kNoCode});  // No value is -0.
+}
+
+TextColumn TextSink::take_column() {
+  TextColumn column{std::move(codes_), std::vector<std::string>(codes_by_text_.size())};
+  while (!codes_by_text_.empty()) {
+    auto entry = codes_by_text_.extract(codes_by_text_.begin());
+    column.texts[entry.mapped()] = std::move(entry.key());
+  }
+  return column;
+}
+
+void TextSink::append_numbers(NumericBatch values) {
+  std::visit(
+      [this](auto numbers) {
+        auto code = codes_.insert(codes_.end(), numbers.size(), 0);
+        for (const double number : numbers) {
+          const auto bits = std::bit_cast<uint64_t>(number);
+          auto& recent = recent_numbers_[mix_bits(bits) % recent_numbers_.size()];
+          if (recent.first != bits) recent = {bits, intern_number(number)};
+          *code++ = recent.second;
+        }
+      },
+      values);
+}
+
+void TextSink::set_dictionary(std::span<const std::string_view> texts, char /*decimal_separator*/) {
+  dictionary_ = texts;
+  dictionary_codes_.assign(texts.size(), kNoCode);
+}
+
+void TextSink::append_indices(std::span<const uint32_t> indices) {
+  auto code = codes_.insert(codes_.end(), indices.size(), 0);
+  for (const uint32_t index : indices) {
+    if (dictionary_codes_[index] == kNoCode) {
+      const std::string_view text = trim_text(dictionary_[index]);
+      if (!is_valid_utf8(text)) {
+        throw InvalidValueError(
+            code - codes_.begin(),
+            fmt::format("value {} is not valid UTF-8; save the file as UTF-8", quote_excerpt(text)));
+      }
+      dictionary_codes_[index] = intern_text(std::string(text));
+    }
+    *code++ = dictionary_codes_[index];
+  }
+}
+
+uint32_t TextSink::intern_text(std::string text) {
+  return codes_by_text_.try_emplace(std::move(text), codes_by_text_.size()).first->second;
+}
+
+uint32_t TextSink::intern_number(double value) {
+  const auto [entry, is_new] = codes_by_number_bits_.try_emplace(std::bit_cast<uint64_t>(value));
+  if (is_new) entry->second = intern_text(std::isnan(value) ? "" : format_number(value));
+  return entry->second;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <unordered_map>
+
+#include "common/error.h"
+#include "input/column_values.h"
+
+namespace exactsplit {
+
+// A cell that a sink cannot convert. The Dataset adds the file, row and column to the message.
+class InvalidValueError : public Error {
+ public:
+  InvalidValueError(uint64_t row_offset, const std::string& reason)
+      : Error(ErrorKind::kRefused, reason), row_offset_(row_offset) {}
+  // Returns the number of rows that the sink received before the cell.
+  [[nodiscard]] uint64_t get_row_offset() const { return row_offset_; }
+
+ private:
+  uint64_t row_offset_;
+};
+
+// Receives one column's cells in row order, as the file stores them, and converts them to numbers or to texts.
+// Not thread-safe.
+class ColumnSink {
+ public:
+  virtual ~ColumnSink() = default;
+
+  // Returns whether the cells become numbers. If not, a boolean or an integer beyond 2^53 must be appended as text.
+  [[nodiscard]] virtual bool is_numeric() const = 0;
+
+  // `values` may have any size. NaN is a missing value, and there is no -0.
+  virtual void append_numbers(NumericBatch values) = 0;
+
+  // Sets the texts that append_indices refers to. They must stay valid until its last call. Only used texts are
+  // converted, each of them once.
+  virtual void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) = 0;
+
+  // Each index must be less than the dictionary's size. Throws InvalidValueError.
+  virtual void append_indices(std::span<const uint32_t> indices) = 0;
+};
+
+class NumberSink final : public ColumnSink {
+ public:
+  // `consume` must outlive the sink.
+  explicit NumberSink(const NumericConsumer& consume) : consume_(consume) {}
+
+  [[nodiscard]] bool is_numeric() const override { return true; }
+  void append_numbers(NumericBatch values) override;
+  void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override;
+  void append_indices(std::span<const uint32_t> indices) override;
+
+ private:
+  [[nodiscard]] double convert_text(std::string_view text, uint64_t row_offset) const;
+
+  const NumericConsumer& consume_;
+  uint64_t row_count_ = 0;
+  std::span<const std::string_view> dictionary_;
+  char decimal_separator_ = '.';
+  std::vector<std::optional<double>> dictionary_numbers_;
+  std::vector<double> batch_;
+};
+
+class TextSink final : public ColumnSink {
+ public:
+  explicit TextSink(size_t expected_row_count);
+
+  [[nodiscard]] TextColumn take_column();
+
+  [[nodiscard]] bool is_numeric() const override { return false; }
+  void append_numbers(NumericBatch values) override;
+  void set_dictionary(std::span<const std::string_view> texts, char /*decimal_separator*/) override;
+  void append_indices(std::span<const uint32_t> indices) override;
+
+ private:
+  static constexpr uint32_t kNoCode = UINT32_MAX;
+
+  uint32_t intern_text(std::string text);
+  uint32_t intern_number(double value);
+
+  std::vector<uint32_t> codes_;
+  std::unordered_map<std::string, uint32_t> codes_by_text_;
+  std::unordered_map<uint64_t, uint32_t> codes_by_number_bits_;
+  std::array<std::pair<uint64_t, uint32_t>, 256> recent_numbers_;  // A direct-mapped cache of codes_by_number_bits_.
+  std::span<const std::string_view> dictionary_;
+  std::vector<uint32_t> dictionary_codes_;
+};
+
+}  // namespace exactsplit

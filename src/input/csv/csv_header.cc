@@ -1,0 +1,174 @@
+#include "input/csv/csv_header.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "common/range_set.h"
+#include "input/csv/csv_limits.h"
+#include "input/csv/csv_tokenizer.h"
+#include "input/value_text.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::string_view kDetectedDelimiters = ",;\t|";
+constexpr size_t kSampleRecordCount = 100;
+
+struct RecordShape {
+  Range bytes;
+  size_t field_count = 0;
+  size_t filled_count = 0;  // Non-empty fields.
+  size_t filled_width = 0;  // Fields up to the last non-empty one.
+  bool has_number = false;
+};
+
+struct HeaderCandidate {
+  char delimiter = ',';
+  RecordShape header;
+  int score = 0;            // Records from the header on that have its field count, minus those that do not.
+  bool is_regular = false;  // The header is the first record, and all records have the same two or more fields.
+
+  [[nodiscard]] auto get_rank() const { return std::tuple(header.field_count > 1, score, header.field_count); }
+};
+
+std::vector<RecordShape> measure_records(std::string_view sample, char delimiter, bool is_final) {
+  std::vector<RecordShape> records;
+  CsvTokenizer tokenizer(sample, delimiter, is_final);
+  for (size_t token_count = 0; token_count < kSampleRecordCount;) {
+    const size_t begin = tokenizer.get_position();
+    const CsvToken token = tokenizer.read_token();
+    if (token == CsvToken::kEnd) break;
+    if (token != CsvToken::kBlankLine) ++token_count;
+    if (token != CsvToken::kRecord) continue;
+    RecordShape record{{begin, tokenizer.get_position()}, tokenizer.get_field_count()};
+    for (size_t index = 0; index < record.field_count; ++index) {
+      const std::string text = tokenizer.get_field_text(index);
+      if (text.empty()) continue;
+      ++record.filled_count;
+      record.filled_width = index + 1;
+      record.has_number = record.has_number || std::isfinite(parse_number(text).value_or(NAN));
+    }
+    records.push_back(record);
+  }
+  return records;
+}
+
+// Returns the most frequent field count above 1, the larger on a tie, or else 1.
+size_t find_table_width(const std::vector<RecordShape>& records) {
+  std::map<size_t, size_t> frequencies;
+  std::pair<size_t, size_t> best(0, 1);
+  for (const RecordShape& record : records) {
+    if (record.field_count > 1) best = std::max(best, std::pair(++frequencies[record.field_count], record.field_count));
+  }
+  return best.second;
+}
+
+// The header is the first record that spans the table. A title has another field count or, if a spreadsheet padded it,
+// fills at most half of the columns and not the last.
+size_t find_header_index(const std::vector<RecordShape>& records) {
+  const size_t width = find_table_width(records);
+  size_t filled_width = 0;
+  for (const RecordShape& record : records) {
+    if (record.field_count == width) filled_width = std::max(filled_width, record.filled_width);
+  }
+  const auto header = std::ranges::find_if(records, [&](const RecordShape& record) {
+    return record.field_count == width &&
+           (record.filled_width == filled_width || 2 * record.filled_count > filled_width);
+  });
+  const size_t index = header - records.begin();
+  // Numbers directly below two or more names are data, even if the names do not span the table.
+  const bool is_data = index > 0 && header->has_number && records[index - 1].filled_count > 1;
+  return is_data ? index - 1 : index;
+}
+
+std::optional<HeaderCandidate> evaluate_delimiter(std::string_view sample, char delimiter, bool is_final,
+                                                  bool may_have_title) {
+  const std::vector<RecordShape> records = measure_records(sample, delimiter, is_final);
+  if (records.empty()) return std::nullopt;
+  const size_t header_index = may_have_title ? find_header_index(records) : 0;
+  HeaderCandidate candidate{delimiter, records[header_index]};
+  for (const RecordShape& record : std::span(records).subspan(header_index)) {
+    candidate.score += record.field_count == candidate.header.field_count ? 1 : -1;
+  }
+  candidate.is_regular = candidate.header.field_count > 1 && std::cmp_equal(candidate.score, records.size());
+  return candidate;
+}
+
+// Returns the position after `line_count` lines from `position` on, whatever quotes they hold.
+size_t skip_lines(std::string_view sample, size_t position, size_t line_count) {
+  for (; line_count > 0; --line_count) {
+    position = sample.find_first_of("\r\n", position);
+    if (position == std::string_view::npos) return sample.size();
+    position += sample.substr(position).starts_with("\r\n") ? 2 : 1;
+  }
+  return position;
+}
+
+void check_utf8(const CsvContent& content, std::string_view text) {
+  if (text.find('\0') != std::string_view::npos || !is_valid_utf8(text)) {
+    content.reader.throw_invalid(
+        fmt::format("the CSV header {} is not valid UTF-8 text; save the file as UTF-8", quote_excerpt(text)));
+  }
+}
+
+}  // namespace
+
+CsvLayout detect_csv_header(const CsvContent& content, const CsvOptions& options) {
+  const size_t title_line_count = options.header_line.value_or(1) - 1;
+  Bytes sample = content.read_bytes(0, kMinCsvBlockStride);
+  if (sample.size() < content.get_size() &&
+      skip_lines(sample, 0, title_line_count + kSampleRecordCount) == sample.size()) {
+    sample = content.read_bytes(0, kMaxCsvRecordBytes);
+  }
+  const size_t offset =
+      skip_lines(sample, sample.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0, title_line_count);
+  std::optional<HeaderCandidate> best;
+  for (const char delimiter : options.delimiter ? std::string_view(&*options.delimiter, 1) : kDetectedDelimiters) {
+    const auto candidate = evaluate_delimiter(ByteView(sample).substr(offset), delimiter,
+                                              sample.size() == content.get_size(), !options.header_line);
+    if (candidate && (!best || candidate->get_rank() > best->get_rank())) best = candidate;
+    if (best && best->is_regular && best->delimiter != options.decimal_separator) break;
+  }
+  if (!best) {
+    content.reader.throw_invalid(fmt::format("it has no CSV header at or after line {}, within its first {} bytes",
+                                             title_line_count + 1, sample.size()));
+  }
+  return {{best->delimiter, options.decimal_separator.value_or('.')},
+          offset + best->header.bytes.begin,
+          best->header.bytes.size()};
+}
+
+std::vector<std::string> read_csv_names(const CsvContent& content, const CsvLayout& layout) {
+  const Bytes header = content.read_bytes(layout.header_offset, layout.header_size);
+  check_utf8(content, header);
+  CsvTokenizer tokenizer(header, layout.dialect.delimiter, true);
+  if (tokenizer.read_token() != CsvToken::kRecord)
+    content.reader.throw_invalid(fmt::format("invalid CSV header {}", quote_excerpt(header)));
+  std::vector<std::string> names(tokenizer.get_field_count());
+  for (size_t index = 0; index < names.size(); ++index) names[index] = tokenizer.get_field_text(index);
+  return names;
+}
+
+std::vector<ColumnDescription> describe_csv_columns(const FileReader& reader, const CsvOptions& options) {
+  const CsvContent content = open_csv_content(reader, kMaxCsvRecordBytes + kMaxCsvBlockStride);
+  const CsvLayout layout = detect_csv_header(content, options);
+  std::vector<ColumnDescription> columns;
+  for (std::string& name : read_csv_names(content, layout)) columns.push_back({std::move(name), ValueType::kNumber});
+  const Bytes rows = content.read_bytes(layout.header_offset + layout.header_size, kMaxCsvBlockStride);
+  CsvTokenizer tokenizer(rows, layout.dialect.delimiter, rows.size() < kMaxCsvBlockStride);
+  for (CsvToken token = CsvToken::kBlankLine; token == CsvToken::kRecord || token == CsvToken::kBlankLine;
+       token = tokenizer.read_token()) {
+    if (token != CsvToken::kRecord || tokenizer.get_field_count() != columns.size()) continue;
+    for (size_t index = 0; index < columns.size(); ++index) {
+      // A column with the other decimal separator is numeric too: reading it then names the option, where treating it
+      // as categories would pass unnoticed.
+      const std::string text = tokenizer.get_field_text(index);
+      if (!parse_number(text, '.') && !parse_number(text, ',')) columns[index].type = ValueType::kText;
+    }
+  }
+  return columns;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,140 @@
+#include "input/csv/csv_index.h"
+
+#include <algorithm>
+
+#include "common/range_set.h"
+#include "input/csv/csv_header.h"
+#include "input/csv/csv_limits.h"
+#include "input/csv/csv_tokenizer.h"
+#include "input/value_text.h"
+
+namespace exactsplit {
+namespace {
+
+// Small enough for the L2 cache.
+constexpr uint64_t kScanWindowBytes = uint64_t{96} << 10;
+
+struct BlockScan {
+  Range bytes;  // The valid records.
+  uint64_t row_count = 0;
+  std::string error;  // Describes the record at bytes.end, if it is invalid.
+};
+
+class BlockScanner {
+ public:
+  BlockScanner(const CsvContent& content, char delimiter, size_t field_count)
+      : content_(content), delimiter_(delimiter), field_count_(field_count) {}
+
+  // Scans the records that begin in `bytes`. The first begins at bytes.begin.
+  [[nodiscard]] BlockScan scan_block(Range bytes) {
+    BlockScan scan{{bytes.begin, bytes.begin}};
+    for (uint64_t window_size = kScanWindowBytes; scan.bytes.end < bytes.end && scan.error.empty();) {
+      const uint64_t window_offset = scan.bytes.end;
+      scan_window(read_window(window_offset, window_size), bytes.end, scan);
+      if (scan.bytes.end > window_offset || !scan.error.empty()) continue;
+      if (window_size == kMaxCsvRecordBytes)
+        scan.error = fmt::format("has more than {} bytes, or an unclosed quote", kMaxCsvRecordBytes);
+      window_size = std::min(4 * window_size, kMaxCsvRecordBytes);
+    }
+    return scan;
+  }
+
+  // Returns the first position in `bytes` that follows a line feed, or bytes.end. A record begins there unless the line
+  // feed is inside quotes.
+  [[nodiscard]] uint64_t find_line_start(Range bytes) {
+    constexpr uint64_t kSearchBytes = 16384;
+    for (uint64_t offset = bytes.begin; offset < bytes.end; offset += kSearchBytes) {
+      const size_t position = read_window(offset - 1, kSearchBytes).find('\n');
+      if (position != Bytes::npos) return offset + position;
+    }
+    return bytes.end;
+  }
+
+ private:
+  // As CsvContent::read_bytes, but buffered, because a read of gzip or S3 content has a high fixed cost.
+  ByteView read_window(uint64_t offset, uint64_t max_size) {
+    if (offset < buffer_offset_ || std::min(offset + max_size, content_.get_size()) > buffer_offset_ + buffer_.size()) {
+      const bool is_costly = content_.gzip_index || content_.reader.get_efficient_read_size() > 0;
+      buffer_ = content_.read_bytes(offset, is_costly ? kMaxCsvBlockStride + kScanWindowBytes + max_size : max_size);
+      buffer_offset_ = offset;
+    }
+    return ByteView(buffer_).substr(offset - buffer_offset_, max_size);
+  }
+
+  // Extends `scan` by the complete records of `window`, which is the content from scan.bytes.end on.
+  void scan_window(ByteView window, uint64_t end_offset, BlockScan& scan) const {
+    const uint64_t window_offset = scan.bytes.end;
+    CsvTokenizer tokenizer(window, delimiter_, window_offset + window.size() == content_.get_size());
+    while (scan.bytes.end < end_offset) {
+      const CsvToken token = tokenizer.read_token();
+      if (token == CsvToken::kEnd) return;
+      if (token == CsvToken::kRecord && tokenizer.get_field_count() == field_count_) {
+        ++scan.row_count;
+      } else if (token != CsvToken::kBlankLine) {
+        const ByteView record = window.substr(0, tokenizer.get_position()).substr(scan.bytes.end - window_offset);
+        scan.error = fmt::format("{} {}", quote_excerpt(record), describe_error(token, tokenizer.get_field_count()));
+        return;
+      }
+      scan.bytes.end = window_offset + tokenizer.get_position();
+    }
+  }
+
+  [[nodiscard]] std::string describe_error(CsvToken token, size_t field_count) const {
+    if (token == CsvToken::kUnclosedQuote) return "has an unclosed quote; the file may be truncated";
+    if (token == CsvToken::kTextAfterQuote)
+      return "has text after a closing quote; a quote inside a quoted field must be doubled";
+    return fmt::format(
+        "has {} fields, expected the header's {} with delimiter {}; {}, or set input.csv.delimiter or "
+        "input.csv.header_line",
+        field_count, field_count_, quote_excerpt({&delimiter_, 1}),
+        field_count < field_count_ ? "complete the row if it is truncated"
+                                   : "quote the values that contain the delimiter");
+  }
+
+  const CsvContent& content_;
+  char delimiter_;
+  size_t field_count_;
+  Bytes buffer_;
+  uint64_t buffer_offset_ = 0;
+};
+
+uint64_t select_block_stride(const CsvContent& content) {
+  if (content.gzip_index) return kMaxCsvBlockStride;
+  return std::clamp(content.get_size() / 64, kMinCsvBlockStride, kMaxCsvBlockStride);
+}
+
+}  // namespace
+
+CsvLayout index_csv(const CsvContent& content, const CsvOptions& options, TaskRunner& task_runner) {
+  CsvLayout layout = detect_csv_header(content, options);
+  const size_t field_count = read_csv_names(content, layout).size();
+  const uint64_t stride = select_block_stride(content);
+  const uint64_t data_offset = layout.header_offset + layout.header_size;
+  const auto get_block_end = [&](size_t index) { return std::min((index + 1) * stride + 1, content.get_size()); };
+
+  std::vector<BlockScan> scans((content.get_size() + stride - 1) / stride);
+  task_runner.run_parallel(scans.size(), [&](size_t index) {
+    BlockScanner scanner(content, layout.dialect.delimiter, field_count);
+    const uint64_t end = get_block_end(index);
+    scans[index] =
+        scanner.scan_block({index == 0 ? data_offset : scanner.find_line_start({get_block_end(index - 1), end}), end});
+  });
+
+  // A scan is valid if it begins where the previous one ended. Any other began inside quotes, and is repeated.
+  BlockScanner scanner(content, layout.dialect.delimiter, field_count);
+  uint64_t offset = data_offset;
+  uint64_t row_count = 0;
+  for (size_t index = 0; index < scans.size(); ++index) {
+    const BlockScan scan =
+        scans[index].bytes.begin == offset ? scans[index] : scanner.scan_block({offset, get_block_end(index)});
+    offset = scan.bytes.end;
+    row_count += scan.row_count;
+    if (!scan.error.empty())
+      content.reader.throw_invalid(
+          fmt::format("at row_index={}, byte_offset={}, the CSV row {}", row_count, offset, scan.error));
+    if (!scan.bytes.empty()) layout.blocks.push_back({scan.bytes.size(), scan.row_count});
+  }
+  return layout;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "common/task_runner.h"
+#include "input/csv/csv_content.h"
+#include "input/input_file.h"
+#include "model/job.h"
+
+namespace exactsplit {
+
+// Finds the header, and divides the rows into blocks in parallel. The result does not depend on the thread count.
+// Throws kRefused for the first row with a quoting error, another field count than the header's, or more than
+// kMaxCsvRecordBytes.
+CsvLayout index_csv(const CsvContent& content, const CsvOptions& options, TaskRunner& task_runner);
+
+}  // namespace exactsplit

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <compare>
+#include <mutex>
+
+#include "input/column_names.h"
+#include "input/column_source.h"
+#include "input/csv/csv_block.h"
+#include "input/file_object_cache.h"
+#include "input/work_claims.h"
+#include "model/job.h"
+
+namespace exactsplit {
+
+// Reads an inventory's CSV files. A block is parsed once for all of the job's columns, and kept in the cache as groups
+// of columns that may be spilled separately. Any other column is parsed at each read.
+class CsvSource final : public ColumnSource {
+ public:
+  // `files`, `cache` and `task_runner` must outlive the source.
+  CsvSource(PinnedFiles& files, const Job& job, JobCache& cache, TaskRunner& task_runner);
+
+  bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
+  void prefetch_slices(std::span<const FileSlice> slices) override;
+
+ private:
+  struct FileHeader {
+    ColumnNames names;
+    std::shared_ptr<const GzipIndex> gzip_index;
+
+    [[nodiscard]] uint64_t estimate_memory_bytes() const;
+  };
+
+  struct Column {
+    std::string name;
+    bool is_numeric = false;
+
+    auto operator<=>(const Column&) const = default;
+  };
+
+  struct Block {
+    size_t file_index = 0;
+    Range bytes;
+    Range rows;  // Not empty. Counted from the file's first row.
+  };
+
+  static FileHeader load_header(const InputFile& file, const FileReader& reader);
+  static std::vector<Column> list_columns(const Job& job);
+  static std::vector<Block> list_blocks(const Inventory& inventory);
+  // Returns the number of consecutive `columns_` in one cache entry of the block.
+  static size_t get_group_size(const Block& block);
+
+  // Returns the indices of the blocks from the start of `first` to the end of `last`.
+  [[nodiscard]] Range find_blocks(const FileSlice& first, const FileSlice& last) const;
+  [[nodiscard]] CacheKey create_key(size_t block_index, size_t group_index) const;
+  [[nodiscard]] bool can_keep_block(const Block& block) const;
+  TokenizedCsvBlock tokenize_block(const Block& block, const FileHeader& header);
+  Buffer encode_group(const TokenizedCsvBlock& tokens, const ColumnNames& names, std::span<const Column> columns);
+  SharedBuffer load_group(size_t block_index, size_t group_index);
+
+  PinnedFiles& files_;
+  JobCache& cache_;
+  TaskRunner& task_runner_;
+  std::vector<Column> columns_;  // Sorted.
+  std::vector<Block> blocks_;    // Of all files, in row order.
+  std::string key_prefix_;
+  FileObjectCache<FileHeader> headers_;
+  WorkClaims block_claims_;
+  std::vector<std::mutex> block_mutexes_;  // Held while the block is parsed.
+};
+
+}  // namespace exactsplit

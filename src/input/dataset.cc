@@ -1,0 +1,202 @@
+#include "input/dataset.h"
+
+#include <algorithm>
+#include <set>
+
+#include "common/canonical_json.h"
+#include "input/csv/csv_source.h"
+#include "input/file_uri.h"
+#include "input/parquet/parquet_source.h"
+#include "input/pinned_files.h"
+#include "input/synthetic_source.h"
+
+namespace exactsplit {
+namespace {
+
+[[noreturn]] void throw_missing_column(const InputFile& file, const std::string& column_name) {
+  throw_refused("cannot read file {}: column {} is missing{}", quote_text(file.uri), quote_text(column_name),
+                file.csv ? fmt::format(" from the header at byte_offset={} with delimiter {}; correct the name, or set "
+                                       "input.csv.header_line or input.csv.delimiter",
+                                       file.csv->header_offset, quote_text({&file.csv->dialect.delimiter, 1}))
+                         : "");
+}
+
+// Returns the text that a partition directory supplies for a column that `file` lacks.
+std::string get_partition_text(const InputFile& file, const std::string& column_name) {
+  std::optional<std::string> text;
+  for (const PartitionColumn& partition : parse_partition_columns(file.uri)) {
+    if (partition.name != column_name) continue;
+    if (text)
+      throw_refused("cannot read file {}: two directories supply the column {}", quote_text(file.uri),
+                    quote_text(column_name));
+    text = partition.text;
+  }
+  if (!text) throw_missing_column(file, column_name);
+  return *text;
+}
+
+void append_repeated_text(std::string_view text, uint64_t row_count, ColumnSink& sink) {
+  static constexpr std::array<uint32_t, kMaxBatchRows> kZeros{};
+  sink.set_dictionary({&text, 1}, '.');
+  for (uint64_t row = 0; row < row_count; row += kMaxBatchRows) {
+    sink.append_indices({kZeros.data(), std::min<uint64_t>(kMaxBatchRows, row_count - row)});
+  }
+}
+
+}  // namespace
+
+class Dataset::Implementation {
+ public:
+  Implementation(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
+                 JobCache& cache, TaskRunner& task_runner)
+      : inventory_(std::move(inventory)),
+        task_runner_(task_runner),
+        files_(*inventory_, std::move(data_directory)),
+        parquet_source_(files_, cache, task_runner),
+        csv_source_(files_, job, cache, task_runner),
+        synthetic_source_(*inventory_) {
+    std::set<std::vector<std::string>> empty_schemas;
+    for (const InputFile& file : inventory_->files) {
+      first_rows_.push_back(first_rows_.back() + file.row_count);
+      sources_.push_back(&select_source(file));
+      if (file.row_count == 0 &&
+          (file.uri.find('=') != std::string::npos || empty_schemas.insert(file.column_names).second)) {
+        empty_files_.emplace_back(&file, ColumnNames(file.column_names));
+      }
+    }
+  }
+
+ private:
+  friend class Dataset;
+
+  ColumnSource& select_source(const InputFile& file) {
+    if (file.csv) return csv_source_;
+    if (file.uri.starts_with(kSyntheticScheme)) return synthetic_source_;
+    return parquet_source_;
+  }
+
+  [[nodiscard]] std::vector<FileSlice> split_rows(RowRange rows) const {
+    if (rows.end > inventory_->row_count) {
+      throw_internal("cannot read rows [{}, {}): row_count={}", rows.begin, rows.end, inventory_->row_count);
+    }
+    std::vector<FileSlice> slices;
+    size_t index = std::ranges::upper_bound(first_rows_, rows.begin) - first_rows_.begin() - 1;
+    for (; !rows.empty(); ++index) {
+      const uint64_t end = std::min(rows.end, first_rows_[index + 1]);
+      if (end > rows.begin) slices.push_back({index, {rows.begin - first_rows_[index], end - first_rows_[index]}});
+      rows.begin = end;
+    }
+    return slices;
+  }
+
+  [[nodiscard]] RowLocation locate_row(uint64_t row) const {
+    const FileSlice slice = split_rows({row, row + 1}).front();
+    return {inventory_->files[slice.file_index].uri, slice.rows.begin};
+  }
+
+  void read_column(const std::string& column_name, RowRange rows, ColumnSink& sink) {
+    for (const auto& [file, names] : empty_files_) {
+      if (!names.find_index(column_name, file->uri)) std::ignore = get_partition_text(*file, column_name);
+    }
+    const std::vector<FileSlice> slices = split_rows(rows);
+    if (slices.empty()) return;
+    parquet_source_.prefetch_slices(slices);
+    csv_source_.prefetch_slices(slices);
+    try {
+      for (const FileSlice& slice : slices) {
+        if (sources_[slice.file_index]->read_column(slice, column_name, sink)) continue;
+        append_repeated_text(get_partition_text(inventory_->files[slice.file_index], column_name), slice.rows.size(),
+                             sink);
+      }
+    } catch (const InvalidValueError& error) {
+      const RowLocation location = locate_row(rows.begin + error.get_row_offset());
+      throw_refused("cannot read column {} of file {}, row_index={}: {}", quote_text(column_name),
+                    quote_text(location.uri), location.row_index, error.what());
+    }
+  }
+
+  std::shared_ptr<const Inventory> inventory_;
+  TaskRunner& task_runner_;
+  PinnedFiles files_;
+  ParquetSource parquet_source_;
+  CsvSource csv_source_;
+  SyntheticSource synthetic_source_;
+  std::vector<uint64_t> first_rows_ = {0};  // For each file, and then the row count.
+  std::vector<ColumnSource*> sources_;      // For each file.
+  // The files without rows. Of unpartitioned files with equal columns, only the first.
+  std::vector<std::pair<const InputFile*, ColumnNames>> empty_files_;
+};
+
+Dataset::Dataset(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
+                 JobCache& cache, TaskRunner& task_runner)
+    : implementation_(
+          std::make_unique<Implementation>(std::move(inventory), job, std::move(data_directory), cache, task_runner)) {}
+
+Dataset::~Dataset() = default;
+
+uint64_t Dataset::get_row_count() const { return implementation_->inventory_->row_count; }
+
+const std::string& Dataset::get_inventory_digest() const { return implementation_->inventory_->digest; }
+
+RangeSet Dataset::find_readable_rows() const {
+  const std::vector<InputFile>& files = implementation_->inventory_->files;
+  std::vector<FileSlice> slices = implementation_->split_rows({0, get_row_count()});
+  std::erase_if(slices, [&](const FileSlice& slice) { return !is_local_uri(files[slice.file_index].uri); });
+  std::mutex mutex;
+  RangeSet unreadable_rows;
+  implementation_->task_runner_.run_parallel(slices.size(), [&](size_t slice_index) {
+    const size_t index = slices[slice_index].file_index;
+    try {
+      implementation_->files_.check_version(index);
+    } catch (const Error& error) {
+      if (error.get_kind() != ErrorKind::kUnavailable) throw;
+      const std::lock_guard lock(mutex);
+      unreadable_rows.insert(Range{implementation_->first_rows_[index], implementation_->first_rows_[index + 1]});
+    }
+  });
+  return RangeSet({0, get_row_count()}).compute_difference(unreadable_rows);
+}
+
+RowLocation Dataset::locate_row(uint64_t row) const { return implementation_->locate_row(row); }
+
+std::vector<std::string> Dataset::list_files(RowRange rows) const {
+  std::vector<std::string> uris;
+  for (const FileSlice& slice : implementation_->split_rows(rows)) {
+    uris.push_back(implementation_->inventory_->files[slice.file_index].uri);
+  }
+  return uris;
+}
+
+void Dataset::check_versions(RowRange rows) const {
+  const std::vector<FileSlice> slices = implementation_->split_rows(rows);
+  implementation_->task_runner_.run_parallel(
+      slices.size(), [&](size_t index) { implementation_->files_.check_version(slices[index].file_index); });
+}
+
+void Dataset::read_numbers(const std::string& column_name, RowRange rows, const NumericConsumer& consume) const {
+  NumberSink sink(consume);
+  implementation_->read_column(column_name, rows, sink);
+}
+
+TextColumn Dataset::read_texts(const std::string& column_name, RowRange rows) const {
+  TextSink sink(rows.size());
+  implementation_->read_column(column_name, rows, sink);
+  return sink.take_column();
+}
+
+bool Dataset::is_random_access() const {
+  return implementation_->sources_.size() == 1 &&
+         implementation_->sources_.front() == &implementation_->synthetic_source_;
+}
+
+void Dataset::gather_numbers(const std::string& column_name, uint64_t base_row, std::span<const uint32_t> row_offsets,
+                             std::span<float> values) const {
+  if (!is_random_access())
+    throw_internal("cannot gather column {}: the input is not random-access", quote_text(column_name));
+  if (!implementation_->synthetic_source_.gather_numbers(0, column_name, base_row, row_offsets, values)) {
+    throw_refused("cannot read {}: column {} is missing or not numeric", quote_text(locate_row(0).uri),
+                  quote_text(column_name));
+  }
+}
+
+}  // namespace exactsplit

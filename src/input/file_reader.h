@@ -1,0 +1,66 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "common/bytes.h"
+
+namespace exactsplit {
+
+struct FileStatus {
+  std::string version;  // Size, inode, mtime and ctime, also for local://. The ETag for s3://.
+  uint64_t size_bytes = 0;
+  std::chrono::system_clock::time_point change_time;  // ctime, if it is known.
+};
+
+// Random access to one version of a file or S3 object. Thread-safe. Methods throw kUnavailable for an I/O error, and as
+// check_same_version does if the file has changed.
+class FileReader {
+ public:
+  FileReader(std::string uri, FileStatus status) : uri_(std::move(uri)), status_(std::move(status)) {}
+  FileReader(const FileReader&) = delete;
+  FileReader& operator=(const FileReader&) = delete;
+  virtual ~FileReader() = default;
+
+  [[nodiscard]] const std::string& get_uri() const { return uri_; }
+  [[nodiscard]] const std::string& get_version() const { return status_.version; }
+  [[nodiscard]] uint64_t get_size() const { return status_.size_bytes; }
+
+  // Returns the size below which the overhead of a read dominates its cost.
+  [[nodiscard]] virtual size_t get_efficient_read_size() const { return 0; }
+
+  // Throw kRefused if the range is not inside the file.
+  void read_into(uint64_t offset, std::span<char> destination) const;
+  [[nodiscard]] Bytes read_bytes(uint64_t offset, size_t size) const;
+
+  // Calls `read`, and then checks that the file has not changed. That error replaces any Error from `read`, because a
+  // file that is being rewritten also appears corrupt.
+  void run_with_version_check(const std::function<void()>& read) const;
+
+  // Throws kRefused: "cannot read file URI: REASON".
+  [[noreturn]] void throw_invalid(std::string_view reason) const;
+
+ private:
+  virtual void read_range(uint64_t offset, std::span<char> destination) const = 0;
+  // Needs no override if read_range itself checks the version.
+  virtual void check_version() const {}
+
+  std::string uri_;
+  FileStatus status_;
+};
+
+// Throws if the versions differ: kUnavailable for local://, of which another worker may have a replica, else kRefused.
+void check_same_version(const std::string& uri, const std::string& version, const std::string& expected_version);
+
+// Costs one stat or HEAD request. Throws kUnavailable if the file is absent or unreachable.
+FileStatus fetch_file_status(const std::string& uri, const std::filesystem::path& data_directory);
+
+// Returns a reader of the version that `status` describes.
+std::unique_ptr<FileReader> open_file(const std::string& uri, const FileStatus& status,
+                                      const std::filesystem::path& data_directory);
+
+}  // namespace exactsplit

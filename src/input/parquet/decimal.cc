@@ -1,0 +1,46 @@
+#include "input/parquet/decimal.h"
+
+#include <fmt/format.h>
+#include <gmpxx.h>
+
+#include <array>
+
+#include "input/value_text.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr std::array kExactPowersOfTen = {1e0,  1e1,  1e2,  1e3,  1e4,  1e5,  1e6,  1e7,  1e8,  1e9,  1e10, 1e11,
+                                          1e12, 1e13, 1e14, 1e15, 1e16, 1e17, 1e18, 1e19, 1e20, 1e21, 1e22};
+constexpr int64_t kMaxExactInteger = int64_t{1} << 53;
+
+double convert_digits(const std::string& digits, int32_t scale) {
+  return parse_number(fmt::format("{}e{}", digits, -int64_t{scale})).value();
+}
+
+}  // namespace
+
+double convert_decimal(int64_t unscaled, int32_t scale) {
+  // The quotient of two exact operands is correctly rounded.
+  if (unscaled >= -kMaxExactInteger && unscaled <= kMaxExactInteger &&
+      static_cast<size_t>(scale) < kExactPowersOfTen.size()) {
+    return static_cast<double>(unscaled) / kExactPowersOfTen[scale];
+  }
+  return convert_digits(std::to_string(unscaled), scale);
+}
+
+double convert_decimal(std::string_view unscaled_bytes, int32_t scale) {
+  const bool is_negative = !unscaled_bytes.empty() && (unscaled_bytes.front() & 0x80) != 0;
+  while (unscaled_bytes.starts_with(is_negative ? '\xFF' : '\0')) unscaled_bytes.remove_prefix(1);
+  if (unscaled_bytes.size() < sizeof(int64_t)) {
+    int64_t unscaled = is_negative ? -1 : 0;
+    for (const char byte : unscaled_bytes) unscaled = unscaled * 256 + static_cast<uint8_t>(byte);
+    return convert_decimal(unscaled, scale);
+  }
+  mpz_class unscaled;
+  mpz_import(unscaled.get_mpz_t(), unscaled_bytes.size(), 1, 1, 0, 0, unscaled_bytes.data());
+  if (is_negative) unscaled -= mpz_class(1) << (8 * unscaled_bytes.size());
+  return convert_digits(unscaled.get_str(), scale);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "input/column_source.h"
+#include "input/file_object_cache.h"
+#include "input/parquet/parquet_footer.h"
+#include "input/work_claims.h"
+
+namespace exactsplit {
+
+// Reads an inventory's Parquet files. Each footer is parsed once and kept in the cache.
+class ParquetSource final : public ColumnSource {
+ public:
+  // The arguments must outlive the source.
+  ParquetSource(PinnedFiles& files, JobCache& cache, TaskRunner& task_runner);
+
+  void prefetch_slices(std::span<const FileSlice> slices) override;
+  bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
+
+ private:
+  PinnedFiles& files_;
+  TaskRunner& task_runner_;
+  FileObjectCache<ParquetFooter> footers_;
+  WorkClaims file_claims_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <parquet/column_page.h>
+#include <parquet/schema.h>
+
+#include <memory>
+#include <span>
+
+#include "input/column_sink.h"
+#include "input/parquet/parquet_footer.h"
+
+namespace exactsplit {
+
+// At most kMaxBatchRows consecutive rows of a data page.
+struct PageBatch {
+  const uint8_t* validity = nullptr;  // A padded bitmap, or null if no row is null.
+  size_t valid_count = 0;
+  size_t row_count = 0;
+  size_t skipped_row_count = 0;  // Leading rows that precede the requested range.
+};
+
+// Decodes the values of one column's pages into a sink. Throws parquet::ParquetException for corrupt pages.
+// Not thread-safe.
+class ValueDecoder {
+ public:
+  virtual ~ValueDecoder() = default;
+
+  // Forgets the previous column chunk's dictionary.
+  virtual void start_chunk() = 0;
+  virtual void load_dictionary(const parquet::DictionaryPage& page) = 0;
+  // `values` is the part of `page` after the levels. It must stay valid until the page's last batch.
+  virtual void start_page(const parquet::DataPage& page, std::span<const uint8_t> values) = 0;
+  virtual void decode_batch(const PageBatch& batch) = 0;
+};
+
+// `type` is not kUnsupported. `descriptor` and `sink` must outlive the decoder.
+std::unique_ptr<ValueDecoder> create_value_decoder(const ParquetColumnType& type,
+                                                   const parquet::ColumnDescriptor& descriptor, ColumnSink& sink);
+
+}  // namespace exactsplit

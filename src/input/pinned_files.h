@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "input/file_reader.h"
+#include "input/inventory.h"
+
+namespace exactsplit {
+
+// Opens the pinned versions of an inventory's files. Readers stay open until the object is destroyed, as long as all
+// objects together use at most a quarter of the process's descriptor limit. Thread-safe. Throws as FileReader does.
+class PinnedFiles {
+ public:
+  // `inventory` must outlive the object.
+  PinnedFiles(const Inventory& inventory, std::filesystem::path data_directory);
+  ~PinnedFiles();
+
+  [[nodiscard]] const Inventory& get_inventory() const { return inventory_; }
+
+  // Throws unless the file's URI now refers to the pinned version.
+  void check_version(size_t file_index) const;
+
+  // Calls `read` with the file's reader, and then checks the version.
+  void read_file(size_t file_index, const std::function<void(const FileReader&)>& read);
+
+ private:
+  struct ReaderSlot {
+    std::mutex mutex;
+    std::shared_ptr<const FileReader> reader;
+  };
+
+  [[nodiscard]] FileStatus fetch_checked_status(const InputFile& file) const;
+  std::shared_ptr<const FileReader> get_reader(size_t file_index);
+
+  const Inventory& inventory_;
+  std::filesystem::path data_directory_;
+  std::vector<ReaderSlot> slots_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace exactsplit {
+
+// Returns the nearest float64 of numeric text (never -0), 1 and 0 for `true` and `false`, NaN for a text that means a
+// missing value, and nullopt for any other text. Case and surrounding spaces and tabs are ignored.
+std::optional<double> parse_number(std::string_view text, char decimal_separator = '.');
+
+bool is_valid_utf8(std::string_view text);
+
+// Returns at most the first 100 bytes of `text` in quotes, for messages.
+std::string quote_excerpt(std::string_view text);
+
+}  // namespace exactsplit
