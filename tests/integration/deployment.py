@@ -1,0 +1,140 @@
+"""Starts workers one by one, as an operator does, and calls their HTTP API."""
+
+import contextlib
+import http.client
+import json
+import os
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+PROGRAM = os.environ.get("EXACTSPLIT_PROGRAM", REPOSITORY / "build/release/bin/exactsplit")
+FINAL_STATES = {"succeeded", "refused", "cancelled", "failed"}
+
+
+def wait_until(condition, timeout=120):
+    """Polls `condition` and returns its first true value."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"condition is still false after timeout={timeout} s"
+        time.sleep(0.02)
+    return value
+
+
+@dataclass
+class Response:
+    status: int
+    body: bytes
+
+    @property
+    def document(self):
+        return json.loads(self.body)
+
+
+def send_request(connection, method, path, body=None, headers=None):
+    with contextlib.closing(connection):
+        connection.request(method, path, json.dumps(body) if isinstance(body, dict) else body, headers or {})
+        response = connection.getresponse()
+        return Response(response.status, response.read())
+
+
+@dataclass
+class Worker:
+    process: subprocess.Popen
+    address: str
+    authorization: dict
+    log_path: Path
+
+    def send_request(self, method, path, body=None, headers=None):
+        connection = http.client.HTTPConnection(self.address, timeout=120)
+        return send_request(connection, method, path, body, self.authorization if headers is None else headers)
+
+    def request_document(self, path, body=None):
+        response = self.send_request("GET" if body is None else "POST", path, body)
+        assert response.status in (200, 201), response.body
+        return response.document
+
+    def submit_job(self, job, **members):
+        """Returns the job's path in the API."""
+        return "/v1/jobs/" + self.request_document("/v1/jobs", {"job": job, **members})["id"]
+
+    def wait_for_outcome(self, job_path):
+        wait_until(lambda: self.request_document(job_path + "?wait_ms=5000")["state"] in FINAL_STATES)
+        return self.request_document(job_path)
+
+    def wait_for_result(self, job_path):
+        status = self.wait_for_outcome(job_path)
+        assert status["state"] == "succeeded", status
+        return self.send_request("GET", job_path + "/result").body
+
+    def wait_for_worker_count(self, job_path, worker_count):
+        wait_until(lambda: self.request_document(job_path)["progress"]["worker_count"] == worker_count)
+
+    def run_job(self, job, **members):
+        return self.wait_for_result(self.submit_job(job, **members))
+
+    def list_worker_addresses(self):
+        return {worker["address"] for worker in self.request_document("/v1/workers")["workers"]}
+
+    def read_log_records(self):
+        return [json.loads(line) for line in self.log_path.read_text().splitlines()]
+
+    def stop_process(self):
+        """Sends SIGTERM and returns the exit code."""
+        self.process.terminate()
+        return self.process.wait()
+
+
+class Deployment(contextlib.ExitStack):
+    """A store with registered credentials. Leaving the context kills the workers."""
+
+    def __init__(self, directory, store=None, variables=None):
+        super().__init__()
+        self.directory = directory
+        self.store = store or directory / "store"
+        self.credentials_path = directory / "credentials"
+        self.environment = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
+        self.environment.pop("EXACTSPLIT_INSTANCE_CREDENTIALS", None)
+        self.environment.update(variables or {}, EXACTSPLIT_CREDENTIALS=str(self.credentials_path))
+        self.worker_count = 0
+        self.read_output("cluster", "credentials", "--store", self.store)
+
+    def run_command(self, *arguments):
+        command = [PROGRAM, *map(str, arguments)]
+        return subprocess.run(command, env=self.environment, capture_output=True, text=True, timeout=300)
+
+    def read_output(self, *arguments):
+        process = self.run_command(*arguments)
+        assert process.returncode == 0, process.stderr
+        return process.stdout
+
+    def start_worker(self, *options, launcher=()):
+        self.worker_count += 1
+        log_path = self.directory / f"worker{self.worker_count}.log"
+        command = [*launcher, PROGRAM, "worker", "--store", self.store, "--threads", "1", "--memory-limit", "1GiB"]
+        with log_path.open("w") as log:
+            process = subprocess.Popen([*command, *options], env=self.environment, stdout=subprocess.PIPE, stderr=log)
+        self.enter_context(process)
+        self.callback(process.kill)
+        address = process.stdout.readline().decode().strip()
+        assert address, log_path.read_text()
+        token = json.loads(self.credentials_path.read_text().splitlines()[0])["token"]
+        return Worker(process, address, {"Authorization": f"Bearer {token}"}, log_path)
+
+    def generate_job(self, *options, row_count=6000):
+        """Writes DIRECTORY/loans<row_count>/{job.json,data/} and returns the job with absolute paths."""
+        directory = self.directory / f"loans{row_count}"
+        self.read_output("generate", "--rows", row_count, "--features", 5, "--output", directory, *options)
+        job = json.loads((directory / "job.json").read_text())
+        job["input"]["paths"] = [path if "://" in path else str(directory / path) for path in job["input"]["paths"]]
+        return job
+
+    def generate_long_job(self):
+        """Returns a job that runs for longer than any test."""
+        return self.generate_job("--job-only", row_count=10**11)
+
+
+def replace_input(job, **members):
+    return {**job, "input": {**job["input"], **members}}
