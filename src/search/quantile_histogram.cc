@@ -114,6 +114,13 @@ void KeyHistogram::assign_values(std::span<const Value> sorted_values) {
 template void KeyHistogram::assign_values(std::span<const float>);
 template void KeyHistogram::assign_values(std::span<const double>);
 
+void KeyHistogram::assign_buckets(int shift, std::vector<Bucket> buckets) {
+  shift_ = shift;
+  bucket_count_ = buckets.size();
+  storage_ = std::move(buckets);
+  enforce_bucket_limit();
+}
+
 void KeyHistogram::assign_sum(const KeyHistogram& left, const KeyHistogram& right) {
   shift_ = std::max(left.shift_, right.shift_);
   const uint64_t key_mask = ~uint64_t{0} << shift_;

@@ -11,7 +11,7 @@ namespace exactsplit {
 
 // Counts the keys of one interval in aligned buckets of 2^shift keys. `shift` is the smallest for which at most
 // `max_bucket_count` buckets are not empty, so the histogram depends only on the multiset of keys, not on how it was
-// merged. With a shift of 0 it lists the distinct keys. Each assign method reuses the memory. Not thread-safe.
+// merged. With a shift of 0 it lists the distinct keys. Not thread-safe.
 class KeyHistogram {
  public:
   struct Bucket {
@@ -25,6 +25,9 @@ class KeyHistogram {
   // Value is float or double.
   template <typename Value>
   void assign_values(std::span<const Value> sorted_values);
+
+  // `buckets` are the non-empty ones at `shift`. There are more than max_bucket_count of them unless `shift` is 0.
+  void assign_buckets(int shift, std::vector<Bucket> buckets);
 
   // Neither argument is this histogram.
   void assign_sum(const KeyHistogram& left, const KeyHistogram& right);

@@ -1,9 +1,6 @@
 #include "search/quantile_kernels.h"
 
-#include <hwy/contrib/sort/vqsort.h>
-
 #include <algorithm>
-#include <cmath>
 
 #include "search/quantile_keys.h"
 
@@ -21,23 +18,6 @@ namespace hn = hwy::HWY_NAMESPACE;
 // At most 8 lanes, so that a mask fits in one byte.
 using KeyTag = hn::CappedTag<int64_t, 8>;
 constexpr size_t kBlockSize = 64;
-
-template <typename Value>
-size_t copy_present_values(const Value* values, size_t value_count, Value* output) {
-  const hn::ScalableTag<Value> tag;
-  size_t index = 0;
-  size_t output_count = 0;
-  for (; index + hn::Lanes(tag) <= value_count; index += hn::Lanes(tag)) {
-    const auto vector = hn::LoadU(tag, values + index);
-    const auto is_present = hn::Not(hn::IsNaN(vector));
-    hn::StoreU(hn::Compress(vector, is_present), tag, output + output_count);
-    output_count += hn::CountTrue(tag, is_present);
-  }
-  for (; index < value_count; ++index) {
-    if (!std::isnan(values[index])) output[output_count++] = values[index];
-  }
-  return output_count;
-}
 
 // Returns the keys of the values minus kZeroKey.
 template <typename Value>
@@ -93,14 +73,6 @@ HWY_AFTER_NAMESPACE();
 namespace exactsplit {
 
 template <typename Value>
-size_t sort_present_values(std::span<const Value> values, std::span<Value> output) {
-  HWY_EXPORT_T(CopyTable, copy_present_values<Value>);
-  const size_t present_count = HWY_DYNAMIC_DISPATCH_T(CopyTable)(values.data(), values.size(), output.data());
-  hwy::VQSort(output.data(), present_count, hwy::SortAscending());
-  return present_count;
-}
-
-template <typename Value>
 void find_run_ends(std::span<const Value> sorted_values, int shift, std::vector<uint32_t>& run_ends) {
   run_ends.clear();
   HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(append_run_ends<Value>)(sorted_values, shift, run_ends);
@@ -128,8 +100,6 @@ std::vector<uint32_t> count_values_up_to(std::span<const Value> sorted_values, s
   return counts;
 }
 
-template size_t sort_present_values(std::span<const float>, std::span<float>);
-template size_t sort_present_values(std::span<const double>, std::span<double>);
 template void find_run_ends(std::span<const float>, int, std::vector<uint32_t>&);
 template void find_run_ends(std::span<const double>, int, std::vector<uint32_t>&);
 template std::vector<uint32_t> count_values_up_to(std::span<const float>, std::span<const uint64_t>);

@@ -5,13 +5,8 @@
 #include <span>
 #include <vector>
 
-// The loops of quantile selection that touch every value. Value is float or double. All functions are thread-safe.
+// Scans and searches of sorted values. Value is float or double. All functions are thread-safe.
 namespace exactsplit {
-
-// Writes the `values` that are not NaN to `output` in ascending order, and returns their count. `output` has the size
-// of `values`, and may be the same memory.
-template <typename Value>
-size_t sort_present_values(std::span<const Value> values, std::span<Value> output);
 
 // A run is a maximal sequence of values whose keys are equal after a right shift by `shift` bits (0 to 63). Replaces
 // `run_ends` with the index after each run. `sorted_values` has fewer than 2^32 elements.

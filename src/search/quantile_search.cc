@@ -16,7 +16,6 @@ namespace {
 // Keeps rank * max_bins below 2^64.
 constexpr uint64_t kMaxValueCount = uint64_t{1} << 47;
 constexpr size_t kUnlimitedBucketCount = size_t{1} << 32;
-constexpr size_t kFirstRoundBucketsPerBin = 4;
 constexpr size_t kMinBucketsPerRound = 4096;
 constexpr size_t kBucketsPerBin = 32;
 
@@ -56,31 +55,28 @@ class PartialMerger {
   KeyHistogram sum_;
 };
 
-// Returns the smallest target rank ceil(j * value_count / max_bins) that is greater than `rank`.
-uint64_t find_next_target_rank(uint64_t rank, uint64_t value_count, uint64_t max_bins) {
-  return ((rank * max_bins / value_count + 1) * value_count + max_bins - 1) / max_bins;
-}
-
-// Returns the distinct keys of `sorted_values`, stopping after `max_count` of them.
-template <typename Value>
-std::vector<KeyInterval> list_distinct_keys(std::span<const Value> sorted_values, size_t max_count) {
-  std::vector<KeyInterval> keys;
-  for (auto position = sorted_values.begin(); position != sorted_values.end() && keys.size() < max_count;) {
-    const Value value = *position++;
-    keys.push_back({convert_to_key(value), 0});
-    if (position != sorted_values.end() && *position == value)
-      position = std::upper_bound(position, sorted_values.end(), value);
-  }
-  return keys;
-}
-
 }  // namespace
 
-QuantileSearch::QuantileSearch(uint32_t max_bins, bool is_single_round)
-    : max_bins_(max_bins), is_single_round_(is_single_round) {}
+QuantileSearch QuantileSearch::create_multi_round(uint32_t max_bins, uint64_t shard_row_count) {
+  return {max_bins,
+          std::max({compute_balanced_bucket_count(shard_row_count, max_bins), size_t{max_bins}, kMinBucketsPerRound})};
+}
+
+QuantileSearch QuantileSearch::create_single_round(uint32_t max_bins) { return {max_bins, kUnlimitedBucketCount}; }
 
 template <typename Value>
-Bytes QuantileSearch::compute_partial(std::span<const Value> sorted_values) const {
+Bytes QuantileSearch::compute_first_partial(std::span<const Value> values, std::span<Value> scratch) const {
+  const KeyHistogram histogram = build_key_histogram(values, first_bucket_count_, scratch);
+  ByteWriter writer;
+  writer.write_varint(histogram.get_key_count());
+  writer.write_varint(0);
+  histogram.encode_buckets(KeyInterval{}, writer);
+  return writer.take_bytes();
+}
+
+template <typename Value>
+Bytes QuantileSearch::compute_partial(Candidates<Value> candidates) const {
+  const auto [sorted_values, omitted_counts] = candidates;
   std::vector<uint64_t> bounds;
   bounds.reserve(2 * intervals_.size());
   for (const KeyInterval& interval : intervals_) {
@@ -90,13 +86,16 @@ Bytes QuantileSearch::compute_partial(std::span<const Value> sorted_values) cons
   const std::vector<uint32_t> ranks = count_values_up_to(sorted_values, bounds);
 
   ByteWriter writer;
-  writer.write_varint(sorted_values.size());
+  writer.write_varint(sorted_values.size() + omitted_counts.back().value_count);
   KeyHistogram histogram(get_max_bucket_count());
-  uint32_t end = 0;
+  auto omitted = omitted_counts.begin();
+  uint64_t previous_rank = 0;
   for (size_t index = 0; index < intervals_.size(); ++index) {
+    while (omitted[1].key <= intervals_[index].first_key) ++omitted;
     const uint32_t begin = ranks[2 * index];
-    writer.write_varint(begin - end);
-    end = ranks[2 * index + 1];
+    const uint32_t end = ranks[2 * index + 1];
+    writer.write_varint(begin + omitted->value_count - previous_rank);
+    previous_rank = end + omitted->value_count;
     histogram.assign_values(sorted_values.subspan(begin, end - begin));
     histogram.encode_buckets(intervals_[index], writer);
   }
@@ -146,24 +145,20 @@ Bytes QuantileSearch::compute_decision(std::span<const ByteView> partials) const
 }
 
 template <typename Value>
-Bytes QuantileSearch::compute_single_round_decision(std::span<const Value> sorted_values) const {
-  if (sorted_values.empty()) return {};
-  std::vector<KeyInterval> keys = list_distinct_keys(sorted_values, max_bins_ + 1);
-  if (keys.size() > max_bins_) {
-    keys.clear();
-    for (uint64_t rank = 0; rank < sorted_values.size();) {
-      rank = find_next_target_rank(rank, sorted_values.size(), max_bins_);
-      const uint64_t key = convert_to_key(sorted_values[rank - 1]);
-      if (keys.empty() || keys.back().first_key != key) keys.push_back({key, 0});
-    }
-  }
-  return encode_subintervals(intervals_, keys);
+Bytes QuantileSearch::compute_single_round_decision(std::span<const Value> values, std::span<Value> scratch) const {
+  const auto distinct_values = count_distinct_values(values, max_bins_);
+  if (!distinct_values) return encode_subintervals(intervals_, select_target_keys(values, max_bins_, scratch));
+  std::vector<KeyInterval> keys;
+  for (const KeyHistogram::Bucket& bucket : *distinct_values) keys.push_back({bucket.first_key, 0});
+  return keys.empty() ? Bytes() : encode_subintervals(intervals_, keys);
 }
 
-template Bytes QuantileSearch::compute_partial(std::span<const float>) const;
-template Bytes QuantileSearch::compute_partial(std::span<const double>) const;
-template Bytes QuantileSearch::compute_single_round_decision(std::span<const float>) const;
-template Bytes QuantileSearch::compute_single_round_decision(std::span<const double>) const;
+template Bytes QuantileSearch::compute_first_partial(std::span<const float>, std::span<float>) const;
+template Bytes QuantileSearch::compute_first_partial(std::span<const double>, std::span<double>) const;
+template Bytes QuantileSearch::compute_partial(Candidates<float>) const;
+template Bytes QuantileSearch::compute_partial(Candidates<double>) const;
+template Bytes QuantileSearch::compute_single_round_decision(std::span<const float>, std::span<float>) const;
+template Bytes QuantileSearch::compute_single_round_decision(std::span<const double>, std::span<double>) const;
 
 void QuantileSearch::apply_decision(ByteView decision) {
   intervals_ =
@@ -188,8 +183,7 @@ std::vector<double> QuantileSearch::take_edges() {
 }
 
 size_t QuantileSearch::get_max_bucket_count() const {
-  if (is_single_round_) return kUnlimitedBucketCount;
-  if (is_first_round()) return std::max(kFirstRoundBucketsPerBin * max_bins_, kMinBucketsPerRound);
+  if (is_first_round()) return first_bucket_count_;
   // The intervals share a constant number of buckets, so the last few finish in one round.
   return std::max(kBucketsPerBin, std::max(kBucketsPerBin * max_bins_, kMinBucketsPerRound) / intervals_.size());
 }

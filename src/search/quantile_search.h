@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "search/quantile_keys.h"
+#include "search/quantile_selection.h"
 
 namespace exactsplit {
 
@@ -17,12 +17,20 @@ namespace exactsplit {
 // on the multiset of values. Const methods are thread-safe. Malformed partials and decisions throw kInternal.
 class QuantileSearch {
  public:
-  // With `is_single_round`, the first partials list every distinct value, so they are as large as the column.
-  QuantileSearch(uint32_t max_bins, bool is_single_round);
+  // `shard_row_count` is the typical size of a shard. It is equal on all workers, and does not affect the edges.
+  static QuantileSearch create_multi_round(uint32_t max_bins, uint64_t shard_row_count);
 
-  // Returns one shard's partial for this round. Value is float or double, and may differ between shards.
+  // The partials of a single-round search list every distinct value, so they are as large as the column.
+  static QuantileSearch create_single_round(uint32_t max_bins);
+
+  // Returns one shard's partial for the first round. `values` and `scratch` are as in quantile_selection.h. Value may
+  // differ between shards.
   template <typename Value>
-  [[nodiscard]] Bytes compute_partial(std::span<const Value> sorted_values) const;
+  [[nodiscard]] Bytes compute_first_partial(std::span<const Value> values, std::span<Value> scratch) const;
+
+  // Returns one shard's partial for a later round, from its candidates for the intervals of this or an earlier round.
+  template <typename Value>
+  [[nodiscard]] Bytes compute_partial(Candidates<Value> candidates) const;
 
   [[nodiscard]] Bytes merge_partials(std::span<const ByteView> partials) const;
 
@@ -31,24 +39,28 @@ class QuantileSearch {
 
   // Returns the decision of a single-round search from all of its values, without partials.
   template <typename Value>
-  [[nodiscard]] Bytes compute_single_round_decision(std::span<const Value> sorted_values) const;
+  [[nodiscard]] Bytes compute_single_round_decision(std::span<const Value> values, std::span<Value> scratch) const;
 
   void apply_decision(ByteView decision);
 
   // Returns the approximate size of this round's partial over `row_count` rows.
   [[nodiscard]] uint64_t estimate_partial_bytes(uint64_t row_count) const;
 
+  [[nodiscard]] std::span<const KeyInterval> get_intervals() const { return intervals_; }
+  [[nodiscard]] bool is_first_round() const { return !is_finished() && intervals_.front().bit_count == 64; }
   [[nodiscard]] bool is_finished() const { return intervals_.empty(); }
 
   // Returns the ascending edges of a finished search. Call it once.
   [[nodiscard]] std::vector<double> take_edges();
 
  private:
-  [[nodiscard]] bool is_first_round() const { return intervals_.front().bit_count == 64; }
+  QuantileSearch(uint32_t max_bins, size_t first_bucket_count)
+      : max_bins_(max_bins), first_bucket_count_(first_bucket_count) {}
+
   [[nodiscard]] size_t get_max_bucket_count() const;
 
   uint32_t max_bins_;
-  bool is_single_round_;
+  size_t first_bucket_count_;
   std::vector<KeyInterval> intervals_{KeyInterval{}};
   std::vector<double> found_values_;  // Ascending. The largest value of the column is a target, but not an edge.
 };

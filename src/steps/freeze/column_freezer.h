@@ -29,6 +29,9 @@ std::unique_ptr<ColumnFreezer> create_categorical_freezer(const JobContext& cont
 std::unique_ptr<ColumnFreezer> create_numeric_freezer(const JobContext& context, const std::string& column_name,
                                                       const FrozenColumnCallback& on_frozen_column);
 
+// Returns the rows of one worker if they are spread evenly, and at least 1.
+uint64_t estimate_worker_row_count(const JobContext& context);
+
 // Returns whether numeric columns are frozen in one round, which caches nothing. That is so for inputs that usually fit
 // in one shard. It does not depend on the actual shards, because a decision must be the same under every plan.
 bool is_single_round_freeze(const JobContext& context);

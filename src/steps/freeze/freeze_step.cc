@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "input/dataset.h"
-
 namespace exactsplit {
 namespace {
 
@@ -79,10 +77,6 @@ class FreezeStep : public Step {
 std::unique_ptr<Step> create_freeze_step(const JobContext& context, std::span<const ActiveColumn> columns,
                                          StepLayout layout) {
   return std::make_unique<FreezeStep>(context, columns, std::move(layout));
-}
-
-uint64_t estimate_worker_row_count(const JobContext& context) {
-  return context.dataset->get_row_count() / context.cluster.worker_count + 1;
 }
 
 }  // namespace exactsplit

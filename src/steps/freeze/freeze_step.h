@@ -16,7 +16,4 @@ struct ActiveColumn {
 std::unique_ptr<Step> create_freeze_step(const JobContext& context, std::span<const ActiveColumn> columns,
                                          StepLayout layout);
 
-// Returns the rows of one worker if they are spread evenly, and at least 1.
-uint64_t estimate_worker_row_count(const JobContext& context);
-
 }  // namespace exactsplit

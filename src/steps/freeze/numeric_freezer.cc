@@ -1,5 +1,5 @@
 #include <algorithm>
-#include <array>
+#include <vector>
 
 #include "cache/cache.h"
 #include "input/dataset.h"
@@ -14,6 +14,22 @@ namespace {
 // Up to this size, sending a column's distinct values costs less than further rounds do.
 constexpr uint64_t kMaxSmallColumnRows = uint64_t{1} << 16;
 
+QuantileSearch create_search(const JobContext& context) {
+  if (is_single_round_freeze(context)) return QuantileSearch::create_single_round(context.job->max_bins);
+  return QuantileSearch::create_multi_round(context.job->max_bins,
+                                            std::min(estimate_worker_row_count(context), kMaxShardRows));
+}
+
+// Returns function(values, scratch) for the values of `value_buffer` and as much scratch memory.
+template <typename Function>
+Bytes visit_with_scratch(JobCache& cache, const Buffer& value_buffer, Function function) {
+  Buffer scratch = cache.allocate_buffer(value_buffer.size());
+  return std::visit(
+      [&]<typename Value>(std::span<const Value> values) { return function(values, scratch.get_span<Value>()); },
+      view_values(value_buffer));
+}
+
+// The cache holds a shard's values from the first round to the second, and from then on only its candidates.
 class NumericFreezer : public ColumnFreezer {
  public:
   NumericFreezer(const JobContext& context, const std::string& column_name,
@@ -22,7 +38,7 @@ class NumericFreezer : public ColumnFreezer {
         column_name_(column_name),
         on_frozen_column_(on_frozen_column),
         is_single_round_(is_single_round_freeze(context)),
-        search_(context.job->max_bins, is_single_round_) {}
+        search_(create_search(context)) {}
 
   [[nodiscard]] uint64_t estimate_partial_bytes(uint64_t row_count) const override {
     return search_.estimate_partial_bytes(row_count);
@@ -31,8 +47,7 @@ class NumericFreezer : public ColumnFreezer {
   [[nodiscard]] Bytes compute_partial(RowRange shard) const override {
     if (is_single_round_ && shard.size() == context_.dataset->get_row_count())
       return decide_from_all_rows(shard) + kDecisionTag;
-    const SharedBuffer sorted = load_sorted_values(shard);
-    return std::visit([&](auto values) { return search_.compute_partial(values); }, view_values(*sorted)) + kSumTag;
+    return (search_.is_first_round() ? compute_first_partial(shard) : compute_later_partial(shard)) + kSumTag;
   }
 
   [[nodiscard]] Bytes merge_partials(std::span<const ByteView> partials) const override {
@@ -46,8 +61,9 @@ class NumericFreezer : public ColumnFreezer {
 
   std::optional<ManifestColumn> apply_decision(ByteView decision) override {
     search_.apply_decision(decision);
+    ++round_index_;
     if (!search_.is_finished()) return std::nullopt;
-    context_.cache->erase_entries_with_prefix(make_cache_key(""));
+    context_.cache->erase_entries_with_prefix({make_key_prefix(), CacheScope::kJob});
     return create_numeric_column(column_name_, search_.take_edges());
   }
 
@@ -62,28 +78,71 @@ class NumericFreezer : public ColumnFreezer {
     return contents;
   }
 
-  [[nodiscard]] CacheKey make_cache_key(const std::string& suffix) const {
-    return {fmt::format("freeze/{:?}/{}", column_name_, suffix), CacheScope::kJob};
+  [[nodiscard]] std::string make_key_prefix() const { return fmt::format("freeze/{:?}/", column_name_); }
+
+  [[nodiscard]] CacheKey make_cache_key(std::string_view content, RowRange shard, int round_index) const {
+    return {fmt::format("{}{}/{}-{}/{}", make_key_prefix(), content, shard.begin, shard.end, round_index),
+            CacheScope::kJob};
   }
 
-  [[nodiscard]] SharedBuffer load_sorted_values(RowRange shard) const {
-    const CacheKey key = make_cache_key(fmt::format("{}-{}", shard.begin, shard.end));
-    if (SharedBuffer cached = context_.cache->find_buffer(key)) return cached;
+  [[nodiscard]] SharedBuffer load_values(RowRange shard) const {
+    const CacheKey key = make_cache_key("values", shard, 0);
+    if (SharedBuffer cached = context_.cache->find_buffer(key)) {
+      if (!search_.is_first_round()) context_.cache->erase_entry(key);
+      return cached;
+    }
     Buffer buffer = read_shard_values(context_, column_name_, shard);
     mask_filtered_rows(context_, shard, buffer);
-    sort_values(buffer);
-    if (is_single_round_) return std::make_shared<Buffer>(std::move(buffer));
-    return context_.cache->insert_buffer(key, std::move(buffer), SpillPolicy::kAllowed);
+    const bool is_worth_caching =
+        search_.is_first_round() && !is_single_round_ && !context_.dataset->is_random_access();
+    if (!is_worth_caching) return std::make_shared<Buffer>(std::move(buffer));
+    return context_.cache->insert_buffer(key, std::move(buffer), SpillPolicy::kNever);
+  }
+
+  [[nodiscard]] Bytes compute_first_partial(RowRange shard) const {
+    return visit_with_scratch(*context_.cache, *load_values(shard), [&](auto values, auto scratch) {
+      return search_.compute_first_partial(values, scratch);
+    });
+  }
+
+  [[nodiscard]] Bytes compute_later_partial(RowRange shard) const {
+    for (int round_index = round_index_; round_index > 0; --round_index) {
+      const SharedBuffer values = context_.cache->find_buffer(make_cache_key("candidates", shard, round_index));
+      const SharedBuffer omitted =
+          values ? context_.cache->find_buffer(make_cache_key("omitted", shard, round_index)) : nullptr;
+      if (!omitted) continue;
+      const auto compute_from_candidates = [&]<typename Value>(std::span<const Value> sorted_values) {
+        return search_.compute_partial<Value>({sorted_values, omitted->get_span<OmittedCount>()});
+      };
+      return std::visit(compute_from_candidates, view_values(*values));
+    }
+    return compute_partial_from_new_candidates(shard);
+  }
+
+  [[nodiscard]] Bytes compute_partial_from_new_candidates(RowRange shard) const {
+    JobCache& cache = *context_.cache;
+    return visit_with_scratch(cache, *load_values(shard), [&](auto values, auto scratch) {
+      std::vector<OmittedCount> omitted_counts;
+      const auto candidates = select_candidates(values, search_.get_intervals(), scratch, omitted_counts);
+      Buffer omitted = cache.allocate_buffer(candidates.omitted_counts.size_bytes());
+      std::ranges::copy(omitted_counts, omitted.get_span<OmittedCount>().begin());
+      cache.insert_buffer(make_cache_key("omitted", shard, round_index_), std::move(omitted), SpillPolicy::kAllowed);
+      cache.insert_buffer(make_cache_key("candidates", shard, round_index_),
+                          copy_values(cache, candidates.sorted_values), SpillPolicy::kAllowed);
+      return search_.compute_partial(candidates);
+    });
   }
 
   [[nodiscard]] Bytes decide_from_all_rows(RowRange shard) const {
     const Buffer all_values = read_shard_values(context_, column_name_, shard);
-    Buffer kept_values = context_.cache->allocate_buffer(all_values.size());
-    std::copy_n(all_values.data(), all_values.size(), kept_values.data());
-    mask_filtered_rows(context_, shard, kept_values);
-    sort_values(kept_values);
-    Bytes decision = std::visit([&](auto values) { return search_.compute_single_round_decision(values); },
-                                view_values(kept_values));
+    std::optional<Buffer> kept_values;
+    if (!context_.job->settings.filter.empty()) {
+      kept_values = copy_values(*context_.cache, view_values(all_values));
+      mask_filtered_rows(context_, shard, *kept_values);
+    }
+    Bytes decision = visit_with_scratch(
+        *context_.cache, kept_values ? *kept_values : all_values,
+        [&](auto values, auto scratch) { return search_.compute_single_round_decision(values, scratch); });
     if (on_frozen_column_) {
       QuantileSearch finished_search = search_;
       finished_search.apply_decision(decision);
@@ -98,6 +157,7 @@ class NumericFreezer : public ColumnFreezer {
   const FrozenColumnCallback& on_frozen_column_;
   const bool is_single_round_;
   QuantileSearch search_;
+  int round_index_ = 0;
 };
 
 }  // namespace
@@ -105,6 +165,10 @@ class NumericFreezer : public ColumnFreezer {
 std::unique_ptr<ColumnFreezer> create_numeric_freezer(const JobContext& context, const std::string& column_name,
                                                       const FrozenColumnCallback& on_frozen_column) {
   return std::make_unique<NumericFreezer>(context, column_name, on_frozen_column);
+}
+
+uint64_t estimate_worker_row_count(const JobContext& context) {
+  return context.dataset->get_row_count() / context.cluster.worker_count + 1;
 }
 
 bool is_single_round_freeze(const JobContext& context) {

@@ -6,7 +6,6 @@
 #include "cache/cache.h"
 #include "input/dataset.h"
 #include "model/job.h"
-#include "search/quantile_kernels.h"
 #include "steps/row_classes.h"
 
 // A value buffer holds the values, followed by one byte with the size of a value.
@@ -14,15 +13,9 @@ namespace exactsplit {
 namespace {
 
 template <typename Value>
-void truncate_values(Buffer& buffer, size_t value_count) {
-  buffer.shrink_to(value_count * sizeof(Value) + 1);
-  buffer.get_span<uint8_t>().back() = sizeof(Value);
-}
-
-template <typename Value>
 Buffer allocate_values(JobCache& cache, size_t value_count) {
   Buffer buffer = cache.allocate_buffer(value_count * sizeof(Value) + 1);
-  truncate_values<Value>(buffer, value_count);
+  buffer.get_span<uint8_t>().back() = sizeof(Value);
   return buffer;
 }
 
@@ -44,10 +37,20 @@ Buffer read_shard_values(const JobContext& context, const std::string& column_na
       buffer = std::move(widened);
     }
     visit_mutable_values(buffer, [&](auto values) {
-      std::visit([&](auto batch_values) { std::ranges::copy(batch_values, &values[offset]); }, batch);
+      std::visit([&](auto batch_values) { std::copy_n(batch_values.data(), batch_values.size(), &values[offset]); },
+                 batch);
     });
   });
   return buffer;
+}
+
+Buffer copy_values(JobCache& cache, NumericValueSpan values) {
+  const auto copy_span = [&]<typename Value>(std::span<const Value> source) {
+    Buffer buffer = allocate_values<Value>(cache, source.size());
+    std::copy_n(source.data(), source.size(), buffer.get_span<Value>().data());
+    return buffer;
+  };
+  return std::visit(copy_span, values);
 }
 
 NumericValueSpan view_values(const Buffer& value_buffer) {
@@ -62,12 +65,6 @@ void mask_filtered_rows(const JobContext& context, RowRange shard, Buffer& value
     std::ranges::transform(values, *row_classes, values.begin(), [](Value value, uint8_t row_class) {
       return row_class == kFilteredRowClass ? std::numeric_limits<Value>::quiet_NaN() : value;
     });
-  });
-}
-
-void sort_values(Buffer& value_buffer) {
-  visit_mutable_values(value_buffer, [&]<typename Value>(std::span<Value> values) {
-    truncate_values<Value>(value_buffer, sort_present_values<Value>(values, values));
   });
 }
 

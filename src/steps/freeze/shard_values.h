@@ -17,13 +17,13 @@ using NumericValueSpan = std::variant<std::span<const float>, std::span<const do
 // Returns a value buffer with the value of every row of `shard`: float32 unless the input yields a float64 batch.
 Buffer read_shard_values(const JobContext& context, const std::string& column_name, RowRange shard);
 
+// Returns a value buffer with a copy of `values`.
+Buffer copy_values(JobCache& cache, NumericValueSpan values);
+
 NumericValueSpan view_values(const Buffer& value_buffer);
 
 // Replaces the values of the rows that input.filter removes with NaN.
 void mask_filtered_rows(const JobContext& context, RowRange shard, Buffer& value_buffer);
-
-// Removes the missing values and sorts the others.
-void sort_values(Buffer& value_buffer);
 
 // Returns the distinct non-empty texts of the rows that input.filter keeps, in no particular order.
 std::vector<std::string> read_shard_categories(const JobContext& context, const std::string& column_name,

@@ -9,7 +9,7 @@
 #include <map>
 #include <random>
 
-#include "search/quantile_kernels.h"
+#include "search/quantile_buckets.h"
 #include "unit/search/quantile_fixture.h"
 
 namespace exactsplit {
@@ -38,6 +38,9 @@ const std::map<std::string, std::function<double(Random&)>> kDistributions = {
     {"float32", [](Random& random) { return static_cast<float>(draw_normal(random)); }},
     {"float64 bits", [](Random& random) { return std::bit_cast<double>(random()); }},
     {"float32 bits", [](Random& random) { return std::bit_cast<float>(static_cast<uint32_t>(random())); }},
+    {"float32 tiny", [](Random& random) { return static_cast<float>(1e-37 * draw_normal(random)); }},
+    {"float32 huge", [](Random& random) { return static_cast<float>(1e38 * draw_normal(random)); }},
+    {"float32 dense", [](Random& random) { return static_cast<float>(-1 + 1e-4 * draw_normal(random)); }},
     {"heavy value", [](Random& random) { return random() % 10 < 3 ? 0.1 : draw_normal(random); }},
     {"heavy zero", [](Random& random) { return random() % 10 < 9 ? -0.0 : draw_normal(random); }},
     {"timestamps", [](Random& random) { return 1.7e15 + static_cast<double>(random() % 100'000); }},
@@ -57,12 +60,26 @@ std::vector<double> draw_values(const std::string& distribution, size_t value_co
   return values;
 }
 
-template <typename Value>
-std::vector<Value> sort_values(std::span<const double> values) {
-  std::vector<Value> sorted(values.begin(), values.end());
-  sorted.resize(sort_present_values<Value>(sorted, sorted));
+std::vector<double> sort_values(std::span<const double> values) {
+  std::vector<double> sorted(values.size());
+  sorted.resize(sort_present_values<double>(values, sorted).size());
   return sorted;
 }
+
+// Selects the candidates for the intervals of `earlier_search`.
+template <typename Value>
+Bytes compute_shard_partial(const QuantileSearch& search, const QuantileSearch& earlier_search,
+                            std::span<const Value> values) {
+  std::vector<Value> scratch(values.size());
+  if (search.is_first_round()) return search.compute_first_partial<Value>(values, scratch);
+  std::vector<OmittedCount> omitted_counts;
+  return search.compute_partial(
+      select_candidates<Value>(values, earlier_search.get_intervals(), scratch, omitted_counts));
+}
+
+QuantileSearch create_search(uint32_t max_bins) { return QuantileSearch::create_multi_round(max_bins, 10'000); }
+
+bool is_float32(double value) { return std::isnan(value) || static_cast<float>(value) == value; }
 
 struct SearchTrace {
   std::vector<double> edges;
@@ -70,18 +87,24 @@ struct SearchTrace {
   size_t merged_partial_bytes = 0;
 };
 
-// Odd shards use float32 if that is lossless.
+// Odd shards use float32 if that is lossless. Shard 2 selects its candidates again in each round, as after a cache
+// miss.
 SearchTrace run_search(std::span<const double> values, size_t shard_count, QuantileSearch search) {
   SearchTrace trace;
+  QuantileSearch second_round_search = search;
   while (!search.is_finished()) {
+    if (trace.decisions.size() == 1) second_round_search = search;
     std::vector<Bytes> partials;
     for (size_t index = 0; index < shard_count; ++index) {
       const auto shard =
           values.first((index + 1) * values.size() / shard_count).subspan(index * values.size() / shard_count);
-      const auto wide = sort_values<double>(shard);
-      const auto narrow = sort_values<float>(shard);
-      partials.push_back(index % 2 == 1 && std::ranges::equal(wide, narrow) ? search.compute_partial<float>(narrow)
-                                                                            : search.compute_partial<double>(wide));
+      const QuantileSearch& earlier_search = index == 2 ? search : second_round_search;
+      if (index % 2 == 1 && std::ranges::all_of(shard, is_float32)) {
+        partials.push_back(
+            compute_shard_partial<float>(search, earlier_search, std::vector<float>(shard.begin(), shard.end())));
+      } else {
+        partials.push_back(compute_shard_partial(search, earlier_search, shard));
+      }
     }
     const std::vector<ByteView> views(partials.begin(), partials.end());
     const Bytes merged = search.merge_partials(views);
@@ -94,11 +117,11 @@ SearchTrace run_search(std::span<const double> values, size_t shard_count, Quant
   return trace;
 }
 
-void expect_exact_edges_for_any_layout(std::vector<double> values, uint32_t max_bins) {
-  const SearchTrace trace = run_search(values, 7, {max_bins, false});
+void expect_exact_edges_for_any_layout(const std::vector<double>& values, uint32_t max_bins) {
+  const SearchTrace trace = run_search(values, 7, create_search(max_bins));
   EXPECT_EQ(trace.edges, compute_expected_edges(values, max_bins));
-  EXPECT_EQ(run_search(values, 1, {max_bins, false}).decisions, trace.decisions);
-  EXPECT_EQ(run_search(sort_values<double>(values), 4, {max_bins, false}).decisions, trace.decisions);
+  EXPECT_EQ(run_search(values, 2, create_search(max_bins)).decisions, trace.decisions);
+  EXPECT_EQ(run_search(sort_values(values), 3, create_search(max_bins)).decisions, trace.decisions);
 }
 
 TEST(QuantileSearchTest, FindsExactEdgesWithEqualDecisionsForAnyLayout) {
@@ -129,29 +152,33 @@ TEST(QuantileSearchTest, FindsExactEdgesOnEveryInstructionSet) {
 
 TEST(QuantileSearchTest, ReturnsEqualSingleRoundDecisionsWithAndWithoutPartials) {
   for (const auto& [name, distribution] : kDistributions) {
-    for (const size_t value_count : {0, 1, 256, 257, 10'007}) {
+    for (const size_t value_count : {0, 1, 256, 257, 100'003}) {
       SCOPED_TRACE(fmt::format("distribution={}, value_count={}", name, value_count));
       const std::vector<double> values = draw_values(name, value_count);
-      const QuantileSearch search(256, true);
+      const QuantileSearch search = QuantileSearch::create_single_round(256);
       const SearchTrace trace = run_search(values, 3, search);
       EXPECT_EQ(trace.edges, compute_expected_edges(values, 256));
-      EXPECT_EQ(trace.decisions,
-                std::vector{search.compute_single_round_decision<double>(sort_values<double>(values))});
+      std::vector<double> scratch(value_count);
+      EXPECT_EQ(trace.decisions, std::vector{search.compute_single_round_decision<double>(values, scratch)});
+      if (!std::ranges::all_of(values, is_float32)) continue;
+      const std::vector<float> narrow_values(values.begin(), values.end());
+      std::vector<float> narrow_scratch(value_count);
+      EXPECT_EQ(trace.decisions[0], search.compute_single_round_decision<float>(narrow_values, narrow_scratch));
     }
   }
 }
 
 TEST(QuantileSearchTest, ReturnsPositiveZeroForNegativeZero) {
-  const SearchTrace trace = run_search(std::vector{-0.0, 1.0}, 2, {16, false});
+  const SearchTrace trace = run_search(std::vector{-0.0, 1.0}, 2, create_search(16));
   ASSERT_EQ(trace.edges, std::vector{0.0});
   EXPECT_FALSE(std::signbit(trace.edges[0]));
 }
 
 TEST(QuantileSearchTest, FindsExactEdgesOf40BillionValues) {
-  const auto values = sort_values<double>(draw_values("heavy value", 40'000));
-  QuantileSearch search(256, false);
+  const auto values = sort_values(draw_values("heavy value", 40'000));
+  QuantileSearch search = create_search(256);
   while (!search.is_finished()) {
-    Bytes partial = search.compute_partial<double>(values);
+    Bytes partial = compute_shard_partial<double>(search, search, values);
     for (int doubling = 0; doubling < 20; ++doubling)
       partial = search.merge_partials(std::array<ByteView, 2>{partial, partial});
     search.apply_decision(search.compute_decision(std::array<ByteView, 1>{partial}));
@@ -162,15 +189,16 @@ TEST(QuantileSearchTest, FindsExactEdgesOf40BillionValues) {
 
 TEST(QuantileSearchTest, BoundsRoundsAndBytesForLargeColumn) {
   constexpr uint32_t kMaxBins = 1024;
-  const SearchTrace trace = run_search(draw_values("float32", 2'000'000), 2, {kMaxBins, false});
+  const SearchTrace trace =
+      run_search(draw_values("float32", 2'000'000), 2, QuantileSearch::create_multi_round(kMaxBins, 1'000'000));
   EXPECT_LE(trace.decisions.size(), 4);
   EXPECT_LT(trace.merged_partial_bytes, 200 * kMaxBins);
   for (const Bytes& decision : trace.decisions) EXPECT_LT(decision.size(), 2 * kMaxBins);
 }
 
 TEST(QuantileSearchTest, RejectsTruncatedPartialsAndDecisions) {
-  const QuantileSearch search(16, false);
-  const Bytes partial = search.compute_partial<double>(sort_values<double>(draw_values("float64", 50)));
+  const QuantileSearch search = create_search(16);
+  const Bytes partial = compute_shard_partial<double>(search, search, sort_values(draw_values("float64", 50)));
   const Bytes decision = search.compute_decision(std::array<ByteView, 1>{partial});
   for (size_t size = 0; size < partial.size(); ++size) {
     EXPECT_THROW(std::ignore = search.compute_decision(std::array{ByteView(partial).substr(0, size)}), Error);
@@ -181,7 +209,7 @@ TEST(QuantileSearchTest, RejectsTruncatedPartialsAndDecisions) {
 }
 
 TEST(QuantileSearchTest, RejectsValuesThatChangeBetweenRounds) {
-  QuantileSearch search(16, false);
+  QuantileSearch search = create_search(16);
   search.apply_decision(run_search(draw_values("float64", 50'000), 1, search).decisions.front());
   EXPECT_THROW(run_search(draw_values("constant", 50'000), 1, search), Error);
 }
