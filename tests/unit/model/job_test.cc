@@ -5,7 +5,7 @@
 
 #include "model/settings_json.h"
 #include "model/text.h"
-#include "unit/model/refusal.h"
+#include "unit/error_matcher.h"
 
 namespace exactsplit {
 namespace {
@@ -104,7 +104,7 @@ TEST(JobTest, NamesJsonPathOfInvalidSetting) {
       {create_cutoff_patch("{}", R"("treatment": null,)"), "$.cutoffs[0].objective"},
   };
   for (const auto& [patch, path] : cases)
-    EXPECT_THAT([&] { parse_patched_job(patch); }, is_refused_with(" at " + path + ": ")) << patch;
+    EXPECT_THAT([&] { parse_patched_job(patch); }, throws_error(ErrorKind::kRefused, " at " + path + ": ")) << patch;
 }
 
 TEST(JobTest, RejectsMalformedDocument) {
@@ -116,7 +116,7 @@ TEST(JobTest, RejectsMalformedDocument) {
       {std::string(100000, '['), "levels of nesting"},
       {std::string(kMaxJobBytes + 1, ' '), "exceeds the limit"},
   };
-  for (const auto& [text, reason] : cases) EXPECT_THAT([&] { parse_job_document(text); }, is_refused_with(reason));
+  for (const auto& [text, reason] : cases) EXPECT_THAT([&] { parse_job_document(text); }, throws_error(ErrorKind::kRefused, reason));
 }
 
 TEST(JobTest, SkipsByteOrderMark) { EXPECT_EQ(parse_job_document("\xEF\xBB\xBF[1]").dump(), "[1]"); }

@@ -7,7 +7,7 @@
 
 #include "common/hash.h"
 #include "model/manifest_encoding.h"
-#include "unit/model/refusal.h"
+#include "unit/error_matcher.h"
 
 namespace exactsplit {
 namespace {
@@ -31,14 +31,14 @@ TEST(ManifestTest, ComputesJobDigestOverUsedColumnsOnly) {
 TEST(ManifestTest, RejectsAbsentColumnAndOtherKind) {
   const Manifest manifest = create_small_manifest();
   EXPECT_THAT([&] { return manifest.select_columns(std::vector<JobColumn>{{"w"}}); },
-              is_refused_with("no column \"w\""));
+              throws_error(ErrorKind::kRefused, "no column \"w\""));
   EXPECT_THAT([&] { return manifest.select_columns(std::vector<JobColumn>{{"c"}}); },
-              is_refused_with("is categorical"));
+              throws_error(ErrorKind::kRefused, "is categorical"));
 }
 
 TEST(ManifestTest, RejectsInvalidColumns) {
   for (const std::vector<double>& edges : std::vector<std::vector<double>>{{1, 1}, {2, 1}, {NAN}, {-0.0}, {HUGE_VAL}}) {
-    EXPECT_THAT([&] { create_numeric_column("x", edges); }, is_refused_with("strictly ascending"));
+    EXPECT_THAT([&] { create_numeric_column("x", edges); }, throws_error(ErrorKind::kRefused, "strictly ascending"));
   }
   EXPECT_THROW(create_categorical_column("c", {""}), Error);
   EXPECT_THROW(create_categorical_column("c", {"\xff"}), Error);
@@ -82,7 +82,7 @@ TEST(ManifestTest, RejectsEveryTruncationAndCorruptByte) {
 
 TEST(ManifestTest, NamesJsonPathOfInvalidImportedEdge) {
   const char* text = R"({"format": 1, "columns": [{"name": "x", "kind": "numeric", "edges": [1, "two"]}]})";
-  EXPECT_THAT([&] { import_manifest_json(text); }, is_refused_with("$.columns[0].edges[1]"));
+  EXPECT_THAT([&] { import_manifest_json(text); }, throws_error(ErrorKind::kRefused, "$.columns[0].edges[1]"));
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "unit/model/refusal.h"
+#include "unit/error_matcher.h"
 
 namespace exactsplit {
 namespace {
@@ -63,7 +63,7 @@ TEST(PolicyTest, RejectsInconsistentDocument) {
   };
   for (const auto& [operation, reason] : cases) {
     const nlohmann::json document = create_policy_document().patch(nlohmann::json::parse("[" + operation + "]"));
-    EXPECT_THAT([&] { parse_policy(document.dump()); }, is_refused_with(reason));
+    EXPECT_THAT([&] { parse_policy(document.dump()); }, throws_error(ErrorKind::kRefused, reason));
   }
 }
 
