@@ -15,7 +15,6 @@
 #include "common/file.h"
 #include "model/job.h"
 #include "model/json_field.h"
-#include "worker/machine_resources.h"
 
 namespace exactsplit {
 namespace {
@@ -90,7 +89,6 @@ void LocalCluster::start_workers(uint32_t worker_count, const WorkerArguments& a
   CredentialsOption(arguments_["--credentials"]).initialize_cluster(arguments_["--store"]);
   stop_workers(worker_count);
   workers_.resize(worker_count);
-  raise_descriptor_limit();
   try {
     start_stopped_workers(worker_arguments);
   } catch (const Error&) {

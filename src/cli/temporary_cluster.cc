@@ -7,7 +7,6 @@
 
 #include "cli/worker_resources.h"
 #include "common/hash.h"
-#include "worker/machine_resources.h"
 
 namespace exactsplit {
 namespace {
@@ -39,7 +38,6 @@ const std::vector<std::string>& TemporaryCluster::ensure_running() {
 }
 
 void TemporaryCluster::start_workers() {
-  raise_descriptor_limit();
   std::deque<WorkerProcess> workers;
   while (workers.size() < worker_count_) processes_.push_back(workers.emplace_back(arguments_, "").get_identity());
   const auto deadline = std::chrono::steady_clock::now() + kWorkerStartTimeout;

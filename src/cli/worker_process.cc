@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "common/error.h"
+#include "net/socket.h"
 
 namespace exactsplit {
 namespace {
@@ -103,6 +104,7 @@ void stop_processes(std::span<const ProcessIdentity> processes, std::chrono::mil
 WorkerProcess::WorkerProcess(const WorkerArguments& arguments, const std::filesystem::path& log_path) {
   std::vector<std::string> command = {std::filesystem::read_symlink("/proc/self/exe"), "worker"};
   for (const auto& [name, value] : arguments) command.insert(command.end(), {name, value});
+  raise_descriptor_limit();
   std::array<int, 2> descriptors{};
   if (pipe2(descriptors.data(), O_CLOEXEC) != 0) throw_unavailable("cannot create a pipe: {}", std::strerror(errno));
   const int error = spawn_program(std::move(command), descriptors[1], log_path, identity_.pid);

@@ -1,0 +1,90 @@
+"""Runs the exactsplit program as a user does."""
+
+import json
+import os
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+PROGRAM = Path(os.environ.get("EXACTSPLIT_PROGRAM", REPOSITORY / "build/release/bin/exactsplit")).resolve()
+
+
+def wait_until(condition, timeout=120):
+    """Polls `condition` and returns its first true value."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"condition is still false after timeout={timeout} s"
+        time.sleep(0.02)
+    return value
+
+
+def start_command(*arguments, **options):
+    """Returns a Popen whose output is piped, unless `options` say otherwise."""
+    options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "encoding": "utf-8"} | options
+    return subprocess.Popen([PROGRAM, *map(str, arguments)], **options)
+
+
+def run_command(*arguments, exit_code=0, **options):
+    """Returns the completed process, after checking its exit code."""
+    process = subprocess.run([PROGRAM, *map(str, arguments)], capture_output=True, encoding="utf-8", **options)
+    assert process.returncode == exit_code, process.stderr
+    return process
+
+
+def read_line(*arguments):
+    """Returns the only line of a command's output, such as a digest or a job id."""
+    (line,) = run_command(*arguments).stdout.splitlines()
+    return line
+
+
+def read_json(*arguments):
+    return json.loads(run_command(*arguments, "--json").stdout)
+
+
+@dataclass
+class Cluster:
+    """The workers of `cluster up`. As a context manager, it starts and stops them."""
+
+    directory: Path
+    worker_count: int
+    options: tuple = ("--threads", 2, "--memory-limit", "1GiB")
+    addresses: str = ""
+
+    def __enter__(self):
+        self.start_workers()
+        return self
+
+    def __exit__(self, *_):
+        self.stop_workers()
+
+    @property
+    def arguments(self):
+        return ["--cluster", self.addresses]
+
+    def start_workers(self):
+        """Starts each worker that is not running."""
+        self.addresses = read_line(
+            "cluster", "up", "--directory", self.directory, "--workers", self.worker_count, *self.options
+        )
+
+    def stop_workers(self):
+        run_command("cluster", "down", "--directory", self.directory)
+
+    def list_workers(self):
+        return read_json("cluster", "status", "--directory", self.directory)["workers"]
+
+    def run_job(self, job_path, worker_count=None, exit_code=0):
+        return run_command(
+            "run", job_path, *self.arguments, "--workers", worker_count or self.worker_count, exit_code=exit_code
+        )
+
+    def compute_policy(self, job_path, worker_count=None):
+        return self.run_job(job_path, worker_count).stdout
+
+    def read_refusal(self, job_path):
+        """Returns the error message of a job that must be refused."""
+        process = self.run_job(job_path, exit_code=2)
+        assert process.stdout == ""
+        return process.stderr
