@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/range_set.h"
+#include "input/column_names.h"
 #include "input/csv/csv_limits.h"
 #include "input/csv/csv_tokenizer.h"
 #include "input/value_text.h"
@@ -113,6 +114,26 @@ void check_utf8(const CsvContent& content, std::string_view text) {
   }
 }
 
+// Refuses a detected title that may be a table of the same columns, as in concatenated files: skipping it would lose
+// rows.
+void check_title(const CsvContent& content, const CsvLayout& layout, std::string_view title) {
+  const ColumnNames names(read_csv_names(content, layout));
+  for (const char delimiter : std::string(kDetectedDelimiters) + layout.dialect.delimiter) {
+    CsvTokenizer tokenizer(title, delimiter, true);
+    for (CsvToken token = tokenizer.read_token(); token != CsvToken::kEnd; token = tokenizer.read_token()) {
+      size_t name_count = 0;
+      for (size_t index = 0; token == CsvToken::kRecord && index < tokenizer.get_field_count(); ++index) {
+        const std::string text = tokenizer.get_field_text(index);
+        if (!text.empty() && !names.find_all_indices(text).empty()) ++name_count;
+      }
+      if (name_count > 1) {
+        content.reader.throw_invalid(
+            "it has two different CSV headers; save each table as a file, or set input.csv.header_line");
+      }
+    }
+  }
+}
+
 }  // namespace
 
 CsvLayout detect_csv_header(const CsvContent& content, const CsvOptions& options) {
@@ -135,9 +156,12 @@ CsvLayout detect_csv_header(const CsvContent& content, const CsvOptions& options
     content.reader.throw_invalid(fmt::format("it has no CSV header at or after line {}, within its first {} bytes",
                                              title_line_count + 1, sample.size()));
   }
-  return {{best->delimiter, options.decimal_separator.value_or('.')},
-          offset + best->header.bytes.begin,
-          best->header.bytes.size()};
+  CsvLayout layout{{best->delimiter, options.decimal_separator.value_or('.')},
+                   offset + best->header.bytes.begin,
+                   best->header.bytes.size()};
+  if (layout.header_offset > offset)
+    check_title(content, layout, ByteView(sample).substr(offset, layout.header_offset - offset));
+  return layout;
 }
 
 std::vector<std::string> read_csv_names(const CsvContent& content, const CsvLayout& layout) {

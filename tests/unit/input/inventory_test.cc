@@ -1,0 +1,169 @@
+#include <nlohmann/json.hpp>
+
+#include "input/file_listing.h"
+#include "input/synthetic/synthetic_loans.h"
+#include "unit/input/input_fixture.h"
+#include "unit/input/parquet_encoding.h"
+#include "unit/store/minio_server.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+Bytes encode_x(std::string_view json) { return encode_parquet({{"x", parse_array(arrow::int32(), json)}}); }
+
+using FileListingTest = InputTest;
+
+TEST_F(FileListingTest, RecursesThroughLinksAndSkipsHiddenNames) {
+  for (const char* name : {"b.csv", "a/c.csv", "a/.c.crc", "_SUCCESS", "_other/d.csv"}) write_file(name, "");
+  fs::create_directory_symlink("_other", get_path("link"));
+  EXPECT_EQ(list_input_files({get_path("a/../")}, {}),
+            (Texts{get_path("a/c.csv"), get_path("b.csv"), get_path("link/d.csv")}));
+  EXPECT_EQ(list_input_files({"local://./a//", "local://absent"}, directory_.get_path()), Texts{"local://a/c.csv"});
+}
+
+TEST_F(FileListingTest, RefusesInvalidPaths) {
+  write_file("a/b.csv", "");
+  fs::create_symlink("a/b.csv", get_path("link.csv"));
+  fs::create_directories(get_path("cycle"));
+  fs::create_directory_symlink(".", get_path("cycle/self"));
+  fs::create_directories(get_path("broken"));
+  fs::create_symlink("absent", get_path("broken/c.csv"));
+  const std::vector<std::pair<Texts, std::string>> cases = {
+      {{get_path("a"), get_path("link.csv")}, "reached twice"},
+      {{"synthetic://loans?rows=1&features=9", "synthetic://loans?features=9&rows=1"}, "reached twice"},
+      {{get_path("cycle")}, "link cycle"},
+      {{get_path("broken")}, "c.csv\": No such file"},
+      {{get_path("absent")}, "absent\": No such file"},
+      {{"local://a/../../b"}, "\"..\" component"},
+      {{"unknown://a.csv"}, "unknown scheme"}};
+  for (const auto& [paths, message] : cases)
+    EXPECT_THAT([&] { list_input_files(paths, directory_.get_path()); }, is_refused(message));
+}
+
+TEST(InventoryTest, EncodesPermanentFormat1InUriOrder) {
+  const Inventory inventory = assemble_inventory(
+      {{"/b.csv", "v1", 12, 2, CsvLayout{{';', ','}, 0, 4, {{8, 2}}}}, {"/a", "v2", 50, 0, {}, {"x"}}}, 2);
+  const Bytes expected =
+      R"({"files":[{"column_names":["x"],"row_count":0,"size_bytes":50,"uri":"/a","version":"v2"},)"
+      R"({"csv":{"blocks":[[8,2]],"decimal_separator":",","delimiter":";","header_offset":0,"header_size":4},)"
+      R"("row_count":2,"size_bytes":12,"uri":"/b.csv","version":"v1"}],"format":1,"row_count":2})";
+  EXPECT_EQ(encode_inventory(inventory), expected);
+  EXPECT_EQ(inventory.digest, compute_sha256(expected));
+  EXPECT_EQ(decode_inventory(expected).files, inventory.files);
+  for (const char* pointer : {"/format", "/row_count", "/files/1/row_count", "/files/1/csv/delimiter"}) {
+    nlohmann::json document = nlohmann::json::parse(expected);
+    document[nlohmann::json::json_pointer(pointer)] = 3;
+    EXPECT_THAT([&] { decode_inventory(document.dump()); }, is_refused("invalid inventory")) << pointer;
+  }
+}
+
+TEST(InventoryTest, CountsReplicasOnceAndAllowsEqualEmptyFiles) {
+  const InputFile replica{"local://a", "sha256:1", 9, 5};
+  EXPECT_EQ(
+      assemble_inventory({replica, {"local://b", "sha256:0"}, replica, {"local://c", "sha256:0"}}, 5).files.size(), 3);
+}
+
+TEST(InventoryTest, RefusesConflictsAndUnexpectedRowCounts) {
+  const InputFile file{"local://a", "sha256:1", 9, 5};
+  const std::vector<std::pair<InputFile, std::string>> cases = {
+      {{"local://a", "sha256:2", 9, 5}, "two contents"},
+      {{"local://b", "sha256:1", 9, 5}, "the same content"},
+      {{"local://b", "sha256:2", 9, 4}, "row_count=9 in 2 files, but input.expected_row_count=10"}};
+  for (const auto& [other, message] : cases)
+    EXPECT_THAT([&] { assemble_inventory({file, other}, 10); }, is_refused(message));
+  EXPECT_THAT([] { assemble_inventory({}, std::nullopt); }, is_refused("the input is empty"));
+}
+
+using DatasetTest = InputTest;
+
+TEST_F(DatasetTest, RefusesRewriteThatKeepsSizeAndModificationTime) {
+  const std::vector<std::array<Bytes, 3>> cases = {{"a.parquet", encode_x("[1]"), encode_x("[2]")},
+                                                   {"a.csv", "x,y\n1,a\n", "x,y\n2,a\n"}};
+  job_.columns = {{"x"}};
+  for (const auto& [name, first_content, second_content] : cases) {
+    ASSERT_EQ(first_content.size(), second_content.size());
+    job_.input.paths = {get_path(name)};
+    write_file(name, first_content);
+    const auto modification_time = fs::last_write_time(get_path(name));
+    const Dataset dataset = open_dataset();
+    EXPECT_EQ(read_numbers(dataset, "x"), Numbers{1});
+    write_file(name, second_content);
+    fs::last_write_time(get_path(name), modification_time);
+    EXPECT_THAT([&] { read_numbers(dataset, "x"); }, is_refused(name + "\": it changed"));
+    EXPECT_THAT([&] { dataset.check_versions({0, 1}); }, is_refused(name + "\": it changed"));
+    EXPECT_EQ(read_numbers(open_dataset(), "x"), Numbers{2});
+  }
+}
+
+TEST_F(DatasetTest, ReportsTruncationDuringAReadAsAChange) {
+  write_file("a.parquet", encode_parquet({{"x", parse_array(arrow::int32(), "[1, 2]")}},
+                                         parquet::WriterProperties::Builder().max_row_group_length(1)->build()));
+  const auto truncate_file = [&](uint64_t, NumericBatch) { fs::resize_file(get_path("a.parquet"), 4); };
+  const Dataset dataset = open_dataset();
+  EXPECT_THAT([&] { dataset.read_numbers("x", {0, 2}, truncate_file); }, is_refused("it changed"));
+}
+
+TEST_F(DatasetTest, IsUnavailableWhileTheDirectoryIsMissing) {
+  write_file("mount/a.parquet", encode_x("[1]"));
+  const Dataset dataset = open_dataset();
+  fs::rename(get_path("mount"), get_path("moved"));
+  EXPECT_THAT([&] { read_numbers(dataset, "x"); }, is_unavailable("a.parquet"));
+  EXPECT_THAT([&] { dataset.check_versions({0, 1}); }, is_unavailable("a.parquet"));
+  fs::rename(get_path("moved"), get_path("mount"));
+  EXPECT_EQ(read_numbers(dataset, "x"), Numbers{1});
+}
+
+TEST_F(DatasetTest, ReadsOnlyLocalReplicasWithThePinnedContent) {
+  job_.input.paths = {"local://"};
+  for (const int value : {0, 1, 2}) write_file(std::to_string(value), encode_x(fmt::format("[{}]", value)));
+  const Inventory inventory = pin_input();
+  EXPECT_EQ(inventory.files[0].version, "sha256:" + compute_sha256(encode_x("[0]")));
+  fs::remove(get_path("0"));
+  write_file("1", encode_x("[9]"));
+  const Dataset dataset = open_dataset(inventory);
+  EXPECT_EQ(dataset.find_readable_rows(), RangeSet({2, 3}));
+  EXPECT_THAT([&] { read_numbers(dataset, "x", RowRange{0, 1}); }, is_unavailable("local://0"));
+  EXPECT_THAT([&] { read_numbers(dataset, "x", RowRange{1, 2}); }, is_unavailable("local://1"));
+  write_file("1", encode_x("[1]"));
+  EXPECT_EQ(read_numbers(dataset, "x", RowRange{1, 3}), (Numbers{1, 2}));
+}
+
+TEST_F(DatasetTest, ReadsS3ObjectsAndRefusesAReplacedOne) {
+  start_minio_server();
+  const auto put_object = [](const std::string& key, ByteView content) {
+    get_s3_client().put_object({kTestBucket, key}, content);
+  };
+  put_object("loans/day=1/a.parquet", encode_x("[1, 2]"));
+  put_object("loans/day=2/b.csv", "x,y\n3,a\n");
+  put_object("loans/_temporary/c.csv", "skipped");
+  put_object("loans-old/d.csv", "skipped");
+  job_.input.paths = {"s3://test-bucket/loans"};
+  const Dataset dataset = open_dataset();
+  EXPECT_EQ(read_numbers(dataset, "x"), (Numbers{1, 2, 3}));
+  EXPECT_EQ(read_texts(dataset, "day"), (Texts{"1", "1", "2"}));
+  put_object("loans/day=1/a.parquet", encode_x("[1, 9]"));
+  EXPECT_THAT([&] { read_numbers(dataset, "x"); }, is_refused("a.parquet\": it changed"));
+  EXPECT_THAT([&] { dataset.check_versions({0, 3}); }, is_refused("a.parquet\": it changed"));
+  EXPECT_THAT([] { list_input_files({"s3://test-bucket/loans/", "s3://test-bucket/loans/day=2/b.csv"}, {}); },
+              is_refused("reached twice"));
+  EXPECT_THAT([] { list_input_files({"s3://test-bucket/loan"}, {}); }, is_refused("no such object or prefix"));
+}
+
+TEST_F(DatasetTest, StreamsAndGathersTheSameSyntheticValues) {
+  job_.input.paths = {"synthetic://loans?rows=40000000000&features=9&treatments=2"};
+  const Dataset dataset = open_dataset();
+  const RowRange rows{39'999'990'000, 40'000'000'000};
+  const Numbers scores = read_numbers(dataset, "risk_score", rows);
+  ASSERT_TRUE(dataset.is_random_access());
+  const std::vector<uint32_t> offsets = {9999, 0, 4096};
+  std::vector<float> gathered(offsets.size());
+  dataset.gather_numbers("risk_score", rows.begin, offsets, gathered);
+  EXPECT_EQ(Numbers(gathered.begin(), gathered.end()), (Numbers{scores[9999], scores[0], scores[4096]}));
+  EXPECT_THAT(dataset.read_texts("offer", rows).texts, testing::UnorderedElementsAre("control", "offer_1"));
+  EXPECT_THAT(dataset.read_texts("accepted", rows).texts, testing::UnorderedElementsAre("0", "1"));
+}
+
+}  // namespace
+}  // namespace exactsplit

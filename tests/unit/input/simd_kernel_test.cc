@@ -1,0 +1,67 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "input/csv/delimiter_search.h"
+#include "input/parquet/validity.h"
+#include "unit/histogram/simd_target_test.h"
+
+namespace exactsplit {
+namespace {
+
+EXACTSPLIT_SIMD_TEST_SUITE(InputKernelTest);
+
+template <typename Value>
+void check_expansion(const std::vector<uint8_t>& bitmap, size_t row_count) {
+  std::vector<Value> dense(row_count + kExpansionPadding);
+  std::iota(dense.begin(), dense.end(), 1);
+  std::vector<Value> expected(row_count, 999);
+  size_t valid_count = 0;
+  for (size_t row = 0; row < row_count; ++row) {
+    if ((bitmap[row / 8] >> (row % 8) & 1) != 0) expected[row] = dense[valid_count++];
+  }
+  EXPECT_EQ(count_valid_rows(bitmap.data(), row_count), valid_count);
+  std::vector<Value> buffer(dense.size());
+  const std::span output(buffer.data(), row_count);
+  expand_values(dense.data(), bitmap.data(), Value{999}, output);
+  EXPECT_TRUE(std::ranges::equal(output, expected)) << row_count;
+  expand_values(dense.data(), nullptr, Value{999}, output);
+  EXPECT_TRUE(std::ranges::equal(output, std::span(dense).first(row_count))) << row_count;
+}
+
+TEST_P(InputKernelTest, ExpandsValuesToTheSetBits) {
+  for (size_t row_count = 0; row_count < 200; ++row_count) {
+    std::vector<uint8_t> bitmap(row_count / 8 + kExpansionPadding);
+    for (uint8_t& byte : bitmap) byte = random_();
+    check_expansion<float>(bitmap, row_count);
+    check_expansion<double>(bitmap, row_count);
+    check_expansion<uint32_t>(bitmap, row_count);
+  }
+}
+
+TEST_P(InputKernelTest, FindsOnlyTheDelimitersOfTheLine) {
+  for (size_t size = 1; size < 400; ++size) {
+    std::string text(size, 'x');
+    for (char& character : text) character = random_() % (1 + size % 7) == 0 ? ';' : 'x';
+    const size_t begin = random_() % size;
+    const Range line{begin, size % 2 == 0 ? size : begin + random_() % (size - begin)};
+    std::vector<uint32_t> expected;
+    for (size_t position = line.begin; position < line.end; ++position) {
+      if (text[position] == ';') expected.push_back(position + 1);
+    }
+    std::vector<uint32_t> starts(expected.size() + kDelimiterSearchPadding);
+    starts.resize(find_field_starts(text, line, ';', starts.data()));
+    EXPECT_EQ(starts, expected);
+  }
+}
+
+TEST(ValidityTest, RejectsInvalidRuns) {
+  std::vector<uint8_t> bitmap;
+  const std::vector<std::vector<uint8_t>> encodings = {
+      {}, {0, 1}, {30, 1}, {32}, {5, 0xFF}, {32, 2, 0, 0, 0, 0, 0, 0}, {0x80, 0x80, 0x80, 0x80, 0x80, 1, 1}};
+  for (const std::vector<uint8_t>& encoded : encodings) EXPECT_FALSE(decode_validity(encoded, 16, bitmap));
+  EXPECT_TRUE(decode_validity(std::vector<uint8_t>{32, 1}, 16, bitmap));
+}
+
+}  // namespace
+}  // namespace exactsplit
