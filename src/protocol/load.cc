@@ -6,6 +6,23 @@ namespace exactsplit {
 namespace {
 
 constexpr size_t kMaxBucketCount = 128;
+constexpr double kMaxSteadyRatio = 1.25;
+
+// Returns the relative loads over the last buckets before `bucket_index` that took the slowest member `window`, and
+// moves `bucket_index` to the first of them.
+std::vector<double> compare_buckets(std::span<const wire::Load* const> loads, Seconds window, int& bucket_index) {
+  std::vector<double> sums(loads.size());
+  while (std::ranges::max(sums) < window) {
+    if (--bucket_index < 0) return {};
+    for (size_t index = 0; index < loads.size(); ++index) sums[index] += loads[index]->bucket_seconds(bucket_index);
+  }
+  std::vector<double> ordered = sums;
+  std::erase(ordered, 0.0);  // Members without rows.
+  std::ranges::sort(ordered);
+  const double median = ordered[(ordered.size() - 1) / 2];
+  for (double& sum : sums) sum /= median;
+  return sums;
+}
 
 }  // namespace
 
@@ -40,17 +57,14 @@ std::vector<double> compute_relative_loads(std::span<const wire::Load* const> lo
     if (load->epoch() != loads.front()->epoch() || load->step_index() != loads.front()->step_index()) return {};
     bucket_index = std::min(bucket_index, load->bucket_seconds_size());
   }
-  std::vector<double> sums(loads.size());
-  while (std::ranges::max(sums) < window) {
-    if (--bucket_index < 0) return {};
-    for (size_t index = 0; index < loads.size(); ++index) sums[index] += loads[index]->bucket_seconds(bucket_index);
+  std::vector<double> relative_loads = compare_buckets(loads, window / 2, bucket_index);
+  const std::vector<double> earlier_loads = compare_buckets(loads, window / 2, bucket_index);
+  if (earlier_loads.empty()) return {};
+  for (size_t index = 0; index < loads.size(); ++index) {
+    const auto [low, high] = std::minmax({relative_loads[index], earlier_loads[index]});
+    relative_loads[index] = low >= kEvictionLoad || high <= kMaxSteadyRatio * low ? (low + high) / 2 : 1;
   }
-  std::vector<double> ordered = sums;
-  std::erase(ordered, 0.0);  // Members without rows.
-  std::ranges::sort(ordered);
-  const double median = ordered[(ordered.size() - 1) / 2];
-  for (double& sum : sums) sum /= median;
-  return sums;
+  return relative_loads;
 }
 
 double compute_rebalance_load(const Plan& plan) {

@@ -31,6 +31,7 @@ class LoadMeter {
 
 // Returns each member's time for the latest buckets that all have finished, divided by the median member's. Returns
 // nothing unless all `loads` are of one step and epoch, and those buckets took the slowest member `window` or more.
+// A member whose load differs between the two halves of that time gets 1: a short stall is no evidence of its rate.
 std::vector<double> compute_relative_loads(std::span<const wire::Load* const> loads, Seconds window);
 
 // A member with this relative load is evicted, because even its share of the merging would delay the job.

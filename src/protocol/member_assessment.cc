@@ -50,8 +50,7 @@ void measure_weights(const Plan& previous, const std::map<Incarnation, double>& 
   double total_rate = 0;
   for (const auto& [member, relative_load] : relative_loads) {
     const Slot slot = *previous.find_slot(member);
-    double rate = 0;
-    for (const RowRange& range : previous.list_rows(slot)) rate += static_cast<double>(range.size()) / relative_load;
+    const double rate = static_cast<double>(previous.count_rows(slot)) / relative_load;
     if (rate == 0) continue;
     assessment.measured_weights[member] = rate;
     total_rate += rate;

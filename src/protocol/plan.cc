@@ -65,6 +65,12 @@ std::vector<RowRange> Plan::list_rows(Slot slot) const {
   return rows;
 }
 
+uint64_t Plan::count_rows(Slot slot) const {
+  uint64_t row_count = 0;
+  for (const RowRange& range : list_rows(slot)) row_count += range.size();
+  return row_count;
+}
+
 std::vector<WorkerIdentity> Plan::list_members() const {
   std::vector<WorkerIdentity> members;
   for (const Slot slot : topology_.get_members()) members.push_back(get_identity(slot));

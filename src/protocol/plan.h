@@ -31,6 +31,7 @@ class Plan {
   [[nodiscard]] const wire::Member& get_member(Slot slot) const { return content_.slots(static_cast<int>(slot)); }
   [[nodiscard]] WorkerIdentity get_identity(Slot slot) const { return decode_identity(get_member(slot)); }
   [[nodiscard]] std::vector<RowRange> list_rows(Slot slot) const;
+  [[nodiscard]] uint64_t count_rows(Slot slot) const;
   // Returns the members in rank order.
   [[nodiscard]] std::vector<WorkerIdentity> list_members() const;
 

@@ -101,6 +101,7 @@ void StepSequencer::advance_state() {
     return;
   }
   if (!reducer_) start_reduction();
+  merge_child_results();
   if (child_reports_.size() == tree.children.size() && reducer_->has_sent_all_tiles() &&
       covers_all_tiles(history_.get_finished_tiles(), required_tiles_)) {
     finish_round();
@@ -145,7 +146,17 @@ void StepSequencer::start_reduction() {
   for (ReceivedMessage& received : std::exchange(early_messages_, {})) handle_tile_message(std::move(received));
 }
 
-// Adds the children's results to the history. Returns the subtree's retained groups and statistics.
+// Moves the children's results to the history.
+void StepSequencer::merge_child_results() {
+  for (auto& [child, message] : child_reports_) {
+    if (message.step_index() != history_.get_step_index()) continue;
+    history_.add_reported_results(*step_, message.report());
+    message.mutable_report()->clear_entries();
+    message.mutable_report()->clear_finished_tiles();
+  }
+}
+
+// Returns the subtree's retained groups and statistics.
 wire::Report StepSequencer::merge_child_reports() {
   wire::Report merged;
   wire::MemberStatistics& statistics = *merged.add_statistics() = collect_statistics_();
@@ -162,7 +173,6 @@ wire::Report StepSequencer::merge_child_reports() {
     }
   }
   for (const auto& [child, message] : std::exchange(child_reports_, {})) {
-    if (message.step_index() == history_.get_step_index()) history_.add_reported_results(*step_, message.report());
     merged.mutable_statistics()->MergeFrom(message.report().statistics());
     for (const auto& [step_index, groups] : message.report().retained_groups()) {
       retained_groups[step_index].insert(decode_range_set(groups));
@@ -176,6 +186,7 @@ wire::Report StepSequencer::merge_child_reports() {
 
 void StepSequencer::finish_round() {
   const bool is_sync = state_ == State::kSynchronizing;
+  merge_child_results();
   wire::Message message;
   wire::Report& report = *message.mutable_report() = merge_child_reports();
   if (const std::optional<Slot> parent = links_.get_decision_links().parent) {

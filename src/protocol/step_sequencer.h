@@ -49,6 +49,7 @@ class StepSequencer {
   void start_step(wire::Start start);
   void start_reduction();
   void finish_round();
+  void merge_child_results();
   wire::Report merge_child_reports();
 
   PeerLinks& links_;

@@ -41,8 +41,8 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
                       {"max_task_seconds", phase->max_task_seconds}});
   }
   std::map<std::string, uint64_t> row_counts;
-  for (const wire::Member& member : (plan_ ? plan_->get_content() : wire::Plan::default_instance()).slots()) {
-    for (const wire::Range& range : member.rows()) row_counts[member.api_address()] += range.end() - range.begin();
+  for (const Slot slot : plan_ ? plan_->get_topology().get_members() : std::vector<Slot>()) {
+    row_counts[plan_->get_member(slot).api_address()] = plan_->count_rows(slot);
   }
   nlohmann::json workers = nlohmann::json::array();
   uint64_t bytes_sent = 0;

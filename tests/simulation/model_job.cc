@@ -1,0 +1,64 @@
+#include "simulation/model_job.h"
+
+#include "common/hash.h"
+#include "protocol/job_history.h"
+
+namespace exactsplit {
+namespace {
+
+Bytes encode_sum(uint64_t sum) {
+  ByteWriter writer;
+  writer.write_fixed(sum);
+  return writer.take_bytes();
+}
+
+uint64_t decode_sum(ByteView bytes) { return ByteReader(bytes).read_fixed<uint64_t>(); }
+
+}  // namespace
+
+uint64_t ModelJob::compute_state(const DecisionLog& decisions) {
+  return compute_checksum(decisions.empty() ? "" : *decisions.back());
+}
+
+PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
+  PreparedStep step{.is_better_entry = std::greater<>()};
+  const uint32_t tile_count = decisions.size() == step_count
+                                  ? 0
+                                  : min_tile_count + compute_state(decisions) % (max_tile_count - min_tile_count + 1);
+  for (uint32_t index = 0; index < tile_count; ++index)
+    step.layout.tiles.push_back({index % group_count, kPartialBytes});
+  return step;
+}
+
+// A row's weight is the difference of two consecutive hashes, so the sum of a range telescopes. With owner_has_state
+// each row adds 1 more, which the owner subtracts: members that disagree on that flag produce a wrong sum.
+Bytes ModelJob::compute_partial(uint64_t state, const TileTask& task, RowRange rows) {
+  const uint64_t key = mix_bits(state + task.tile_index);
+  return encode_sum(mix_bits(key + rows.end) - mix_bits(key + rows.begin) + (task.owner_has_state ? rows.size() : 0));
+}
+
+Bytes ModelJob::merge_partials(std::span<const Bytes> partials) {
+  uint64_t sum = 0;
+  for (const Bytes& partial : partials) sum += decode_sum(partial);
+  return encode_sum(sum);
+}
+
+ResultEntries ModelJob::finalize_tile(const TileTask& task, std::span<const Bytes> partials) const {
+  const Bytes sum = encode_sum(decode_sum(merge_partials(partials)) - (task.owner_has_state ? row_count : 0));
+  return {{0, sum}, {task.tile_index + 1, sum}};  // All tiles compete for key 0.
+}
+
+DecisionLog ModelJob::compute_expected_decisions() const {
+  JobHistory history;
+  while (history.get_step_index() < step_count) {
+    const PreparedStep step = prepare_step(history.get_decisions());
+    for (uint32_t tile_index = 0; tile_index < step.layout.tiles.size(); ++tile_index) {
+      const Bytes partial = compute_partial(compute_state(history.get_decisions()), {tile_index}, {0, row_count});
+      history.add_own_result(step, tile_index, {finalize_tile({tile_index}, {&partial, 1})});
+    }
+    history.add_decision(history.get_step_index(), encode_entries(history.get_entries()).SerializeAsString());
+  }
+  return history.get_decisions();
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,41 @@
+#include "simulation/random_faults.h"
+
+#include <gtest/gtest.h>
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kSeedsPerBatch = 250;
+
+void expect_exact_completion(const SimulationOptions& options) {
+  try {
+    EXPECT_TRUE(run_with_random_faults(options)) << "no progress with seed=" << options.seed;
+  } catch (const std::exception& exception) {
+    ADD_FAILURE() << exception.what() << " with seed=" << options.seed;
+  }
+}
+
+using SmallClusterTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(SmallClusterTest, FinishesExactlyUnderRandomFaults) {
+  for (uint64_t index = 0; index < kSeedsPerBatch; ++index) {
+    expect_exact_completion(create_random_options(GetParam() * kSeedsPerBatch + index));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(SeedBatches, SmallClusterTest, testing::Range<uint64_t>(0, 24));
+
+using ThousandWorkerTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(ThousandWorkerTest, FinishesExactlyUnderRandomFaults) {
+  expect_exact_completion(
+      {.seed = GetParam(),
+       .machine_count = 1000,
+       .window_tile_count = 32,
+       .job = {.row_count = 40'000'000'000, .step_count = 3, .max_tile_count = 200, .group_count = 100}});
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ThousandWorkerTest, testing::Range<uint64_t>(0, 3));
+
+}  // namespace
+}  // namespace exactsplit

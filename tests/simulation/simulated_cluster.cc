@@ -1,0 +1,109 @@
+#include "simulation/simulated_cluster.h"
+
+#include "simulation/simulated_worker.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr Seconds kLeaseTimeout = 8;
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(const SimulationOptions& simulation_options)
+    : options(simulation_options),
+      workers(options.machine_count),
+      random_(options.seed),
+      expected_decisions_(options.job.compute_expected_decisions()),
+      is_silent_(options.machine_count) {
+  for (size_t machine = 0; machine < options.machine_count; ++machine) start_machine(machine);
+  workers[draw_index(workers.size())]->accept_job();
+}
+
+SimulatedCluster::~SimulatedCluster() = default;
+
+void SimulatedCluster::schedule_event(Seconds delay, std::function<void()> event) {
+  events_.emplace(now + delay, std::move(event));
+}
+
+bool SimulatedCluster::run_until(const std::function<bool()>& condition, Seconds timeout) {
+  for (const Seconds deadline = now + timeout; !condition();) {
+    if (events_.empty() || events_.begin()->first > deadline) return false;
+    for (const Seconds batch_end = events_.begin()->first + 0.001;
+         !events_.empty() && events_.begin()->first <= batch_end;) {
+      const auto event = events_.extract(events_.begin());
+      now = event.key();
+      event.mapped()();
+    }
+  }
+  return true;
+}
+
+bool SimulatedCluster::run_until_outcome(Seconds timeout) {
+  return run_until([this] { return store.has_outcome; }, timeout);
+}
+
+double SimulatedCluster::draw_number(double limit) {
+  return limit * std::ldexp(static_cast<double>(random_() >> 11), -53);
+}
+
+void SimulatedCluster::crash_machine(size_t machine, bool is_silent) {
+  workers[machine].reset();
+  is_silent_[machine] = is_silent;
+}
+
+void SimulatedCluster::start_machine(size_t machine) {
+  if (workers[machine]) return;
+  is_silent_[machine] = false;
+  workers[machine] = std::make_shared<SimulatedWorker>(*this, machine, machines_.size());
+  machines_.push_back(machine);
+  workers[machine]->start_timers();
+}
+
+void SimulatedCluster::send_message(const SimulatedWorker& sender, SendMessage action) {
+  const size_t from = machines_[sender.identity.incarnation];
+  const bool is_remote = action.peer != sender.identity;
+  if (is_remote && draw_number() < network.loss_probability) {
+    if (draw_number() < 0.9) workers[from]->report_connection_failure(action.peer.incarnation, false);
+    return;
+  }
+  const auto delivery = [this, from, identity = sender.identity,
+                         shared = std::make_shared<SendMessage>(std::move(action))] {
+    deliver_message(from, identity, *shared);
+  };
+  do {
+    schedule_event(draw_number(is_remote && draw_number() < network.delay_probability ? 6 : 0.002), delivery);
+  } while (draw_number() < network.duplicate_probability);
+}
+
+void SimulatedCluster::deliver_message(size_t from, const WorkerIdentity& sender, const SendMessage& action) {
+  const size_t to = machines_[action.peer.incarnation];
+  if (is_silent_[to] || (from != to && network.is_blocked && network.is_blocked(from, to))) return;
+  if (workers[to] && workers[to]->identity == action.peer) {
+    workers[to]->receive_message({sender, action.message, action.payload});
+  } else if (workers[from] && workers[from]->identity == sender) {
+    workers[from]->report_connection_failure(action.peer.incarnation, true);
+  }
+}
+
+void SimulatedCluster::check_decisions(const DecisionLog& decisions) {
+  for (size_t step_index = 0; step_index < decisions.size(); ++step_index) {
+    if (*decisions[step_index] != *expected_decisions_.at(step_index)) {
+      throw SafetyViolation(fmt::format("wrong decision at step_index={}", step_index));
+    }
+  }
+  decision_count = std::max(decision_count, decisions.size());
+}
+
+PlanPointer SimulatedCluster::get_latest_plan() const {
+  return store.plans.empty() ? nullptr : store.plans.rbegin()->second;
+}
+
+std::vector<WorkerIdentity> SimulatedCluster::list_leased_workers() const {
+  std::vector<WorkerIdentity> identities;
+  for (const auto& [incarnation, lease] : store.leases) {
+    if (now - lease.second < kLeaseTimeout) identities.push_back(lease.first);
+  }
+  return identities;
+}
+
+}  // namespace exactsplit

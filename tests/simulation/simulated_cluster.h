@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "protocol/participant.h"
+#include "simulation/model_job.h"
+
+namespace exactsplit {
+
+class SimulatedWorker;
+
+// A wrong decision or a broken bound.
+class SafetyViolation : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+struct SimulationOptions {
+  uint64_t seed = 0;
+  size_t machine_count = 1;
+  uint32_t radix = 32;
+  uint32_t window_tile_count = 8;
+  ModelJob job;
+  Seconds tile_seconds = 0.05;  // For one tile of an equal share of the rows.
+  size_t replica_count = 0;     // Machines that can read each row. 0 means all.
+};
+
+struct NetworkConditions {
+  double duplicate_probability = 0;
+  double delay_probability = 0;  // Of a delay of up to 6 s, which also reorders messages and outlasts epochs.
+  double loss_probability = 0;   // Most losses are reported to the sender as a reset.
+  std::function<bool(size_t from, size_t to)> is_blocked;
+};
+
+struct SimulatedStore {
+  std::map<uint64_t, PlanPointer> plans;
+  DecisionLog checkpoints;
+  std::map<Incarnation, std::pair<WorkerIdentity, Seconds>> leases;  // With the time of the last renewal.
+  bool has_outcome = false;
+  Seconds stall_end_time = 0;
+  size_t request_count = 0;
+};
+
+// Runs one job on production Participants in one thread. A run is a pure function of the options and scheduled events.
+class SimulatedCluster {
+ public:
+  explicit SimulatedCluster(const SimulationOptions& simulation_options);
+  ~SimulatedCluster();
+
+  void schedule_event(Seconds delay, std::function<void()> event);
+  // Returns whether `condition` became true within `timeout`. Throws SafetyViolation, or the protocol's own Error.
+  bool run_until(const std::function<bool()>& condition, Seconds timeout);
+  bool run_until_outcome(Seconds timeout);
+  // Returns a number in [0, `limit`).
+  double draw_number(double limit = 1);
+  size_t draw_index(size_t count) { return random_() % count; }
+
+  // After a silent crash, peers get no reset until the machine restarts.
+  void crash_machine(size_t machine, bool is_silent);
+  // Does nothing if the machine runs.
+  void start_machine(size_t machine);
+  void send_message(const SimulatedWorker& sender, SendMessage action);
+  // Throws SafetyViolation unless `decisions` is a prefix of the expected ones.
+  void check_decisions(const DecisionLog& decisions);
+  [[nodiscard]] PlanPointer get_latest_plan() const;
+  [[nodiscard]] std::vector<WorkerIdentity> list_leased_workers() const;
+
+  const SimulationOptions options;
+  Seconds now = 0;
+  NetworkConditions network;
+  SimulatedStore store;
+  std::vector<std::shared_ptr<SimulatedWorker>> workers;  // By machine. Null while it is down.
+  size_t decision_count = 0;
+  size_t computed_tile_count = 0;
+  size_t finalized_tile_count = 0;
+
+ private:
+  void deliver_message(size_t from, const WorkerIdentity& sender, const SendMessage& action);
+
+  std::mt19937_64 random_;
+  DecisionLog expected_decisions_;
+  std::multimap<Seconds, std::function<void()>> events_;
+  std::vector<bool> is_silent_;
+  std::vector<size_t> machines_{0};  // By incarnation.
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "simulation/simulated_cluster.h"
+
+namespace exactsplit {
+
+// One incarnation of a worker. Performs its Participant's actions on the model job, network and store.
+class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
+ public:
+  SimulatedWorker(SimulatedCluster& cluster, size_t machine, Incarnation incarnation);
+
+  void start_timers();
+  void accept_job();
+  void receive_message(ReceivedMessage received);
+  void report_connection_failure(Incarnation peer, bool is_terminated);
+  void drain_worker();
+  [[nodiscard]] const Participant* get_participant() const { return participant_.get(); }
+
+  const WorkerIdentity identity;
+  Seconds pause_end_time = 0;
+  double slowdown = 1;
+
+ private:
+  using Event = std::function<void(Participant&)>;
+
+  // Runs `event` after `delay` and any pause, unless the worker has crashed.
+  void schedule_event(Seconds delay, std::function<void()> event);
+  // The same, unless the participant has been discarded.
+  void schedule_reply(Seconds delay, Event reply);
+  // Calls `request` after the store's latency. Its argument is false if the caller must see a timeout.
+  void schedule_store_request(const std::function<Event(bool is_answered)>& request);
+  void handle_tick();
+  void update_participant(const Event& event, bool may_create);
+
+  void perform_action(SendMessage& action);
+  void perform_action(const BeginEpoch& action);
+  void perform_action(const PrepareStep& action);
+  void perform_action(const ComputeTile& action);
+  void perform_action(const MergeTile& action);
+  void perform_action(const FinalizeTile& action);
+  void perform_action(const RequestAdmission& action);
+  void perform_action(const SurveyStore& action);
+  void perform_action(const StorePlan& action);
+  void perform_action(const StoreCheckpoints& action);
+  void perform_action(const StoreOutcome& action);
+  void perform_action(const ReleaseAdmission& /*action*/) {}
+  void perform_action(const RecordStatistics& /*action*/) {}
+
+  SimulatedCluster& cluster_;
+  size_t machine_;
+  bool is_draining_ = false;
+  Seconds tick_time_;
+  Seconds next_scan_time_ = 0;
+  Seconds compute_end_time_ = 0;
+  std::shared_ptr<Participant> participant_;
+  std::vector<RowRange> rows_;
+  uint64_t state_ = 0;
+  std::map<uint32_t, StepLayout> layouts_;                  // By step index.
+  std::set<std::pair<uint32_t, uint32_t>> retained_tiles_;  // Step index and tile index.
+};
+
+}  // namespace exactsplit

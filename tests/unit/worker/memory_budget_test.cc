@@ -1,0 +1,32 @@
+#include "worker/engine/memory_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace exactsplit {
+namespace {
+
+TEST(MemoryBudgetTest, AdmitsASmallJobWhenLargeOnesMustWait) {
+  MemoryBudget budget(uint64_t{7} << 30, 2);
+  Cache cache({.memory_bytes = budget.get_cache_bytes()});
+  JobCache job_cache(cache);
+  wire::JobSummary small_job;
+  small_job.set_row_count(10'000'000);
+  wire::JobSummary large_job = small_job;
+  large_job.set_column_count(2000);
+  std::vector<JobAdmission> admissions;
+  while (const auto admission = budget.admit_job(large_job, job_cache, false)) admissions.push_back(*admission);
+  EXPECT_EQ(admissions.size(), 5);
+  EXPECT_TRUE(budget.admit_job(small_job, job_cache, false));
+  admissions.pop_back();
+  EXPECT_TRUE(budget.admit_job(large_job, job_cache, false));
+}
+
+TEST(MemoryBudgetTest, UsesFewerThreadsAndSmallerShardsUnderALowLimit) {
+  const MemoryBudget budget(uint64_t{256} << 20, 64);
+  EXPECT_EQ(budget.get_thread_count(), 6);
+  EXPECT_EQ(budget.get_shard_rows(), 65'536);
+  EXPECT_THROW(MemoryBudget(1 << 20, 1), Error);
+}
+
+}  // namespace
+}  // namespace exactsplit
