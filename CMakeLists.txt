@@ -37,9 +37,6 @@ if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cc)
   add_executable(exactsplit src/main.cc)
   target_link_libraries(exactsplit PRIVATE exactsplit_cli)
 endif()
-<<<<<<< Updated upstream
 
 add_fuzzers(exactsplit_cli)
-=======
 add_subdirectory(tests/simulation)
->>>>>>> Stashed changes
