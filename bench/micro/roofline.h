@@ -20,12 +20,13 @@ struct HardwareLimit {
   std::string reason;       // Such as "1 store a row".
 };
 
-// Returns the shortest of five executions of `function`, in nanoseconds.
-inline double measure_nanoseconds(const std::function<void()>& function) {
+// Returns the shortest of `repetition_count` executions of `function`, in nanoseconds.
+inline double measure_nanoseconds(const std::function<void()>& function, int repetition_count = 5) {
   double shortest = std::numeric_limits<double>::infinity();
-  for (int repetition = 0; repetition < 5; ++repetition) {
+  for (int repetition = 0; repetition < repetition_count; ++repetition) {
     const auto start = std::chrono::steady_clock::now();
     function();
+    benchmark::ClobberMemory();
     const std::chrono::duration<double, std::nano> elapsed = std::chrono::steady_clock::now() - start;
     shortest = std::min(shortest, elapsed.count());
   }
@@ -55,21 +56,23 @@ inline double measure_memory_byte_nanoseconds() {
   return nanoseconds / static_cast<double>(words.size() * sizeof(uint64_t));
 }
 
-// Runs the benchmark loop over `function`, which processes `item_count` items. Reports the measured nanoseconds an item
-// ("ns"), the hardware limit on this machine ("limit_ns") and their ratio ("x_limit").
+// Runs the benchmark loop over `function`, which processes `item_count` items. Reports the mean nanoseconds an item
+// ("ns"), those of the fastest iteration, the hardware limit on this machine, and the mean over the limit ("x_limit").
 inline void run_against_limit(benchmark::State& state, size_t item_count, const HardwareLimit& limit,
                               const std::function<void()>& function) {
   static const double kCycleNanoseconds = measure_cycle_nanoseconds();
   static const double kByteNanoseconds = measure_memory_byte_nanoseconds();
-  const auto start = std::chrono::steady_clock::now();
+  double total = 0;
+  double shortest = std::numeric_limits<double>::infinity();
   while (state.KeepRunning()) {
-    function();
-    benchmark::ClobberMemory();
+    const double nanoseconds = measure_nanoseconds(function, 1);
+    total += nanoseconds;
+    shortest = std::min(shortest, nanoseconds);
   }
-  const std::chrono::duration<double, std::nano> elapsed = std::chrono::steady_clock::now() - start;
-  const double item_nanoseconds = elapsed.count() / static_cast<double>(item_count * state.iterations());
+  const double item_nanoseconds = total / static_cast<double>(item_count * state.iterations());
   const double limit_nanoseconds = std::max(limit.cycles * kCycleNanoseconds, limit.memory_bytes * kByteNanoseconds);
   state.counters["ns"] = item_nanoseconds;
+  state.counters["fastest_ns"] = shortest / static_cast<double>(item_count);
   state.counters["limit_ns"] = limit_nanoseconds;
   state.counters["x_limit"] = item_nanoseconds / limit_nanoseconds;
   state.SetLabel(limit.reason);

@@ -24,20 +24,24 @@ uint16_t read_packed_bin(const uint16_t* words, uint32_t bit_width, uint32_t pos
 
 }  // namespace
 
-std::span<const uint16_t> read_chunk(const BinColumnView& column, Range positions, ChunkBuffer& buffer) {
-  positions.end = std::min<size_t>(positions.end, hwy::RoundUpTo(positions.begin + 1, kChunkPositionCount));
-  if (column.bit_width == BinColumnView::kUnpackedBitWidth)
-    return {get_words(column) + positions.begin, positions.size()};
+Chunk read_chunk(const BinColumnView& column, Range positions, std::span<uint16_t> buffer) {
+  positions.end = std::min(positions.end, (positions.begin | (buffer.size() - 1)) + 1);
+  const Prefetcher prefetcher{column.data + (positions.begin + buffer.size()) * column.bit_width / 8,
+                              kUnrollFactor * column.bit_width / 8};
+  if (column.bit_width == BinColumnView::kUnpackedBitWidth) {
+    return {{get_words(column) + positions.begin, positions.size()}, prefetcher};
+  }
   const size_t first_position = hwy::RoundDownTo(positions.begin, kBlockValueCount);
-  const auto bins = std::span(buffer.bins).first(hwy::RoundUpTo(positions.end, kBlockValueCount) - first_position);
+  const auto bins = buffer.first(hwy::RoundUpTo(positions.end, kBlockValueCount) - first_position);
   unpack_bin_blocks(column.data + get_packed_size(first_position, column.bit_width), column.bit_width, bins);
-  return bins.subspan(positions.begin - first_position, positions.size());
+  return {bins.subspan(positions.begin - first_position, positions.size()), prefetcher};
 }
 
 void unpack_bins(const BinColumnView& column, size_t first_position, std::span<uint16_t> bins) {
+  ChunkBuffer buffer;
   auto next = bins.begin();
-  visit_chunks(column, {first_position, first_position + bins.size()},
-               [&](std::span<const uint16_t> chunk) { next = std::ranges::copy(chunk, next).out; });
+  visit_chunks(column, {first_position, first_position + bins.size()}, buffer,
+               [&](const Chunk& chunk) { next = std::ranges::copy(chunk.bins, next).out; });
 }
 
 void gather_bins(const BinColumnView& column, std::span<const uint32_t> positions, std::span<uint16_t> bins) {
@@ -47,6 +51,24 @@ void gather_bins(const BinColumnView& column, std::span<const uint32_t> position
     return bit_width == BinColumnView::kUnpackedBitWidth ? words[position]
                                                          : read_packed_bin(words, bit_width, position);
   });
+}
+
+void gather_ascending_bins(const BinColumnView& column, std::span<const uint32_t> positions, std::span<uint16_t> bins) {
+  if (positions.empty()) return;
+  const uint64_t end_position = positions.back() + 1;
+  if (is_sparse({positions.front(), end_position}, positions.size())) return gather_bins(column, positions, bins);
+  ChunkBuffer buffer;
+  while (!positions.empty()) {
+    const size_t first_position = positions.front();
+    Chunk chunk = read_chunk(column, {first_position, end_position}, buffer.bins);
+    const auto candidates = positions.first(std::min(positions.size(), chunk.bins.size()));
+    const size_t count = std::ranges::lower_bound(candidates, first_position + chunk.bins.size()) - candidates.begin();
+    run_unrolled(
+        count, chunk.prefetcher, [=](size_t index) { return chunk.bins[positions[index] - first_position]; },
+        [=](size_t index, size_t bin) { bins[index] = bin; });
+    positions = positions.subspan(count);
+    bins = bins.subspan(count);
+  }
 }
 
 }  // namespace exactsplit

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "common/range_set.h"
+#include "histogram/indexed_access.h"
 
 // Read access to bin columns. All functions are thread-safe.
 namespace exactsplit {
@@ -31,18 +32,25 @@ struct alignas(64) ChunkBuffer {
   std::array<uint16_t, kChunkPositionCount> bins;
 };
 
-// Returns the bins of the non-empty `positions`, up to the end of the chunk in which they start. The result refers to
-// `buffer` or to the column.
-std::span<const uint16_t> read_chunk(const BinColumnView& column, Range positions, ChunkBuffer& buffer);
+// Returns whether random access to `selected_count` of `positions` is faster than unpacking their chunks.
+inline bool is_sparse(Range positions, size_t selected_count) { return positions.size() > 64 * selected_count; }
 
-// Calls `visit` with the bins of each consecutive part of `positions`, of at most one chunk.
+struct Chunk {
+  std::span<const uint16_t> bins;
+  Prefetcher prefetcher;  // For a loop over all of `bins`.
+};
+
+// Returns the bins of the non-empty `positions`, up to the next multiple of buffer.size(), which is a power of two and
+// at least 512. The result refers to `buffer` or to the column.
+Chunk read_chunk(const BinColumnView& column, Range positions, std::span<uint16_t> buffer);
+
+// Calls `visit` with each Chunk of `positions`, in order.
 template <typename Visit>
-void visit_chunks(const BinColumnView& column, Range positions, Visit visit) {
-  ChunkBuffer buffer;
+void visit_chunks(const BinColumnView& column, Range positions, ChunkBuffer& buffer, Visit visit) {
   while (!positions.empty()) {
-    const std::span<const uint16_t> bins = read_chunk(column, positions, buffer);
-    visit(bins);
-    positions.begin += bins.size();
+    const Chunk chunk = read_chunk(column, positions, buffer.bins);
+    visit(chunk);
+    positions.begin += chunk.bins.size();
   }
 }
 
@@ -51,5 +59,8 @@ void unpack_bins(const BinColumnView& column, size_t first_position, std::span<u
 
 // Writes the bin at positions[i] to bins[i].
 void gather_bins(const BinColumnView& column, std::span<const uint32_t> positions, std::span<uint16_t> bins);
+
+// The same for ascending positions. Faster if they are dense.
+void gather_ascending_bins(const BinColumnView& column, std::span<const uint32_t> positions, std::span<uint16_t> bins);
 
 }  // namespace exactsplit

@@ -12,9 +12,12 @@ namespace {
 constexpr size_t kIntervalCount = BinLookupTable::kIntervalCount;
 constexpr int kKeyBits = 32;
 // The number of table cells that is worth spending to separate two adjacent thresholds.
-constexpr float kCollisionCost = 32;
+constexpr float kCollisionCost = 128;
 // The number of equal groups of thresholds from which the intervals are merged.
 constexpr size_t kInitialGroupCount = 48;
+
+// Maps a path in the pivot tree to its interval, and back.
+constexpr std::array<int32_t, kIntervalCount> kReversedBits = {0, 8, 4, 12, 2, 10, 6, 14, 1, 9, 5, 13, 3, 11, 7, 15};
 
 using Thresholds = std::span<const int32_t>;
 
@@ -105,10 +108,11 @@ std::vector<Interval> select_intervals(Thresholds thresholds, int max_shift) {
 }
 
 void set_pivots(std::span<const int32_t> pivots, BinLookupTable& table) {
-  for (size_t node = 1; node < kIntervalCount; ++node) {
-    const size_t level_size = std::bit_floor(node);
-    const size_t rank = (2 * (node - level_size) + 1) * (kIntervalCount / 2 / level_size) - 1;
-    table.pivot_tree[node] = rank < pivots.size() ? pivots[rank] : std::numeric_limits<int32_t>::max();
+  for (size_t level_size = 1; level_size < kIntervalCount; level_size *= 2) {
+    for (size_t path = 0; path < level_size; ++path) {
+      const size_t rank = kReversedBits[path + level_size] - 1;
+      table.pivot_tree[level_size + path] = rank < pivots.size() ? pivots[rank] : std::numeric_limits<int32_t>::max();
+    }
   }
 }
 
@@ -125,20 +129,22 @@ struct CellGrid {
 };
 
 // Fills `cells`, which are zero, and returns the greatest number of thresholds in one.
-uint32_t fill_cells(const CellGrid grid, int bin_shift, std::span<uint32_t> cells) {
+uint32_t fill_cells(const CellGrid grid, const BinLookupTable& table, std::span<uint32_t> cells) {
+  const int bin_shift = table.bin_shift;
+  const uint32_t unresolved_offset = (table.get_missing_bin() + 1) << bin_shift;
   for (const int32_t threshold : grid.thresholds) ++cells[grid.get_cell(threshold)];
   const uint32_t max_threshold_count = std::ranges::max(cells);
   const uint32_t first_cell_key = static_cast<uint32_t>(grid.first_key >> grid.shift) << grid.shift;
   uint32_t entry = (grid.first_bin << bin_shift) - first_cell_key;
   for (uint32_t& cell : cells) {
     const uint32_t threshold_count = cell;
-    cell = entry + (static_cast<uint32_t>(threshold_count > 1) << 31);
+    cell = entry + static_cast<uint32_t>(threshold_count > 1) * unresolved_offset;
     entry += (threshold_count << bin_shift) - (uint32_t{1} << grid.shift);
   }
   for (size_t index = 0; index < grid.thresholds.size(); ++index) {
     const auto threshold = static_cast<uint32_t>(grid.thresholds[index]);
     uint32_t& cell = cells[grid.get_cell(grid.thresholds[index])];
-    if ((cell + threshold) >> 31 == 0) cell = ((grid.first_bin + index + 1) << bin_shift) - 1 - threshold;
+    if (cell + threshold < unresolved_offset) cell = ((grid.first_bin + index + 1) << bin_shift) - 1 - threshold;
   }
   return max_threshold_count;
 }
@@ -146,10 +152,10 @@ uint32_t fill_cells(const CellGrid grid, int bin_shift, std::span<uint32_t> cell
 void build_cells(Thresholds thresholds, BinLookupTable& table) {
   table.min_key = thresholds.front();
   table.max_key = thresholds.back() + 1;
-  table.bin_shift = kKeyBits - 1 - std::bit_width(thresholds.size());
+  table.bin_shift = kKeyBits - std::bit_width(2 * thresholds.size());
   std::vector<CellGrid> grids;
   std::vector<int32_t> pivots;
-  size_t cell_count = 0;
+  size_t cell_count = 1;
   uint32_t first_bin = 0;
   for (const Interval& interval : select_intervals(thresholds, table.bin_shift)) {
     // Distinct float64 edges may have equal thresholds, which all belong to one interval.
@@ -167,13 +173,14 @@ void build_cells(Thresholds thresholds, BinLookupTable& table) {
   set_pivots(pivots, table);
 
   table.cells.resize(cell_count);
-  uint32_t first_cell = 0;
+  table.cells[0] = table.get_missing_bin() << table.bin_shift;
+  uint32_t first_cell = 1;
   for (size_t index = 0; index < grids.size(); ++index) {
     const CellGrid& grid = grids[index];
     const uint32_t cell_offset = first_cell - (grid.first_key >> grid.shift);
-    table.interval_parameters[index] = cell_offset << BinLookupTable::kParameterShiftBits | grid.shift;
+    table.path_parameters[kReversedBits[index]] = cell_offset << BinLookupTable::kParameterShiftBits | grid.shift;
     const std::span<uint32_t> cells = std::span(table.cells).subspan(first_cell, grid.get_cell_count());
-    table.max_cell_threshold_count = std::max(table.max_cell_threshold_count, fill_cells(grid, table.bin_shift, cells));
+    table.max_cell_threshold_count = std::max(table.max_cell_threshold_count, fill_cells(grid, table, cells));
     first_cell += cells.size();
   }
 }
@@ -186,6 +193,7 @@ BinLookupTable build_bin_lookup_table(std::span<const double> edges) {
   BinLookupTable table{edges};
   if (thresholds.size() < kIntervalCount && std::ranges::adjacent_find(thresholds) == thresholds.end()) {
     set_pivots(thresholds, table);
+    table.path_parameters = kReversedBits;
   } else {
     build_cells(thresholds, table);
   }

@@ -15,26 +15,30 @@ namespace exactsplit {
 // its key. The keys are cut into 16 intervals, and each interval into cells of one power-of-two width:
 //
 //   key       = clamp(key, min_key, max_key)
-//   parameter = interval_parameters[number of pivots below key]
-//   sum       = cells[((key >> (parameter & 31)) + (parameter >> 5)) mod 2^27] + key
-//   bin       = (sum mod 2^31) >> bin_shift
+//   parameter = path_parameters[path of key in pivot_tree]
+//   cell      = ((key >> (parameter & 31)) + (parameter >> 5)) mod 2^27
+//   bin       = (cells[cell] + key) >> bin_shift
 //
-// The addition carries into the bin exactly if the key exceeds the cell's threshold. Bit 31 of the sum marks a cell
-// with several thresholds, for which `bin` is only a lower bound.
+// The last addition carries into the bin exactly if the key exceeds the cell's threshold. NaN takes the key and the
+// cell 0. A cell with several thresholds is unresolved: it yields a lower bound of the bin, plus the missing bin,
+// plus 1.
 struct BinLookupTable {
   static constexpr size_t kIntervalCount = 16;
   static constexpr int kParameterShiftBits = 5;
 
   std::span<const double> edges;
-  // A binary search tree with the root at index 1, padded so that a whole vector can be loaded at each level.
+  // A binary search tree. Bit i of a path is set if the key exceeds pivot_tree[2^i + the lower bits of the path].
+  // It is padded so that a whole vector can be loaded at each level.
   std::array<int32_t, 2 * kIntervalCount> pivot_tree{};
-  std::array<int32_t, kIntervalCount> interval_parameters{};
-  // Empty if the pivots are the thresholds, so that the interval is the bin.
+  std::array<int32_t, kIntervalCount> path_parameters{};
+  // Empty if the pivots are the thresholds, so that the parameter is the bin.
   std::vector<uint32_t> cells;
   int32_t min_key = 0;
   int32_t max_key = 0;
   int bin_shift = 0;
-  uint32_t max_cell_threshold_count = 0;
+  uint32_t max_cell_threshold_count = 1;
+
+  [[nodiscard]] uint32_t get_missing_bin() const { return edges.size() + 1; }
 };
 
 // `edges` are as NumericBinner requires.

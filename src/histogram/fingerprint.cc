@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "common/hash.h"
 
@@ -16,17 +17,67 @@ namespace exactsplit::HWY_NAMESPACE {
 namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
-// Adds key * (bins[i] + 1) to row_sums[i].
-void add_keyed_bins(std::span<const uint16_t> bins, uint64_t key, uint64_t* row_sums) {
+constexpr size_t kBatchSize = 512;
+
+template <typename Tag>
+HWY_INLINE hn::Vec<Tag> multiply_bins([[maybe_unused]] Tag tag, hn::Vec<Tag> bins, uint64_t key) {
+#if HWY_TARGET <= HWY_AVX3 || HWY_TARGET == HWY_SCALAR
+  return hn::Mul(bins, hn::Set(tag, key));
+#else
+  // Without a 64-bit multiplication, two 32-bit products suffice, because the high half of a bin is zero.
+  const hn::Repartition<uint32_t, Tag> half_tag;
+  const auto low = hn::MulEven(hn::BitCast(half_tag, bins), hn::Set(half_tag, static_cast<uint32_t>(key)));
+  const auto high = hn::MulEven(hn::BitCast(half_tag, bins), hn::Set(half_tag, static_cast<uint32_t>(key >> 32)));
+  return hn::Add(low, hn::ShiftLeft<32>(high));
+#endif
+}
+
+// Adds the first kColumnCount `columns` to the `row_sums` of `positions`, which lie in one batch.
+template <size_t kColumnCount>
+void add_column_group(const FingerprintColumn* columns, Range positions, uint64_t* HWY_RESTRICT row_sums) {
+  constexpr size_t kCacheLineSize = 64;
+  HWY_ALIGN std::array<std::array<uint16_t, kBatchSize>, kColumnCount> buffers;
+  std::array<const uint16_t*, kColumnCount> bins;
+  std::array<uint64_t, kColumnCount> keys;
+  uint64_t key_sum = 0;
+  for (size_t column = 0; column < kColumnCount; ++column) {
+    const Chunk chunk = read_chunk(columns[column].bins, positions, buffers[column]);
+    for (size_t offset = 0; offset < kBatchSize / kUnrollFactor * chunk.prefetcher.step; offset += kCacheLineSize) {
+      hwy::Prefetch(chunk.prefetcher.address + offset);
+    }
+    bins[column] = chunk.bins.data();
+    keys[column] = columns[column].key;
+    key_sum += keys[column];
+  }
   const hn::ScalableTag<uint64_t> tag;
   const hn::Rebind<uint16_t, decltype(tag)> bin_tag;
-  const auto keys = hn::Set(tag, key);
   size_t index = 0;
-  for (; index + hn::Lanes(tag) <= bins.size(); index += hn::Lanes(tag)) {
-    const auto terms = hn::MulAdd(hn::PromoteTo(tag, hn::LoadU(bin_tag, &bins[index])), keys, keys);
-    hn::StoreU(hn::Add(hn::LoadU(tag, row_sums + index), terms), tag, row_sums + index);
+  for (; index + hn::Lanes(tag) <= positions.size(); index += hn::Lanes(tag)) {
+    auto sums = hn::Add(hn::LoadU(tag, row_sums + index), hn::Set(tag, key_sum));
+    for (size_t column = 0; column < kColumnCount; ++column) {
+      sums =
+          hn::Add(sums, multiply_bins(tag, hn::PromoteTo(tag, hn::LoadU(bin_tag, bins[column] + index)), keys[column]));
+    }
+    hn::StoreU(sums, tag, row_sums + index);
   }
-  for (; index < bins.size(); ++index) row_sums[index] += key * bins[index] + key;
+  for (; index < positions.size(); ++index) {
+    for (size_t column = 0; column < kColumnCount; ++column)
+      row_sums[index] += keys[column] * (bins[column][index] + 1);
+  }
+}
+
+void add_columns(std::span<const FingerprintColumn> columns, size_t first_position, std::span<uint64_t> row_sums) {
+  constexpr size_t kGroupSize = 4;
+  const size_t end_position = first_position + row_sums.size();
+  for (Range batch{first_position}; batch.begin < end_position; batch.begin = batch.end) {
+    batch.end = std::min(hwy::RoundUpTo(batch.begin + 1, kBatchSize), end_position);
+    uint64_t* sums = &row_sums[batch.begin - first_position];
+    size_t column = 0;
+    for (; column + kGroupSize <= columns.size(); column += kGroupSize) {
+      add_column_group<kGroupSize>(&columns[column], batch, sums);
+    }
+    for (; column < columns.size(); ++column) add_column_group<1>(&columns[column], batch, sums);
+  }
 }
 
 }  // namespace
@@ -36,7 +87,7 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace exactsplit {
 
-HWY_EXPORT(add_keyed_bins);
+HWY_EXPORT(add_columns);
 
 std::string Fingerprint::to_string() const { return fmt::format("{:016x}{:016x}", high, low); }
 
@@ -46,18 +97,7 @@ uint64_t compute_fingerprint_key(std::string_view column_name) {
 
 void add_fingerprint_columns(std::span<const FingerprintColumn> columns, size_t first_position,
                              std::span<uint64_t> row_sums) {
-  // The sums of one batch stay in the L1 cache while all columns are added.
-  constexpr size_t kBatchSize = 2048;
-  for (size_t first = 0; first < row_sums.size(); first += kBatchSize) {
-    const Range positions{first_position + first, first_position + std::min(first + kBatchSize, row_sums.size())};
-    for (const FingerprintColumn& column : columns) {
-      uint64_t* next_sum = &row_sums[first];
-      visit_chunks(column.bins, positions, [&](std::span<const uint16_t> bins) {
-        HWY_DYNAMIC_DISPATCH(add_keyed_bins)(bins, column.key, next_sum);
-        next_sum += bins.size();
-      });
-    }
-  }
+  HWY_DYNAMIC_DISPATCH(add_columns)(columns, first_position, row_sums);
 }
 
 Fingerprint finish_fingerprint(std::span<const uint64_t> row_sums, const RowOrder& order) {

@@ -8,10 +8,8 @@
 namespace exactsplit {
 namespace {
 
-// Below this mean run size, or above this mean distance between indices, random access is faster than a sequential
-// pass.
+// Below this mean run size, random access is faster than a sequential pass.
 constexpr size_t kMinMeanRunSize = 8;
-constexpr size_t kMaxMeanIndexDistance = 64;
 
 }  // namespace
 
@@ -22,22 +20,23 @@ IndexLists::IndexLists(std::vector<uint32_t> indices, std::vector<uint32_t> list
   for (size_t list = 0; list < get_list_count(); ++list) {
     const Range range = get_list_range(list);
     if (range.empty()) continue;
+    max_list_size_ = std::max(max_list_size_, range.size());
     index_range_.begin = std::min<uint64_t>(index_range_.begin, indices_[range.begin]);
     index_range_.end = std::max<uint64_t>(index_range_.end, indices_[range.end - 1] + 1);
   }
   runs_ = find_runs();
   if (runs_.empty()) return;
   chunk_offsets_.resize(indices_.size());
-  uint16_t* next_offset = chunk_offsets_.data();
-  for (const Run& run : runs_) {
-    const uint32_t first_index = std::max<uint64_t>(run.chunk * kChunkPositionCount, index_range_.begin);
-    for (const uint32_t index : get_indices().subspan(run.first_element, run.size))
-      *next_offset++ = index - first_index;
+  uint32_t next_offset = 0;
+  for (Run& run : runs_) {
+    run.first_offset = std::exchange(next_offset, next_offset + run.size);
+    std::ranges::transform(get_indices().subspan(run.first_element, run.size), &chunk_offsets_[run.first_offset],
+                           [first_index = get_first_index(run)](uint32_t index) { return index - first_index; });
   }
 }
 
 std::vector<IndexLists::Run> IndexLists::find_runs() const {
-  if (index_range_.size() > indices_.size() * kMaxMeanIndexDistance) return {};
+  if (is_sparse(index_range_, indices_.size())) return {};
   std::vector<Run> runs;
   for (size_t list = 0; list < get_list_count(); ++list) {
     const auto list_end = indices_.begin() + list_offsets_[list + 1];
@@ -45,7 +44,7 @@ std::vector<IndexLists::Run> IndexLists::find_runs() const {
       const auto run_begin = indices_.begin() + element;
       const uint16_t chunk = *run_begin / kChunkPositionCount;
       const auto run_end = std::lower_bound(run_begin, list_end, (chunk + 1) * kChunkPositionCount);
-      runs.push_back({element, chunk, static_cast<uint16_t>(run_end - run_begin)});
+      runs.push_back({static_cast<uint32_t>(list), element, chunk, static_cast<uint16_t>(run_end - run_begin)});
     }
     if (runs.size() * kMinMeanRunSize > indices_.size()) return {};
   }
@@ -61,15 +60,11 @@ size_t IndexLists::get_memory_size() const {
 void IndexLists::gather_bins(const BinColumnView& column, std::span<uint16_t> bins) const {
   if (runs_.empty()) return exactsplit::gather_bins(column, indices_, bins);
   ChunkBuffer buffer;
-  const uint16_t* offsets = chunk_offsets_.data();
-  for (auto run = runs_.begin(); run != runs_.end();) {
-    const size_t chunk = run->chunk;
-    const Range positions{std::max<uint64_t>(chunk * kChunkPositionCount, index_range_.begin), index_range_.end};
-    const uint16_t* chunk_bins = read_chunk(column, positions, buffer).data();
-    for (; run != runs_.end() && run->chunk == chunk; offsets += run->size, ++run) {
-      gather_by_offsets(chunk_bins, {offsets, run->size}, &bins[run->first_element]);
+  visit_runs(column, buffer, [&](Chunk chunk, std::span<const Run> runs) {
+    for (const Run& run : runs) {
+      gather_by_offsets(chunk.bins.data(), get_offsets(run), &bins[run.first_element], chunk.prefetcher);
     }
-  }
+  });
 }
 
 }  // namespace exactsplit

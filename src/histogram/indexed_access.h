@@ -1,19 +1,60 @@
 #pragma once
 
+#include <hwy/cache_control.h>
+
+#include <array>
+#include <cstddef>
 #include <cstdint>
 #include <span>
 
-// Scalar loops with one indexed memory access an element. They are faster than the gather instructions of current
-// processors (journal/binning.md). No index is validated. Thread-safe.
+// Scalar loops with one or two indexed memory accesses an element. No index is validated.
 namespace exactsplit {
 
-// Replaces each of `indices`, whose number is a multiple of 16, by table[index].
-void replace_by_table_entries(const uint32_t* table, std::span<uint32_t> indices);
+inline constexpr size_t kUnrollFactor = 8;
 
-// Writes source[offsets[i]] to destination[i].
-void gather_by_offsets(const uint16_t* source, std::span<const uint16_t> offsets, uint16_t* destination);
+// Spreads the prefetches of a column's next chunk over a loop that reads the current chunk from the L1 cache.
+struct Prefetcher {
+  const std::byte* address = nullptr;
+  size_t step = 0;  // Bytes for each kUnrollFactor elements.
+};
 
-// Increments counters[index] for each of `indices`.
-void increment_counters(std::span<const uint16_t> indices, uint32_t* counters);
+// Calls store(i, load(i)) for each i below `count`. The loads of a group precede its stores, which may alias them.
+template <typename Load, typename Store>
+inline void run_unrolled(size_t count, Prefetcher& prefetcher, Load load, Store store) {
+  auto [address, step] = prefetcher;
+  size_t first = 0;
+  for (; first + kUnrollFactor <= count; first += kUnrollFactor, address += step) {
+    hwy::Prefetch(address);
+    std::array<size_t, kUnrollFactor> values;
+    for (size_t index = 0; index < kUnrollFactor; ++index) values[index] = load(first + index);
+    for (size_t index = 0; index < kUnrollFactor; ++index) store(first + index, values[index]);
+  }
+  for (; first < count; ++first) store(first, load(first));
+  prefetcher.address = address;
+}
+
+// Writes bins[offsets[i]] to destination[i].
+inline void gather_by_offsets(const uint16_t* bins, std::span<const uint16_t> offsets, uint16_t* destination,
+                              Prefetcher& prefetcher) {
+  run_unrolled(
+      offsets.size(), prefetcher, [=](size_t index) { return bins[offsets[index]]; },
+      [=](size_t index, size_t bin) { destination[index] = bin; });
+}
+
+// Increments counters[bins[offsets[i]]].
+template <typename Counter>
+void count_by_offsets(const uint16_t* bins, std::span<const uint16_t> offsets, Counter* counters,
+                      Prefetcher& prefetcher) {
+  run_unrolled(
+      offsets.size(), prefetcher, [=](size_t index) { return bins[offsets[index]]; },
+      [=](size_t /*index*/, size_t bin) { ++counters[bin]; });
+}
+
+// Increments counters[bins[i]].
+inline void count_bins(std::span<const uint16_t> bins, uint32_t* counters, Prefetcher& prefetcher) {
+  run_unrolled(
+      bins.size(), prefetcher, [=](size_t index) { return bins[index]; },
+      [=](size_t /*index*/, size_t bin) { ++counters[bin]; });
+}
 
 }  // namespace exactsplit

@@ -1,5 +1,7 @@
 #include "histogram/numeric_binner.h"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -7,7 +9,6 @@
 #include <type_traits>
 
 #include "histogram/bin_lookup_table.h"
-#include "histogram/indexed_access.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "histogram/numeric_binner.cc"
@@ -20,12 +21,18 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kMaxLaneCount = 16;
+// The search of one vector is a dependency chain of about 60 cycles, so the steps of several are interleaved.
+constexpr size_t kGroupSize = 4;
+constexpr size_t kMaxGroupValueCount = kGroupSize * kMaxLaneCount;
 constexpr size_t kBatchSize = 512;
 constexpr int32_t kInfinityKey = 0x7F800000;
 
 using KeyTag = hn::CappedTag<int32_t, kMaxLaneCount>;
 using KeyVector = hn::Vec<KeyTag>;
+using KeyMask = hn::Mask<KeyTag>;
+using KeyGroup = std::array<KeyVector, kGroupSize>;
 constexpr KeyTag kKeyTag;
+constexpr size_t kLaneCount = hn::MaxLanes(kKeyTag);
 constexpr hn::RebindToUnsigned<KeyTag> kCellTag;
 
 template <typename FloatVector>
@@ -35,32 +42,58 @@ HWY_INLINE auto compute_keys(FloatVector values) {
   return hn::IfNegativeThenElse(hn::BitCast(tag, values), hn::Neg(magnitudes), magnitudes);
 }
 
-HWY_INLINE KeyVector load_keys(const float* values) {
-  return compute_keys(hn::LoadU(hn::RebindToFloat<KeyTag>(), values));
-}
+// A batch of float32 values.
+class FloatKeys {
+ public:
+  FloatKeys(const float* values, size_t /*count*/) : values_(values) {}
 
-HWY_INLINE KeyVector load_keys(const int32_t* keys) { return hn::Load(kKeyTag, keys); }
-
-// Writes the key of the greatest float32 that does not exceed each value.
-void round_down_to_keys(const double* values, size_t count, int32_t* keys) {
-  const hn::CappedTag<double, kMaxLaneCount> tag;
-  const hn::Rebind<float, decltype(tag)> float_tag;
-  const hn::Rebind<int32_t, decltype(tag)> key_tag;
-  for (size_t index = 0; index < count; index += hn::Lanes(tag)) {
-    const auto exact = hn::LoadU(tag, values + index);
-    const auto nearest = hn::DemoteTo(float_tag, exact);
-    const auto is_above = hn::DemoteMaskTo(float_tag, tag, hn::Gt(hn::PromoteTo(tag, nearest), exact));
-    const auto correction = hn::VecFromMask(key_tag, hn::RebindMask(key_tag, is_above));
-    hn::Store(hn::Add(compute_keys(nearest), correction), key_tag, keys + index);
+  [[nodiscard]] HWY_INLINE KeyVector load_keys(size_t index) const {
+    hwy::Prefetch(values_ + index + kBatchSize);
+    return compute_keys(hn::LoadU(hn::RebindToFloat<KeyTag>(), values_ + index));
   }
-}
+
+ private:
+  const float* values_;
+};
+
+// A batch of float64 values, each rounded down to float32.
+class DoubleKeys {
+ public:
+  DoubleKeys(const double* values, size_t count) {
+    const hn::CappedTag<double, kMaxLaneCount> tag;
+    const hn::Rebind<float, decltype(tag)> float_tag;
+    const hn::Rebind<int32_t, decltype(tag)> key_tag;
+    const auto narrow_mask = [&](hn::Mask<decltype(tag)> mask) HWY_ATTR {
+      return hn::VecFromMask(key_tag, hn::RebindMask(key_tag, hn::DemoteMaskTo(float_tag, tag, mask)));
+    };
+    for (size_t index = 0; index < count; index += hn::Lanes(tag)) {
+      hwy::Prefetch(values + index + kBatchSize);
+      const auto exact = hn::LoadU(tag, values + index);
+      const auto nearest = hn::DemoteTo(float_tag, exact);
+      const auto above = narrow_mask(hn::Gt(hn::PromoteTo(tag, nearest), exact));
+      const auto below = narrow_mask(hn::Lt(hn::PromoteTo(tag, nearest), exact));
+      hn::Store(hn::Add(compute_keys(nearest), above), key_tag, &keys_[index]);
+      hn::Store(hn::Or(above, below), key_tag, &rounded_[index]);
+    }
+  }
+
+  [[nodiscard]] HWY_INLINE KeyVector load_keys(size_t index) const { return hn::Load(kKeyTag, &keys_[index]); }
+  [[nodiscard]] HWY_INLINE KeyMask is_rounded(size_t index) const {
+    return hn::MaskFromVec(hn::Load(kKeyTag, &rounded_[index]));
+  }
+
+ private:
+  HWY_ALIGN std::array<int32_t, kBatchSize> keys_;
+  HWY_ALIGN std::array<int32_t, kBatchSize> rounded_;  // -1 if the value is not a float32, else 0.
+};
 
 // Returns table[indices], for indices below kSize. A whole vector must be readable at `table`.
 template <size_t kSize, typename Tag = KeyTag>
 HWY_INLINE KeyVector look_up_lanes(const int32_t* table, hn::Vec<Tag> indices) {
   constexpr Tag kTag;
-  constexpr size_t kLaneCount = HWY_HAVE_SCALABLE ? 1 : hn::MaxLanes(kTag);
-  if constexpr (kSize <= kLaneCount) {
+  if constexpr (kSize == 1) {
+    return hn::Set(kTag, *table);
+  } else if constexpr (kSize <= kLaneCount) {
     return hn::TableLookupLanes(hn::LoadU(kTag, table), hn::IndicesFromVec(kTag, indices));
   } else if constexpr (kSize == 2 * kLaneCount && kLaneCount > 1) {
     return hn::TwoTablesLookupLanes(kTag, hn::LoadU(kTag, table), hn::LoadU(kTag, table + kLaneCount),
@@ -70,114 +103,164 @@ HWY_INLINE KeyVector look_up_lanes(const int32_t* table, hn::Vec<Tag> indices) {
   }
 }
 
-// Maps indices among the kLevelSize nodes of one level of the pivot tree to indices in the next level.
+// Sets the bit kLevelSize of the paths whose keys exceed their pivot in that level of the tree.
 template <size_t kLevelSize>
-HWY_INLINE KeyVector descend_level(const BinLookupTable& table, KeyVector keys, KeyVector nodes) {
-  const KeyVector pivots = look_up_lanes<kLevelSize>(&table.pivot_tree[kLevelSize], nodes);
-  return hn::Sub(hn::Add(nodes, nodes), hn::VecFromMask(kKeyTag, hn::Gt(keys, pivots)));
+HWY_INLINE void descend_level(const BinLookupTable& table, const KeyGroup& keys, KeyGroup& paths) {
+  for (size_t vector = 0; vector < kGroupSize; ++vector) {
+    const auto is_above = hn::Gt(keys[vector], look_up_lanes<kLevelSize>(&table.pivot_tree[kLevelSize], paths[vector]));
+    const KeyVector bit = hn::Set(kKeyTag, kLevelSize);
+    paths[vector] = HWY_TARGET <= HWY_AVX3 ? hn::MaskedAddOr(paths[vector], is_above, paths[vector], bit)
+                                           : hn::Or(paths[vector], hn::IfThenElseZero(is_above, bit));
+  }
 }
 
-HWY_INLINE KeyVector find_intervals(const BinLookupTable& table, KeyVector keys) {
-  const KeyVector nodes = hn::IfThenElseZero(hn::Gt(keys, hn::Set(kKeyTag, table.pivot_tree[1])), hn::Set(kKeyTag, 1));
-  return descend_level<8>(table, keys, descend_level<4>(table, keys, descend_level<2>(table, keys, nodes)));
+HWY_INLINE KeyGroup find_parameters(const BinLookupTable& table, const KeyGroup& keys) {
+  KeyGroup paths;
+  for (KeyVector& path : paths) path = hn::Zero(kKeyTag);
+  descend_level<1>(table, keys, paths);
+  descend_level<2>(table, keys, paths);
+  descend_level<4>(table, keys, paths);
+  descend_level<8>(table, keys, paths);
+  for (KeyVector& path : paths)
+    path = look_up_lanes<BinLookupTable::kIntervalCount>(table.path_parameters.data(), path);
+  return paths;
 }
 
-HWY_INLINE KeyVector clamp_keys(const BinLookupTable& table, KeyVector keys) {
-  return hn::Clamp(keys, hn::Set(kKeyTag, table.min_key), hn::Set(kKeyTag, table.max_key));
-}
-
-HWY_INLINE KeyVector find_cells(const BinLookupTable& table, KeyVector keys) {
+HWY_INLINE KeyVector find_cells(KeyVector keys, KeyVector parameters) {
   constexpr int kShiftBits = BinLookupTable::kParameterShiftBits;
-  const KeyVector parameters =
-      look_up_lanes<BinLookupTable::kIntervalCount>(table.interval_parameters.data(), find_intervals(table, keys));
   const KeyVector shifts = hn::And(parameters, hn::Set(kKeyTag, (1 << kShiftBits) - 1));
   const KeyVector cells = hn::Add(hn::Shr(keys, shifts), hn::ShiftRight<kShiftBits>(parameters));
   return hn::And(cells, hn::Set(kKeyTag, (1 << (32 - kShiftBits)) - 1));
 }
 
-HWY_INLINE hn::Mask<KeyTag> is_missing(KeyVector keys) { return hn::Gt(hn::Abs(keys), hn::Set(kKeyTag, kInfinityKey)); }
+HWY_INLINE KeyMask is_present(KeyVector keys) { return hn::Lt(hn::Abs(keys), hn::Set(kKeyTag, kInfinityKey + 1)); }
 
-HWY_INLINE void store_bins(KeyVector keys, KeyVector value_bins, KeyVector missing_bin, uint16_t* bins) {
+HWY_INLINE void store_bins(KeyVector values, uint16_t* bins) {
   const hn::Rebind<uint16_t, KeyTag> bin_tag;
-  hn::StoreU(hn::DemoteTo(bin_tag, hn::IfThenElse(is_missing(keys), missing_bin, value_bins)), bin_tag, bins);
+  hn::StoreU(hn::DemoteTo(bin_tag, values), bin_tag, bins);
 }
 
-// Writes the number of thresholds below the key of each of `inputs`. For an input in a cell with several thresholds,
-// writes a lower bound and appends its index to `unresolved`. Returns the number of those.
-template <typename Input>
-size_t look_up_bins(const BinLookupTable& HWY_RESTRICT table, const Input* inputs, size_t count,
-                    uint16_t* HWY_RESTRICT bins, int32_t* HWY_RESTRICT unresolved) {
-  const size_t lane_count = hn::Lanes(kKeyTag);
-  const KeyVector missing_bin = hn::Set(kKeyTag, static_cast<int32_t>(table.edges.size() + 1));
-  if (table.cells.empty()) {
-    for (size_t index = 0; index < count; index += lane_count) {
-      const KeyVector keys = load_keys(inputs + index);
-      store_bins(keys, find_intervals(table, keys), missing_bin, bins + index);
-    }
-    return 0;
+// The values of a batch for which only a lower bound of the bin is known.
+struct UnresolvedValues {
+  std::array<int32_t, kBatchSize> indices;
+  size_t count = 0;
+
+  HWY_INLINE void add_lanes(size_t first_index, KeyMask mask) {
+    count += hn::CompressStore(hn::Iota(kKeyTag, first_index), mask, kKeyTag, &indices[count]);
   }
-  HWY_ALIGN std::array<uint32_t, kBatchSize> cells;
-  for (size_t index = 0; index < count; index += lane_count) {
-    const KeyVector keys = clamp_keys(table, load_keys(inputs + index));
-    hn::Store(hn::BitCast(kCellTag, find_cells(table, keys)), kCellTag, &cells[index]);
-  }
-  replace_by_table_entries(table.cells.data(), {cells.data(), count});
-  size_t unresolved_count = 0;
-  for (size_t index = 0; index < count; index += lane_count) {
-    const KeyVector keys = load_keys(inputs + index);
-    const KeyVector sums = hn::Add(hn::BitCast(kKeyTag, hn::Load(kCellTag, &cells[index])), clamp_keys(table, keys));
-    const KeyVector unmarked = hn::And(sums, hn::Set(kKeyTag, std::numeric_limits<int32_t>::max()));
-    store_bins(keys, hn::ShiftRightSame(unmarked, table.bin_shift), missing_bin, bins + index);
-    if (HWY_UNLIKELY(!hn::AllFalse(kKeyTag, hn::IsNegative(sums)))) {
-      const auto is_unresolved = hn::AndNot(is_missing(keys), hn::IsNegative(sums));
-      unresolved_count +=
-          hn::CompressStore(hn::Iota(kKeyTag, index), is_unresolved, kKeyTag, unresolved + unresolved_count);
+};
+
+// Writes the number of thresholds below each key, for a table without cells.
+template <typename Keys>
+void search_pivots(const BinLookupTable& HWY_RESTRICT table, const Keys& inputs, size_t count,
+                   uint16_t* HWY_RESTRICT bins, UnresolvedValues& unresolved) {
+  const KeyVector missing_bin = hn::Set(kKeyTag, table.get_missing_bin());
+  for (size_t first = 0; first < count; first += kGroupSize * kLaneCount) {
+    KeyGroup keys;
+    for (size_t vector = 0; vector < kGroupSize; ++vector) keys[vector] = inputs.load_keys(first + vector * kLaneCount);
+    const KeyGroup parameters = find_parameters(table, keys);
+    for (size_t vector = 0; vector < kGroupSize; ++vector) {
+      const size_t index = first + vector * kLaneCount;
+      store_bins(hn::IfThenElse(is_present(keys[vector]), parameters[vector], missing_bin), bins + index);
+      if constexpr (std::is_same_v<Keys, DoubleKeys>) unresolved.add_lanes(index, inputs.is_rounded(index));
     }
   }
-  return unresolved_count;
 }
 
-// Adds `step` to `bin` if at least bin + step of the non-empty `edges` are below `value`.
-HWY_INLINE void advance_bin(std::span<const double> edges, double value, size_t step, uint16_t& bin) {
-  const size_t candidate = std::min(bin + step, edges.size());
-  bin += (candidate - bin) & -static_cast<size_t>(edges[candidate - 1] < value);
+// The clamped key and the cell of each input of a batch.
+struct CellBatch {
+  HWY_ALIGN std::array<int32_t, kBatchSize> keys;
+  HWY_ALIGN std::array<int32_t, kBatchSize> cells;
+};
+
+template <typename Keys>
+HWY_NOINLINE void locate_cells(const BinLookupTable& HWY_RESTRICT table, const Keys& HWY_RESTRICT inputs, size_t count,
+                               CellBatch& HWY_RESTRICT batch) {
+  const KeyVector min_key = hn::Set(kKeyTag, table.min_key);
+  const KeyVector max_key = hn::Set(kKeyTag, table.max_key);
+  for (size_t first = 0; first < count; first += kGroupSize * kLaneCount) {
+    KeyGroup keys;
+    std::array<KeyMask, kGroupSize> has_value;
+    for (size_t vector = 0; vector < kGroupSize; ++vector) {
+      const KeyVector unclamped = inputs.load_keys(first + vector * kLaneCount);
+      has_value[vector] = is_present(unclamped);
+      keys[vector] = hn::Clamp(unclamped, min_key, max_key);
+    }
+    const KeyGroup parameters = find_parameters(table, keys);
+    for (size_t vector = 0; vector < kGroupSize; ++vector) {
+      const size_t index = first + vector * kLaneCount;
+      const KeyVector cells = find_cells(keys[vector], parameters[vector]);
+      hn::Store(hn::IfThenElseZero(has_value[vector], keys[vector]), kKeyTag, &batch.keys[index]);
+      hn::Store(hn::IfThenElseZero(has_value[vector], cells), kKeyTag, &batch.cells[index]);
+    }
+  }
 }
 
-// `count` is a multiple of kMaxLaneCount and at most kBatchSize.
+// Writes the number of thresholds below each key of `batch`, or a lower bound of it in an unresolved cell.
+template <typename Keys>
+void look_up_cells(const BinLookupTable& table, const Keys& inputs, CellBatch& batch, size_t count,
+                   uint16_t* HWY_RESTRICT bins, UnresolvedValues& unresolved) {
+  const uint32_t* cells = table.cells.data();
+  const auto bin_shift = hn::Set(kCellTag, table.bin_shift);
+  const KeyVector missing_bin = hn::Set(kKeyTag, table.get_missing_bin());
+  // Scalar loads are faster than gather instructions (journal/binning.md).
+  for (size_t first = 0; first < count; first += kMaxLaneCount) {
+    for (int32_t& cell : std::span<int32_t, kMaxLaneCount>(&batch.cells[first], kMaxLaneCount)) cell = cells[cell];
+  }
+  for (size_t index = 0; index < count; index += kLaneCount) {
+    const KeyVector entries = hn::Load(kKeyTag, &batch.cells[index]);
+    const auto sums = hn::BitCast(kCellTag, hn::Add(entries, hn::Load(kKeyTag, &batch.keys[index])));
+    KeyVector values = hn::BitCast(kKeyTag, hn::Shr(sums, bin_shift));
+    const KeyMask is_unresolved_cell = hn::Gt(values, missing_bin);
+    KeyMask is_unresolved = is_unresolved_cell;
+    if constexpr (std::is_same_v<Keys, DoubleKeys>) {
+      // An edge between a value and its rounded form has the key as its threshold, so the next key carries into the
+      // bin.
+      const auto next_values = hn::BitCast(kKeyTag, hn::Shr(hn::Add(sums, hn::Set(kCellTag, 1)), bin_shift));
+      is_unresolved = hn::Or(is_unresolved, hn::AndNot(hn::Eq(values, next_values), inputs.is_rounded(index)));
+    }
+    if (HWY_UNLIKELY(!hn::AllFalse(kKeyTag, is_unresolved))) {
+      values = hn::MaskedSubOr(values, is_unresolved_cell, values, hn::Add(missing_bin, hn::Set(kKeyTag, 1)));
+      unresolved.add_lanes(index, is_unresolved);
+    }
+    store_bins(values, bins + index);
+  }
+}
+
+// `count` is a multiple of kMaxGroupValueCount and at most kBatchSize.
 template <typename Value>
 void bin_batch(const BinLookupTable& table, const Value* values, size_t count, uint16_t* bins) {
-  std::array<int32_t, kBatchSize> unresolved;
-  size_t unresolved_count = 0;
-  if constexpr (std::is_same_v<Value, float>) {
-    unresolved_count = look_up_bins(table, values, count, bins, unresolved.data());
+  const std::conditional_t<std::is_same_v<Value, float>, FloatKeys, DoubleKeys> inputs(values, count);
+  UnresolvedValues unresolved;
+  if (table.cells.empty()) {
+    search_pivots(table, inputs, count, bins, unresolved);
   } else {
-    HWY_ALIGN std::array<int32_t, kBatchSize> keys;
-    round_down_to_keys(values, count, keys.data());
-    unresolved_count = look_up_bins(table, keys.data(), count, bins, unresolved.data());
-    if (table.edges.empty()) return;
-    // An edge between a value and its rounded form has the value's key as its threshold. A resolved cell has at most
-    // one.
-    for (size_t index = 0; index < count; ++index) advance_bin(table.edges, values[index], 1, bins[index]);
+    CellBatch batch;
+    locate_cells(table, inputs, count, batch);
+    look_up_cells(table, inputs, batch, count, bins, unresolved);
   }
-  // The binary searches advance together, so that their loads overlap.
-  for (size_t step = std::bit_floor(table.max_cell_threshold_count); step > 0 && unresolved_count > 0; step /= 2) {
-    for (const int32_t index : std::span(unresolved).first(unresolved_count)) {
-      advance_bin(table.edges, values[index], step, bins[index]);
+  const std::span<const double> edges = table.edges;
+  if (unresolved.count == 0 || edges.empty()) return;
+  // The binary searches advance together and without branches, so that their loads overlap.
+  for (size_t step = std::bit_floor(table.max_cell_threshold_count); step > 0; step /= 2) {
+    for (const int32_t index : std::span(unresolved.indices).first(unresolved.count)) {
+      const size_t candidate = std::min(bins[index] + step, edges.size());
+      bins[index] += (candidate - bins[index]) & -static_cast<size_t>(edges[candidate - 1] < values[index]);
     }
   }
 }
 
 template <typename Value>
 void bin_all_values(const BinLookupTable& table, std::span<const Value> values, uint16_t* bins) {
-  const size_t whole_count = values.size() - values.size() % kMaxLaneCount;
+  const size_t whole_count = hwy::RoundDownTo(values.size(), kMaxGroupValueCount);
   for (size_t index = 0; index < whole_count; index += kBatchSize) {
     bin_batch(table, &values[index], std::min(kBatchSize, whole_count - index), bins + index);
   }
   if (whole_count == values.size()) return;
-  std::array<Value, kMaxLaneCount> padded_values{};
-  std::array<uint16_t, kMaxLaneCount> padded_bins{};
+  std::array<Value, kMaxGroupValueCount> padded_values{};
+  std::array<uint16_t, kMaxGroupValueCount> padded_bins{};
   std::ranges::copy(values.subspan(whole_count), padded_values.begin());
-  bin_batch(table, padded_values.data(), kMaxLaneCount, padded_bins.data());
+  bin_batch(table, padded_values.data(), kMaxGroupValueCount, padded_bins.data());
   std::copy_n(padded_bins.begin(), values.size() - whole_count, bins + whole_count);
 }
 

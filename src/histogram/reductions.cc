@@ -77,6 +77,14 @@ uint32_t count_equal_bins(std::span<const uint16_t> bins, uint16_t bin) {
   return sum;
 }
 
+void widen_counts(std::span<const uint16_t> narrow_counts, uint32_t* wide_counts) {
+  const CountTag tag;
+  const hn::Rebind<uint16_t, CountTag> narrow_tag;
+  for (size_t index = 0; index < narrow_counts.size(); index += hn::Lanes(tag)) {
+    hn::StoreU(hn::PromoteTo(tag, hn::LoadU(narrow_tag, &narrow_counts[index])), tag, wide_counts + index);
+  }
+}
+
 }  // namespace
 }  // namespace exactsplit::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -88,6 +96,7 @@ HWY_EXPORT(find_count_range);
 HWY_EXPORT(sum_counts);
 HWY_EXPORT(find_nonzero_counts);
 HWY_EXPORT(count_equal_bins);
+HWY_EXPORT(widen_counts);
 
 std::ranges::min_max_result<uint32_t> find_count_range(std::span<const uint32_t> counts) {
   return HWY_DYNAMIC_DISPATCH(find_count_range)(counts);
@@ -101,6 +110,10 @@ size_t find_nonzero_counts(std::span<const uint32_t> counts, std::span<uint32_t>
 
 uint32_t count_equal_bins(std::span<const uint16_t> bins, uint16_t bin) {
   return HWY_DYNAMIC_DISPATCH(count_equal_bins)(bins, bin);
+}
+
+void widen_counts(std::span<const uint16_t> narrow_counts, uint32_t* wide_counts) {
+  HWY_DYNAMIC_DISPATCH(widen_counts)(narrow_counts, wide_counts);
 }
 
 }  // namespace exactsplit

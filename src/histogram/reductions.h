@@ -18,4 +18,7 @@ size_t find_nonzero_counts(std::span<const uint32_t> counts, std::span<uint32_t>
 // Returns the number of `bins` that equal `bin`. `bins` has fewer than 65,536 elements.
 uint32_t count_equal_bins(std::span<const uint16_t> bins, uint16_t bin);
 
+// Copies `narrow_counts`, a multiple of 16 values, to `wide_counts`.
+void widen_counts(std::span<const uint16_t> narrow_counts, uint32_t* wide_counts);
+
 }  // namespace exactsplit

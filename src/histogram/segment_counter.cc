@@ -1,6 +1,8 @@
 #include "histogram/segment_counter.h"
 
 #include <algorithm>
+#include <limits>
+#include <type_traits>
 
 #include "histogram/histogram_view.h"
 #include "histogram/indexed_access.h"
@@ -9,19 +11,118 @@
 #include "histogram/segment_encoding.h"
 
 namespace exactsplit {
+namespace {
 
-void count_segment(const BinColumnView& column, Range positions, Bytes& output) {
-  thread_local ScratchBuffer<uint32_t> counter_buffer;
-  const size_t stride = HistogramShape{1, column.bin_count}.get_stride();
-  if (is_bin_list(positions.size(), stride)) {
-    append_varint(positions.size(), output);
-    visit_chunks(column, positions, [&](std::span<const uint16_t> bins) { append_bins(bins, output); });
+// Up to this many bins, one SIMD comparison for each bin is faster than one increment for each row.
+constexpr uint32_t kMaxComparedBinCount = 12;
+// The numbers of 32-bit counters that fit in the L1 cache beside a chunk, and in the L2 cache.
+constexpr size_t kL1CounterCount = 9000;
+constexpr size_t kL2CounterCount = 300'000;
+
+}  // namespace
+
+struct SegmentCounter::Scratch {
+  Bytes segments;
+  std::vector<size_t> segment_offsets;
+  ScratchBuffer<uint32_t> counters;
+  ScratchBuffer<uint16_t> gathered_bins;
+};
+
+SegmentCounter::Scratch& SegmentCounter::get_thread_scratch() {
+  thread_local Scratch scratch;
+  return scratch;
+}
+
+SegmentCounter::SegmentCounter(const BinColumnView& column, size_t counted_row_count)
+    : column_(column),
+      stride_(HistogramShape{1, column.bin_count}.get_stride()),
+      frequent_bins_(column, counted_row_count),
+      scratch_(get_thread_scratch()) {
+  scratch_.segments.clear();
+  scratch_.segment_offsets = {0};
+}
+
+void SegmentCounter::count_range(const BinColumnView& column, Range positions) {
+  ChunkBuffer buffer;
+  if (is_bin_list(positions.size(), stride_)) {
+    append_varint(positions.size(), scratch_.segments);
+    visit_chunks(column, positions, buffer, [&](const Chunk& chunk) { append_bins(chunk.bins, scratch_.segments); });
+    scratch_.segment_offsets.push_back(scratch_.segments.size());
     return;
   }
-  const std::span<uint32_t> counts = counter_buffer.get_span(stride);
-  std::ranges::fill(counts, 0);
-  visit_chunks(column, positions, [&](std::span<const uint16_t> bins) { increment_counters(bins, counts.data()); });
-  append_segment<uint32_t>(counts, positions.size(), output);
+  const std::span<uint32_t> counters = scratch_.counters.get_span(frequent_bins_.get_counter_count());
+  std::ranges::fill(counters, 0);
+  visit_chunks(column, positions, buffer, [&](Chunk chunk) {
+    if (column.bin_count <= kMaxComparedBinCount) {
+      for (uint32_t bin = 0; bin < column.bin_count; ++bin) counters[bin] += count_equal_bins(chunk.bins, bin);
+    } else {
+      count_bins(frequent_bins_.map_to_counters(chunk.bins, buffer), counters.data(), chunk.prefetcher);
+    }
+  });
+  encode_counters(counters, positions.size());
+}
+
+template <typename Counter>
+void SegmentCounter::count_runs(const IndexLists& lists) {
+  thread_local ScratchBuffer<Counter> table_buffer;
+  const size_t counter_count = frequent_bins_.get_counter_count();
+  const std::span<Counter> table = table_buffer.get_span(lists.get_list_count() * counter_count);
+  std::ranges::fill(table, 0);
+  ChunkBuffer buffer;
+  lists.visit_runs(column_, buffer, [&](Chunk chunk, std::span<const IndexLists::Run> runs) {
+    const uint16_t* indices = frequent_bins_.map_to_counters(chunk.bins, buffer).data();
+    for (const IndexLists::Run& run : runs) {
+      count_by_offsets(indices, lists.get_offsets(run), &table[run.list * counter_count], chunk.prefetcher);
+    }
+  });
+  for (size_t list = 0; list < lists.get_list_count(); ++list) {
+    const std::span<Counter> counters = table.subspan(list * counter_count, counter_count);
+    if constexpr (std::is_same_v<Counter, uint32_t>) {
+      encode_counters(counters, lists.get_list_range(list).size());
+    } else {
+      const std::span<uint32_t> wide_counters = scratch_.counters.get_span(counter_count);
+      widen_counts(counters, wide_counters.data());
+      encode_counters(wide_counters, lists.get_list_range(list).size());
+    }
+  }
+}
+
+void SegmentCounter::count_lists(const IndexLists& lists) {
+  const size_t row_count = lists.get_indices().size();
+  const size_t list_count = lists.get_list_count();
+  if (!lists.has_runs() || is_bin_list(row_count / list_count, stride_) || list_count * stride_ > kL2CounterCount) {
+    const std::span<uint16_t> bins = scratch_.gathered_bins.get_span(row_count);
+    lists.gather_bins(column_, bins);
+    const BinColumnView gathered = view_unpacked_bins(bins, column_.bin_count);
+    for (size_t list = 0; list < list_count; ++list) count_range(gathered, lists.get_list_range(list));
+  } else if (list_count * stride_ > kL1CounterCount &&
+             lists.get_max_list_size() <= std::numeric_limits<uint16_t>::max()) {
+    count_runs<uint16_t>(lists);
+  } else {
+    count_runs<uint32_t>(lists);
+  }
+}
+
+void SegmentCounter::encode_counters(std::span<uint32_t> counters, size_t row_count) {
+  append_segment(frequent_bins_.fold_counters(counters), row_count, scratch_.segments);
+  scratch_.segment_offsets.push_back(scratch_.segments.size());
+}
+
+ByteView SegmentCounter::get_segment(size_t index) const {
+  const std::vector<size_t>& offsets = scratch_.segment_offsets;
+  return {&scratch_.segments[offsets[index]], offsets[index + 1] - offsets[index]};
+}
+
+void SegmentCounter::append_histograms(size_t node_count, Bytes& output) const {
+  constexpr size_t kMaxPrefixSize = 4;
+  const size_t segment_count = scratch_.segment_offsets.size() - 1;
+  output.reserve(output.size() + scratch_.segments.size() + node_count * kMaxPrefixSize);
+  for (size_t node = 0; node < node_count; ++node) {
+    size_t size = 0;
+    for (size_t index = node; index < segment_count; index += node_count) size += get_segment(index).size();
+    append_varint(size, output);
+    for (size_t index = node; index < segment_count; index += node_count) output.append(get_segment(index));
+  }
 }
 
 }  // namespace exactsplit

@@ -1,13 +1,46 @@
 #pragma once
 
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
 #include "common/bytes.h"
 #include "common/range_set.h"
-#include "histogram/bin_column_view.h"
+#include "histogram/frequent_bins.h"
+#include "histogram/index_lists.h"
 
 namespace exactsplit {
 
-// Counts the bins of `column` at `positions` and appends them as one segment (segment_encoding.h). Repeated bins do not
-// serialize the increments (journal/counting.md). Thread-safe.
-void count_segment(const BinColumnView& column, Range positions, Bytes& output);
+// Counts the segments (segment_encoding.h) of one feature by class, then node, and appends them by node, then class.
+// It uses thread-local memory, so a thread has at most one at a time.
+class SegmentCounter {
+ public:
+  // The memory of `column` must outlive the counter. `counted_row_count` is the total over all segments.
+  SegmentCounter(const BinColumnView& column, size_t counted_row_count);
+
+  // Counts one segment.
+  void count_range(Range positions) { count_range(column_, positions); }
+  // Counts one segment for each list of positions.
+  void count_lists(const IndexLists& lists);
+
+  void append_histograms(size_t node_count, Bytes& output) const;
+
+ private:
+  struct Scratch;
+  static Scratch& get_thread_scratch();
+
+  void count_range(const BinColumnView& column, Range positions);
+  // Counts all lists in one pass over the column. Counter must hold the size of each list.
+  template <typename Counter>
+  void count_runs(const IndexLists& lists);
+  void encode_counters(std::span<uint32_t> counters, size_t row_count);
+  [[nodiscard]] ByteView get_segment(size_t index) const;
+
+  BinColumnView column_;
+  size_t stride_;
+  FrequentBins frequent_bins_;
+  Scratch& scratch_;
+};
 
 }  // namespace exactsplit

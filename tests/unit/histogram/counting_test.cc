@@ -44,20 +44,21 @@ class PartitionedShard {
     count_column(PackedColumn(bins, order_, bin_count).view, lists, encoded);
     Bytes recomputed;
     count_listed_bins(select_bins(bins, lists.list_input_rows(order_)), bin_count, lists, recomputed);
-    ASSERT_TRUE(recomputed == encoded);
 
     const HistogramShape shape{order_.get_class_count(), bin_count};
-    ByteReader reader(encoded);
+    std::array readers = {ByteReader(encoded), ByteReader(recomputed)};
     for (const uint32_t node_id : node_ids) {
       std::vector<uint32_t> expected(shape.get_cell_count());
       for (const uint32_t row : order_.get_rows()) {
         if (row_nodes_[row] == node_id) ++expected[classes_[row] * shape.get_stride() + bins[row]];
       }
-      std::vector<uint32_t> counts(expected.size(), 1);
-      decode_histograms(std::array{reader.read_string()}, {shape, counts.data()});
-      ASSERT_EQ(counts, expected) << "node_id=" << node_id;
+      for (ByteReader& reader : readers) {
+        std::vector<uint32_t> counts(expected.size(), 1);
+        decode_histograms(std::array{reader.read_string()}, {shape, counts.data()});
+        ASSERT_EQ(counts, expected) << "node_id=" << node_id;
+      }
     }
-    EXPECT_TRUE(reader.is_at_end());
+    for (const ByteReader& reader : readers) EXPECT_TRUE(reader.is_at_end());
   }
 
  private:
