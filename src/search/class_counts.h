@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <numeric>
+#include <span>
+
+#include "model/policy.h"
+
+namespace exactsplit {
+
+// A view of ClassCounts: row counts by class index, 2 * treatment + label.
+using CountSpan = std::span<const uint64_t>;
+
+inline uint32_t count_treatments(CountSpan counts) { return static_cast<uint32_t>(counts.size() / 2); }
+
+inline uint64_t count_rows(CountSpan counts) { return std::reduce(counts.begin(), counts.end()); }
+
+inline uint64_t count_treatment_rows(CountSpan counts, uint32_t treatment) {
+  return counts[2 * treatment] + counts[2 * treatment + 1];
+}
+
+inline uint64_t count_positives(CountSpan counts) {
+  uint64_t positive_count = 0;
+  for (size_t index = 1; index < counts.size(); index += 2) positive_count += counts[index];
+  return positive_count;
+}
+
+// Returns whether every treatment has at least `min_row_count` rows.
+inline bool has_treatment_rows(CountSpan counts, uint64_t min_row_count) {
+  for (uint32_t treatment = 0; treatment < count_treatments(counts); ++treatment) {
+    if (count_treatment_rows(counts, treatment) < min_row_count) return false;
+  }
+  return true;
+}
+
+// Returns the counts of the rows of `total` that are not in its subset `part`.
+inline ClassCounts subtract_counts(CountSpan total, CountSpan part) {
+  ClassCounts difference(total.size());
+  for (size_t index = 0; index < total.size(); ++index) difference[index] = total[index] - part[index];
+  return difference;
+}
+
+}  // namespace exactsplit

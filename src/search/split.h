@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/bytes.h"
+#include "model/policy.h"
+
+// A node's winning split, and its encoding as a step result. All functions are thread-safe.
+namespace exactsplit {
+
+struct Split {
+  uint32_t feature_index = 0;  // Index in Settings::features, which is in name order.
+  uint32_t bin = 0;
+  bool missing_goes_left = false;  // If the node has no missing value: whether the left child has more rows.
+  ClassCounts left_counts;
+  ClassCounts right_counts;
+  double gain = 0;  // The nearest float64 of the exact gain, which compute_gain derives from the counts.
+
+  bool operator==(const Split&) const = default;
+};
+
+Bytes encode_split(const Split& split);
+
+// Throws kInternal for malformed bytes.
+Split decode_split(ByteView bytes);
+
+// Returns whether `candidate` precedes `incumbent` in the total order. Both are encoded splits of one node. Uses exact
+// arithmetic only if the rounded gains are equal and the counts differ. Throws as decode_split does.
+bool is_better_split(const Settings& settings, ByteView candidate, ByteView incumbent);
+
+}  // namespace exactsplit
