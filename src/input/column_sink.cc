@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "common/canonical_json.h"
-#include "common/hash.h"
 #include "input/value_text.h"
 #include "model/text.h"
 
@@ -80,8 +79,9 @@ void TextSink::append_numbers(NumericBatch values) {
         auto code = codes_.insert(codes_.end(), numbers.size(), 0);
         for (const double number : numbers) {
           const auto bits = std::bit_cast<uint64_t>(number);
-          auto& recent = recent_numbers_[mix_bits(bits) % recent_numbers_.size()];
-          if (recent.first != bits) recent = {bits, intern_number(number)};
+          auto& recent = recent_numbers_[(bits * 0x9E3779B97F4A7C15) >> 56];  // Fibonacci hashing.
+          if (recent.first != bits) [[unlikely]]
+            recent = {bits, intern_number(number)};
           *code++ = recent.second;
         }
       },

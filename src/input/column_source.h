@@ -18,9 +18,6 @@ class ColumnSource {
  public:
   virtual ~ColumnSource() = default;
 
-  // Loads in parallel what all columns of the consecutive `slices` share. Ignores the files of other formats.
-  virtual void prefetch_slices(std::span<const FileSlice> /*slices*/) {}
-
   // Appends the slice's cells to `sink`. Returns false if the file has no such column.
   virtual bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) = 0;
 };

@@ -100,8 +100,8 @@ class Dataset::Implementation {
     }
     const std::vector<FileSlice> slices = split_rows(rows);
     if (slices.empty()) return;
-    parquet_source_.prefetch_slices(slices);
-    csv_source_.prefetch_slices(slices);
+    parquet_source_.prefetch_footers(slices);
+    csv_source_.prefetch_blocks(slices);
     try {
       for (const FileSlice& slice : slices) {
         if (sources_[slice.file_index]->read_column(slice, column_name, sink)) continue;

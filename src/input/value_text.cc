@@ -14,28 +14,33 @@ namespace {
 
 constexpr double kMissing = std::numeric_limits<double>::quiet_NaN();
 
-std::optional<double> parse_keyword(std::string_view text) {
+[[gnu::noinline]] bool parse_keyword(std::string_view text, double& number) {
   const std::string keyword = arrow::internal::AsciiToLower(text);
-  if (keyword == "na" || keyword == "n/a" || keyword == "#n/a" || keyword == "nan" || keyword == "null")
-    return kMissing;
-  if (keyword == "true") return 1.0;
-  if (keyword == "false") return 0.0;
-  return std::nullopt;
+  const bool is_boolean = keyword == "true" || keyword == "false";
+  number = is_boolean ? static_cast<double>(keyword == "true") : kMissing;
+  return is_boolean || keyword == "na" || keyword == "n/a" || keyword == "#n/a" || keyword == "nan" ||
+         keyword == "null";
 }
 
 }  // namespace
 
 std::optional<double> parse_number(std::string_view text, char decimal_separator) {
+  double number = 0;
+  return parse_number_into(text, decimal_separator, number) ? std::optional(number) : std::nullopt;
+}
+
+// Flattening turns fast_float's options into constants.
+[[gnu::flatten]] bool parse_number_into(std::string_view text, char decimal_separator, double& number) {
   text = trim_text(text);
-  if (text.empty()) return kMissing;
+  number = kMissing;
+  if (text.empty()) return true;
   const fast_float::parse_options options(
       fast_float::chars_format::general | fast_float::chars_format::allow_leading_plus, decimal_separator);
   const char* end = text.data() + text.size();
-  double value = 0;
   // An overflow or underflow sets an error code, but also the nearest value. "-nan" and "nan(1)" are not numeric text.
-  if (fast_float::from_chars_advanced(text.data(), end, value, options).ptr == end && !std::isnan(value))
-    return value + 0.0;
-  return parse_keyword(text);
+  const bool is_complete = fast_float::from_chars_advanced(text.data(), end, number, options).ptr == end;
+  number += 0.0;
+  return (is_complete && !std::isnan(number)) || parse_keyword(text, number);
 }
 
 bool is_valid_utf8(std::string_view text) {

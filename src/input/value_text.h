@@ -10,6 +10,9 @@ namespace exactsplit {
 // missing value, and nullopt for any other text. Case and surrounding spaces and tabs are ignored.
 std::optional<double> parse_number(std::string_view text, char decimal_separator = '.');
 
+// The same for inner loops, where returning an optional stalls store forwarding. Returns false for other text.
+bool parse_number_into(std::string_view text, char decimal_separator, double& number);
+
 bool is_valid_utf8(std::string_view text);
 
 // Returns at most the first 100 bytes of `text` in quotes, for messages.

@@ -69,10 +69,10 @@ bool TokenizedCsvBlock::encode_numbers(size_t field_index, Bytes& output) const 
   std::vector<double> numbers(row_count_);
   for (size_t row = 0; row < row_count_; ++row) {
     const std::string_view field = get_field(row, field_index);
-    std::optional<double> number = parse_number(field, decimal_separator_);
-    if (!number) number = parse_number(strip_quotes(field), decimal_separator_);
-    if (!number) return false;
-    numbers[row] = *number;
+    if (!parse_number_into(field, decimal_separator_, numbers[row]) &&
+        !parse_number_into(strip_quotes(field), decimal_separator_, numbers[row])) {
+      return false;
+    }
   }
   const auto row_count = static_cast<uint32_t>(row_count_);
   if (std::ranges::any_of(numbers,

@@ -110,6 +110,7 @@ CsvLayout index_csv(const CsvContent& content, const CsvOptions& options, TaskRu
   const size_t field_count = read_csv_names(content, layout).size();
   const uint64_t stride = select_block_stride(content);
   const uint64_t data_offset = layout.header_offset + layout.header_size;
+  // The extra byte makes find_line_start read from a multiple of the stride, where a gzip checkpoint is.
   const auto get_block_end = [&](size_t index) { return std::min((index + 1) * stride + 1, content.get_size()); };
 
   std::vector<BlockScan> scans((content.get_size() + stride - 1) / stride);

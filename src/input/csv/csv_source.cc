@@ -57,7 +57,7 @@ bool CsvSource::read_column(const FileSlice& slice, const std::string& column_na
   return true;
 }
 
-void CsvSource::prefetch_slices(std::span<const FileSlice> slices) {
+void CsvSource::prefetch_blocks(std::span<const FileSlice> slices) {
   block_claims_.process_unclaimed(find_blocks(slices.front(), slices.back()), task_runner_, [this](size_t block_index) {
     if (!cache_.contains_entry(create_key(block_index, 0)) && can_keep_block(blocks_[block_index]))
       load_group(block_index, 0);

@@ -20,7 +20,9 @@ class CsvSource final : public ColumnSource {
   CsvSource(PinnedFiles& files, const Job& job, JobCache& cache, TaskRunner& task_runner);
 
   bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
-  void prefetch_slices(std::span<const FileSlice> slices) override;
+
+  // Parses the CSV blocks of one or more consecutive `slices` in parallel.
+  void prefetch_blocks(std::span<const FileSlice> slices);
 
  private:
   struct FileHeader {

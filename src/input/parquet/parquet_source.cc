@@ -12,7 +12,7 @@ ParquetSource::ParquetSource(PinnedFiles& files, JobCache& cache, TaskRunner& ta
                [](const InputFile&, const FileReader& reader) { return read_parquet_footer(reader); }),
       file_claims_(files.get_inventory().files.size()) {}
 
-void ParquetSource::prefetch_slices(std::span<const FileSlice> slices) {
+void ParquetSource::prefetch_footers(std::span<const FileSlice> slices) {
   file_claims_.process_unclaimed({slices.front().file_index, slices.back().file_index + 1}, task_runner_,
                                  [this](size_t file_index) {
                                    const InputFile& file = files_.get_inventory().files[file_index];

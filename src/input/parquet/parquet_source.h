@@ -13,7 +13,9 @@ class ParquetSource final : public ColumnSource {
   // The arguments must outlive the source.
   ParquetSource(PinnedFiles& files, JobCache& cache, TaskRunner& task_runner);
 
-  void prefetch_slices(std::span<const FileSlice> slices) override;
+  // Parses the Parquet footers of one or more consecutive `slices` in parallel.
+  void prefetch_footers(std::span<const FileSlice> slices);
+
   bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
 
  private:

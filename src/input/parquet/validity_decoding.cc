@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "input/parquet/hybrid_runs.h"
 #include "input/parquet/validity.h"
 
 namespace exactsplit {
@@ -44,18 +45,6 @@ void decode_short_runs(std::span<const uint8_t>& encoded, size_t row_count, BitA
     appender.append_bits((payload & packed_mask) | (-(payload & 1) & ~packed_mask), bit_count);
     encoded = encoded.subspan(2 + ((length - 1) & packed_mask));
   }
-}
-
-// Returns 0, which is no valid header, for a truncated or overlong ULEB128 integer.
-uint64_t decode_run_header(std::span<const uint8_t>& encoded) {
-  uint64_t header = 0;
-  for (int shift = 0; shift < 35 && !encoded.empty(); shift += 7) {
-    const uint64_t byte = encoded.front();
-    encoded = encoded.subspan(1);
-    header |= (byte & 0x7F) << shift;
-    if (byte < 0x80) return header;
-  }
-  return 0;
 }
 
 bool decode_any_run(std::span<const uint8_t>& encoded, size_t row_count, BitAppender& appender) {

@@ -1,3 +1,5 @@
+#include <array>
+#include <bit>
 #include <cstring>
 
 #include "input/parquet/validity.h"
@@ -26,9 +28,36 @@ size_t count_bits(const uint8_t* bitmap, size_t row_count) {
   return valid_count + hwy::PopCount(load_bits(bitmap, row) & ((uint64_t{1} << (row_count - row)) - 1));
 }
 
+#if HWY_TARGET <= HWY_AVX3
+constexpr size_t kMaxLaneCount = kExpansionPadding;
+
+template <typename Tag>
+hn::Vec<Tag> expand_vector(Tag /*tag*/, hn::Vec<Tag> values, hn::Mask<Tag> mask, uint8_t /*mask_bits*/) {
+  return hn::Expand(values, mask);
+}
+#else
+constexpr size_t kMaxLaneCount = 8;
+
+// Entry [mask][lane] is the number of set bits of the mask below the lane.
+constexpr auto kSourceLanes = [] {
+  std::array<std::array<uint8_t, kMaxLaneCount>, 256> table{};
+  for (unsigned mask = 0; mask < table.size(); ++mask) {
+    for (unsigned lane = 0; lane < kMaxLaneCount; ++lane) table[mask][lane] = std::popcount(mask & ((1U << lane) - 1));
+  }
+  return table;
+}();
+
+// Replaces the emulation of hn::Expand, which is slow with GCC on AVX2 (journal/parquet-decoding.md).
+template <typename Tag>
+hn::Vec<Tag> expand_vector(Tag tag, hn::Vec<Tag> values, hn::Mask<Tag> /*mask*/, uint8_t mask_bits) {
+  const auto lanes = hn::LoadU(hn::Rebind<uint8_t, Tag>(), kSourceLanes[mask_bits].data());
+  return hn::TableLookupLanes(values, hn::IndicesFromVec(tag, hn::PromoteTo(hn::RebindToUnsigned<Tag>(), lanes)));
+}
+#endif
+
 template <typename Value>
 void expand_lanes(const Value* dense, const uint8_t* bitmap, Value null_value, std::span<Value> output) {
-  const hn::CappedTag<Value, kExpansionPadding> tag;
+  const hn::CappedTag<Value, kMaxLaneCount> tag;
   for (size_t row = 0; row < output.size(); row += hn::Lanes(tag)) {
     auto values = hn::Add(hn::LoadU(tag, dense), hn::Zero(tag));  // -0 + 0 is 0.
     if (bitmap == nullptr) {
@@ -36,7 +65,7 @@ void expand_lanes(const Value* dense, const uint8_t* bitmap, Value null_value, s
     } else {
       const uint64_t bits = load_bits(bitmap, row);
       const auto is_valid = hn::LoadMaskBits(tag, reinterpret_cast<const uint8_t*>(&bits));
-      values = hn::IfThenElse(is_valid, hn::Expand(values, is_valid), hn::Set(tag, null_value));
+      values = hn::IfThenElse(is_valid, expand_vector(tag, values, is_valid, bits), hn::Set(tag, null_value));
       dense += hn::CountTrue(tag, is_valid);
     }
     hn::StoreU(values, tag, output.data() + row);

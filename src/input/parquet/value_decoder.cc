@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "input/parquet/decimal.h"
+#include "input/parquet/hybrid_runs.h"
 #include "input/parquet/validity.h"
 
 namespace exactsplit {
@@ -80,10 +81,6 @@ class BatchConverter {
 
   void append_indices(const PageBatch& batch) {
     const auto null_index = static_cast<uint32_t>(texts_.size() - 1);
-    if (std::count_if(indices_.begin(), indices_.begin() + batch.valid_count,
-                      [&](uint32_t index) { return index >= null_index; }) > 0) {
-      throw parquet::ParquetException("an index exceeds the dictionary of ", null_index, " values");
-    }
     BatchArray<uint32_t> buffer;
     const std::span<uint32_t> indices(buffer.data(), batch.row_count);
     expand_values(indices_.data(), batch.validity, null_index, indices);
@@ -146,71 +143,88 @@ class TypedValueDecoder final : public ValueDecoder {
   TypedValueDecoder(const ParquetColumnType& type, const parquet::ColumnDescriptor& descriptor, ColumnSink& sink)
       : descriptor_(descriptor), is_text_(type.kind == ParquetKind::kText), converter_(type, sink) {}
 
-  void start_chunk() override {
-    dictionary_decoder_.reset();
-    is_dictionary_published_ = false;
-  }
+  void start_chunk() override { dictionary_ = {}; }
 
   void load_dictionary(const parquet::DictionaryPage& page) override {
-    if (dictionary_decoder_) throw parquet::ParquetException("a column chunk has two dictionary pages");
-    if (page.num_values() > page.size())
-      throw parquet::ParquetException("a dictionary has ", page.num_values(), " values in ", page.size(), " bytes");
-    const auto plain_decoder = parquet::MakeTypedDecoder<PhysicalType>(parquet::Encoding::PLAIN, &descriptor_);
-    plain_decoder->SetData(page.num_values(), page.data(), page.size());
-    dictionary_decoder_ = parquet::MakeDictDecoder<PhysicalType>(&descriptor_);
-    dictionary_decoder_->SetDict(plain_decoder.get());
+    const int value_count = page.num_values();
+    if (!dictionary_.empty()) throw parquet::ParquetException("a column chunk has two dictionary pages");
+    if (value_count > page.size())
+      throw parquet::ParquetException("a dictionary has ", value_count, " values in ", page.size(), " bytes");
+    dictionary_bytes_ = parquet::AllocateBuffer(arrow::default_memory_pool(),
+                                                value_count * sizeof(Value) + (kIsBinary ? page.size() : 0));
+    dictionary_ = {dictionary_bytes_->mutable_data_as<Value>(), static_cast<size_t>(value_count)};
+    const uint8_t* encoded = page.data();
+    if constexpr (kIsBinary) {  // The values point into the page, whose buffer is reused.
+      uint8_t* copy = dictionary_bytes_->mutable_data() + dictionary_.size_bytes();
+      std::copy_n(std::exchange(encoded, copy), page.size(), copy);
+    }
+    select_decoder(parquet::Encoding::PLAIN).SetData(value_count, encoded, page.size());
+    decode_values(dictionary_);
+    is_dictionary_published_ = false;
   }
 
   void start_page(const parquet::DataPage& page, std::span<const uint8_t> values) override {
     const parquet::Encoding::type encoding = page.encoding();
-    if (encoding == parquet::Encoding::RLE_DICTIONARY || encoding == parquet::Encoding::PLAIN_DICTIONARY) {
-      if (!dictionary_decoder_) throw parquet::ParquetException("a dictionary-encoded page has no dictionary");
-      page_decoder_ = dictionary_decoder_.get();
+    has_indices_ = encoding == parquet::Encoding::RLE_DICTIONARY || encoding == parquet::Encoding::PLAIN_DICTIONARY;
+    if (has_indices_) {
+      index_decoder_.start_page(values, dictionary_.size());
     } else {
-      if (!direct_decoder_ || direct_decoder_->encoding() != encoding)
-        direct_decoder_ = parquet::MakeTypedDecoder<PhysicalType>(encoding, &descriptor_);
-      page_decoder_ = direct_decoder_.get();
+      select_decoder(encoding).SetData(page.num_values(), values.data(), static_cast<int>(values.size()));
       is_dictionary_published_ = false;
     }
-    page_decoder_->SetData(page.num_values(), values.data(), static_cast<int>(values.size()));
   }
 
   void decode_batch(const PageBatch& batch) override {
-    if constexpr (std::is_class_v<Value>) {
-      if (is_text_ && page_decoder_ == dictionary_decoder_.get()) return decode_text_indices(batch);
+    if constexpr (kIsBinary) {
+      if (is_text_ && has_indices_) return decode_text_indices(batch);
     }
-    if (batch.valid_count > 0) check_value_count(page_decoder_->Decode(values_.data(), batch.valid_count), batch);
-    if (batch.skipped_row_count < batch.row_count)
-      converter_.append_values(std::span<const Value>(values_.data(), batch.valid_count), batch);
+    const std::span<Value> values(values_.data(), batch.valid_count);
+    if (has_indices_) {
+      decode_indices(values, [dictionary = dictionary_](size_t index) { return dictionary[index]; });
+    } else {
+      decode_values(values);
+    }
+    if (batch.skipped_row_count < batch.row_count) converter_.append_values(std::span<const Value>(values), batch);
   }
 
  private:
   using Value = typename PhysicalType::c_type;
+  static constexpr bool kIsBinary = std::is_class_v<Value>;
 
-  static void check_value_count(size_t value_count, const PageBatch& batch) {
-    if (value_count != batch.valid_count)
-      throw parquet::ParquetException("a page yields ", value_count, " values, expected ", batch.valid_count);
+  parquet::Decoder& select_decoder(parquet::Encoding::type encoding) {
+    if (!decoder_ || decoder_->encoding() != encoding)
+      decoder_ = parquet::MakeTypedDecoder<PhysicalType>(encoding, &descriptor_);
+    return *decoder_;
+  }
+
+  void decode_values(std::span<Value> values) {
+    const size_t value_count = values.empty() ? 0 : decoder_->Decode(values.data(), values.size());
+    if (value_count != values.size())
+      throw parquet::ParquetException("a page yields ", value_count, " values, expected ", values.size());
+  }
+
+  template <typename Output, typename Lookup>
+  void decode_indices(std::span<Output> output, Lookup look_up) {
+    if (!index_decoder_.decode_indices(output, look_up)) {
+      throw parquet::ParquetException("invalid indices for a dictionary of ", dictionary_.size(), " values");
+    }
   }
 
   // Keeps the dictionary form, so that the sink converts each distinct text once.
   void decode_text_indices(const PageBatch& batch) {
-    if (!std::exchange(is_dictionary_published_, true)) {
-      const Value* values = nullptr;
-      int32_t value_count = 0;
-      dictionary_decoder_->GetDictionary(&values, &value_count);
-      converter_.set_dictionary(std::span(values, value_count));
-    }
-    auto* indices = reinterpret_cast<int32_t*>(converter_.get_index_buffer());
-    if (batch.valid_count > 0) check_value_count(dictionary_decoder_->DecodeIndices(batch.valid_count, indices), batch);
+    if (!std::exchange(is_dictionary_published_, true)) converter_.set_dictionary(std::span<const Value>(dictionary_));
+    decode_indices(std::span(converter_.get_index_buffer(), batch.valid_count), std::identity());
     converter_.append_indices(batch);
   }
 
   const parquet::ColumnDescriptor& descriptor_;
   bool is_text_;
+  bool has_indices_ = false;  // Whether the current page is dictionary-encoded.
   bool is_dictionary_published_ = false;
-  std::unique_ptr<parquet::DictDecoder<PhysicalType>> dictionary_decoder_;
-  std::unique_ptr<parquet::TypedDecoder<PhysicalType>> direct_decoder_;
-  parquet::TypedDecoder<PhysicalType>* page_decoder_ = nullptr;
+  std::shared_ptr<arrow::Buffer> dictionary_bytes_;
+  std::span<Value> dictionary_;
+  IndexDecoder index_decoder_;
+  std::unique_ptr<parquet::TypedDecoder<PhysicalType>> decoder_;
   BatchConverter converter_;
   BatchArray<Value> values_;
 };
