@@ -4,6 +4,7 @@
 #include <numeric>
 #include <span>
 
+#include "common/rational.h"
 #include "model/policy.h"
 
 namespace exactsplit {
@@ -23,6 +24,17 @@ inline uint64_t count_positives(CountSpan counts) {
   uint64_t positive_count = 0;
   for (size_t index = 1; index < counts.size(); index += 2) positive_count += counts[index];
   return positive_count;
+}
+
+inline Rational divide_counts(uint64_t numerator, uint64_t denominator) {
+  Rational quotient(numerator, denominator);
+  quotient.canonicalize();
+  return quotient;
+}
+
+// `treatment` must have rows.
+inline Rational compute_positive_rate(CountSpan counts, uint32_t treatment) {
+  return divide_counts(counts[2 * treatment + 1], count_treatment_rows(counts, treatment));
 }
 
 // Returns whether every treatment has at least `min_row_count` rows.

@@ -8,13 +8,21 @@
 // A node's winning split, and its encoding as a step result. All functions are thread-safe.
 namespace exactsplit {
 
+// A closed interval that contains an exact gain.
+struct GainBounds {
+  double lower = 0;
+  double upper = 0;
+
+  bool operator==(const GainBounds&) const = default;
+};
+
 struct Split {
   uint32_t feature_index = 0;  // Index in Settings::features, which is in name order.
   uint32_t bin = 0;
   bool missing_goes_left = false;  // If the node has no missing value: whether the left child has more rows.
   ClassCounts left_counts;
   ClassCounts right_counts;
-  double gain = 0;  // The nearest float64 of the exact gain, which compute_gain derives from the counts.
+  GainBounds gain_bounds;  // compute_gain (criteria.h) derives the exact gain from the counts.
 
   bool operator==(const Split&) const = default;
 };
@@ -25,7 +33,7 @@ Bytes encode_split(const Split& split);
 Split decode_split(ByteView bytes);
 
 // Returns whether `candidate` precedes `incumbent` in the total order. Both are encoded splits of one node. Uses exact
-// arithmetic only if the rounded gains are equal and the counts differ. Throws as decode_split does.
+// arithmetic only if the gain bounds overlap and the counts differ. Throws as decode_split does.
 bool is_better_split(const Settings& settings, ByteView candidate, ByteView incumbent);
 
 }  // namespace exactsplit
