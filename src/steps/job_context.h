@@ -38,6 +38,11 @@ struct JobContext {
   TaskRunner* task_runner = nullptr;
 };
 
+// Throws kRefused if `kind` is unknown, or if `parameters` or `manifest` (null unless the job cites one) do not fit the
+// job. Reads no row.
+void validate_request(const std::string& kind, const nlohmann::json& parameters, const Job& job,
+                      const Manifest* manifest);
+
 // Returns the program for context.kind. Throws kRefused if the kind, its parameters or the manifest do not fit the job.
 std::unique_ptr<JobProgram> create_program(const JobContext& context);
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "common/range_set.h"
@@ -18,5 +19,11 @@ using RowClasses = std::vector<uint8_t>;
 // Returns the classes of the rows of `shard`, which the cache keeps across jobs. Call it after the validation step: an
 // unknown label or treatment throws kRefused without the totals of the other shards. Thread-safe.
 std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, RowRange shard);
+
+// Returns the encoded ClassSummary of `shard`, and leaves its row classes in the cache. Thread-safe.
+Bytes summarize_row_classes(const JobContext& context, RowRange shard);
+
+// Returns a digest, for cache keys, of everything that determines row classes: inventory, label, treatment and filter.
+std::string compute_row_class_digest(const JobContext& context);
 
 }  // namespace exactsplit

@@ -47,7 +47,11 @@ TileResult ProgramDriver::run_tile(const Steps& steps, const TileTask& task, uin
     for (const RowRange shard : shards_[index]) partials.push_back(steps[index]->compute_partial(task, shard));
     if (partials.empty()) continue;
     const std::vector<ByteView> views(partials.begin(), partials.end());
-    worker_partials.push_back(views.size() == 1 ? partials[0] : steps[index]->merge_partials(task, views));
+    Bytes sum = views.size() == 1 ? partials[0] : steps[index]->merge_partials(task, views);
+    for (uint32_t doubling = 0; doubling < options_.doubling_count; ++doubling) {
+      sum = steps[index]->merge_partials(task, std::vector<ByteView>{sum, sum});
+    }
+    worker_partials.push_back(std::move(sum));
   }
   const std::vector<ByteView> views(worker_partials.begin(), worker_partials.end());
   return steps[group_index % options_.worker_count]->finalize_tile(task, views);

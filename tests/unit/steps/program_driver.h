@@ -23,6 +23,7 @@ struct DriverOptions {
   double reshard_probability = 0;  // Before each step: cut and assign the shards again.
   double restart_probability = 0;  // Before each step, for each worker: replace it by one that replays the decisions.
   double repeat_probability = 0;   // For each tile: run it again without owner state and expect the same entries.
+  uint32_t doubling_count = 0;     // Each partial is merged with itself, so every row counts 2^doubling_count times.
 };
 
 // Runs a JobProgram on simulated workers in this process, calling it as the job engine does. Not thread-safe.

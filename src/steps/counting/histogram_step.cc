@@ -1,0 +1,73 @@
+#include "steps/counting/histogram_step.h"
+
+#include <algorithm>
+
+#include "histogram/histogram_encoding.h"
+#include "input/dataset.h"
+#include "model/job.h"
+
+namespace exactsplit {
+namespace {
+
+size_t count_histograms(ByteView partial) {
+  size_t histogram_count = 0;
+  for (ByteReader reader(partial); !reader.is_at_end(); reader.read_string()) ++histogram_count;
+  return histogram_count;
+}
+
+}  // namespace
+
+std::span<const ByteView> HistogramReader::read_histograms() {
+  std::ranges::transform(readers_, histograms_.begin(), &ByteReader::read_string);
+  return histograms_;
+}
+
+bool HistogramReader::is_at_end() const { return std::ranges::all_of(readers_, &ByteReader::is_at_end); }
+
+HistogramStep::HistogramStep(const JobContext& context, std::string phase, ProgressRange progress, ColumnSpan columns,
+                             std::span<const NodeSetSize> node_sets)
+    : context_(context),
+      phase_(std::move(phase)),
+      progress_(progress),
+      columns_(columns.begin(), columns.end()),
+      tiles_(plan_tiles({context.cluster, context.dataset->get_row_count(), context.job->settings.get_class_count()},
+                        columns, node_sets)) {}
+
+StepLayout HistogramStep::get_layout() const {
+  StepLayout layout{phase_, std::vector<TileLayout>(tiles_.size()), progress_.begin, progress_.end};
+  std::ranges::transform(tiles_, layout.tiles.begin(), &HistogramTile::layout);
+  return layout;
+}
+
+Bytes HistogramStep::merge_partials(const TileTask& task, std::span<const ByteView> partials) {
+  const ColumnSpan columns = get_columns(task);
+  const size_t node_count = count_histograms(partials.front()) / columns.size();
+  HistogramReader reader(partials);
+  Bytes output;
+  for (const ManifestColumn* column : columns) {
+    for (size_t index = 0; index < node_count; ++index) {
+      merge_histograms(get_shape(*column), reader.read_histograms(), output);
+    }
+  }
+  if (!reader.is_at_end()) {
+    throw_internal("cannot merge tile_index={}: a partial has more than {} histograms", task.tile_index,
+                   node_count * columns.size());
+  }
+  return output;
+}
+
+ColumnSpan HistogramStep::get_columns(const TileTask& task) const {
+  const Range indices = get_tile(task).columns;
+  return std::span(columns_).subspan(indices.begin, indices.size());
+}
+
+HistogramShape HistogramStep::get_shape(const ManifestColumn& column) const {
+  return {context_.job->settings.get_class_count(), column.get_bin_count()};
+}
+
+Buffer HistogramStep::allocate_histogram(const TileTask& task) const {
+  const ManifestColumn* largest_column = std::ranges::max(get_columns(task), {}, &ManifestColumn::get_bin_count);
+  return context_.cache->allocate_buffer(get_shape(*largest_column).get_cell_count() * sizeof(uint64_t));
+}
+
+}  // namespace exactsplit

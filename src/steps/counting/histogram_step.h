@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "histogram/histogram_view.h"
+#include "steps/counting/tile_plan.h"
+#include "steps/summary_step.h"
+
+namespace exactsplit {
+
+// Iterates over the histograms of several partials of one tile. `partials` must outlive the reader.
+class HistogramReader {
+ public:
+  explicit HistogramReader(std::span<const ByteView> partials)
+      : readers_(partials.begin(), partials.end()), histograms_(partials.size()) {}
+
+  // Returns the next encoded histogram of each partial, valid until the next call. Throws kInternal past the end.
+  std::span<const ByteView> read_histograms();
+  [[nodiscard]] bool is_at_end() const;
+
+ private:
+  std::vector<ByteReader> readers_;
+  std::vector<ByteView> histograms_;
+};
+
+// A step whose partials are what NodeCounter::count_nodes returns for the columns and nodes of a tile.
+class HistogramStep : public Step {
+ public:
+  [[nodiscard]] StepLayout get_layout() const final;
+  Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) final;
+
+ protected:
+  // `context` must outlive the step. Neither `columns` nor `node_sets` is empty.
+  HistogramStep(const JobContext& context, std::string phase, ProgressRange progress, ColumnSpan columns,
+                std::span<const NodeSetSize> node_sets);
+
+  [[nodiscard]] const HistogramTile& get_tile(const TileTask& task) const { return tiles_.at(task.tile_index); }
+  [[nodiscard]] ColumnSpan get_columns(const TileTask& task) const;
+  [[nodiscard]] HistogramShape get_shape(const ManifestColumn& column) const;
+  // Returns memory for one dense histogram of any column of the tile, with counts of up to 64 bits.
+  [[nodiscard]] Buffer allocate_histogram(const TileTask& task) const;
+
+ private:
+  const JobContext& context_;
+  std::string phase_;
+  ProgressRange progress_;
+  std::vector<const ManifestColumn*> columns_;
+  std::vector<HistogramTile> tiles_;
+};
+
+}  // namespace exactsplit

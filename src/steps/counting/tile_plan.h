@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/range_set.h"
+#include "steps/job_context.h"
+#include "steps/shard/bin_source.h"
+
+namespace exactsplit {
+
+// Nodes that must be in the same tile, such as two siblings.
+struct NodeSetSize {
+  uint64_t node_count = 0;
+  uint64_t row_count = 0;
+};
+
+struct HistogramTile {
+  Range columns;    // Indices of the step's columns.
+  Range node_sets;  // Indices of the step's node sets.
+  TileLayout layout;
+};
+
+struct TilePlanInput {
+  ClusterShape cluster;
+  uint64_t input_row_count = 0;
+  uint32_t class_count = 0;
+};
+
+// Cuts `columns` x `node_sets` into tiles (journal/tile_shape.md). All columns share the same batches of node sets, and
+// a column's group_index does not depend on `node_sets`. A tile exceeds the size limit only if it has one column and
+// one node set.
+std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
+                                      std::span<const NodeSetSize> node_sets);
+
+}  // namespace exactsplit

@@ -1,0 +1,140 @@
+#include "steps/shard/bin_source.h"
+
+#include <algorithm>
+#include <array>
+
+#include "histogram/categorical_binner.h"
+#include "histogram/numeric_binner.h"
+#include "input/dataset.h"
+#include "model/job.h"
+#include "steps/row_classes.h"
+
+namespace exactsplit {
+namespace {
+
+// Generated values stay in the L1 cache until they are binned.
+constexpr size_t kGenerationBatchRows = 2048;
+
+size_t get_packed_size(const OrderedShard& shard, const ManifestColumn& column) {
+  return get_bin_column_size(shard.order.get_position_count(), column.get_bin_count());
+}
+
+void bin_batch(const NumericBinner& binner, NumericBatch batch, std::span<uint16_t> bins) {
+  std::visit([&](auto values) { binner.bin_values(values, bins); }, batch);
+}
+
+void bin_texts(const ManifestColumn& column, const TextColumn& texts, std::span<uint16_t> bins) {
+  const CategoricalBinner binner(column.categories);
+  std::vector<uint16_t> code_bins(texts.texts.size());
+  std::ranges::transform(texts.texts, code_bins.begin(),
+                         [&](const std::string& text) { return binner.find_bin(text); });
+  std::ranges::transform(texts.codes, bins.begin(), [&](uint32_t code) { return code_bins[code]; });
+}
+
+}  // namespace
+
+BinSource::BinSource(const JobContext& context, OverflowPolicy overflow_policy)
+    : context_(context),
+      cache_(*context.cache),
+      class_digest_(compute_row_class_digest(context)),
+      can_regenerate_(overflow_policy == OverflowPolicy::kRegenerate && context.dataset->is_random_access()) {}
+
+std::shared_ptr<const OrderedShard> BinSource::get_shard(RowRange rows) const {
+  const CacheKey key{fmt::format("order/{}/{}-{}", class_digest_, rows.begin, rows.end)};
+  return cache_.find_or_create_object<const OrderedShard>(key, [&]() -> SizedObject<const OrderedShard> {
+    RowOrder order(*get_row_classes(context_, rows), context_.job->settings.get_class_count());
+    RowLists root_lists(order, RowPartition(order.get_position_count()), std::array{uint32_t{1}});
+    const uint64_t size_bytes = order.get_memory_size() + root_lists.get_memory_size();
+    return {std::make_shared<OrderedShard>(rows, std::move(order), std::move(root_lists)), size_bytes};
+  });
+}
+
+BinColumn BinSource::get_column(const OrderedShard& shard, const ManifestColumn& column) const {
+  if (std::optional<BinColumn> bins = find_column(shard, column)) return *std::move(bins);
+  const auto buffer = std::make_shared<const Buffer>(generate_bins(shard, column, shard.order.get_rows()));
+  return {buffer, view_unpacked_bins(buffer->get_span<uint16_t>(), column.get_bin_count())};
+}
+
+std::optional<BinColumn> BinSource::find_column(const OrderedShard& shard, const ManifestColumn& column) const {
+  const CacheKey key = get_column_key(shard.rows, column);
+  SharedBuffer buffer = cache_.find_buffer(key);
+  if (!buffer) {
+    const SpillPolicy spill_policy = get_spill_policy(column);
+    if (spill_policy == SpillPolicy::kNever && !cache_.can_keep_in_memory(get_packed_size(shard, column))) {
+      return std::nullopt;
+    }
+    buffer = cache_.insert_buffer(key, compute_packed_bins(shard, column), spill_policy);
+  }
+  const size_t position_count = shard.order.get_position_count();
+  return BinColumn{buffer, view_packed_bins(buffer->get_span<std::byte>(), position_count, column.get_bin_count())};
+}
+
+Buffer BinSource::generate_bins(const OrderedShard& shard, const ManifestColumn& column,
+                                std::span<const uint32_t> row_offsets) const {
+  const NumericBinner binner(column.edges);
+  Buffer bins = cache_.allocate_buffer(row_offsets.size() * sizeof(uint16_t));
+  alignas(64) std::array<float, kGenerationBatchRows> storage;
+  for (size_t begin = 0; begin < row_offsets.size(); begin += storage.size()) {
+    const std::span<float> values(storage.data(), std::min(storage.size(), row_offsets.size() - begin));
+    context_.dataset->gather_numbers(column.name, shard.rows.begin, row_offsets.subspan(begin, values.size()), values);
+    binner.bin_values(values, bins.get_span<uint16_t>().subspan(begin));
+  }
+  return bins;
+}
+
+void BinSource::prefetch_column(RowRange rows, const ManifestColumn& column) const {
+  cache_.prefetch_buffer(get_column_key(rows, column));
+}
+
+void BinSource::insert_column(RowRange rows, const ManifestColumn& column, NumericBatch values) const {
+  const CacheKey key = get_column_key(rows, column);
+  if (cache_.contains_entry(key)) return;
+  Buffer row_bins = cache_.allocate_buffer(rows.size() * sizeof(uint16_t));
+  bin_batch(NumericBinner(column.edges), values, row_bins.get_span<uint16_t>());
+  cache_.insert_buffer(key, pack_row_bins(*get_shard(rows), column, row_bins), get_spill_policy(column));
+}
+
+CacheKey BinSource::get_column_key(RowRange rows, const ManifestColumn& column) const {
+  return {fmt::format("bins/{}/{}-{}/{}/{}/{}", class_digest_, rows.begin, rows.end, get_name(column.kind),
+                      column.sha256, column.name)};
+}
+
+bool BinSource::is_generated(const ManifestColumn& column) const {
+  return column.kind == ColumnKind::kNumeric && context_.dataset->is_random_access();
+}
+
+SpillPolicy BinSource::get_spill_policy(const ManifestColumn& column) const {
+  return can_regenerate_ && is_generated(column) ? SpillPolicy::kNever : SpillPolicy::kAllowed;
+}
+
+Buffer BinSource::read_row_bins(RowRange rows, const ManifestColumn& column) const {
+  Buffer buffer = cache_.allocate_buffer(rows.size() * sizeof(uint16_t));
+  const std::span<uint16_t> bins = buffer.get_span<uint16_t>();
+  if (column.kind == ColumnKind::kCategorical) {
+    bin_texts(column, context_.dataset->read_texts(column.name, rows), bins);
+  } else {
+    const NumericBinner binner(column.edges);
+    context_.dataset->read_numbers(column.name, rows, [&](uint64_t offset, NumericBatch batch) {
+      bin_batch(binner, batch, bins.subspan(offset));
+    });
+  }
+  return buffer;
+}
+
+Buffer BinSource::pack_row_bins(const OrderedShard& shard, const ManifestColumn& column, const Buffer& row_bins) const {
+  Buffer packed = cache_.allocate_buffer(get_packed_size(shard, column));
+  packed.shrink_to(pack_bin_column(row_bins.get_span<uint16_t>(), shard.order, column.get_bin_count(),
+                                   packed.get_span<std::byte>()));
+  return packed;
+}
+
+Buffer BinSource::compute_packed_bins(const OrderedShard& shard, const ManifestColumn& column) const {
+  if (!is_generated(column)) return pack_row_bins(shard, column, read_row_bins(shard.rows, column));
+  const Buffer position_bins = generate_bins(shard, column, shard.order.get_rows());
+  Buffer packed = cache_.allocate_buffer(get_packed_size(shard, column));
+  packed.shrink_to(
+      pack_bin_column(position_bins.get_span<uint16_t>(), column.get_bin_count(), packed.get_span<std::byte>()));
+  return packed;
+}
+
+}  // namespace exactsplit

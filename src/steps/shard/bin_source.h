@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "cache/cache.h"
+#include "histogram/bin_column.h"
+#include "histogram/row_lists.h"
+#include "histogram/row_order.h"
+#include "input/column_values.h"
+#include "model/manifest.h"
+#include "steps/job_context.h"
+
+namespace exactsplit {
+
+using ColumnSpan = std::span<const ManifestColumn* const>;
+
+// A shard whose rows are sorted by class.
+struct OrderedShard {
+  RowRange rows;
+  RowOrder order;
+  RowLists root_lists;
+};
+
+// The bins of one column of an OrderedShard. `buffer` owns the memory of `view`.
+struct BinColumn {
+  SharedBuffer buffer;
+  BinColumnView view;
+};
+
+// What happens to the bins of random-access input that do not fit in memory. Those of files always spill.
+enum class OverflowPolicy { kRegenerate, kSpill };
+
+// Reads and bins the columns of shards through the cache, which keeps the results for later jobs. Use it after the
+// validation step. Methods throw as Dataset's reads do. Thread-safe.
+class BinSource {
+ public:
+  // `context` must outlive the source.
+  explicit BinSource(const JobContext& context, OverflowPolicy overflow_policy = OverflowPolicy::kRegenerate);
+
+  [[nodiscard]] std::shared_ptr<const OrderedShard> get_shard(RowRange rows) const;
+
+  [[nodiscard]] BinColumn get_column(const OrderedShard& shard, const ManifestColumn& column) const;
+
+  // Like get_column, but returns nothing if the column would be generated and then discarded. A caller that needs only
+  // some rows then calls generate_bins.
+  [[nodiscard]] std::optional<BinColumn> find_column(const OrderedShard& shard, const ManifestColumn& column) const;
+
+  // Returns the uint16_t bin of each of `row_offsets`, which are relative to the shard. Requires can_regenerate() and a
+  // numeric column.
+  [[nodiscard]] Buffer generate_bins(const OrderedShard& shard, const ManifestColumn& column,
+                                     std::span<const uint32_t> row_offsets) const;
+
+  // Returns whether find_column may return nothing.
+  [[nodiscard]] bool can_regenerate() const { return can_regenerate_; }
+
+  // Starts to read the column if it is spilled.
+  void prefetch_column(RowRange rows, const ManifestColumn& column) const;
+
+  // Bins and caches a column whose `values`, one for each of `rows`, are already in memory.
+  void insert_column(RowRange rows, const ManifestColumn& column, NumericBatch values) const;
+
+ private:
+  [[nodiscard]] CacheKey get_column_key(RowRange rows, const ManifestColumn& column) const;
+  [[nodiscard]] bool is_generated(const ManifestColumn& column) const;
+  [[nodiscard]] Buffer read_row_bins(RowRange rows, const ManifestColumn& column) const;
+  [[nodiscard]] Buffer pack_row_bins(const OrderedShard& shard, const ManifestColumn& column,
+                                     const Buffer& row_bins) const;
+  [[nodiscard]] Buffer compute_packed_bins(const OrderedShard& shard, const ManifestColumn& column) const;
+  [[nodiscard]] SpillPolicy get_spill_policy(const ManifestColumn& column) const;
+
+  const JobContext& context_;
+  JobCache& cache_;
+  std::string class_digest_;
+  bool can_regenerate_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "histogram/row_partition.h"
+#include "steps/shard/bin_source.h"
+
+namespace exactsplit {
+
+inline constexpr uint32_t kRootNodeId = 1;
+
+// The split of one node, in bins.
+struct NodeSplit {
+  uint32_t node_id = kRootNodeId;
+  const ManifestColumn* column = nullptr;
+  BinSplit bins;
+};
+
+// Counts the rows of tree nodes in shards. The partition of a shard's rows is cached for the job and advanced by one
+// level at a time. For a shard that is new or was evicted, it is recomputed from the splits. A job has one NodeCounter.
+class NodeCounter {
+ public:
+  // The arguments must outlive the counter.
+  NodeCounter(JobCache& cache, const BinSource& bin_source) : cache_(cache), bin_source_(bin_source) {}
+
+  // Appends the splits of the tree's next level, whose columns must outlive the counter. Not thread-safe.
+  void add_level(std::span<const NodeSplit> splits);
+
+  // Returns one length-prefixed encoded histogram for each of `columns` and, within it, each of `node_ids`. These are
+  // either distinct leaves of the current tree or the root alone. Throws as Dataset's reads do. Thread-safe.
+  [[nodiscard]] Bytes count_nodes(RowRange rows, ColumnSpan columns, std::span<const uint32_t> node_ids) const;
+
+ private:
+  struct NodeRows;
+  // The splits of one level that use the same column.
+  using ColumnSplits = std::vector<NodeSplit>;
+
+  void apply_splits(const OrderedShard& shard, const ColumnSplits& splits, RowPartition& partition) const;
+  [[nodiscard]] std::shared_ptr<const RowPartition> get_partition(const OrderedShard& shard) const;
+  [[nodiscard]] std::shared_ptr<const NodeRows> get_node_rows(const OrderedShard& shard,
+                                                              std::span<const uint32_t> node_ids) const;
+
+  JobCache& cache_;
+  const BinSource& bin_source_;
+  std::vector<std::vector<ColumnSplits>> levels_;
+};
+
+}  // namespace exactsplit

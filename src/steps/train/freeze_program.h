@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "steps/freeze/freezer.h"
+#include "steps/job_context.h"
+#include "steps/shard/bin_source.h"
+#include "steps/staged_program.h"
+#include "steps/validation/validation_step.h"
+
+namespace exactsplit {
+
+// Validates the input, and freezes a manifest unless the job cites one. Its result is the digest of the stored
+// manifest and a newline. The train program continues from here.
+class FreezeProgram : public StagedProgram {
+ public:
+  // `progress_end` is the fraction of the job that these stages take.
+  FreezeProgram(JobContext context, OverflowPolicy overflow_policy, double progress_end);
+
+  JobOutput build_output() override;
+
+ protected:
+  [[nodiscard]] const JobContext& get_context() const { return context_; }
+  [[nodiscard]] const BinSource& get_bin_source() const { return bin_source_; }
+  // These two are available to later stages.
+  [[nodiscard]] const RowTotals& get_totals() const { return totals_; }
+  [[nodiscard]] const Manifest& get_manifest() const { return *manifest_; }
+
+ private:
+  std::unique_ptr<Step> create_freeze_step(double progress_end);
+
+  JobContext context_;
+  BinSource bin_source_;
+  RowTotals totals_;
+  std::optional<Freezer> freezer_;
+  std::shared_ptr<const Manifest> manifest_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,124 @@
+#include "steps/train/tree_builder.h"
+
+#include <algorithm>
+
+#include "model/job.h"
+#include "search/balance.h"
+#include "search/criteria.h"
+#include "search/split_searcher.h"
+#include "search/treatment_assignment.h"
+
+namespace exactsplit {
+namespace {
+
+// Retaining and subtracting cost time for each cell, and save time for each row. With more cells for each row than
+// this, counting both children is faster (journal/sibling_subtraction.md).
+constexpr uint64_t kMaxRetainedCellsPerRow = 4;
+// The histograms of one level may displace cached bins from this fraction of the cache.
+constexpr uint64_t kRetainedCacheDivisor = 4;
+
+PolicySplit convert_to_policy_split(const ManifestColumn& column, const Split& split) {
+  PolicySplit result{.feature = column.name, .missing_goes_left = split.missing_goes_left};
+  if (column.kind == ColumnKind::kCategorical) {
+    result.category = column.categories.at(split.bin);
+  } else {
+    result.threshold =
+        split.bin < column.edges.size() ? column.edges[split.bin] : std::numeric_limits<double>::infinity();
+  }
+  return result;
+}
+
+}  // namespace
+
+TreeBuilder::TreeBuilder(const JobContext& context, const Manifest& manifest, NodeCounter& counter,
+                         const ShardFingerprints& fingerprints, const ClassCounts& root_counts)
+    : context_(context),
+      settings_(context.job->settings),
+      counter_(counter),
+      fingerprints_(fingerprints),
+      nodes_{{.id = kRootNodeId, .counts = root_counts, .treatment = find_best_treatment(settings_, root_counts)}} {
+  uint64_t cell_count = 0;
+  for (const std::string& name : settings_.features) {
+    features_.push_back(manifest.find_column(name));
+    cell_count += features_.back()->get_bin_count() * settings_.get_class_count();
+  }
+  if (!features_.empty()) min_retained_rows_ = cell_count / features_.size() / kMaxRetainedCellsPerRow;
+}
+
+std::unique_ptr<Step> TreeBuilder::create_step(ProgressRange progress) {
+  if (!settings_.tree || depth_ == settings_.tree->max_depth) return nullptr;
+  std::vector<SiblingSet> sibling_sets = list_sibling_sets();
+  if (sibling_sets.empty()) return nullptr;
+  retained_ = std::make_unique<ParentHistograms>(*context_.cache, context_.cluster.cache_bytes / kRetainedCacheDivisor);
+  return create_level_step(
+      {context_, counter_, fingerprints_, features_, depth_, std::move(sibling_sets), parents_.get(), *retained_},
+      progress);
+}
+
+void TreeBuilder::apply_decision(const ResultEntries& decision) {
+  parents_ = std::move(retained_);
+  level_begin_ = nodes_.size();
+  ++depth_;
+  std::vector<NodeSplit> splits;
+  splits.reserve(decision.size());
+  for (const auto& [node_id, entry] : decision) splits.push_back(split_node(node_id, decode_split(entry)));
+  counter_.add_level(splits);
+}
+
+std::vector<PolicyNode> TreeBuilder::build_policy_nodes() const {
+  std::vector<PolicyNode> nodes = nodes_;
+  for (PolicyNode& node : nodes) {
+    if (!node.split) continue;
+    node.split->gain =
+        round_to_double(compute_gain(settings_, get_node(2 * node.id).counts, get_node(2 * node.id + 1).counts));
+  }
+  return nodes;
+}
+
+bool TreeBuilder::is_retained(const PolicyNode& node) const {
+  const bool has_searched_children = 2 * node.id < (uint32_t{1} << settings_.tree->max_depth);
+  return has_searched_children && count_rows(node.counts) >= min_retained_rows_;
+}
+
+size_t TreeBuilder::find_node_index(uint64_t node_id) const {
+  const auto node = std::ranges::lower_bound(nodes_, node_id, {}, &PolicyNode::id);
+  if (node == nodes_.end() || node->id != node_id) throw_internal("cannot find node_id={} in the tree", node_id);
+  return node - nodes_.begin();
+}
+
+LevelNode TreeBuilder::describe_node(const PolicyNode& node) const {
+  return {&node, count_rows(node.counts), can_split_node(settings_, node.counts), is_retained(node)};
+}
+
+std::vector<SiblingSet> TreeBuilder::list_sibling_sets() const {
+  std::vector<SiblingSet> sibling_sets;
+  for (size_t index = level_begin_; index < nodes_.size(); index += 2) {
+    SiblingSet siblings{.first = describe_node(nodes_[index])};
+    if (depth_ > 0) {
+      LevelNode larger = describe_node(nodes_[index + 1]);
+      if (larger.row_count < siblings.first.row_count) std::swap(larger, siblings.first);
+      if (larger.is_searched) siblings.second = larger;
+      siblings.is_parent_retained = is_retained(get_node(nodes_[index].id / 2));
+    }
+    if (siblings.first.is_searched || siblings.second) sibling_sets.push_back(siblings);
+  }
+  return sibling_sets;
+}
+
+NodeSplit TreeBuilder::split_node(uint32_t node_id, Split split) {
+  const ManifestColumn& column = *features_.at(split.feature_index);
+  PolicyNode& node = nodes_[find_node_index(node_id)];
+  check_balance(settings_, column.name, node_id, node.counts, split.left_counts);
+  node.split = convert_to_policy_split(column, split);
+
+  const uint32_t left_treatment = assign_treatment(settings_, split.left_counts, node.treatment);
+  const uint32_t right_treatment = assign_treatment(settings_, split.right_counts, node.treatment);
+  nodes_.push_back({.id = 2 * node_id, .counts = std::move(split.left_counts), .treatment = left_treatment});
+  nodes_.push_back({.id = 2 * node_id + 1, .counts = std::move(split.right_counts), .treatment = right_treatment});
+
+  const auto last_bin = static_cast<uint16_t>(split.bin);
+  const uint16_t first_bin = column.kind == ColumnKind::kCategorical ? last_bin : 0;
+  return {node_id, &column, {first_bin, last_bin, split.missing_goes_left}};
+}
+
+}  // namespace exactsplit
