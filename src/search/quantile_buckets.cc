@@ -195,10 +195,9 @@ ValueBuckets<Value>::ValueBuckets(std::span<const Value> values, size_t max_buck
 
 template <typename Value>
 size_t ValueBuckets<Value>::find_bucket(uint64_t key) const {
-  constexpr double kInfinity = std::numeric_limits<double>::infinity();
-  const double bound = convert_from_key(std::clamp(key, convert_to_key(-kInfinity), convert_to_key(kInfinity)));
-  const auto nearest = static_cast<Value>(bound);
-  const Prefix prefix = (convert_to_signed_bits(nearest) - (nearest > bound ? 1 : 0)) >> map_.shift;
+  const auto bound = round_key_down<Value>(key);
+  if (std::isnan(bound)) return 0;
+  const Prefix prefix = convert_to_signed_bits(bound) >> map_.shift;
   const auto& range = prefix < 0 ? map_.negative : map_.positive;
   return std::clamp(prefix, range.first, range.last) - range.first + (prefix < 0 ? 0 : map_.negative.size());
 }

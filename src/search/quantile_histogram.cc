@@ -2,51 +2,60 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
+#include <functional>
+#include <numeric>
 
 #include "search/quantile_kernels.h"
 
-// Encoding: the bucket count as a varint. If it is not 0, a format byte and one token for each bucket follow.
+// Encoding: the bucket count as a varint. If it is not 0, a format byte and blocks of up to kBlockSize buckets follow.
 // The format byte holds the unit shift, plus kExactFlag if the histogram's shift is 0 instead of the unit shift.
-// A bucket's distance is the number of units from the previous bucket, or from one unit before the interval.
-//   1 to 127:    the distance is 1, and the token is the count.
-//   128 to 255:  the count is 1. The low 6 bits begin the distance. With kContinuationFlag, a varint holds the rest.
-//   0:           the distance and the count follow as varints.
+// A block is two packed arrays: the number of empty units before each bucket, and each bucket's count minus 1.
+// A packed array is one byte with the bit width, and the elements at that width.
 namespace exactsplit {
 namespace {
 
 using Bucket = KeyHistogram::Bucket;
 
 constexpr uint8_t kExactFlag = 0x80;
-constexpr uint8_t kSingleKeyFlag = 0x80;
-constexpr int kInlineDistanceBits = 6;
-constexpr uint8_t kContinuationFlag = 1 << kInlineDistanceBits;
+constexpr size_t kBlockSize = 64;
+// Wider elements are stored with 64 bits, so that each element lies within 8 bytes.
+constexpr int kMaxUnalignedWidth = 56;
 
-struct Token {
-  uint64_t distance;
-  uint64_t count;
-};
+using Block = std::array<uint64_t, kBlockSize>;
+using PackedBlock = std::array<char, 1 + sizeof(Block) + sizeof(uint64_t)>;
 
-void write_token(Token token, ByteWriter& writer) {
-  if (token.distance == 1 && token.count < kSingleKeyFlag) {
-    writer.write_fixed<uint8_t>(token.count);
-  } else if (token.count != 1) {
-    writer.write_fixed<uint8_t>(0);
-    writer.write_varint(token.distance);
-    writer.write_varint(token.count);
-  } else if (token.distance < kContinuationFlag) {
-    writer.write_fixed<uint8_t>(kSingleKeyFlag | token.distance);
-  } else {
-    writer.write_fixed<uint8_t>(kSingleKeyFlag | kContinuationFlag | token.distance);
-    writer.write_varint(token.distance >> kInlineDistanceBits);
+void write_packed_array(std::span<const uint64_t> elements, ByteWriter& writer) {
+  int width = std::bit_width(std::reduce(elements.begin(), elements.end(), uint64_t{0}, std::bit_or{}));
+  if (width > kMaxUnalignedWidth) width = 64;
+  PackedBlock bytes;
+  bytes[0] = static_cast<char>(width);
+  size_t bit_count = 8;
+  uint64_t word = 0;
+  for (const uint64_t element : elements.first(width == 0 ? 0 : elements.size())) {
+    word |= element << bit_count % 8;
+    std::memcpy(&bytes[bit_count / 8], &word, sizeof(word));
+    word = width == 64 ? 0 : word >> (bit_count % 8 + width) / 8 * 8;
+    bit_count += width;
   }
+  writer.write_raw({bytes.data(), (bit_count + 7) / 8});
 }
 
-Token read_token(ByteReader& reader) {
-  const auto byte = reader.read_fixed<uint8_t>();
-  if (byte == 0) return {reader.read_varint(), reader.read_varint()};
-  if (byte < kSingleKeyFlag) return {1, byte};
-  const uint64_t high_bits = (byte & kContinuationFlag) != 0 ? reader.read_varint() << kInlineDistanceBits : 0;
-  return {high_bits | (byte % kContinuationFlag), 1};
+void read_packed_array(ByteReader& reader, std::span<uint64_t> elements) {
+  const size_t width = reader.read_fixed<uint8_t>();
+  if (width > 64) throw_internal("cannot decode key histogram: bit_width={}, expected at most 64", width);
+  if (width == 0) {
+    std::ranges::fill(elements, 0);
+    return;
+  }
+  PackedBlock bytes;
+  const size_t size = reader.read_raw((elements.size() * width + 7) / 8).copy(bytes.data(), sizeof(Block));
+  std::memset(&bytes[size], 0, sizeof(uint64_t));
+  for (size_t index = 0; index < elements.size(); ++index) {
+    uint64_t word = 0;
+    std::memcpy(&word, &bytes[index * width / 8], sizeof(word));
+    elements[index] = (word >> index * width % 8) & (~uint64_t{0} >> (64 - width));
+  }
 }
 
 // Returns the smallest shift that leaves at most `max_bucket_count` distinct keys among the ascending get_key(i).
@@ -150,7 +159,7 @@ void KeyHistogram::assign_sum(const KeyHistogram& left, const KeyHistogram& righ
 
 void KeyHistogram::assign_encoded(KeyInterval interval, ByteReader& reader) {
   const uint64_t bucket_count = reader.read_varint();
-  const size_t max_count = std::min(max_bucket_count_, reader.get_remaining().size());
+  const size_t max_count = std::min(max_bucket_count_, reader.get_remaining().size() / 2 * kBlockSize);
   if (bucket_count > max_count) {
     throw_internal("cannot decode key histogram: bucket_count={}, expected at most {}", bucket_count, max_count);
   }
@@ -168,15 +177,21 @@ void KeyHistogram::assign_encoded(KeyInterval interval, ByteReader& reader) {
       ((std::min(interval.get_last_key(), kInvalidKey - 1) - interval.first_key) >> unit_shift) + 1;
   uint64_t position = 0;
   uint64_t cumulative_count = 0;
-  for (Bucket& bucket : buckets) {
-    const Token token = read_token(reader);
-    if (token.distance - 1 >= unit_count - position) {
-      throw_internal("cannot decode key histogram: distance={}, expected 1 to {}", uint64_t{token.distance},
-                     unit_count - position);
+  Block gaps;
+  Block counts;
+  for (size_t begin = 0; begin < buckets.size(); begin += kBlockSize) {
+    const size_t block_size = std::min(kBlockSize, buckets.size() - begin);
+    read_packed_array(reader, {gaps.data(), block_size});
+    read_packed_array(reader, {counts.data(), block_size});
+    for (size_t index = 0; index < block_size; ++index, ++position) {
+      if (gaps[index] >= unit_count - position) {
+        throw_internal("cannot decode key histogram: gap={}, expected less than {}", gaps[index],
+                       unit_count - position);
+      }
+      position += gaps[index];
+      cumulative_count += counts[index] + 1;
+      buckets[begin + index] = {interval.first_key + (position << unit_shift), cumulative_count};
     }
-    position += token.distance;
-    cumulative_count += token.count;
-    bucket = {interval.first_key + ((position - 1) << unit_shift), cumulative_count};
   }
 }
 
@@ -190,13 +205,19 @@ void KeyHistogram::encode_buckets(KeyInterval interval, ByteWriter& writer) cons
     unit_shift = std::countr_zero(used_bits);
   }
   writer.write_fixed<uint8_t>(unit_shift | (shift_ == 0 ? kExactFlag : 0));
-  uint64_t previous_position = 0;
-  uint64_t previous_count = 0;
-  for (const Bucket& bucket : get_buckets()) {
-    const uint64_t position = ((bucket.first_key - interval.first_key) >> unit_shift) + 1;
-    write_token({position - previous_position, bucket.cumulative_count - previous_count}, writer);
-    previous_position = position;
-    previous_count = bucket.cumulative_count;
+  Bucket previous{interval.first_key - (uint64_t{1} << unit_shift), 0};
+  Block gaps;
+  Block counts;
+  for (size_t begin = 0; begin < bucket_count_; begin += kBlockSize) {
+    const size_t block_size = std::min(kBlockSize, bucket_count_ - begin);
+    for (size_t index = 0; index < block_size; ++index) {
+      const Bucket bucket = storage_[begin + index];
+      gaps[index] = (bucket.first_key - previous.first_key - 1) >> unit_shift;
+      counts[index] = bucket.cumulative_count - previous.cumulative_count - 1;
+      previous = bucket;
+    }
+    write_packed_array({gaps.data(), block_size}, writer);
+    write_packed_array({counts.data(), block_size}, writer);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "search/quantile_kernels.h"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 
 #include "search/quantile_keys.h"
@@ -65,6 +67,32 @@ void append_run_ends(std::span<const Value> values, int shift, std::vector<uint3
   if (!values.empty()) run_ends.push_back(values.size());
 }
 
+// One sequential scan costs less than the cache misses of a binary search for each key.
+template <typename Value>
+void scan_for_keys(std::span<const Value> values, std::span<const uint64_t> keys, uint32_t* counts) {
+  constexpr size_t kPrefetchDistance = 1024;
+  constexpr size_t kCacheLineValues = 64 / sizeof(Value);
+  const hn::CappedTag<Value, kCacheLineValues> tag;
+  size_t begin = 0;
+  for (const uint64_t key : keys) {
+    const auto bound = round_key_down<Value>(key);
+    for (; begin + kBlockSize <= values.size() && values[begin + kBlockSize - 1] <= bound; begin += kBlockSize) {
+      if (begin + kPrefetchDistance + kBlockSize > values.size()) continue;
+      for (size_t index = 0; index < kBlockSize; index += kCacheLineValues)
+        hwy::Prefetch(&values[begin + kPrefetchDistance + index]);
+    }
+    size_t count = begin;
+    if (begin + kBlockSize <= values.size()) {
+      for (size_t index = 0; index < kBlockSize; index += hn::Lanes(tag)) {
+        count += hn::CountTrue(tag, hn::Le(hn::LoadU(tag, &values[begin + index]), hn::Set(tag, bound)));
+      }
+    } else {
+      while (count < values.size() && values[count] <= bound) ++count;
+    }
+    *counts++ = count;
+  }
+}
+
 }  // namespace
 }  // namespace exactsplit::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -78,25 +106,10 @@ void find_run_ends(std::span<const Value> sorted_values, int shift, std::vector<
   HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(append_run_ends<Value>)(sorted_values, shift, run_ends);
 }
 
-// The binary searches of a batch advance together, so that their cache misses overlap.
 template <typename Value>
 std::vector<uint32_t> count_values_up_to(std::span<const Value> sorted_values, std::span<const uint64_t> keys) {
-  constexpr size_t kBatchSize = 128;
   std::vector<uint32_t> counts(keys.size());
-  auto batch_values = sorted_values.first(0);
-  for (size_t begin = 0; begin < keys.size(); begin += kBatchSize) {
-    const size_t end = std::min(keys.size(), begin + kBatchSize);
-    batch_values = {batch_values.end(), std::ranges::upper_bound(batch_values.end(), sorted_values.end(), keys[end - 1],
-                                                                 {}, convert_to_key)};
-    std::fill_n(&counts[begin], end - begin, batch_values.data() - sorted_values.data());
-    for (size_t candidate_count = batch_values.size() + 1; candidate_count > 1;) {
-      const auto step = static_cast<uint32_t>(candidate_count / 2);
-      for (size_t index = begin; index < end; ++index) {
-        counts[index] += step * uint32_t{convert_to_key(sorted_values[counts[index] + step - 1]) <= keys[index]};
-      }
-      candidate_count -= step;
-    }
-  }
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(scan_for_keys<Value>)(sorted_values, keys, counts.data());
   return counts;
 }
 

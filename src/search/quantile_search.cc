@@ -17,7 +17,9 @@ namespace {
 constexpr uint64_t kMaxValueCount = uint64_t{1} << 47;
 constexpr size_t kUnlimitedBucketCount = size_t{1} << 32;
 constexpr size_t kMinBucketsPerRound = 4096;
-constexpr size_t kBucketsPerBin = 32;
+constexpr size_t kMaxBucketsPerRound = size_t{1} << 21;
+constexpr size_t kSecondRoundBucketsPerBin = 16;
+constexpr size_t kLaterRoundBucketsPerBin = 256;
 
 // Sums partials one interval at a time, so its memory does not grow with the number of intervals.
 class PartialMerger {
@@ -163,6 +165,7 @@ template Bytes QuantileSearch::compute_single_round_decision(std::span<const dou
 void QuantileSearch::apply_decision(ByteView decision) {
   intervals_ =
       decision.empty() && is_first_round() ? std::vector<KeyInterval>() : decode_subintervals(intervals_, decision);
+  ++round_index_;
   const auto previous_count = std::ssize(found_values_);
   for (const KeyInterval& interval : intervals_) {
     if (interval.bit_count == 0) found_values_.push_back(convert_from_key(interval.first_key));
@@ -184,8 +187,10 @@ std::vector<double> QuantileSearch::take_edges() {
 
 size_t QuantileSearch::get_max_bucket_count() const {
   if (is_first_round()) return first_bucket_count_;
-  // The intervals share a constant number of buckets, so the last few finish in one round.
-  return std::max(kBucketsPerBin, std::max(kBucketsPerBin * max_bins_, kMinBucketsPerRound) / intervals_.size());
+  // After the second round a shard has few values in an interval, so a high limit costs little and saves rounds. The
+  // intervals share the buckets, so the last few finish in one round.
+  const size_t bucket_count = (round_index_ == 1 ? kSecondRoundBucketsPerBin : kLaterRoundBucketsPerBin) * max_bins_;
+  return std::max<size_t>(2, std::clamp(bucket_count, kMinBucketsPerRound, kMaxBucketsPerRound) / intervals_.size());
 }
 
 }  // namespace exactsplit

@@ -47,7 +47,8 @@ class QuantileSearch {
   [[nodiscard]] uint64_t estimate_partial_bytes(uint64_t row_count) const;
 
   [[nodiscard]] std::span<const KeyInterval> get_intervals() const { return intervals_; }
-  [[nodiscard]] bool is_first_round() const { return !is_finished() && intervals_.front().bit_count == 64; }
+  [[nodiscard]] bool is_first_round() const { return round_index_ == 0; }
+  [[nodiscard]] int get_round_index() const { return round_index_; }
   [[nodiscard]] bool is_finished() const { return intervals_.empty(); }
 
   // Returns the ascending edges of a finished search. Call it once.
@@ -61,6 +62,7 @@ class QuantileSearch {
 
   uint32_t max_bins_;
   size_t first_bucket_count_;
+  int round_index_ = 0;
   std::vector<KeyInterval> intervals_{KeyInterval{}};
   std::vector<double> found_values_;  // Ascending. The largest value of the column is a target, but not an edge.
 };

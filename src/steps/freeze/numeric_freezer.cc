@@ -41,7 +41,8 @@ class NumericFreezer : public ColumnFreezer {
         search_(create_search(context)) {}
 
   [[nodiscard]] uint64_t estimate_partial_bytes(uint64_t row_count) const override {
-    return search_.estimate_partial_bytes(row_count);
+    const bool expects_decision = is_single_round_ && context_.cluster.worker_count == 1;
+    return search_.estimate_partial_bytes(expects_decision ? context_.job->max_bins : row_count);
   }
 
   [[nodiscard]] Bytes compute_partial(RowRange shard) const override {
@@ -61,7 +62,6 @@ class NumericFreezer : public ColumnFreezer {
 
   std::optional<ManifestColumn> apply_decision(ByteView decision) override {
     search_.apply_decision(decision);
-    ++round_index_;
     if (!search_.is_finished()) return std::nullopt;
     context_.cache->erase_entries_with_prefix({make_key_prefix(), CacheScope::kJob});
     return create_numeric_column(column_name_, search_.take_edges());
@@ -106,7 +106,7 @@ class NumericFreezer : public ColumnFreezer {
   }
 
   [[nodiscard]] Bytes compute_later_partial(RowRange shard) const {
-    for (int round_index = round_index_; round_index > 0; --round_index) {
+    for (int round_index = search_.get_round_index(); round_index > 0; --round_index) {
       const SharedBuffer values = context_.cache->find_buffer(make_cache_key("candidates", shard, round_index));
       const SharedBuffer omitted =
           values ? context_.cache->find_buffer(make_cache_key("omitted", shard, round_index)) : nullptr;
@@ -126,8 +126,9 @@ class NumericFreezer : public ColumnFreezer {
       const auto candidates = select_candidates(values, search_.get_intervals(), scratch, omitted_counts);
       Buffer omitted = cache.allocate_buffer(candidates.omitted_counts.size_bytes());
       std::ranges::copy(omitted_counts, omitted.get_span<OmittedCount>().begin());
-      cache.insert_buffer(make_cache_key("omitted", shard, round_index_), std::move(omitted), SpillPolicy::kAllowed);
-      cache.insert_buffer(make_cache_key("candidates", shard, round_index_),
+      cache.insert_buffer(make_cache_key("omitted", shard, search_.get_round_index()), std::move(omitted),
+                          SpillPolicy::kAllowed);
+      cache.insert_buffer(make_cache_key("candidates", shard, search_.get_round_index()),
                           copy_values(cache, candidates.sorted_values), SpillPolicy::kAllowed);
       return search_.compute_partial(candidates);
     });
@@ -157,7 +158,6 @@ class NumericFreezer : public ColumnFreezer {
   const FrozenColumnCallback& on_frozen_column_;
   const bool is_single_round_;
   QuantileSearch search_;
-  int round_index_ = 0;
 };
 
 }  // namespace

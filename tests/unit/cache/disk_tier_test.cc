@@ -1,5 +1,4 @@
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include <fstream>
 #include <thread>
@@ -7,6 +6,7 @@
 
 #include "cache/cache.h"
 #include "unit/cache/cache_fixture.h"
+#include "unit/temporary_directory.h"
 
 namespace exactsplit {
 namespace {
@@ -15,8 +15,6 @@ namespace fs = std::filesystem;
 
 class DiskTierTest : public testing::Test {
  protected:
-  void TearDown() override { fs::remove_all(directory_); }
-
   // Returns a path that opens the unlinked spill file.
   [[nodiscard]] fs::path find_spill_file() const {
     for (const auto& descriptor : fs::directory_iterator("/proc/self/fd")) {
@@ -32,7 +30,8 @@ class DiskTierTest : public testing::Test {
     while (!buffer.expired()) std::this_thread::yield();
   }
 
-  const fs::path directory_ = fs::canonical(testing::TempDir()) / ("disk_tier_test_" + std::to_string(getpid()));
+  TemporaryDirectory parent_directory_;
+  const fs::path directory_ = fs::canonical(parent_directory_.get_path()) / "cache";
   Cache cache_{{.memory_bytes = 4 * kSlotBytes, .disk_bytes = 20 * kSlotBytes, .directory = directory_}};
 };
 

@@ -191,9 +191,11 @@ TEST(QuantileSearchTest, BoundsRoundsAndBytesForLargeColumn) {
   constexpr uint32_t kMaxBins = 1024;
   const SearchTrace trace =
       run_search(draw_values("float32", 2'000'000), 2, QuantileSearch::create_multi_round(kMaxBins, 1'000'000));
-  EXPECT_LE(trace.decisions.size(), 4);
+  EXPECT_LE(trace.decisions.size(), 3);
   EXPECT_LT(trace.merged_partial_bytes, 200 * kMaxBins);
-  for (const Bytes& decision : trace.decisions) EXPECT_LT(decision.size(), 2 * kMaxBins);
+  size_t decision_bytes = 0;
+  for (const Bytes& decision : trace.decisions) decision_bytes += decision.size();
+  EXPECT_LT(decision_bytes, 2 * kMaxBins * trace.decisions.size());
 }
 
 TEST(QuantileSearchTest, RejectsTruncatedPartialsAndDecisions) {
