@@ -53,7 +53,8 @@ class TileSearch {
   }
 
   TileResult build_result() {
-    TileResult result{.retained_state = input_.retained.try_insert(retained_keys_, get_retained_bytes())};
+    TileResult result{.retained_state = input_.retained != nullptr &&
+                                        input_.retained->try_insert(retained_keys_, get_retained_bytes())};
     for (auto& [node_id, searcher] : searchers_) {
       if (const std::optional<Split> winner = searcher.find_winner()) result.entries[node_id] = encode_split(*winner);
     }

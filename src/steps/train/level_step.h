@@ -36,7 +36,7 @@ struct LevelInput {
   uint32_t depth = 0;
   std::vector<SiblingSet> sibling_sets;       // At least one.
   const ParentHistograms* parents = nullptr;  // What the previous level retained. Null at the root.
-  ParentHistograms& retained;
+  ParentHistograms* retained = nullptr;       // Null if no node of this level is retained.
 };
 
 // Returns the step that searches the nodes of one tree level. Its decision maps the id of each node that is split to

@@ -49,9 +49,12 @@ std::unique_ptr<Step> TreeBuilder::create_step(ProgressRange progress) {
   if (!settings_.tree || depth_ == settings_.tree->max_depth) return nullptr;
   std::vector<SiblingSet> sibling_sets = list_sibling_sets();
   if (sibling_sets.empty()) return nullptr;
-  retained_ = std::make_unique<ParentHistograms>(*context_.cache, context_.cluster.cache_bytes / kRetainedCacheDivisor);
+  if (std::ranges::any_of(std::span(nodes_).subspan(level_begin_), std::bind_front(&TreeBuilder::is_retained, this))) {
+    retained_ =
+        std::make_unique<ParentHistograms>(*context_.cache, context_.cluster.cache_bytes / kRetainedCacheDivisor);
+  }
   return create_level_step(
-      {context_, counter_, fingerprints_, features_, depth_, std::move(sibling_sets), parents_.get(), *retained_},
+      {context_, counter_, fingerprints_, features_, depth_, std::move(sibling_sets), parents_.get(), retained_.get()},
       progress);
 }
 
