@@ -200,4 +200,31 @@ BinLookupTable build_bin_lookup_table(std::span<const double> edges) {
   return table;
 }
 
+template <typename Value>
+void search_edges(const BinLookupTable& table, std::span<const int32_t> indices, const Value* values, uint16_t* bins) {
+  // The binary searches of a group advance together and without branches, so that their loads overlap.
+  constexpr size_t kGroupSize = 8;
+  const std::span<const double> edges = table.edges;
+  const size_t window_size = std::min<size_t>(table.max_cell_threshold_count, edges.size());
+  for (size_t first = 0; first < indices.size(); first += kGroupSize) {
+    const auto get_index = [&](size_t member) { return indices[std::min(first + member, indices.size() - 1)]; };
+    std::array<double, kGroupSize> group_values;
+    std::array<size_t, kGroupSize> group_bins;
+    for (size_t member = 0; member < kGroupSize; ++member) {
+      group_values[member] = values[get_index(member)];
+      group_bins[member] = std::min<size_t>(bins[get_index(member)], edges.size() - window_size);
+    }
+    for (size_t candidate_count = window_size + 1; candidate_count > 1; candidate_count -= candidate_count / 2) {
+      const size_t step = candidate_count / 2;
+      for (size_t member = 0; member < kGroupSize; ++member) {
+        group_bins[member] += step & -static_cast<size_t>(edges[group_bins[member] + step - 1] < group_values[member]);
+      }
+    }
+    for (size_t member = 0; member < kGroupSize; ++member) bins[get_index(member)] = group_bins[member];
+  }
+}
+
+template void search_edges(const BinLookupTable&, std::span<const int32_t>, const float*, uint16_t*);
+template void search_edges(const BinLookupTable&, std::span<const int32_t>, const double*, uint16_t*);
+
 }  // namespace exactsplit

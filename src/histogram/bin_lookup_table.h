@@ -44,4 +44,9 @@ struct BinLookupTable {
 // `edges` are as NumericBinner requires.
 BinLookupTable build_bin_lookup_table(std::span<const double> edges);
 
+// For each of `indices`, raises bins[index] to the bin of values[index], which exceeds it by at most
+// max_cell_threshold_count. Value is float or double.
+template <typename Value>
+void search_edges(const BinLookupTable& table, std::span<const int32_t> indices, const Value* values, uint16_t* bins);
+
 }  // namespace exactsplit

@@ -9,7 +9,7 @@
 
 // Both functions append one encoded histogram (histogram_encoding.h) for each node of `lists`, in the order of its
 // node_ids. Time and bytes follow the number of listed positions, not the size of the histograms. They are thread-safe,
-// and keep up to 6 bytes of thread-local scratch memory for each listed position.
+// and keep thread-local scratch memory of up to 3 MB plus about 4 bytes for each listed position.
 namespace exactsplit {
 
 // Counts the listed positions of `column`. A node that holds all positions (the root) is read sequentially.

@@ -35,16 +35,15 @@ HWY_INLINE hn::Vec<Tag> multiply_bins([[maybe_unused]] Tag tag, hn::Vec<Tag> bin
 // Adds the first kColumnCount `columns` to the `row_sums` of `positions`, which lie in one batch.
 template <size_t kColumnCount>
 void add_column_group(const FingerprintColumn* columns, Range positions, uint64_t* HWY_RESTRICT row_sums) {
-  constexpr size_t kCacheLineSize = 64;
+  constexpr size_t kPrefetchInterval = 32;  // At most one cache line of bins.
+  std::array<Prefetcher, kColumnCount> prefetchers;
   HWY_ALIGN std::array<std::array<uint16_t, kBatchSize>, kColumnCount> buffers;
   std::array<const uint16_t*, kColumnCount> bins;
   std::array<uint64_t, kColumnCount> keys;
   uint64_t key_sum = 0;
   for (size_t column = 0; column < kColumnCount; ++column) {
     const Chunk chunk = read_chunk(columns[column].bins, positions, buffers[column]);
-    for (size_t offset = 0; offset < kBatchSize / kUnrollFactor * chunk.prefetcher.step; offset += kCacheLineSize) {
-      hwy::Prefetch(chunk.prefetcher.address + offset);
-    }
+    prefetchers[column] = chunk.prefetcher;
     bins[column] = chunk.bins.data();
     keys[column] = columns[column].key;
     key_sum += keys[column];
@@ -53,6 +52,10 @@ void add_column_group(const FingerprintColumn* columns, Range positions, uint64_
   const hn::Rebind<uint16_t, decltype(tag)> bin_tag;
   size_t index = 0;
   for (; index + hn::Lanes(tag) <= positions.size(); index += hn::Lanes(tag)) {
+    hwy::Prefetch(row_sums + index + kBatchSize);
+    if (index % kPrefetchInterval == 0) {
+      for (const auto& [address, step] : prefetchers) hwy::Prefetch(address + index / kUnrollFactor * step);
+    }
     auto sums = hn::Add(hn::LoadU(tag, row_sums + index), hn::Set(tag, key_sum));
     for (size_t column = 0; column < kColumnCount; ++column) {
       sums =

@@ -167,15 +167,23 @@ void search_pivots(const BinLookupTable& HWY_RESTRICT table, const Keys& inputs,
   }
 }
 
-// The clamped key and the cell of each input of a batch.
+// The clamped key and the cell entry of each input of a batch.
 struct CellBatch {
   HWY_ALIGN std::array<int32_t, kBatchSize> keys;
   HWY_ALIGN std::array<int32_t, kBatchSize> cells;
 };
 
+// Replaces cell indices by their entries. Scalar loads are faster than gather instructions (journal/binning.md).
+template <size_t kCount>
+HWY_INLINE void load_cells(const uint32_t* table_cells, int32_t* cells) {
+  HWY_UNROLL(64)
+  for (size_t index = 0; index < kCount; ++index) cells[index] = table_cells[cells[index]];
+}
+
 template <typename Keys>
-HWY_NOINLINE void locate_cells(const BinLookupTable& HWY_RESTRICT table, const Keys& HWY_RESTRICT inputs, size_t count,
-                               CellBatch& HWY_RESTRICT batch) {
+HWY_NOINLINE void look_up_cells(const BinLookupTable& HWY_RESTRICT table, const Keys& HWY_RESTRICT inputs, size_t count,
+                                CellBatch& HWY_RESTRICT batch) {
+  const uint32_t* table_cells = table.cells.data();
   const KeyVector min_key = hn::Set(kKeyTag, table.min_key);
   const KeyVector max_key = hn::Set(kKeyTag, table.max_key);
   for (size_t first = 0; first < count; first += kGroupSize * kLaneCount) {
@@ -193,20 +201,19 @@ HWY_NOINLINE void locate_cells(const BinLookupTable& HWY_RESTRICT table, const K
       hn::Store(hn::IfThenElseZero(has_value[vector], keys[vector]), kKeyTag, &batch.keys[index]);
       hn::Store(hn::IfThenElseZero(has_value[vector], cells), kKeyTag, &batch.cells[index]);
     }
+    // The scalar loads of an earlier group overlap with the vector search of this one.
+    if (first >= kMaxGroupValueCount)
+      load_cells<kGroupSize * kLaneCount>(table_cells, &batch.cells[first - kMaxGroupValueCount]);
   }
+  load_cells<kMaxGroupValueCount>(table_cells, &batch.cells[count - kMaxGroupValueCount]);
 }
 
 // Writes the number of thresholds below each key of `batch`, or a lower bound of it in an unresolved cell.
 template <typename Keys>
-void look_up_cells(const BinLookupTable& table, const Keys& inputs, CellBatch& batch, size_t count,
-                   uint16_t* HWY_RESTRICT bins, UnresolvedValues& unresolved) {
-  const uint32_t* cells = table.cells.data();
+void compute_bins(const BinLookupTable& table, const Keys& inputs, const CellBatch& batch, size_t count,
+                  uint16_t* HWY_RESTRICT bins, UnresolvedValues& unresolved) {
   const auto bin_shift = hn::Set(kCellTag, table.bin_shift);
   const KeyVector missing_bin = hn::Set(kKeyTag, table.get_missing_bin());
-  // Scalar loads are faster than gather instructions (journal/binning.md).
-  for (size_t first = 0; first < count; first += kMaxLaneCount) {
-    for (int32_t& cell : std::span<int32_t, kMaxLaneCount>(&batch.cells[first], kMaxLaneCount)) cell = cells[cell];
-  }
   for (size_t index = 0; index < count; index += kLaneCount) {
     const KeyVector entries = hn::Load(kKeyTag, &batch.cells[index]);
     const auto sums = hn::BitCast(kCellTag, hn::Add(entries, hn::Load(kKeyTag, &batch.keys[index])));
@@ -236,18 +243,10 @@ void bin_batch(const BinLookupTable& table, const Value* values, size_t count, u
     search_pivots(table, inputs, count, bins, unresolved);
   } else {
     CellBatch batch;
-    locate_cells(table, inputs, count, batch);
-    look_up_cells(table, inputs, batch, count, bins, unresolved);
+    look_up_cells(table, inputs, count, batch);
+    compute_bins(table, inputs, batch, count, bins, unresolved);
   }
-  const std::span<const double> edges = table.edges;
-  if (unresolved.count == 0 || edges.empty()) return;
-  // The binary searches advance together and without branches, so that their loads overlap.
-  for (size_t step = std::bit_floor(table.max_cell_threshold_count); step > 0; step /= 2) {
-    for (const int32_t index : std::span(unresolved.indices).first(unresolved.count)) {
-      const size_t candidate = std::min(bins[index] + step, edges.size());
-      bins[index] += (candidate - bins[index]) & -static_cast<size_t>(edges[candidate - 1] < values[index]);
-    }
-  }
+  if (unresolved.count > 0) search_edges(table, std::span(unresolved.indices).first(unresolved.count), values, bins);
 }
 
 template <typename Value>

@@ -90,13 +90,13 @@ void SegmentCounter::count_runs(const IndexLists& lists) {
 void SegmentCounter::count_lists(const IndexLists& lists) {
   const size_t row_count = lists.get_indices().size();
   const size_t list_count = lists.get_list_count();
-  if (!lists.has_runs() || is_bin_list(row_count / list_count, stride_) || list_count * stride_ > kL2CounterCount) {
+  const size_t counter_count = list_count * frequent_bins_.get_counter_count();
+  if (!lists.has_runs() || is_bin_list(row_count / list_count, stride_) || counter_count > kL2CounterCount) {
     const std::span<uint16_t> bins = scratch_.gathered_bins.get_span(row_count);
     lists.gather_bins(column_, bins);
     const BinColumnView gathered = view_unpacked_bins(bins, column_.bin_count);
     for (size_t list = 0; list < list_count; ++list) count_range(gathered, lists.get_list_range(list));
-  } else if (list_count * stride_ > kL1CounterCount &&
-             lists.get_max_list_size() <= std::numeric_limits<uint16_t>::max()) {
+  } else if (counter_count > kL1CounterCount && lists.get_max_list_size() <= std::numeric_limits<uint16_t>::max()) {
     count_runs<uint16_t>(lists);
   } else {
     count_runs<uint32_t>(lists);

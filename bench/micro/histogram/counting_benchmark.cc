@@ -116,7 +116,8 @@ void measure_fingerprint(benchmark::State& state, size_t columns_per_call) {
     columns[index] = {compute_fingerprint_key(std::to_string(index)), shard.columns[index]};
   }
   std::vector<uint64_t> row_sums(shard.bins.size());
-  run_against_limit(state, row_sums.size() * columns.size(), {0, shard.get_bytes_per_bin(), "DRAM read"}, [&] {
+  const double bytes_per_cell = shard.get_bytes_per_bin() + sizeof(uint64_t) / static_cast<double>(columns_per_call);
+  run_against_limit(state, row_sums.size() * columns.size(), {0, bytes_per_cell, "DRAM: bins and row sums"}, [&] {
     for (size_t first = 0; first < columns.size(); first += columns_per_call) {
       add_fingerprint_columns(std::span(columns).subspan(first, columns_per_call), 0, row_sums);
     }
@@ -143,7 +144,7 @@ const bool kIsRegistered = [] {
   register_for_targets("pack", [](auto& state) { measure_packing(state, false); });
   register_for_targets("permute_and_pack", [](auto& state) { measure_packing(state, true); });
   register_for_targets("partition_and_list", measure_partitioning);
-  for (const size_t column_count : {1, 8}) {
+  for (const size_t column_count : {1, 8, 32}) {
     register_for_targets(fmt::format("fingerprint/{}_columns", column_count),
                          [=](auto& state) { measure_fingerprint(state, column_count); });
   }
