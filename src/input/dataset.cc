@@ -14,11 +14,14 @@ namespace exactsplit {
 namespace {
 
 [[noreturn]] void throw_missing_column(const InputFile& file, const std::string& column_name) {
-  throw_refused("cannot read file {}: column {} is missing{}", quote_text(file.uri), quote_text(column_name),
-                file.csv ? fmt::format(" from the header at byte_offset={} with delimiter {}; correct the name, or set "
-                                       "input.csv.header_line or input.csv.delimiter",
-                                       file.csv->header_offset, quote_text({&file.csv->dialect.delimiter, 1}))
-                         : "");
+  std::string detail;
+  if (file.csv) {
+    detail = fmt::format(" from the header at byte_offset={} with delimiter {}", file.csv->header_offset,
+                         quote_text({&file.csv->dialect.delimiter, 1}));
+    detail += " (see input.csv.header_line and input.csv.delimiter)";
+  }
+  throw_refused("cannot read file {}: column {} is missing{}; names are case-sensitive", quote_text(file.uri),
+                quote_text(column_name), detail);
 }
 
 // Returns the text that a partition directory supplies for a column that `file` lacks.

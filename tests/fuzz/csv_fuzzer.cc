@@ -15,11 +15,10 @@ void read_all_columns(const FileReader& reader) {
   const CsvLayout layout = index_csv(content, {}, task_runner);
   if (layout.blocks.empty()) return;
   const CsvBlock block = layout.blocks.front();
-  const TokenizedCsvBlock tokens(content, layout.dialect, layout.header_offset + layout.header_size, block,
-                                 field_count);
-  for (size_t field_index = 0; field_index < field_count; ++field_index) {
-    Bytes encoded;
-    tokens.encode_column(field_index, field_index % 2 == 0, encoded);
+  std::vector<CsvColumnRequest> columns(field_count);
+  for (size_t index = 0; index < field_count; ++index) columns[index] = {index, index % 2 == 0};
+  const uint64_t offset = layout.header_offset + layout.header_size;
+  for (const Bytes& encoded : parse_csv_block(content, layout.dialect, field_count, offset, block, columns)) {
     TextSink sink(block.row_count);
     append_encoded_column(encoded, {0, block.row_count}, sink);
     if (sink.take_column().codes.size() != block.row_count) std::abort();

@@ -44,10 +44,9 @@ bool CsvSource::read_column(const FileSlice& slice, const std::string& column_na
     for (size_t block_index = block_indices.begin; block_index < block_indices.end; ++block_index) {
       const Block& block = blocks_[block_index];
       const size_t group_size = get_group_size(block);
-      const SharedBuffer group =
-          matches.empty()
-              ? std::make_shared<Buffer>(encode_group(tokenize_block(block, *header), header->names, {&column, 1}))
-              : load_group(block_index, column_index / group_size);
+      const SharedBuffer group = matches.empty()
+                                     ? std::make_shared<Buffer>(pack_group(parse_block(block, {&column, 1})))
+                                     : load_group(block_index, column_index / group_size);
       const ByteView encoded(group->get_span<char>().data(), group->size());
       const Range rows{std::max(slice.rows.begin, block.rows.begin) - block.rows.begin,
                        std::min(slice.rows.end, block.rows.end) - block.rows.begin};
@@ -121,28 +120,37 @@ bool CsvSource::can_keep_block(const Block& block) const {
   return cache_.can_keep_in_memory(size_bytes) || cache_.can_keep_on_disk(size_bytes);
 }
 
-TokenizedCsvBlock CsvSource::tokenize_block(const Block& block, const FileHeader& header) {
-  const CsvDialect dialect = files_.get_inventory().files[block.file_index].csv->dialect;
-  std::optional<TokenizedCsvBlock> tokens;
+// A column that the file lacks, or has twice, yields no bytes. read_column never uses it.
+std::vector<Bytes> CsvSource::parse_block(const Block& block, std::span<const Column> columns) {
+  const std::shared_ptr<const FileHeader> header = headers_.get_object(block.file_index);
+  std::vector<CsvColumnRequest> requests;
+  std::vector<size_t> column_indices;
+  for (size_t index = 0; index < columns.size(); ++index) {
+    const std::span<const uint32_t> field_indices = header->names.find_all_indices(columns[index].name);
+    if (field_indices.size() != 1) continue;
+    requests.push_back({field_indices.front(), columns[index].is_numeric});
+    column_indices.push_back(index);
+  }
+  std::vector<Bytes> encoded_columns(columns.size());
   files_.read_file(block.file_index, [&](const FileReader& reader) {
-    tokens.emplace(CsvContent{reader, header.gzip_index}, dialect, block.bytes.begin,
-                   CsvBlock{block.bytes.size(), block.rows.size()}, header.names.get_names().size());
+    std::vector<Bytes> results = parse_csv_block(
+        {reader, header->gzip_index}, files_.get_inventory().files[block.file_index].csv->dialect,
+        header->names.get_names().size(), block.bytes.begin, {block.bytes.size(), block.rows.size()}, requests);
+    for (size_t index = 0; index < results.size(); ++index)
+      encoded_columns[column_indices[index]] = std::move(results[index]);
   });
-  return *std::move(tokens);
+  return encoded_columns;
 }
 
-// The result holds the 64-bit offset of each encoded column, and then the columns.
-Buffer CsvSource::encode_group(const TokenizedCsvBlock& tokens, const ColumnNames& names,
-                               std::span<const Column> columns) {
-  Bytes encoded(columns.size() * sizeof(uint64_t), '\0');
-  for (size_t index = 0; index < columns.size(); ++index) {
-    const uint64_t offset = encoded.size();
-    std::memcpy(&encoded[index * sizeof(offset)], &offset, sizeof(offset));
-    const std::span<const uint32_t> field_indices = names.find_all_indices(columns[index].name);
-    if (field_indices.size() == 1) tokens.encode_column(field_indices.front(), columns[index].is_numeric, encoded);
+// The result holds the 64-bit offset of each column, and then the columns at multiples of 8 bytes.
+Buffer CsvSource::pack_group(std::span<const Bytes> encoded_columns) {
+  std::vector<uint64_t> offsets = {encoded_columns.size() * sizeof(uint64_t)};
+  for (const Bytes& column : encoded_columns) offsets.push_back(offsets.back() + (column.size() + 7) / 8 * 8);
+  Buffer buffer = cache_.allocate_buffer(offsets.back());
+  for (size_t index = 0; index < encoded_columns.size(); ++index) {
+    buffer.get_span<uint64_t>()[index] = offsets[index];
+    std::memcpy(buffer.data() + offsets[index], encoded_columns[index].data(), encoded_columns[index].size());
   }
-  Buffer buffer = cache_.allocate_buffer(encoded.size());
-  std::memcpy(buffer.data(), encoded.data(), encoded.size());
   return buffer;
 }
 
@@ -153,21 +161,22 @@ SharedBuffer CsvSource::load_group(size_t block_index, size_t group_index) {
   if (SharedBuffer group = cache_.find_buffer(key)) return group;
 
   const Block& block = blocks_[block_index];
-  const std::shared_ptr<const FileHeader> header = headers_.get_object(block.file_index);
-  const TokenizedCsvBlock tokens = tokenize_block(block, *header);
   const size_t group_size = get_group_size(block);
-  const auto insert_group = [&](size_t index) {
-    const auto columns =
-        std::span(columns_).subspan(index * group_size, std::min(group_size, columns_.size() - index * group_size));
-    return cache_.insert_buffer(create_key(block_index, index), encode_group(tokens, header->names, columns),
-                                SpillPolicy::kAllowed);
+  const auto select_group = [&](const auto& columns, size_t index) {
+    return std::span(columns).subspan(index * group_size, std::min(group_size, columns.size() - index * group_size));
   };
-  if (!can_keep_block(block)) return insert_group(group_index);
-  SharedBuffer group = insert_group(group_index);
-  for (size_t index = 0; index * group_size < columns_.size(); ++index) {
-    if (index != group_index && !cache_.contains_entry(create_key(block_index, index))) insert_group(index);
+  if (!can_keep_block(block)) {
+    return cache_.insert_buffer(key, pack_group(parse_block(block, select_group(columns_, group_index))),
+                                SpillPolicy::kAllowed);
   }
-  return group;
+  const std::vector<Bytes> encoded_columns = parse_block(block, columns_);
+  SharedBuffer requested_group;
+  for (size_t index = 0; index * group_size < columns_.size(); ++index) {
+    SharedBuffer group = cache_.insert_buffer(create_key(block_index, index),
+                                              pack_group(select_group(encoded_columns, index)), SpillPolicy::kAllowed);
+    if (index == group_index) requested_group = std::move(group);
+  }
+  return requested_group;
 }
 
 }  // namespace exactsplit

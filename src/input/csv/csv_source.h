@@ -55,8 +55,8 @@ class CsvSource final : public ColumnSource {
   [[nodiscard]] Range find_blocks(const FileSlice& first, const FileSlice& last) const;
   [[nodiscard]] CacheKey create_key(size_t block_index, size_t group_index) const;
   [[nodiscard]] bool can_keep_block(const Block& block) const;
-  TokenizedCsvBlock tokenize_block(const Block& block, const FileHeader& header);
-  Buffer encode_group(const TokenizedCsvBlock& tokens, const ColumnNames& names, std::span<const Column> columns);
+  std::vector<Bytes> parse_block(const Block& block, std::span<const Column> columns);
+  Buffer pack_group(std::span<const Bytes> encoded_columns);
   SharedBuffer load_group(size_t block_index, size_t group_index);
 
   PinnedFiles& files_;

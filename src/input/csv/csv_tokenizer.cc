@@ -24,7 +24,10 @@ CsvToken CsvTokenizer::read_token() {
   if (position_ == text_.size()) return CsvToken::kEnd;
   size_t end = std::min({find_next(line_feed_), find_next(carriage_return_), text_.size()});
   CsvToken token = CsvToken::kRecord;
-  if (skip_spaces(position_) == end) {
+  const auto is_blank = [this](char character) {
+    return character == ' ' || character == '\t' || character == delimiter_;
+  };
+  if (std::ranges::all_of(text_.substr(position_, end - position_), is_blank)) {
     token = CsvToken::kBlankLine;
   } else if (find_next(quote_) < end) {
     token = split_quoted_record(end);

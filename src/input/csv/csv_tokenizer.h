@@ -10,7 +10,7 @@ namespace exactsplit {
 
 enum class CsvToken {
   kRecord,
-  kBlankLine,
+  kBlankLine,       // Only spaces, tabs and delimiters: a spreadsheet saves an empty row with its delimiters.
   kEnd,             // No complete line remains.
   kUnclosedQuote,   // The content ends inside a quoted field.
   kTextAfterQuote,  // A closing quote is followed by something other than a delimiter or a line end.

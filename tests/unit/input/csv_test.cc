@@ -73,6 +73,7 @@ TEST_F(CsvTest, ReadsEachDialectAsTheCleanFile) {
            "x, \"y\", z\n1.5, \"a\" , \"0,1\"\n 2 , b, 5\" disk\n",
            "\"x\",\"y\",\"z\nz\"\n\"1.5\",\"a\",\"\n\"\"\n\"\n\"2\",\"b\",\"\"\n",
            "\n\nx,y,z\n\n1.5,a,0\n  \n2,b,0\n\n\n",
+           "x,y,z\n,,\n1.5,a,0\n2,b,0\n, ,\n,,",
            "Loans\nx,y,z\n1.5,a,0\n2,b,0\n",
            "\"Q1\" loans\nExported Jan 5, 2027\n\nx,y,z\n1.5,a,0\n2,b,0\n",
            "Loans,,\n,,\nx,y,z\n1.5,a,0\n2,b,0\n",
@@ -87,8 +88,8 @@ TEST_F(CsvTest, ReadsEachDialectAsTheCleanFile) {
   }
 }
 
-TEST_F(CsvTest, KeepsCellsAsTextAndCountsRowsOfEmptyCells) {
-  EXPECT_EQ(read_x("x,y\n1.0,\"say \"\"hi\"\"\"\nNA,a\"\"b\n,\n"), (Numbers{1, std::nullopt, std::nullopt}));
+TEST_F(CsvTest, KeepsCellsAsTextAndCountsRowsOfQuotedEmptyCells) {
+  EXPECT_EQ(read_x("x,y\n1.0,\"say \"\"hi\"\"\"\nNA,a\"\"b\n\"\",\n"), (Numbers{1, std::nullopt, std::nullopt}));
   EXPECT_EQ(read_texts(open_dataset(), "x"), (Texts{"1.0", "NA", ""}));
   EXPECT_EQ(read_texts(open_dataset(), "y"), (Texts{"say \"hi\"", "a\"\"b", ""}));
 }
