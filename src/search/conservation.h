@@ -1,22 +1,23 @@
 #pragma once
 
+#include <cstddef>
+
 #include "common/error.h"
 #include "histogram/histogram_view.h"
-#include "search/class_counts.h"
 
+// The check that a histogram holds exactly the rows of its node. Both functions throw kInternal.
 namespace exactsplit {
 
-// Throws kInternal unless the bins of each class sum to `node_counts`.
-template <typename Count>
-void check_conservation(HistogramView<const Count> histogram, CountSpan node_counts) {
-  for (uint32_t index = 0; index < node_counts.size(); ++index) {
-    const auto counts = histogram.get_class_counts(index);
-    const uint64_t sum = std::accumulate(counts.begin(), counts.end(), uint64_t{0});
-    if (sum != node_counts[index]) {
-      throw_internal("cannot score histogram: class_index={} has row_count={}, expected {}", index, sum,
-                     node_counts[index]);
-    }
-  }
+inline void check_class_count(const HistogramShape& shape, size_t expected_count) {
+  if (shape.class_count == expected_count) return;
+  throw_internal("cannot score histogram: class_count={}, expected {}", shape.class_count, expected_count);
+}
+
+// `row_count` is the sum of the bins of one class in floating point, which cannot wrap around.
+inline void check_conservation(size_t class_index, double row_count, double expected_count) {
+  if (row_count == expected_count) return;
+  throw_internal("cannot score histogram: class_index={} has row_count={}, expected {}", class_index, row_count,
+                 expected_count);
 }
 
 }  // namespace exactsplit

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "search/payoff_table.h"
 #include "search/treatment_assignment.h"
 
 namespace exactsplit {
@@ -65,8 +66,8 @@ Rational compute_weighted_measure(const Settings& settings, CountSpan counts, ui
     const Rational rate = divide_counts(count_positives(counts), count_rows(counts));
     measure = -2 * rate * (1 - rate);
   } else if (criterion == Criterion::kPayoff) {
-    measure = compute_mean_payoff(settings, counts, find_best_treatment(settings, counts)) -
-              compute_mean_payoff(settings, counts, baseline);
+    measure = compute_mean_payoff(settings.payoffs, counts, find_best_treatment(settings, counts)) -
+              compute_mean_payoff(settings.payoffs, counts, baseline);
   } else {
     const Rational control_rate = compute_positive_rate(counts, 0);
     for (uint32_t treatment = 1; treatment < count_treatments(counts); ++treatment) {
@@ -90,12 +91,15 @@ Rational compute_delta_delta_p(CountSpan left_counts, CountSpan right_counts) {
 
 }  // namespace
 
+uint32_t find_baseline(const Settings& settings, CountSpan node_counts) {
+  return settings.tree->criterion == Criterion::kPayoff ? find_best_treatment(settings, node_counts) : 0;
+}
+
 Rational compute_gain(const Settings& settings, CountSpan left_counts, CountSpan right_counts) {
-  const Criterion criterion = settings.tree->criterion;
-  if (criterion == Criterion::kDeltaDeltaP) return compute_delta_delta_p(left_counts, right_counts);
+  if (settings.tree->criterion == Criterion::kDeltaDeltaP) return compute_delta_delta_p(left_counts, right_counts);
   ClassCounts node_counts(left_counts.size());
   std::ranges::transform(left_counts, right_counts, node_counts.begin(), std::plus());
-  const uint32_t baseline = criterion == Criterion::kPayoff ? find_best_treatment(settings, node_counts) : 0;
+  const uint32_t baseline = find_baseline(settings, node_counts);
   return (compute_weighted_measure(settings, left_counts, baseline) +
           compute_weighted_measure(settings, right_counts, baseline) -
           compute_weighted_measure(settings, node_counts, baseline)) /

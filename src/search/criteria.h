@@ -20,6 +20,9 @@ inline bool is_valid_child(const Settings& settings, CountSpan counts) {
          has_treatment_rows(counts, get_min_child_treatment_rows(settings));
 }
 
+// Returns the node's best treatment under `payoff`, whose measure is relative to it, and 0 under other criteria.
+uint32_t find_baseline(const Settings& settings, CountSpan node_counts);
+
 // Returns the exact gain of a valid candidate under the criterion of settings.tree. Takes tens of microseconds.
 // Thread-safe.
 Rational compute_gain(const Settings& settings, CountSpan left_counts, CountSpan right_counts);

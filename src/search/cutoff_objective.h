@@ -20,6 +20,23 @@ struct ObjectiveValue {
 std::optional<ObjectiveValue> compute_objective(const Settings& settings, const CutoffSettings& cutoff,
                                                 CountSpan scope_counts, CountSpan selected_counts);
 
+// A cutoff's min_selected_rows and its fraction and rate constraints, prepared for the selections of one scope.
+class SelectionConstraints {
+ public:
+  // `cutoff` must outlive this object.
+  SelectionConstraints(const CutoffSettings& cutoff, uint64_t scope_row_count);
+
+  [[nodiscard]] uint64_t get_max_row_count() const { return max_row_count_; }
+  [[nodiscard]] bool accepts_selection(uint64_t row_count, uint64_t positive_count) const;
+
+ private:
+  const CutoffSettings& cutoff_;
+  uint64_t min_row_count_;
+  uint64_t max_row_count_;
+  bool has_min_rate_;
+  bool has_max_rate_;
+};
+
 // Returns whether a selection, which may be empty, meets min_selected_rows and the fraction and rate constraints. It is
 // feasible if its objective is also defined.
 bool meets_constraints(const CutoffSettings& cutoff, CountSpan scope_counts, CountSpan selected_counts);

@@ -23,6 +23,15 @@ Rational compute_decoded_gain(const Settings& settings, const Split& split) {
 
 }  // namespace
 
+bool have_same_children(const Split& first, const Split& second) {
+  return first.left_counts == second.left_counts || first.left_counts == second.right_counts;
+}
+
+bool precedes_on_tie(const Split& first, const Split& second) {
+  return std::tie(first.feature_index, first.bin, first.missing_goes_left) <
+         std::tie(second.feature_index, second.bin, second.missing_goes_left);
+}
+
 Bytes encode_split(const Split& split) {
   ByteWriter writer;
   writer.write_fixed(split.gain_bounds.lower);
@@ -57,13 +66,11 @@ bool is_better_split(const Settings& settings, ByteView candidate, ByteView incu
 
   const Split first = decode_split(candidate);
   const Split second = decode_split(incumbent);
-  // Every criterion is symmetric in the two children.
-  if (first.left_counts != second.left_counts && first.left_counts != second.right_counts) {
+  if (!have_same_children(first, second)) {
     const int order = cmp(compute_decoded_gain(settings, first), compute_decoded_gain(settings, second));
     if (order != 0) return order > 0;
   }
-  return std::tie(first.feature_index, first.bin, first.missing_goes_left) <
-         std::tie(second.feature_index, second.bin, second.missing_goes_left);
+  return precedes_on_tie(first, second);
 }
 
 }  // namespace exactsplit

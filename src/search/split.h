@@ -8,7 +8,7 @@
 // A node's winning split, and its encoding as a step result. All functions are thread-safe.
 namespace exactsplit {
 
-// A closed interval that contains an exact gain.
+// A closed interval that contains an exact gain times the node's row count.
 struct GainBounds {
   double lower = 0;
   double upper = 0;
@@ -26,6 +26,12 @@ struct Split {
 
   bool operator==(const Split&) const = default;
 };
+
+// Returns whether two splits of one node have the same children, in either order, and therefore the same gain.
+bool have_same_children(const Split& first, const Split& second);
+
+// The total order between splits with equal gains.
+bool precedes_on_tie(const Split& first, const Split& second);
 
 Bytes encode_split(const Split& split);
 

@@ -1,9 +1,12 @@
 #include "search/split_searcher.h"
 
-#include <cmath>
+#include <algorithm>
+#include <functional>
+#include <map>
 
-#include "search/conservation.h"
 #include "search/criteria.h"
+#include "search/split_filter.h"
+#include "search/tie_detector.h"
 
 namespace exactsplit {
 
@@ -15,58 +18,84 @@ bool can_split_node(const Settings& settings, CountSpan node_counts) {
     const uint64_t positive_count = count_positives(node_counts);
     return positive_count > 0 && positive_count < row_count;
   }
+  if (settings.tree->criterion == Criterion::kKl && node_counts[1] == 0) return false;
   for (size_t index = 0; index < node_counts.size(); index += 2) {
     if (node_counts[index] > 0 && node_counts[index + 1] > 0) return true;
   }
   return false;
 }
 
+// Keeps the best of the candidates that pass the filter. Each comparison uses the cheapest method that decides it.
 class SplitSearcher::State {
  public:
-  State(const Settings& settings, CountSpan counts) : settings_(settings), node_counts_(counts.begin(), counts.end()) {}
+  State(const Settings& settings, CountSpan node_counts, uint32_t baseline)
+      : settings_(settings),
+        node_counts_(node_counts.begin(), node_counts.end()),
+        can_split_(can_split_node(settings, node_counts)),
+        filter_(settings, node_counts, baseline),
+        tie_detector_(settings, node_counts_, baseline),
+        candidate_{.left_counts = node_counts_, .right_counts = node_counts_} {}
 
   template <typename Count>
   void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const Count> histogram) {
-    check_conservation(histogram, node_counts_);
-    const bool is_numeric = kind == ColumnKind::kNumeric;
-    const uint32_t missing_bin = histogram.shape.get_missing_bin();
-    const auto add_bin = [&](ClassCounts counts, uint32_t bin) {
-      for (uint32_t index = 0; index < counts.size(); ++index) counts[index] += histogram.get_class_counts(index)[bin];
-      return counts;
-    };
-    ClassCounts previous(node_counts_.size());
-    for (uint32_t bin = 0; bin < missing_bin - (is_numeric ? 0 : 1); ++bin) {
-      const ClassCounts left = add_bin(previous, bin);
-      if (left == previous) continue;
-      const ClassCounts with_missing = add_bin(left, missing_bin);
-      add_candidate(
-          {feature_index, bin, left == with_missing && 2 * count_rows(left) > count_rows(node_counts_), left});
-      if (left != with_missing) add_candidate({feature_index, bin, true, with_missing});
-      if (is_numeric) previous = left;
-    }
+    candidate_.feature_index = feature_index;
+    filter_.scan_feature(histogram, {kind, get_threshold(), [this](const FilteredCandidate& candidate) {
+                                       add_candidate(candidate);
+                                       return get_threshold();
+                                     }});
   }
 
-  [[nodiscard]] std::optional<Split> find_winner() const { return winner_; }
+  [[nodiscard]] const std::optional<Split>& get_winner() const { return winner_; }
 
  private:
-  void add_candidate(Split split) {
-    split.right_counts = subtract_counts(node_counts_, split.left_counts);
-    if (!is_valid_child(settings_, split.left_counts) || !is_valid_child(settings_, split.right_counts)) return;
-    const Rational gain = compute_gain(settings_, split.left_counts, split.right_counts);
-    if (gain < gain_ || (gain == gain_ && (!winner_ || winner_->feature_index <= split.feature_index))) return;
-    gain_ = gain;
-    split.gain_bounds = {gain.get_d(), std::nextafter(gain.get_d(), INFINITY)};
-    winner_ = std::move(split);
+  static constexpr size_t kMaxCachedGains = 256;
+
+  [[nodiscard]] double get_threshold() const {
+    if (!can_split_) return kRejectAllThreshold;
+    return winner_ ? winner_->gain_bounds.lower : 0;
+  }
+
+  void add_candidate(const FilteredCandidate& filtered) {
+    std::ranges::transform(node_counts_, filtered.left_counts, candidate_.right_counts.begin(), std::minus());
+    if (filtered.may_have_zero_gain && tie_detector_.proves_zero_gain(filtered.left_counts, candidate_.right_counts))
+      return;
+    std::ranges::copy(filtered.left_counts, candidate_.left_counts.begin());
+    candidate_.bin = filtered.bin;
+    candidate_.missing_goes_left =
+        filtered.missing_goes_left.value_or(count_rows(candidate_.left_counts) > count_rows(candidate_.right_counts));
+    candidate_.gain_bounds = filter_.bound_gain(candidate_.left_counts);
+    if (is_new_winner(candidate_)) winner_ = candidate_;
+  }
+
+  bool is_new_winner(const Split& split) {
+    if (split.gain_bounds.upper <= 0 || split.gain_bounds.upper < get_threshold()) return false;
+    if (split.gain_bounds.lower > (winner_ ? winner_->gain_bounds.upper : 0)) return true;
+    if (exact_gains_.size() >= kMaxCachedGains) exact_gains_.clear();
+    if (!winner_) return get_exact_gain(split) > 0;
+    if (tie_detector_.proves_equal_gains(split, *winner_)) return precedes_on_tie(split, *winner_);
+    const Rational& gain = get_exact_gain(split);
+    const Rational& winner_gain = get_exact_gain(*winner_);
+    return gain == winner_gain ? precedes_on_tie(split, *winner_) : gain > winner_gain;
+  }
+
+  const Rational& get_exact_gain(const Split& split) {
+    const auto [entry, is_new] = exact_gains_.try_emplace(split.left_counts);
+    if (is_new) entry->second = compute_gain(settings_, split.left_counts, split.right_counts);
+    return entry->second;
   }
 
   const Settings& settings_;
   ClassCounts node_counts_;
-  Rational gain_;
+  bool can_split_;
+  SplitFilter filter_;
+  TieDetector tie_detector_;
+  Split candidate_;  // Reused, so that a candidate allocates no memory.
   std::optional<Split> winner_;
+  std::map<ClassCounts, Rational> exact_gains_;  // By left counts.
 };
 
 SplitSearcher::SplitSearcher(const Settings& settings, CountSpan node_counts)
-    : state_(std::make_unique<State>(settings, node_counts)) {}
+    : state_(std::make_unique<State>(settings, node_counts, find_baseline(settings, node_counts))) {}
 SplitSearcher::SplitSearcher(SplitSearcher&&) noexcept = default;
 SplitSearcher& SplitSearcher::operator=(SplitSearcher&&) noexcept = default;
 SplitSearcher::~SplitSearcher() = default;
@@ -79,6 +108,6 @@ void SplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, Histogr
   state_->add_feature(feature_index, kind, histogram);
 }
 
-std::optional<Split> SplitSearcher::find_winner() { return state_->find_winner(); }
+std::optional<Split> SplitSearcher::find_winner() { return state_->get_winner(); }
 
 }  // namespace exactsplit

@@ -12,7 +12,8 @@
 namespace exactsplit {
 
 // Returns false if the counts alone show that the node has no valid candidate with a positive gain: it has too few
-// rows, or the label is constant within each treatment. Such a node needs no histograms. Requires settings.tree.
+// rows, the label is constant within each treatment, or under `kl` the control has no positives. Such a node needs no
+// histograms. Requires settings.tree.
 bool can_split_node(const Settings& settings, CountSpan node_counts);
 
 // Finds one node's best split among the features that it is given. The result is exact, and independent of the order

@@ -2,18 +2,11 @@
 
 #include <cstdint>
 
-#include "common/rational.h"
 #include "model/settings.h"
 #include "search/class_counts.h"
 
-// Exact payoffs and the choice of a node's treatment. All functions are thread-safe.
+// The choice of a node's treatment. All functions are thread-safe.
 namespace exactsplit {
-
-// Returns the sum of the payoffs of the rows of `treatment`.
-Rational compute_total_payoff(const Settings& settings, CountSpan counts, uint32_t treatment);
-
-// Returns the mean payoff of `treatment`, which must have rows.
-Rational compute_mean_payoff(const Settings& settings, CountSpan counts, uint32_t treatment);
 
 // Returns the first treatment with the greatest mean payoff among those with rows. This is the root's treatment.
 uint32_t find_best_treatment(const Settings& settings, CountSpan counts);
