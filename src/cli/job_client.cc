@@ -107,4 +107,16 @@ void JobSelection::add_options(CommandLine command) {
   cluster.add_connection_options(command);
 }
 
+std::shared_ptr<JobStatusOptions> JobStatusOptions::declare_options(CommandLine command) {
+  auto options = std::make_shared<JobStatusOptions>();
+  options->job.add_options(command);
+  command.add_flag("--json", options->prints_json, "Print the job's status as JSON");
+  return options;
+}
+
+void JobStatusOptions::print_response(const std::string& method, std::string_view suffix) const {
+  const HttpRequest request{.method = method, .path = get_job_path(job.job_id, suffix)};
+  print_job_status(ClusterClient(job.cluster).request_json(request), prints_json);
+}
+
 }  // namespace exactsplit

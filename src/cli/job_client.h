@@ -54,4 +54,15 @@ struct JobSelection {
   void add_options(CommandLine command);
 };
 
+// The arguments of a command that prints the status of an existing job.
+struct JobStatusOptions {
+  JobSelection job;
+  bool prints_json = false;
+
+  // Declares the arguments, and returns their variables.
+  static std::shared_ptr<JobStatusOptions> declare_options(CommandLine command);
+  // Sends a request to the job's path followed by `suffix`, and prints the status in the response.
+  void print_response(const std::string& method, std::string_view suffix) const;
+};
+
 }  // namespace exactsplit

@@ -15,8 +15,9 @@ struct RunOptions {
 void print_summary(const nlohmann::json& status, std::chrono::duration<double> elapsed) {
   const nlohmann::json& details = status.at("details");
   std::string rows = fmt::format("{} rows", details.value("row_count", uint64_t{0}));
-  if (details.contains("filtered_row_count"))
-    rows += fmt::format(" ({} more filtered out)", details.at("filtered_row_count").dump());
+  if (const auto count = details.value("filtered_row_count", uint64_t{0}); count > 0) {
+    rows += fmt::format(" ({} more filtered out)", count);
+  }
   fmt::print(stderr, "job {} counted {} in {:.2f} s\npolicy   {}\nmanifest {}\n", status.value("id", ""), rows,
              elapsed.count(), status.value("result_digest", ""), details.value("manifest", ""));
 }

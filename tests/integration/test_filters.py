@@ -1,0 +1,73 @@
+import json
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from pyarrow.compute import field
+from support.jobs import create_job, create_table, replace_values, write_job
+
+ROW_COUNT = 6000
+
+
+def create_filtered_job(*conditions):
+    return create_job(
+        input={
+            "filter": [{"column": column, "op": operator, "value": value} for column, operator, value in conditions],
+            "expected_row_count": ROW_COUNT,
+        },
+        max_bins=100,
+    )
+
+
+@pytest.mark.parametrize(
+    ("conditions", "expression"),
+    [
+        ([("channel", "!=", "web")], field("channel") != "web"),
+        ([("holdout", "==", False)], ~field("holdout")),
+        ([("grade", "!=", 2)], field("grade") != 2),
+        (
+            [("x", ">", -1), ("x", "<=", 1.5), ("channel", "<", "n")],
+            (field("x") > -1) & (field("x") <= 1.5) & (field("channel") < "n"),
+        ),
+        ([("row", ">=", 5000)], field("row") >= 5000),
+        ([("row", ">=", 0)], field("row") >= 0),
+    ],
+    ids=["text", "boolean", "missing values", "conjunction", "empty shards", "all rows"],
+)
+def test_filter_equals_removing_rows_from_input(cluster, tmp_path, conditions, expression):
+    rows = np.arange(ROW_COUNT)
+    table = create_table(ROW_COUNT, row=rows, holdout=rows % 4 == 0, grade=pa.array(rows % 3, mask=rows % 7 == 0))
+    expected = json.loads(
+        cluster.compute_policy(write_job(tmp_path / "subset", create_job(max_bins=100), [table.filter(expression)]))
+    )
+    policy = json.loads(
+        cluster.compute_policy(write_job(tmp_path, create_filtered_job(*conditions), [table[:4000]], [table[4000:]]))
+    )
+    assert policy.pop("filtered_row_count") == ROW_COUNT - expected["row_count"]
+    assert len(policy["settings"].pop("filter")) == len(conditions)
+    assert policy == expected
+
+
+def test_jobs_with_different_filters_do_not_share_cached_rows(cluster, tmp_path):
+    table = create_table(ROW_COUNT, x=np.arange(ROW_COUNT) % 5, fold=np.arange(ROW_COUNT) % 2)
+    write_job(tmp_path, {}, [table])
+    for fold in (0, 1):
+        policy = json.loads(cluster.compute_policy(write_job(tmp_path, create_filtered_job(("fold", "==", fold)))))
+        subset_path = write_job(tmp_path / f"fold{fold}", create_job(), [table.filter(field("fold") == fold)])
+        assert policy["nodes"] == json.loads(cluster.compute_policy(subset_path))["nodes"]
+
+
+def test_filter_removes_rows_with_undeclared_treatment(cluster, tmp_path):
+    table = replace_values(create_table(ROW_COUNT), "offer", {5: "pilot", 4000: "pilot"})
+    policy = cluster.compute_policy(write_job(tmp_path, create_filtered_job(("offer", "!=", "pilot")), [table]))
+    assert json.loads(policy)["filtered_row_count"] == 2
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected_text"),
+    [(("x", ">", 100), "filter"), (("income", ">", 0), "income"), (("channel", ">", 0), "channel")],
+)
+def test_refuses_filter_that_cannot_apply(cluster, tmp_path, condition, expected_text):
+    assert expected_text in cluster.read_refusal(
+        write_job(tmp_path, create_filtered_job(condition), [create_table(ROW_COUNT)])
+    )
