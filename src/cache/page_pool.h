@@ -11,7 +11,7 @@ namespace exactsplit {
 size_t round_up_to_pages(size_t size);
 
 // Allocates runs of pages from regions that are backed by transparent huge pages, and reuses freed pages instead of
-// faulting in new ones (journal/cache_memory.md). It maps at most the peak of the allocated bytes plus 1/16 of
+// faulting in new ones (journal/worker-cache.md). It maps at most the peak of the allocated bytes plus 1/16 of
 // `budget_bytes` or 4 MiB. Thread-safe. All pages must be freed before the pool is destroyed.
 class PagePool {
  public:

@@ -42,77 +42,81 @@ HWY_INLINE auto compute_indices(const BucketMap<Value>& map, hn::Vec<ValueTag<Va
                         hn::IfNegativeThenElse(prefixes, negative_indices, positive_indices));
 }
 
-// Stores a whole vector at `output`, and returns the number of kept lanes.
-template <typename Value>
-HWY_INLINE size_t append_lanes(hn::Vec<ValueTag<Value>> values, hn::Mask<ValueTag<Value>> is_kept, Value* output) {
-  hn::StoreU(hn::Compress(values, is_kept), ValueTag<Value>(), output);
-  return hn::CountTrue(ValueTag<Value>(), is_kept);
-}
-
-// Calls process_block(values, output) for each kBlockSize values, padding the last block with NaN. The call appends
-// some of them to the output and returns their number. Returns the total.
-template <typename Value, typename ProcessBlock>
-HWY_INLINE size_t process_blocks(std::span<const Value> values, Value* output, ProcessBlock process_block) {
-  size_t output_count = 0;
+// Calls visit_block(values, is_padded) for each kBlockSize values. The last block is padded with NaN.
+template <typename Value, typename VisitBlock>
+HWY_INLINE void visit_blocks(std::span<const Value> values, VisitBlock visit_block) {
   for (; values.size() >= kBlockSize; values = values.subspan(kBlockSize)) {
     if (values.size() >= kPrefetchDistance + kBlockSize) {
       for (size_t index = 0; index < kBlockSize; index += kCacheLineBytes / sizeof(Value))
         hwy::Prefetch(&values[kPrefetchDistance + index]);
     }
-    output_count += process_block(values.data(), output + output_count);
+    visit_block(values.data(), false);
   }
   std::array<Value, kBlockSize> last_block;
   std::fill(std::ranges::copy(values, last_block.begin()).out, last_block.end(),
             std::numeric_limits<Value>::quiet_NaN());
-  const size_t last_count = process_block(last_block.data(), last_block.data());
-  std::copy_n(last_block.begin(), last_count, output + output_count);
-  return output_count + last_count;
+  visit_block(last_block.data(), true);
 }
 
-// Increments `counts`. Unless `output` is null, also copies the values whose count has its highest bit set.
+// `counts` has one element for each bucket and for NaN.
 template <typename Value>
-size_t count_and_copy(std::span<const Value> all_values, const BucketMap<Value> map, uint32_t* counts,
-                      Value* all_output) {
-  using Prefix = typename BucketMap<Value>::Prefix;
-  return process_blocks(all_values, all_output, [=](const Value* values, Value* output) HWY_ATTR {
+void increment_counts(std::span<const Value> all_values, const BucketMap<Value> map, uint32_t* counts) {
+  visit_blocks(all_values, [=](const Value* values, bool /*is_padded*/) HWY_ATTR {
     const ValueTag<Value> tag;
-    const hn::RebindToSigned<decltype(tag)> index_tag;
-    HWY_ALIGN Prefix slots[kBlockSize];
+    HWY_ALIGN typename BucketMap<Value>::Prefix bucket_indices[kBlockSize];
     for (size_t index = 0; index < kBlockSize; index += hn::Lanes(tag)) {
-      hn::Store(compute_indices(map, hn::LoadU(tag, values + index)), index_tag, slots + index);
-    }
-    size_t output_count = 0;
-    if (all_output == nullptr) {
-      HWY_UNROLL(8)
-      for (const Prefix slot : slots) ++counts[slot];
-      return output_count;
+      hn::Store(compute_indices(map, hn::LoadU(tag, values + index)), hn::RebindToSigned<decltype(tag)>(),
+                bucket_indices + index);
     }
     HWY_UNROLL(8)
-    for (Prefix& slot : slots) slot = static_cast<int32_t>(++counts[slot]);
-    for (size_t index = 0; index < kBlockSize; index += hn::Lanes(tag)) {
-      const auto is_selected = hn::RebindMask(tag, hn::IsNegative(hn::Load(index_tag, slots + index)));
-      output_count += append_lanes(hn::LoadU(tag, values + index), is_selected, output + output_count);
-    }
-    return output_count;
+    for (const auto bucket_index : bucket_indices) ++counts[bucket_index];
   });
 }
 
-template <typename Value>
-size_t copy_outliers(std::span<const Value> all_values, const BucketMap<Value> map, Value* all_output) {
-  return process_blocks(all_values, all_output, [=](const Value* values, Value* output) HWY_ATTR {
+// Copies the values for whose vector of bucket indices `is_selected` returns a true lane.
+template <typename Value, typename IsSelected>
+HWY_INLINE size_t copy_selected(std::span<const Value> all_values, const BucketMap<Value> map, Value* all_output,
+                                IsSelected is_selected) {
+  size_t total_count = 0;
+  visit_blocks(all_values, [&total_count, map, all_output, is_selected](const Value* values, bool is_padded) HWY_ATTR {
     const ValueTag<Value> tag;
-    const hn::RebindToSigned<decltype(tag)> index_tag;
-    size_t output_count = 0;
+    std::array<Value, kBlockSize> padded_output;  // Whole vectors are stored, which could exceed `all_output`.
+    Value* output = is_padded ? padded_output.data() : all_output + total_count;
+    size_t count = 0;
     for (size_t index = 0; index < kBlockSize; index += hn::Lanes(tag)) {
       const auto vector = hn::LoadU(tag, values + index);
-      const auto indices = compute_indices(map, vector);
-      auto is_outlier = hn::Eq(indices, hn::Zero(index_tag));
-      for (const uint64_t bucket_index : {map.negative.size() - 1, map.negative.size(), map.get_bucket_count() - 1}) {
-        is_outlier = hn::Or(is_outlier, hn::Eq(indices, hn::Set(index_tag, bucket_index)));
-      }
-      output_count += append_lanes(vector, hn::RebindMask(tag, is_outlier), output + output_count);
+      const auto is_kept = hn::RebindMask(tag, is_selected(compute_indices(map, vector)));
+      hn::StoreU(hn::Compress(vector, is_kept), tag, output + count);
+      count += hn::CountTrue(tag, is_kept);
     }
-    return output_count;
+    if (is_padded) std::copy_n(output, count, all_output + total_count);
+    total_count += count;
+  });
+  return total_count;
+}
+
+template <typename Value>
+size_t copy_outliers(std::span<const Value> values, const BucketMap<Value> map, Value* output) {
+  return copy_selected(values, map, output, [=](auto indices) HWY_ATTR {
+    const hn::RebindToSigned<ValueTag<Value>> tag;
+    auto is_outlier = hn::Eq(indices, hn::Zero(tag));
+    for (const uint64_t bucket_index : {map.negative.size() - 1, map.negative.size(), map.get_bucket_count() - 1}) {
+      is_outlier = hn::Or(is_outlier, hn::Eq(indices, hn::Set(tag, bucket_index)));
+    }
+    return is_outlier;
+  });
+}
+
+// `bitmap` has one bit for each bucket and for NaN.
+template <typename Value>
+size_t copy_by_bitmap(std::span<const Value> values, const BucketMap<Value> map, const hwy::MakeUnsigned<Value>* bitmap,
+                      Value* output) {
+  return copy_selected(values, map, output, [=](auto indices) HWY_ATTR {
+    constexpr size_t kWordBits = 8 * sizeof(Value);
+    const hn::RebindToUnsigned<ValueTag<Value>> tag;
+    const auto words = hn::GatherIndex(tag, bitmap, hn::ShiftRight<std::countr_zero(kWordBits)>(indices));
+    return hn::TestBit(hn::Shr(words, hn::And(hn::BitCast(tag, indices), hn::Set(tag, kWordBits - 1))),
+                       hn::Set(tag, 1));
   });
 }
 
@@ -164,16 +168,6 @@ std::span<const Value> sort_in_place(std::span<Value> values) {
 }
 
 template <typename Value>
-size_t dispatch_count_and_copy(std::span<const Value> values, const BucketMap<Value>& map,
-                               std::vector<uint32_t>& counts, Value* output) {
-  counts.resize(map.get_bucket_count() + 1);
-  HWY_EXPORT_T(Table, count_and_copy<Value>);
-  const size_t output_count = HWY_DYNAMIC_DISPATCH_T(Table)(values, map, counts.data(), output);
-  counts.pop_back();  // The count of NaN.
-  return output_count;
-}
-
-template <typename Value>
 std::span<const Value> sort_outliers_of_map(std::span<const Value> values, const BucketMap<Value>& map,
                                             std::span<Value> output) {
   HWY_EXPORT_T(Table, copy_outliers<Value>);
@@ -204,15 +198,21 @@ size_t ValueBuckets<Value>::find_bucket(uint64_t key) const {
 
 template <typename Value>
 std::vector<uint32_t> ValueBuckets<Value>::count_values() const {
-  std::vector<uint32_t> counts;
-  dispatch_count_and_copy<Value>(values_, map_, counts, nullptr);
+  std::vector<uint32_t> counts(get_bucket_count() + 1);
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(increment_counts<Value>)(values_, map_, counts.data());
+  counts.pop_back();
   return counts;
 }
 
 template <typename Value>
-std::span<const Value> ValueBuckets<Value>::sort_selected_values(std::vector<uint32_t>& counts,
-                                                                 std::span<Value> output) const {
-  return sort_in_place(output.first(dispatch_count_and_copy(values_, map_, counts, output.data())));
+std::span<const Value> ValueBuckets<Value>::sort_bucket_values(std::span<const uint32_t> bucket_indices,
+                                                               std::span<Value> output) const {
+  using Word = hwy::MakeUnsigned<Value>;
+  constexpr size_t kWordBits = 8 * sizeof(Word);
+  std::vector<Word> bitmap(get_bucket_count() / kWordBits + 1);
+  for (const uint32_t index : bucket_indices) bitmap[index / kWordBits] |= Word{1} << index % kWordBits;
+  HWY_EXPORT_T(Table, copy_by_bitmap<Value>);
+  return sort_in_place(output.first(HWY_DYNAMIC_DISPATCH_T(Table)(values_, map_, bitmap.data(), output.data())));
 }
 
 template <typename Value>

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <cstdlib>
@@ -8,6 +9,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "common/range_set.h"
 #include "search/quantile_keys.h"
 
 namespace exactsplit {
@@ -20,7 +22,7 @@ struct BucketMap {
   using Prefix = std::conditional_t<std::is_same_v<Value, float>, int32_t, int64_t>;
   struct PrefixRange {
     Prefix first = 0;
-    Prefix last = 0;
+    Prefix last = 1;
 
     [[nodiscard]] uint64_t size() const { return last - first + 1; }
   };
@@ -38,9 +40,6 @@ struct BucketMap {
 template <typename Value>
 class ValueBuckets {
  public:
-  // Set in an element of `counts` to select the bucket.
-  static constexpr uint32_t kSelectedFlag = uint32_t{1} << 31;
-
   // `values` must outlive this object, and has fewer than 2^31 elements.
   ValueBuckets(std::span<const Value> values, size_t max_bucket_count);
 
@@ -49,11 +48,13 @@ class ValueBuckets {
   // Returns the bucket of the greatest Value whose key is at most `key`, or the first bucket.
   [[nodiscard]] size_t find_bucket(uint64_t key) const;
 
-  // A bucket without outliers holds the values whose keys equal its first key after a shift by get_key_shift() bits.
-  [[nodiscard]] bool holds_outliers(size_t bucket_index) const {
-    return bucket_index == 0 || bucket_index + 1 == map_.negative.size() || bucket_index == map_.negative.size() ||
-           bucket_index + 1 == get_bucket_count();
+  // Returns the bucket indices of the negative and of the other values. The first and last bucket of each hold
+  // outliers.
+  [[nodiscard]] std::array<Range, 2> get_sign_ranges() const {
+    return {Range{0, map_.negative.size()}, Range{map_.negative.size(), get_bucket_count()}};
   }
+
+  // A bucket without outliers holds the 2^get_key_shift() keys from its first key.
   [[nodiscard]] int get_key_shift() const {
     return map_.shift == 0 ? 0 : map_.shift + std::numeric_limits<double>::digits - std::numeric_limits<Value>::digits;
   }
@@ -68,9 +69,9 @@ class ValueBuckets {
   // Returns the number of values in each bucket.
   [[nodiscard]] std::vector<uint32_t> count_values() const;
 
-  // Adds the number of values in each bucket to `counts`, and returns the sorted values of the selected buckets, at the
-  // start of `output`. `output` has the size of `values` and does not overlap them.
-  std::span<const Value> sort_selected_values(std::vector<uint32_t>& counts, std::span<Value> output) const;
+  // Returns the sorted values of the buckets `bucket_indices`, at the start of `output`, which has the size of `values`
+  // and does not overlap them.
+  std::span<const Value> sort_bucket_values(std::span<const uint32_t> bucket_indices, std::span<Value> output) const;
 
   // Returns the sorted outliers in the same way.
   std::span<const Value> sort_outliers(std::span<Value> output) const;

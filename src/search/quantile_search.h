@@ -9,7 +9,7 @@
 
 namespace exactsplit {
 
-// Finds the exact bin edges of one numeric column whose values are spread over shards (journal/exact_freezing.md).
+// Finds the exact bin edges of one numeric column whose values are spread over shards (journal/exact-freezing.md).
 //
 // The state is a list of key intervals that contain the target ranks, at first one interval of all keys. In each round
 // the shards' KeyHistograms of every interval are summed, and the decision replaces each interval with its buckets that

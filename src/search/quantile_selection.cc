@@ -13,8 +13,6 @@ namespace {
 
 using Bucket = KeyHistogram::Bucket;
 
-constexpr size_t kMaxCounterCount = size_t{1} << 21;
-
 template <typename Value>
 ValueBuckets<Value> create_selection_buckets(std::span<const Value> values, size_t target_count) {
   return {values, 2 * compute_balanced_bucket_count(values.size(), target_count)};
@@ -34,17 +32,22 @@ std::vector<Bucket> list_aligned_buckets(const ValueBuckets<Value>& buckets, std
   auto run_end = run_ends.begin();
   uint64_t inlier_count = 0;
   uint64_t outlier_count = 0;
-  for (size_t index = 0; index < counts.size(); ++index) {
-    if (buckets.holds_outliers(index)) {
-      for (const uint64_t end = outlier_count + counts[index]; outlier_count < end;) {
-        outlier_count = *run_end++;
-        *output++ = {convert_to_key(outliers[outlier_count - 1]) & key_mask, inlier_count + outlier_count};
-      }
-    } else {
+  const auto append_outliers = [&](uint32_t count) {
+    for (const uint64_t end = outlier_count + count; outlier_count < end;) {
+      outlier_count = *run_end++;
+      *output++ = {convert_to_key(outliers[outlier_count - 1]) & key_mask, inlier_count + outlier_count};
+    }
+  };
+  for (const Range range : buckets.get_sign_ranges()) {
+    append_outliers(counts[range.begin]);
+    uint64_t key = buckets.get_first_key(range.begin + 1);
+    const uint64_t key_step = buckets.get_first_key(range.begin + 2) - key;
+    for (size_t index = range.begin + 1; index < range.end - 1; ++index, key += key_step) {
       inlier_count += counts[index];
-      *output = {buckets.get_first_key(index), inlier_count + outlier_count};
+      *output = {key, inlier_count + outlier_count};
       output += static_cast<int>(counts[index] != 0);
     }
+    append_outliers(counts[range.end - 1]);
   }
   result.erase(output, result.end());
   return result;
@@ -147,7 +150,8 @@ KeyHistogram build_key_histogram(std::span<const Value> values, size_t max_bucke
     }
     // Clustered values leave many counters unused, so they need the second attempt, or the sort.
     for (const size_t counters_per_bucket : {3, 12}) {
-      const ValueBuckets<Value> buckets(values, std::min(counters_per_bucket * max_bucket_count, kMaxCounterCount));
+      const ValueBuckets<Value> buckets(values,
+                                        std::min(counters_per_bucket * max_bucket_count, 3 * values.size() / 2));
       std::vector<Bucket> aligned_buckets = list_aligned_buckets(buckets, scratch);
       if (buckets.get_key_shift() == 0 || aligned_buckets.size() > max_bucket_count) {
         histogram.assign_buckets(buckets.get_key_shift(), std::move(aligned_buckets));
@@ -162,50 +166,47 @@ KeyHistogram build_key_histogram(std::span<const Value> values, size_t max_bucke
 template <typename Value>
 Candidates<Value> select_candidates(std::span<const Value> values, std::span<const KeyInterval> intervals,
                                     std::span<Value> scratch, std::vector<OmittedCount>& omitted_counts) {
-  constexpr uint32_t kSelectedFlag = ValueBuckets<Value>::kSelectedFlag;
   const ValueBuckets<Value> buckets = create_selection_buckets(values, intervals.size());
-  std::vector<uint32_t> counts(buckets.get_bucket_count());
-  for (const KeyInterval& interval : intervals) {
-    std::fill(counts.begin() + buckets.find_bucket(interval.first_key),
-              counts.begin() + buckets.find_bucket(interval.get_last_key()) + 1, kSelectedFlag);
-  }
-  const std::span<const Value> sorted_values = buckets.sort_selected_values(counts, scratch);
-
-  std::ranges::transform(counts, counts.begin(), [](uint32_t count) { return count < kSelectedFlag ? count : 0; });
+  const std::vector<uint32_t> counts = buckets.count_values();
+  std::vector<uint32_t> selected_buckets;
   omitted_counts.clear();
   uint64_t omitted_count = 0;
-  auto begin = counts.begin();
+  size_t next_bucket = 0;
   for (const KeyInterval& interval : intervals) {
-    const auto end = counts.begin() + buckets.find_bucket(interval.first_key);
-    omitted_count += std::reduce(std::exchange(begin, end), end);
+    const size_t first_bucket = std::max(next_bucket, buckets.find_bucket(interval.first_key));
+    const size_t last_bucket = buckets.find_bucket(interval.get_last_key());
+    omitted_count += std::reduce(counts.begin() + next_bucket, counts.begin() + first_bucket);
     omitted_counts.push_back({interval.first_key, omitted_count});
+    for (next_bucket = first_bucket; next_bucket <= last_bucket; ++next_bucket) selected_buckets.push_back(next_bucket);
   }
-  omitted_counts.push_back({kInvalidKey, omitted_count + std::reduce(begin, counts.end())});
-  return {sorted_values, omitted_counts};
+  omitted_counts.push_back({kInvalidKey, omitted_count + std::reduce(counts.begin() + next_bucket, counts.end())});
+  return {buckets.sort_bucket_values(selected_buckets, scratch), omitted_counts};
 }
 
 template <typename Value>
 std::vector<KeyInterval> select_target_keys(std::span<const Value> values, uint32_t max_bins,
                                             std::span<Value> scratch) {
   const ValueBuckets<Value> buckets = create_selection_buckets(values, max_bins);
-  std::vector<uint32_t> counts = buckets.count_values();
+  const std::vector<uint32_t> counts = buckets.count_values();
   const uint64_t value_count = std::reduce(counts.begin(), counts.end());
   if (value_count == 0) return {};
 
+  std::vector<uint32_t> selected_buckets;
   std::vector<uint32_t> target_indices;  // Among the values of the selected buckets.
   uint64_t target_rank = find_next_target_rank(0, value_count, max_bins);
   uint64_t rank = 0;
-  uint64_t omitted_count = 0;
-  for (uint32_t& count : counts) {
-    rank += count;
-    if (rank < target_rank) omitted_count += std::exchange(count, 0);
+  uint64_t selected_count = 0;
+  for (size_t bucket_index = 0; target_rank <= value_count; ++bucket_index) {
+    rank += counts[bucket_index];
+    if (rank < target_rank) continue;
+    selected_buckets.push_back(bucket_index);
+    selected_count += counts[bucket_index];
     for (; target_rank <= rank; target_rank = find_next_target_rank(target_rank, value_count, max_bins)) {
-      target_indices.push_back(target_rank - 1 - omitted_count);
-      count = ValueBuckets<Value>::kSelectedFlag;
+      target_indices.push_back(selected_count - 1 - (rank - target_rank));
     }
   }
 
-  const std::span<const Value> sorted_values = buckets.sort_selected_values(counts, scratch);
+  const std::span<const Value> sorted_values = buckets.sort_bucket_values(selected_buckets, scratch);
   std::vector<KeyInterval> keys;
   for (const uint32_t index : target_indices) {
     const uint64_t key = convert_to_key(sorted_values[index]);

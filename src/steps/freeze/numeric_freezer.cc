@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "cache/cache.h"
@@ -14,10 +15,17 @@ namespace {
 // Up to this size, sending a column's distinct values costs less than further rounds do.
 constexpr uint64_t kMaxSmallColumnRows = uint64_t{1} << 16;
 
+// Workers with less memory for each thread use smaller shards. A wrong estimate costs only time.
+uint64_t estimate_max_shard_rows(const ClusterShape& cluster) {
+  constexpr uint64_t kCacheBytesPerShardRow = 128;
+  return std::clamp(std::bit_floor(cluster.cache_bytes / cluster.thread_count / kCacheBytesPerShardRow),
+                    kMaxSmallColumnRows, kMaxShardRows);
+}
+
 QuantileSearch create_search(const JobContext& context) {
   if (is_single_round_freeze(context)) return QuantileSearch::create_single_round(context.job->max_bins);
-  return QuantileSearch::create_multi_round(context.job->max_bins,
-                                            std::min(estimate_worker_row_count(context), kMaxShardRows));
+  return QuantileSearch::create_multi_round(
+      context.job->max_bins, std::min(estimate_worker_row_count(context), estimate_max_shard_rows(context.cluster)));
 }
 
 // Returns function(values, scratch) for the values of `value_buffer` and as much scratch memory.
@@ -172,13 +180,9 @@ uint64_t estimate_worker_row_count(const JobContext& context) {
 }
 
 bool is_single_round_freeze(const JobContext& context) {
-  // Merging the distinct values of several shards takes about this much memory on each thread.
-  constexpr uint64_t kMergeBytesPerRow = 64;
-  const uint64_t row_count = context.dataset->get_row_count();
-  const ClusterShape& cluster = context.cluster;
-  return row_count <= kMaxSmallColumnRows ||
-         (cluster.worker_count == 1 && row_count <= kMaxShardRows &&
-          row_count * kMergeBytesPerRow * cluster.thread_count <= cluster.cache_bytes);
+  const uint64_t max_row_count =
+      context.cluster.worker_count == 1 ? estimate_max_shard_rows(context.cluster) : kMaxSmallColumnRows;
+  return context.dataset->get_row_count() <= max_row_count;
 }
 
 }  // namespace exactsplit

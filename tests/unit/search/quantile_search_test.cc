@@ -135,6 +135,24 @@ TEST(QuantileSearchTest, FindsExactEdgesWithEqualDecisionsForAnyLayout) {
   }
 }
 
+TEST(QuantileSearchTest, FindsExactEdgesOfRandomMixtures) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    std::vector<double> values;
+    for (uint64_t component_count = 1 + random() % 4; component_count > 0; --component_count) {
+      const auto& draw_value = std::next(kDistributions.begin(), random() % kDistributions.size())->second;
+      const double scale = std::ldexp(draw_normal(random), static_cast<int>(random() % 16) - 8);
+      for (uint64_t count = random() % 20'000; count > 0; --count) {
+        const double value = scale * draw_value(random);
+        values.push_back(seed % 2 == 0 ? static_cast<float>(value) : value);
+      }
+    }
+    std::ranges::shuffle(values, random);
+    expect_exact_edges_for_any_layout(values, 2 + random() % 1500);
+  }
+}
+
 TEST(QuantileSearchTest, FindsExactEdgesForLargestMaxBins) {
   expect_exact_edges_for_any_layout(draw_values("heavy value", 500'000), 65'535);
 }
