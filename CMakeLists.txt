@@ -16,6 +16,9 @@ enable_testing()
 
 # Each component depends only on those above it.
 add_component(common nlohmann_json::nlohmann_json spdlog::spdlog OpenSSL::Crypto xxhash double-conversion gmpxx gmp mpfr)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_source_files_properties(src/common/checksum_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
+endif()
 add_component(model exactsplit_common)
 add_component(histogram exactsplit_model hwy)
 target_compile_definitions(exactsplit_histogram PUBLIC HWY_COMPILE_ALL_ATTAINABLE)  # Adds the scalar target.

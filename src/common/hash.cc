@@ -24,7 +24,12 @@ std::string compute_sha256(ByteView bytes) {
   return encode_hex(digest);
 }
 
+uint64_t compute_checksum_avx2(const char* data, size_t size, uint64_t seed);
+
 uint64_t compute_checksum(ByteView bytes, uint64_t seed) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return compute_checksum_avx2(bytes.data(), bytes.size(), seed);
+#endif
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 

@@ -45,6 +45,7 @@ wire::Plan create_first_plan(const PlanRequest& request) {
   for (const PlanCandidate& candidate : request.candidates) {
     const wire::Capacity& capacity = candidate.reply.capacity();
     minimum.set_thread_count(std::min(minimum.thread_count(), capacity.thread_count()));
+    minimum.set_shard_rows(std::min(minimum.shard_rows(), capacity.shard_rows()));
     minimum.set_cache_bytes(std::min(minimum.cache_bytes(), capacity.cache_bytes()));
     minimum.set_credit_bytes(std::min(minimum.credit_bytes(), capacity.credit_bytes()));
   }

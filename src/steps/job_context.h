@@ -22,6 +22,7 @@ struct ClusterShape {
   uint32_t thread_count = 1;                  // Minimum over the members.
   uint64_t cache_bytes = uint64_t{1} << 30;   // Minimum capacity of the members' memory caches.
   uint64_t credit_bytes = uint64_t{1} << 26;  // Sum of partial_bytes that a member may have in flight.
+  uint64_t shard_rows = kMaxShardRows;        // Minimum of the members' shard sizes.
 };
 
 // Everything that a program may use. The referenced objects outlive the program.

@@ -62,7 +62,7 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
       .job = job,
       .manifest = job->manifest ? resources_.services.object_relay.load_manifest(*job->manifest, upstream) : nullptr,
       .cluster = {content.initial_worker_count(), capacity.thread_count(), capacity.cache_bytes(),
-                  capacity.credit_bytes()},
+                  capacity.credit_bytes(), capacity.shard_rows()},
       .dataset = &dataset,
       .cache = &cache_,
       .store = &resources_.services.store,

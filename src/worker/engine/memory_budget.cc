@@ -50,6 +50,7 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
   JobAdmission admission;
   admission.charge = {nullptr, [this, size_bytes, reservation](void*) { admitted_bytes_ -= size_bytes; }};
   admission.capacity.set_thread_count(thread_count_);
+  admission.capacity.set_shard_rows(shard_rows_);
   admission.capacity.set_cache_bytes(cache_bytes_);
   admission.capacity.set_credit_bytes(credit_bytes);
   return admission;
