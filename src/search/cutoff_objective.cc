@@ -23,7 +23,8 @@ std::optional<ObjectiveValue> compute_objective(const Settings& settings, const 
   if (count_rows(selected_counts) == 0) return ObjectiveValue{0};
   std::optional<ObjectiveValue> best;
   const ObjectiveFormula<Rational> formula(settings, cutoff, scope_counts, settings.payoffs);
-  formula.visit_values(selected_counts, [&](const Rational& value, std::optional<uint32_t> treatment) {
+  const SelectedRows rows{ClassCounts(selected_counts.begin(), selected_counts.end())};
+  formula.visit_values(rows, [&](const Rational& value, std::optional<uint32_t> treatment) {
     if (!best || value > best->value) best = ObjectiveValue{value, treatment};
   });
   return best;

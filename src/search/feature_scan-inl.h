@@ -55,7 +55,6 @@ class FeatureScan {
         candidate_bin_count_(histogram.shape.get_missing_bin() - (is_numeric_ ? 0 : 1)),
         block_count_(hwy::DivCeil(candidate_bin_count_, kBlockBins)),
         boundary_stride_(hwy::RoundUpTo(histogram.shape.get_stride() / kBlockBins, kLaneCount) + kLaneCount) {
-    check_class_count(histogram.shape, 2 * node.treatments.size());
     thread_local ScratchBuffer<Real> scratch;
     left_counts_ = scratch.get_span(class_count_ * kBlockBins + (class_count_ + 1) * boundary_stride_).data();
     block_bounds_ = left_counts_ + class_count_ * kBlockBins;

@@ -10,6 +10,13 @@
 
 namespace exactsplit {
 
+// The counts of a selection, with their sums.
+struct SelectedRows {
+  ClassCounts counts;
+  uint64_t row_count = count_rows(counts);
+  uint64_t positive_count = count_positives(counts);
+};
+
 // The objective of one cutoff in one scope, in the number type Estimate, SmallFraction or Rational. Thread-safe.
 template <typename Number>
 class ObjectiveFormula {
@@ -27,8 +34,8 @@ class ObjectiveFormula {
   // Calls visit_value(value, optional treatment) for each value whose maximum is the objective of a non-empty
   // selection, in the order that breaks ties. Makes no call if the objective is undefined.
   template <typename Visitor>
-  void visit_values(CountSpan counts, const Visitor& visit_value) const {
-    const uint64_t row_count = count_rows(counts);
+  void visit_values(const SelectedRows& rows, const Visitor& visit_value) const {
+    const auto& [counts, row_count, positive_count] = rows;
     switch (objective_) {
       case Objective::kVolume:
         return visit_value(Number(row_count), std::nullopt);
@@ -37,9 +44,9 @@ class ObjectiveFormula {
       case Objective::kUplift:
         return visit_uplifts(counts, row_count, visit_value);
       case Objective::kKs:
-        return visit_ks_differences(count_positives(counts), row_count, visit_value);
+        return visit_ks_differences(positive_count, row_count, visit_value);
       case Objective::kF1:
-        return visit_value(Number(2 * count_positives(counts)) / (row_count + scope_positive_count_), std::nullopt);
+        return visit_value(Number(2 * positive_count) / (row_count + scope_positive_count_), std::nullopt);
     }
   }
 

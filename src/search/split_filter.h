@@ -36,7 +36,8 @@ class SplitFilter {
   SplitFilter(const Settings& settings, CountSpan node_counts, uint32_t baseline);
 
   // Reports at least the valid candidates whose gain is positive, the greatest of the feature, and not below the
-  // threshold. Throws kInternal unless the bins of each class sum to the node's count.
+  // threshold. `histogram` has the node's classes. Throws kInternal unless the bins of each class sum to the node's
+  // count.
   void scan_feature(HistogramView<const uint32_t> histogram, const ScanRequest& request) const;
   void scan_feature(HistogramView<const uint64_t> histogram, const ScanRequest& request) const;
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "search/conservation.h"
 #include "search/criteria.h"
 #include "search/split_filter.h"
 #include "search/tie_detector.h"
@@ -38,8 +39,11 @@ class SplitSearcher::State {
 
   template <typename Count>
   void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const Count> histogram) {
+    check_class_count(histogram.shape, node_counts_.size());
+    const bool may_have_gain = can_split_ && !tie_detector_.proves_zero_gains(histogram);
+    const double threshold = may_have_gain ? get_threshold() : kRejectAllThreshold;
     candidate_.feature_index = feature_index;
-    filter_.scan_feature(histogram, {kind, get_threshold(), [this](const FilteredCandidate& candidate) {
+    filter_.scan_feature(histogram, {kind, threshold, [this](const FilteredCandidate& candidate) {
                                        add_candidate(candidate);
                                        return get_threshold();
                                      }});
@@ -48,12 +52,9 @@ class SplitSearcher::State {
   [[nodiscard]] const std::optional<Split>& get_winner() const { return winner_; }
 
  private:
-  static constexpr size_t kMaxCachedGains = 256;
+  static constexpr size_t kMaxCachedGains = 16;
 
-  [[nodiscard]] double get_threshold() const {
-    if (!can_split_) return kRejectAllThreshold;
-    return winner_ ? winner_->gain_bounds.lower : 0;
-  }
+  [[nodiscard]] double get_threshold() const { return winner_ ? winner_->gain_bounds.lower : 0; }
 
   void add_candidate(const FilteredCandidate& filtered) {
     std::ranges::transform(node_counts_, filtered.left_counts, candidate_.right_counts.begin(), std::minus());

@@ -1,6 +1,8 @@
 #include "search/tie_detector.h"
 
 #include <algorithm>
+#include <ranges>
+#include <type_traits>
 
 #include "search/criteria.h"
 
@@ -47,7 +49,62 @@ bool has_clamped_control(CountSpan counts) {
   return counts[1] > 0 && multiply_counts(std::min(counts[0], counts[1]), kInverseEpsilon) < counts[0] + counts[1];
 }
 
+// Returns whether two classes have the same distribution over the bins, or one has no rows.
+template <typename Count>
+bool are_proportional(HistogramView<const Count> histogram, CountSpan node_counts, uint32_t first_class,
+                      uint32_t second_class) {
+  using Product = std::conditional_t<std::is_same_v<Count, uint32_t>, uint64_t, unsigned __int128>;
+  const std::span<const Count> first = histogram.get_class_counts(first_class);
+  const std::span<const Count> second = histogram.get_class_counts(second_class);
+  const auto first_total = static_cast<Count>(node_counts[first_class]);
+  const auto second_total = static_cast<Count>(node_counts[second_class]);
+  if (first_total == 0 || second_total == 0) return true;
+  if (first_total == second_total) return std::equal(first.begin(), first.end(), second.begin());
+  Product differing_bits = 0;
+  for (size_t begin = 0; begin < first.size() && differing_bits == 0; begin += HistogramShape::kStrideMultiple) {
+    for (size_t bin = begin; bin < begin + HistogramShape::kStrideMultiple; ++bin) {
+      differing_bits |= (Product{first[bin]} * second_total) ^ (Product{second[bin]} * first_total);
+    }
+  }
+  return differing_bits == 0;
+}
+
+// Returns false only if has_clamped_control is false for every union of bins.
+template <typename Count>
+bool may_clamp_control(HistogramView<const Count> histogram, CountSpan node_counts) {
+  return count_treatment_rows(node_counts, 0) > kInverseEpsilon ||
+         !std::ranges::equal(
+             histogram.get_class_counts(0), histogram.get_class_counts(1),
+             [](Count negative_count, Count positive_count) { return negative_count > 0 || positive_count == 0; });
+}
+
 }  // namespace
+
+template <typename Count>
+bool TieDetector::proves_zero_gains(HistogramView<const Count> histogram) const {
+  const Criterion criterion = settings_.tree->criterion;
+  const auto treatments = std::views::iota(0U, count_treatments(node_counts_));
+  const auto has_constant_rate = [&](uint32_t treatment) {
+    return are_proportional(histogram, node_counts_, 2 * treatment, 2 * treatment + 1);
+  };
+  if (criterion == Criterion::kGini)
+    return has_zero_uplifts(node_counts_) && std::ranges::all_of(treatments, has_constant_rate);
+  if (std::ranges::all_of(treatments, has_constant_rate)) return true;
+
+  const auto matches_control = [&](uint32_t treatment) {
+    return are_proportional(histogram, node_counts_, 0, 2 * treatment) &&
+           are_proportional(histogram, node_counts_, 1, 2 * treatment + 1);
+  };
+  if (!has_zero_uplifts(node_counts_) || !std::ranges::all_of(treatments, matches_control)) return false;
+  // All treatments have the same rate in each child.
+  if (criterion == Criterion::kKl) return !may_clamp_control(histogram, node_counts_);
+  return criterion != Criterion::kPayoff || std::ranges::all_of(settings_.payoffs, [&](const auto& payoffs) {
+           return payoffs[0] <= settings_.payoffs[baseline_][0] && payoffs[1] <= settings_.payoffs[baseline_][1];
+         });
+}
+
+template bool TieDetector::proves_zero_gains(HistogramView<const uint32_t>) const;
+template bool TieDetector::proves_zero_gains(HistogramView<const uint64_t>) const;
 
 [[gnu::flatten]] SmallFraction TieDetector::compute_payoff_term(CountSpan counts) {
   if (integer_payoffs_.empty()) {
