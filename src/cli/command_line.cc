@@ -121,6 +121,9 @@ int run_command_line(int argument_count, const char* const* arguments, void (*ad
     app.parse(argument_count, arguments);
     return 0;
   } catch (const CLI::ParseError& error) {
+    // A misspelled command or option would otherwise be reported as a missing one.
+    if (error.get_name() == "RequiredError" && !app.remaining(true).empty())
+      std::cerr << fmt::format("Unknown argument {:?}\n", app.remaining(true).front());
     return app.exit(error) == 0 ? 0 : get_exit_code(ErrorKind::kRefused);
   } catch (const std::exception& exception) {
     std::cerr << fmt::format("error: {}\n", exception.what());

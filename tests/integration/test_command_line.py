@@ -175,3 +175,7 @@ def test_cluster_down_spares_process_that_reuses_pid(private_cluster, tmp_path):
         state_path.write_text(json.dumps(state))
         private_cluster.stop_workers()
         assert other_cluster.list_workers()[0]["running"]
+
+
+def test_names_misspelled_command():
+    assert '"freez"' in run_command("manifest", "freez", exit_code=2).stderr
