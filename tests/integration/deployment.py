@@ -5,22 +5,12 @@ import http.client
 import json
 import os
 import subprocess
-import time
 from dataclasses import dataclass
 from pathlib import Path
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-PROGRAM = os.environ.get("EXACTSPLIT_PROGRAM", REPOSITORY / "build/release/bin/exactsplit")
+from support.program import PROGRAM, run_command, wait_until
+
 FINAL_STATES = {"succeeded", "refused", "cancelled", "failed"}
-
-
-def wait_until(condition, timeout=120):
-    """Polls `condition` and returns its first true value."""
-    deadline = time.monotonic() + timeout
-    while not (value := condition()):
-        assert time.monotonic() < deadline, f"condition is still false after timeout={timeout} s"
-        time.sleep(0.02)
-    return value
 
 
 @dataclass
@@ -101,14 +91,8 @@ class Deployment(contextlib.ExitStack):
         self.worker_count = 0
         self.read_output("cluster", "credentials", "--store", self.store)
 
-    def run_command(self, *arguments):
-        command = [PROGRAM, *map(str, arguments)]
-        return subprocess.run(command, env=self.environment, capture_output=True, text=True, timeout=300)
-
     def read_output(self, *arguments):
-        process = self.run_command(*arguments)
-        assert process.returncode == 0, process.stderr
-        return process.stdout
+        return run_command(*arguments, env=self.environment).stdout
 
     def start_worker(self, *options, launcher=()):
         self.worker_count += 1

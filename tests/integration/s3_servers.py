@@ -8,7 +8,8 @@ import socket
 import subprocess
 import threading
 
-from deployment import send_request, wait_until
+from deployment import send_request
+from support.program import wait_until
 
 BUCKET = "test-bucket"
 ACCESS_KEY = "exactsplit-test"

@@ -3,14 +3,14 @@
 import http.client
 import json
 import shutil
-import signal
 import ssl
 from pathlib import Path
 
 import pyarrow.fs
 import pytest
-from deployment import Deployment, replace_input, send_request, wait_until
+from deployment import Deployment, replace_input, send_request
 from s3_servers import ACCESS_KEY, BUCKET, run_minio, run_unconditional_server
+from support.program import run_command, wait_until
 
 
 @pytest.fixture
@@ -20,8 +20,8 @@ def deployment(tmp_path):
 
 
 def assert_worker_refused(deployment, store, options, expected_text):
-    process = deployment.run_command("worker", "--store", store, *options)
-    assert (process.returncode, process.stdout) == (2, ""), process.stderr
+    process = run_command("worker", "--store", store, *options, exit_code=2, env=deployment.environment)
+    assert process.stdout == ""
     assert expected_text in process.stderr
 
 
@@ -151,15 +151,6 @@ def test_refuses_inconsistent_local_files(deployment, name, source_index, expect
     response = worker.send_request("POST", "/v1/inventories", {"job": local_job})
     assert response.status == 400
     assert expected_text in response.document["error"]
-
-
-def test_inventory_of_many_files_is_complete_when_peer_is_paused(deployment):
-    job = deployment.generate_job("--files", 64, "--format", "csv", row_count=1_500_000)
-    worker, _, paused = [deployment.start_worker("--failure-timeout", "500ms") for _ in range(3)]
-    paused.process.send_signal(signal.SIGSTOP)
-    # The refusal states the inventory's row count, and spares the test the rest of the job.
-    status = worker.wait_for_outcome(worker.submit_job(replace_input(job, expected_row_count=1)))
-    assert "1500000" in status["error"]
 
 
 def test_job_continues_on_other_worker_after_drain(deployment):

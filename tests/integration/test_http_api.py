@@ -6,7 +6,8 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from deployment import REPOSITORY, Deployment, replace_input, wait_until
+from deployment import Deployment, replace_input
+from support.program import REPOSITORY, wait_until
 
 OPENAPI_TEXT = (REPOSITORY / "docs/openapi.yaml").read_text()
 OPENAPI_ROUTES = {
@@ -147,7 +148,7 @@ def test_refuses_invalid_query_parameter(worker, limit):
     assert_error(worker.send_request("GET", f"/v1/jobs?limit={limit}"), 400, "from 1 to 10000")
 
 
-@pytest.mark.parametrize(("path", "limit"), [("/v1/jobs", 16 << 20), ("/v1/manifests", 512 << 20)])
+@pytest.mark.parametrize(("path", "limit"), [("/v1/jobs", 16 << 20), ("/v1/manifests", (1 << 30) // 8)])
 def test_refuses_oversized_body_before_reading_it(worker, path, limit):
     headers = worker.authorization | {"Content-Length": str(limit + 1)}
     assert_error(worker.send_request("POST", path, headers=headers), 413, str(limit))

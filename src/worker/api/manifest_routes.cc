@@ -7,7 +7,8 @@
 namespace exactsplit {
 namespace {
 
-constexpr uint64_t kMaxImportSize = uint64_t{512} << 20;
+// Parsed JSON is several times larger than its text, so an import may have only this fraction of --memory-limit.
+constexpr uint64_t kImportSizeDivisor = 8;
 
 std::shared_ptr<const Manifest> find_manifest(ApiContext& context, const HttpRequest& request) {
   return context.services.object_relay.load_manifest(request.path_parameters.at("digest"), std::nullopt);
@@ -51,7 +52,8 @@ HttpResponse import_manifest(ApiContext& context, const HttpRequest& request) {
 
 void add_manifest_routes(HttpServer& server, ApiContext& context) {
   server.add_route({"GET", "/v1/manifests", bind_handler(context, list_manifests)});
-  server.add_route({"POST", "/v1/manifests", bind_handler(context, import_manifest), kMaxImportSize});
+  server.add_route({"POST", "/v1/manifests", bind_handler(context, import_manifest),
+                    context.options.memory_limit / kImportSizeDivisor});
   server.add_route({"GET", "/v1/manifests/:digest", bind_handler(context, show_manifest)});
   server.add_route({"GET", "/v1/manifests/:digest/export", bind_handler(context, export_manifest)});
 }

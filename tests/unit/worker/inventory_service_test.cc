@@ -1,0 +1,91 @@
+#include "worker/inventory_service.h"
+
+#include "common/file.h"
+#include "input/file_inspection.h"
+#include "unit/wait_until.h"
+#include "unit/worker/service_fixture.h"
+#include "worker/file_inspector.h"
+#include "worker/job_record.h"
+#include "worker/worker_directory.h"
+
+namespace exactsplit {
+namespace {
+
+// Runs no task until `is_released` is set, like a worker whose threads are busy.
+struct BlockedTaskRunner : TaskRunner {
+  void run_parallel(size_t count, const std::function<void(size_t)>& function) override {
+    ASSERT_TRUE(wait_until([this] { return is_released.load(); }));
+    TaskRunner::run_parallel(count, function);
+  }
+
+  std::atomic<bool> is_released = false;
+};
+
+struct InventoryNode : RelayNode {
+  explicit InventoryNode(const std::filesystem::path& store_directory) : RelayNode(store_directory) {
+    workers.acquire_lease();
+  }
+  ~InventoryNode() { server.stop(); }
+
+  WorkerDirectory workers{*store, "pool", identity};
+  FileInspector inspector{workers, peer_client, {}};
+  InventoryService service{*store, relay, inspector, uint64_t{1} << 20};
+};
+
+class InventoryServiceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int index = 0; index < 40; ++index) write_file(index);
+  }
+
+  void write_file(int index) const {
+    replace_file(input_directory_.get_path() / fmt::format("{}.csv", index), "label,x\n0,1\n1,2\n",
+                 {.is_durable = false});
+  }
+
+  TemporaryDirectory store_directory_;
+  TemporaryDirectory input_directory_;
+  InventoryNode node_{store_directory_.get_path()};
+  TaskRunner task_runner_;
+  JobRecord record_{.id = create_job_id(""),
+                    .job_document = {{"input", {{"paths", {input_directory_.get_path().string()}}}},
+                                     {"label", {{"column", "label"}}}}};
+  Job job_ = parse_job(record_.job_document);
+};
+
+TEST_F(InventoryServiceTest, KeepsPinnedInventoryWhenFileIsAdded) {
+  const std::string digest = node_.service.pin_inventory(record_, job_, task_runner_);
+  write_file(40);
+  InventoryNode other(store_directory_.get_path());
+  EXPECT_EQ(other.service.pin_inventory(record_, job_, task_runner_), digest);
+  EXPECT_EQ(other.service.load_inventory(digest, {})->row_count, 80);
+  record_.id = create_job_id("next");
+  EXPECT_NE(other.service.pin_inventory(record_, job_, task_runner_), digest);
+}
+
+TEST_F(InventoryServiceTest, AcceptsInventoryOfPathThatIsSymbolicLink) {
+  const std::filesystem::path link = store_directory_.get_path() / "link";
+  std::filesystem::create_directory_symlink(input_directory_.get_path(), link);
+  nlohmann::json& input = record_.job_document["input"];
+  input["paths"] = {link.string() + "/./"};
+  input["inventory"] = node_.service.create_inventory(record_.job_document, task_runner_)->digest;
+  EXPECT_NO_THROW(node_.service.validate_input(parse_job(record_.job_document)));
+}
+
+TEST_F(InventoryServiceTest, SharesSlowInspectionAndRepeatsBatchOfFailedPeer) {
+  BlockedTaskRunner blocked_runner;
+  InventoryNode healthy_peer(store_directory_.get_path());
+  healthy_peer.inspector.add_routes(healthy_peer.server);
+  healthy_peer.start_serving();
+  InventoryNode failing_peer(store_directory_.get_path());
+  failing_peer.server.add_route({"POST", "/internal/inspections", [&](const HttpRequest&) {
+                                   blocked_runner.is_released = true;
+                                   return create_error_response(503, "cannot open the file");
+                                 }});
+  failing_peer.start_serving();
+  const Inventory inventory = node_.inspector.build_inventory(record_.job_document, blocked_runner);
+  EXPECT_EQ(inventory.digest, build_inventory(job_.input, {}, task_runner_).digest);
+}
+
+}  // namespace
+}  // namespace exactsplit
