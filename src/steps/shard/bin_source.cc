@@ -1,5 +1,7 @@
 #include "steps/shard/bin_source.h"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 #include <array>
 
@@ -13,7 +15,16 @@ namespace exactsplit {
 namespace {
 
 // Generated values stay in the L1 cache until they are binned.
-constexpr size_t kGenerationBatchRows = 2048;
+constexpr size_t kGenerationBatchRows = 4096;
+// Between runs of this many binned values, as many row offsets of the next batch are prefetched. Otherwise generation
+// waits for memory (journal/bin_overflow.md).
+constexpr size_t kPrefetchRunRows = 512;
+
+HWY_INLINE void prefetch_offsets(std::span<const uint32_t> row_offsets, size_t begin) {
+  constexpr size_t kOffsetsPerCacheLine = 16;
+  const size_t end = std::min(begin + kPrefetchRunRows, row_offsets.size());
+  for (size_t index = begin; index < end; index += kOffsetsPerCacheLine) hwy::Prefetch(&row_offsets[index]);
+}
 
 size_t get_packed_size(const OrderedShard& shard, const ManifestColumn& column) {
   return get_bin_column_size(shard.order.get_position_count(), column.get_bin_count());
@@ -77,7 +88,11 @@ Buffer BinSource::generate_bins(const OrderedShard& shard, const ManifestColumn&
   for (size_t begin = 0; begin < row_offsets.size(); begin += storage.size()) {
     const std::span<float> values(storage.data(), std::min(storage.size(), row_offsets.size() - begin));
     context_.dataset->gather_numbers(column.name, shard.rows.begin, row_offsets.subspan(begin, values.size()), values);
-    binner.bin_values(values, bins.get_span<uint16_t>().subspan(begin));
+    for (size_t index = 0; index < values.size(); index += kPrefetchRunRows) {
+      prefetch_offsets(row_offsets, begin + storage.size() + index);
+      binner.bin_values(values.subspan(index, std::min(kPrefetchRunRows, values.size() - index)),
+                        bins.get_span<uint16_t>().subspan(begin + index));
+    }
   }
   return bins;
 }
