@@ -26,7 +26,7 @@ class PartialMerger {
  public:
   PartialMerger(std::span<const ByteView> partials, size_t max_bucket_count)
       : readers_(partials.begin(), partials.end()),
-        histograms_(partials.size(), KeyHistogram(max_bucket_count)),
+        histograms_(std::bit_width(partials.size()), KeyHistogram(max_bucket_count)),
         sum_(max_bucket_count) {}
 
   uint64_t read_count() {
@@ -37,15 +37,15 @@ class PartialMerger {
 
   // The result is valid until the next call.
   const KeyHistogram& read_histogram(KeyInterval interval) {
-    size_t count = 0;
-    for (ByteReader& reader : readers_) {
-      histograms_[count].assign_encoded(interval, reader);
-      count += static_cast<size_t>(!histograms_[count].get_buckets().empty());
-    }
-    for (size_t stride = 1; stride < count; stride *= 2) {
-      for (size_t index = 0; index + stride < count; index += 2 * stride) {
-        sum_.assign_sum(histograms_[index], histograms_[index + stride]);
-        std::swap(sum_, histograms_[index]);
+    // A balanced merge tree, traversed with a stack of O(log n) histograms.
+    size_t stack_size = 0;
+    for (size_t input_count = 1; input_count <= readers_.size(); ++input_count) {
+      histograms_[stack_size++].assign_encoded(interval, readers_[input_count - 1]);
+      const size_t final_size = input_count == readers_.size() ? 1 : std::popcount(input_count);
+      for (; stack_size > final_size; --stack_size) {
+        if (histograms_[stack_size - 1].get_buckets().empty()) continue;
+        sum_.assign_sum(histograms_[stack_size - 2], histograms_[stack_size - 1]);
+        std::swap(sum_, histograms_[stack_size - 2]);
       }
     }
     return histograms_[0];

@@ -10,7 +10,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using exactsplit::ByteView;
   try {
     exactsplit::ByteReader reader(ByteView(reinterpret_cast<const char*>(data), size));
-    exactsplit::QuantileSearch search(2 + reader.read_fixed<uint8_t>(), false);
+    auto search = exactsplit::QuantileSearch::create_multi_round(2 + reader.read_fixed<uint8_t>(), 1);
     while (!search.is_finished()) {
       if (reader.read_fixed<uint8_t>() % 2 == 0) {
         search.apply_decision(reader.read_string());

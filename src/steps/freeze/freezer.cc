@@ -15,11 +15,14 @@ size_t compute_max_active_column_count(const JobContext& context) {
   // Bound the size of a decision, and the search state that every worker holds.
   constexpr uint64_t kMaxSingleRoundTargets = uint64_t{1} << 23;
   constexpr uint64_t kMaxActiveTargets = uint64_t{1} << 20;
+  constexpr uint64_t kCacheBytesPerActiveTarget = 512;
   const uint64_t max_bins = context.job->max_bins;
   if (is_single_round_freeze(context)) return kMaxSingleRoundTargets / max_bins;
 
+  const uint64_t target_count = std::min(kMaxActiveTargets, context.cluster.cache_bytes / kCacheBytesPerActiveTarget);
   const uint64_t cached_value_count = context.cluster.cache_bytes * 3 / 4 / sizeof(double);
-  return std::clamp<uint64_t>(cached_value_count / estimate_worker_row_count(context), 1, kMaxActiveTargets / max_bins);
+  return std::clamp<uint64_t>(cached_value_count / estimate_worker_row_count(context), 1,
+                              std::max<uint64_t>(1, target_count / max_bins));
 }
 
 }  // namespace

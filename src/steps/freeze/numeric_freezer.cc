@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <bit>
 #include <vector>
 
 #include "cache/cache.h"
@@ -15,17 +14,10 @@ namespace {
 // Up to this size, sending a column's distinct values costs less than further rounds do.
 constexpr uint64_t kMaxSmallColumnRows = uint64_t{1} << 16;
 
-// Workers with less memory for each thread use smaller shards. A wrong estimate costs only time.
-uint64_t estimate_max_shard_rows(const ClusterShape& cluster) {
-  constexpr uint64_t kCacheBytesPerShardRow = 128;
-  return std::clamp(std::bit_floor(cluster.cache_bytes / cluster.thread_count / kCacheBytesPerShardRow),
-                    kMaxSmallColumnRows, kMaxShardRows);
-}
-
 QuantileSearch create_search(const JobContext& context) {
   if (is_single_round_freeze(context)) return QuantileSearch::create_single_round(context.job->max_bins);
-  return QuantileSearch::create_multi_round(
-      context.job->max_bins, std::min(estimate_worker_row_count(context), estimate_max_shard_rows(context.cluster)));
+  return QuantileSearch::create_multi_round(context.job->max_bins,
+                                            std::min(estimate_worker_row_count(context), context.cluster.shard_rows));
 }
 
 // Returns function(values, scratch) for the values of `value_buffer` and as much scratch memory.
@@ -180,8 +172,7 @@ uint64_t estimate_worker_row_count(const JobContext& context) {
 }
 
 bool is_single_round_freeze(const JobContext& context) {
-  const uint64_t max_row_count =
-      context.cluster.worker_count == 1 ? estimate_max_shard_rows(context.cluster) : kMaxSmallColumnRows;
+  const uint64_t max_row_count = context.cluster.worker_count == 1 ? context.cluster.shard_rows : kMaxSmallColumnRows;
   return context.dataset->get_row_count() <= max_row_count;
 }
 
