@@ -33,21 +33,33 @@ inline void run_unrolled(size_t count, Prefetcher& prefetcher, Load load, Store 
   prefetcher.address = address;
 }
 
+// Calls store(i, bins[offsets[i]]) for each of `offsets`. The offsets of later runs follow them in memory.
+template <typename Store>
+inline void visit_offsets(const uint16_t* bins, std::span<const uint16_t> offsets, Prefetcher& prefetcher,
+                          Store store) {
+  constexpr size_t kPrefetchDistance = 1024;
+  const auto load = [=](size_t index) {
+    if (index % kUnrollFactor == 0) hwy::Prefetch(offsets.data() + index + kPrefetchDistance);
+    return bins[offsets[index]];
+  };
+  run_unrolled(offsets.size(), prefetcher, load, store);
+}
+
 // Writes bins[offsets[i]] to destination[i].
 inline void gather_by_offsets(const uint16_t* bins, std::span<const uint16_t> offsets, uint16_t* destination,
                               Prefetcher& prefetcher) {
-  run_unrolled(
-      offsets.size(), prefetcher, [=](size_t index) { return bins[offsets[index]]; },
-      [=](size_t index, size_t bin) { destination[index] = bin; });
+  visit_offsets(bins, offsets, prefetcher, [=](size_t index, size_t bin) {
+    // The next run of the list continues at the end of this one.
+    if (index % kUnrollFactor == 0) hwy::Prefetch(destination + offsets.size() + index);
+    destination[index] = bin;
+  });
 }
 
 // Increments counters[bins[offsets[i]]].
 template <typename Counter>
 void count_by_offsets(const uint16_t* bins, std::span<const uint16_t> offsets, Counter* counters,
                       Prefetcher& prefetcher) {
-  run_unrolled(
-      offsets.size(), prefetcher, [=](size_t index) { return bins[offsets[index]]; },
-      [=](size_t /*index*/, size_t bin) { ++counters[bin]; });
+  visit_offsets(bins, offsets, prefetcher, [=](size_t /*index*/, size_t bin) { ++counters[bin]; });
 }
 
 // Increments counters[bins[i]].

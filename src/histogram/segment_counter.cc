@@ -14,7 +14,7 @@ namespace exactsplit {
 namespace {
 
 // Up to this many bins, one SIMD comparison for each bin is faster than one increment for each row.
-constexpr uint32_t kMaxComparedBinCount = 12;
+constexpr uint32_t kMaxComparedBinCount = 8;
 // The numbers of 32-bit counters that fit in the L1 cache beside a chunk, and in the L2 cache.
 constexpr size_t kL1CounterCount = 9000;
 constexpr size_t kL2CounterCount = 300'000;

@@ -25,7 +25,7 @@ class SimdTargetTest : public testing::TestWithParam<int64_t> {
 
 // Declares a suite whose TEST_P tests run on every instruction set of this machine.
 #define EXACTSPLIT_SIMD_TEST_SUITE(Suite)                                                   \
-  using Suite = SimdTargetTest;                                                             \
+  typedef SimdTargetTest Suite;                                                             \
   INSTANTIATE_TEST_SUITE_P(, Suite, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()), \
                            SimdTargetTest::get_target_name)
 

@@ -1,0 +1,73 @@
+# Counting
+
+**Problem.** A depth-6 tree counts each cell about three times. In the design probe, the root cost 0.36 ns a cell, but row
+lists for 16 nodes cost 1.4 ns a counted cell, because each list sweeps the column again. A bin with 30% of the rows doubled
+the root's time. The limit is one increment a cycle (0.34 ns). The method is that of [binning.md](binning.md): compare
+figures within a table row only.
+
+## Design
+
+Rows are sorted by class, so one (class, node) segment has 16 KB of counters. Columns are bit-packed at the width of their
+greatest bin. A column is unpacked in chunks of 8,192 positions, and all nodes count from a chunk while it is in the L1
+cache, through 16-bit offsets. A segment with few rows is never counted: its bins are its encoding.
+
+## Selecting the rows of several nodes
+
+A stand-alone loop with the column in cache and 40% of the rows selected. Nanoseconds a counted cell, median of 1,500
+interleaved runs.
+
+| Option | 1 node | 4 nodes | 16 nodes |
+|---|---|---|---|
+| Gather to a buffer, then count (commit 1a2c2fe) | 1.29 | 1.32 | 1.41 |
+| Count through offsets, 32-bit counters | **0.73** | 0.76 | 1.41 |
+| The same, 16-bit counters | 0.71 | **0.72** | **0.87** |
+| The same, 8-bit counters with a carry branch | 0.89 | 0.87 | 1.02 |
+| `vpcompressw` by a row mask, add a node offset, 16-bit counters | 0.70 | 0.79 | 0.91 |
+
+We expected the compression to win, and 8-bit counters to win at 16 nodes. Neither did. The scalar loop also needs no AVX-512.
+
+## Each change
+
+Nanoseconds a counted cell with encoding, 2 million rows, 4,097 bins, columns in DRAM. Level 5 counts 16 nodes.
+
+| Variant | Level 0 | Level 1 | Level 3 | Level 5 |
+|---|---|---|---|---|
+| Reference | 0.39 | 0.60 | 0.83 | 1.01 |
+| Gather, then count | 0.39 | 1.01 | 1.26 | 1.24 |
+| No prefetch of the next chunk inside the counting loop | 0.52 | 0.96 | 1.26 | 1.29 |
+| Only 32-bit counters | 0.39 | 0.59 | 0.89 | 1.07 |
+| Prefetch into L2 instead of L1 | 0.39 | 0.60 | 0.88 | 1.05 |
+| Chunks of 4,096 | 0.39 | 0.59 | 0.91 | 1.14 |
+| Chunks of 16,384 | 0.39 | 0.59 | 0.82 | 1.00 |
+| 16-bit columns instead of 13-bit | 0.37 | 0.51 | 0.84 | 1.06 |
+
+In this table, the variants of one *column* ran together. Packing costs at most 0.09 ns and saves 19% of memory and spill
+bytes, or 25% in a column without missing values (12 bits), so columns are always packed.
+
+| Other change | Before | After |
+|---|---|---|
+| Prefetch the offsets, level 5 | 1.23 | 1.12 |
+| Prefetch offsets and destination in the permutation by class (with packing) | 0.96 | 0.87 |
+| 30% in one bin: spread it over 32 spare counters (with the chunk prefetch, which alone gave 0.55 to 0.41) | 1.21 | 0.49 |
+| 2 bins: one SIMD comparison a bin instead of increments | 1.92 | 0.12 |
+| 8 bins: the same. At 0.037 ns a bin, it stops paying above 8 | 0.76 | 0.30 |
+
+## Result
+
+Means of two runs on the loaded machine, AVX-512.
+
+| | Level 0 | Level 1 | Level 3 | Level 5 | Level 10 |
+|---|---|---|---|---|---|
+| 2 million rows | 0.36 to 0.42 | 0.58 to 0.63 | 0.58 to 0.62 | 1.03 to 1.04 | 5.4 to 6.2 |
+| The same, 30% in one bin | 0.30 to 0.43 | | | 1.09 to 1.10 | |
+| 125,000 rows | 0.47 to 0.50 | 0.80 to 0.83 | 0.92 to 0.94 | 1.01 to 1.08 | |
+
+At level 10 the runs are too short for the chunked pass, and bins are read by random access. Copying a partition, splitting it
+and listing a child takes 8 to 15 ns a row, much of it in page faults. A SIMD partition gained only 15% (15.7 to 13.3 ns).
+
+## Fingerprint
+
+A row's state is linear in its bins, so a cell costs one multiplication and one addition, and columns commute. The 8-byte row
+sums dominate the memory traffic: 0.41 ns a cell with one column a call, 0.16 with 8 and 0.13 with 32 (1.8, 0.52 and 0.30
+while other jobs saturated DRAM). With 8 columns a call, adding four in registers gave 0.68 to 0.50, and prefetching inside
+the loop, row sums included, instead of in bursts gave 0.21 to 0.16.
