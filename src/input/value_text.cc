@@ -36,9 +36,10 @@ std::optional<double> parse_number(std::string_view text, char decimal_separator
   if (text.empty()) return true;
   const fast_float::parse_options options(
       fast_float::chars_format::general | fast_float::chars_format::allow_leading_plus, decimal_separator);
-  const char* end = text.data() + text.size();
+  const char* begin = text.data();
+  const char* end = begin + text.size();
   // An overflow or underflow sets an error code, but also the nearest value. "-nan" and "nan(1)" are not numeric text.
-  const bool is_complete = fast_float::from_chars_advanced(text.data(), end, number, options).ptr == end;
+  const bool is_complete = fast_float::from_chars_advanced(begin, end, number, options).ptr == end;
   number += 0.0;
   return (is_complete && !std::isnan(number)) || parse_keyword(text, number);
 }
