@@ -68,8 +68,11 @@ Inventory assemble_inventory(std::vector<InputFile> files, std::optional<uint64_
 
 void check_expected_row_count(const Inventory& inventory, std::optional<uint64_t> expected_row_count) {
   if (expected_row_count && *expected_row_count != inventory.row_count) {
-    throw_refused("cannot pin input: row_count={} in {} files, but input.expected_row_count={}", inventory.row_count,
-                  inventory.files.size(), *expected_row_count);
+    const bool has_csv =
+        std::ranges::any_of(inventory.files, [](const InputFile& file) { return file.csv.has_value(); });
+    throw_refused("cannot pin input: row_count={} in {} files, but input.expected_row_count={}{}", inventory.row_count,
+                  inventory.files.size(), *expected_row_count,
+                  has_csv ? "; if a CSV title was taken for the header, set input.csv.header_line" : "");
   }
 }
 
