@@ -38,7 +38,7 @@ configure: environment
 	cmake --preset $(PRESET) --log-level=WARNING
 
 build-all: configure
-	ninja -C $(BUILD_DIRECTORY) -j $(JOBS)
+	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) -k 0
 
 test: test-unit test-end-to-end
 
