@@ -10,7 +10,7 @@ void cancel_job(const JobStatusOptions& options) { options.print_response("POST"
 
 void add_cancel_command(CommandLine parent) {
   CommandLine command = parent.add_command("cancel", "Cancel a job, unless it already has an outcome",
-                                           "cancel 3f1c9a0be2d47781c05a66d2 --cluster node0:7400");
+                                           "cancel 3f1c9a0be2d47781c05a66d2 --cluster worker-a:7400");
   command.set_action(cancel_job, JobStatusOptions::declare_options(command));
 }
 

@@ -27,7 +27,7 @@ void store_inventory(const InventoryOptions& options) {
 void add_inventory_command(CommandLine parent) {
   const auto options = std::make_shared<InventoryOptions>();
   CommandLine command = parent.add_command("inventory", "Store the list of a job's files and print its digest",
-                                           "inventory job.json --cluster node0:7400");
+                                           "inventory job.json --cluster worker-a:7400");
   command.add_option("JOB", options->job_path, "Job file with input.expected_row_count", Presence::kRequired);
   options->cluster.add_connection_options(command);
   command.add_option("--data-directory", options->cluster.resources.data_directory,

@@ -31,7 +31,7 @@ void list_jobs(const ListOptions& options) {
 void add_list_command(CommandLine parent) {
   const auto options = std::make_shared<ListOptions>();
   CommandLine command =
-      parent.add_command("list", "List the jobs in the store, newest first", "list --cluster node0:7400 --json");
+      parent.add_command("list", "List the jobs in the store, newest first", "list --cluster worker-a:7400 --json");
   options->cluster.add_connection_options(command);
   command.add_count_option("--limit", options->limit, "Maximum number of jobs");
   command.add_flag("--json", options->prints_json, "Print JSON");

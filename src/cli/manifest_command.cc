@@ -89,7 +89,7 @@ void add_manifest_command(CommandLine parent) {
   exporter.set_action(export_manifest, options);
 
   CommandLine importer = group.add_command("import", "Store an exported manifest and print its digest",
-                                           "manifest import manifest.json --cluster node0:7400");
+                                           "manifest import manifest.json --cluster worker-a:7400");
   importer.add_option("FILE", options->input_path, "Output of `manifest export`", Presence::kRequired);
   importer.set_action(import_manifest, options);
 

@@ -10,7 +10,7 @@ void show_status(const JobStatusOptions& options) { options.print_response("GET"
 
 void add_status_command(CommandLine parent) {
   CommandLine command = parent.add_command("status", "Show a job's state and progress",
-                                           "status 3f1c9a0be2d47781c05a66d2 --cluster node0:7400");
+                                           "status 3f1c9a0be2d47781c05a66d2 --cluster worker-a:7400");
   command.set_action(show_status, JobStatusOptions::declare_options(command));
 }
 

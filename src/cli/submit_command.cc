@@ -25,7 +25,7 @@ void submit_job_file(const SubmitOptions& options) {
 void add_submit_command(CommandLine parent) {
   const auto options = std::make_shared<SubmitOptions>();
   CommandLine command = parent.add_command("submit", "Submit a job to a cluster and print its id",
-                                           "submit job.json --cluster node0:7400 --request-id nightly-2027-01-07");
+                                           "submit job.json --cluster worker-a:7400 --request-id nightly-2027-01-07");
   command.add_option("JOB", options->job_path, "Job file", Presence::kRequired);
   options->cluster.add_connection_options(command, Presence::kRequired);
   command.add_count_option("--workers", options->cluster.worker_count,

@@ -6,13 +6,13 @@ namespace exactsplit {
 namespace {
 
 TEST(AddressTest, FormatsParsedAddressUnchanged) {
-  for (const char* text : {"node0:7000", "127.0.0.1:0", "[::1]:65535"})
+  for (const char* text : {"worker-a:7000", "127.0.0.1:0", "[::1]:65535"})
     EXPECT_EQ(format_address(parse_address(text)), text);
 }
 
 TEST(AddressTest, RefusesMalformedAddress) {
   for (const char* text :
-       {"", "node0", "7000", ":1", "a:", "a:65536", "a:-1", "a:1x", "::1:80", "[]:1", "http://a:1"}) {
+       {"", "worker-a", "7000", ":1", "a:", "a:65536", "a:-1", "a:1x", "::1:80", "[]:1", "http://a:1"}) {
     EXPECT_THAT([&] { parse_address(text); }, throws_error(ErrorKind::kRefused, "HOST:PORT")) << text;
   }
 }
