@@ -23,6 +23,10 @@ export MINIO_BROWSER := off
 export ASAN_OPTIONS ?= detect_container_overflow=0
 export UBSAN_OPTIONS ?= print_stacktrace=1
 export TSAN_OPTIONS ?= halt_on_error=1 suppressions='$(CURDIR)/.ci/tsan_suppressions.txt'
+ifneq ($(PRESET),release)
+# The sanitizers do not intercept Arrow's own allocator.
+export ARROW_DEFAULT_MEMORY_POOL := system
+endif
 
 .PHONY: build environment configure build-all test test-unit test-end-to-end fuzz lint lint-format lint-python \
 	lint-cpp demo dist clean
