@@ -1,0 +1,1 @@
+"""Records what clients send and receive, and checks that history against docs/guarantees.md."""

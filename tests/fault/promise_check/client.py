@@ -1,0 +1,122 @@
+"""A client of the HTTP API that records each request and response."""
+
+import contextlib
+import http.client
+import json
+import random
+import ssl
+import time
+import uuid
+from dataclasses import dataclass
+
+from promise_check.history import FINAL_STATES, get_state
+
+SOCKET_TIMEOUT = 5
+RETRY_DELAY = 0.05
+ROUTES = {
+    "inventory": ("POST", "/v1/inventories"),
+    "submit": ("POST", "/v1/jobs"),
+    "submit_conflict": ("POST", "/v1/jobs"),
+    "cancel": ("POST", "/v1/jobs/{}/cancel"),
+    "status": ("GET", "/v1/jobs/{}"),
+    "wait": ("GET", "/v1/jobs/{}?wait_ms=1000"),
+    "result": ("GET", "/v1/jobs/{}/result"),
+}
+
+
+@dataclass
+class Job:
+    request_id: str
+    job_id: str = ""
+    submission: dict | None = None
+
+
+def is_definite(response):
+    """Returns whether the response is one that a client does not retry."""
+    return response["status"] not in (None, 503)
+
+
+def is_final(response):
+    return is_definite(response) and (response["status"] != 200 or get_state(response) in FINAL_STATES)
+
+
+class RecordingClient:
+    """Sends each request to a random one of `addresses`, and retries for up to `timeout` seconds. Thread-safe."""
+
+    def __init__(self, addresses, credentials_path, history, timeout):
+        self.addresses = addresses
+        self.history = history
+        self.timeout = timeout
+        token = json.loads(credentials_path.read_text().splitlines()[0])["token"]
+        self.headers = {"Authorization": f"Bearer {token}"}
+        self.tls_context = ssl.create_default_context(cafile=credentials_path)
+        self.tls_context.check_hostname = False  # The certificate identifies the cluster.
+        self.tls_context.load_cert_chain(credentials_path)
+
+    def create_connection(self, address):
+        if address.startswith("127.0.0.1:"):
+            return http.client.HTTPConnection(address, timeout=SOCKET_TIMEOUT)
+        return http.client.HTTPSConnection(address, timeout=SOCKET_TIMEOUT, context=self.tls_context)
+
+    def describe_body(self, operation, status, body):
+        if operation == "result" and status == 200:
+            return {"digest": self.history.append_text(body)}
+        try:
+            return {"document": json.loads(body)}
+        except ValueError:
+            return {"document": {"malformed_body": body.decode(errors="replace")}}
+
+    def send_request(self, operation, job, body=None, address=None):
+        """Makes one attempt and returns its response event."""
+        method, path = ROUTES[operation]
+        members = {"request_id": job.request_id, "operation": operation}
+        if method == "POST":
+            self.history.append_event("request", **members)
+        members |= {"address": address or random.choice(self.addresses), "start_time": time.time()}
+        try:
+            with contextlib.closing(self.create_connection(members["address"])) as connection:
+                connection.request(method, path.format(job.job_id), body and json.dumps(body), self.headers)
+                response = connection.getresponse()
+                status, content = response.status, response.read()
+        except (OSError, http.client.HTTPException) as error:
+            return self.history.append_event("response", **members, status=None, document={"error": repr(error)})
+        members |= self.describe_body(operation, status, content)
+        return self.history.append_event("response", **members, status=status)
+
+    def retry_request(self, operation, job, body=None, address=None, is_complete=is_definite):
+        """Returns the first response that `is_complete`, or raises TimeoutError. `address` gets the first attempt."""
+        deadline = time.monotonic() + self.timeout
+        while not is_complete(response := self.send_request(operation, job, body, address)):
+            if time.monotonic() > deadline:
+                self.history.append_event("timeout", request_id=job.request_id, operation=operation)
+                raise TimeoutError(f"operation={operation} exceeded timeout={self.timeout} s: {response}")
+            address = None
+            time.sleep(RETRY_DELAY)
+        return response
+
+    def pin_inventory(self, case):
+        """Returns `case` with the digest of a stored inventory."""
+        response = self.retry_request("inventory", Job(""), {"job": case.job})
+        assert response["status"] == 200, response
+        return case.replace_input(inventory=response["document"]["digest"])
+
+    def create_job(self, case, worker_count=0):
+        request_id = str(uuid.uuid4())
+        submission = {"job": case.job, "request_id": request_id, "worker_count": worker_count}
+        self.history.append_event(
+            "job",
+            request_id=request_id,
+            case=case.name,
+            submission=submission,
+            policy_digest=case.policy and self.history.append_text(case.policy.encode()),
+            unknown_values=case.unknown_values,
+        )
+        return Job(request_id, submission=submission)
+
+    def submit_job(self, job, address=None):
+        """Sets job.job_id, unless the submission is refused."""
+        job.job_id = self.retry_request("submit", job, job.submission, address)["document"].get("id", job.job_id)
+
+    def wait_for_outcome(self, job):
+        """Returns the response with the final status."""
+        return self.retry_request("wait", job, is_complete=is_final)

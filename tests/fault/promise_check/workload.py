@@ -1,0 +1,32 @@
+"""Loads a prepared workload."""
+
+import json
+from dataclasses import dataclass, replace
+
+INDEX_NAME = "cases.json"
+
+
+@dataclass(frozen=True)
+class Case:
+    """A job with either its expected policy, or the row count of each value that its refusal must name."""
+
+    name: str
+    job: dict
+    policy: str | None = None
+    unknown_values: dict | None = None
+
+    def replace_input(self, **members):
+        return replace(self, job=self.job | {"input": self.job["input"] | members})
+
+    def is_local(self):
+        return self.job["input"]["paths"][0].startswith("local://")
+
+
+def load_cases(directory, is_local=False):
+    """Returns the cases by name. With `is_local`, `directory` must be the workers' --data-directory."""
+    prefix = "local://" if is_local else f"{directory.resolve()}/"
+    cases = {}
+    for name, members in json.loads((directory / INDEX_NAME).read_text()).items():
+        paths = [path if "://" in path else prefix + path for path in members["job"]["input"]["paths"]]
+        cases[name] = Case(name, **members).replace_input(paths=paths)
+    return cases
