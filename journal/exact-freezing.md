@@ -1,0 +1,84 @@
+# Exact freezing
+
+## Problem
+
+Bin edges are exact order statistics: 4,096 ranks in each of 2,000 columns, over rows that no worker holds together.
+Freezing should cost at most 3 core-ns a cell on one machine, and about 8 core-ns a cell and 1.5 GB sent by each of 25
+workers with 6.67M rows. Every worker replays every decision, and a repeated tile must return the same bytes under any
+plan.
+
+All figures are from a 32-vCPU Zen 5 virtual machine that ran other builds at the same time. One binary varied by up to
+2x between runs. Pairs marked "paired" ran concurrently on one core and compare CPU time, which repeats within a few
+percent. Commands: `search_benchmark --benchmark_filter=quantile` and `exactsplit manifest freeze`.
+
+## Design
+
+Values map to 64-bit keys. The state of a column is a list of key intervals that contain target ranks. In each round a
+shard sends one `KeyHistogram` for each interval: counts in aligned buckets, at the finest resolution that leaves at most
+L buckets non-empty. That histogram is a function of the multiset alone, so decisions do not depend on the layout. It
+also needs no special case for few distinct values, a heavy value, a narrow range or a small shard: at full resolution
+it is the list of distinct values.
+
+- Partials carry the count between consecutive intervals, so the owner derives every rank and keeps no state. A decision
+  holds only bucket positions: 4.0 bytes a target over all rounds for float32, and 9.5 for float64.
+- A key is 2^63 plus or minus the magnitude's bits. A float32 then has 29 trailing zero bits, which the encodings omit,
+  so shards of different types merge without agreeing on a width.
+- L is sqrt(shard rows x max_bins) in round 1, 16 for each target in round 2, and 256 afterwards.
+- Round 1 counts unsorted values in buckets that need no lookup table. Round 2 sorts only the values of buckets that
+  overlap an interval (25% of a 1.67M-row shard), and the cache keeps those for later rounds.
+- With one worker and one shard, or at most 65,536 rows, there is one round. If one shard covers all rows, its values
+  are binned before they are freed. The round count is chosen from the cluster shape, not from the actual shards: choosing it
+  from the shards would let two plans decide one step differently.
+
+## Options
+
+Nanoseconds a cell for normal float32 values. "Single" is one 2M-row shard. "Rounds" is all rounds for shards of 1.67M
+rows, four on each of 25 workers (6 workers in the paired runs).
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Sort each shard with vqsort (commit 7ca0bc9) | | sort 5.4 to 8.3, plus rounds 7.0 to 9.4 | no |
+| Count buckets, and sort only the selected ones | single 5.5 to 7.9 | single 3.2 to 4.1; rounds 13.3 to 14.8 in total | yes |
+| Prefetch the values while counters are incremented | count pass 1.14 | 0.79 | yes |
+| Hash distinct values by their raw bits, and normalize -0 and NaN outside the loop | 2.8 | 1.5 | yes |
+| Locate intervals with one SIMD scan instead of batched binary searches (paired) | rounds 9.3, 14.1, 13.6 | 8.3, 12.5, 12.2 | yes |
+| Buffer one-byte tokens before appending them (paired) | rounds 8.3, 12.5, 12.2 | 8.2, 12.5, 12.0 | no |
+| 16 and then 256 buckets a target instead of 32: 3 rounds instead of 4 (paired) | rounds 8.2, 12.5, 12.0 | 7.7, 11.7, 11.7 | yes |
+| 64 instead of 256 buckets a target (paired) | rounds 7.7, 11.7, 11.7 | 7.9, 12.2, 11.7 | no |
+| Twice the first-round and selection buckets (paired) | rounds 7.7, 11.7, 11.7 | 9.1, 14.6, 14.4 | no |
+| Half the first-round buckets (paired) | rounds 9.4, 6.8, 7.3 | 10.7, 8.2, 8.6 | no |
+| Bit-packed blocks instead of byte tokens (paired) | rounds 9.3, 6.8, 7.3; 306 KB a column | 9.4, 6.8, 7.3; 213 KB | yes |
+| Select values with a bitmap gather instead of a flag in the counters (paired) | single 4.3, 2.6, 4.5 | 3.0, 2.0, 3.0 | yes |
+| The same in round 2: two passes instead of one (paired) | rounds 8.1, 9.5, 7.5 | 7.8, 8.9, 7.3 | yes |
+| Higher glibc trim and mmap thresholds (4 workers, 26.7M x 100) | 4.7, 3.8, 4.6 s | 4.1, 4.0, 4.1 s | no |
+
+Wrong guesses:
+
+- vqsort was expected to take under 2 ns a value. It took 5 to 8, and up to 11.7 with AVX2.
+- Avoiding the sort gained little for several rounds at first, because finer buckets moved the cost into merging.
+- Branch mispredictions were blamed for the cost of the byte tokens. The branch-free encoding takes the same time, and was
+  kept only because it sends 31% less.
+
+## Result
+
+The final microbenchmarks, one run each: single 1.5 ns (1.9 with one value on 30% of rows, 1.0 with about 100 distinct
+values, 3.6 for float64), and rounds 7.9 ns (13.5 for float64). One counter store a cycle in two passes would be 0.7 ns.
+
+`manifest freeze` on `synthetic://` rows, at a load average of 27 to 56 on 32 vCPUs. CPU time covers the whole command,
+generation and validation included.
+
+| Rows x features | Workers x threads | Freeze phase | Core-ns a cell | Peak memory | Most sent by a worker |
+|---|---|---|---|---|---|
+| 5,000 x 2,000 | 1 x 16 | 0.4 to 0.6 s | | 97 MiB | |
+| 26.7M x 200 | 4 x 2 | 7.7 s | 9.9 | 610 MiB | 27 MiB |
+| 400M x 6, and 2 scores | 1 x 16 | 3.8 to 6.1 s | 11.9 to 14.8 | 2.1 GiB | |
+| 1M x 2,000 | 16 x 1 | 8.6 s | 53 | 233 MiB | 204 MiB |
+| 20M x 10, 65,535 bins | 2 x 2 | 3.3 s | 41 | 409 MiB | 9 MiB |
+| 1 billion x 1, and 2 scores; 512 MiB limit | 1 x 4 | 21.9 s | 24 | 408 MiB | |
+
+## Remaining costs
+
+- A shard of 62,500 rows has 15 rows for each target, so fixed costs for each interval dominate: 35 ns a cell.
+- Round 2 counts the values again. Keeping the counters of round 1 would save one of the four passes.
+- With 65,535 bins and `--memory-limit 128MiB`, a worker peaked at 131 MiB. With `MALLOC_MMAP_THRESHOLD_=131072` it
+  peaked at 112 MiB, so the excess is freed memory that glibc retains. With 256 MiB it peaked at 180 MiB.
