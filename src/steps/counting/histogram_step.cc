@@ -65,6 +65,12 @@ HistogramShape HistogramStep::get_shape(const ManifestColumn& column) const {
   return {context_.job->settings.get_class_count(), column.get_bin_count()};
 }
 
+Bytes HistogramStep::count_nodes(const NodeCounter& counter, const TileTask& task, RowRange shard,
+                                 std::span<const uint32_t> node_ids) const {
+  const ColumnSpan columns = get_columns(task);
+  return counter.count_nodes(shard, columns, {.node_ids = node_ids, .is_shared = columns.size() < columns_.size()});
+}
+
 Buffer HistogramStep::allocate_histogram(const TileTask& task) const {
   const ManifestColumn* largest_column = std::ranges::max(get_columns(task), {}, &ManifestColumn::get_bin_count);
   return context_.cache->allocate_buffer(get_shape(*largest_column).get_cell_count() * sizeof(uint64_t));

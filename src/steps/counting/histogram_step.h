@@ -7,6 +7,7 @@
 
 #include "histogram/histogram_view.h"
 #include "steps/counting/tile_plan.h"
+#include "steps/shard/node_counter.h"
 #include "steps/summary_step.h"
 
 namespace exactsplit {
@@ -40,6 +41,9 @@ class HistogramStep : public Step {
   [[nodiscard]] const HistogramTile& get_tile(const TileTask& task) const { return tiles_.at(task.tile_index); }
   [[nodiscard]] ColumnSpan get_columns(const TileTask& task) const;
   [[nodiscard]] HistogramShape get_shape(const ManifestColumn& column) const;
+  // Returns the partial of `task`, given the ids of the tile's nodes that are counted.
+  [[nodiscard]] Bytes count_nodes(const NodeCounter& counter, const TileTask& task, RowRange shard,
+                                  std::span<const uint32_t> node_ids) const;
   // Returns memory for one dense histogram of any column of the tile, with counts of up to 64 bits.
   [[nodiscard]] Buffer allocate_histogram(const TileTask& task) const;
 

@@ -28,7 +28,7 @@ class ScoreStep final : public HistogramStep {
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
     std::vector<uint32_t> node_ids(get_nodes(task).size());
     std::ranges::transform(get_nodes(task), node_ids.begin(), &PolicyNode::id);
-    return input_.counter.count_nodes(shard, get_columns(task), node_ids);
+    return count_nodes(input_.counter, task, shard, node_ids);
   }
 
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {

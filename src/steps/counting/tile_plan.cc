@@ -10,28 +10,34 @@ namespace {
 // Row classes, class order, partition, row lists and fingerprint sums.
 constexpr uint64_t kShardStateBytesPerRow = 24;
 // Scoring time follows the node count, so small batches spread it over the owner's threads.
-constexpr uint64_t kMinNodeSetLimit = 16;
-// Above this many tiles, batches grow instead.
-constexpr uint64_t kPreferredMaxTileCount = 2048;
+constexpr uint64_t kMinNodeSetLimit = 64;
+// With this many tiles for each thread of an owner, batches grow instead: a larger batch reads a column more densely.
+constexpr uint64_t kTilesPerThread = 4;
+// Each batch of nodes takes another pass over a column, so a worker with many rows gets larger tiles.
+constexpr uint64_t kRowsPerPartialByte = 16;
 
 struct TileLimits {
   uint64_t group_column_count = 0;
   uint64_t partial_bytes = 0;
 };
 
-struct NodeBatch {
+struct NodeSetBatch {
   Range node_sets;
   NodeSetSize size;
 };
 
 TileLimits choose_limits(const TilePlanInput& input, uint64_t column_count) {
   const ClusterShape& cluster = input.cluster;
-  if (input.input_row_count / cluster.worker_count * kShardStateBytesPerRow > cluster.cache_bytes) {
+  const uint64_t worker_row_count = input.input_row_count / cluster.worker_count;
+  if (worker_row_count * kShardStateBytesPerRow > cluster.cache_bytes) {
     // Each tile recomputes the shard state that does not fit in the cache, so tiles are few and large.
-    return {.group_column_count = 64, .partial_bytes = cluster.credit_bytes / 4};
+    return {.group_column_count = 64, .partial_bytes = cluster.credit_bytes};
   }
-  return {.group_column_count = std::clamp<uint64_t>(column_count / (4 * cluster.thread_count), 1, 4),
-          .partial_bytes = std::min(uint64_t{2} << 20, cluster.credit_bytes / 32)};
+  const uint64_t task_count = column_count * (1 + worker_row_count / cluster.shard_rows);
+  const uint64_t min_partial_bytes = std::min(uint64_t{2} << 20, cluster.credit_bytes / 32);
+  return {
+      .group_column_count = std::clamp<uint64_t>(task_count / (kTilesPerThread * cluster.thread_count), 1, 4),
+      .partial_bytes = std::clamp(worker_row_count / kRowsPerPartialByte, min_partial_bytes, cluster.credit_bytes / 2)};
 }
 
 uint64_t estimate_partial_bytes(const TilePlanInput& input, const ManifestColumn& column, NodeSetSize size) {
@@ -39,12 +45,13 @@ uint64_t estimate_partial_bytes(const TilePlanInput& input, const ManifestColumn
   return size.node_count * estimate_encoded_size({input.class_count, column.get_bin_count()}, mean_row_count);
 }
 
-std::vector<NodeBatch> batch_node_sets(const TilePlanInput& input, ColumnSpan columns,
-                                       std::span<const NodeSetSize> node_sets, TileLimits limits) {
+std::vector<NodeSetBatch> batch_node_sets(const TilePlanInput& input, ColumnSpan columns,
+                                          std::span<const NodeSetSize> node_sets, TileLimits limits) {
   const ManifestColumn& largest_column = *std::ranges::max(columns, {}, &ManifestColumn::get_bin_count);
-  const uint64_t node_set_limit = std::max(
-      kMinNodeSetLimit, node_sets.size() * columns.size() / limits.group_column_count / kPreferredMaxTileCount);
-  std::vector<NodeBatch> batches;
+  const uint64_t tile_count = kTilesPerThread * input.cluster.thread_count * input.cluster.worker_count;
+  const uint64_t node_set_limit =
+      std::max(kMinNodeSetLimit, node_sets.size() * columns.size() / limits.group_column_count / tile_count);
+  std::vector<NodeSetBatch> batches;
   uint64_t batch_bytes = 0;
   for (uint64_t index = 0; index < node_sets.size(); ++index) {
     const uint64_t set_bytes = estimate_partial_bytes(input, largest_column, node_sets[index]);
@@ -53,7 +60,7 @@ std::vector<NodeBatch> batch_node_sets(const TilePlanInput& input, ColumnSpan co
       batches.push_back({.node_sets = {index, index}});
       batch_bytes = 0;
     }
-    NodeBatch& batch = batches.back();
+    NodeSetBatch& batch = batches.back();
     ++batch.node_sets.end;
     batch.size.node_count += node_sets[index].node_count;
     batch.size.row_count += node_sets[index].row_count;
@@ -67,12 +74,12 @@ std::vector<NodeBatch> batch_node_sets(const TilePlanInput& input, ColumnSpan co
 std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
                                       std::span<const NodeSetSize> node_sets) {
   const TileLimits limits = choose_limits(input, columns.size());
-  const std::vector<NodeBatch> batches = batch_node_sets(input, columns, node_sets, limits);
+  const std::vector<NodeSetBatch> batches = batch_node_sets(input, columns, node_sets, limits);
   std::vector<HistogramTile> tiles;
   for (uint64_t group_begin = 0; group_begin < columns.size(); group_begin += limits.group_column_count) {
     const uint64_t group_end = std::min(group_begin + limits.group_column_count, columns.size());
     const auto group_index = static_cast<uint32_t>(group_begin / limits.group_column_count);
-    for (const NodeBatch& batch : batches) {
+    for (const NodeSetBatch& batch : batches) {
       for (uint64_t index = group_begin; index < group_end; ++index) {
         const uint64_t column_bytes = estimate_partial_bytes(input, *columns[index], batch.size);
         if (index == group_begin || tiles.back().layout.partial_bytes + column_bytes > limits.partial_bytes) {

@@ -26,6 +26,14 @@ HWY_INLINE void prefetch_offsets(std::span<const uint32_t> row_offsets, size_t b
   for (size_t index = begin; index < end; index += kOffsetsPerCacheLine) hwy::Prefetch(&row_offsets[index]);
 }
 
+// A worker with one shard usually bins each column once.
+uint64_t choose_binner_cache_bytes(const JobContext& context) {
+  constexpr uint64_t kBytesPerColumn = uint64_t{1} << 17;
+  const ClusterShape& cluster = context.cluster;
+  if (context.dataset->get_row_count() / cluster.worker_count <= cluster.shard_rows) return 0;
+  return std::min(context.job->columns.size() * kBytesPerColumn, cluster.cache_bytes / 64);
+}
+
 size_t get_packed_size(const OrderedShard& shard, const ManifestColumn& column) {
   return get_bin_column_size(shard.order.get_position_count(), column.get_bin_count());
 }
@@ -48,7 +56,8 @@ BinSource::BinSource(const JobContext& context, OverflowPolicy overflow_policy)
     : context_(context),
       cache_(*context.cache),
       class_digest_(compute_row_class_digest(context)),
-      can_regenerate_(overflow_policy == OverflowPolicy::kRegenerate && context.dataset->is_random_access()) {}
+      can_regenerate_(overflow_policy == OverflowPolicy::kRegenerate && context.dataset->is_random_access()),
+      binners_(cache_, choose_binner_cache_bytes(context)) {}
 
 std::shared_ptr<const OrderedShard> BinSource::get_shard(RowRange rows) const {
   const CacheKey key{fmt::format("order/{}/{}-{}", class_digest_, rows.begin, rows.end)};
@@ -82,7 +91,7 @@ std::optional<BinColumn> BinSource::find_column(const OrderedShard& shard, const
 
 Buffer BinSource::generate_bins(const OrderedShard& shard, const ManifestColumn& column,
                                 std::span<const uint32_t> row_offsets) const {
-  const NumericBinner binner(column.edges);
+  const NumericBinner binner = binners_.get_binner(column);
   Buffer bins = cache_.allocate_buffer(row_offsets.size() * sizeof(uint16_t));
   alignas(64) std::array<float, kGenerationBatchRows> storage;
   for (size_t begin = 0; begin < row_offsets.size(); begin += storage.size()) {
@@ -128,7 +137,7 @@ Buffer BinSource::read_row_bins(RowRange rows, const ManifestColumn& column) con
   if (column.kind == ColumnKind::kCategorical) {
     bin_texts(column, context_.dataset->read_texts(column.name, rows), bins);
   } else {
-    const NumericBinner binner(column.edges);
+    const NumericBinner binner = binners_.get_binner(column);
     context_.dataset->read_numbers(column.name, rows, [&](uint64_t offset, NumericBatch batch) {
       bin_batch(binner, batch, bins.subspan(offset));
     });

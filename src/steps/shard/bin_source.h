@@ -13,6 +13,7 @@
 #include "input/column_values.h"
 #include "model/manifest.h"
 #include "steps/job_context.h"
+#include "steps/shard/binner_cache.h"
 
 namespace exactsplit {
 
@@ -38,7 +39,7 @@ enum class OverflowPolicy { kRegenerate, kSpill };
 // validation step. Methods throw as Dataset's reads do. Thread-safe.
 class BinSource {
  public:
-  // `context` must outlive the source.
+  // `context` must outlive the source. Except in insert_column, a `column` stays at its address until the last call.
   explicit BinSource(const JobContext& context, OverflowPolicy overflow_policy = OverflowPolicy::kRegenerate);
 
   [[nodiscard]] std::shared_ptr<const OrderedShard> get_shard(RowRange rows) const;
@@ -76,6 +77,7 @@ class BinSource {
   JobCache& cache_;
   std::string class_digest_;
   bool can_regenerate_;
+  mutable BinnerCache binners_;
 };
 
 }  // namespace exactsplit

@@ -11,7 +11,7 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::string_view kNodeRowsPrefix = "node_rows/";
+constexpr std::string_view kNodeBatchPrefix = "node_batch/";
 
 struct ShardPartition {
   explicit ShardPartition(size_t position_count) : partition(position_count) {}
@@ -20,25 +20,43 @@ struct ShardPartition {
   std::array<SharedTasks, kMaxTreeDepth> level_tasks;
 };
 
-}  // namespace
+using RowOffsets = std::vector<uint32_t>;
 
-struct NodeCounter::NodeRows {
-  RowLists lists;
-  std::vector<uint32_t> input_rows;  // In list order. Empty unless columns can be regenerated.
-};
+CacheKey get_batch_key(std::string_view type, const OrderedShard& shard, const NodeBatch& nodes) {
+  const ByteView id_bytes(reinterpret_cast<const char*>(nodes.node_ids.data()), nodes.node_ids.size_bytes());
+  return {fmt::format("{}{}/{}-{}/{}", kNodeBatchPrefix, type, shard.rows.begin, shard.rows.end, id_bytes),
+          CacheScope::kJob};
+}
+
+template <typename Object>
+std::shared_ptr<Object> get_batch_object(JobCache& cache, std::string_view type, const OrderedShard& shard,
+                                         const NodeBatch& nodes, const std::function<SizedObject<Object>()>& create) {
+  return nodes.is_shared ? cache.find_or_create_object(get_batch_key(type, shard, nodes), create) : create().object;
+}
+
+std::shared_ptr<const RowOffsets> get_listed_rows(JobCache& cache, const OrderedShard& shard, const NodeBatch& nodes,
+                                                  const RowLists& lists) {
+  return get_batch_object<const RowOffsets>(cache, "rows", shard, nodes, [&]() -> SizedObject<const RowOffsets> {
+    return {std::make_shared<RowOffsets>(lists.list_input_rows(shard.order)),
+            lists.get_position_count() * sizeof(uint32_t)};
+  });
+}
+
+}  // namespace
 
 void NodeCounter::add_level(std::span<const NodeSplit> splits) {
   std::map<std::string_view, ColumnSplits> splits_by_column;
   for (const NodeSplit& split : splits) splits_by_column[split.column->name].push_back(split);
   std::vector<ColumnSplits>& level = levels_.emplace_back();
   for (auto& [name, column_splits] : splits_by_column) level.push_back(std::move(column_splits));
-  cache_.erase_entries_with_prefix({std::string(kNodeRowsPrefix), CacheScope::kJob});
+  cache_.erase_entries_with_prefix({std::string(kNodeBatchPrefix), CacheScope::kJob});
 }
 
-Bytes NodeCounter::count_nodes(RowRange rows, ColumnSpan columns, std::span<const uint32_t> node_ids) const {
+Bytes NodeCounter::count_nodes(RowRange rows, ColumnSpan columns, const NodeBatch& nodes) const {
   const auto shard = bin_source_.get_shard(rows);
-  const bool is_root = node_ids.front() == kRootNodeId;
-  const auto node_rows = is_root ? nullptr : get_node_rows(*shard, node_ids);
+  const bool is_root = nodes.node_ids.front() == kRootNodeId;
+  const auto lists = is_root ? nullptr : get_row_lists(*shard, nodes);
+  std::shared_ptr<const RowOffsets> listed_rows;
   Bytes output;
   for (size_t index = 0; index < columns.size(); ++index) {
     if (index + 1 < columns.size()) bin_source_.prefetch_column(rows, *columns[index + 1]);
@@ -46,10 +64,11 @@ Bytes NodeCounter::count_nodes(RowRange rows, ColumnSpan columns, std::span<cons
     if (is_root) {
       count_column(bin_source_.get_column(*shard, column).view, shard->root_lists, output);
     } else if (const std::optional<BinColumn> bins = bin_source_.find_column(*shard, column)) {
-      count_column(bins->view, node_rows->lists, output);
+      count_column(bins->view, *lists, output);
     } else {
-      const Buffer listed_bins = bin_source_.generate_bins(*shard, column, node_rows->input_rows);
-      count_listed_bins(listed_bins.get_span<uint16_t>(), column.get_bin_count(), node_rows->lists, output);
+      if (!listed_rows) listed_rows = get_listed_rows(cache_, *shard, nodes, *lists);
+      const Buffer listed_bins = bin_source_.generate_bins(*shard, column, *listed_rows);
+      count_listed_bins(listed_bins.get_span<uint16_t>(), column.get_bin_count(), *lists, output);
     }
   }
   return output;
@@ -87,21 +106,13 @@ std::shared_ptr<const RowPartition> NodeCounter::get_partition(const OrderedShar
   return {state, &state->partition};
 }
 
-std::shared_ptr<const NodeCounter::NodeRows> NodeCounter::get_node_rows(const OrderedShard& shard,
-                                                                        std::span<const uint32_t> node_ids) const {
-  const ByteView id_bytes(reinterpret_cast<const char*>(node_ids.data()), node_ids.size_bytes());
-  const CacheKey key{fmt::format("{}{}-{}/{}", kNodeRowsPrefix, shard.rows.begin, shard.rows.end, id_bytes),
-                     CacheScope::kJob};
-  if (auto node_rows = cache_.find_object<const NodeRows>(key)) return node_rows;
-
+std::shared_ptr<const RowLists> NodeCounter::get_row_lists(const OrderedShard& shard, const NodeBatch& nodes) const {
+  if (auto lists = cache_.find_object<const RowLists>(get_batch_key("lists", shard, nodes))) return lists;
   // Outside the single-flight creation below, so that concurrent callers share the work.
   const auto partition = get_partition(shard);
-  return cache_.find_or_create_object<const NodeRows>(key, [&]() -> SizedObject<const NodeRows> {
-    RowLists lists(shard.order, *partition, node_ids);
-    std::vector<uint32_t> input_rows;
-    if (bin_source_.can_regenerate()) input_rows = lists.list_input_rows(shard.order);
-    const uint64_t size_bytes = lists.get_memory_size() + input_rows.size() * sizeof(uint32_t);
-    return {std::make_shared<NodeRows>(std::move(lists), std::move(input_rows)), size_bytes};
+  return get_batch_object<const RowLists>(cache_, "lists", shard, nodes, [&]() -> SizedObject<const RowLists> {
+    const auto lists = std::make_shared<RowLists>(shard.order, *partition, nodes.node_ids);
+    return {lists, lists->get_memory_size()};
   });
 }
 

@@ -20,6 +20,11 @@ struct NodeSplit {
   BinSplit bins;
 };
 
+struct NodeBatch {
+  std::span<const uint32_t> node_ids;  // Distinct leaves of the current tree, or the root alone.
+  bool is_shared = false;  // Other tiles count the same nodes, so their row lists are cached until the next level.
+};
+
 // Counts the rows of tree nodes in shards. The partition of a shard's rows is cached for the job and advanced by one
 // level at a time. For a shard that is new or was evicted, it is recomputed from the splits. A job has one NodeCounter.
 class NodeCounter {
@@ -30,19 +35,17 @@ class NodeCounter {
   // Appends the splits of the tree's next level, whose columns must outlive the counter. Not thread-safe.
   void add_level(std::span<const NodeSplit> splits);
 
-  // Returns one length-prefixed encoded histogram for each of `columns` and, within it, each of `node_ids`. These are
-  // either distinct leaves of the current tree or the root alone. Throws as Dataset's reads do. Thread-safe.
-  [[nodiscard]] Bytes count_nodes(RowRange rows, ColumnSpan columns, std::span<const uint32_t> node_ids) const;
+  // Returns one length-prefixed encoded histogram for each of `columns` and, within it, each of `nodes`.
+  // Throws as Dataset's reads do. Thread-safe.
+  [[nodiscard]] Bytes count_nodes(RowRange rows, ColumnSpan columns, const NodeBatch& nodes) const;
 
  private:
-  struct NodeRows;
   // The splits of one level that use the same column.
   using ColumnSplits = std::vector<NodeSplit>;
 
   void apply_splits(const OrderedShard& shard, const ColumnSplits& splits, RowPartition& partition) const;
   [[nodiscard]] std::shared_ptr<const RowPartition> get_partition(const OrderedShard& shard) const;
-  [[nodiscard]] std::shared_ptr<const NodeRows> get_node_rows(const OrderedShard& shard,
-                                                              std::span<const uint32_t> node_ids) const;
+  [[nodiscard]] std::shared_ptr<const RowLists> get_row_lists(const OrderedShard& shard, const NodeBatch& nodes) const;
 
   JobCache& cache_;
   const BinSource& bin_source_;

@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "common/hash.h"
+#include "model/job.h"
 
 namespace exactsplit {
 namespace {
@@ -16,6 +17,10 @@ constexpr std::string_view kRowSumsPrefix = "row_sums/";
 constexpr size_t kBatchColumnCount = 8;
 // Positions under one lock.
 constexpr size_t kStripeSize = size_t{1} << 14;
+
+CacheKey get_row_sums_key(RowRange rows) {
+  return {fmt::format("{}{}-{}", kRowSumsPrefix, rows.begin, rows.end), CacheScope::kJob};
+}
 
 size_t count_batches(size_t column_count) { return (column_count + kBatchColumnCount - 1) / kBatchColumnCount; }
 
@@ -77,9 +82,12 @@ class ShardFingerprints::RowSums {
   std::unordered_set<std::string> columns_;  // Names of those added, or being added under addition_mutex_.
 };
 
+bool ShardFingerprints::is_incremental() const { return context_.job->columns.size() > 2 * kBatchColumnCount; }
+
 void ShardFingerprints::add_columns(RowRange rows, ColumnSpan columns, const ColumnVisitor& visit) const {
   const auto shard = bin_source_.get_shard(rows);
-  const std::shared_ptr<RowSums> row_sums = get_row_sums(*shard);
+  const auto row_sums =
+      context_.cache->find_or_create_object<RowSums>(get_row_sums_key(rows), [&] { return create_row_sums(*shard); });
   for (size_t index = 0; index < count_batches(columns.size()); ++index) {
     add_batch(*shard, columns, index, *row_sums, visit);
   }
@@ -87,7 +95,8 @@ void ShardFingerprints::add_columns(RowRange rows, ColumnSpan columns, const Col
 
 Fingerprint ShardFingerprints::compute_fingerprint(RowRange rows, ColumnSpan columns) const {
   const auto shard = bin_source_.get_shard(rows);
-  const std::shared_ptr<RowSums> row_sums = get_row_sums(*shard);
+  auto row_sums = context_.cache->find_object<RowSums>(get_row_sums_key(rows));
+  if (!row_sums) row_sums = create_row_sums(*shard).object;
   std::vector<const ManifestColumn*> absent_columns(columns.begin(), columns.end());
   std::erase_if(absent_columns, [&](const ManifestColumn* column) { return row_sums->contains_column(column); });
   context_.task_runner->run_parallel(count_batches(absent_columns.size()), [&](size_t index) {
@@ -100,13 +109,10 @@ void ShardFingerprints::erase_row_sums() const {
   context_.cache->erase_entries_with_prefix({std::string(kRowSumsPrefix), CacheScope::kJob});
 }
 
-std::shared_ptr<ShardFingerprints::RowSums> ShardFingerprints::get_row_sums(const OrderedShard& shard) const {
-  const CacheKey key{fmt::format("{}{}-{}", kRowSumsPrefix, shard.rows.begin, shard.rows.end), CacheScope::kJob};
-  return context_.cache->find_or_create_object<RowSums>(key, [&]() -> SizedObject<RowSums> {
-    Buffer buffer = context_.cache->allocate_buffer(shard.order.get_position_count() * sizeof(uint64_t));
-    const uint64_t size_bytes = buffer.capacity();
-    return {std::make_shared<RowSums>(std::move(buffer)), size_bytes};
-  });
+SizedObject<ShardFingerprints::RowSums> ShardFingerprints::create_row_sums(const OrderedShard& shard) const {
+  Buffer buffer = context_.cache->allocate_buffer(shard.order.get_position_count() * sizeof(uint64_t));
+  const uint64_t size_bytes = buffer.capacity();
+  return {std::make_shared<RowSums>(std::move(buffer)), size_bytes};
 }
 
 void ShardFingerprints::add_batch(const OrderedShard& shard, ColumnSpan columns, size_t batch_index, RowSums& row_sums,

@@ -20,6 +20,10 @@ class ShardFingerprints {
   ShardFingerprints(const JobContext& context, const BinSource& bin_source)
       : context_(context), bin_source_(bin_source) {}
 
+  // Returns whether calls of add_columns save time. With few columns, reading them again costs less than keeping the
+  // row sums of every shard.
+  [[nodiscard]] bool is_incremental() const;
+
   // Loads each of `columns`, passes it to `visit`, and adds it to the shard's row sums unless they cover it.
   void add_columns(RowRange rows, ColumnSpan columns, const ColumnVisitor& visit) const;
 
@@ -32,7 +36,7 @@ class ShardFingerprints {
  private:
   class RowSums;
 
-  [[nodiscard]] std::shared_ptr<RowSums> get_row_sums(const OrderedShard& shard) const;
+  [[nodiscard]] SizedObject<RowSums> create_row_sums(const OrderedShard& shard) const;
   void add_batch(const OrderedShard& shard, ColumnSpan columns, size_t batch_index, RowSums& row_sums,
                  const ColumnVisitor& visit) const;
 

@@ -107,13 +107,13 @@ class LevelStep final : public HistogramStep {
         input_(std::move(input)) {}
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
-    if (input_.depth == 0) return count_root(task, shard);
+    if (input_.depth == 0 && input_.fingerprints.is_incremental()) return count_root(task, shard);
     std::vector<uint32_t> node_ids;
     for (const SiblingSet& siblings : get_sibling_sets(task)) {
       if (is_first_counted(siblings, task)) node_ids.push_back(siblings.first.node->id);
       if (siblings.second && !is_second_derived(siblings, task)) node_ids.push_back(siblings.second->node->id);
     }
-    return input_.counter.count_nodes(shard, get_columns(task), node_ids);
+    return count_nodes(input_.counter, task, shard, node_ids);
   }
 
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {

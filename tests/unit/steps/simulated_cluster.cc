@@ -19,18 +19,20 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
 ProgramDriver& SimulatedCluster::start_job(const nlohmann::json& job_document, const std::string& kind,
                                            const nlohmann::json& parameters) {
   driver_.reset();
-  JobContext context{.kind = kind,
-                     .parameters = parameters,
-                     .job = std::make_shared<Job>(parse_job(job_document)),
-                     .cluster = {options_.driver.worker_count, options_.driver.thread_count, options_.cache_bytes,
-                                 options_.credit_bytes},
-                     .store = store_.get(),
-                     .task_runner = &task_runner_};
+  const auto job = std::make_shared<Job>(parse_job(job_document));
+  const auto inventory = std::make_shared<Inventory>(build_inventory(job->input, {}, task_runner_));
+  JobContext context{
+      .kind = kind,
+      .parameters = parameters,
+      .job = job,
+      .cluster = {options_.driver.worker_count, options_.driver.thread_count, options_.cache_bytes,
+                  options_.credit_bytes, std::max<uint64_t>(inventory->row_count / options_.driver.shard_count, 1)},
+      .store = store_.get(),
+      .task_runner = &task_runner_};
   if (context.job->manifest) {
     context.manifest =
         std::make_shared<Manifest>(decode_manifest(*store_->get(get_manifest_key(*context.job->manifest))));
   }
-  const auto inventory = std::make_shared<Inventory>(build_inventory(context.job->input, {}, task_runner_));
   driver_ = std::make_unique<ProgramDriver>(
       [this, context, inventory](uint32_t index) { return create_worker_program(context, inventory, index); },
       inventory->row_count >> options_.driver.doubling_count, options_.driver);
