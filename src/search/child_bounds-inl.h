@@ -51,30 +51,33 @@ class ChildBounds {
 
   HWY_INLINE ChildBounds(const NodeConstants<Real>& node, const Real* left_counts, size_t stride)
       : node_(node), left_counts_(left_counts), stride_(stride) {
-    const Vector zero = hn::Zero(Tag());
-    pooled_left_counts_ = {{zero, zero}, {zero, zero}};
+    left_rows_ = {hn::Zero(Tag()), hn::Zero(Tag())};
     min_treatment_rows_ = hn::Set(Tag(), node.row_count);
     for (size_t treatment = 0; treatment < node.treatments.size(); ++treatment) {
-      const LabelBounds<Vector> left = get_counts(Side::kLeft, treatment);
-      const LabelBounds<Vector> right = get_counts(Side::kRight, treatment);
-      pooled_left_counts_ = {add_intervals(pooled_left_counts_.negative, left.negative),
-                             add_intervals(pooled_left_counts_.positive, left.positive)};
-      min_treatment_rows_ =
-          hn::Min(min_treatment_rows_, hn::Min(bound_row_count(left).upper, bound_row_count(right).upper));
+      const Interval<Vector> rows = bound_row_count(get_counts(Side::kLeft, treatment));
+      const Vector right_rows = select_side(Side::kRight, rows, node.treatments[treatment].row_count).upper;
+      left_rows_ = add_intervals(left_rows_, rows);
+      min_treatment_rows_ = hn::Min(min_treatment_rows_, hn::Min(rows.upper, right_rows));
     }
   }
 
   [[nodiscard]] HWY_INLINE LabelBounds<Vector> get_counts(Side side, size_t treatment) const {
-    return select_side(side, {load_class(2 * treatment), load_class(2 * treatment + 1)},
-                       node_.treatments[treatment].counts);
-  }
-
-  [[nodiscard]] HWY_INLINE LabelBounds<Vector> get_pooled_counts(Side side) const {
-    return select_side(side, pooled_left_counts_, {node_.row_count - node_.positive_count, node_.positive_count});
+    const auto& [negative_total, positive_total] = node_.treatments[treatment].counts;
+    return {select_side(side, load_class(2 * treatment), negative_total),
+            select_side(side, load_class(2 * treatment + 1), positive_total)};
   }
 
   [[nodiscard]] HWY_INLINE Interval<Vector> get_row_count(Side side) const {
-    return bound_row_count(get_pooled_counts(side));
+    return select_side(side, left_rows_, node_.row_count);
+  }
+
+  [[nodiscard]] HWY_INLINE Interval<Vector> get_pooled_rate(Side side) const {
+    LabelBounds<Vector> sums = get_counts(side, 0);
+    for (size_t treatment = 1; treatment < node_.treatments.size(); ++treatment) {
+      const LabelBounds<Vector> counts = get_counts(side, treatment);
+      sums = {add_intervals(sums.negative, counts.negative), add_intervals(sums.positive, counts.positive)};
+    }
+    return bound_rates(sums).positive;
   }
 
   [[nodiscard]] HWY_INLINE Interval<Vector> get_positive_rate(Side side, size_t treatment) const {
@@ -96,16 +99,12 @@ class ChildBounds {
     return {hn::LoadU(Tag(), counts), hn::LoadU(Tag(), counts + (kIsBlock ? 1 : 0))};
   }
 
-  static HWY_INLINE LabelBounds<Vector> select_side(Side side, const LabelBounds<Vector>& left,
-                                                    const std::array<Real, 2>& totals) {
-    if (side == Side::kLeft) return left;
-    const Vector negatives = hn::Set(Tag(), totals[0]);
-    const Vector positives = hn::Set(Tag(), totals[1]);
-    return {subtract_intervals({negatives, negatives}, left.negative),
-            subtract_intervals({positives, positives}, left.positive)};
+  static HWY_INLINE Interval<Vector> select_side(Side side, const Interval<Vector>& left_count, Real total) {
+    if (side == Side::kLeft) return left_count;
+    return subtract_intervals({hn::Set(Tag(), total), hn::Set(Tag(), total)}, left_count);
   }
 
-  LabelBounds<Vector> pooled_left_counts_;
+  Interval<Vector> left_rows_;
   Vector min_treatment_rows_;  // An upper bound on the fewest rows of any treatment in either child.
   const NodeConstants<Real>& node_;
   const Real* left_counts_;

@@ -12,8 +12,9 @@ class Estimate {
   explicit Estimate(double value = 0) : value_(value), magnitude_(std::abs(value)) {}
 
   [[nodiscard]] double get_value() const { return value_; }
-  [[nodiscard]] double get_lower_bound() const { return value_ - kTolerance * magnitude_; }
-  [[nodiscard]] double get_upper_bound() const { return value_ + kTolerance * magnitude_; }
+  [[nodiscard]] double get_radius() const { return kTolerance * magnitude_; }
+  [[nodiscard]] double get_lower_bound() const { return value_ - get_radius(); }
+  [[nodiscard]] double get_upper_bound() const { return value_ + get_radius(); }
 
   Estimate operator*(uint64_t count) const { return scale_by(convert_count(count)); }
   Estimate operator/(uint64_t count) const { return scale_by(1 / convert_count(count)); }

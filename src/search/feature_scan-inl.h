@@ -127,10 +127,10 @@ class FeatureScan {
   void scan_block(size_t block) {
     const size_t first_bin = block * kBlockBins;
     const size_t bin_count = std::min(kBlockBins, candidate_bin_count_ - first_bin);
-    for (uint32_t class_index = 0; class_index < class_count_; ++class_index) {
-      expand_block(&histogram_.get_class_counts(class_index)[first_bin],
-                   get_boundaries(class_index)[is_numeric_ ? block : 0], is_numeric_,
-                   left_counts_ + class_index * kBlockBins);
+    if (is_numeric_) {
+      expand_block<true>(histogram_, block, boundaries_ + block, boundary_stride_, left_counts_);
+    } else {
+      expand_block<false>(histogram_, block, boundaries_, boundary_stride_, left_counts_);
     }
     std::array<Real, kBlockBins> upper_bounds;
     std::array<Real, kBlockBins> lower_bounds;

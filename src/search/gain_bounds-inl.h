@@ -11,6 +11,7 @@
 
 #include "search/child_bounds-inl.h"
 #include "search/criteria.h"
+#include "search/euclidean_bounds-inl.h"
 #include "search/logarithm-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -52,7 +53,7 @@ class GainFormulas {
   [[nodiscard]] HWY_INLINE Bounds bound_criterion() const {
     switch (node_.criterion) {
       case Criterion::kEuclidean:
-        return bound_euclidean();
+        return bound_euclidean(node_, children_);
       case Criterion::kPayoff:
         return add_intervals(bound_payoff_term(Side::kLeft), bound_payoff_term(Side::kRight));
       case Criterion::kGini:
@@ -66,51 +67,9 @@ class GainFormulas {
     return add_intervals(bound_measure_term(Side::kLeft), bound_measure_term(Side::kRight));
   }
 
-  // Expands the measure around the node's rates. The children's linear terms nearly cancel, so they are combined
-  // algebraically: separate bounds on them would be too wide to discard a block.
-  [[nodiscard]] HWY_INLINE Bounds bound_euclidean() const {
-    const Bounds left_rows = children_.get_row_count(Side::kLeft);
-    const Bounds widened_left_rows = widen_interval(left_rows, kRateMargin<Real>);
-    Bounds left_control = broadcast_value(0), right_control = left_control;
-    Bounds left_squares = broadcast_value(0), right_squares = left_squares;
-    Bounds linear = broadcast_value(0);
-    for (size_t treatment = 0; treatment < node_.treatments.size(); ++treatment) {
-      const TreatmentConstants<Real>& constants = node_.treatments[treatment];
-      const Bounds left_rate = children_.get_positive_rate(Side::kLeft, treatment);
-      const Bounds right_rate = children_.get_positive_rate(Side::kRight, treatment);
-      const Bounds scaled_rows = multiply_intervals(bound_row_count(children_.get_counts(Side::kLeft, treatment)),
-                                                    broadcast_interval(constants.inverse_share));
-      linear = add_intervals(linear, bound_linear_term(constants, subtract_intervals(left_rate, right_rate),
-                                                       subtract_intervals(widened_left_rows, scaled_rows)));
-      const Bounds left_change = subtract_intervals(left_rate, broadcast_interval(constants.rate));
-      const Bounds right_change = subtract_intervals(right_rate, broadcast_interval(constants.rate));
-      if (treatment == 0) {
-        left_control = left_change;
-        right_control = right_change;
-      } else {
-        left_squares = add_intervals(left_squares, bound_squared_distance(left_change, left_control));
-        right_squares = add_intervals(right_squares, bound_squared_distance(right_change, right_control));
-      }
-    }
-    const Bounds squares = add_intervals(multiply_intervals(left_squares, left_rows),
-                                         multiply_intervals(right_squares, children_.get_row_count(Side::kRight)));
-    return add_intervals(widen_interval(add_intervals(squares, squares), node_.sum_margin), linear);
-  }
-
-  // Bounds gradient * rate_difference * imbalance by its midpoint and radius.
-  [[nodiscard]] HWY_INLINE Bounds bound_linear_term(const TreatmentConstants<Real>& constants,
-                                                    const Bounds& rate_difference, const Bounds& imbalance) const {
-    const Vector midpoint = (rate_difference.lower + rate_difference.upper) * (imbalance.lower + imbalance.upper) *
-                            hn::Set(Tag(), constants.gradient / 4);
-    const Vector magnitude = get_magnitude(rate_difference) * get_magnitude(imbalance) *
-                             hn::Set(Tag(), constants.gradient_magnitude * (1 + node_.sum_margin));
-    const Vector radius = magnitude - hn::Abs(midpoint);
-    return {midpoint - radius, midpoint + radius};
-  }
-
   [[nodiscard]] HWY_INLINE Bounds bound_gini() const {
-    const Bounds square = bound_squared_distance(bound_rates(children_.get_pooled_counts(Side::kLeft)).positive,
-                                                 bound_rates(children_.get_pooled_counts(Side::kRight)).positive);
+    const Bounds square =
+        bound_squared_distance(children_.get_pooled_rate(Side::kLeft), children_.get_pooled_rate(Side::kRight));
     const Bounds weight =
         multiply_intervals(children_.get_row_count(Side::kLeft), children_.get_row_count(Side::kRight));
     const Bounds gain = multiply_intervals(square, multiply_intervals(weight, broadcast_value(2 / node_.row_count)));

@@ -69,6 +69,11 @@ HWY_INLINE Interval<Vector> widen_interval(const Interval<Vector>& interval, hn:
   return {interval.lower * hn::Set(tag, 1 - margin), interval.upper * hn::Set(tag, 1 + margin)};
 }
 
+template <class Tag>
+HWY_INLINE Interval<hn::Vec<Tag>> widen_constant(Tag tag, hn::TFromD<Tag> value) {
+  return widen_interval<hn::Vec<Tag>>({hn::Set(tag, value), hn::Set(tag, value)}, kRateMargin<hn::TFromD<Tag>>);
+}
+
 }  // namespace exactsplit::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

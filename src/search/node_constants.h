@@ -29,10 +29,13 @@ template <typename Real>
 struct TreatmentConstants {
   std::array<Real, 2> counts;   // By label.
   std::array<Real, 2> payoffs;  // By label. Only for `payoff`.
-  Interval<Real> rate;
-  Interval<Real> inverse_share;  // The node's rows over the treatment's.
-  Real gradient;                 // The derivative of the euclidean measure by this treatment's rate.
-  Real gradient_magnitude;       // abs(gradient) plus its error bound.
+  Real row_count;
+
+  // Only for `euclidean`.
+  Real rate;
+  Real inverse_share;       // The node's rows over the treatment's.
+  Real gradient;            // The derivative of the euclidean measure by this treatment's rate.
+  Real gradient_magnitude;  // abs(gradient) plus its error bound.
 };
 
 // Real is float or double, and represents the node's row count exactly.
@@ -44,11 +47,12 @@ struct NodeConstants {
   Criterion criterion;
   uint32_t baseline;
   Real row_count;
-  Real positive_count;
   Real min_leaf_rows;
   Real min_treatment_rows;
   Real sum_margin;  // The relative margin of a sum over the treatments.
   std::vector<TreatmentConstants<Real>> treatments;
+  Real norm_error = 0;  // Only for `euclidean`, like linear_error.
+  Real linear_error = 0;
   Interval<Real> measure{};  // Only for chi_squared and kl. SplitFilter sets it.
 };
 

@@ -14,6 +14,8 @@
 #include <span>
 #include <type_traits>
 
+#include "histogram/histogram_view.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
@@ -93,17 +95,21 @@ void accumulate_blocks(std::span<const Count> counts, Real* boundaries) {
   }
 }
 
-// Writes `base` plus each count of one block, or plus each inclusive prefix sum if `is_cumulative`.
-template <typename Real, typename Count>
-HWY_INLINE void expand_block(const Count* counts, Real base, bool is_cumulative, Real* left_counts) {
+// Sets left_counts[class_index * kBlockBins + i] to bases[class_index * base_stride] plus the count of the block's bin
+// i, or of its bins 0 to i if kIsCumulative.
+template <bool kIsCumulative, typename Real, typename Count>
+HWY_INLINE void expand_block(HistogramView<const Count> histogram, size_t block, const Real* bases, size_t base_stride,
+                             Real* left_counts) {
   const RealTag<Real> tag;
-  auto carry = hn::Set(tag, base);
-  for (size_t bin = 0; bin < kBlockBins; bin += hn::Lanes(tag)) {
-    const auto values = load_counts(tag, counts + bin);
-    if (is_cumulative) {
-      carry = store_prefix_sums(tag, values, carry, left_counts + bin);
-    } else {
-      hn::StoreU(carry + values, tag, left_counts + bin);
+  for (size_t class_index = 0; class_index < histogram.shape.class_count; ++class_index) {
+    const Count* counts = histogram.counts + class_index * histogram.shape.get_stride() + block * kBlockBins;
+    auto carry = hn::Set(tag, bases[class_index * base_stride]);
+    for (size_t bin = 0; bin < kBlockBins; bin += hn::Lanes(tag), left_counts += hn::Lanes(tag)) {
+      if constexpr (kIsCumulative) {
+        carry = store_prefix_sums(tag, load_counts(tag, counts + bin), carry, left_counts);
+      } else {
+        hn::StoreU(carry + load_counts(tag, counts + bin), tag, left_counts);
+      }
     }
   }
 }

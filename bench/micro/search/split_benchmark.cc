@@ -133,8 +133,7 @@ bool register_benchmarks() {
                                            {"equal_rates", Pattern::kEqualRates},
                                            {"equal_treatments", Pattern::kEqualTreatments},
                                            {"plateau", Pattern::kPlateau}};
-  for (size_t index = 0; index < kCriterionNames.size(); ++index) {
-    const auto criterion = static_cast<Criterion>(index);
+  for (const Criterion criterion : kAllCriteria) {
     for (const Workload& workload : workloads) {
       register_for_targets(fmt::format("split/{}/{}", get_name(criterion), workload.name),
                            [=](benchmark::State& state) { time_split_search(state, criterion, workload); });

@@ -2,6 +2,7 @@
 
 #include <hwy/aligned_allocator.h>
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -12,6 +13,9 @@
 
 // Settings and histograms for the tests and benchmarks of the split and cutoff search.
 namespace exactsplit {
+
+inline constexpr std::array kAllCriteria = {Criterion::kEuclidean, Criterion::kChiSquared, Criterion::kKl,
+                                            Criterion::kPayoff,    Criterion::kGini,       Criterion::kDeltaDeltaP};
 
 inline Settings create_search_settings(Criterion criterion, uint32_t treatment_count) {
   Settings settings;

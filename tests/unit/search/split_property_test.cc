@@ -129,9 +129,7 @@ TEST_P(SplitPropertyTest, EqualsExhaustiveSearchOnEveryTarget) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, SplitPropertyTest,
-                         testing::Values(Criterion::kEuclidean, Criterion::kChiSquared, Criterion::kKl,
-                                         Criterion::kPayoff, Criterion::kGini, Criterion::kDeltaDeltaP),
+INSTANTIATE_TEST_SUITE_P(, SplitPropertyTest, testing::ValuesIn(kAllCriteria),
                          [](const auto& parameter) { return std::string(get_name(parameter.param)); });
 
 }  // namespace
