@@ -1,0 +1,107 @@
+"""Options, alternating runs and result tables that the single-machine benchmarks share."""
+
+import argparse
+import os
+import statistics
+import subprocess
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[1]
+
+
+@dataclass
+class Sample:
+    """One timed run."""
+
+    seconds: float
+    peak_memory_bytes: int  # Of the largest process.
+    phase_seconds: dict[str, float]
+    cpu_seconds: float
+    digest: str | None = None  # Of the policy. Other libraries have none.
+
+
+Samples = dict[str, list[Sample]]
+
+
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--program", type=Path, default=REPOSITORY / "build/release/bin/exactsplit")
+    parser.add_argument(
+        "--data-directory", type=Path, default=REPOSITORY / "build/bench", help="where input files are generated"
+    )
+    parser.add_argument("--repeats", type=int, default=3, help="timed runs of each configuration")
+    return parser
+
+
+def get_core_count() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def run_command(*arguments: object) -> bytes:
+    """Return the command's standard output. Raise RuntimeError, with its standard error, if it fails."""
+    command = [str(argument) for argument in arguments]
+    process = subprocess.run(command, capture_output=True, check=False)
+    if process.returncode != 0:
+        raise RuntimeError(f"{' '.join(command)} exited with {process.returncode}: {process.stderr.decode()}")
+    return process.stdout
+
+
+def run_alternately(runs: Mapping[str, Callable[[], Sample]], repeats: int | Mapping[str, int]) -> Samples:
+    """Call the functions of `runs` in round-robin order. `repeats` is one count, or one for each name."""
+    repeat_counts = dict.fromkeys(runs, repeats) if isinstance(repeats, int) else repeats
+    samples: Samples = {}
+    for round_index in range(max(repeat_counts.values())):
+        for name, run in runs.items():
+            if round_index < repeat_counts[name]:
+                samples.setdefault(name, []).append(run())
+    return samples
+
+
+def check_digests(samples: Samples, expected_digest: str | None) -> None:
+    for name, runs in samples.items():
+        for sample in runs:
+            if sample.digest not in (None, expected_digest):
+                raise RuntimeError(f"{name}: policy digest={sample.digest}, expected {expected_digest}")
+
+
+def compute_median_seconds(runs: list[Sample]) -> float:
+    return statistics.median(sample.seconds for sample in runs)
+
+
+def format_seconds(runs: list[Sample]) -> str:
+    """Return "median (minimum to maximum)"."""
+    seconds = [sample.seconds for sample in runs]
+    return f"{statistics.median(seconds):.2f} ({min(seconds):.2f} to {max(seconds):.2f})"
+
+
+def format_phases(runs: list[Sample]) -> str:
+    """Return the phases of the median run."""
+    median_run = sorted(runs, key=lambda sample: sample.seconds)[len(runs) // 2]
+    return ", ".join(f"{name} {seconds:.2f}" for name, seconds in median_run.phase_seconds.items())
+
+
+def print_table_header(title: str) -> None:
+    print(f"\n{title}; {get_core_count()} cores, load average {os.getloadavg()[0]:.1f}\n")
+    print("| Run | Seconds: median (range) | Ratio | CPU seconds | Peak GiB | Phases |\n|---|---|---|---|---|---|")
+
+
+def print_table_row(name: str, runs: list[Sample], base_runs: list[Sample]) -> None:
+    """Print one Markdown row. Its ratio is the median of `runs` over that of `base_runs`."""
+    cells = [
+        name,
+        format_seconds(runs),
+        f"{compute_median_seconds(runs) / compute_median_seconds(base_runs):.2f}",
+        f"{statistics.median(sample.cpu_seconds for sample in runs):.1f}",
+        f"{max(sample.peak_memory_bytes for sample in runs) / 2**30:.2f}",
+        format_phases(runs),
+    ]
+    print(f"| {' | '.join(cells)} |", flush=True)
+
+
+def print_table(title: str, samples: Samples) -> None:
+    """Print one row for each name, with ratios to the first."""
+    print_table_header(title)
+    for name, runs in samples.items():
+        print_table_row(name, runs, next(iter(samples.values())))

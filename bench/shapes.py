@@ -1,0 +1,156 @@
+"""Times skewed input, ties and other shapes of the main job, with freezing and with a stored manifest.
+
+The cases of a suite run alternately, and ratios are to the first. Every policy must equal that of an untimed run on
+another number of workers. Except in the suite "tall", pyarrow writes the files with its defaults.
+
+Example:
+    taskset -c 0-15 python bench/shapes.py --suite skew --suite ties
+"""
+
+import argparse
+import shutil
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import input_files
+import pyarrow as pa
+from input_files import create_random_table
+from job_runner import JobRunner, create_runner, derive_job
+from measurement import REPOSITORY, check_digests, create_parser, print_table, run_alternately
+
+ROW_COUNT = 2**22
+FEATURE_COUNT = 100
+CRITERIA = ["euclidean", "chi_squared", "kl", "payoff", "gini", "delta_delta_p"]
+
+Jobs = dict[str, Path]
+create_base_table = partial(create_random_table, ROW_COUNT, FEATURE_COUNT)
+
+
+@dataclass
+class JobWriter:
+    arguments: argparse.Namespace
+    directory: Path
+
+    def write_job(self, name: str, create_table: Callable[[], pa.Table] = create_base_table, **layout: Any) -> Path:
+        job = self.directory / name / "job.json"
+        return job if job.exists() else input_files.write_table(job.parent, create_table(), **layout)
+
+
+def write_skew_jobs(writer: JobWriter) -> Jobs:
+    def create_sorted_table(*columns: str) -> pa.Table:
+        return create_base_table().sort_by([(column, "ascending") for column in columns])
+
+    return {
+        "even": writer.write_job("base"),
+        "90% of rows in one file": writer.write_job("large-file", file_weights=[135] + [1] * 15),
+        "sorted by a feature": writer.write_job("sorted-feature", partial(create_sorted_table, "f0000")),
+        "sorted by class": writer.write_job("sorted-class", partial(create_sorted_table, "offer", "accepted")),
+        "30% value": writer.write_job("frequent-value", partial(create_base_table, zero_fraction=0.3)),
+    }
+
+
+def write_tie_jobs(writer: JobWriter) -> Jobs:
+    create_zero_gain_table = partial(input_files.create_zero_gain_table, ROW_COUNT, FEATURE_COUNT)
+    jobs = {
+        "ordinary": writer.write_job("base"),
+        "equal features": writer.write_job("equal", lambda: input_files.copy_first_feature(create_base_table())),
+        "every gain 0": writer.write_job("zero-gain", partial(create_zero_gain_table, has_effects=False)),
+        "gain 0 in 94 features": writer.write_job("zero-gain-deep", partial(create_zero_gain_table, has_effects=True)),
+    }
+    return {
+        f"{name}, {criterion}": derive_job(job, criterion, tree={"criterion": criterion})
+        for name, job in jobs.items()
+        for criterion in CRITERIA
+    }
+
+
+def write_settings_jobs(writer: JobWriter) -> Jobs:
+    base = writer.write_job("base")
+    return {
+        "base": base,
+        "256 bins": derive_job(base, "256-bins", max_bins=256),
+        "2 treatments": writer.write_job("2-treatments", partial(create_base_table, treatment_count=2)),
+        "64 treatments": writer.write_job("64-treatments", partial(create_base_table, treatment_count=64)),
+        "depth 14": derive_job(base, "depth-14", tree={"max_depth": 14}),
+        "cutoffs alone": derive_job(base, "cutoffs", tree=None, features=None, categorical=None),
+    }
+
+
+def write_format_jobs(writer: JobWriter) -> Jobs:
+    return {
+        "base": writer.write_job("base"),
+        "float64": writer.write_job("float64", partial(create_base_table, value_type=float)),
+        "categorical": writer.write_job("categorical", lambda: input_files.convert_to_categories(create_base_table())),
+        "10,000 files": writer.write_job("small-files", file_weights=[1] * 10_000),
+        "one CSV": writer.write_job("csv", file_weights=[1], is_csv=True),
+        "5,000 x 2,000": writer.write_job("wide", partial(create_random_table, 5000, 2000), file_weights=[1]),
+    }
+
+
+def write_scaling_jobs(writer: JobWriter) -> Jobs:
+    return {
+        f"{row_count:,} x 100": writer.write_job(f"rows-{row_count}", partial(create_random_table, row_count, 100))
+        for row_count in (2_000_000, 20_000_000)
+    }
+
+
+def write_tall_jobs(writer: JobWriter) -> Jobs:
+    generate_loans = partial(input_files.generate_loans, writer.arguments.program)
+    return {
+        f"{row_count:,} x 6": generate_loans(writer.directory / f"tall-{row_count}", row_count, 6)
+        for row_count in (40_000_000, 400_000_000)
+    }
+
+
+def write_small_csv_job(writer: JobWriter) -> Jobs:
+    directory = writer.directory / "small-csv"
+    directory.mkdir(parents=True, exist_ok=True)
+    for name in ("loan_offer_rct.csv", "loan_offer_rct.job.json"):
+        shutil.copyfile(writer.arguments.sample_directory / name, directory / name)
+    return {"58,168-row CSV": directory / "loan_offer_rct.job.json"}
+
+
+SUITES = {
+    "skew": write_skew_jobs,
+    "ties": write_tie_jobs,
+    "settings": write_settings_jobs,
+    "formats": write_format_jobs,
+    "scaling": write_scaling_jobs,
+    "tall": write_tall_jobs,
+    "small-csv": write_small_csv_job,
+}
+
+
+def time_suite(arguments: argparse.Namespace, runner: JobRunner, suite: str, jobs: Jobs) -> None:
+    digests = {name: runner.time_job(job, "--workers", arguments.workers + 2).digest for name, job in jobs.items()}
+    frozen_jobs = {name: runner.freeze_job(job) for name, job in jobs.items()}
+    for mode, mode_jobs in (("with freezing", jobs), ("with a stored manifest", frozen_jobs)):
+        runs = {name: partial(runner.time_job, job, "--workers", arguments.workers) for name, job in mode_jobs.items()}
+        samples = run_alternately(runs, arguments.repeats)
+        for name, digest in digests.items():
+            check_digests({name: samples[name]}, digest)
+        print_table(f"{suite}, {mode}, --workers {arguments.workers}", samples)
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--suite", choices=SUITES, action="append", help="default: all")
+    parser.add_argument("--workers", type=int, default=1)
+    parser.add_argument("--keep-data", action="store_true", help="keep each suite's files (up to 16 GB) for reuse")
+    parser.add_argument(
+        "--sample-directory", type=Path, default=REPOSITORY.parent / "shared/data", help="holds loan_offer_rct.csv"
+    )
+    arguments = parser.parse_args()
+    writer = JobWriter(arguments, arguments.data_directory / "shapes")
+    for suite in arguments.suite or SUITES:
+        with create_runner(arguments.program) as runner:
+            time_suite(arguments, runner, suite, SUITES[suite](writer))
+        if not arguments.keep_data:
+            shutil.rmtree(writer.directory)
+
+
+if __name__ == "__main__":
+    main()
