@@ -138,6 +138,28 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Document"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/manifests/{digest}/encoded:
+    get:
+      operationId: export_encoded_manifest
+      summary: Return a manifest in its stored binary encoding
+      parameters: [$ref: "#/components/parameters/Digest"]
+      responses:
+        "200":
+          description: The encoded manifest
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/manifests/encoded:
+    post:
+      operationId: import_encoded_manifest
+      summary: Store a manifest from its binary encoding
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {$ref: "#/components/responses/Document"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/inventories:
     post:
       operationId: create_inventory

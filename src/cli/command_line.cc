@@ -103,6 +103,11 @@ void CommandLine::add_duration_option(const std::string& name, std::chrono::mill
   if (duration.count() != 0) option->default_str(fmt::format("{}s", std::chrono::duration<double>(duration).count()));
 }
 
+void CommandLine::add_repeated_option(const std::string& name, std::vector<std::string>& values,
+                                      const std::string& description) {
+  app_->add_option(name, values, description)->allow_extra_args(false);
+}
+
 void CommandLine::add_flag(const std::string& name, bool& value, const std::string& description) {
   app_->add_flag(name, value, description);
 }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace CLI {
 class App;
@@ -35,6 +36,8 @@ class CommandLine {
   // Accepts a positive number of seconds, or a unit: 500ms, 30s, 5m, 2h.
   void add_duration_option(const std::string& name, std::chrono::milliseconds& duration,
                            const std::string& description);
+  // Takes one value, and may be given several times.
+  void add_repeated_option(const std::string& name, std::vector<std::string>& values, const std::string& description);
   void add_flag(const std::string& name, bool& value, const std::string& description);
 
   // Calls action(*options) if the user selects this command. The action reports failure by throwing.

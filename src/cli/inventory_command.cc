@@ -1,6 +1,6 @@
-#include "cli/cluster_client.h"
 #include "cli/commands.h"
 #include "cli/files.h"
+#include "cli/job_client.h"
 
 namespace exactsplit {
 namespace {
@@ -12,10 +12,9 @@ struct InventoryOptions {
 };
 
 void store_inventory(const InventoryOptions& options) {
-  const nlohmann::json body = {{"job", load_job_file(options.job_path)}};
-  const auto response =
-      nlohmann::json::parse(ClusterClient(options.cluster)
-                                .send_long_request({.method = "POST", .path = "/v1/inventories", .body = body.dump()}));
+  const nlohmann::json job = load_job_file(options.job_path);
+  ClusterClient client(options.cluster);
+  const nlohmann::json response = request_inventory(client, job);
   if (options.prints_json) return print_json(response);
   fmt::println(stderr, "stored an inventory of {} files and {} rows", response.at("file_count").dump(),
                response.at("row_count").dump());

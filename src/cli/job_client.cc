@@ -3,6 +3,7 @@
 #include "cli/files.h"
 #include "cli/job_display.h"
 #include "common/hash.h"
+#include "model/manifest.h"
 
 namespace exactsplit {
 namespace {
@@ -79,6 +80,20 @@ Bytes fetch_job_result(ClusterClient& client, const nlohmann::json& status) {
     throw_unavailable("cannot download the result: digest={}, expected {}", digest, expected_digest);
   }
   return result;
+}
+
+Bytes fetch_job_outcome(ClusterClient& client, const nlohmann::json& status) {
+  return client.send_request({.path = get_job_path(status.at("id"), "/outcome")});
+}
+
+Bytes fetch_encoded_manifest(ClusterClient& client, const std::string& digest) {
+  return client.send_long_request({.path = "/v1/" + get_manifest_key(digest) + "/encoded"});
+}
+
+nlohmann::json request_inventory(ClusterClient& client, const nlohmann::json& job) {
+  const nlohmann::json body = {{"job", job}};
+  return nlohmann::json::parse(
+      client.send_long_request({.method = "POST", .path = "/v1/inventories", .body = body.dump()}));
 }
 
 void write_run_report(ClusterClient& client, const nlohmann::json& status, const std::filesystem::path& path) {

@@ -31,6 +31,15 @@ nlohmann::json run_job(ClusterClient& client, const JobRequest& request);
 // Returns the result bytes of the succeeded job that has this `status`, after checking their digest.
 Bytes fetch_job_result(ClusterClient& client, const nlohmann::json& status);
 
+// Returns the stored outcome, as JSON, of the finished job that has this `status`.
+Bytes fetch_job_outcome(ClusterClient& client, const nlohmann::json& status);
+
+// Returns a stored manifest in the form of encode_manifest.
+Bytes fetch_encoded_manifest(ClusterClient& client, const std::string& digest);
+
+// Stores the list of the files of `job`, and returns {digest, file_count, row_count}.
+nlohmann::json request_inventory(ClusterClient& client, const nlohmann::json& job);
+
 // Writes the run report of the succeeded job that has this `status`, unless `path` is empty.
 void write_run_report(ClusterClient& client, const nlohmann::json& status, const std::filesystem::path& path);
 

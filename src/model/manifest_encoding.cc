@@ -168,4 +168,12 @@ Manifest decode_manifest(ByteView bytes) {
   return create_manifest(std::move(columns));
 }
 
+Manifest decode_untrusted_manifest(ByteView bytes) {
+  try {
+    return decode_manifest(bytes);
+  } catch (const Error& error) {
+    throw_refused("{}", error.what());
+  }
+}
+
 }  // namespace exactsplit

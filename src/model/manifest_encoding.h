@@ -16,6 +16,8 @@ ManifestColumn decode_manifest_column(ByteView bytes);
 // The stored encoding: versioned, checksummed and permanent. Decoding throws Error for corrupt bytes.
 Bytes encode_manifest(const Manifest& manifest);
 Manifest decode_manifest(ByteView bytes);
+// For bytes from a user: every error is kRefused.
+Manifest decode_untrusted_manifest(ByteView bytes);
 
 // The text of `manifest export` and `manifest import`:
 // {"columns": [{"edges": ["0.5", ...] | "categories": [...], "kind", "name"}], "format": 1}.

@@ -7,7 +7,8 @@
 namespace exactsplit {
 namespace {
 
-// Parsed JSON is several times larger than its text, so an import may have only this fraction of --memory-limit.
+// A decoded manifest is several times larger than its request, so an import may have only this fraction of
+// --memory-limit.
 constexpr uint64_t kImportSizeDivisor = 8;
 
 std::shared_ptr<const Manifest> find_manifest(ApiContext& context, const HttpRequest& request) {
@@ -41,11 +42,22 @@ HttpResponse export_manifest(ApiContext& context, const HttpRequest& request) {
   return {.body = export_manifest_json(*find_manifest(context, request))};
 }
 
-HttpResponse import_manifest(ApiContext& context, const HttpRequest& request) {
-  const Manifest manifest = import_manifest_json(request.body);
+HttpResponse export_encoded_manifest(ApiContext& context, const HttpRequest& request) {
+  return {.body = encode_manifest(*find_manifest(context, request)), .content_type = "application/octet-stream"};
+}
+
+HttpResponse store_manifest(ApiContext& context, const Manifest& manifest) {
   const std::string digest = manifest.compute_digest();
   context.services.store.put_if_absent(get_manifest_key(digest), encode_manifest(manifest));
   return create_json_response({{"digest", digest}});
+}
+
+HttpResponse import_manifest(ApiContext& context, const HttpRequest& request) {
+  return store_manifest(context, import_manifest_json(request.body));
+}
+
+HttpResponse import_encoded_manifest(ApiContext& context, const HttpRequest& request) {
+  return store_manifest(context, decode_untrusted_manifest(request.body));
 }
 
 }  // namespace
@@ -54,6 +66,9 @@ void add_manifest_routes(HttpServer& server, ApiContext& context) {
   server.add_route({"GET", "/v1/manifests", bind_handler(context, list_manifests)});
   server.add_route({"POST", "/v1/manifests", bind_handler(context, import_manifest),
                     context.options.memory_limit / kImportSizeDivisor});
+  server.add_route({"POST", "/v1/manifests/encoded", bind_handler(context, import_encoded_manifest),
+                    context.options.memory_limit / kImportSizeDivisor});
+  server.add_route({"GET", "/v1/manifests/:digest/encoded", bind_handler(context, export_encoded_manifest)});
   server.add_route({"GET", "/v1/manifests/:digest", bind_handler(context, show_manifest)});
   server.add_route({"GET", "/v1/manifests/:digest/export", bind_handler(context, export_manifest)});
 }

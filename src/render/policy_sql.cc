@@ -1,0 +1,179 @@
+#include "render/policy_sql.h"
+
+#include <fmt/ranges.h>
+#include <strings.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "render/output_columns.h"
+#include "render/sql_values.h"
+
+namespace exactsplit {
+namespace {
+
+// Derived columns precede the table's, because DuckDB renames the second of two columns with one name.
+constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
+  SELECT
+{conversions}    source.*
+  FROM {table} AS source
+), exactsplit_rows AS (
+  SELECT
+    {tree} AS exactsplit_leaf,
+    *
+  FROM exactsplit_values
+  WHERE {filter}
+), exactsplit_leaves ({leaf_columns}) AS (
+  VALUES
+    {leaf_rows}
+)
+SELECT
+{decisions}  r.* EXCLUDE ({derived_columns})
+FROM exactsplit_rows AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf
+)";
+
+// SQL matches names without regard to ASCII case, so it could read the wrong one of "Age" and "age".
+void check_name_is_distinct(const std::string& name, const Settings& settings) {
+  const auto check_other_name = [&name](const std::string& other_name) {
+    if (name != other_name && strcasecmp(name.c_str(), other_name.c_str()) == 0) {
+      throw_refused("cannot export SQL: the columns {:?} and {:?} differ only in case; rename one", name, other_name);
+    }
+  };
+  std::ranges::for_each(settings.features, check_other_name);
+  std::ranges::for_each(settings.cutoffs, check_other_name, &CutoffSettings::score);
+  std::ranges::for_each(settings.filter, check_other_name, &FilterCondition::column);
+  check_other_name(settings.label.column);
+  if (settings.treatment.column) check_other_name(*settings.treatment.column);
+}
+
+// The tree is a nested CASE. All that depends on the leaf is in a joined table, so a row costs O(depth).
+class QueryBuilder {
+ public:
+  explicit QueryBuilder(const Policy& policy) : policy_(policy) {
+    for (const PolicyNode& node : policy.nodes) {
+      if (!node.split) leaf_rows_[node.id] = fmt::format("{}, {}", node.id, format_treatment(node.treatment));
+    }
+    append_subtree(1);
+    add_decision("CAST(l.id AS BIGINT)", kLeafColumn);
+    add_decision("l.treatment", kTreatmentColumn);
+    for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) add_cutoff(index);
+    for (const FilterCondition& condition : policy.settings.filter) add_filter_condition(condition);
+  }
+
+  [[nodiscard]] std::string format_query(std::string_view table) const {
+    std::vector<std::string> table_parts;
+    for (const auto part : std::views::split(table, '.'))
+      table_parts.push_back(quote_sql_identifier({part.begin(), part.end()}));
+    if (table_parts.empty()) throw_refused("cannot export SQL: the table name is empty");
+    std::string conversions;
+    std::string derived_columns = "exactsplit_leaf";
+    for (const auto& [alias, conversion] : conversions_) {
+      conversions += fmt::format("    {} AS {},\n", conversion, alias);
+      derived_columns += ", " + alias;
+    }
+    return fmt::format(
+        kQueryFormat, fmt::arg("conversions", conversions), fmt::arg("table", fmt::join(table_parts, ".")),
+        fmt::arg("tree", tree_), fmt::arg("filter", filter_.empty() ? "true" : filter_),
+        fmt::arg("leaf_columns", leaf_columns_),
+        fmt::arg("leaf_rows", fmt::format("({})", fmt::join(std::views::values(leaf_rows_), "),\n    ("))),
+        fmt::arg("decisions", decisions_), fmt::arg("derived_columns", derived_columns));
+  }
+
+ private:
+  // Returns the name of the derived column that holds `column` read as `kind`.
+  std::string add_conversion(const std::string& column, ColumnKind kind) {
+    std::string alias = quote_sql_identifier(column + (kind == ColumnKind::kNumeric ? " as number" : " as text"));
+    if (!conversions_.contains(alias)) {
+      check_name_is_distinct(column, policy_.settings);
+      conversions_[alias] = format_sql_conversion("source." + quote_sql_identifier(column), kind);
+    }
+    return alias;
+  }
+
+  std::string format_number_comparison(const std::string& column, std::string_view comparison, double number) {
+    return fmt::format("{} {} {}", add_conversion(column, ColumnKind::kNumeric), comparison, format_sql_number(number));
+  }
+
+  std::string format_text_comparison(const std::string& column, std::string_view comparison, std::string_view text) {
+    return fmt::format("{} {} {}", add_conversion(column, ColumnKind::kCategorical), comparison, format_sql_text(text));
+  }
+
+  [[nodiscard]] std::string format_treatment(std::optional<uint32_t> treatment) const {
+    return treatment ? format_sql_text(policy_.settings.treatment.values[*treatment]) : "CAST(NULL AS VARCHAR)";
+  }
+
+  void append_subtree(uint32_t node_id) {
+    const std::optional<PolicySplit>& split = policy_.find_node(node_id)->split;
+    if (!split) {
+      tree_ += std::to_string(node_id);
+      return;
+    }
+    // NULL fails every comparison, so the ELSE branch is the child that gets missing values.
+    const bool tests_right = split->missing_goes_left;
+    const std::string line_break = "\n" + std::string(4 + 2 * std::bit_width(node_id), ' ');
+    tree_ += "CASE WHEN ";
+    tree_ += split->category ? format_text_comparison(split->feature, tests_right ? "!=" : "=", *split->category)
+                             : format_number_comparison(split->feature, tests_right ? ">" : "<=", split->threshold);
+    tree_ += line_break + "THEN ";
+    append_subtree(2 * node_id + (tests_right ? 1 : 0));
+    tree_ += line_break + "ELSE ";
+    append_subtree(2 * node_id + (tests_right ? 0 : 1));
+    tree_ += " END";
+  }
+
+  void add_decision(std::string_view expression, std::string_view column) {
+    decisions_ += fmt::format("  {} AS {},\n", expression, quote_sql_identifier(column));
+  }
+
+  void add_cutoff(size_t index) {
+    const CutoffSettings& settings = policy_.settings.cutoffs[index];
+    leaf_columns_ += fmt::format(", selects_{0}, threshold_{0}, treatment_{0}", index);
+    for (const PolicyCutoff& cutoff : policy_.cutoffs) {
+      if (cutoff.name == settings.name) add_cutoff_values(cutoff, settings.scope);
+    }
+    const std::string selection = fmt::format(
+        "l.selects_{0} AND coalesce(r.{1} {2} l.threshold_{0}, r.{1} IS NOT NULL)", index,
+        add_conversion(settings.score, ColumnKind::kNumeric), settings.select == Selection::kAbove ? ">" : "<=");
+    add_decision(selection, get_cutoff_column(settings));
+    if (settings.objective == Objective::kUplift) {
+      add_decision(fmt::format("CASE WHEN {} THEN l.treatment_{} END", selection, index),
+                   get_cutoff_treatment_column(settings));
+    }
+  }
+
+  void add_cutoff_values(const PolicyCutoff& cutoff, Scope scope) {
+    const std::string values = fmt::format(", {}, {}, {}", cutoff.status == CutoffStatus::kSelected,
+                                           cutoff.threshold ? format_sql_number(*cutoff.threshold) : "NULL",
+                                           format_treatment(cutoff.treatment));
+    if (scope == Scope::kLeaf) {
+      leaf_rows_.at(cutoff.node) += values;
+      return;
+    }
+    for (std::string& row : std::views::values(leaf_rows_)) row += values;
+  }
+
+  void add_filter_condition(const FilterCondition& condition) {
+    const std::string_view comparison =
+        condition.comparison == Comparison::kEqual ? "=" : get_name(condition.comparison);
+    if (!filter_.empty()) filter_ += " AND ";
+    filter_ += condition.is_numeric ? format_number_comparison(condition.column, comparison, condition.number)
+                                    : format_text_comparison(condition.column, comparison, condition.text);
+  }
+
+  const Policy& policy_;
+  std::map<std::string, std::string> conversions_;  // By the quoted name of the derived column.
+  std::string tree_;
+  std::string filter_;
+  std::string leaf_columns_ = "id, treatment";
+  std::map<uint32_t, std::string> leaf_rows_;  // The values of leaf_columns_, by leaf id.
+  std::string decisions_;
+};
+
+}  // namespace
+
+std::string render_policy_sql(const Policy& policy, std::string_view table) {
+  return QueryBuilder(policy).format_query(table);
+}
+
+}  // namespace exactsplit

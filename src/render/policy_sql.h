@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "model/policy.h"
+
+namespace exactsplit {
+
+// Returns one SELECT statement in DuckDB's dialect, without a semicolon. For each row of `table` that passes the
+// policy's filter, it yields the columns of output_columns.h and then the row's own. Dots in `table` separate the
+// catalog, the schema and the name. Throws kRefused for a name that SQL cannot express or distinguish from another.
+// Thread-safe.
+std::string render_policy_sql(const Policy& policy, std::string_view table);
+
+}  // namespace exactsplit

@@ -1,0 +1,86 @@
+#include "render/policy_text.h"
+
+#include <fmt/ranges.h>
+
+#include <numeric>
+#include <ranges>
+
+#include "render/rule_text.h"
+
+namespace exactsplit {
+namespace {
+
+uint64_t sum_counts(const ClassCounts& counts) { return std::reduce(counts.begin(), counts.end()); }
+
+std::string format_positive_rate(const ClassCounts& counts, uint32_t treatment) {
+  const uint64_t positive_count = counts[2 * treatment + 1];
+  const uint64_t row_count = counts[2 * treatment] + positive_count;
+  return row_count == 0 ? "n/a" : fmt::format("{:.2f}%", 100.0 * positive_count / row_count);
+}
+
+// Returns text such as "-> apr_12 (310 rows, 14.10% positive, 9.00% under the control)".
+std::string describe_decision(const Settings& settings, const ClassCounts& counts, std::optional<uint32_t> treatment) {
+  const uint64_t row_count = sum_counts(counts);
+  if (!settings.treatment.column)
+    return fmt::format("({} rows, {} positive)", row_count, format_positive_rate(counts, 0));
+  if (!treatment) return fmt::format("({} rows)", row_count);
+  const std::string control_rate =
+      *treatment == 0 ? "" : fmt::format(", {} under the control", format_positive_rate(counts, 0));
+  return fmt::format("-> {} ({} rows, {} positive{})", format_name(settings.treatment.values[*treatment]), row_count,
+                     format_positive_rate(counts, *treatment), control_rate);
+}
+
+std::string render_summary(const Policy& policy) {
+  const Settings& settings = policy.settings;
+  std::string text = fmt::format("Rows       {}\n", policy.row_count);
+  if (!settings.filter.empty()) {
+    text += fmt::format("Filter     {} (removed {} more rows)\n", describe_filter(settings.filter),
+                        policy.filtered_row_count);
+  }
+  text += fmt::format("Label      {}: {} is positive\n", format_name(settings.label.column),
+                      format_name(settings.label.values[1]));
+  if (settings.treatment.column) {
+    text += fmt::format("Treatment  {}: {} (the first is the control)\n", format_name(*settings.treatment.column),
+                        fmt::join(std::views::transform(settings.treatment.values, format_name), ", "));
+  }
+  return text;
+}
+
+void append_subtree(const Policy& policy, uint32_t node_id, std::string_view condition, std::string& text) {
+  const PolicyNode& node = *policy.find_node(node_id);
+  text.append(2 * std::bit_width(node_id), ' ').append(condition);
+  if (!node.split) {
+    text += fmt::format(": leaf {} {}\n", node_id, describe_decision(policy.settings, node.counts, node.treatment));
+    return;
+  }
+  text += '\n';
+  append_subtree(policy, 2 * node_id, describe_branch(*node.split, /*is_left=*/true), text);
+  append_subtree(policy, 2 * node_id + 1, describe_branch(*node.split, /*is_left=*/false), text);
+}
+
+std::string render_cutoff(const Policy& policy, const CutoffSettings& settings) {
+  std::string text = fmt::format("\nCutoff {} ({})\n", format_name(settings.name), get_name(settings.objective));
+  for (const PolicyCutoff& cutoff : policy.cutoffs) {
+    if (cutoff.name != settings.name) continue;
+    const std::string scope = settings.scope == Scope::kLeaf ? fmt::format("leaf {}", cutoff.node) : "all rows";
+    text += fmt::format("  {}: select {}", scope, describe_selection(settings, cutoff));
+    if (cutoff.status == CutoffStatus::kSelected) {
+      text += fmt::format(" {}, value {:.6g}", describe_decision(policy.settings, cutoff.counts, cutoff.treatment),
+                          cutoff.value);
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string render_policy_text(const Policy& policy) {
+  std::string text = render_summary(policy);
+  text += policy.settings.tree ? fmt::format("\nTree ({})\n", get_name(policy.settings.tree->criterion)) : "\nTree\n";
+  append_subtree(policy, 1, "all rows", text);
+  for (const CutoffSettings& settings : policy.settings.cutoffs) text += render_cutoff(policy, settings);
+  return text;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,62 @@
+#include "render/sql_values.h"
+
+#include <locale>
+
+#include "common/canonical_json.h"
+#include "common/error.h"
+
+namespace exactsplit {
+namespace {
+
+// DuckDB evaluates typeof when it plans the query, so only one branch remains. A DECIMAL is converted through its text,
+// because the direct cast does not always give the nearest float64. A comparison with NaN cannot replace isnan:
+// DuckDB folds it with Parquet statistics, which omit NaN.
+constexpr std::string_view kNumberFormat = R"(CASE
+      WHEN typeof({cell}) SIMILAR TO 'FLOAT|DOUBLE|U?(TINYINT|SMALLINT|INTEGER|BIGINT)'
+        THEN if(isnan(TRY_CAST({cell} AS DOUBLE)), NULL, TRY_CAST({cell} AS DOUBLE))
+      WHEN lower({text}) IN ('', 'na', 'n/a', '#n/a', 'nan', 'null') THEN NULL
+      WHEN lower({text}) IN ('true', 'false') THEN CAST(CAST({text} AS BOOLEAN) AS DOUBLE)
+      ELSE CAST({text} AS DOUBLE) END)";
+
+// to_json prints a number as format_number does, except for "-0.0", a final ".0", and the '+' of an exponent.
+constexpr std::string_view kCategoryFormat = R"(CASE
+      WHEN typeof({cell}) SIMILAR TO 'FLOAT|DOUBLE|DECIMAL.*' THEN regexp_replace(regexp_replace(
+        CAST(to_json({number} + DOUBLE '0') AS VARCHAR), '\.0$', ''), 'e(\d)', 'e+\1')
+      ELSE nullif({text}, '') END)";
+
+constexpr std::string_view kTextFormat =
+    "trim(if(typeof({0}) = 'BLOB', decode(TRY_CAST({0} AS BLOB)), CAST({0} AS VARCHAR)), ' ' || chr(9))";
+
+}  // namespace
+
+std::string quote_sql_identifier(std::string_view name) {
+  if (name.empty() || name.find('\0') != std::string_view::npos) {
+    throw_refused("cannot use {:?} as an SQL identifier: expected a non-empty name without NUL bytes", name);
+  }
+  std::string identifier = "\"";
+  for (const char character : name) identifier.append(character == '"' ? 2 : 1, character);
+  return identifier + '"';
+}
+
+std::string format_sql_text(std::string_view text) {
+  std::string literal = "'";
+  for (const char character : text) {
+    if (std::iscntrl(character, std::locale::classic())) {
+      literal += fmt::format("' || chr({:d}) || '", character);
+    } else {
+      literal.append(character == '\'' ? 2 : 1, character);
+    }
+  }
+  return literal + '\'';
+}
+
+std::string format_sql_number(double value) { return fmt::format("DOUBLE '{}'", format_number(value)); }
+
+std::string format_sql_conversion(std::string_view cell, ColumnKind kind) {
+  const std::string text = fmt::format(kTextFormat, cell);
+  std::string number = fmt::format(kNumberFormat, fmt::arg("cell", cell), fmt::arg("text", text));
+  if (kind == ColumnKind::kNumeric) return number;
+  return fmt::format(kCategoryFormat, fmt::arg("cell", cell), fmt::arg("text", text), fmt::arg("number", number));
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "model/column.h"
+
+// Names, literals and value conversions in DuckDB's SQL dialect. Thread-safe.
+namespace exactsplit {
+
+// Throws kRefused if `name` is empty or has a NUL byte, which SQL cannot express.
+std::string quote_sql_identifier(std::string_view name);
+
+// Returns a constant expression with exactly this value.
+std::string format_sql_text(std::string_view text);
+std::string format_sql_number(double value);
+
+// Returns an expression that reads the expression `cell` of any supported type as a job does: as a DOUBLE for kNumeric,
+// and as trimmed text for kCategorical. A missing value is NULL.
+std::string format_sql_conversion(std::string_view cell, ColumnKind kind);
+
+}  // namespace exactsplit

@@ -1,0 +1,35 @@
+"""Every release replays the bundles and opens the store that the first release wrote."""
+
+import hashlib
+import json
+import shutil
+
+import pytest
+from support.program import REPOSITORY, read_json, run_command
+
+GOLDEN_DIRECTORY = REPOSITORY / "tests/golden"
+
+
+@pytest.mark.parametrize("name", ["numeric", "categorical", "payoffs", "profit", "filter", "cited_manifest"])
+def test_golden_bundle_verifies_in_empty_store(tmp_path, name):
+    options = ["--input", GOLDEN_DIRECTORY / "offers.csv"] if name == "categorical" else []
+    process = run_command("verify", GOLDEN_DIRECTORY / f"{name}.bundle", "--store", tmp_path, "--workers", 2, *options)
+    assert process.stdout.startswith("verified")
+
+
+def test_golden_store_serves_its_outcomes_and_manifest(tmp_path):
+    store = ["--store", shutil.copytree(GOLDEN_DIRECTORY / "store", tmp_path / "store")]
+    bundle_lines = (GOLDEN_DIRECTORY / "numeric.bundle").read_bytes().split(b"\n")
+    outcome, policy = json.loads(bundle_lines[2]), bundle_lines[4].decode() + "\n"
+    statuses = {status["request_id"]: status for status in read_json("list", *store)["jobs"]}
+
+    assert statuses["finished"]["result_digest"] == hashlib.sha256(policy.encode()).hexdigest()
+    assert run_command("result", statuses["finished"]["id"], *store).stdout == policy
+    assert '"offer_2"' in run_command("result", statuses["refused"]["id"], *store, exit_code=2).stderr
+
+    run_command("export", statuses["finished"]["id"], "--bundle", "--output", tmp_path / "bundle", *store)
+    assert (tmp_path / "bundle").read_bytes().split(b"\n")[3:] == bundle_lines[3:]
+
+    job = outcome["job"] | {"manifest": outcome["details"]["manifest"]}
+    del job["max_bins"]
+    assert run_command("run", "/dev/stdin", *store, input=json.dumps(job)).stdout == policy

@@ -1,0 +1,55 @@
+"""`show` prints a policy as rules."""
+
+import pyarrow as pa
+from support.jobs import write_job
+from support.program import run_command
+
+
+def show_policy(cluster, directory, name="x", category="web", treatment="a"):
+    table = pa.table(
+        {
+            name: [1, 1, 2, 2] * 50,
+            "channel": [category, category, "z", "z"] * 50,
+            "offer": ["control", treatment] * 100,
+            "accepted": [0, 1, 1, 0] * 50,
+        }
+    )
+    job = {
+        "input": {"filter": [{"column": "channel", "op": "!=", "value": name + "y"}]},
+        "label": {"column": "accepted"},
+        "treatment": {"column": "offer", "values": ["control", treatment]},
+        "features": ["channel"],
+        "categorical": ["channel"],
+        "tree": {"max_depth": 1},
+        "cutoffs": [{"name": name, "score": name, "select": "at_or_below", "objective": "uplift"}],
+    }
+    policy = cluster.compute_policy(write_job(directory, job, [table]), 1)
+    return run_command("show", "/dev/stdin", input=policy).stdout
+
+
+def test_show_prints_tree_and_cutoffs(cluster, tmp_path):
+    assert show_policy(cluster, tmp_path).splitlines() == [
+        "Rows       200",
+        'Filter     channel != "xy" (removed 0 more rows)',
+        "Label      accepted: 1 is positive",
+        "Treatment  offer: control, a (the first is the control)",
+        "",
+        "Tree (euclidean)",
+        "  all rows",
+        '    channel == "web": leaf 2 -> a (100 rows, 100.00% positive, 0.00% under the control)',
+        '    channel != "web" or missing: leaf 3 -> control (100 rows, 100.00% positive)',
+        "",
+        "Cutoff x (uplift)",
+        "  all rows: select x <= 1 -> a (100 rows, 100.00% positive, 0.00% under the control), value 100",
+    ]
+
+
+def test_show_escapes_control_characters_in_all_user_text(cluster, tmp_path):
+    text = "a\x1b[2J\r\n\x07\x7f\x9b\u202eb"
+    lines = show_policy(cluster, tmp_path, text, text, text).split("\n")
+    assert len(lines) == 13
+    assert all(line.isprintable() for line in lines)
+
+
+def test_show_refuses_file_that_is_no_policy():
+    assert "invalid policy" in run_command("show", "/dev/stdin", input="{}", exit_code=2).stderr

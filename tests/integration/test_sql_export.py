@@ -1,0 +1,133 @@
+"""In DuckDB, the exported SQL reproduces a policy's counts on its training rows."""
+
+import json
+from collections import Counter
+from decimal import Decimal
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pytest
+from random_jobs import convert_column, create_random_job, create_random_table
+from support.jobs import CRITERIA, create_job, create_table, write_job
+from support.program import run_command
+
+CELLS_BY_TYPE = {
+    "float64": pa.array([-np.inf, -1.5e-9, -0.0, 0, 5e-324, 1e-7, 1e-6, 2.5e-5, 1, 1e20, 1e21, np.inf, np.nan, None]),
+    "float32": pa.array([0.1, 0.3, 16777216, 3e38, np.nan], pa.float32()),
+    "float16": pa.array(np.array([0.1, 2, np.nan], np.float16)),
+    "integer": pa.array([-3, 0, 2**53, 2**53 + 1, 2**53 + 3, None]),
+    "unsigned": pa.array([0, 2**63 + 1025, 2**64 - 1], pa.uint64()),
+    "decimal": pa.array([Decimal("0.5"), Decimal(2), Decimal("1234567.1234567890123456789"), Decimal("-0.07"), None]),
+    "boolean": pa.array([True, False, None]),
+    "text": pa.array(["", " ", "NA", "n/a", "#N/A", "NaN", "Null", " 1\t", "TRUE", "false", "+.5e1", "-INF", "1e999"]),
+    "binary": pa.array([b" 7", b"\t8.", b"na", None]),
+}
+
+
+def query_decisions(directory, policy_text, reader="read_parquet"):
+    """Returns a dictionary for each row of the exported query over DIRECTORY/data."""
+    (directory / "policy.json").write_text(policy_text)
+    query = run_command("export", directory / "policy.json", "--sql", "--table", 'main.new "rows"').stdout
+    with duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2}) as connection:
+        options = {"all_varchar": True} if reader == "read_csv" else {}
+        getattr(connection, reader)(str(directory / "data/*"), **options).create_view('new "rows"')
+        return connection.sql(f"SELECT * FROM ({query})").to_arrow_table().to_pylist()
+
+
+def assert_counts_reproduced(cluster, job_path, reader="read_parquet"):
+    policy_text = cluster.compute_policy(job_path, 1)
+    policy = json.loads(policy_text)
+    treatments = policy["settings"]["treatment"]["values"]
+    expected, actual = Counter(), Counter()
+    leaves = [node | {"name": None, "node": node["id"]} for node in policy["nodes"] if not node["split"]]
+    for rule in leaves + policy["cutoffs"]:
+        for (index, label), count in np.ndenumerate(rule["counts"]):
+            expected[rule["name"], rule["node"], rule["treatment"], treatments[index], label] = count
+    for row in query_decisions(job_path.parent, policy_text, reader):
+        row_class = (row.get("offer", "all"), int(row["accepted"]))
+        actual[None, row["leaf"], row["treatment"], *row_class] += 1
+        for cutoff in policy["settings"]["cutoffs"]:
+            name, node = cutoff["name"], row["leaf"] if cutoff["scope"] == "leaf" else 1
+            actual[name, node, row.get(f"treatment_{name}"), *row_class] += row[f"cutoff_{name}"]
+            assert row[f"cutoff_{name}"] or row.get(f"treatment_{name}") is None
+    assert actual == expected
+    return policy
+
+
+def write_single_column_job(directory, cells, positive_index, name="x", **members):
+    """The label is positive only for one of `cells`, so the tree must separate that cell from its neighbors."""
+    table = pa.table({name: cells, "accepted": (np.arange(len(cells)) == positive_index).astype(int)})
+    job = {"label": {"column": "accepted"}, "features": [name], "min_treatment_rows": 1, "tree": {"min_leaf_rows": 1}}
+    return write_job(directory, job | members, [table])
+
+
+@pytest.mark.parametrize("seed", range(18))
+def test_sql_reproduces_counts_of_random_job(cluster, tmp_path, seed):
+    random = np.random.default_rng([seed, 6])
+    criterion = CRITERIA[seed % len(CRITERIA)]
+    treatments = ["all"] if criterion == "gini" else ["control", "it's", "b"]
+    table = create_random_table(random, 2000, treatments)
+    table = pa.table(
+        {name: convert_column(random, table[name]) for name in table.column_names[:-2]}
+        | dict(offer=table["offer"], accepted=table["accepted"])
+    )
+    assert_counts_reproduced(cluster, write_job(tmp_path, create_random_job(random, criterion, treatments), [table]))
+
+
+@pytest.mark.parametrize("categorical", [[], ["x"]], ids=["numeric", "categorical"])
+@pytest.mark.parametrize("type_name", CELLS_BY_TYPE)
+def test_sql_reads_each_cell_as_job_does(cluster, tmp_path, type_name, categorical):
+    cells = CELLS_BY_TYPE[type_name]
+    for index in range(len(cells)):
+        job_path = write_single_column_job(tmp_path / str(index), cells, index, categorical=categorical)
+        assert len(assert_counts_reproduced(cluster, job_path)["nodes"]) > 1
+
+
+@pytest.mark.parametrize("text", ['say "hi"', "'); DROP TABLE t; --", "a\nb\\", "Ü {x} ?", "source", "id", "r"])
+def test_sql_quotes_names_and_categories(cluster, tmp_path, text):
+    cutoff = {"name": text, "score": "accepted", "select": "above", "objective": "f1", "min_selected_rows": 1}
+    cells = [text, f" {text}\0\t", f"\u00a0{text}\0", ""]
+    job_path = write_single_column_job(tmp_path, cells, 1, text, categorical=[text], cutoffs=[cutoff])
+    assert assert_counts_reproduced(cluster, job_path)["nodes"][0]["split"]["category"] == text + "\0"
+
+
+@pytest.mark.parametrize("value", [1e-6, "Infinity"])
+@pytest.mark.parametrize("operator", ["==", "!="])
+def test_sql_filter_removes_missing_values(cluster, tmp_path, operator, value):
+    conditions = [{"column": "x", "op": operator, "value": value}, {"column": "x", "op": ">", "value": "-a"}]
+    job_path = write_single_column_job(tmp_path, CELLS_BY_TYPE["float64"], 6, input={"filter": conditions})
+    assert assert_counts_reproduced(cluster, job_path)["filtered_row_count"] >= 5
+
+
+def test_sql_reproduces_counts_of_csv_with_missing_value_texts(cluster, tmp_path):
+    cells = np.random.default_rng(1).choice(CELLS_BY_TYPE["text"].to_pylist(), 1200)
+    job_path = write_job(tmp_path, create_job(), csv_tables=[create_table(x=cells)])
+    assert_counts_reproduced(cluster, job_path, "read_csv")
+
+
+def test_sql_reproduces_counts_at_maximum_depth(cluster, tmp_path):
+    job = create_job(tree={"criterion": "gini", "max_depth": 20, "min_leaf_rows": 1})
+    job["cutoffs"][0]["scope"] = "leaf"
+    policy = assert_counts_reproduced(cluster, write_job(tmp_path, job, [create_table(20000)]))
+    assert policy["nodes"][-1]["id"] >= 2**20
+
+
+def test_decision_columns_keep_their_names_when_input_has_equal_names(cluster, tmp_path):
+    job_path = write_single_column_job(tmp_path, [10, 20], 1, "leaf")
+    rows = query_decisions(tmp_path, cluster.compute_policy(job_path, 1))
+    assert {(row["leaf"], row["leaf_1"]) for row in rows} == {(2, 10), (3, 20)}
+
+
+def test_export_refuses_columns_that_differ_only_in_case(cluster, tmp_path):
+    job_path = write_job(tmp_path, create_job(features=["x", "X", "channel"]), [create_table(X=range(1200))])
+    process = run_command("export", "/dev/stdin", "--sql", input=cluster.compute_policy(job_path, 1), exit_code=2)
+    assert "differ only in case" in process.stderr
+
+
+@pytest.mark.parametrize("float_type", [np.float32, np.float64])
+@pytest.mark.parametrize(("operator", "value"), [(">", 0.1), (">=", 0), ("<", 9), ("<=", 0.3)])
+def test_sql_filter_removes_nan_that_parquet_statistics_omit(cluster, tmp_path, float_type, operator, value):
+    cells = np.array([0.1, 0.3, 2, np.nan], float_type)
+    conditions = [{"column": "x", "op": operator, "value": value}]
+    assert_counts_reproduced(cluster, write_single_column_job(tmp_path, cells, 1, input={"filter": conditions}))

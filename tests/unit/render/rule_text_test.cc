@@ -1,0 +1,40 @@
+#include "render/rule_text.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+namespace exactsplit {
+namespace {
+
+TEST(RuleTextTest, QuotesNameOnlyWhenItHasSpecialCharacters) {
+  EXPECT_EQ(format_name("risk_score"), "risk_score");
+  EXPECT_EQ(format_name("Énergie \"net\""), R"("Énergie \"net\"")");
+}
+
+TEST(RuleTextTest, EscapesControlAndFormatCharacters) {
+  EXPECT_EQ(format_name("\x1b[2J\n\x7f\u009b\u200f"), R"("\x1b[2J\n\x7f\x9b\u200f")");
+}
+
+TEST(RuleTextTest, NamesMissingValuesOnlyOnTheirSide) {
+  const PolicySplit split{.feature = "x", .threshold = 1e-7, .missing_goes_left = true};
+  EXPECT_EQ(describe_branch(split, true), "x <= 1e-7 or missing");
+  EXPECT_EQ(describe_branch(split, false), "x > 1e-7");
+}
+
+TEST(RuleTextTest, ListsPathFromRoot) {
+  const Policy policy{.nodes = {{.id = 1, .split = PolicySplit{.feature = "x", .threshold = HUGE_VAL}},
+                                {.id = 2, .split = PolicySplit{.feature = "channel", .category = "web"}}}};
+  EXPECT_THAT(describe_path(policy, 5), testing::ElementsAre("x is not missing", R"(channel != "web" or missing)"));
+  EXPECT_THAT(describe_path(policy, 1), testing::IsEmpty());
+}
+
+TEST(RuleTextTest, DescribesEachKindOfSelection) {
+  const CutoffSettings settings{.score = "score", .select = Selection::kAtOrBelow};
+  EXPECT_EQ(describe_selection(settings, {.status = CutoffStatus::kSelected, .threshold = 2}), "score <= 2");
+  EXPECT_EQ(describe_selection(settings, {.status = CutoffStatus::kSelected}), "score is not missing");
+  EXPECT_EQ(describe_selection(settings, {.status = CutoffStatus::kInfeasible}), "no rows (infeasible)");
+}
+
+}  // namespace
+}  // namespace exactsplit
