@@ -27,7 +27,7 @@ void validate_freeze_request(const nlohmann::json& parameters, const Job& job) {
 }
 
 std::unique_ptr<JobProgram> create_freeze_program(const JobContext& context) {
-  return std::make_unique<FreezeProgram>(context, OverflowPolicy::kRegenerate, 1);
+  return std::make_unique<FreezeProgram>(context, 1, nullptr);
 }
 
 constexpr std::array kProgramKinds = {

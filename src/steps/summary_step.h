@@ -16,6 +16,8 @@ struct ProgressRange {
 // A step of one tile with a small partial sum, whose decision is the sum over all rows.
 class SummaryStep : public Step {
  public:
+  static constexpr uint64_t kSumKey = 0;
+
   SummaryStep(std::string phase, ProgressRange progress) : phase_(std::move(phase)), progress_(progress) {}
 
   // Returns the result of merge_partials over all rows.
@@ -30,11 +32,13 @@ class SummaryStep : public Step {
   }
 
  private:
-  static constexpr uint64_t kSumKey = 0;
   static constexpr uint64_t kPartialBytes = 1024;
 
   std::string phase_;
   ProgressRange progress_;
 };
+
+// Returns `step` with the tile of `summary` as its last tile. `step` must not use SummaryStep::kSumKey.
+std::unique_ptr<Step> append_summary_tile(std::unique_ptr<Step> step, std::unique_ptr<SummaryStep> summary);
 
 }  // namespace exactsplit

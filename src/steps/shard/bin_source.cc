@@ -38,6 +38,11 @@ size_t get_packed_size(const OrderedShard& shard, const ManifestColumn& column) 
   return get_bin_column_size(shard.order.get_position_count(), column.get_bin_count());
 }
 
+BinColumn view_packed_column(const OrderedShard& shard, const ManifestColumn& column, const SharedBuffer& buffer) {
+  const size_t position_count = shard.order.get_position_count();
+  return {buffer, view_packed_bins(buffer->get_span<std::byte>(), position_count, column.get_bin_count())};
+}
+
 void bin_batch(const NumericBinner& binner, NumericBatch batch, std::span<uint16_t> bins) {
   std::visit([&](auto values) { binner.bin_values(values, bins); }, batch);
 }
@@ -60,7 +65,11 @@ BinSource::BinSource(const JobContext& context, OverflowPolicy overflow_policy)
       binners_(cache_, choose_binner_cache_bytes(context)) {}
 
 std::shared_ptr<const OrderedShard> BinSource::get_shard(RowRange rows) const {
-  const CacheKey key{fmt::format("order/{}/{}-{}", class_digest_, rows.begin, rows.end)};
+  {
+    const std::scoped_lock lock(shards_mutex_);
+    current_shards_.insert(rows);
+  }
+  const CacheKey key{get_shard_prefix(rows) + "order"};
   return cache_.find_or_create_object<const OrderedShard>(key, [&]() -> SizedObject<const OrderedShard> {
     RowOrder order(*get_row_classes(context_, rows), context_.job->settings.get_class_count());
     RowLists root_lists(order, RowPartition(order.get_position_count()), std::array{uint32_t{1}});
@@ -70,23 +79,22 @@ std::shared_ptr<const OrderedShard> BinSource::get_shard(RowRange rows) const {
 }
 
 BinColumn BinSource::get_column(const OrderedShard& shard, const ManifestColumn& column) const {
-  if (std::optional<BinColumn> bins = find_column(shard, column)) return *std::move(bins);
+  const CacheKey key = get_column_key(shard.rows, column);
+  if (const SharedBuffer buffer = cache_.find_buffer(key)) return view_packed_column(shard, column, buffer);
+  const SpillPolicy spill_policy = get_spill_policy(column);
+  if (spill_policy == SpillPolicy::kAllowed || cache_.can_keep_in_memory(get_packed_size(shard, column))) {
+    return view_packed_column(shard, column,
+                              cache_.insert_buffer(key, compute_packed_bins(shard, column), spill_policy));
+  }
   const auto buffer = std::make_shared<const Buffer>(generate_bins(shard, column, shard.order.get_rows()));
   return {buffer, view_unpacked_bins(buffer->get_span<uint16_t>(), column.get_bin_count())};
 }
 
 std::optional<BinColumn> BinSource::find_column(const OrderedShard& shard, const ManifestColumn& column) const {
-  const CacheKey key = get_column_key(shard.rows, column);
-  SharedBuffer buffer = cache_.find_buffer(key);
-  if (!buffer) {
-    const SpillPolicy spill_policy = get_spill_policy(column);
-    if (spill_policy == SpillPolicy::kNever && !cache_.can_keep_in_memory(get_packed_size(shard, column))) {
-      return std::nullopt;
-    }
-    buffer = cache_.insert_buffer(key, compute_packed_bins(shard, column), spill_policy);
-  }
-  const size_t position_count = shard.order.get_position_count();
-  return BinColumn{buffer, view_packed_bins(buffer->get_span<std::byte>(), position_count, column.get_bin_count())};
+  if (get_spill_policy(column) == SpillPolicy::kAllowed) return get_column(shard, column);
+  const SharedBuffer buffer = cache_.find_buffer(get_column_key(shard.rows, column));
+  if (!buffer) return std::nullopt;
+  return view_packed_column(shard, column, buffer);
 }
 
 Buffer BinSource::generate_bins(const OrderedShard& shard, const ManifestColumn& column,
@@ -118,9 +126,25 @@ void BinSource::insert_column(RowRange rows, const ManifestColumn& column, Numer
   cache_.insert_buffer(key, pack_row_bins(*get_shard(rows), column, row_bins), get_spill_policy(column));
 }
 
+std::vector<RowRange> BinSource::release_unused_shards() {
+  const std::scoped_lock lock(shards_mutex_);
+  std::vector<RowRange> unused_shards;
+  // A worker that ran no tile of a step may get its rows back.
+  if (current_shards_.empty()) return unused_shards;
+  std::ranges::set_difference(previous_shards_, current_shards_, std::back_inserter(unused_shards));
+  previous_shards_ = std::exchange(current_shards_, {});
+  if (!cache_.can_keep_in_memory(context_.cluster.cache_bytes / 2)) {
+    for (const RowRange rows : unused_shards) cache_.erase_entries_with_prefix({get_shard_prefix(rows)});
+  }
+  return unused_shards;
+}
+
+std::string BinSource::get_shard_prefix(RowRange rows) const {
+  return fmt::format("shard/{}/{}-{}/", class_digest_, rows.begin, rows.end);
+}
+
 CacheKey BinSource::get_column_key(RowRange rows, const ManifestColumn& column) const {
-  return {fmt::format("bins/{}/{}-{}/{}/{}/{}", class_digest_, rows.begin, rows.end, get_name(column.kind),
-                      column.sha256, column.name)};
+  return {fmt::format("{}bins/{}/{}/{}", get_shard_prefix(rows), get_name(column.kind), column.sha256, column.name)};
 }
 
 bool BinSource::is_generated(const ManifestColumn& column) const {

@@ -2,9 +2,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "cache/cache.h"
 #include "histogram/bin_column.h"
@@ -46,17 +49,14 @@ class BinSource {
 
   [[nodiscard]] BinColumn get_column(const OrderedShard& shard, const ManifestColumn& column) const;
 
-  // Like get_column, but returns nothing if the column would be generated and then discarded. A caller that needs only
-  // some rows then calls generate_bins.
+  // Like get_column, but returns nothing if the column is not cached and can be regenerated. A caller that needs
+  // only some rows then calls generate_bins.
   [[nodiscard]] std::optional<BinColumn> find_column(const OrderedShard& shard, const ManifestColumn& column) const;
 
-  // Returns the uint16_t bin of each of `row_offsets`, which are relative to the shard. Requires can_regenerate() and a
-  // numeric column.
+  // Returns the uint16_t bin of each of `row_offsets`, which are relative to the shard. Requires random-access input
+  // and a numeric column.
   [[nodiscard]] Buffer generate_bins(const OrderedShard& shard, const ManifestColumn& column,
                                      std::span<const uint32_t> row_offsets) const;
-
-  // Returns whether find_column may return nothing.
-  [[nodiscard]] bool can_regenerate() const { return can_regenerate_; }
 
   // Starts to read the column if it is spilled.
   void prefetch_column(RowRange rows, const ManifestColumn& column) const;
@@ -64,7 +64,12 @@ class BinSource {
   // Bins and caches a column whose `values`, one for each of `rows`, are already in memory.
   void insert_column(RowRange rows, const ManifestColumn& column, NumericBatch values) const;
 
+  // Returns the shards that were in use before the previous call but not since, because their rows have moved to other
+  // workers. Erases their bins if memory is short. Call it between steps.
+  std::vector<RowRange> release_unused_shards();
+
  private:
+  [[nodiscard]] std::string get_shard_prefix(RowRange rows) const;
   [[nodiscard]] CacheKey get_column_key(RowRange rows, const ManifestColumn& column) const;
   [[nodiscard]] bool is_generated(const ManifestColumn& column) const;
   [[nodiscard]] Buffer read_row_bins(RowRange rows, const ManifestColumn& column) const;
@@ -78,6 +83,9 @@ class BinSource {
   std::string class_digest_;
   bool can_regenerate_;
   mutable BinnerCache binners_;
+  mutable std::mutex shards_mutex_;
+  mutable std::set<RowRange> current_shards_;  // Used since the last call of release_unused_shards.
+  std::set<RowRange> previous_shards_;
 };
 
 }  // namespace exactsplit

@@ -22,6 +22,10 @@ struct ShardPartition {
 
 using RowOffsets = std::vector<uint32_t>;
 
+CacheKey get_partition_key(RowRange rows) {
+  return {fmt::format("partition/{}-{}", rows.begin, rows.end), CacheScope::kJob};
+}
+
 CacheKey get_batch_key(std::string_view type, const OrderedShard& shard, const NodeBatch& nodes) {
   const ByteView id_bytes(reinterpret_cast<const char*>(nodes.node_ids.data()), nodes.node_ids.size_bytes());
   return {fmt::format("{}{}/{}-{}/{}", kNodeBatchPrefix, type, shard.rows.begin, shard.rows.end, id_bytes),
@@ -51,6 +55,8 @@ void NodeCounter::add_level(std::span<const NodeSplit> splits) {
   for (auto& [name, column_splits] : splits_by_column) level.push_back(std::move(column_splits));
   cache_.erase_entries_with_prefix({std::string(kNodeBatchPrefix), CacheScope::kJob});
 }
+
+void NodeCounter::erase_partition(RowRange rows) const { cache_.erase_entry(get_partition_key(rows)); }
 
 Bytes NodeCounter::count_nodes(RowRange rows, ColumnSpan columns, const NodeBatch& nodes) const {
   const auto shard = bin_source_.get_shard(rows);
@@ -93,7 +99,7 @@ void NodeCounter::apply_splits(const OrderedShard& shard, const ColumnSplits& sp
 }
 
 std::shared_ptr<const RowPartition> NodeCounter::get_partition(const OrderedShard& shard) const {
-  const CacheKey key{fmt::format("partition/{}-{}", shard.rows.begin, shard.rows.end), CacheScope::kJob};
+  const CacheKey key = get_partition_key(shard.rows);
   const auto state = cache_.find_or_create_object<ShardPartition>(key, [&]() -> SizedObject<ShardPartition> {
     const auto created = std::make_shared<ShardPartition>(shard.order.get_position_count());
     return {created, sizeof(ShardPartition) + created->partition.get_memory_size()};

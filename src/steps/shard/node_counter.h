@@ -35,6 +35,9 @@ class NodeCounter {
   // Appends the splits of the tree's next level, whose columns must outlive the counter. Not thread-safe.
   void add_level(std::span<const NodeSplit> splits);
 
+  // Frees the partition of a shard that this worker no longer has.
+  void erase_partition(RowRange rows) const;
+
   // Returns one length-prefixed encoded histogram for each of `columns` and, within it, each of `nodes`.
   // Throws as Dataset's reads do. Thread-safe.
   [[nodiscard]] Bytes count_nodes(RowRange rows, ColumnSpan columns, const NodeBatch& nodes) const;

@@ -37,8 +37,8 @@ class FingerprintStep final : public SummaryStep {
 
 }  // namespace
 
-std::unique_ptr<Step> create_fingerprint_step(const ShardFingerprints& fingerprints, ColumnSpan columns,
-                                              ProgressRange progress) {
+std::unique_ptr<SummaryStep> create_fingerprint_step(const ShardFingerprints& fingerprints, ColumnSpan columns,
+                                                     ProgressRange progress) {
   return std::make_unique<FingerprintStep>(fingerprints, columns, progress);
 }
 

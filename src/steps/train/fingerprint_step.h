@@ -9,8 +9,8 @@
 namespace exactsplit {
 
 // Returns the step that sums the fingerprints of all shards over `columns`. The arguments must outlive it.
-std::unique_ptr<Step> create_fingerprint_step(const ShardFingerprints& fingerprints, ColumnSpan columns,
-                                              ProgressRange progress);
+std::unique_ptr<SummaryStep> create_fingerprint_step(const ShardFingerprints& fingerprints, ColumnSpan columns,
+                                                     ProgressRange progress);
 
 // Returns the data fingerprint in that step's decision, in hexadecimal.
 std::string read_fingerprint_decision(const ResultEntries& decision);

@@ -11,17 +11,15 @@ constexpr double kValidationProgress = 0.01;
 
 }  // namespace
 
-FreezeProgram::FreezeProgram(JobContext context, OverflowPolicy overflow_policy, double progress_end)
-    : context_(std::move(context)), bin_source_(context_, overflow_policy), manifest_(context_.manifest) {
+FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColumnCallback on_frozen_column)
+    : context_(std::move(context)), manifest_(context_.manifest) {
   add_stage([this] { return create_validation_step(context_, kValidationProgress); },
             [this](const ResultEntries& decision) {
               totals_ = read_validation_decision(context_, decision);
               check_treatment_rows(context_.job->settings, totals_.class_counts);
             });
   if (manifest_) return;
-  freezer_.emplace(context_, [this](RowRange shard, const ManifestColumn& column, NumericValueSpan values) {
-    bin_source_.insert_column(shard, column, values);
-  });
+  freezer_.emplace(context_, std::move(on_frozen_column));
   add_repeated_stage([this, progress_end] { return create_freeze_step(progress_end); },
                      [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
 }

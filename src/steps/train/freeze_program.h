@@ -2,11 +2,9 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "steps/freeze/freezer.h"
 #include "steps/job_context.h"
-#include "steps/shard/bin_source.h"
 #include "steps/staged_program.h"
 #include "steps/validation/validation_step.h"
 
@@ -17,13 +15,12 @@ namespace exactsplit {
 class FreezeProgram : public StagedProgram {
  public:
   // `progress_end` is the fraction of the job that these stages take.
-  FreezeProgram(JobContext context, OverflowPolicy overflow_policy, double progress_end);
+  FreezeProgram(JobContext context, double progress_end, FrozenColumnCallback on_frozen_column);
 
   JobOutput build_output() override;
 
  protected:
   [[nodiscard]] const JobContext& get_context() const { return context_; }
-  [[nodiscard]] const BinSource& get_bin_source() const { return bin_source_; }
   // These two are available to later stages.
   [[nodiscard]] const RowTotals& get_totals() const { return totals_; }
   [[nodiscard]] const Manifest& get_manifest() const { return *manifest_; }
@@ -32,7 +29,6 @@ class FreezeProgram : public StagedProgram {
   std::unique_ptr<Step> create_freeze_step(double progress_end);
 
   JobContext context_;
-  BinSource bin_source_;
   RowTotals totals_;
   std::optional<Freezer> freezer_;
   std::shared_ptr<const Manifest> manifest_;

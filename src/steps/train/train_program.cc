@@ -36,18 +36,22 @@ double get_manifest_progress(const JobContext& context) {
 class TrainProgram final : public FreezeProgram {
  public:
   explicit TrainProgram(const JobContext& context)
-      : FreezeProgram(context, parse_overflow_policy(context.parameters), get_manifest_progress(context)),
-        counter_(*context.cache, get_bin_source()),
-        fingerprints_(get_context(), get_bin_source()) {
-    const auto apply_level = [this](const ResultEntries& decision) { tree_->apply_decision(decision); };
-    add_stage([this] { return create_root_step(); }, apply_level);
-    // Owner state lasts for one step, so no other step may come between two levels.
-    add_repeated_stage([this] { return create_level_step(); }, apply_level);
-    add_stage([this] { return create_fingerprint_step(fingerprints_, columns_, {get_progress(0), get_progress(0)}); },
+      : FreezeProgram(context, get_manifest_progress(context),
+                      [this](RowRange shard, const ManifestColumn& column, NumericValueSpan values) {
+                        bin_source_.insert_column(shard, column, values);
+                      }),
+        bin_source_(get_context(), parse_overflow_policy(context.parameters)),
+        counter_(*context.cache, bin_source_),
+        fingerprints_(get_context(), bin_source_) {
+    add_stage([this] { return create_root_step(); },
               [this](const ResultEntries& decision) {
-                data_fingerprint_ = read_fingerprint_decision(decision);
-                fingerprints_.erase_row_sums();
+                if (fingerprints_.is_incremental()) apply_fingerprint(decision);
+                apply_level(decision);
               });
+    // Owner state lasts for one step, so no other step may come between two levels.
+    add_repeated_stage([this] { return create_level_step(); }, std::bind_front(&TrainProgram::apply_level, this));
+    add_stage([this] { return data_fingerprint_.empty() ? create_fingerprint_summary() : nullptr; },
+              std::bind_front(&TrainProgram::apply_fingerprint, this));
     add_cutoff_stage(Scope::kGlobal);
     add_cutoff_stage(Scope::kLeaf);
   }
@@ -70,7 +74,24 @@ class TrainProgram final : public FreezeProgram {
   std::unique_ptr<Step> create_root_step() {
     columns_ = get_manifest().select_columns(get_context().job->columns);
     tree_.emplace(get_context(), get_manifest(), counter_, fingerprints_, get_totals().class_counts);
-    return create_level_step();
+    std::unique_ptr<Step> step = create_level_step();
+    if (!step || !fingerprints_.is_incremental()) return step;
+    // Rows may move to another worker after any step, and their row sums do not move with them.
+    return append_summary_tile(std::move(step), create_fingerprint_summary());
+  }
+
+  std::unique_ptr<SummaryStep> create_fingerprint_summary() {
+    return create_fingerprint_step(fingerprints_, columns_, {get_progress(0), get_progress(0)});
+  }
+
+  void apply_fingerprint(const ResultEntries& decision) {
+    data_fingerprint_ = read_fingerprint_decision(decision);
+    fingerprints_.erase_row_sums();
+  }
+
+  void apply_level(const ResultEntries& decision) {
+    tree_->apply_decision(decision);
+    for (const RowRange rows : bin_source_.release_unused_shards()) counter_.erase_partition(rows);
   }
 
   std::unique_ptr<Step> create_level_step() { return tree_->create_step({get_progress(0), get_progress(1)}); }
@@ -93,10 +114,10 @@ class TrainProgram final : public FreezeProgram {
   [[nodiscard]] double get_progress(uint32_t further_level_count) const {
     const double begin = get_manifest_progress(get_context());
     const uint32_t level_count = tree_->get_level_count() + further_level_count;
-    if (level_count == 0) return begin;
-    const uint32_t max_depth = get_context().job->settings.tree->max_depth;
+    const std::optional<TreeSettings>& tree = get_context().job->settings.tree;
+    if (level_count == 0 || !tree) return begin;
     return std::lerp(begin, kTreeEndProgress,
-                     (kRootLevelWeight + level_count - 1) / (kRootLevelWeight + max_depth - 1));
+                     (kRootLevelWeight + level_count - 1) / (kRootLevelWeight + tree->max_depth - 1));
   }
 
   NodeCounter counter_;

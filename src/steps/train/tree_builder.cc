@@ -64,7 +64,9 @@ void TreeBuilder::apply_decision(const ResultEntries& decision) {
   ++depth_;
   std::vector<NodeSplit> splits;
   splits.reserve(decision.size());
-  for (const auto& [node_id, entry] : decision) splits.push_back(split_node(node_id, decode_split(entry)));
+  for (const auto& [node_id, entry] : decision) {
+    if (node_id != SummaryStep::kSumKey) splits.push_back(split_node(node_id, decode_split(entry)));
+  }
   counter_.add_level(splits);
 }
 

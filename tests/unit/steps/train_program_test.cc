@@ -130,6 +130,19 @@ TEST_F(TrainProgramTest, ComputesFingerprintFromRowsAloneWithOrWithoutTree) {
   EXPECT_NE(compute_fingerprint(create_synthetic_job(29'999, 24)), expected);
 }
 
+TEST_F(TrainProgramTest, ErasesBinsOfMovedRowsOnlyWhenMemoryIsShort) {
+  const auto measure_cached_bytes = [&](uint64_t cache_bytes) {
+    SimulatedCluster cluster({.driver = {.shard_count = 2, .reshard_probability = 1}, .cache_bytes = cache_bytes});
+    job_ = create_synthetic_job(30'000, 24);
+    job_.erase("cutoffs");
+    const nlohmann::json parameters = {{"spill_generated_bins", true}};
+    expect_single_worker_output(cluster.start_job(job_, "train", parameters).run_to_completion());
+    return cluster.get_cache_statistics().memory_bytes;
+  };
+  const uint64_t all_shard_bytes = measure_cached_bytes(uint64_t{256} << 20);
+  EXPECT_LT(measure_cached_bytes(all_shard_bytes), all_shard_bytes / 2);
+}
+
 TEST_F(TrainProgramTest, ReturnsRootOnlyPolicyForJobWithoutColumns) {
   for (const char* key : {"tree", "cutoffs", "features"}) job_.erase(key);
   const Policy policy = parse_policy(SimulatedCluster({.driver = create_faulty_options(3)}).run_job(job_).result);
