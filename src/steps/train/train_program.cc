@@ -120,6 +120,7 @@ class TrainProgram final : public FreezeProgram {
                      (kRootLevelWeight + level_count - 1) / (kRootLevelWeight + tree->max_depth - 1));
   }
 
+  BinSource bin_source_;
   NodeCounter counter_;
   ShardFingerprints fingerprints_;
   std::vector<const ManifestColumn*> columns_;
