@@ -9,7 +9,7 @@ FUZZ_SECONDS ?= 5
 
 BUILD_DIRECTORY := build/$(PRESET)
 PROGRAM := $(BUILD_DIRECTORY)/bin/exactsplit
-PYTEST_DIRECTORIES := $(wildcard tests/integration tests/fault python/tests)
+PYTEST_DIRECTORIES := $(wildcard tests/integration tests/fault)
 LIST_FILES := git ls-files --cached --others --exclude-standard
 
 export CONDA_PREFIX := $(or $(realpath .env),$(CURDIR)/.env)
@@ -66,7 +66,7 @@ lint-format: environment
 
 lint-python: environment
 	ruff check
-	$(LIST_FILES) '*.py' ':!tests' ':!python/tests' | xargs mypy
+	$(LIST_FILES) '*.py' ':!tests' | xargs mypy
 
 lint-cpp: configure
 	ninja -C $(BUILD_DIRECTORY) exactsplit_proto

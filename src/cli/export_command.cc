@@ -18,6 +18,7 @@ struct ExportOptions {
   std::string source;  // A policy file or a job id.
   bool exports_sql = false;
   bool exports_bundle = false;
+  bool omits_filter = false;
   std::string table = "input";
   std::filesystem::path output_path;
   ClusterOptions cluster;
@@ -54,6 +55,14 @@ Bytes load_policy_bytes(const ExportOptions& options) {
   return fetch_job_result(client, wait_for_train_job(client, options.source));
 }
 
+void export_sql(const ExportOptions& options) {
+  const Bytes bytes = load_policy_bytes(options);
+  Policy policy = parse_policy(bytes);
+  if (options.omits_filter) policy.settings.filter.clear();
+  write_output(options.output_path, fmt::format("-- The decisions of the exactsplit policy {}\n{}",
+                                                compute_sha256(bytes), render_policy_sql(policy, options.table)));
+}
+
 void export_bundle(const ExportOptions& options) {
   if (options.output_path.empty() && isatty(STDOUT_FILENO) != 0) {
     throw_refused("cannot write a bundle to a terminal, because it is binary; give --output");
@@ -77,10 +86,7 @@ void export_policy(const ExportOptions& options) {
   if (options.exports_sql == options.exports_bundle) throw_refused("expected exactly one of --sql and --bundle");
   check_output_path(options.output_path);
   if (options.exports_bundle) return export_bundle(options);
-  const Bytes policy = load_policy_bytes(options);
-  write_output(options.output_path,
-               fmt::format("-- The decisions of the exactsplit policy {}\n{}", compute_sha256(policy),
-                           render_policy_sql(parse_policy(policy), options.table)));
+  export_sql(options);
 }
 
 }  // namespace
@@ -95,6 +101,8 @@ void add_export_command(CommandLine parent) {
   command.add_flag("--bundle", options->exports_bundle,
                    "Write the job, manifest, inventory, policy and run report from the store as one file");
   command.add_option("--table", options->table, "With --sql: the table or view that the query reads, as [SCHEMA.]NAME");
+  command.add_flag("--no-filter", options->omits_filter,
+                   "With --sql: also yield the rows that the job's filter removes");
   command.add_option("--output", options->output_path, "Write to this file instead of standard output");
   options->cluster.add_connection_options(command);
   command.set_action(export_policy, options);

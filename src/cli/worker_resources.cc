@@ -20,7 +20,7 @@ void WorkerResources::add_options(CommandLine command) {
                           "Memory of a worker, such as 8GiB. Default: its share of 75% of the memory");
   command.add_size_option("--disk-limit", disk_limit, "Disk cache of a worker. Default: half of the available space");
   command.add_option("--cache-directory", cache_directory,
-                     "Directory of the disk cache. Default: the temporary directory");
+                     "Directory of the disk cache. Default: $TMPDIR, else /var/tmp");
   command.add_option("--data-directory", data_directory, "Root of local:// paths");
   command.add_duration_option("--failure-timeout", failure_timeout,
                               "Time without a heartbeat before a peer is suspected. Default: 3s");

@@ -1,7 +1,6 @@
 """`export --bundle` and `verify`."""
 
 import hashlib
-import json
 import shutil
 
 import numpy as np

@@ -20,7 +20,7 @@ def test_golden_bundle_verifies_in_empty_store(tmp_path, name):
 def test_golden_store_serves_its_outcomes_and_manifest(tmp_path):
     store = ["--store", shutil.copytree(GOLDEN_DIRECTORY / "store", tmp_path / "store")]
     bundle_lines = (GOLDEN_DIRECTORY / "numeric.bundle").read_bytes().split(b"\n")
-    outcome, policy = json.loads(bundle_lines[2]), bundle_lines[4].decode() + "\n"
+    outcome, policy = json.loads(bundle_lines[2]), bundle_lines[5].decode() + "\n"
     statuses = {status["request_id"]: status for status in read_json("list", *store)["jobs"]}
 
     assert statuses["finished"]["result_digest"] == hashlib.sha256(policy.encode()).hexdigest()

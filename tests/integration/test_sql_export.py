@@ -25,10 +25,12 @@ CELLS_BY_TYPE = {
 }
 
 
-def query_decisions(directory, policy_text, reader="read_parquet"):
+def query_decisions(directory, policy_text, *export_options, reader="read_parquet"):
     """Returns a dictionary for each row of the exported query over DIRECTORY/data."""
     (directory / "policy.json").write_text(policy_text)
-    query = run_command("export", directory / "policy.json", "--sql", "--table", 'main.new "rows"').stdout
+    query = run_command(
+        "export", directory / "policy.json", "--sql", *export_options, "--table", 'main.new "rows"'
+    ).stdout
     with duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2}) as connection:
         options = {"all_varchar": True} if reader == "read_csv" else {}
         getattr(connection, reader)(str(directory / "data/*"), **options).create_view('new "rows"')
@@ -44,7 +46,7 @@ def assert_counts_reproduced(cluster, job_path, reader="read_parquet"):
     for rule in leaves + policy["cutoffs"]:
         for (index, label), count in np.ndenumerate(rule["counts"]):
             expected[rule["name"], rule["node"], rule["treatment"], treatments[index], label] = count
-    for row in query_decisions(job_path.parent, policy_text, reader):
+    for row in query_decisions(job_path.parent, policy_text, reader=reader):
         row_class = (row.get("offer", "all"), int(row["accepted"]))
         actual[None, row["leaf"], row["treatment"], *row_class] += 1
         for cutoff in policy["settings"]["cutoffs"]:
@@ -131,3 +133,10 @@ def test_sql_filter_removes_nan_that_parquet_statistics_omit(cluster, tmp_path, 
     cells = np.array([0.1, 0.3, 2, np.nan], float_type)
     conditions = [{"column": "x", "op": operator, "value": value}]
     assert_counts_reproduced(cluster, write_single_column_job(tmp_path, cells, 1, input={"filter": conditions}))
+
+
+def test_sql_without_filter_reads_rows_that_lack_filter_column(cluster, tmp_path):
+    job = create_job(input={"filter": [{"column": "holdout", "op": "==", "value": False}]})
+    policy_text = cluster.compute_policy(write_job(tmp_path, job, [create_table(holdout=[True, False] * 600)]), 1)
+    write_job(tmp_path, job, [create_table()])
+    assert len(query_decisions(tmp_path, policy_text, "--no-filter")) == 1200

@@ -1,0 +1,107 @@
+"""Runs jobs on running workers."""
+
+import dataclasses
+import re
+import secrets
+import time
+from collections.abc import Iterable
+from typing import Any
+
+import pandas as pd
+
+from .credentials import load_credentials
+from .errors import ExactsplitError, RefusedError, UnavailableError
+from .jobs import JobArgument, PathArgument, load_job
+from .results import JobResult, JobStatus, Policy
+from .transport import Transport
+
+LONG_POLL_MILLISECONDS = 500
+STATUS_KEYS = [field.name for field in dataclasses.fields(JobStatus)]
+# These members of `progress` increase when a job advances.
+POSITION_KEYS = ["step_index", "finished_tile_count", "fraction"]
+
+
+class Client:
+    """A client of one cluster that switches to another worker when one fails or pauses. Not thread-safe.
+
+    `cluster` is "HOST:PORT[,...]" or a list of addresses. `credentials` defaults to that of the command line.
+    After `timeout` seconds without a response or without progress, a method raises UnavailableError; the job continues.
+    """
+
+    def __init__(
+        self, cluster: str | Iterable[str], *, credentials: PathArgument | None = None, timeout: float = 600
+    ) -> None:
+        addresses = cluster.split(",") if isinstance(cluster, str) else cluster
+        self._transport = Transport(addresses, load_credentials(credentials), timeout)
+        self._timeout = timeout
+
+    def run_job(self, job: JobArgument, *, request_id: str | None = None, worker_count: int = 0) -> JobResult:
+        """Calls submit_job and wait_for_job."""
+        return self.wait_for_job(self.submit_job(job, request_id=request_id, worker_count=worker_count))
+
+    def submit_job(self, job: JobArgument, *, request_id: str | None = None, worker_count: int = 0) -> str:
+        """Returns the job's id once the job is durable. `job` is a job file or its content.
+
+        Repeating a `request_id` returns the same job. A `worker_count` of 0 selects as many workers as help the job.
+        """
+        body = {"job": load_job(job), "request_id": request_id or secrets.token_hex(12), "worker_count": worker_count}
+        self.discover_workers()
+        return self._request_status("/v1/jobs", body).id
+
+    def wait_for_job(self, job_id: str) -> JobResult:
+        """Raises RefusedError if the job is refused, and ExactsplitError if it fails or is cancelled."""
+        self.discover_workers()
+        status = self._wait_for_outcome(job_id)
+        if status.state == "refused":
+            raise RefusedError(status.error)
+        if status.state != "succeeded":
+            raise ExactsplitError(f"job {job_id} has state {status.state}: {status.error}")
+        if status.kind != "train":
+            raise RefusedError(f"job {job_id} has no policy: kind={status.kind!r}, expected 'train'")
+        policy = Policy(self._transport.request_bytes(_get_job_path(job_id, "/result")))
+        if policy.digest != status.result_digest:
+            raise UnavailableError(
+                f"cannot download the policy: digest={policy.digest}, expected {status.result_digest}"
+            )
+        return JobResult(job_id, policy, self._transport.request_json(_get_job_path(job_id, "/report")))
+
+    def get_status(self, job_id: str) -> JobStatus:
+        return self._request_status(_get_job_path(job_id))
+
+    def cancel_job(self, job_id: str) -> JobStatus:
+        """A finished job keeps its outcome."""
+        return self._request_status(_get_job_path(job_id, "/cancel"), {})
+
+    def list_jobs(self, limit: int = 100) -> pd.DataFrame:
+        """Returns one row for each job, newest first, with the members of JobStatus other than `progress`."""
+        statuses = self._transport.request_json(f"/v1/jobs?limit={limit:d}")["jobs"]
+        return pd.DataFrame(statuses, columns=STATUS_KEYS).drop(columns="progress")
+
+    def discover_workers(self) -> list[str]:
+        """Returns the addresses of the live workers, and keeps them as alternatives for later requests."""
+        addresses = [worker["address"] for worker in self._transport.request_json("/v1/workers")["workers"]]
+        self._transport.add_addresses(addresses)
+        return addresses
+
+    def _request_status(self, path: str, body: Any = None) -> JobStatus:
+        return JobStatus(*map(self._transport.request_json(path, body).get, STATUS_KEYS))
+
+    def _wait_for_outcome(self, job_id: str) -> JobStatus:
+        path = _get_job_path(job_id, f"?wait_ms={LONG_POLL_MILLISECONDS}")
+        max_position: list[float] = []
+        progress_time = time.monotonic()
+        while (status := self._request_status(path)).completion_time_ms is None:
+            position = [(status.progress or {}).get(key, 0) for key in POSITION_KEYS]
+            if position > max_position:
+                max_position, progress_time = position, time.monotonic()
+            elif time.monotonic() - progress_time >= self._timeout:
+                raise UnavailableError(
+                    f"job {job_id} made no progress for {self._timeout} s: state={status.state}, {status.progress}"
+                )
+        return status
+
+
+def _get_job_path(job_id: str, suffix: str = "") -> str:
+    if not re.fullmatch("[0-9a-f]+", job_id):
+        raise RefusedError(f"invalid job_id={job_id!r}: expected the hexadecimal id that submit_job returns")
+    return f"/v1/jobs/{job_id}{suffix}"

@@ -1,0 +1,37 @@
+"""Reads the credentials file that the command line also uses."""
+
+import json
+import os
+import ssl
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .errors import RefusedError
+from .jobs import PathArgument
+
+
+@dataclass(frozen=True)
+class Credentials:
+    token: str = field(repr=False)
+    tls_context: ssl.SSLContext
+
+
+def load_credentials(path: PathArgument | None) -> Credentials:
+    """Raises RefusedError if the file is missing, malformed, or accessible to other users."""
+    path = Path(path or os.environ.get("EXACTSPLIT_CREDENTIALS") or _get_home_directory() / "credentials")
+    try:
+        if (mode := path.stat().st_mode & 0o777) & 0o077:
+            raise ValueError(f"mode={mode:04o}, expected 0600; run chmod 600 on it")
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname = False  # Only the cluster's CA is trusted, and all hosts share its one certificate.
+        context.load_verify_locations(path)
+        context.load_cert_chain(path)
+        return Credentials(json.loads(path.read_bytes().partition(b"\n")[0])["token"], context)
+    except (OSError, KeyError, ValueError) as error:
+        raise RefusedError(f"cannot load credentials {path}: {error}") from error
+
+
+def _get_home_directory() -> Path:
+    state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+    return Path(os.environ.get("EXACTSPLIT_HOME") or Path(state_directory, "exactsplit"))

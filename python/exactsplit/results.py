@@ -1,0 +1,126 @@
+"""Policies, results and statuses."""
+
+import hashlib
+import json
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import Any, Literal
+
+import pandas as pd
+
+from .jobs import PathArgument
+
+COUNT_TYPES = {"row_count": "int64", "positive_count": "int64"}
+SPLIT_TYPES = {
+    "feature": "string",
+    "threshold": "float64",
+    "category": "string",
+    "missing": "string",
+    "gain": "float64",
+}
+NODE_TYPES = {"node": "int64", "depth": "int64", "is_leaf": "bool", "treatment": "string"} | COUNT_TYPES | SPLIT_TYPES
+CUTOFF_TYPES = (
+    {"name": "string", "node": "int64"}
+    | dict.fromkeys(["score", "select", "objective", "status", "treatment"], "string")
+    | dict.fromkeys(["threshold", "value"], "float64")
+    | COUNT_TYPES
+)
+
+
+@dataclass(frozen=True)
+class Policy:
+    """A policy's exact bytes, and tables derived from them."""
+
+    content: bytes
+
+    def __repr__(self) -> str:
+        return f"Policy(digest={self.digest!r})"
+
+    def write_file(self, path: PathArgument) -> None:
+        Path(path).write_bytes(self.content)
+
+    @property
+    def digest(self) -> str:
+        return hashlib.sha256(self.content).hexdigest()
+
+    @cached_property
+    def document(self) -> dict[str, Any]:
+        return dict(json.loads(self.content))
+
+    @cached_property
+    def nodes(self) -> pd.DataFrame:
+        """One row for each node. The columns of the split are missing in a leaf."""
+        return _create_table(map(_flatten_node, self.document["nodes"]), NODE_TYPES)
+
+    @cached_property
+    def leaves(self) -> pd.DataFrame:
+        """One row for each leaf and treatment. `uplift` is `positive_rate` minus that of the control in the leaf."""
+        treatments = self.document["settings"]["treatment"]["values"]
+        rows = (
+            {"leaf": node["id"], "treatment": name, "is_assigned": name == node["treatment"]} | _sum_counts([pair])
+            for node in self.document["nodes"]
+            if node["split"] is None
+            for name, pair in zip(treatments, node["counts"], strict=True)
+        )
+        table = _create_table(rows, {"leaf": "int64", "treatment": "string", "is_assigned": "bool"} | COUNT_TYPES)
+        rates = table["positive_count"] / table["row_count"]
+        control_rates = rates.to_numpy()[:: len(treatments)].repeat(len(treatments))
+        return table.assign(positive_rate=rates, uplift=rates - control_rates)
+
+    @cached_property
+    def cutoffs(self) -> pd.DataFrame:
+        """One row for each cutoff and node. A selected cutoff without a threshold selects every row with a score."""
+        settings = {cutoff["name"]: cutoff for cutoff in self.document["settings"]["cutoffs"]}
+        rows = (
+            settings[cutoff["name"]] | cutoff | _sum_counts(cutoff["counts"]) for cutoff in self.document["cutoffs"]
+        )
+        return _create_table(rows, CUTOFF_TYPES)
+
+
+@dataclass(frozen=True)
+class JobResult:
+    job_id: str
+    policy: Policy
+    report: dict[str, Any] = field(repr=False)
+
+
+@dataclass(frozen=True)
+class JobStatus:
+    """The status of the HTTP API. A member that does not apply to `state` is None."""
+
+    id: str
+    kind: str
+    state: Literal["queued", "running", "waiting", "succeeded", "refused", "cancelled", "failed"]
+    request_id: str | None
+    submission_time_ms: int
+    completion_time_ms: int | None
+    progress: dict[str, Any] | None
+    result_digest: str | None
+    details: dict[str, Any] | None
+    error: str | None
+
+
+def load_policy(path: PathArgument) -> Policy:
+    return Policy(Path(path).read_bytes())
+
+
+def _sum_counts(pairs: list[list[int]]) -> dict[str, Any]:
+    return {"row_count": sum(map(sum, pairs)), "positive_count": sum(pair[1] for pair in pairs)}
+
+
+def _flatten_node(node: dict[str, Any]) -> dict[str, Any]:
+    position = {"node": node["id"], "depth": node["id"].bit_length() - 1, "is_leaf": node["split"] is None}
+    return {**node, **position, **_sum_counts(node["counts"]), **(node["split"] or {})}
+
+
+def _create_table(rows: Iterable[dict[str, Any]], column_types: dict[str, str]) -> pd.DataFrame:
+    rows = list(rows)
+    columns = {}
+    for name, column_type in column_types.items():
+        values = [row.get(name) for row in rows]
+        if column_type == "float64":
+            values = [None if value is None or value == "unbounded" else float(value) for value in values]
+        columns[name] = pd.Series(values, dtype=column_type)
+    return pd.DataFrame(columns)

@@ -1,0 +1,104 @@
+"""HTTP requests that fail over between workers."""
+
+import contextlib
+import http.client
+import ipaddress
+import json
+import re
+import time
+from collections import deque
+from collections.abc import Iterable
+from typing import Any
+
+from .credentials import Credentials
+from .errors import ExactsplitError, RefusedError, UnavailableError
+
+# All times are seconds. The response timeout doubles when it expires, so that a slow store gets enough time.
+INITIAL_RESPONSE_TIMEOUT = 3.0
+MAX_RESPONSE_TIMEOUT = 60.0
+FIRST_CONTACT_TIMEOUT = 5.0
+RETRY_DELAY = 0.25
+RETRYABLE_STATUSES = {429, 502, 503, 504}
+ADDRESS_PATTERN = re.compile(r"(?:\[([^\]\s]+)\]|([^\[\]:/\s]+)):([0-9]{1,5})")
+
+
+class Transport:
+    """Every request must be safe to repeat. Not thread-safe."""
+
+    def __init__(self, addresses: Iterable[str], credentials: Credentials, timeout: float) -> None:
+        self._credentials = credentials
+        self._timeout = timeout
+        self._has_reached_worker = False
+        self._addresses: deque[tuple[str, int]] = deque()  # The first is the current worker.
+        self.add_addresses(addresses)
+        if not self._addresses:
+            raise RefusedError("invalid cluster: expected at least one HOST:PORT")
+
+    def add_addresses(self, addresses: Iterable[str]) -> None:
+        self._addresses = deque(dict.fromkeys([*self._addresses, *map(_parse_address, addresses)]))
+
+    def request_json(self, path: str, body: Any = None) -> Any:
+        return json.loads(self.request_bytes(path, body))
+
+    def request_bytes(self, path: str, body: Any = None) -> bytes:
+        """Sends GET, or POST with the JSON `body`. Raises UnavailableError if no worker succeeds within the timeout."""
+        start_time = time.monotonic()
+        response_timeout = INITIAL_RESPONSE_TIMEOUT
+        while True:
+            for _ in range(len(self._addresses)):
+                try:
+                    return self._send_request(path, body, response_timeout)
+                except (OSError, http.client.HTTPException, UnavailableError) as error:
+                    failure = UnavailableError(
+                        "the cluster is unavailable: {}:{}: {}".format(*self._addresses[0], error)
+                    )
+                    if isinstance(error, TimeoutError):
+                        response_timeout = min(2 * response_timeout, MAX_RESPONSE_TIMEOUT)
+                self._addresses.rotate(-1)
+                if time.monotonic() - start_time >= self._timeout:
+                    raise failure
+            may_recover = self._has_reached_worker or response_timeout > INITIAL_RESPONSE_TIMEOUT
+            if not may_recover and time.monotonic() - start_time >= FIRST_CONTACT_TIMEOUT:
+                raise failure
+            time.sleep(RETRY_DELAY)
+
+    def _send_request(self, path: str, body: Any, timeout: float) -> bytes:
+        headers = {"Authorization": f"Bearer {self._credentials.token}", "Content-Type": "application/json"}
+        method, content = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
+        with contextlib.closing(self._create_connection(timeout)) as connection:
+            connection.request(method, path, content, headers)
+            response = connection.getresponse()
+            self._has_reached_worker = True
+            return _check_response(response.status, response.read())
+
+    def _create_connection(self, timeout: float) -> http.client.HTTPConnection:
+        host, port = self._addresses[0]
+        if _is_loopback_literal(host):
+            return http.client.HTTPConnection(host, port, timeout=timeout)
+        return http.client.HTTPSConnection(host, port, timeout=timeout, context=self._credentials.tls_context)
+
+
+def _parse_address(address: str) -> tuple[str, int]:
+    match = ADDRESS_PATTERN.fullmatch(address.strip())
+    if not match or int(match[3]) > 65535:
+        raise RefusedError(f"cannot parse address {address!r}: expected HOST:PORT or [IPV6]:PORT")
+    return match[1] or match[2], int(match[3])
+
+
+def _is_loopback_literal(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _check_response(status: int, body: bytes) -> bytes:
+    if 200 <= status < 300:
+        return body
+    try:
+        message = json.loads(body)["error"]
+    except (KeyError, TypeError, ValueError):
+        message = f"HTTP status {status}"
+    if status in RETRYABLE_STATUSES:
+        raise UnavailableError(message)
+    raise RefusedError(message) if 400 <= status < 500 else ExactsplitError(message)
