@@ -87,8 +87,11 @@ bool TieDetector::proves_zero_gains(HistogramView<const Count> histogram) const 
   const auto has_constant_rate = [&](uint32_t treatment) {
     return are_proportional(histogram, node_counts_, 2 * treatment, 2 * treatment + 1);
   };
-  if (criterion == Criterion::kGini)
-    return has_zero_uplifts(node_counts_) && std::ranges::all_of(treatments, has_constant_rate);
+  if (criterion == Criterion::kGini) {
+    // Only gini allows a control without rows, whose rate compares equal to every rate.
+    return count_treatment_rows(node_counts_, 0) > 0 && has_zero_uplifts(node_counts_) &&
+           std::ranges::all_of(treatments, has_constant_rate);
+  }
   if (std::ranges::all_of(treatments, has_constant_rate)) return true;
 
   const auto matches_control = [&](uint32_t treatment) {

@@ -52,6 +52,10 @@ TEST_P(SplitSearcherTest, FindsLastEdgeOf65535Bins) {
   EXPECT_EQ(search_bins(bins)->bin, kMaxEdgeCount - 1);
 }
 
+TEST_P(SplitSearcherTest, FindsGiniGainWhenControlHasNoRows) {
+  EXPECT_TRUE(search_bins({{0, 0, 4, 0, 0, 0}, {0, 0, 0, 0, 0, 4}, ClassCounts(6)}));
+}
+
 TEST_P(SplitSearcherTest, FindsKlGainOfEqualRatesWhenControlRateIsClamped) {
   for (const ClassCounts& left : {ClassCounts{0, 4, 0, 4}, ClassCounts{2'000'000, 1, 2'000'000, 1}}) {
     EXPECT_TRUE(search_bins({left, {9, 9, 9, 9}, {0, 0, 0, 0}}, ColumnKind::kNumeric, Criterion::kKl));
