@@ -134,9 +134,14 @@ class FeatureScan {
     }
     std::array<Real, kBlockBins> upper_bounds;
     std::array<Real, kBlockBins> lower_bounds;
-    if (bound_columns<BoundKind::kUpper>(node_, left_counts_, kBlockBins, bin_count, upper_bounds.data()) < threshold_)
-      return;
-    raise_threshold(bound_columns<BoundKind::kLower>(node_, left_counts_, kBlockBins, bin_count, lower_bounds.data()));
+    const Real maximum =
+        bound_columns<BoundKind::kUpper>(node_, left_counts_, kBlockBins, bin_count, upper_bounds.data());
+    if (maximum < threshold_) return;
+    bound_columns<BoundKind::kLower>(node_, left_counts_, kBlockBins, bin_count, lower_bounds.data());
+    for (size_t column = 0; column < bin_count; ++column) {
+      // An empty category with the missing values on its side may be valid, but it is no candidate.
+      if (lower_bounds[column] > threshold_ && !is_bin_empty(first_bin + column)) threshold_ = lower_bounds[column];
+    }
     for (size_t column = 0; column < bin_count; ++column) {
       if (upper_bounds[column] < threshold_ || is_bin_empty(first_bin + column)) continue;
       report_candidate(first_bin + column, lower_bounds[column] <= 0);

@@ -86,10 +86,11 @@ class RandomNode {
     const auto pattern = static_cast<Pattern>(draw_below(static_cast<uint64_t>(Pattern::kCount)));
     const auto scale = draw_from<uint64_t>({1, 1, 37, 1001, 5003, 300'007, (1U << 26) + 1, (uint64_t{1} << 37) - 1});
     const auto noise_percent = draw_from<uint64_t>({0, 0, 3, 50});
+    const auto empty_percent = draw_from<uint64_t>({0, 30, 80});
     const uint64_t empty_treatment = draw_below(8 * settings_.get_treatment_count());  // Usually none.
     bins_.assign(bin_count, ClassCounts(settings_.get_class_count()));
     for (ClassCounts& counts : std::span(bins_).first(bin_count - draw_below(2))) {
-      if (draw_below(bin_count) >= 40) continue;
+      if (draw_below(bin_count) >= 40 || draw_below(100) < empty_percent) continue;
       const uint64_t level = 1 + draw_below(5);
       for (size_t index = 0; index < counts.size(); ++index) {
         if (index / 2 == empty_treatment) continue;

@@ -1,4 +1,5 @@
 // Compares the filtered search with exhaustive exact search. --gtest_random_seed=N selects other nodes.
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
@@ -20,6 +21,13 @@ struct ScoredSplit {
   Split split;
   Rational gain;
 };
+
+std::string format_split(const std::optional<Split>& split) {
+  if (!split) return "no split";
+  return fmt::format("feature_index={} bin={} missing_goes_left={} left={} right={} bounds=[{}, {}]",
+                     split->feature_index, split->bin, split->missing_goes_left, split->left_counts,
+                     split->right_counts, split->gain_bounds.lower, split->gain_bounds.upper);
+}
 
 class SplitPropertyTest : public testing::TestWithParam<Criterion> {
  protected:
@@ -85,7 +93,8 @@ class SplitPropertyTest : public testing::TestWithParam<Criterion> {
       visit_histogram(features_[index].bins,
                       [&](auto view) { searcher.add_feature(index, features_[index].kind, view); });
     }
-    ASSERT_EQ(searcher.find_winner(), has_winner() ? std::optional(candidates_[0].split) : std::nullopt);
+    ASSERT_EQ(format_split(searcher.find_winner()),
+              format_split(has_winner() ? std::optional(candidates_[0].split) : std::nullopt));
   }
 
   // The winner's own gain is the greatest threshold that a scan can receive.

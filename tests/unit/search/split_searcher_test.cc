@@ -46,6 +46,10 @@ TEST_P(SplitSearcherTest, NeverSelectsUnknownCategory) {
   EXPECT_EQ(search_bins({{3, 0}, {4, 0}, {0, 9}, {0, 0}}, ColumnKind::kCategorical)->bin, 1);
 }
 
+TEST_P(SplitSearcherTest, IgnoresEmptyCategoryThatWouldIsolateMissingValues) {
+  EXPECT_EQ(search_bins({{0, 0}, {3, 0}, {4, 0}, {5, 0}, {0, 0}, {0, 9}}, ColumnKind::kCategorical).value().bin, 1);
+}
+
 TEST_P(SplitSearcherTest, FindsLastEdgeOf65535Bins) {
   BinCounts bins(kMaxEdgeCount, {3, 0});
   bins.insert(bins.end(), {{0, 9}, {0, 0}});
