@@ -5,6 +5,7 @@
 // Each function declares one top-level command, and is defined in NAME_command.cc.
 namespace exactsplit {
 
+void add_init_command(CommandLine parent);
 void add_run_command(CommandLine parent);
 void add_submit_command(CommandLine parent);
 void add_status_command(CommandLine parent);
@@ -14,6 +15,9 @@ void add_list_command(CommandLine parent);
 void add_show_command(CommandLine parent);
 void add_export_command(CommandLine parent);
 void add_verify_command(CommandLine parent);
+void add_evaluate_command(CommandLine parent);
+void add_report_command(CommandLine parent);
+void add_apply_command(CommandLine parent);
 void add_manifest_command(CommandLine parent);
 void add_inventory_command(CommandLine parent);
 void add_generate_command(CommandLine parent);
@@ -22,6 +26,7 @@ void add_worker_command(CommandLine parent);
 
 // Declares all commands, in the order of --help.
 inline void add_all_commands(CommandLine program) {
+  add_init_command(program);
   add_run_command(program);
   add_submit_command(program);
   add_status_command(program);
@@ -31,6 +36,9 @@ inline void add_all_commands(CommandLine program) {
   add_show_command(program);
   add_export_command(program);
   add_verify_command(program);
+  add_evaluate_command(program);
+  add_report_command(program);
+  add_apply_command(program);
   add_manifest_command(program);
   add_inventory_command(program);
   add_generate_command(program);

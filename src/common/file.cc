@@ -40,7 +40,7 @@ class TemporaryFile {
  public:
   explicit TemporaryFile(const fs::path& destination)
       : destination_(destination),
-        path_(destination.parent_path() / (".tmp-" + encode_hex(generate_random_bytes(8)))) {}
+        path_(destination.parent_path() / (kTemporaryFilePrefix + encode_hex(generate_random_bytes(8)))) {}
   TemporaryFile(const TemporaryFile&) = delete;
   TemporaryFile& operator=(const TemporaryFile&) = delete;
   ~TemporaryFile() { ::unlink(path_.c_str()); }

@@ -10,6 +10,9 @@
 // Whole-file operations. All throw kUnavailable, naming the path and the system's error. Thread-safe.
 namespace exactsplit {
 
+// Begins the name of the file that a killed writer leaves beside its destination.
+inline constexpr const char* kTemporaryFilePrefix = ".tmp-";
+
 struct FileOptions {
   mode_t mode = 0666;      // Before the umask.
   bool is_durable = true;  // Whether to fsync the file and its directory.

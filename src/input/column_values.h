@@ -25,12 +25,22 @@ struct TextColumn {
   std::vector<std::string> texts;
 };
 
-// kUnsupported: dates, times, lists and other types that a job cannot use.
-enum class ValueType { kNumber, kText, kUnsupported };
+// How a file stores a column.
+enum class ValueType {
+  kFloat,
+  kBoolean,
+  kSigned,
+  kUnsigned,
+  kWholeDecimal,  // A decimal with the scale 0.
+  kDecimal,
+  kNumericText,  // A CSV or partition column whose cells in the first megabytes are all numeric or missing.
+  kText,
+  kUnsupported,  // Dates, times, lists and other types that a job cannot use.
+};
 
 struct ColumnDescription {
   std::string name;
-  ValueType type = ValueType::kNumber;
+  ValueType type = ValueType::kFloat;
 
   bool operator==(const ColumnDescription&) const = default;
 };

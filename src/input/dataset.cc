@@ -5,6 +5,7 @@
 
 #include "common/canonical_json.h"
 #include "input/csv/csv_source.h"
+#include "input/file_inspection.h"
 #include "input/file_uri.h"
 #include "input/parquet/parquet_source.h"
 #include "input/pinned_files.h"
@@ -54,7 +55,9 @@ class Dataset::Implementation {
                  JobCache& cache, TaskRunner& task_runner)
       : inventory_(std::move(inventory)),
         task_runner_(task_runner),
-        files_(*inventory_, std::move(data_directory)),
+        csv_options_(job.input.csv),
+        data_directory_(std::move(data_directory)),
+        files_(*inventory_, data_directory_),
         parquet_source_(files_, cache, task_runner),
         csv_source_(files_, job, cache, task_runner),
         synthetic_source_(*inventory_) {
@@ -120,6 +123,8 @@ class Dataset::Implementation {
 
   std::shared_ptr<const Inventory> inventory_;
   TaskRunner& task_runner_;
+  CsvOptions csv_options_;
+  std::filesystem::path data_directory_;
   PinnedFiles files_;
   ParquetSource parquet_source_;
   CsvSource csv_source_;
@@ -170,6 +175,19 @@ std::vector<std::string> Dataset::list_files(RowRange rows) const {
   return uris;
 }
 
+std::vector<RowRange> Dataset::list_file_rows() const {
+  const std::vector<uint64_t>& first_rows = implementation_->first_rows_;
+  std::vector<RowRange> ranges;
+  for (const FileSlice& slice : implementation_->split_rows({0, get_row_count()})) {
+    ranges.push_back({first_rows[slice.file_index], first_rows[slice.file_index + 1]});
+  }
+  return ranges;
+}
+
+std::vector<ColumnDescription> Dataset::describe_file(uint64_t row) const {
+  return describe_columns(locate_row(row).uri, implementation_->csv_options_, implementation_->data_directory_);
+}
+
 void Dataset::check_versions(RowRange rows) const {
   const std::vector<FileSlice> slices = implementation_->split_rows(rows);
   implementation_->task_runner_.run_parallel(
@@ -185,6 +203,10 @@ TextColumn Dataset::read_texts(const std::string& column_name, RowRange rows) co
   TextSink sink(rows.size());
   implementation_->read_column(column_name, rows, sink);
   return sink.take_column();
+}
+
+void Dataset::read_cells(const std::string& column_name, RowRange rows, ColumnSink& sink) const {
+  implementation_->read_column(column_name, rows, sink);
 }
 
 bool Dataset::is_random_access() const {

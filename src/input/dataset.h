@@ -13,6 +13,7 @@
 
 namespace exactsplit {
 
+class ColumnSink;
 class JobCache;
 struct Job;
 
@@ -45,6 +46,11 @@ class Dataset {
   // Returns the URIs of the files that hold `rows`.
   [[nodiscard]] std::vector<std::string> list_files(RowRange rows) const;
 
+  // Returns the rows of each file that has any, in order.
+  [[nodiscard]] std::vector<RowRange> list_file_rows() const;
+  // Returns the columns of the file that holds `row`, partition columns included.
+  [[nodiscard]] std::vector<ColumnDescription> describe_file(uint64_t row) const;
+
   // Throws as a read of `rows` would if a file has changed or is unreachable. Costs one stat or HEAD request a file.
   void check_versions(RowRange rows) const;
 
@@ -53,6 +59,9 @@ class Dataset {
 
   // Returns the texts of `rows`, of which there are fewer than 2^32.
   [[nodiscard]] TextColumn read_texts(const std::string& column_name, RowRange rows) const;
+
+  // Passes the cells of `rows` to `sink` as the files store them.
+  void read_cells(const std::string& column_name, RowRange rows, ColumnSink& sink) const;
 
   // Returns whether gather_numbers is available, which is so for a single synthetic:// input.
   [[nodiscard]] bool is_random_access() const;

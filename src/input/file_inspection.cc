@@ -48,13 +48,34 @@ void check_read_permission(const std::string& uri, const std::filesystem::path& 
     throw_refused("cannot read file {}: Permission denied", quote_text(uri));
 }
 
+ValueType get_value_type(const ParquetColumnType& type) {
+  switch (type.kind) {
+    case ParquetKind::kBoolean:
+      return ValueType::kBoolean;
+    case ParquetKind::kSigned:
+      return ValueType::kSigned;
+    case ParquetKind::kUnsigned:
+      return ValueType::kUnsigned;
+    case ParquetKind::kFloat:
+    case ParquetKind::kFloat16:
+      return ValueType::kFloat;
+    case ParquetKind::kDecimal:
+      return type.decimal_scale == 0 ? ValueType::kWholeDecimal : ValueType::kDecimal;
+    case ParquetKind::kText:
+      return ValueType::kText;
+    default:
+      return ValueType::kUnsupported;
+  }
+}
+
 std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, const CsvOptions& csv_options,
                                                        const std::filesystem::path& data_directory) {
   std::vector<ColumnDescription> columns;
   const FileFormat format = get_file_format(uri);
   if (format == FileFormat::kSynthetic) {
     const SyntheticLoans loans(parse_synthetic_uri(uri));
-    for (const std::string& name : loans.get_column_names()) columns.push_back({name, ValueType::kNumber});
+    for (const std::string& name : loans.get_column_names()) columns.push_back({name, ValueType::kFloat});
+    columns[loans.get_label_column()].type = ValueType::kSigned;
     columns[loans.get_treatment_column()].type = ValueType::kText;
     return columns;
   }
@@ -62,10 +83,7 @@ std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, c
   if (format != FileFormat::kParquet) return describe_csv_columns(*reader, csv_options);
   const ParquetFooter footer = read_parquet_footer(*reader);
   for (size_t index = 0; index < footer.types.size(); ++index) {
-    const ParquetKind kind = footer.types[index].kind;
-    columns.push_back(
-        {footer.names.get_names()[index], kind == ParquetKind::kText ? ValueType::kText : ValueType::kNumber});
-    if (kind == ParquetKind::kUnsupported) columns.back().type = ValueType::kUnsupported;
+    columns.push_back({footer.names.get_names()[index], get_value_type(footer.types[index])});
   }
   return columns;
 }
@@ -111,7 +129,7 @@ std::vector<ColumnDescription> describe_columns(const std::string& uri, const Cs
   std::vector<ColumnDescription> columns = describe_stored_columns(uri, csv_options, data_directory);
   for (const PartitionColumn& partition : parse_partition_columns(uri)) {
     if (std::ranges::find(columns, partition.name, &ColumnDescription::name) != columns.end()) continue;
-    columns.push_back({partition.name, parse_number(partition.text) ? ValueType::kNumber : ValueType::kText});
+    columns.push_back({partition.name, parse_number(partition.text) ? ValueType::kNumericText : ValueType::kText});
   }
   return columns;
 }

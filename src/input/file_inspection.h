@@ -27,8 +27,7 @@ std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const
 // Lists, inspects and assembles input.paths in this process alone.
 Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner);
 
-// Returns the file's columns in order, then its partition columns. A CSV or partition column is kNumber if its cells in
-// the first megabytes are all numeric or missing.
+// Returns the file's columns in order, then its partition columns.
 std::vector<ColumnDescription> describe_columns(const std::string& uri, const CsvOptions& csv_options,
                                                 const std::filesystem::path& data_directory);
 

@@ -8,6 +8,10 @@
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/manifest.h"
+#include "steps/apply/apply_program.h"
+#include "steps/evaluate/evaluate_program.h"
+#include "steps/inspect/describe_program.h"
+#include "steps/inspect/profile_program.h"
 #include "steps/job_context.h"
 #include "steps/train/freeze_program.h"
 #include "steps/train/train_program.h"
@@ -33,6 +37,10 @@ std::unique_ptr<JobProgram> create_freeze_program(const JobContext& context) {
 constexpr std::array kProgramKinds = {
     ProgramKind{"train", validate_train_request, create_train_program},
     ProgramKind{"freeze", validate_freeze_request, create_freeze_program},
+    ProgramKind{"describe", validate_describe_request, create_describe_program},
+    ProgramKind{"profile", validate_profile_request, create_profile_program},
+    ProgramKind{"evaluate", validate_evaluate_request, create_evaluate_program},
+    ProgramKind{"apply", validate_apply_request, create_apply_program},
 };
 
 const ProgramKind& get_program_kind(const std::string& name) {

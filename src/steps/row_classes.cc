@@ -87,9 +87,7 @@ TextColumn read_treatments(const Dataset& dataset, const TreatmentSettings& trea
 ClassSummary classify_chunk(const JobContext& context, RowRange rows, std::span<uint8_t> classes) {
   const Settings& settings = context.job->settings;
   const Dataset& dataset = *context.dataset;
-  for (const FilterCondition& condition : settings.filter) {
-    (condition.is_numeric ? apply_numeric_condition : apply_text_condition)(dataset, condition, rows, classes);
-  }
+  mark_filtered_rows(context, rows, classes);
   ClassColumn labels(dataset.read_texts(settings.label.column, rows), settings.label.values);
   ClassColumn treatments(read_treatments(dataset, settings.treatment, rows), settings.treatment.values);
 
@@ -135,6 +133,12 @@ std::shared_ptr<const ClassifiedShard> get_classified_shard(const JobContext& co
 }
 
 }  // namespace
+
+void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint8_t> classes) {
+  for (const FilterCondition& condition : context.job->settings.filter) {
+    (condition.is_numeric ? apply_numeric_condition : apply_text_condition)(*context.dataset, condition, rows, classes);
+  }
+}
 
 std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, RowRange shard) {
   const auto classified = get_classified_shard(context, shard);

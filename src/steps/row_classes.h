@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ inline constexpr uint8_t kFilteredRowClass = 255;
 
 // One element for each row of a shard, in input order: 2 * treatment + label, or kFilteredRowClass.
 using RowClasses = std::vector<uint8_t>;
+
+// Sets the element of `classes` to kFilteredRowClass for each of `rows` that input.filter removes. Thread-safe.
+void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint8_t> classes);
 
 // Returns the classes of the rows of `shard`, which the cache keeps across jobs. Call it after the validation step: an
 // unknown label or treatment throws kRefused without the totals of the other shards. Thread-safe.

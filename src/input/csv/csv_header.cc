@@ -179,7 +179,8 @@ std::vector<ColumnDescription> describe_csv_columns(const FileReader& reader, co
   const CsvContent content = open_csv_content(reader, kMaxCsvRecordBytes + kMaxCsvBlockStride);
   const CsvLayout layout = detect_csv_header(content, options);
   std::vector<ColumnDescription> columns;
-  for (std::string& name : read_csv_names(content, layout)) columns.push_back({std::move(name), ValueType::kNumber});
+  for (std::string& name : read_csv_names(content, layout))
+    columns.push_back({std::move(name), ValueType::kNumericText});
   const Bytes rows = content.read_bytes(layout.header_offset + layout.header_size, kMaxCsvBlockStride);
   CsvTokenizer tokenizer(rows, layout.dialect.delimiter, rows.size() < kMaxCsvBlockStride);
   for (CsvToken token = CsvToken::kBlankLine; token == CsvToken::kRecord || token == CsvToken::kBlankLine;

@@ -195,7 +195,8 @@ TEST_F(CsvTest, SuppliesPartitionColumnsThatTheFileLacks) {
   write_file("x=7/y=__HIVE_DEFAULT_PARTITION__/a.csv", "z,x\n3,8\n");
   EXPECT_EQ(read_numbers(open_dataset(), "x"), (Numbers{1.5, 1.5, 8}));
   EXPECT_EQ(read_texts(open_dataset(), "y"), (Texts{"New York", "New York", ""}));
-  const std::vector<ColumnDescription> expected = {{"z"}, {"w", ValueType::kText}, {"x"}, {"y", ValueType::kText}};
+  const std::vector<ColumnDescription> expected = {
+      {"z", ValueType::kNumericText}, {"w", ValueType::kText}, {"x", ValueType::kNumericText}, {"y", ValueType::kText}};
   EXPECT_EQ(describe_columns(pin_input().files[0].uri, {}, {}), expected);
 }
 

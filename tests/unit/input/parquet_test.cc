@@ -153,8 +153,11 @@ TEST_F(ParquetTest, RefusesOnlyUsedColumnsThatAreDuplicateOrUnsupported) {
   EXPECT_THAT([&] { read_numbers(dataset, "y"); }, is_refused(R"(duplicate column "y")"));
   EXPECT_THAT([&] { read_numbers(dataset, "day"); }, is_refused(R"(column "day" has an unsupported type)"));
   EXPECT_THAT([&] { read_texts(dataset, "z"); }, is_refused(R"(column "z" is missing)"));
-  const std::vector<ColumnDescription> expected = {
-      {"pair", ValueType::kUnsupported}, {"day", ValueType::kUnsupported}, {"y"}, {"x"}, {"y", ValueType::kText}};
+  const std::vector<ColumnDescription> expected = {{"pair", ValueType::kUnsupported},
+                                                   {"day", ValueType::kUnsupported},
+                                                   {"y", ValueType::kSigned},
+                                                   {"x", ValueType::kSigned},
+                                                   {"y", ValueType::kText}};
   EXPECT_EQ(describe_columns(get_path("a.parquet"), {}, {}), expected);
 }
 

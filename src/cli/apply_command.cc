@@ -1,0 +1,56 @@
+#include "cli/commands.h"
+#include "cli/files.h"
+#include "cli/policy_job.h"
+#include "model/job.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct ApplyOptions : PolicyJobOptions {
+  std::vector<std::string> keys;
+  std::string output;
+  bool prints_json = false;
+};
+
+std::string resolve_location(const std::string& path) {
+  return is_uri(path) ? path : fs::weakly_canonical(fs::absolute(path)).string();
+}
+
+void check_output_outside_input(const std::string& output, const std::vector<std::string>& input_paths) {
+  for (const std::string& path : input_paths) {
+    if (!(output + "/").starts_with((fs::path(resolve_location(path)) / "").string())) continue;
+    throw_refused("invalid --output {:?}: it is inside the input {:?}, where later jobs would read it as data", output,
+                  path);
+  }
+}
+
+void apply_policy(const ApplyOptions& options) {
+  if (options.keys.empty()) throw_refused("--key is required: name a column that identifies the rows");
+  if (options.output.empty()) throw_refused("--output is empty: name a new directory");
+  PolicyJob job = options.load_job("apply", options.keys);
+  const std::string output = resolve_location(options.output);
+  check_output_outside_input(output, job.request.job.at("input").at("paths"));
+  job.request.parameters.update({{"keys", options.keys}, {"output", output}});
+  const nlohmann::json summary = options.compute_result(job);
+  if (options.prints_json) return print_json(summary);
+  print_line(fmt::format("wrote {} rows ({} filtered out) in {} files to {}", summary.at("row_count").dump(),
+                         summary.at("filtered_row_count").dump(), summary.at("file_count").dump(), output));
+}
+
+}  // namespace
+
+void add_apply_command(CommandLine parent) {
+  const auto options = std::make_shared<ApplyOptions>();
+  CommandLine command = parent.add_command("apply", "Write a saved policy's decisions for each row as Parquet",
+                                           "apply policy.json applicants --key customer_id --output decisions");
+  options->add_options(command);
+  command.add_repeated_option("--key", options->keys, "Input column to copy to the output. Required, and repeatable");
+  command.add_option("--output", options->output, "New or empty directory that all workers share, or an s3:// prefix",
+                     Presence::kRequired);
+  command.add_flag("--json", options->prints_json, "Print the summary as JSON");
+  command.set_action(apply_policy, options);
+}
+
+}  // namespace exactsplit

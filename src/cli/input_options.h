@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/command_line.h"
+
+namespace exactsplit {
+
+// The arguments that select the rows of a command that needs no complete job file.
+struct InputOptions {
+  std::vector<std::string> paths;
+  std::filesystem::path job_path;
+  std::vector<std::string> conditions;
+
+  // Declares the positional INPUT, --job and --filter.
+  void add_options(CommandLine command);
+  // Returns the `input` object of a job, with absolute paths. Throws kRefused.
+  [[nodiscard]] nlohmann::json build_input() const;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,32 @@
+#include "cli/commands.h"
+#include "cli/files.h"
+#include "cli/policy_job.h"
+#include "render/html/report_page.h"
+
+namespace exactsplit {
+namespace {
+
+struct ReportOptions : PolicyJobOptions {
+  std::filesystem::path output_path;
+};
+
+void write_report(const ReportOptions& options) {
+  PolicyJob job = options.load_job("evaluate");
+  job.request.parameters["curves"] = true;
+  check_output_path(options.output_path);
+  write_output(options.output_path, render_report_page({job.policy, options.compute_result(job), job.filter}));
+}
+
+}  // namespace
+
+void add_report_command(CommandLine parent) {
+  const auto options = std::make_shared<ReportOptions>();
+  CommandLine command =
+      parent.add_command("report", "Write an HTML page with a policy's tree, uplift and cutoff curves",
+                         "report policy.json loans/data --output report.html");
+  options->add_options(command);
+  command.add_option("--output", options->output_path, "Write the page to this file instead of standard output");
+  command.set_action(write_report, options);
+}
+
+}  // namespace exactsplit

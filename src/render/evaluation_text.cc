@@ -1,0 +1,120 @@
+#include "render/evaluation_text.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "render/rule_text.h"
+
+namespace exactsplit {
+namespace {
+
+using Json = nlohmann::json;
+
+std::string align_columns(const TextTable& table) {
+  std::vector<size_t> widths(table.front().size());
+  for (const auto& row : table) {
+    for (size_t index = 0; index < row.size(); ++index) widths[index] = std::max(widths[index], row[index].size());
+  }
+  std::string text = "\n";
+  for (const auto& row : table) {
+    for (size_t index = 0; index + 1 < row.size(); ++index) text += fmt::format("{:<{}}  ", row[index], widths[index]);
+    text += row.back() + "\n";
+  }
+  return text;
+}
+
+TextTable build_leaf_table(const EvaluationView& evaluation) {
+  TextTable table = {{"Leaf", "Rows", "Share", "Positive rate", "Treatment", "Uplift", "95% interval"}};
+  for (const Json& leaf : evaluation.result.at("leaves")) {
+    const Json& uplift = leaf.at("uplift").at(evaluation.policy.find_node(leaf.at("id"))->treatment);
+    table.push_back({leaf.at("id").dump(), leaf.at("row_count").dump(),
+                     format_ratio(leaf.at("row_count"), evaluation.result.at("row_count")),
+                     format_ratio(leaf.at("positive_count"), leaf.at("row_count")),
+                     format_name(leaf.value("treatment", "")), format_estimate(uplift), format_bounds(uplift)});
+  }
+  if (evaluation.has_treatments()) return table;
+  const size_t column_count = std::ranges::find(table.front(), "Treatment") - table.front().begin();
+  for (auto& row : table) row.resize(column_count);
+  return table;
+}
+
+TextTable build_cutoff_table(const EvaluationView& evaluation) {
+  TextTable table = {{"Cutoff", "Node", "Selects", "Rows", "Share", "Positive rate", "Objective", "Constraints"}};
+  for (size_t index = 0; index < evaluation.policy.cutoffs.size(); ++index) {
+    const PolicyCutoff& rule = evaluation.policy.cutoffs[index];
+    const auto settings = std::ranges::find(evaluation.policy.settings.cutoffs, rule.name, &CutoffSettings::name);
+    const Json& result = evaluation.result.at("cutoffs").at(index);
+    table.push_back({format_name(rule.name), std::to_string(rule.node), describe_selection(*settings, rule),
+                     result.at("row_count").dump(), format_ratio(result.at("row_count"), result.at("scope_row_count")),
+                     format_ratio(result.at("positive_count"), result.at("row_count")),
+                     format_statistic(result.at("value")), describe_violations(result)});
+  }
+  return table;
+}
+
+}  // namespace
+
+std::string format_statistic(const Json& number) {
+  if (number.is_null()) return "-";
+  const double value = number;
+  return std::abs(value) >= 1e3 && std::abs(value) < 1e15 ? fmt::format("{:.0f}", value) : fmt::format("{:.4g}", value);
+}
+
+std::string format_ratio(uint64_t numerator, uint64_t denominator) {
+  return denominator == 0 ? "-" : fmt::format("{:.2f}%", 100.0 * numerator / denominator);
+}
+
+std::string format_estimate(const Json& interval) {
+  return interval.is_null() ? "-" : format_statistic(interval.at("estimate"));
+}
+
+std::string format_bounds(const Json& interval) {
+  if (interval.is_null()) return "-";
+  return fmt::format("[{}, {}]", format_statistic(interval.at("lower")), format_statistic(interval.at("upper")));
+}
+
+std::string describe_evaluated_rows(const EvaluationView& evaluation) {
+  std::string text = evaluation.result.at("row_count").dump() + " rows";
+  if (evaluation.filter.empty()) return text;
+  return fmt::format("{} with {} ({} filtered out)", text, describe_filter(evaluation.filter),
+                     evaluation.result.at("filtered_row_count").dump());
+}
+
+std::string describe_value_unit(const Settings& settings) {
+  const auto is_default = [](const auto& payoffs) { return payoffs[0] == 0 && payoffs[1] == 1; };
+  return std::ranges::all_of(settings.payoffs, is_default) ? "positive rate" : "mean payoff";
+}
+
+std::string describe_violations(const Json& selection) {
+  const std::vector<std::string> violations = selection.at("violations");
+  return violations.empty() ? "met" : fmt::format("violates {}", fmt::join(violations, ", "));
+}
+
+TextTable build_value_table(const EvaluationView& evaluation) {
+  const Json& values = evaluation.result.at("value");
+  TextTable table = {
+      {"Assignment", fmt::format("Value ({})", describe_value_unit(evaluation.policy.settings)), "95% interval"}};
+  const auto add_row = [&](const std::string& title, const char* key) {
+    table.push_back({title, format_estimate(values.at(key)), format_bounds(values.at(key))});
+  };
+  add_row(evaluation.has_treatments() ? "policy" : "all rows", "policy");
+  if (!evaluation.has_treatments()) return table;
+  add_row("control", "control");
+  add_row(fmt::format("best single treatment ({})", format_name(values.value("best_single_treatment", ""))),
+          "best_single");
+  add_row("policy - control", "policy_minus_control");
+  add_row("policy - best single treatment", "policy_minus_best_single");
+  return table;
+}
+
+std::string render_evaluation_text(const EvaluationView& evaluation) {
+  std::string text =
+      fmt::format("Policy {} on {}\n", evaluation.result.value("policy", ""), describe_evaluated_rows(evaluation));
+  text += align_columns(build_value_table(evaluation)) + align_columns(build_leaf_table(evaluation));
+  return evaluation.policy.cutoffs.empty() ? text : text + align_columns(build_cutoff_table(evaluation));
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "model/policy.h"
+
+// An evaluation as plain text, and the parts of it that the HTML report shares. Thread-safe.
+namespace exactsplit {
+
+struct EvaluationView {
+  const Policy& policy;
+  const nlohmann::json& result;                // Of an "evaluate" job for `policy`.
+  const std::vector<FilterCondition>& filter;  // Of the evaluated rows.
+
+  [[nodiscard]] bool has_treatments() const { return policy.settings.get_treatment_count() > 1; }
+};
+
+// A header and then the rows, all of one length.
+using TextTable = std::vector<std::vector<std::string>>;
+
+// Returns a number rounded for display, or "-" for null.
+std::string format_statistic(const nlohmann::json& number);
+// Returns a percentage, or "-" if `denominator` is 0.
+std::string format_ratio(uint64_t numerator, uint64_t denominator);
+// These two take {"estimate", "lower", "upper"}, and return "-" for null.
+std::string format_estimate(const nlohmann::json& interval);
+std::string format_bounds(const nlohmann::json& interval);
+
+// Returns text such as "5000 rows with holdout == 1 (20000 filtered out)".
+std::string describe_evaluated_rows(const EvaluationView& evaluation);
+// Returns "positive rate" for the default payoffs, and otherwise "mean payoff".
+std::string describe_value_unit(const Settings& settings);
+// Returns "met", or the constraints that a cutoff or a point of its curve violates.
+std::string describe_violations(const nlohmann::json& selection);
+
+// Returns the value of the policy beside those of the control and the best single treatment.
+TextTable build_value_table(const EvaluationView& evaluation);
+
+// Returns the output of `evaluate`. Its only control characters are the line ends.
+std::string render_evaluation_text(const EvaluationView& evaluation);
+
+}  // namespace exactsplit

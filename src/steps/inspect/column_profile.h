@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <unordered_map>
+#include <vector>
+
+#include "common/bytes.h"
+#include "input/column_sink.h"
+
+namespace exactsplit {
+
+// The distinct values with the kCapacity least hashes, each with its exact row count: a uniform sample that is
+// independent of row order and merge order. Not thread-safe.
+class DistinctSample {
+ public:
+  static constexpr size_t kCapacity = 256;
+  using Entries = std::vector<std::pair<uint64_t, uint64_t>>;  // Hash and row count.
+
+  void add_hash(uint64_t hash, uint64_t row_count) {
+    if (hash > max_hash_) return;
+    row_counts_[hash] += row_count;
+    if (row_counts_.size() == 2 * kCapacity) remove_excess_entries();
+  }
+
+  // Returns the sample in ascending order of the hashes.
+  [[nodiscard]] Entries list_entries() const;
+
+ private:
+  void remove_excess_entries();
+
+  uint64_t max_hash_ = UINT64_MAX;
+  std::unordered_map<uint64_t, uint64_t> row_counts_;
+};
+
+// Mergeable statistics of one column's cells. Text that is not numeric is counted, not refused. Not thread-safe.
+class ColumnProfile final : public ColumnSink {
+ public:
+  [[nodiscard]] bool is_numeric() const override { return true; }
+  void append_numbers(NumericBatch values) override;
+  void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override;
+  void append_indices(std::span<const uint32_t> indices) override;
+
+  [[nodiscard]] Bytes encode_profile() const;
+  // Adds the result of encode_profile for other rows. Throws kInternal if it is malformed.
+  void add_encoded_profile(ByteView encoded);
+  // Returns the column's entry in the result of a "profile" job, without its name.
+  [[nodiscard]] nlohmann::json convert_to_json() const;
+
+ private:
+  struct ParsedText {
+    std::optional<double> number;
+    uint64_t hash = 0;
+    bool is_invalid_utf8 = false;
+  };
+
+  template <typename Number>
+  void add_numbers(std::span<const Number> numbers);
+
+  uint64_t number_count_ = 0;
+  uint64_t fraction_count_ = 0;  // Numbers that are not integers.
+  uint64_t text_count_ = 0;
+  uint64_t invalid_text_count_ = 0;
+  double minimum_ = INFINITY;
+  double maximum_ = -INFINITY;
+  DistinctSample sample_;
+  std::span<const std::string_view> dictionary_;
+  std::vector<std::optional<ParsedText>> parsed_dictionary_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "input/dataset.h"
+#include "model/policy.h"
+
+namespace exactsplit {
+
+// The rows that one call of route_rows should get: it needs about 12 bytes a row.
+inline constexpr uint64_t kRoutingChunkRows = uint64_t{1} << 18;
+
+// Applies a policy's rules to raw values, without a manifest. Nodes are identified by their index in policy.nodes.
+// Thread-safe.
+class PolicyRouter {
+ public:
+  // `policy` comes from parse_policy, and must outlive the router.
+  explicit PolicyRouter(const Policy& policy);
+
+  // Returns the node index of the leaf of each of `rows`. Reads each feature once for each level that splits on it, and
+  // throws as those reads do.
+  [[nodiscard]] std::vector<uint32_t> route_rows(const Dataset& dataset, RowRange rows) const;
+
+  // Returns the index in policy.cutoffs of the rule of settings.cutoffs[cutoff_index] for the rows of a leaf.
+  [[nodiscard]] uint32_t get_rule_index(size_t cutoff_index, uint32_t leaf_node_index) const {
+    return rule_indices_[cutoff_index][leaf_node_index];
+  }
+
+ private:
+  // Depth, feature, and whether the feature is categorical.
+  using PassKey = std::tuple<int, std::string, bool>;
+
+  const Policy& policy_;
+  std::map<PassKey, std::vector<uint32_t>> nodes_by_pass_;
+  std::vector<std::vector<uint32_t>> rule_indices_;
+};
+
+// Returns whether `rule` selects a row with this `score`. NaN is a missing score.
+inline bool selects_score(Selection selection, const PolicyCutoff& rule, double score) {
+  if (rule.status != CutoffStatus::kSelected) return false;
+  if (!rule.threshold) return !std::isnan(score);
+  return selection == Selection::kAbove ? score > *rule.threshold : score <= *rule.threshold;
+}
+
+// Calls visit_value(offset among `rows`, value) for each row of a numeric column.
+template <typename Visitor>
+void visit_numbers(const Dataset& dataset, const std::string& column_name, RowRange rows, Visitor visit_value) {
+  dataset.read_numbers(column_name, rows, [&](uint64_t offset, NumericBatch batch) {
+    const auto visit_batch = [&](auto values) {
+      for (size_t index = 0; index < values.size(); ++index) visit_value(offset + index, values[index]);
+    };
+    std::visit(visit_batch, batch);
+  });
+}
+
+}  // namespace exactsplit
