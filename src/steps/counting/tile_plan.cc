@@ -18,7 +18,8 @@ constexpr uint64_t kRowsPerPartialByte = 16;
 
 struct TileLimits {
   uint64_t group_column_count = 0;
-  uint64_t partial_bytes = 0;
+  uint64_t partial_bytes = 0;  // Of a tile with several columns.
+  uint64_t batch_bytes = 0;    // Of one column in one batch of nodes. At least partial_bytes.
 };
 
 struct NodeSetBatch {
@@ -31,13 +32,19 @@ TileLimits choose_limits(const TilePlanInput& input, uint64_t column_count) {
   const uint64_t worker_row_count = input.input_row_count / cluster.worker_count;
   if (worker_row_count * kShardStateBytesPerRow > cluster.cache_bytes) {
     // Each tile recomputes the shard state that does not fit in the cache, so tiles are few and large.
-    return {.group_column_count = 64, .partial_bytes = cluster.credit_bytes};
+    return {.group_column_count = 64, .partial_bytes = cluster.credit_bytes, .batch_bytes = cluster.credit_bytes};
   }
   const uint64_t task_count = column_count * (1 + worker_row_count / cluster.shard_rows);
   const uint64_t min_partial_bytes = std::min(uint64_t{2} << 20, cluster.credit_bytes / 32);
-  return {
-      .group_column_count = std::clamp<uint64_t>(task_count / (kTilesPerThread * cluster.thread_count), 1, 4),
-      .partial_bytes = std::clamp(worker_row_count / kRowsPerPartialByte, min_partial_bytes, cluster.credit_bytes / 2)};
+  const uint64_t max_partial_bytes = cluster.credit_bytes / 2;
+  const uint64_t partial_bytes =
+      std::clamp(worker_row_count / kRowsPerPartialByte, min_partial_bytes, max_partial_bytes);
+  // Then each batch of nodes may read a column from disk again.
+  const bool bins_exceed_cache = worker_row_count * column_count * sizeof(uint16_t) > cluster.cache_bytes;
+  return {.group_column_count = std::clamp<uint64_t>(task_count / (kTilesPerThread * cluster.thread_count), 1, 4),
+          .partial_bytes = partial_bytes,
+          .batch_bytes = bins_exceed_cache ? std::max(partial_bytes, std::min(max_partial_bytes, uint64_t{8} << 20))
+                                           : partial_bytes};
 }
 
 uint64_t estimate_partial_bytes(const TilePlanInput& input, const ManifestColumn& column, NodeSetSize size) {
@@ -56,7 +63,7 @@ std::vector<NodeSetBatch> batch_node_sets(const TilePlanInput& input, ColumnSpan
   for (uint64_t index = 0; index < node_sets.size(); ++index) {
     const uint64_t set_bytes = estimate_partial_bytes(input, largest_column, node_sets[index]);
     if (index == 0 || batches.back().node_sets.size() == node_set_limit ||
-        batch_bytes + set_bytes > limits.partial_bytes) {
+        batch_bytes + set_bytes > limits.batch_bytes) {
       batches.push_back({.node_sets = {index, index}});
       batch_bytes = 0;
     }

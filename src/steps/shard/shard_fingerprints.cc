@@ -35,14 +35,19 @@ class ShardFingerprints::RowSums {
     std::ranges::fill(sums_, 0);
   }
 
-  [[nodiscard]] bool contains_column(const ManifestColumn* column) const {
-    const std::scoped_lock lock(columns_mutex_);
-    return columns_.contains(column->name);
+  // Returns the lock that a thread holds while it loads columns and passes them to add_columns.
+  [[nodiscard]] std::shared_lock<std::shared_mutex> begin_addition() { return std::shared_lock(addition_mutex_); }
+
+  // Waits for the additions in progress, and returns those of `columns` that are not added.
+  [[nodiscard]] std::vector<const ManifestColumn*> list_absent_columns(ColumnSpan columns) {
+    std::vector<const ManifestColumn*> absent_columns(columns.begin(), columns.end());
+    const std::scoped_lock lock(addition_mutex_);
+    std::erase_if(absent_columns, [&](const ManifestColumn* column) { return columns_.contains(column->name); });
+    return absent_columns;
   }
 
   // Adds those of `columns` that no other call has added. `bins` has their bins.
   void add_columns(ColumnSpan columns, std::span<const BinColumn> bins) {
-    const std::shared_lock addition_lock(addition_mutex_);
     const std::vector<FingerprintColumn> claimed = claim_columns(columns, bins);
     if (claimed.empty()) return;
     // Concurrent calls start at different stripes, so they rarely wait for each other.
@@ -78,7 +83,7 @@ class ShardFingerprints::RowSums {
   std::span<uint64_t> sums_;
   std::vector<std::mutex> stripe_mutexes_;
   std::shared_mutex addition_mutex_;
-  mutable std::mutex columns_mutex_;
+  std::mutex columns_mutex_;
   std::unordered_set<std::string> columns_;  // Names of those added, or being added under addition_mutex_.
 };
 
@@ -97,8 +102,7 @@ Fingerprint ShardFingerprints::compute_fingerprint(RowRange rows, ColumnSpan col
   const auto shard = bin_source_.get_shard(rows);
   auto row_sums = context_.cache->find_object<RowSums>(get_row_sums_key(rows));
   if (!row_sums) row_sums = create_row_sums(*shard).object;
-  std::vector<const ManifestColumn*> absent_columns(columns.begin(), columns.end());
-  std::erase_if(absent_columns, [&](const ManifestColumn* column) { return row_sums->contains_column(column); });
+  const std::vector<const ManifestColumn*> absent_columns = row_sums->list_absent_columns(columns);
   context_.task_runner->run_parallel(count_batches(absent_columns.size()), [&](size_t index) {
     add_batch(*shard, absent_columns, index, *row_sums, [](const OrderedShard&, const BinColumnView&) {});
   });
@@ -117,6 +121,7 @@ SizedObject<ShardFingerprints::RowSums> ShardFingerprints::create_row_sums(const
 
 void ShardFingerprints::add_batch(const OrderedShard& shard, ColumnSpan columns, size_t batch_index, RowSums& row_sums,
                                   const ColumnVisitor& visit) const {
+  const auto lock = row_sums.begin_addition();
   const ColumnSpan remaining_columns = columns.subspan(batch_index * kBatchColumnCount);
   std::vector<BinColumn> bins(std::min(kBatchColumnCount, remaining_columns.size()));
   for (size_t index = 0; index < bins.size(); ++index) {

@@ -41,6 +41,11 @@ TEST_F(TilePlanTest, CoversEachHistogramOnceWithStableGroupsAndBoundedPartials) 
   }
 }
 
+TEST_F(TilePlanTest, ReadsEachColumnOnceWhenBinsExceedCache) {
+  input_.cluster.credit_bytes = 8 << 20;
+  EXPECT_EQ(plan_level(1000, 16).size(), 1000U);
+}
+
 TEST_F(TilePlanTest, UsesOneTileWhenShardStateExceedsCache) {
   input_.input_row_count = 5'000'000'000;
   EXPECT_EQ(plan_level(3, 4).size(), 1U);
