@@ -25,14 +25,14 @@ struct LabelBounds {
 };
 
 template <class Vector>
-HWY_INLINE Interval<Vector> bound_row_count(const LabelBounds<Vector>& counts) {
+EXACTSPLIT_INLINE Interval<Vector> bound_row_count(const LabelBounds<Vector>& counts) {
   return add_intervals(counts.negative, counts.positive);
 }
 
 // Returns bounds with the relative `margin` on the rates of all non-empty sets of rows within `counts`.
 template <class Vector>
-HWY_INLINE LabelBounds<Vector> bound_rates(const LabelBounds<Vector>& counts,
-                                           hn::TFromV<Vector> margin = kRateMargin<hn::TFromV<Vector>>) {
+EXACTSPLIT_INLINE LabelBounds<Vector> bound_rates(const LabelBounds<Vector>& counts,
+                                                  hn::TFromV<Vector> margin = kRateMargin<hn::TFromV<Vector>>) {
   const Vector one = hn::Set(hn::DFromV<Vector>(), 1);
   const Vector low_rate_inverse = one / hn::Max(counts.negative.upper + counts.positive.lower, one);
   const Vector high_rate_inverse = one / hn::Max(counts.negative.lower + counts.positive.upper, one);
@@ -49,7 +49,7 @@ class ChildBounds {
   using Real = hn::TFromD<Tag>;
   using Vector = hn::Vec<Tag>;
 
-  HWY_INLINE ChildBounds(const NodeConstants<Real>& node, const Real* left_counts, size_t stride)
+  EXACTSPLIT_INLINE ChildBounds(const NodeConstants<Real>& node, const Real* left_counts, size_t stride)
       : node_(node), left_counts_(left_counts), stride_(stride) {
     left_rows_ = {hn::Zero(Tag()), hn::Zero(Tag())};
     min_treatment_rows_ = hn::Set(Tag(), node.row_count);
@@ -61,17 +61,17 @@ class ChildBounds {
     }
   }
 
-  [[nodiscard]] HWY_INLINE LabelBounds<Vector> get_counts(Side side, size_t treatment) const {
+  [[nodiscard]] EXACTSPLIT_INLINE LabelBounds<Vector> get_counts(Side side, size_t treatment) const {
     const auto& [negative_total, positive_total] = node_.treatments[treatment].counts;
     return {select_side(side, load_class(2 * treatment), negative_total),
             select_side(side, load_class(2 * treatment + 1), positive_total)};
   }
 
-  [[nodiscard]] HWY_INLINE Interval<Vector> get_row_count(Side side) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Interval<Vector> get_row_count(Side side) const {
     return select_side(side, left_rows_, node_.row_count);
   }
 
-  [[nodiscard]] HWY_INLINE Interval<Vector> get_pooled_rate(Side side) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Interval<Vector> get_pooled_rate(Side side) const {
     LabelBounds<Vector> sums = get_counts(side, 0);
     for (size_t treatment = 1; treatment < node_.treatments.size(); ++treatment) {
       const LabelBounds<Vector> counts = get_counts(side, treatment);
@@ -80,12 +80,12 @@ class ChildBounds {
     return bound_rates(sums).positive;
   }
 
-  [[nodiscard]] HWY_INLINE Interval<Vector> get_positive_rate(Side side, size_t treatment) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Interval<Vector> get_positive_rate(Side side, size_t treatment) const {
     return bound_rates(get_counts(side, treatment)).positive;
   }
 
   // Exact for a candidate. False for a block only if it has no valid candidate.
-  [[nodiscard]] HWY_INLINE hn::Mask<Tag> get_validity() const {
+  [[nodiscard]] EXACTSPLIT_INLINE hn::Mask<Tag> get_validity() const {
     const Interval<Vector> left_rows = get_row_count(Side::kLeft);
     const Vector min_rows = hn::Min(left_rows.upper, get_row_count(Side::kRight).upper);
     const auto is_valid = hn::And(hn::Ge(min_rows, hn::Set(Tag(), node_.min_leaf_rows)),
@@ -94,12 +94,12 @@ class ChildBounds {
   }
 
  private:
-  [[nodiscard]] HWY_INLINE Interval<Vector> load_class(size_t class_index) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Interval<Vector> load_class(size_t class_index) const {
     const Real* counts = left_counts_ + class_index * stride_;
     return {hn::LoadU(Tag(), counts), hn::LoadU(Tag(), counts + (kIsBlock ? 1 : 0))};
   }
 
-  static HWY_INLINE Interval<Vector> select_side(Side side, const Interval<Vector>& left_count, Real total) {
+  static EXACTSPLIT_INLINE Interval<Vector> select_side(Side side, const Interval<Vector>& left_count, Real total) {
     if (side == Side::kLeft) return left_count;
     return subtract_intervals({hn::Set(Tag(), total), hn::Set(Tag(), total)}, left_count);
   }

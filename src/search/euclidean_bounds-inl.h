@@ -18,8 +18,8 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 // Bounds one vector of candidates: evaluates the gain once, and adds a bound on the total rounding error.
 template <class Tag, typename Real>
-HWY_INLINE Interval<hn::Vec<Tag>> bound_euclidean(const NodeConstants<Real>& node,
-                                                  const ChildBounds<Tag, false>& children) {
+EXACTSPLIT_INLINE Interval<hn::Vec<Tag>> bound_euclidean(const NodeConstants<Real>& node,
+                                                         const ChildBounds<Tag, false>& children) {
   using Vector = hn::Vec<Tag>;
   const Tag tag;
   const Vector left_rows = children.get_row_count(Side::kLeft).lower;
@@ -57,8 +57,9 @@ HWY_INLINE Interval<hn::Vec<Tag>> bound_euclidean(const NodeConstants<Real>& nod
 
 // Returns an upper bound on gradient * rate_difference * imbalance: its midpoint plus its radius.
 template <class Vector, typename Real>
-HWY_INLINE Vector bound_linear_term(const TreatmentConstants<Real>& constants, const Interval<Vector>& rate_difference,
-                                    const Interval<Vector>& imbalance, Real margin) {
+EXACTSPLIT_INLINE Vector bound_linear_term(const TreatmentConstants<Real>& constants,
+                                           const Interval<Vector>& rate_difference, const Interval<Vector>& imbalance,
+                                           Real margin) {
   const hn::DFromV<Vector> tag;
   const Vector midpoint = (rate_difference.lower + rate_difference.upper) * (imbalance.lower + imbalance.upper) *
                           hn::Set(tag, constants.gradient / 4);
@@ -69,8 +70,8 @@ HWY_INLINE Vector bound_linear_term(const TreatmentConstants<Real>& constants, c
 
 // Bounds one vector of blocks from above, in interval arithmetic.
 template <class Tag, typename Real>
-HWY_INLINE Interval<hn::Vec<Tag>> bound_euclidean(const NodeConstants<Real>& node,
-                                                  const ChildBounds<Tag, true>& children) {
+EXACTSPLIT_INLINE Interval<hn::Vec<Tag>> bound_euclidean(const NodeConstants<Real>& node,
+                                                         const ChildBounds<Tag, true>& children) {
   using Bounds = Interval<hn::Vec<Tag>>;
   const Tag tag;
   const Bounds left_rows = children.get_row_count(Side::kLeft);

@@ -26,11 +26,11 @@ class GainFormulas {
   using Vector = hn::Vec<Tag>;
   using Bounds = Interval<Vector>;
 
-  HWY_INLINE GainFormulas(const NodeConstants<Real>& node, const Real* left_counts, size_t stride)
+  EXACTSPLIT_INLINE GainFormulas(const NodeConstants<Real>& node, const Real* left_counts, size_t stride)
       : children_(node, left_counts, stride), node_(node) {}
 
   // Returns [0, 0] for an invalid lane. For a block, only the upper bound is meaningful.
-  [[nodiscard]] HWY_INLINE Bounds bound_gain() const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_gain() const {
     const auto is_valid = children_.get_validity();
     if (hn::AllFalse(Tag(), is_valid)) return broadcast_value(0);
     const Bounds gain = bound_criterion();
@@ -38,19 +38,19 @@ class GainFormulas {
   }
 
   // Bounds a child's chi_squared or kl measure.
-  [[nodiscard]] HWY_INLINE Bounds bound_measure(Side side) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_measure(Side side) const {
     return node_.criterion == Criterion::kKl ? bound_kl_measure(side) : bound_chi_squared_measure(side);
   }
 
  private:
   static constexpr Real kEpsilon = Real{1} / kInverseEpsilon;
 
-  static HWY_INLINE Bounds broadcast_interval(const Interval<Real>& interval) {
+  static EXACTSPLIT_INLINE Bounds broadcast_interval(const Interval<Real>& interval) {
     return {hn::Set(Tag(), interval.lower), hn::Set(Tag(), interval.upper)};
   }
-  static HWY_INLINE Bounds broadcast_value(Real value) { return broadcast_interval({value, value}); }
+  static EXACTSPLIT_INLINE Bounds broadcast_value(Real value) { return broadcast_interval({value, value}); }
 
-  [[nodiscard]] HWY_INLINE Bounds bound_criterion() const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_criterion() const {
     switch (node_.criterion) {
       case Criterion::kEuclidean:
         return bound_euclidean(node_, children_);
@@ -67,7 +67,7 @@ class GainFormulas {
     return add_intervals(bound_measure_term(Side::kLeft), bound_measure_term(Side::kRight));
   }
 
-  [[nodiscard]] HWY_INLINE Bounds bound_gini() const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_gini() const {
     const Bounds square =
         bound_squared_distance(children_.get_pooled_rate(Side::kLeft), children_.get_pooled_rate(Side::kRight));
     const Bounds weight =
@@ -76,12 +76,12 @@ class GainFormulas {
     return widen_interval(gain, node_.sum_margin);
   }
 
-  [[nodiscard]] HWY_INLINE Bounds bound_rate_difference(size_t treatment) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_rate_difference(size_t treatment) const {
     return subtract_intervals(children_.get_positive_rate(Side::kLeft, treatment),
                               children_.get_positive_rate(Side::kRight, treatment));
   }
 
-  [[nodiscard]] HWY_INLINE Bounds bound_delta_delta_p() const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_delta_delta_p() const {
     const Bounds control_difference = bound_rate_difference(0);
     Bounds gain = broadcast_value(0);
     for (size_t treatment = 1; treatment < node_.treatments.size(); ++treatment) {
@@ -90,14 +90,14 @@ class GainFormulas {
     return multiply_intervals(gain, broadcast_value(node_.row_count));
   }
 
-  [[nodiscard]] HWY_INLINE Bounds bound_mean_payoff(Side side, size_t treatment) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_mean_payoff(Side side, size_t treatment) const {
     const LabelBounds<Vector> rates = bound_rates(children_.get_counts(side, treatment));
     const auto& [negative_payoff, positive_payoff] = node_.treatments[treatment].payoffs;
     return add_intervals(apply_weight(broadcast_value(negative_payoff), rates.negative),
                          apply_weight(broadcast_value(positive_payoff), rates.positive));
   }
 
-  [[nodiscard]] HWY_INLINE Bounds bound_payoff_term(Side side) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_payoff_term(Side side) const {
     const Bounds baseline_payoff = bound_mean_payoff(side, node_.baseline);
     Bounds measure = broadcast_value(0);
     for (size_t treatment = 0; treatment < node_.treatments.size(); ++treatment) {
@@ -107,20 +107,20 @@ class GainFormulas {
     return multiply_intervals(measure, children_.get_row_count(side));
   }
 
-  [[nodiscard]] HWY_INLINE Bounds bound_measure_term(Side side) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_measure_term(Side side) const {
     return apply_weight(subtract_intervals(bound_measure(side), broadcast_interval(node_.measure)),
                         children_.get_row_count(side));
   }
 
   // Bounds the reciprocal of `rate` clamped to [kEpsilon, max_rate].
-  static HWY_INLINE Bounds invert_clamped_rate(const Bounds& rate, Real max_rate) {
+  static EXACTSPLIT_INLINE Bounds invert_clamped_rate(const Bounds& rate, Real max_rate) {
     const Bounds limits = broadcast_interval({kEpsilon, max_rate});
     const Vector one = hn::Set(Tag(), 1);
     return {one / hn::Clamp(rate.upper, limits.lower, limits.upper),
             one / hn::Clamp(rate.lower, limits.lower, limits.upper)};
   }
 
-  [[nodiscard]] HWY_INLINE Bounds bound_chi_squared_measure(Side side) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_chi_squared_measure(Side side) const {
     const LabelBounds<Vector> control = bound_rates(children_.get_counts(side, 0));
     Bounds squares = broadcast_value(0);
     for (size_t treatment = 1; treatment < node_.treatments.size(); ++treatment) {
@@ -133,13 +133,13 @@ class GainFormulas {
   }
 
   // Bounds rate * ln(rate * control_inverse), except for the absolute error that bound_kl_measure adds.
-  [[nodiscard]] HWY_INLINE Bounds bound_kl_term(Vector rate, Vector control_inverse) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_kl_term(Vector rate, Vector control_inverse) const {
     const Vector term = rate * compute_logarithm(rate * control_inverse);
     const Vector radius = hn::Abs(term) * hn::Set(Tag(), node_.sum_margin);
     return {term - radius, term + radius};
   }
 
-  [[nodiscard]] HWY_INLINE Bounds bound_kl_measure(Side side) const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_kl_measure(Side side) const {
     const LabelBounds<Vector> control = bound_rates(children_.get_counts(side, 0), 0);
     const Bounds negative_inverse = invert_clamped_rate(control.negative, 1 - kEpsilon);
     const Bounds positive_inverse = invert_clamped_rate(control.positive, 1 - kEpsilon);
