@@ -1,35 +1,38 @@
 #include "protocol/load.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace exactsplit {
 namespace {
 
-constexpr size_t kMaxBucketCount = 128;
-constexpr double kMaxSteadyRatio = 1.25;
+constexpr size_t kMaxBucketsPerStep = 256;
+constexpr int kMaxReportedBucketCount = 384;
+constexpr double kMinSlowBucketCount = 3;
+// A member's relative load is at most this many times that of its median bucket.
+constexpr double kMaxMeanToMedianRatio = 1.5;
 
-// Returns the relative loads over the last buckets before `bucket_index` that took the slowest member `window`, and
-// moves `bucket_index` to the first of them.
-std::vector<double> compare_buckets(std::span<const wire::Load* const> loads, Seconds window, int& bucket_index) {
-  std::vector<double> sums(loads.size());
-  while (std::ranges::max(sums) < window) {
-    if (--bucket_index < 0) return {};
-    for (size_t index = 0; index < loads.size(); ++index) sums[index] += loads[index]->bucket_seconds(bucket_index);
-  }
-  std::vector<double> ordered = sums;
-  std::erase(ordered, 0.0);  // Members without rows.
-  std::ranges::sort(ordered);
-  const double median = ordered[(ordered.size() - 1) / 2];
-  for (double& sum : sums) sum /= median;
-  return sums;
+// Returns the lower median of the positive values, or 0. Members without rows report 0.
+double compute_median(std::vector<double> values) {
+  std::erase(values, 0.0);
+  if (values.empty()) return 0;
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
 }
+
+struct MemberTimes {
+  Seconds total = 0;
+  Seconds lag = 0;
+  std::vector<double> bucket_ratios;
+};
 
 }  // namespace
 
-LoadMeter::LoadMeter(StepToken token, size_t tile_count)
-    : token_(token),
-      bucket_size_(tile_count / kMaxBucketCount + 1),
-      buckets_((tile_count + bucket_size_ - 1) / bucket_size_) {
+void LoadMeter::begin_step(size_t tile_count) {
+  bucket_size_ = tile_count / kMaxBucketsPerStep + 1;
+  buckets_.assign((tile_count + bucket_size_ - 1) / bucket_size_, {});
+  finished_bucket_count_ = 0;
   for (size_t position = 0; position < tile_count; ++position) ++buckets_[position / bucket_size_].pending_tile_count;
 }
 
@@ -37,41 +40,50 @@ void LoadMeter::record_tile(size_t position, Seconds seconds) {
   Bucket& bucket = buckets_[position / bucket_size_];
   --bucket.pending_tile_count;
   bucket.seconds += seconds;
-}
-
-wire::Load LoadMeter::get_load() const {
-  wire::Load load;
-  load.set_epoch(token_.epoch);
-  load.set_step_index(token_.step_index);
-  for (const Bucket& bucket : buckets_) {
-    if (bucket.pending_tile_count != 0) break;
-    load.add_bucket_seconds(static_cast<float>(bucket.seconds));
+  while (finished_bucket_count_ < buckets_.size() && buckets_[finished_bucket_count_].pending_tile_count == 0) {
+    load_.add_bucket_seconds(static_cast<float>(buckets_[finished_bucket_count_++].seconds));
+    if (load_.bucket_seconds_size() <= kMaxReportedBucketCount) continue;
+    load_.mutable_bucket_seconds()->erase(load_.bucket_seconds().begin());
+    load_.set_first_bucket_index(load_.first_bucket_index() + 1);
   }
-  return load;
 }
 
-std::vector<double> compute_relative_loads(std::span<const wire::Load* const> loads, Seconds window) {
-  if (loads.empty()) return {};
-  int bucket_index = loads.front()->bucket_seconds_size();
+std::vector<double> compute_relative_loads(std::span<const wire::Load* const> loads, Seconds min_lag) {
+  Range common{0, loads.empty() ? 0 : std::numeric_limits<uint64_t>::max()};
   for (const wire::Load* load : loads) {
-    if (load->epoch() != loads.front()->epoch() || load->step_index() != loads.front()->step_index()) return {};
-    bucket_index = std::min(bucket_index, load->bucket_seconds_size());
+    if (load->epoch() != loads.front()->epoch()) return {};
+    const uint64_t begin = load->first_bucket_index();
+    common = {std::max(common.begin, begin), std::min(common.end, begin + load->bucket_seconds_size())};
   }
-  std::vector<double> relative_loads = compare_buckets(loads, window / 2, bucket_index);
-  const std::vector<double> earlier_loads = compare_buckets(loads, window / 2, bucket_index);
-  if (earlier_loads.empty()) return {};
-  for (size_t index = 0; index < loads.size(); ++index) {
-    const auto [low, high] = std::minmax({relative_loads[index], earlier_loads[index]});
-    relative_loads[index] = low >= kEvictionLoad || high <= kMaxSteadyRatio * low ? (low + high) / 2 : 1;
-  }
-  return relative_loads;
+  std::vector<MemberTimes> members(loads.size());
+  std::vector<double> values(loads.size());
+  Seconds median_total = 0;
+  do {
+    if (common.empty()) return {};
+    --common.end;
+    std::ranges::transform(loads, values.begin(), [&common](const wire::Load* load) {
+      return load->bucket_seconds(static_cast<int>(common.end - load->first_bucket_index()));
+    });
+    const Seconds median = compute_median(values);
+    median_total += median;
+    for (size_t index = 0; median > 0 && index < loads.size(); ++index) {
+      members[index].total += values[index];
+      members[index].lag += std::min(values[index] - median, min_lag / (kMinSlowBucketCount - 0.5));
+      members[index].bucket_ratios.push_back(values[index] / median);
+    }
+  } while (std::ranges::max_element(members, {}, &MemberTimes::lag)->lag < min_lag);
+  std::ranges::transform(members, values.begin(), [median_total](const MemberTimes& member) {
+    return std::min(member.total / median_total, kMaxMeanToMedianRatio * compute_median(member.bucket_ratios));
+  });
+  return values;
 }
 
 double compute_rebalance_load(const Plan& plan) {
   // Workers on one host share its cores, so moving rows between them gains nothing.
   if (plan.get_colocated_count() == plan.get_member_count()) return kEvictionLoad;
-  // The threshold rises with each rebalance, so that noise cannot move rows back and forth.
-  return std::min(kEvictionLoad, 1.15 + 0.2 * plan.get_content().rebalance_count());
+  if (plan.get_content().job().has_random_access()) return 1.1;
+  // A member that reads moved rows from files looks slow for a step. A rising threshold keeps them from moving on.
+  return std::min(kEvictionLoad, 1.15 + 0.5 * plan.get_content().rebalance_count());
 }
 
 }  // namespace exactsplit

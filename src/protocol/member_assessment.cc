@@ -1,11 +1,15 @@
 #include "protocol/member_assessment.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/load.h"
 
 namespace exactsplit {
 namespace {
+
+// Part of a measured difference is noise, and the rows that move cost more than the cached ones that stay.
+constexpr double kCorrectionExponent = 0.8;
 
 using Members = std::map<Incarnation, const wire::PollReply*>;
 using FailedLink = std::pair<Incarnation, Incarnation>;
@@ -43,14 +47,14 @@ void assess_links(const Plan& previous, const Members& members, MemberAssessment
   assessment.disconnected = cover_links(std::move(repeated_failures));
 }
 
-// Sets weights in proportion to rows per second, with the same sum as before.
+// Moves weights toward rows per second, with the same sum as before.
 void measure_weights(const Plan& previous, const std::map<Incarnation, double>& relative_loads,
                      MemberAssessment& assessment) {
   double total_weight = 0;
   double total_rate = 0;
   for (const auto& [member, relative_load] : relative_loads) {
     const Slot slot = *previous.find_slot(member);
-    const double rate = static_cast<double>(previous.count_rows(slot)) / relative_load;
+    const double rate = static_cast<double>(previous.count_rows(slot)) / std::pow(relative_load, kCorrectionExponent);
     if (rate == 0) continue;
     assessment.measured_weights[member] = rate;
     total_rate += rate;
@@ -68,7 +72,7 @@ void assess_loads(const PlanRequest& request, const Members& members, MemberAsse
   std::map<Incarnation, double> relative_loads;
   bool is_uneven = false;
   auto member = members.begin();
-  for (const double relative_load : compute_relative_loads(loads, request.load_window)) {
+  for (const double relative_load : compute_relative_loads(loads, request.tolerated_lag)) {
     if (relative_load >= kEvictionLoad) {
       assessment.stragglers.insert(member->first);
     } else if (relative_load > 0) {
@@ -78,7 +82,8 @@ void assess_loads(const PlanRequest& request, const Members& members, MemberAsse
     ++member;
   }
   if (2 * assessment.stragglers.size() > members.size()) assessment.stragglers.clear();
-  if (is_uneven) measure_weights(*request.previous, relative_loads, assessment);
+  // A straggler is found from a few buckets, which are too few to measure the others.
+  if (is_uneven && assessment.stragglers.empty()) measure_weights(*request.previous, relative_loads, assessment);
 }
 
 }  // namespace

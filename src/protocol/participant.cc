@@ -70,7 +70,7 @@ void Participant::handle_tick(Seconds elapsed) {
   monitor_decisions();
   if (state_.now - heartbeat_time_ < timeouts.get_heartbeat_interval()) return;
   heartbeat_time_ = state_.now;
-  links_->send_heartbeats(get_reducer() != nullptr ? get_reducer()->get_load() : wire::Load());
+  links_->send_heartbeats(sequencer_->get_load());
   monitor_peers();
   monitor_own_load();
 }
@@ -84,17 +84,13 @@ void Participant::monitor_peers() {
 void Participant::monitor_own_load() {
   if (!sequencer_->has_pending_task()) task_completion_time_ = state_.now;
   if (state_.now < next_load_request_time_ || links_->get_peer_count() == 0) return;
-  bool is_slow = is_stalled();
-  if (get_reducer() != nullptr) {
-    const wire::Load own_load = get_reducer()->get_load();
-    std::vector<const wire::Load*> loads = links_->list_loads();
-    loads.push_back(&own_load);
-    const std::vector<double> relative = compute_relative_loads(loads, state_.get_timeouts().get_load_window());
-    is_slow |= !relative.empty() && relative.back() >= compute_rebalance_load(*state_.plan) &&
-               relative.back() == std::ranges::max(relative);
-  }
-  if (!is_slow) return;
-  next_load_request_time_ = state_.now + state_.get_timeouts().failure;
+  std::vector<const wire::Load*> loads = links_->list_loads();
+  loads.push_back(&sequencer_->get_load());
+  const std::vector<double> relative = compute_relative_loads(loads, state_.get_timeouts().get_tolerated_lag());
+  const bool is_slowest = !relative.empty() && relative.back() >= compute_rebalance_load(*state_.plan) &&
+                          relative.back() == std::ranges::max(relative);
+  if (!is_slowest && !is_stalled()) return;
+  next_load_request_time_ = state_.now + state_.get_timeouts().get_tolerated_lag();
   request_plan(false);
 }
 
@@ -230,8 +226,8 @@ void Participant::handle_admission(const std::optional<Admission>& admission) {
     // Workers that fail together are noticed up to a heartbeat interval apart, and should leave in one epoch.
     for (const Incarnation suspect : links_->list_suspects(state_.now, 0.5)) reply.add_suspects(suspect);
     reply.set_is_stalled(is_stalled());
+    *reply.mutable_load() = sequencer_->get_load();
   }
-  if (get_reducer() != nullptr) *reply.mutable_load() = get_reducer()->get_load();
   for (const auto& [proposer, poll_id] : std::exchange(pending_polls_, {})) {
     reply.set_poll_id(poll_id);
     state_.actions.emplace_back(SendMessage{proposer, message});

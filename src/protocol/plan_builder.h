@@ -20,7 +20,7 @@ struct PlanRequest {
   std::vector<PlanCandidate> candidates;
   uint32_t radix = 32;
   uint32_t step_index = 0;
-  Seconds load_window = 0;
+  Seconds tolerated_lag = 0;
   bool has_crashed_reader = false;
 };
 

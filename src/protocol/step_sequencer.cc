@@ -142,7 +142,7 @@ void StepSequencer::start_reduction() {
     // The root holds the results of the tiles that earlier epochs finished.
     required_tiles_ = required_tiles_.compute_difference(decode_range_set(start_.finished_tiles()));
   }
-  reducer_.emplace(get_token(), step_->layout, start_, links_, actions_);
+  reducer_.emplace(get_token(), step_->layout, start_, links_, load_meter_, actions_);
   for (ReceivedMessage& received : std::exchange(early_messages_, {})) handle_tile_message(std::move(received));
 }
 

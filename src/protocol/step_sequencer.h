@@ -36,6 +36,7 @@ class StepSequencer {
   // Returns null between steps.
   [[nodiscard]] const TileReducer* get_reducer() const { return reducer_ ? &*reducer_ : nullptr; }
   [[nodiscard]] bool has_pending_task() const;
+  [[nodiscard]] const wire::Load& get_load() const { return load_meter_.get_load(); }
 
  private:
   enum class State { kSynchronizing, kAwaitingStart, kRunning, kComplete };
@@ -63,6 +64,7 @@ class StepSequencer {
   std::optional<PreparedStep> step_;
   wire::Start start_;
   RangeSet required_tiles_;
+  LoadMeter load_meter_{links_.get_plan().get_epoch()};
   std::optional<TileReducer> reducer_;
   std::vector<ReceivedMessage> early_messages_;
 };

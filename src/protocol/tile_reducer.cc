@@ -7,13 +7,14 @@
 namespace exactsplit {
 
 TileReducer::TileReducer(StepToken token, const StepLayout& layout, const wire::Start& start, PeerLinks& links,
-                         ActionQueue& actions)
+                         LoadMeter& load_meter, ActionQueue& actions)
     : token_(token),
       links_(links),
       actions_(actions),
       tiles_(list_tiles(layout, start)),
-      load_meter_(token, tiles_.size()),
+      load_meter_(load_meter),
       unsent_count_(std::ranges::count_if(tiles_, [](const Tile& tile) { return tile.links->parent.has_value(); })) {
+  load_meter_.begin_step(tiles_.size());
   start_tiles();
 }
 

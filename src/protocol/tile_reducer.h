@@ -14,9 +14,9 @@ namespace exactsplit {
 // cannot deadlock, and a merger receives only tiles within one window of its lowest unmerged tile. Not thread-safe.
 class TileReducer {
  public:
-  // `links` and `actions` must outlive the reducer. `start` lists the tiles to skip and the retained groups.
+  // The last three arguments must outlive the reducer. `start` lists the tiles to skip and the retained groups.
   TileReducer(StepToken token, const StepLayout& layout, const wire::Start& start, PeerLinks& links,
-              ActionQueue& actions);
+              LoadMeter& load_meter, ActionQueue& actions);
 
   // Duplicates, and tiles that this epoch skips, are ignored.
   void handle_partial(const wire::Partial& partial, Bytes payload);
@@ -30,7 +30,6 @@ class TileReducer {
   [[nodiscard]] bool has_sent_all_tiles() const { return unsent_count_ == 0; }
   [[nodiscard]] size_t get_unacknowledged_count() const { return tiles_.size() - window_begin_; }
   [[nodiscard]] bool has_pending_task() const { return pending_task_count_ != 0; }
-  [[nodiscard]] wire::Load get_load() const { return load_meter_.get_load(); }
 
  private:
   struct Tile {
@@ -54,7 +53,7 @@ class TileReducer {
   PeerLinks& links_;
   ActionQueue& actions_;
   std::vector<Tile> tiles_;  // In tile order.
-  LoadMeter load_meter_;
+  LoadMeter& load_meter_;
   size_t window_begin_ = 0;
   size_t window_end_ = 0;
   uint64_t window_bytes_ = 0;

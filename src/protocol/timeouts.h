@@ -27,8 +27,8 @@ struct Timeouts {
   }
   // A polled worker keeps its admission for this long without a plan.
   [[nodiscard]] Seconds get_standby_timeout() const { return 20 * failure; }
-  // Members are compared over at least this much of the slowest one's work.
-  [[nodiscard]] Seconds get_load_window() const { return 0.8 * failure; }
+  // A member asks for a new plan when it has lost this much time to its peers, which is more than an epoch costs.
+  [[nodiscard]] Seconds get_tolerated_lag() const { return failure / 2; }
   // A member waits this long for the `rank` unsuspected members before it to propose a plan.
   [[nodiscard]] Seconds get_proposal_delay(size_t rank) const {
     return rank == 0 ? 0 : failure * (0.5 + 0.5 * std::log2(static_cast<double>(rank)));

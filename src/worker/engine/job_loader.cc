@@ -75,7 +75,9 @@ wire::JobSummary JobLoader::summarize_job() {
   InventoryService& inventories = resources_.services.inventory_service;
   wire::JobSummary summary;
   summary.set_inventory_digest(inventories.pin_inventory(*record, *job, task_queue_));
-  summary.set_row_count(inventories.load_inventory(summary.inventory_digest(), {})->row_count);
+  const Dataset& dataset = load_dataset(summary.inventory_digest());
+  summary.set_row_count(dataset.get_row_count());
+  summary.set_has_random_access(dataset.is_random_access());
   summary.set_column_count(job->columns.size());
   summary.set_requested_worker_count(record->worker_count);
   summary.set_has_local_input(

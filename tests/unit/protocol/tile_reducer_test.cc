@@ -31,7 +31,8 @@ class TileReducerTest : public testing::Test {
 
   ActionQueue actions_;
   PeerLinks links_{create_plan_of_three_equal_shards(), 0, {}, 0, nullptr, actions_};
-  TileReducer reducer_{{1, 0}, {.tiles = {TileLayout()}}, {}, links_, actions_};
+  LoadMeter load_meter_{1};
+  TileReducer reducer_{{1, 0}, {.tiles = {TileLayout()}}, {}, links_, load_meter_, actions_};
 };
 
 TEST_F(TileReducerTest, DoesNotScoreWhenOneShardArrivesTwiceAndAnEqualOneIsDropped) {
