@@ -76,6 +76,15 @@ std::vector<NodeSetBatch> batch_node_sets(const TilePlanInput& input, ColumnSpan
   return batches;
 }
 
+// The tiles of a group go to one merger. Alternating between groups makes a credit window use many peers' links at
+// once.
+void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_count) {
+  constexpr uint32_t kInterleavedGroupCount = 32;
+  std::ranges::stable_sort(tiles, {}, [group_column_count](const HistogramTile& tile) {
+    return std::pair(tile.layout.group_index / kInterleavedGroupCount, tile.columns.begin % group_column_count);
+  });
+}
+
 }  // namespace
 
 std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
@@ -97,6 +106,7 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan col
       }
     }
   }
+  interleave_groups(tiles, limits.group_column_count);
   return tiles;
 }
 

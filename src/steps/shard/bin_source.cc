@@ -82,7 +82,8 @@ BinColumn BinSource::get_column(const OrderedShard& shard, const ManifestColumn&
   const CacheKey key = get_column_key(shard.rows, column);
   if (const SharedBuffer buffer = cache_.find_buffer(key)) return view_packed_column(shard, column, buffer);
   const SpillPolicy spill_policy = get_spill_policy(column);
-  if (spill_policy == SpillPolicy::kAllowed || cache_.can_keep_in_memory(get_packed_size(shard, column))) {
+  if (spill_policy == SpillPolicy::kAllowed ||
+      (should_cache_generated_bins(shard.rows) && cache_.can_keep_in_memory(get_packed_size(shard, column)))) {
     return view_packed_column(shard, column,
                               cache_.insert_buffer(key, compute_packed_bins(shard, column), spill_policy));
   }
@@ -145,6 +146,15 @@ std::string BinSource::get_shard_prefix(RowRange rows) const {
 
 CacheKey BinSource::get_column_key(RowRange rows, const ManifestColumn& column) const {
   return {fmt::format("{}bins/{}/{}/{}", get_shard_prefix(rows), get_name(column.kind), column.sha256, column.name)};
+}
+
+// The cache is filled with all columns of the first shards rather than the first columns of all shards. A worker's last
+// rows, which it gives up when it is slow, then have no cached bins to lose (journal/load-balancing.md).
+bool BinSource::should_cache_generated_bins(RowRange rows) const {
+  const std::lock_guard lock(shards_mutex_);
+  const uint64_t estimated_bytes = cached_generated_rows_.size() * context_.job->columns.size() * 3 / 2;
+  if (estimated_bytes < context_.cluster.cache_bytes) cached_generated_rows_.insert(rows);
+  return cached_generated_rows_.contains(rows.begin);
 }
 
 bool BinSource::is_generated(const ManifestColumn& column) const {

@@ -71,6 +71,7 @@ class BinSource {
  private:
   [[nodiscard]] std::string get_shard_prefix(RowRange rows) const;
   [[nodiscard]] CacheKey get_column_key(RowRange rows, const ManifestColumn& column) const;
+  [[nodiscard]] bool should_cache_generated_bins(RowRange rows) const;
   [[nodiscard]] bool is_generated(const ManifestColumn& column) const;
   [[nodiscard]] Buffer read_row_bins(RowRange rows, const ManifestColumn& column) const;
   [[nodiscard]] Buffer pack_row_bins(const OrderedShard& shard, const ManifestColumn& column,
@@ -86,6 +87,7 @@ class BinSource {
   mutable std::mutex shards_mutex_;
   mutable std::set<RowRange> current_shards_;  // Used since the last call of release_unused_shards.
   std::set<RowRange> previous_shards_;
+  mutable RangeSet cached_generated_rows_;
 };
 
 }  // namespace exactsplit
