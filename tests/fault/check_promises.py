@@ -61,7 +61,7 @@ def run_check(options):
 
 def parse_arguments():
     client = argparse.ArgumentParser(add_help=False)
-    client.add_argument("--cluster", required=True, help="HOST:PORT[,...]. Hosts other than 127.0.0.1 use mutual TLS")
+    client.add_argument("--cluster", required=True, help="HOST:PORT[,...]. All but loopback addresses use mutual TLS")
     client.add_argument("--credentials", type=Path, required=True)
     client.add_argument("--history", type=Path, required=True, help="file to append to")
     client.add_argument("--timeout", type=float, default=300, help="seconds after which an operation counts as a hang")

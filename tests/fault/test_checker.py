@@ -124,6 +124,14 @@ def test_requires_refusal_that_names_unknown_values(event, expected_promises):
     assert find_promises(create_history([event], **INVALID_JOB)) == expected_promises
 
 
+@pytest.mark.parametrize(
+    ("error", "expected_promises"), [("a.csv changed", set()), ("b.csv changed", {"outcome_cause"})]
+)
+def test_accepts_refusal_only_if_it_names_faulty_file(error, expected_promises):
+    events = create_history([create_status("refused", error=error)], faulty_file="a.csv")
+    assert find_promises(events) == expected_promises
+
+
 @pytest.mark.parametrize("events", [[], [{"type": "audit", "job_count": 0}], create_history([SUCCESS])[:-1]])
 def test_rejects_history_without_audited_job(events):
     assert find_promises(events) == {"audit"}

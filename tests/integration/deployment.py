@@ -80,6 +80,8 @@ class Worker:
 class Deployment(contextlib.ExitStack):
     """A store with registered credentials. Leaving the context kills the workers."""
 
+    memory_limit = "1GiB"
+
     def __init__(self, directory, store=None, variables=None):
         super().__init__()
         self.directory = directory
@@ -97,7 +99,17 @@ class Deployment(contextlib.ExitStack):
     def start_worker(self, *options, launcher=()):
         self.worker_count += 1
         log_path = self.directory / f"worker{self.worker_count}.log"
-        command = [*launcher, PROGRAM, "worker", "--store", self.store, "--threads", "1", "--memory-limit", "1GiB"]
+        command = [
+            *launcher,
+            PROGRAM,
+            "worker",
+            "--store",
+            self.store,
+            "--threads",
+            "1",
+            "--memory-limit",
+            self.memory_limit,
+        ]
         with log_path.open("w") as log:
             process = subprocess.Popen([*command, *options], env=self.environment, stdout=subprocess.PIPE, stderr=log)
         self.enter_context(process)

@@ -81,7 +81,10 @@ def check_outcome_cause(job):
     allowed_states = {"succeeded" if job.expected["policy_digest"] else "refused"}
     if "cancel" in job.list_operations("request"):
         allowed_states.add("cancelled")
+    faulty_file = job.expected.get("faulty_file")
     for response in job.final_responses:
+        if faulty_file and get_state(response) == "refused" and faulty_file in response["document"]["error"]:
+            continue
         if get_state(response) not in allowed_states:
             yield f"expected a state in {sorted(allowed_states)}: {response['document']}"
 

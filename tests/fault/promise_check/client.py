@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import random
+import re
 import ssl
 import time
 import uuid
@@ -54,7 +55,7 @@ class RecordingClient:
         self.tls_context.load_cert_chain(credentials_path)
 
     def create_connection(self, address):
-        if address.startswith("127.0.0.1:"):
+        if re.fullmatch(r"127(\.\d+){3}:\d+", address):
             return http.client.HTTPConnection(address, timeout=SOCKET_TIMEOUT)
         return http.client.HTTPSConnection(address, timeout=SOCKET_TIMEOUT, context=self.tls_context)
 
@@ -110,6 +111,7 @@ class RecordingClient:
             submission=submission,
             policy_digest=case.policy and self.history.append_text(case.policy.encode()),
             unknown_values=case.unknown_values,
+            faulty_file=case.faulty_file,
         )
         return Job(request_id, submission=submission)
 

@@ -1,11 +1,12 @@
 """The history file: one JSON event a line. Every event has `type` and `time`, so all must come from one machine.
 
 text       `digest`, `text`: a policy, which other events cite by its SHA-256
-job        `request_id`, `case`, `submission`, `policy_digest`, `unknown_values`: precedes a job's first request
+job        `request_id`, `case`, `submission`, `policy_digest`, `unknown_values`, `faulty_file`: a job's first event
 request    `request_id`, `operation`: precedes a POST, which may take effect although no response is recorded
 response   `request_id`, `operation`, `address`, `start_time`, `status`, and `document` or, for a result, `digest`.
            `status` is null after a connection error or a socket timeout
 timeout    `request_id`, `operation`: no worker completed the operation within the client's timeout
+fault      `name`: for diagnosis only
 audit      `job_count`: every acknowledged job was read again
 """
 

@@ -27,6 +27,9 @@ class LoadGenerator(contextlib.AbstractContextManager):
         self.futures = []
 
     def __exit__(self, *_):
+        self.stop_threads()
+
+    def stop_threads(self):
         self.stop_event.set()
         self.executor.shutdown()
         for future in self.futures:

@@ -14,6 +14,7 @@ class Case:
     job: dict
     policy: str | None = None
     unknown_values: dict | None = None
+    faulty_file: str | None = None  # A refusal that names this input file is correct too.
 
     def replace_input(self, **members):
         return replace(self, job=self.job | {"input": self.job["input"] | members})

@@ -1,0 +1,30 @@
+import subprocess
+from pathlib import Path
+
+import pytest
+from file_faults import FileFaults
+from promise_check.near_tie import create_near_tie_table
+from promise_check.preparation import compute_expected_policy, split_evenly, write_layout
+from promise_check.workload import Case
+
+
+@pytest.fixture(scope="session")
+def near_tie_case(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("input")
+    job = write_layout(directory, "near_tie", tables=split_evenly(create_near_tie_table(), 6))
+    case = Case("near_tie", job, compute_expected_policy(directory / "near_tie/job.json"))
+    return case.replace_input(paths=[str(directory / "near_tie/data")])
+
+
+@pytest.fixture(scope="session")
+def file_fault_library(tmp_path_factory):
+    library_path = tmp_path_factory.mktemp("library") / "file_faults.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", library_path, Path(__file__).with_name("file_faults.c")], check=True
+    )
+    return library_path
+
+
+@pytest.fixture
+def file_faults(file_fault_library, tmp_path):
+    return FileFaults(file_fault_library, tmp_path / "faults")

@@ -1,0 +1,108 @@
+"""Faults of processes, the network and the store. Each context manager injects one fault while it is entered."""
+
+import contextlib
+import os
+import signal
+import threading
+
+from proxy import PARTIAL
+from support.program import wait_until
+
+
+@contextlib.contextmanager
+def kill_node(node):
+    """The node stays down afterwards."""
+    node.stop_process()
+    yield
+
+
+@contextlib.contextmanager
+def restart_node(node):
+    node.restart_process()
+    yield
+
+
+@contextlib.contextmanager
+def pause_node(node):
+    node.worker.process.send_signal(signal.SIGSTOP)
+    assert os.waitid(os.P_PID, node.worker.process.pid, os.WSTOPPED).si_code == os.CLD_STOPPED
+    yield
+    node.worker.process.send_signal(signal.SIGCONT)
+
+
+NODE_FAULTS = [kill_node, restart_node, pause_node]
+
+
+@contextlib.contextmanager
+def stop_nodes(nodes, signal_number=signal.SIGKILL):
+    for node in nodes:
+        node.stop_process(signal_number)
+    yield
+    for node in nodes:
+        node.start_process()
+
+
+@contextlib.contextmanager
+def unmount_store(cluster):
+    moved_store = cluster.store.rename(cluster.directory / "unmounted")
+    yield
+    moved_store.rename(cluster.store)
+
+
+@contextlib.contextmanager
+def intercept_frames(cluster, interceptor):
+    cluster.interceptors.append(interceptor)
+    yield
+    cluster.interceptors.remove(interceptor)
+
+
+@contextlib.contextmanager
+def block_frames(cluster, predicate):
+    """Delays each frame that satisfies `predicate`, and its connection, until the end. Yields the list of them."""
+    blocked_frames = []
+    release_event = threading.Event()
+
+    def block_frame(frame):
+        if predicate(frame):
+            blocked_frames.append(frame)
+            release_event.wait()
+
+    with intercept_frames(cluster, block_frame):
+        try:
+            yield blocked_frames
+        finally:
+            release_event.set()
+
+
+def partition_network(cluster, senders, is_one_way):
+    """Blocks the frames from the addresses `senders` to the other workers and, unless `is_one_way`, the reverse."""
+
+    def crosses_partition(frame):
+        is_outbound = frame.sender in senders
+        return is_outbound != (frame.receiver in senders) and (is_outbound or not is_one_way)
+
+    return block_frames(cluster, crosses_partition)
+
+
+@contextlib.contextmanager
+def suspend_job(cluster, case, phase, body_field=PARTIAL, acceptor=None):
+    """Submits a job, and delivers only the first message of type `body_field` in `phase`, so the phase cannot end.
+
+    Yields the job and the delivered frame.
+    """
+    frames = []
+
+    def should_block(frame):
+        if frame.get_body_field() != body_field or f"phase={phase}," not in cluster.nodes[frame.sender].read_log():
+            return False
+        frames.append(frame)
+        return frame is not frames[0]
+
+    with block_frames(cluster, should_block) as blocked_frames:
+        job = cluster.submit_job(case, acceptor)
+        wait_until(lambda: blocked_frames)
+        yield job, frames[0]
+
+
+def flip_bit(data, bit_index):
+    data[bit_index // 8 % len(data)] ^= 1 << bit_index % 8

@@ -1,0 +1,76 @@
+// An LD_PRELOAD library that injects faults into a worker's file operations.
+//
+// The symbolic link $FAULT_DIRECTORY/FAULT enables FAULT for the paths that match its target, a shell pattern. The first
+// injection creates the link FAULT.injected, whose target is the process id.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <fnmatch.h>
+#include <limits.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+enum Injection { kNone, kFirst, kRepeated };
+
+static bool read_link(const char* path, char target[PATH_MAX]) {
+  const ssize_t size = readlink(path, target, PATH_MAX - 1);
+  if (size >= 0) target[size] = '\0';
+  return size >= 0;
+}
+
+static enum Injection match_path(const char* fault, const char* path) {
+  char link_path[PATH_MAX];
+  char pattern[PATH_MAX];
+  snprintf(link_path, PATH_MAX, "%s/%s", getenv("FAULT_DIRECTORY"), fault);
+  if (!read_link(link_path, pattern) || fnmatch(pattern, path, 0) != 0) return kNone;
+  char pid[16];
+  snprintf(pid, sizeof(pid), "%d", getpid());
+  snprintf(link_path, PATH_MAX, "%s/%s.injected", getenv("FAULT_DIRECTORY"), fault);
+  return symlink(pid, link_path) == 0 ? kFirst : kRepeated;
+}
+
+static bool match_descriptor(const char* fault, int descriptor) {
+  char link_path[32];
+  char path[PATH_MAX];
+  snprintf(link_path, sizeof(link_path), "/proc/self/fd/%d", descriptor);
+  return read_link(link_path, path) && match_path(fault, path) != kNone;
+}
+
+static int return_error(int error_number) {
+  errno = error_number;
+  return -1;
+}
+
+int link(const char* source, const char* destination) {
+  if (match_path("stop_before_link", destination) == kFirst) raise(SIGSTOP);
+  if (linkat(AT_FDCWD, source, AT_FDCWD, destination, 0) != 0) return -1;
+  if (match_path("stop_after_link", destination) == kFirst) raise(SIGSTOP);
+  return 0;
+}
+
+int fsync(int descriptor) {
+  return match_descriptor("sync_error", descriptor) ? return_error(EIO) : syscall(SYS_fsync, descriptor);
+}
+
+ssize_t write(int descriptor, const void* buffer, size_t size) {
+  if (match_descriptor("full_disk", descriptor)) return return_error(ENOSPC);
+  return syscall(SYS_write, descriptor, buffer, size);
+}
+
+ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
+  if (match_descriptor("full_disk", descriptor)) return return_error(ENOSPC);
+  if (match_descriptor("lost_write", descriptor)) return size;
+  return syscall(SYS_pwrite64, descriptor, buffer, size, offset);
+}
+
+ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  if (match_descriptor("read_error", descriptor)) return return_error(EIO);
+  if (offset > 0 && match_descriptor("misdirected_read", descriptor)) offset = 0;
+  const ssize_t read_size = syscall(SYS_pread64, descriptor, buffer, size, offset);
+  if (read_size > 0 && match_descriptor("flipped_bit", descriptor)) ((char*)buffer)[read_size / 2] ^= 4;
+  return read_size;
+}

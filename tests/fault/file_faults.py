@@ -1,0 +1,28 @@
+"""Controls the faults of file_faults.c."""
+
+import contextlib
+
+from support.program import wait_until
+
+
+class FileFaults:
+    def __init__(self, library_path, directory):
+        directory.mkdir()
+        self.directory = directory
+        self.launcher = ["env", f"LD_PRELOAD={library_path}", f"FAULT_DIRECTORY={directory}"]
+
+    @contextlib.contextmanager
+    def enable_fault(self, fault, path_pattern):
+        """Enables `fault` in the workers that were started with self.launcher, and asserts that it was injected."""
+        (self.directory / fault).symlink_to(path_pattern)
+        yield
+        (self.directory / fault).unlink()
+        assert self.get_marker(fault).is_symlink(), f"fault={fault} was not injected for path_pattern={path_pattern}"
+
+    def get_marker(self, fault):
+        return self.directory / f"{fault}.injected"
+
+    def wait_for_injection(self, fault):
+        """Returns the id of the first process that `fault` affected."""
+        wait_until(self.get_marker(fault).is_symlink)
+        return int(self.get_marker(fault).readlink().name)

@@ -1,0 +1,109 @@
+"""TCP proxies on loopback that delay, corrupt or block the traffic of a test's own workers."""
+
+import contextlib
+import socket
+import struct
+import threading
+from dataclasses import dataclass
+
+FRAME_PREFIX = struct.Struct("<4sII12x")  # See src/net/frame.cc.
+# Field numbers of Message.body in proto/protocol.proto.
+REPORT = 14
+PARTIAL = 16
+
+
+def read_varint(stream):
+    value = shift = 0
+    while (byte := next(stream)) >= 0x80:
+        value |= (byte & 0x7F) << shift
+        shift += 7
+    return value | byte << shift
+
+
+def read_bytes(stream, size):
+    return bytes(next(stream) for _ in range(size))
+
+
+@dataclass
+class Frame:
+    sender: str  # The API addresses of the two workers.
+    receiver: str
+    prefix: bytearray
+    header: bytearray
+    payload: bytearray
+
+    def get_body_field(self):
+        """Returns the number of the header's last protobuf field."""
+        stream = iter(self.header)
+        with contextlib.suppress(StopIteration):
+            while True:
+                field_number, wire_type = divmod(read_varint(stream), 8)
+                value = read_bytes(stream, 8) if wire_type == 1 else read_varint(stream)
+                if wire_type == 2:
+                    read_bytes(stream, value)
+        return field_number
+
+
+def read_frames(source):
+    with source.makefile("rb") as stream:
+        while len(prefix := stream.read(FRAME_PREFIX.size)) == FRAME_PREFIX.size:
+            _, header_size, payload_size = FRAME_PREFIX.unpack(prefix)
+            header, payload = stream.read(header_size), stream.read(payload_size)
+            if len(header) + len(payload) == header_size + payload_size:
+                yield bytearray(prefix), bytearray(header), bytearray(payload)
+
+
+def forward_bytes(source, destination):
+    while data := source.recv(1 << 16):
+        destination.sendall(data)
+
+
+def forward_frames(receiver, intercept_frame, source, destination):
+    """Passes each frame after the hello to `intercept_frame`, which may block, change it, or raise OSError."""
+    sender = None
+    for prefix, header, payload in read_frames(source):
+        if sender:
+            intercept_frame(Frame(sender, receiver, prefix, header, payload))
+        else:
+            hello = iter(header[8:])  # The sender's address follows its incarnation.
+            sender = read_bytes(hello, read_varint(hello)).decode()
+        destination.sendall(prefix + header + payload)
+
+
+def start_thread(target, *arguments):
+    thread = threading.Thread(target=target, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+def forward_until_closed(forward, source, destination):
+    with contextlib.suppress(OSError):
+        destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        forward(source, destination)
+    for connection in (source, destination):
+        with contextlib.suppress(OSError):
+            connection.shutdown(socket.SHUT_RDWR)
+
+
+@contextlib.contextmanager
+def run_proxy(address, target_address, forward_requests=forward_bytes):
+    """Accepts connections at `address` within the context. Each lasts until one of its ends closes it."""
+
+    def serve_connection(client):
+        with client, contextlib.suppress(OSError), socket.create_connection(target_address) as server:
+            thread = start_thread(forward_until_closed, forward_bytes, server, client)
+            forward_until_closed(forward_requests, client, server)
+            thread.join()
+
+    def accept_connections():
+        with contextlib.suppress(OSError):
+            while True:
+                start_thread(serve_connection, listener.accept()[0])
+
+    with socket.create_server(address) as listener:
+        thread = start_thread(accept_connections)
+        try:
+            yield
+        finally:
+            listener.shutdown(socket.SHUT_RDWR)
+            thread.join()
