@@ -45,6 +45,22 @@ uint64_t parse_quantity(const std::string& name, const std::string& text, const 
   return static_cast<uint64_t>(quantity);
 }
 
+// Messages quote users' text as JSON, which leaves DEL and the C1 control characters unescaped.
+std::string escape_control_characters(std::string_view message) {
+  std::string text;
+  for (const char character : message) {
+    const auto byte = static_cast<uint8_t>(character);
+    const bool is_c1_control = byte >= 0x80 && byte < 0xA0 && text.ends_with('\xC2');
+    if (is_c1_control) text.pop_back();
+    if (is_c1_control || (character != '\n' && std::iscntrl(character, std::locale::classic()))) {
+      text += fmt::format("\\u{:04x}", byte);
+    } else {
+      text += character;
+    }
+  }
+  return text;
+}
+
 Units create_size_units() {
   Units units = {{"", 1}, {"b", 1}};
   double factor = 1;
@@ -131,7 +147,7 @@ int run_command_line(int argument_count, const char* const* arguments, void (*ad
       std::cerr << fmt::format("Unknown argument {:?}\n", app.remaining(true).front());
     return app.exit(error) == 0 ? 0 : get_exit_code(ErrorKind::kRefused);
   } catch (const std::exception& exception) {
-    std::cerr << fmt::format("error: {}\n", exception.what());
+    std::cerr << fmt::format("error: {}\n", escape_control_characters(exception.what()));
     const auto* error = dynamic_cast<const Error*>(&exception);
     return get_exit_code(error != nullptr ? error->get_kind() : ErrorKind::kInternal);
   }

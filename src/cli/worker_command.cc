@@ -32,9 +32,9 @@ void start_worker(const WorkerCommandOptions& options) {
 void add_worker_command(CommandLine parent) {
   const auto options = std::make_shared<WorkerCommandOptions>();
   WorkerOptions& worker = options->worker;
-  CommandLine command =
-      parent.add_command("worker", "Run a worker until SIGTERM, and print its address when it is ready",
-                         "worker --store s3://bucket/store --listen 0.0.0.0:7400 --credentials credentials");
+  CommandLine command = parent.add_command(
+      "worker", "Run a worker until SIGTERM, and print its address when it is ready",
+      "worker --store s3://bucket/store --listen 0.0.0.0:7400 --advertise worker-a --credentials credentials");
   command.add_option("--store", worker.store_uri, "Directory or s3:// URI of the store", Presence::kRequired);
   command.add_option("--listen", worker.listen_address, "HOST:PORT of the HTTP API. Port 0 selects a free port");
   command.add_option("--advertise", worker.advertise_address, "HOST[:PORT] at which others reach this worker");

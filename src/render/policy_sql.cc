@@ -13,25 +13,37 @@
 namespace exactsplit {
 namespace {
 
+// DuckDB evaluates a nested CASE on ever smaller vectors, so deeper levels are joins. See journal/sql-export.md.
+constexpr uint32_t kNestedLevelCount = 8;
+
 // Derived columns precede the table's, because DuckDB renames the second of two columns with one name.
 constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
   SELECT
 {conversions}    source.*
   FROM {table} AS source
-), exactsplit_rows AS (
+), exactsplit_rows_0 AS (
   SELECT
     {tree} AS exactsplit_leaf,
     *
   FROM exactsplit_values
   WHERE {filter}
-), exactsplit_leaves ({leaf_columns}) AS (
+){joined_levels}, exactsplit_leaves ({leaf_columns}) AS (
   VALUES
     {leaf_rows}
 )
 SELECT
 {decisions}  r.* EXCLUDE ({derived_columns})
-FROM exactsplit_rows AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf
+FROM exactsplit_rows_{joined_level_count} AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf
 )";
+
+// Moves each row of a split node to its child.
+constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index} AS (
+  SELECT r.* REPLACE (coalesce(2 * s.id + if(coalesce(CASE s.test{tests}
+    END, s.missing_goes_left), 0, 1), r.exactsplit_leaf) AS exactsplit_leaf)
+  FROM exactsplit_rows_{index} AS r LEFT JOIN (VALUES
+    {splits}
+  ) AS s (id, test, threshold, category, missing_goes_left) ON s.id = r.exactsplit_leaf
+))";
 
 // SQL matches names without regard to ASCII case, so it could read the wrong one of "Age" and "age".
 void check_name_is_distinct(const std::string& name, const Settings& settings) {
@@ -47,7 +59,7 @@ void check_name_is_distinct(const std::string& name, const Settings& settings) {
   if (settings.treatment.column) check_other_name(*settings.treatment.column);
 }
 
-// The tree is a nested CASE. All that depends on the leaf is in a joined table, so a row costs O(depth).
+// The top of the tree is a nested CASE. All that depends on the leaf is in a joined table, so a row costs O(depth).
 class QueryBuilder {
  public:
   explicit QueryBuilder(const Policy& policy) : policy_(policy) {
@@ -55,6 +67,7 @@ class QueryBuilder {
       if (!node.split) leaf_rows_[node.id] = fmt::format("{}, {}", node.id, format_treatment(node.treatment));
     }
     append_subtree(1);
+    for (uint32_t depth = kNestedLevelCount; depth < kMaxTreeDepth; ++depth) add_joined_level(depth);
     add_decision("CAST(l.id AS BIGINT)", kLeafColumn);
     add_decision("l.treatment", kTreatmentColumn);
     for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) add_cutoff(index);
@@ -74,7 +87,8 @@ class QueryBuilder {
     }
     return fmt::format(
         kQueryFormat, fmt::arg("conversions", conversions), fmt::arg("table", fmt::join(table_parts, ".")),
-        fmt::arg("tree", tree_), fmt::arg("filter", filter_.empty() ? "true" : filter_),
+        fmt::arg("tree", tree_), fmt::arg("joined_levels", fmt::join(joined_levels_, "")),
+        fmt::arg("joined_level_count", joined_levels_.size()), fmt::arg("filter", filter_.empty() ? "true" : filter_),
         fmt::arg("leaf_columns", leaf_columns_),
         fmt::arg("leaf_rows", fmt::format("({})", fmt::join(std::views::values(leaf_rows_), "),\n    ("))),
         fmt::arg("decisions", decisions_), fmt::arg("derived_columns", derived_columns));
@@ -105,7 +119,7 @@ class QueryBuilder {
 
   void append_subtree(uint32_t node_id) {
     const std::optional<PolicySplit>& split = policy_.find_node(node_id)->split;
-    if (!split) {
+    if (!split || node_id >> kNestedLevelCount != 0) {
       tree_ += std::to_string(node_id);
       return;
     }
@@ -120,6 +134,28 @@ class QueryBuilder {
     tree_ += line_break + "ELSE ";
     append_subtree(2 * node_id + (tests_right ? 0 : 1));
     tree_ += " END";
+  }
+
+  void add_joined_level(uint32_t depth) {
+    std::map<std::string, size_t> test_indices;
+    std::string tests;
+    std::vector<std::string> splits;
+    for (const PolicyNode& node : policy_.nodes) {
+      if (node.id >> depth != 1 || !node.split) continue;
+      const PolicySplit& split = *node.split;
+      const std::string test = split.category
+                                   ? add_conversion(split.feature, ColumnKind::kCategorical) + " = s.category"
+                                   : add_conversion(split.feature, ColumnKind::kNumeric) + " <= s.threshold";
+      const auto [entry, is_new] = test_indices.emplace(test, test_indices.size());
+      if (is_new) tests += fmt::format("\n      WHEN {} THEN {}", entry->second, test);
+      splits.push_back(fmt::format("({}, {}, {}, {}, {})", node.id, entry->second, format_sql_number(split.threshold),
+                                   format_sql_text(split.category.value_or("")), split.missing_goes_left));
+    }
+    if (splits.empty()) return;
+    const size_t index = joined_levels_.size();
+    joined_levels_.push_back(fmt::format(kJoinedLevelFormat, fmt::arg("index", index),
+                                         fmt::arg("next_index", index + 1), fmt::arg("tests", tests),
+                                         fmt::arg("splits", fmt::join(splits, ",\n    "))));
   }
 
   void add_decision(std::string_view expression, std::string_view column) {
@@ -164,6 +200,7 @@ class QueryBuilder {
   const Policy& policy_;
   std::map<std::string, std::string> conversions_;  // By the quoted name of the derived column.
   std::string tree_;
+  std::vector<std::string> joined_levels_;
   std::string filter_;
   std::string leaf_columns_ = "id, treatment";
   std::map<uint32_t, std::string> leaf_rows_;  // The values of leaf_columns_, by leaf id.

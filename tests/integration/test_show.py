@@ -51,5 +51,7 @@ def test_show_escapes_control_characters_in_all_user_text(cluster, tmp_path):
     assert all(line.isprintable() for line in lines)
 
 
-def test_show_refuses_file_that_is_no_policy():
-    assert "invalid policy" in run_command("show", "/dev/stdin", input="{}", exit_code=2).stderr
+def test_show_escapes_control_characters_in_refusal():
+    message = run_command("show", "/dev/stdin", input='{"format": "\x9b\x7f\u00a3"}', exit_code=2).stderr
+    assert "invalid policy at $.format" in message
+    assert '"\\u009b\\u007f\u00a3"' in message

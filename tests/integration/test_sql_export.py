@@ -111,7 +111,9 @@ def test_sql_reproduces_counts_of_csv_with_missing_value_texts(cluster, tmp_path
 def test_sql_reproduces_counts_at_maximum_depth(cluster, tmp_path):
     job = create_job(tree={"criterion": "gini", "max_depth": 20, "min_leaf_rows": 1})
     job["cutoffs"][0]["scope"] = "leaf"
-    policy = assert_counts_reproduced(cluster, write_job(tmp_path, job, [create_table(20000)]))
+    job["features"].append("y")
+    table = create_table(20000, y=np.random.default_rng(2).choice([0.1, 0.2, np.nan], 20000).astype(np.float32))
+    policy = assert_counts_reproduced(cluster, write_job(tmp_path, job, [table]))
     assert policy["nodes"][-1]["id"] >= 2**20
 
 

@@ -1,0 +1,13 @@
+# Bundle format
+
+A bundle's size is that of its manifest or of a deep policy. The question was whether it could be one JSON document.
+
+A manifest of 2,000 generated features with up to 4,096 bins, three runs each, on a loaded machine:
+
+| Option | Size | Seconds |
+|---|---|---|
+| The manifest as JSON (`manifest export` alone) | 118 MB | 2.9 to 3.9 |
+| Sections that keep each object's stored bytes (all of `export --bundle`) | 13 MB | 0.66 to 0.72 |
+
+The JSON would also exceed the import limit of a worker with 512 MiB. So a bundle has sized sections, and the API has two
+routes for encoded manifests. The policy and the inventory keep the exact bytes that their digests cover.

@@ -1,0 +1,25 @@
+# SQL export
+
+## Exact values without knowing the column types
+
+A policy does not record physical types, so the query branches on `typeof`.
+
+The first version removed NaN with `nullif(x, 'NaN')`. That passed on a float64 column with infinities, and sent NaN rows
+to the wrong leaf for float32 Parquet columns with finite bounds: `nullif` returned the NaN. Parquet statistics omit NaN,
+which is the likely cause. `isnan` gives the right result.
+
+## Deep trees
+
+The query for a depth-20 tree with 37,742 leaves was by far the slowest use of any new command. DuckDB's profile showed
+53 of 55 execution seconds in the projection with the nested `CASE`.
+
+DuckDB 1.5.1, 2 threads, 2M rows x 10 features, on 32 cores with a load average of about 50:
+
+| Form of the tree | Seconds | Peak memory |
+|---|---|---|
+| One nested `CASE` | 36.5, 39.9, 45.8 | 1.64 GB |
+| The same with `1.5e0` literals instead of casts (one profiled run, against 41.5) | 38.0 | 1.65 GB |
+| The same in a materialized CTE (one profiled run) | 39.4 | 1.83 GB |
+| 8 nested levels, then one join for each level (alternated with the first row) | 14.3, 16.8, 17.8 | 0.39 GB |
+
+The last form is used. Trees of the usual depth remain one readable `CASE`. Other numbers than 8 were not measured.
