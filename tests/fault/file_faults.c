@@ -40,6 +40,10 @@ static bool match_descriptor(const char* fault, int descriptor) {
   return read_link(link_path, path) && match_path(fault, path) != kNone;
 }
 
+static void block_while_enabled(const char* fault, int descriptor) {
+  while (match_descriptor(fault, descriptor)) usleep(10000);
+}
+
 static int return_error(int error_number) {
   errno = error_number;
   return -1;
@@ -53,6 +57,7 @@ int link(const char* source, const char* destination) {
 }
 
 int fsync(int descriptor) {
+  block_while_enabled("blocked_sync", descriptor);
   return match_descriptor("sync_error", descriptor) ? return_error(EIO) : syscall(SYS_fsync, descriptor);
 }
 
@@ -68,6 +73,8 @@ ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
 }
 
 ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  block_while_enabled("blocked_read", descriptor);
+  if (match_descriptor("crash_on_read", descriptor)) abort();
   if (match_descriptor("read_error", descriptor)) return return_error(EIO);
   if (offset > 0 && match_descriptor("misdirected_read", descriptor)) offset = 0;
   const ssize_t read_size = syscall(SYS_pread64, descriptor, buffer, size, offset);

@@ -86,12 +86,12 @@ def forward_until_closed(forward, source, destination):
 
 
 @contextlib.contextmanager
-def run_proxy(address, target_address, forward_requests=forward_bytes):
+def run_proxy(address, target_address, forward_requests=forward_bytes, forward_responses=forward_bytes):
     """Accepts connections at `address` within the context. Each lasts until one of its ends closes it."""
 
     def serve_connection(client):
         with client, contextlib.suppress(OSError), socket.create_connection(target_address) as server:
-            thread = start_thread(forward_until_closed, forward_bytes, server, client)
+            thread = start_thread(forward_until_closed, forward_responses, server, client)
             forward_until_closed(forward_requests, client, server)
             thread.join()
 

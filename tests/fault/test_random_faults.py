@@ -15,7 +15,8 @@ from fault_cluster import FAILURE_TIMEOUT, FaultCluster
 from faults import flip_bit, intercept_frames, partition_network, pause_node, restart_node, stop_nodes, unmount_store
 from promise_check.preparation import create_synthetic_case, prepare_workload
 from promise_check.workload import Case, load_cases
-from s3_servers import BUCKET, run_minio
+from proxied_minio import ProxiedMinio
+from s3_servers import BUCKET
 
 NODE_COUNT = 5
 JOB_COUNT = 100  # For each configuration.
@@ -60,8 +61,6 @@ def create_faults(cluster, generator):
         faults["partition"] = lambda: partition_network(cluster, select_addresses(), is_one_way=False)
         faults["one_way_partition"] = lambda: partition_network(cluster, select_addresses(), is_one_way=True)
         faults["corrupt_frames"] = lambda: intercept_frames(cluster, corrupt_frame)
-    if not str(cluster.store).startswith("s3://"):
-        faults["store_outage"] = lambda: unmount_store(cluster)
     return faults
 
 
@@ -76,15 +75,19 @@ def count_recovered_jobs(cluster):
 def test_promises_hold_under_random_faults(tmp_path, workload_directory, seed, network, store, input_kind):
     generator = random.Random(seed)
     with contextlib.ExitStack() as stack:
-        options = {}
         if store == "s3":
-            options = {"store": f"s3://{BUCKET}/store", "variables": stack.enter_context(run_minio(tmp_path / "minio"))}
-        cluster = stack.enter_context(FaultCluster(tmp_path, network, **options))
+            server = stack.enter_context(ProxiedMinio(tmp_path / "minio"))
+            cluster = FaultCluster(tmp_path, network, store=f"s3://{BUCKET}/store", variables=server.variables)
+            faults = {"store_outage": server.requests.drop_messages, "lost_responses": server.responses.drop_messages}
+        else:
+            cluster = FaultCluster(tmp_path, network)
+            faults = {"store_outage": lambda: unmount_store(cluster)}
+        stack.enter_context(cluster)
         cluster.add_nodes(NODE_COUNT, "--data-directory", workload_directory, "--reduction-radix", 2 + seed % 4)
         cases = load_cases(workload_directory, is_local=input_kind == "local")
         cluster.load.random.seed(seed)
         cluster.load.start_submitters(8, cases.values(), NODE_COUNT)
-        faults = create_faults(cluster, generator)
+        faults |= create_faults(cluster, generator)
         fault_counts = Counter()
         while len(cluster.load.final_responses) < JOB_COUNT or count_recovered_jobs(cluster) < RECOVERED_JOB_COUNT:
             for name in generator.sample(list(faults), len(faults)):
@@ -103,7 +106,7 @@ def test_job_finishes_while_one_of_16_workers_restarts_every_two_seconds(tmp_pat
     with FaultCluster(tmp_path, failure_timeout=3) as cluster, ThreadPoolExecutor() as executor:
         nodes = cluster.add_nodes(16, launcher=["taskset", "--cpu-list", cores])
         for exponent in itertools.count():
-            case = Case("synthetic", **create_synthetic_case(10_000_000 * 2**exponent, 20, uses_reference=False))
+            case = Case("synthetic", **create_synthetic_case(40_000_000 * 2**exponent, 20, uses_reference=False))
             job = cluster.submit_job(case)
             outcome = executor.submit(cluster.wait_for_outcome, job)
             killed_member_count = 0

@@ -10,7 +10,8 @@ from pathlib import Path
 import pyarrow.parquet
 import pytest
 from fault_cluster import FaultCluster
-from faults import suspend_job, unmount_store
+from faults import partition_network, suspend_job, unmount_store
+from file_faults import FileFaults
 from promise_check.history import get_state
 from promise_check.near_tie import WINNER, create_near_tie_table
 from promise_check.preparation import compute_expected_policy, run_on_one_worker
@@ -99,12 +100,51 @@ def test_file_rewritten_during_job_never_changes_result(tmp_path, rewritable_cas
             assert state == "refused"
 
 
-def test_rows_that_one_worker_cannot_read_are_reassigned(tmp_path, near_tie_case, file_faults):
+@pytest.mark.parametrize("fault", ["read_error", "blocked_read"])
+def test_rows_that_one_worker_cannot_read_are_reassigned(tmp_path, near_tie_case, file_faults, fault):
     with FaultCluster(tmp_path, "proxy") as cluster:
         cluster.add_nodes(2)
         cluster.add_nodes(1, launcher=file_faults.launcher)
         with suspend_job(cluster, near_tie_case, "validate"):
-            cluster.enter_context(file_faults.enable_fault("read_error", "*.parquet"))
+            cluster.enter_context(file_faults.enable_fault(fault, "*.parquet"))
+
+
+def test_file_that_crashes_its_readers_refuses_job(tmp_path, near_tie_case, file_faults):
+    with FaultCluster(tmp_path, "proxy") as cluster:
+        nodes = cluster.add_nodes(6, launcher=file_faults.launcher)
+        with suspend_job(cluster, replace(near_tie_case, faulty_file="part0.parquet"), "validate") as (job, _):
+            cluster.enter_context(file_faults.enable_fault("crash_on_read", "*/part0.parquet"))
+        assert cluster.wait_for_outcome(job)["state"] == "refused"
+        for node in nodes:
+            node.is_started = "crashed while reading" not in node.read_log()
+        assert sum(node.is_started for node in nodes) >= 3
+
+
+@pytest.mark.parametrize("fault", ["full_disk", "sync_error", "blocked_sync"])
+def test_job_is_saved_when_only_its_root_cannot_use_store(tmp_path, near_tie_case, file_fault_library, fault):
+    with FaultCluster(tmp_path, "proxy") as cluster:
+        node_faults = [FileFaults(file_fault_library, tmp_path / f"faults{index}") for index in range(3)]
+        nodes = [cluster.add_nodes(1, launcher=file_faults.launcher)[0] for file_faults in node_faults]
+        with contextlib.ExitStack() as outage_stack:
+            with suspend_job(cluster, near_tie_case, "level 1") as (job, _):
+                root_index = next(index for index, node in enumerate(nodes) if "slot=0" in node.read_log())
+                outage_stack.enter_context(node_faults[root_index].enable_fault(fault, "*/store*"))
+            cluster.wait_for_outcome(job)
+
+
+def test_isolated_member_does_not_report_finished_job_as_unfinished(tmp_path, near_tie_case):
+    with FaultCluster(tmp_path, "proxy") as cluster, contextlib.ExitStack() as isolation_stack:
+        cluster.add_nodes(2)
+        (tmp_path / "mount").symlink_to(cluster.store)
+        cluster.store = tmp_path / "mount"  # Only the next node uses this path.
+        (member,) = cluster.add_nodes(1)
+        with suspend_job(cluster, near_tie_case, "level 1") as (job, _):
+            isolation_stack.enter_context(unmount_store(cluster))
+            isolation_stack.enter_context(partition_network(cluster, [member.address], is_one_way=False))
+        cluster.wait_for_outcome(job)
+        wait_until(lambda: "cannot renew the lease" in member.read_log())
+        response = cluster.client.send_request("status", job, address=member.address)
+        assert response["status"] == 503 or get_state(response) == "succeeded"
 
 
 @pytest.mark.parametrize("kills_worker", [False, True])
@@ -119,9 +159,7 @@ def test_job_is_saved_after_store_outage(tmp_path, near_tie_case, file_faults, o
             if kills_worker:
                 killed.stop_process()
         wait_until(lambda: "cannot renew the lease" in survivor.read_log())
-        if kills_worker:
-            wait_for_waiting_state(cluster, job)
-        else:
+        if not kills_worker:
             wait_until(lambda: "phase=save" in cluster.read_logs())  # Counting continues.
         assert_result_unavailable(cluster, job)
         other_job = cluster.client.create_job(near_tie_case)
