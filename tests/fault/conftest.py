@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 from file_faults import FileFaults
 from promise_check.near_tie import create_near_tie_table
-from promise_check.preparation import compute_expected_policy, split_evenly, write_layout
+from promise_check.preparation import compute_expected_policy, prepare_workload, split_evenly, write_layout
 from promise_check.workload import Case
 
 
@@ -28,3 +28,10 @@ def file_fault_library(tmp_path_factory):
 @pytest.fixture
 def file_faults(file_fault_library, tmp_path):
     return FileFaults(file_fault_library, tmp_path / "faults")
+
+
+@pytest.fixture(scope="session")
+def workload_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("workload")
+    prepare_workload(directory, long_row_count=1_500_000)
+    return directory

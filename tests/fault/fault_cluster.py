@@ -132,6 +132,11 @@ class FaultCluster(Deployment):
     def run_job(self, case):
         return self.wait_for_outcome(self.submit_job(case))
 
+    def assert_result_unavailable(self, job):
+        for address in self.nodes:
+            assert self.client.send_request("result", job, address=address)["status"] in (None, 503)
+            assert self.client.send_request("status", job, address=address)["document"].get("state") != "succeeded"
+
     def read_logs(self):
         return "".join(node.read_log() for node in self.nodes.values())
 

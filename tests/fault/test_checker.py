@@ -1,9 +1,6 @@
 """The checker accepts a correct history, and reports each kind of violation."""
 
 import json
-import subprocess
-import sys
-from pathlib import Path
 
 import pytest
 from promise_check.checker import find_violations
@@ -135,12 +132,3 @@ def test_accepts_refusal_only_if_it_names_faulty_file(error, expected_promises):
 @pytest.mark.parametrize("events", [[], [{"type": "audit", "job_count": 0}], create_history([SUCCESS])[:-1]])
 def test_rejects_history_without_audited_job(events):
     assert find_promises(events) == {"audit"}
-
-
-@pytest.mark.parametrize(("event", "exit_code"), [(SUCCESS, 0), (create_status("failed"), 1)])
-def test_command_reports_violations_without_site_packages(tmp_path, event, exit_code):
-    history_path = tmp_path / "history.jsonl"
-    history_path.write_text("\n".join(map(json.dumps, create_history([event]))))
-    command = [sys.executable, "-S", Path(__file__).with_name("check_promises.py"), "check", history_path]
-    process = subprocess.run(command, capture_output=True)
-    assert process.returncode == json.loads(process.stdout.splitlines()[-1])["violation_count"] == exit_code

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from fault_cluster import FAILURE_TIMEOUT, FaultCluster
 from faults import flip_bit, intercept_frames, partition_network, pause_node, restart_node, stop_nodes, unmount_store
-from promise_check.preparation import create_synthetic_case, prepare_workload
+from promise_check.preparation import create_synthetic_case
 from promise_check.workload import Case, load_cases
 from proxied_minio import ProxiedMinio
 from s3_servers import BUCKET
@@ -29,13 +29,6 @@ CONFIGURATIONS = [
     ("tls", "s3", "local"),
 ]
 FIRST_SEED = int(os.environ.get("EXACTSPLIT_FAULT_SEED", 0))
-
-
-@pytest.fixture(scope="session")
-def workload_directory(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("workload")
-    prepare_workload(directory, long_row_count=1_500_000)
-    return directory
 
 
 def create_faults(cluster, generator):

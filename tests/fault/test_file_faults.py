@@ -1,6 +1,5 @@
-"""The store, the cache disk and the input files fail or change."""
+"""The cache disk and the input files fail or change."""
 
-import contextlib
 import json
 import os
 import shutil
@@ -10,14 +9,12 @@ from pathlib import Path
 import pyarrow.parquet
 import pytest
 from fault_cluster import FaultCluster
-from faults import partition_network, suspend_job, unmount_store
-from file_faults import FileFaults
+from faults import suspend_job
 from promise_check.history import get_state
 from promise_check.near_tie import WINNER, create_near_tie_table
 from promise_check.preparation import compute_expected_policy, run_on_one_worker
 from promise_check.workload import Case
 from support.jobs import generate_job
-from support.program import wait_until
 
 
 @pytest.fixture(scope="session")
@@ -57,12 +54,6 @@ def rewrite_input(case):
 def wait_for_waiting_state(cluster, job):
     response = cluster.client.retry_request("status", job, is_complete=lambda event: get_state(event) == "waiting")
     return response["document"]
-
-
-def assert_result_unavailable(cluster, job):
-    for address in cluster.nodes:
-        assert cluster.client.send_request("result", job, address=address)["status"] in (None, 503)
-        assert cluster.client.send_request("status", job, address=address)["document"].get("state") != "succeeded"
 
 
 @pytest.mark.parametrize("fault", ["flipped_bit", "lost_write", "misdirected_read", "read_error", "full_disk"])
@@ -120,74 +111,6 @@ def test_file_that_crashes_its_readers_refuses_job(tmp_path, near_tie_case, file
         assert sum(node.is_started for node in nodes) >= 3
 
 
-@pytest.mark.parametrize("fault", ["full_disk", "sync_error", "blocked_sync"])
-def test_job_is_saved_when_only_its_root_cannot_use_store(tmp_path, near_tie_case, file_fault_library, fault):
-    with FaultCluster(tmp_path, "proxy") as cluster:
-        node_faults = [FileFaults(file_fault_library, tmp_path / f"faults{index}") for index in range(3)]
-        nodes = [cluster.add_nodes(1, launcher=file_faults.launcher)[0] for file_faults in node_faults]
-        with contextlib.ExitStack() as outage_stack:
-            with suspend_job(cluster, near_tie_case, "level 1") as (job, _):
-                root_index = next(index for index, node in enumerate(nodes) if "slot=0" in node.read_log())
-                outage_stack.enter_context(node_faults[root_index].enable_fault(fault, "*/store*"))
-            cluster.wait_for_outcome(job)
-
-
-def test_isolated_member_does_not_report_finished_job_as_unfinished(tmp_path, near_tie_case):
-    with FaultCluster(tmp_path, "proxy") as cluster, contextlib.ExitStack() as isolation_stack:
-        cluster.add_nodes(2)
-        (tmp_path / "mount").symlink_to(cluster.store)
-        cluster.store = tmp_path / "mount"  # Only the next node uses this path.
-        (member,) = cluster.add_nodes(1)
-        with suspend_job(cluster, near_tie_case, "level 1") as (job, _):
-            isolation_stack.enter_context(unmount_store(cluster))
-            isolation_stack.enter_context(partition_network(cluster, [member.address], is_one_way=False))
-        cluster.wait_for_outcome(job)
-        wait_until(lambda: "cannot renew the lease" in member.read_log())
-        response = cluster.client.send_request("status", job, address=member.address)
-        assert response["status"] == 503 or get_state(response) == "succeeded"
-
-
-@pytest.mark.parametrize("kills_worker", [False, True])
-@pytest.mark.parametrize("outage", ["unmounted", "full_disk"])
-def test_job_is_saved_after_store_outage(tmp_path, near_tie_case, file_faults, outage, kills_worker):
-    with FaultCluster(tmp_path, "proxy") as cluster, contextlib.ExitStack() as outage_stack:
-        killed, survivor, _ = cluster.add_nodes(3, launcher=file_faults.launcher)
-        with suspend_job(cluster, near_tie_case, "level 1") as (job, _):
-            outage_stack.enter_context(
-                unmount_store(cluster) if outage == "unmounted" else file_faults.enable_fault(outage, "*/store/*")
-            )
-            if kills_worker:
-                killed.stop_process()
-        wait_until(lambda: "cannot renew the lease" in survivor.read_log())
-        if not kills_worker:
-            wait_until(lambda: "phase=save" in cluster.read_logs())  # Counting continues.
-        assert_result_unavailable(cluster, job)
-        other_job = cluster.client.create_job(near_tie_case)
-        assert cluster.client.send_request("submit", other_job, other_job.submission, survivor.address)["status"] == 503
-        outage_stack.close()
-        cluster.client.submit_job(other_job)
-
-
-def test_no_worker_shows_result_until_its_directory_entry_is_durable(tmp_path, near_tie_case, file_faults):
-    with FaultCluster(tmp_path) as cluster, file_faults.enable_fault("sync_error", "*/store/outcomes"):
-        cluster.add_nodes(3, launcher=file_faults.launcher)
-        job = cluster.submit_job(near_tie_case)
-        wait_until((cluster.store / "outcomes" / job.job_id).exists)
-        assert_result_unavailable(cluster, job)
-        assert cluster.client.send_request("cancel", job)["status"] == 503
-
-
-@pytest.mark.parametrize("directory_name", ["records", "active"])
-def test_no_worker_acknowledges_job_until_it_is_durable(tmp_path, near_tie_case, file_faults, directory_name):
-    with FaultCluster(tmp_path) as cluster:
-        cluster.add_nodes(3, launcher=file_faults.launcher)
-        job = cluster.client.create_job(near_tie_case)
-        with file_faults.enable_fault("sync_error", f"*/store/{directory_name}"):
-            for address in cluster.nodes:
-                assert cluster.client.send_request("submit", job, job.submission, address)["status"] == 503
-        cluster.client.submit_job(job)
-
-
 def test_job_waits_for_only_holder_of_local_file(tmp_path, near_tie_case):
     with FaultCluster(tmp_path, "proxy") as cluster:
         for node_index, file_indices in enumerate([(0, 1, 2), (2, 3, 4), (4, 5)]):
@@ -202,5 +125,5 @@ def test_job_waits_for_only_holder_of_local_file(tmp_path, near_tie_case):
         detail = wait_for_waiting_state(cluster, job)["progress"]["detail"]
         assert "local://rows/part5.parquet" in detail
         assert "part4" not in detail
-        assert_result_unavailable(cluster, job)
+        cluster.assert_result_unavailable(job)
         holder.start_process()

@@ -1,0 +1,94 @@
+"""The directory store fails, for all workers or for one."""
+
+import contextlib
+
+import pytest
+from fault_cluster import FaultCluster
+from faults import partition_network, suspend_job, unmount_store
+from file_faults import FileFaults
+from promise_check.history import get_state
+from support.program import wait_until
+
+WRITE_FAULTS = ["full_disk", "sync_error", "blocked_sync"]
+
+
+@pytest.mark.parametrize("next_put", ["manifest", "plan", "outcome"])
+@pytest.mark.parametrize("fault", WRITE_FAULTS)
+def test_job_is_saved_when_only_its_root_cannot_use_store(tmp_path, near_tie_case, file_fault_library, fault, next_put):
+    with FaultCluster(tmp_path, "proxy") as cluster, contextlib.ExitStack() as outage_stack:
+        node_faults = [FileFaults(file_fault_library, tmp_path / f"faults{index}") for index in range(4)]
+        nodes = [cluster.add_nodes(1, launcher=file_faults.launcher)[0] for file_faults in node_faults]
+        with suspend_job(cluster, near_tie_case, "validate" if next_put == "manifest" else "level 1") as (job, _):
+            root_index = next(index for index, node in enumerate(nodes) if "slot=0" in node.read_log())
+            outage_stack.enter_context(node_faults[root_index].enable_fault(fault, "*/store*"))
+            if next_put == "plan":
+                nodes[root_index - 1].stop_process()
+        cluster.wait_for_outcome(job)
+
+
+@pytest.mark.parametrize("fault", WRITE_FAULTS)
+def test_job_starts_when_only_its_acceptor_cannot_use_store(tmp_path, near_tie_case, file_faults, fault):
+    with FaultCluster(tmp_path) as cluster, contextlib.ExitStack() as outage_stack:
+        (acceptor,) = cluster.add_nodes(1, launcher=file_faults.launcher)
+        with file_faults.enable_fault("blocked_read", "*.parquet"):  # Delays the inventory.
+            job = cluster.submit_job(near_tie_case, acceptor)
+            file_faults.wait_for_injection("blocked_read")
+            outage_stack.enter_context(file_faults.enable_fault(fault, "*/store*"))
+        cluster.add_nodes(2)
+        cluster.wait_for_outcome(job)
+
+
+def test_isolated_member_does_not_report_finished_job_as_unfinished(tmp_path, near_tie_case):
+    with FaultCluster(tmp_path, "proxy") as cluster, contextlib.ExitStack() as isolation_stack:
+        cluster.add_nodes(2)
+        (tmp_path / "mount").symlink_to(cluster.store)
+        cluster.store = tmp_path / "mount"  # Only the next node uses this path.
+        (member,) = cluster.add_nodes(1)
+        with suspend_job(cluster, near_tie_case, "level 1") as (job, _):
+            isolation_stack.enter_context(unmount_store(cluster))
+            isolation_stack.enter_context(partition_network(cluster, [member.address], is_one_way=False))
+        cluster.wait_for_outcome(job)
+        wait_until(lambda: "cannot renew the lease" in member.read_log())
+        response = cluster.client.send_request("status", job, address=member.address)
+        assert response["status"] == 503 or get_state(response) == "succeeded"
+
+
+@pytest.mark.parametrize("kills_worker", [False, True])
+@pytest.mark.parametrize("outage", ["unmounted", "full_disk"])
+def test_job_is_saved_after_store_outage(tmp_path, near_tie_case, file_faults, outage, kills_worker):
+    with FaultCluster(tmp_path, "proxy") as cluster, contextlib.ExitStack() as outage_stack:
+        killed, survivor, _ = cluster.add_nodes(3, launcher=file_faults.launcher)
+        with suspend_job(cluster, near_tie_case, "level 1") as (job, _):
+            outage_stack.enter_context(
+                unmount_store(cluster) if outage == "unmounted" else file_faults.enable_fault(outage, "*/store/*")
+            )
+            if kills_worker:
+                killed.stop_process()
+        wait_until(lambda: "cannot renew the lease" in survivor.read_log())
+        if not kills_worker:
+            wait_until(lambda: "phase=save" in cluster.read_logs())  # Counting continues.
+        cluster.assert_result_unavailable(job)
+        other_job = cluster.client.create_job(near_tie_case)
+        assert cluster.client.send_request("submit", other_job, other_job.submission, survivor.address)["status"] == 503
+        outage_stack.close()
+        cluster.client.submit_job(other_job)
+
+
+def test_no_worker_shows_result_until_its_directory_entry_is_durable(tmp_path, near_tie_case, file_faults):
+    with FaultCluster(tmp_path) as cluster, file_faults.enable_fault("sync_error", "*/store/outcomes"):
+        cluster.add_nodes(3, launcher=file_faults.launcher)
+        job = cluster.submit_job(near_tie_case)
+        wait_until((cluster.store / "outcomes" / job.job_id).exists)
+        cluster.assert_result_unavailable(job)
+        assert cluster.client.send_request("cancel", job)["status"] == 503
+
+
+@pytest.mark.parametrize("directory_name", ["records", "active"])
+def test_no_worker_acknowledges_job_until_it_is_durable(tmp_path, near_tie_case, file_faults, directory_name):
+    with FaultCluster(tmp_path) as cluster:
+        cluster.add_nodes(3, launcher=file_faults.launcher)
+        job = cluster.client.create_job(near_tie_case)
+        with file_faults.enable_fault("sync_error", f"*/store/{directory_name}"):
+            for address in cluster.nodes:
+                assert cluster.client.send_request("submit", job, job.submission, address)["status"] == 503
+        cluster.client.submit_job(job)
