@@ -28,7 +28,7 @@ struct TilePlanInput {
   uint32_t class_count = 0;
 };
 
-// Cuts `columns` x `node_sets` into tiles (journal/tile_shape.md). All columns share the same batches of node sets, and
+// Cuts `columns` x `node_sets` into tiles (journal/tile-shape.md). All columns share the same batches of node sets, and
 // a column's group_index does not depend on `node_sets`. A tile exceeds the size limit only if it has one column and
 // one node set.
 std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,

@@ -17,7 +17,7 @@ namespace {
 // Generated values stay in the L1 cache until they are binned.
 constexpr size_t kGenerationBatchRows = 4096;
 // Between runs of this many binned values, as many row offsets of the next batch are prefetched. Otherwise generation
-// waits for memory (journal/bin_overflow.md).
+// waits for memory (journal/bin-overflow.md).
 constexpr size_t kPrefetchRunRows = 512;
 
 HWY_INLINE void prefetch_offsets(std::span<const uint32_t> row_offsets, size_t begin) {

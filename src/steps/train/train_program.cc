@@ -19,8 +19,9 @@ constexpr double kTreeEndProgress = 0.99;
 constexpr double kRootLevelWeight = 3;
 
 // spill_generated_bins writes the bins of random-access input that overflow memory to disk, instead of regenerating
-// the counted rows at each level. That saves CPU time, but costs 1.5 bytes of disk traffic a cell at every level, so it
-// is off. Turn it on for a disk that reads several GB/s for each core. See journal/bin_overflow.md.
+// the counted rows at each level. That saves binning, but reads 1.5 bytes a cell from disk at every level, and took
+// twice as long, so it is off. Turn it on for a disk that reads several GB/s for each core. See
+// journal/bin-overflow.md.
 OverflowPolicy parse_overflow_policy(const nlohmann::json& parameters) {
   if (parameters.is_null()) return OverflowPolicy::kRegenerate;
   const JsonField field(parameters, "parameters");

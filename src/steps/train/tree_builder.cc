@@ -12,7 +12,7 @@ namespace exactsplit {
 namespace {
 
 // Retaining and subtracting cost time for each cell, and save time for each row. With more cells for each row than
-// this, counting both children is faster (journal/sibling_subtraction.md).
+// this, counting both children is as fast and needs no memory (journal/sibling-subtraction.md).
 constexpr uint64_t kMaxRetainedCellsPerRow = 4;
 // The histograms of one level may displace cached bins from this fraction of the cache.
 constexpr uint64_t kRetainedCacheDivisor = 4;

@@ -1,0 +1,44 @@
+# Bins that do not fit in memory
+
+A worker with 6.67M x 2,000 cells and 7 GiB holds about a third of its bins. The others are needed again at every level.
+All runs used one worker on a machine that other processes shared (load 25 to 55 on 32 cores).
+
+## Generated input: regenerate or spill
+
+Synthetic rows can be generated in any order, so a level regenerates and bins only the rows that it counts. A spilled
+column is read whole. 6.67M x 200, 2 threads, 1,200 MiB, three alternating runs:
+
+| | Wall time | CPU time |
+|---|---|---|
+| Regenerate | 3.5, 4.0, 4.6 s | 6.6, 7.6, 8.6 s |
+| Spill | 7.1, 7.4, 7.8 s | 9.1, 9.2, 10.4 s |
+
+Spilling was expected to save CPU time at least. Here it saved neither, so regeneration is the default. The job
+parameter `{"spill_generated_bins": true}` selects spilling, for machines with slower cores and faster disks.
+
+## Files: spill or decode again
+
+2M x 1,000 Parquet in memory-backed storage, 300 MiB, one run each, before the last change of tile-shape.md: spilling
+took 109 s and 213 CPU s, and decoding again (`--disk-limit 0`) 79 s and 400 CPU s. The disk read about 0.5 GB/s. Files
+spill, because real input is not in memory and is more than twice as large as its bins.
+
+## Prefetching row offsets
+
+Generation took 19 to 24% of the job, far more than its arithmetic explains. It reads a 4-byte row offset for each value,
+in bursts between which the binner runs. Prefetching the next batch's offsets during binning brought it to 8 to 9%, and
+added about 3% to the calling loop. CPU seconds in three alternating pairs of the 200-feature job: 9.9 to 7.2, 7.4 to
+6.5, and 10.0 to 9.3. Much of the first pair's difference is page faults.
+
+## Filling the cache does not pay in a cold job
+
+The first touch of a page is slow on these virtual machines: clearing pages took 13% of the full 2,000-feature job. One
+run each, with equal digests:
+
+| `--memory-limit` | Root level | Levels 1 to 5 | CPU time |
+|---|---|---|---|
+| 7 GiB | 23.8 s | 32.5 s | 114 s |
+| 2 GiB | 12.8 s | 39.4 s | 106 s |
+
+So cached generated bins mainly serve later jobs. They enter the cache only when all rows are needed anyway, as at the
+root. Deeper levels at first refilled any freed memory, generating whole columns to count under half of their rows. That
+change was not timed by itself.
