@@ -22,18 +22,12 @@ CsvTokenizer::CsvTokenizer(std::string_view text, char delimiter, bool is_final)
 
 CsvToken CsvTokenizer::read_token() {
   if (position_ == text_.size()) return CsvToken::kEnd;
-  size_t end = std::min({find_next(line_feed_), find_next(carriage_return_), text_.size()});
-  CsvToken token = CsvToken::kRecord;
+  size_t end = find_line_end(position_);
   const auto is_blank = [this](char character) {
     return character == ' ' || character == '\t' || character == delimiter_;
   };
-  if (std::ranges::all_of(text_.substr(position_, end - position_), is_blank)) {
-    token = CsvToken::kBlankLine;
-  } else if (find_next(quote_) < end) {
-    token = split_quoted_record(end);
-  } else {
-    split_unquoted_line(end);
-  }
+  const bool is_blank_line = std::ranges::all_of(text_.substr(position_, end - position_), is_blank);
+  const CsvToken token = is_blank_line ? CsvToken::kBlankLine : split_record(end);
   const std::string_view rest = text_.substr(end);
   if (!is_final_ && (token == CsvToken::kUnclosedQuote || rest.empty() || rest == "\r")) return CsvToken::kEnd;
   position_ = std::min(end + (rest.starts_with("\r\n") ? 2 : 1), text_.size());
@@ -45,9 +39,16 @@ std::string CsvTokenizer::get_field_text(size_t index) const {
       trim_text(unquote_field(text_.substr(offsets_[index], offsets_[index + 1] - offsets_[index] - 1))));
 }
 
-size_t CsvTokenizer::find_next(CharacterSearch& search) {
-  if (search.next_position < position_) search.next_position = text_.find(search.character, position_);
+size_t CsvTokenizer::find_next(CharacterSearch& search, size_t position) {
+  // A quoting error moves the position backwards.
+  if (position > search.next_position || position < search.start_position) {
+    search = {search.character, text_.find(search.character, position), position};
+  }
   return search.next_position;
+}
+
+size_t CsvTokenizer::find_line_end(size_t position) {
+  return std::min({find_next(line_feed_, position), find_next(carriage_return_, position), text_.size()});
 }
 
 size_t CsvTokenizer::skip_spaces(size_t position) const {
@@ -69,31 +70,43 @@ size_t CsvTokenizer::find_closing_quote(size_t position) const {
   return position;
 }
 
-void CsvTokenizer::split_unquoted_line(size_t line_end) {
-  offsets_.resize(std::max(offsets_.size(), line_end - position_ + 2 + kDelimiterSearchPadding));
-  offsets_[0] = position_;
-  field_count_ = 1 + find_field_starts(text_, {position_, line_end}, delimiter_, &offsets_[1]);
-  offsets_[field_count_] = line_end + 1;
+void CsvTokenizer::reserve_offsets(size_t further_count) {
+  if (const size_t size = field_count_ + 1 + further_count; size > offsets_.size()) offsets_.resize(size);
 }
 
-CsvToken CsvTokenizer::split_quoted_record(size_t& record_end) {
-  offsets_.assign(1, position_);
-  size_t end = 0;
-  do {
-    const size_t begin = skip_spaces(offsets_.back());
+size_t CsvTokenizer::split_at_delimiters(Range positions) {
+  reserve_offsets(positions.size() + kDelimiterSearchPadding);
+  const size_t delimiter_count = find_field_starts(text_, positions, delimiter_, &offsets_[field_count_ + 1]);
+  field_count_ += delimiter_count;
+  return delimiter_count;
+}
+
+CsvToken CsvTokenizer::split_record(size_t& record_end) {
+  field_count_ = 0;
+  reserve_offsets(0);
+  offsets_[0] = position_;
+  while (true) {
+    const size_t begin = skip_spaces(offsets_[field_count_]);
+    size_t end = 0;
     if (text_.substr(begin).starts_with('"')) {
       const size_t closing_quote = find_closing_quote(begin + 1);
       if (closing_quote == std::string_view::npos) return CsvToken::kUnclosedQuote;
       end = skip_spaces(closing_quote + 1);
       if (find_field_end(end) != end) return CsvToken::kTextAfterQuote;
     } else {
-      end = find_field_end(begin);
+      // One SIMD pass splits all fields before the next quote.
+      const size_t line_end = find_line_end(begin);
+      const size_t unquoted_end = std::min(line_end, find_next(quote_, begin));
+      if (split_at_delimiters({begin, unquoted_end}) > 0 && unquoted_end < line_end) continue;
+      end = find_field_end(unquoted_end);
     }
-    offsets_.push_back(end + 1);
-  } while (end < text_.size() && text_[end] == delimiter_);
-  field_count_ = offsets_.size() - 1;
-  record_end = end;
-  return CsvToken::kRecord;
+    reserve_offsets(1);
+    offsets_[++field_count_] = end + 1;
+    if (end == text_.size() || text_[end] != delimiter_) {
+      record_end = end;
+      return CsvToken::kRecord;
+    }
+  }
 }
 
 std::string_view strip_quotes(std::string_view field) {

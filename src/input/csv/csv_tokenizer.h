@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "common/range_set.h"
+
 namespace exactsplit {
 
 enum class CsvToken {
@@ -40,15 +42,19 @@ class CsvTokenizer {
   struct CharacterSearch {
     char character;
     size_t next_position;
+    size_t start_position = 0;
   };
 
-  size_t find_next(CharacterSearch& search);
+  size_t find_next(CharacterSearch& search, size_t position);
+  size_t find_line_end(size_t position);
   [[nodiscard]] size_t skip_spaces(size_t position) const;
   [[nodiscard]] size_t find_field_end(size_t position) const;
   [[nodiscard]] size_t find_closing_quote(size_t position) const;
-  void split_unquoted_line(size_t line_end);
+  // Ends a field at each delimiter in `positions`, and returns their number.
+  size_t split_at_delimiters(Range positions);
+  void reserve_offsets(size_t further_count);
   // Sets `record_end` if the result is kRecord.
-  CsvToken split_quoted_record(size_t& record_end);
+  CsvToken split_record(size_t& record_end);
 
   std::string_view text_;
   char delimiter_;
