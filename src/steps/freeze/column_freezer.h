@@ -32,6 +32,9 @@ std::unique_ptr<ColumnFreezer> create_numeric_freezer(const JobContext& context,
 // Returns the rows of one worker if they are spread evenly, and at least 1.
 uint64_t estimate_worker_row_count(const JobContext& context);
 
+// Returns how many columns may be between their first and last round.
+size_t compute_max_active_column_count(const JobContext& context);
+
 // Returns whether numeric columns are frozen in one round, which caches nothing. That is so for inputs that usually fit
 // in one shard. It does not depend on the actual shards, because a decision must be the same under every plan.
 bool is_single_round_freeze(const JobContext& context);

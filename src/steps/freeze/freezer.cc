@@ -10,7 +10,18 @@
 namespace exactsplit {
 namespace {
 
-// Returns how many columns may be between their first and last round.
+// Returns enough columns to occupy all threads and amortize a step's latency. The values of further columns would need
+// new pages, instead of reusing those of finished columns.
+uint64_t compute_saturating_column_count(const JobContext& context) {
+  constexpr uint64_t kColumnsPerThread = 2;
+  constexpr uint64_t kStepCellsPerThread = uint64_t{1} << 23;
+  const ClusterShape& cluster = context.cluster;
+  return cluster.thread_count *
+         std::max(kColumnsPerThread * cluster.worker_count, kStepCellsPerThread / estimate_worker_row_count(context));
+}
+
+}  // namespace
+
 size_t compute_max_active_column_count(const JobContext& context) {
   // Bound the size of a decision, and the search state that every worker holds.
   constexpr uint64_t kMaxSingleRoundTargets = uint64_t{1} << 23;
@@ -21,11 +32,9 @@ size_t compute_max_active_column_count(const JobContext& context) {
 
   const uint64_t target_count = std::min(kMaxActiveTargets, context.cluster.cache_bytes / kCacheBytesPerActiveTarget);
   const uint64_t cached_value_count = context.cluster.cache_bytes * 3 / 4 / sizeof(double);
-  return std::clamp<uint64_t>(cached_value_count / estimate_worker_row_count(context), 1,
-                              std::max<uint64_t>(1, target_count / max_bins));
+  return std::max<uint64_t>(1, std::min({cached_value_count / estimate_worker_row_count(context),
+                                         target_count / max_bins, compute_saturating_column_count(context)}));
 }
-
-}  // namespace
 
 // A finished column is replaced at once, so a column that needs more rounds than the others adds no steps.
 class Freezer::Implementation {

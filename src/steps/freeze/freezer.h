@@ -11,9 +11,9 @@ namespace exactsplit {
 
 struct ManifestColumn;
 
-// Called, concurrently and possibly repeatedly, when a column's final edges are known while its values are still in
-// memory, which happens if `shard` covers all rows. The callee can then bin the column without decoding it again.
-// `values` has one element for each row, filtered rows included.
+// Called, concurrently and possibly repeatedly, for each shard whose values are still in memory when a column's final
+// edges are known. The callee can then bin the column without decoding it again. `values` has one element for each row.
+// Those of filtered rows are unspecified.
 using FrozenColumnCallback = std::function<void(RowRange shard, const ManifestColumn& column, NumericValueSpan values)>;
 
 // The steps that compute the exact bin edges of the job's feature and score columns. A JobProgram runs them after its

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <mutex>
 #include <vector>
 
 #include "cache/cache.h"
@@ -20,6 +21,14 @@ QuantileSearch create_search(const JobContext& context) {
                                             std::min(estimate_worker_row_count(context), context.cluster.shard_rows));
 }
 
+// Returns whether the cache has room for the values and candidates of the active columns, and for all bins.
+bool can_keep_values(const JobContext& context) {
+  const uint64_t column_count = context.job->columns.size();
+  const uint64_t active_count = std::min(compute_max_active_column_count(context), column_count);
+  const uint64_t row_bytes = active_count * 2 * sizeof(double) + column_count * sizeof(uint16_t);
+  return estimate_worker_row_count(context) <= context.cluster.cache_bytes / row_bytes;
+}
+
 // Returns function(values, scratch) for the values of `value_buffer` and as much scratch memory.
 template <typename Function>
 Bytes visit_with_scratch(JobCache& cache, const Buffer& value_buffer, Function function) {
@@ -29,7 +38,8 @@ Bytes visit_with_scratch(JobCache& cache, const Buffer& value_buffer, Function f
       view_values(value_buffer));
 }
 
-// The cache holds a shard's values from the first round to the second, and from then on only its candidates.
+// The cache holds a shard's values from the first round to the second, and from then on its candidates. With a
+// FrozenColumnCallback and enough memory, it holds the values until the last round.
 class NumericFreezer : public ColumnFreezer {
  public:
   NumericFreezer(const JobContext& context, const std::string& column_name,
@@ -38,6 +48,7 @@ class NumericFreezer : public ColumnFreezer {
         column_name_(column_name),
         on_frozen_column_(on_frozen_column),
         is_single_round_(is_single_round_freeze(context)),
+        keeps_values_(on_frozen_column && can_keep_values(context)),
         search_(create_search(context)) {}
 
   [[nodiscard]] uint64_t estimate_partial_bytes(uint64_t row_count) const override {
@@ -63,8 +74,10 @@ class NumericFreezer : public ColumnFreezer {
   std::optional<ManifestColumn> apply_decision(ByteView decision) override {
     search_.apply_decision(decision);
     if (!search_.is_finished()) return std::nullopt;
+    ManifestColumn column = create_numeric_column(column_name_, search_.take_edges());
+    if (keeps_values_) report_cached_values(column);
     context_.cache->erase_entries_with_prefix({make_key_prefix(), CacheScope::kJob});
-    return create_numeric_column(column_name_, search_.take_edges());
+    return column;
   }
 
  private:
@@ -88,7 +101,7 @@ class NumericFreezer : public ColumnFreezer {
   [[nodiscard]] SharedBuffer load_values(RowRange shard) const {
     const CacheKey key = make_cache_key("values", shard, 0);
     if (SharedBuffer cached = context_.cache->find_buffer(key)) {
-      if (!search_.is_first_round()) context_.cache->erase_entry(key);
+      if (!search_.is_first_round() && !keeps_values_) context_.cache->erase_entry(key);
       return cached;
     }
     Buffer buffer = read_shard_values(context_, column_name_, shard);
@@ -96,7 +109,19 @@ class NumericFreezer : public ColumnFreezer {
     const bool is_worth_caching =
         search_.is_first_round() && !is_single_round_ && !context_.dataset->is_random_access();
     if (!is_worth_caching) return std::make_shared<Buffer>(std::move(buffer));
-    return context_.cache->insert_buffer(key, std::move(buffer), SpillPolicy::kNever);
+    SharedBuffer values = context_.cache->insert_buffer(key, std::move(buffer), SpillPolicy::kNever);
+    const std::scoped_lock lock(mutex_);
+    cached_shards_.push_back(shard);
+    return values;
+  }
+
+  void report_cached_values(const ManifestColumn& column) const {
+    context_.task_runner->run_parallel(cached_shards_.size(), [&](size_t index) {
+      const CacheKey key = make_cache_key("values", cached_shards_[index], 0);
+      const SharedBuffer values = context_.cache->find_buffer(key);
+      context_.cache->erase_entry(key);
+      if (values) on_frozen_column_(cached_shards_[index], column, view_values(*values));
+    });
   }
 
   [[nodiscard]] Bytes compute_first_partial(RowRange shard) const {
@@ -157,7 +182,10 @@ class NumericFreezer : public ColumnFreezer {
   const std::string& column_name_;
   const FrozenColumnCallback& on_frozen_column_;
   const bool is_single_round_;
+  const bool keeps_values_;
   QuantileSearch search_;
+  mutable std::mutex mutex_;
+  mutable std::vector<RowRange> cached_shards_;  // Guarded by mutex_ while tasks run.
 };
 
 }  // namespace

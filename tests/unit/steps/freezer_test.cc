@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <mutex>
+#include <ranges>
+
 #include "model/job.h"
 #include "model/manifest.h"
 #include "unit/input/input_fixture.h"
@@ -107,6 +110,28 @@ TEST_F(FreezerTest, PassesFinalColumnsWithValuesToCallbackWhenOneShardCoversAllR
 
   EXPECT_EQ(freeze_manifest({.shard_count = 3}), digest);
   EXPECT_EQ(layouts_.size(), 1);
+}
+
+TEST_F(FreezerTest, PassesEachCachedShardToCallbackAfterLastRound) {
+  constexpr uint64_t kRowCount = 100'000;
+  std::string content = "x,y\n";
+  for (uint64_t row = 0; row < kRowCount; ++row) content += fmt::format("{},0\n", row);
+  write_file("a.csv", content);
+  job_.columns = {{"x"}};
+  RangeSet reported_rows;
+  std::vector<ManifestColumn> columns;
+  const auto check_values = [&](RowRange shard, const ManifestColumn& column, NumericValueSpan values) {
+    EXPECT_TRUE(std::ranges::equal(std::get<std::span<const float>>(values), std::views::iota(shard.begin, shard.end)));
+    static std::mutex mutex;
+    const std::scoped_lock lock(mutex);
+    reported_rows.insert(shard);
+    columns = {column};
+  };
+  const std::string digest = freeze_manifest({.worker_count = 2, .shard_count = 4}, check_values);
+  EXPECT_GT(layouts_.size(), 1);
+  EXPECT_EQ(reported_rows.size(), kRowCount);
+  EXPECT_EQ(create_manifest(columns).compute_digest(), digest);
+  EXPECT_EQ(digest, compute_expected_digest());
 }
 
 TEST_F(FreezerTest, ReturnsExactManifestForAnyCacheWhenWorkersRestartAndShardsChange) {
