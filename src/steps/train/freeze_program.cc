@@ -1,5 +1,7 @@
 #include "steps/train/freeze_program.h"
 
+#include <algorithm>
+
 #include "model/job.h"
 #include "model/manifest_encoding.h"
 #include "store/store.h"
@@ -8,6 +10,16 @@ namespace exactsplit {
 namespace {
 
 constexpr double kValidationProgress = 0.01;
+
+// The cache yields up to a quarter of its memory to the edges, the decisions that they came from, and their encoding.
+std::optional<Reservation> reserve_manifest_memory(const JobContext& context, const Manifest& manifest) {
+  constexpr uint64_t kBytesPerEdge = 16;
+  uint64_t edge_count = 0;
+  for (const ManifestColumn* column : manifest.select_columns(context.job->columns)) {
+    edge_count += column->get_edge_count();
+  }
+  return context.cache->try_reserve(std::min(edge_count * kBytesPerEdge, context.cluster.cache_bytes / 4));
+}
 
 }  // namespace
 
@@ -18,7 +30,10 @@ FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColu
               totals_ = read_validation_decision(context_, decision);
               check_treatment_rows(context_.job->settings, totals_.class_counts);
             });
-  if (manifest_) return;
+  if (manifest_) {
+    manifest_reservation_ = reserve_manifest_memory(context_, *manifest_);
+    return;
+  }
   freezer_.emplace(context_, std::move(on_frozen_column));
   add_repeated_stage([this, progress_end] { return create_freeze_step(progress_end); },
                      [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
@@ -28,6 +43,7 @@ std::unique_ptr<Step> FreezeProgram::create_freeze_step(double progress_end) {
   if (std::unique_ptr<Step> step = freezer_->create_step(kValidationProgress, progress_end)) return step;
   manifest_ = std::make_shared<const Manifest>(freezer_->take_manifest());
   freezer_.reset();
+  manifest_reservation_ = reserve_manifest_memory(context_, *manifest_);
   return nullptr;
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "cache/cache.h"
 #include "steps/freeze/freezer.h"
 #include "steps/job_context.h"
 #include "steps/staged_program.h"
@@ -32,6 +33,7 @@ class FreezeProgram : public StagedProgram {
   RowTotals totals_;
   std::optional<Freezer> freezer_;
   std::shared_ptr<const Manifest> manifest_;
+  std::optional<Reservation> manifest_reservation_;
 };
 
 }  // namespace exactsplit

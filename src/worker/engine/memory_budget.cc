@@ -10,11 +10,13 @@ namespace {
 
 constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 constexpr uint64_t kMinMemoryLimit = 64 * kMebibyte;
-// Code, stacks, connections, manifests and allocator slack take this much, and a sixteenth of the limit.
+// Code, stacks, connections, the index of spilled buffers and allocator slack take this much, and a sixteenth of the
+// limit.
 constexpr uint64_t kProcessBytes = 64 * kMebibyte;
 constexpr uint64_t kScratchBytesPerThread = 8 * kMebibyte;
 constexpr uint64_t kScratchBytesPerRow = 40;
-constexpr uint64_t kMinShardRows = uint64_t{1} << 16;
+// In smaller shards, fixed costs for each histogram and cache entry outweigh further threads.
+constexpr uint64_t kEfficientShardRows = uint64_t{1} << 18;
 constexpr uint64_t kCreditBytesPerColumn = kMebibyte / 4;
 // A window of tiles may be held three times: computed, received from children, and queued for sending.
 constexpr uint64_t kBytesPerCreditByte = 3;
@@ -27,12 +29,13 @@ MemoryBudget::MemoryBudget(uint64_t memory_limit, uint32_t thread_count) {
                   kMinMemoryLimit / kMebibyte);
   }
   const uint64_t max_scratch_bytes = memory_limit / 4;
-  const uint64_t max_thread_count = max_scratch_bytes / (kScratchBytesPerThread + kScratchBytesPerRow * kMinShardRows);
-  thread_count_ = std::clamp<uint64_t>(thread_count, 1, max_thread_count);
+  const uint64_t max_thread_count =
+      max_scratch_bytes / (kScratchBytesPerThread + kScratchBytesPerRow * kEfficientShardRows);
+  thread_count_ = std::max<uint64_t>(1, std::min<uint64_t>(thread_count, max_thread_count));
   const uint64_t affordable_rows = (max_scratch_bytes / thread_count_ - kScratchBytesPerThread) / kScratchBytesPerRow;
   shard_rows_ = std::min(std::bit_floor(affordable_rows), kMaxShardRows);
   const uint64_t scratch_bytes = thread_count_ * (kScratchBytesPerThread + kScratchBytesPerRow * shard_rows_);
-  cache_bytes_ = memory_limit - std::min(kProcessBytes + memory_limit / 16, memory_limit / 2) - scratch_bytes;
+  cache_bytes_ = memory_limit - std::min(kProcessBytes + memory_limit / 16, memory_limit / 8 * 5) - scratch_bytes;
 }
 
 std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced) {

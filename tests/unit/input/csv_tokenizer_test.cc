@@ -14,13 +14,14 @@ struct Field {
 };
 
 TEST(CsvTokenizerTest, SplitsAnySequenceOfQuotedAndUnquotedFields) {
-  constexpr auto kFields = std::to_array<Field>({{"", ""},
-                                                 {"12.5", "12.5"},
-                                                 {" 0123456789012345678901234567890 ", "0123456789012345678901234567890"},
-                                                 {R"(5" by 7")", R"(5" by 7")"},
-                                                 {R"("")", ""},
-                                                 {R"( "a,""b""" )", R"(a,"b")"},
-                                                 {"\"a\r\nb,\nc\"", "a\r\nb,\nc"}});
+  constexpr auto kFields =
+      std::to_array<Field>({{"", ""},
+                            {"12.5", "12.5"},
+                            {" 0123456789012345678901234567890 ", "0123456789012345678901234567890"},
+                            {R"(5" by 7")", R"(5" by 7")"},
+                            {R"("")", ""},
+                            {R"( "a,""b""" )", R"(a,"b")"},
+                            {"\"a\r\nb,\nc\"", "a\r\nb,\nc"}});
   std::mt19937 random(1);
   std::vector<std::vector<std::string_view>> records(2000);
   std::string text;

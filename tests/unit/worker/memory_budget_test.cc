@@ -23,8 +23,8 @@ TEST(MemoryBudgetTest, AdmitsASmallJobWhenLargeOnesMustWait) {
 
 TEST(MemoryBudgetTest, UsesFewerThreadsAndSmallerShardsUnderALowLimit) {
   const MemoryBudget budget(uint64_t{256} << 20, 64);
-  EXPECT_EQ(budget.get_thread_count(), 6);
-  EXPECT_EQ(budget.get_shard_rows(), 65'536);
+  EXPECT_EQ(budget.get_thread_count(), 3);
+  EXPECT_EQ(budget.get_shard_rows(), 262'144);
   EXPECT_THROW(MemoryBudget(1 << 20, 1), Error);
 }
 

@@ -1,0 +1,41 @@
+"""Jobs that need far more than --memory-limit stay within it, and give the same policy."""
+
+import json
+import shutil
+
+import numpy as np
+from support.jobs import create_job, create_table, generate_job, write_job
+from support.program import run_command
+
+MEMORY_LIMIT = 96 * 2**20
+
+
+def run_within_limit(job_path):
+    """Returns the policy, after comparing it with that of a worker whose memory suffices."""
+    report_path = job_path.with_name("report.json")
+    policy = run_command("run", job_path, "--memory-limit", MEMORY_LIMIT, "--report", report_path).stdout
+    assert json.loads(report_path.read_text())["peak_memory_bytes"] <= MEMORY_LIMIT
+    assert policy == run_command("run", job_path, "--threads", 4, "--memory-limit", "3GiB").stdout
+    return json.loads(policy)
+
+
+def test_stays_within_limit_when_bins_are_ten_times_larger(tmp_path):
+    file_count, file_row_count, feature_count = 32, 2**15, 1000
+    # A bin of 256 distinct values takes one byte. Periodic values keep the compressed files small.
+    assert file_count * file_row_count * feature_count >= 10 * MEMORY_LIMIT
+    random = np.random.default_rng(0)
+    features = {f"f{index}": np.tile(random.permutation(256), file_row_count // 256) for index in range(feature_count)}
+    job = create_job(features=["x", "channel", *features], tree={"max_depth": 2})
+    job_path = write_job(tmp_path, job, [create_table(file_row_count, **features)])
+    for index in range(1, file_count):
+        shutil.copyfile(tmp_path / "data/part0.parquet", tmp_path / f"data/part{index}.parquet")
+    assert len(run_within_limit(job_path)["nodes"]) > 3
+
+
+def test_stays_within_limit_at_depth_14(tmp_path):
+    job_path = generate_job(tmp_path, 200_000, 20, "--treatments", 2)
+    settings = {"min_treatment_rows": 1, "tree": {"max_depth": 14, "min_leaf_rows": 30}}
+    job_path.write_text(json.dumps(json.loads(job_path.read_text()) | settings))
+    node_ids = [node["id"] for node in run_within_limit(job_path)["nodes"]]
+    assert max(node_ids) >= 2**14
+    assert len(node_ids) >= 1000
