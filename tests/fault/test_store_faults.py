@@ -12,16 +12,18 @@ from support.program import wait_until
 WRITE_FAULTS = ["full_disk", "sync_error", "blocked_sync"]
 
 
-@pytest.mark.parametrize("next_put", ["manifest", "plan", "outcome"])
+@pytest.mark.parametrize("kills_member", [False, True])
 @pytest.mark.parametrize("fault", WRITE_FAULTS)
-def test_job_is_saved_when_only_its_root_cannot_use_store(tmp_path, near_tie_case, file_fault_library, fault, next_put):
+def test_job_is_saved_when_only_its_root_cannot_use_store(
+    tmp_path, near_tie_case, file_fault_library, fault, kills_member
+):
     with FaultCluster(tmp_path, "proxy") as cluster, contextlib.ExitStack() as outage_stack:
         node_faults = [FileFaults(file_fault_library, tmp_path / f"faults{index}") for index in range(4)]
         nodes = [cluster.add_nodes(1, launcher=file_faults.launcher)[0] for file_faults in node_faults]
-        with suspend_job(cluster, near_tie_case, "validate" if next_put == "manifest" else "level 1") as (job, _):
+        with suspend_job(cluster, near_tie_case, "validate") as (job, _):
             root_index = next(index for index, node in enumerate(nodes) if "slot=0" in node.read_log())
             outage_stack.enter_context(node_faults[root_index].enable_fault(fault, "*/store*"))
-            if next_put == "plan":
+            if kills_member:
                 nodes[root_index - 1].stop_process()
         cluster.wait_for_outcome(job)
 

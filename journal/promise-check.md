@@ -1,0 +1,69 @@
+# Checking the promises on real processes
+
+## Problem
+
+The simulator covers the protocol, but not the engine, the HTTP API, the store or the cache. This check was written by
+a model that wrote none of the product, from the documents and from reading the source.
+
+## Promises
+
+`tests/fault/promise_check/checker.py` checks the first group in every recorded history. Every fault test on a cluster
+ends with an audit and that check. The second group needs a particular fault, so each has its own test.
+
+| Promise | Check |
+|---|---|
+| 1. The same bytes for any layout, worker count and faults | `exact_result`, `fingerprint` |
+| 2. The reported, root and leaf row counts equal the input's | `row_count` |
+| 3. Exact, refused or retried: no partial result, no refusal or failure of a valid job, no unrequested cancellation | `whole_result`, `outcome_cause` |
+| 4. An acknowledged job or outcome is never absent, changed or half-written afterwards | `durability`, `single_outcome`, `whole_result` |
+| 5. A refusal names each unknown value, with its exact row count | `unknown_values` |
+| A repeated request id returns the same job, and a different request with that id is refused | `idempotency`, `http_status` |
+| Cancellation and completion race for one outcome, and `cancel` reports the winner | `single_outcome` |
+| Faults cost time only: errors are 503, and every acknowledged job ends | `http_status`, `termination` |
+
+| Promise | File in `tests/fault/` |
+|---|---|
+| Any worker may be killed, paused or restarted in any phase; checkpoints, rejoining, draining, client failover | `test_worker_faults.py` |
+| Corrupt, duplicated and lost frames; one side of any partition continues | `test_network_faults.py` |
+| Cache faults; rewritten, unreadable and crashing input; the only holder of a local file | `test_file_faults.py` |
+| Counting continues without the store; nothing is shown or acknowledged before its fsync succeeds | `test_store_faults.py` |
+| Progress under constant failures | `test_random_faults.py` |
+
+## Decisions
+
+- **Near tie.** With one rival feature, a miscounted shard would favor the rival only half of the time. So there are
+  four, each a permutation of the winner within each class, changed in one row, and more informative in one part of the
+  row range. The gains differ by less than 0.1%. For 2, 3, 4, 5, 16 and 25 equal shards, all 110 ways to drop or double
+  one change the winner. This holds in the original row order. In other layouts the counts in the policy still change.
+- **Phases are held, not timed.** A proxy delivers the first partial sum of a phase and blocks the others, so the fault
+  is injected mid-merge on a machine of any speed. The blocked frames arrive in the next epoch, as from a stale sender.
+- **File faults come from a preloaded library.** It stops a worker before or after `link`, and fails, blocks or corrupts
+  reads, writes and `fsync`. The product has no test hook, and each injection leaves a marker that the test asserts.
+- **The recorder never calls fsync**, which on a shared file system could commit the writes that a power loss should drop.
+- **Several machines use `local://`**, because copies of a file have different inodes, and so different versions.
+
+## Findings
+
+No run returned a wrong policy, row count or refusal.
+
+| Finding | How it was found |
+|---|---|
+| A job stayed in the phase `save` for as long as only its root could not write to the store, although other members could | Reading the retry loop, then a test. Random faults missed it: their store outages affect all workers |
+| A job never started while only its acceptor's `fsync` failed or blocked, because leases need no `fsync` | The same |
+| After `cancelled` or `succeeded`, a worker without the store still reported `running` or `waiting` | Random faults, 1 run of the first 25; then a deterministic test |
+| Two of three one-way partitions took 25 failure timeouts to resolve. The other partitions took under 2 | Test durations |
+
+## Wrong guesses
+
+- The first tests named phases `level0`, not `level 0`. They failed instead of passing without a fault, because each
+  asserts its injection.
+- "A resumed job never logs the first step" is false: members prepare step 0 before they receive the checkpoints. The
+  test now requires that the checkpointed root level is not repeated.
+- A root without the store was expected to block new plans too. The logs showed that another member writes them.
+
+## Not covered
+
+- Power loss needs real machines: see `check_promises.py --help`. Here, a failing `fsync` shows only that the barrier runs.
+- Each round of random faults restarts the whole cluster, which would end a hang before the client's timeout of 120 s.
+  Hangs are detected after the last restart, and by the single-fault tests.
+- A seed fixes the faults and the clients' choices, not the interleaving. `EXACTSPLIT_FAULT_SEED` selects other seeds.
