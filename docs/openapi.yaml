@@ -270,8 +270,16 @@ components:
       additionalProperties: false
       properties:
         job: {$ref: "#/components/schemas/Job"}
-        kind: {type: string, default: train}
-        parameters: {type: object, default: {}}
+        kind: {enum: [train, freeze, describe, profile, evaluate, apply], default: train}
+        parameters:
+          type: object
+          default: {}
+          properties:
+            treatment_column: {type: string, description: "describe: also list this column's values"}
+            policy: {type: object, description: "evaluate and apply, required: the saved policy"}
+            curves: {type: boolean, default: false, description: "evaluate: add each cutoff's curve"}
+            keys: {type: array, minItems: 1, items: {type: string}, description: "apply, required: columns to copy"}
+            output: {type: string, description: "apply, required: an absolute directory or an s3:// prefix"}
         request_id: {type: string, minLength: 1, maxLength: 256}
         worker_count: {type: integer, minimum: 0, maximum: 65536, default: 0}
     Status:

@@ -78,9 +78,14 @@ std::string format_bounds(const Json& interval) {
 
 std::string describe_evaluated_rows(const EvaluationView& evaluation) {
   std::string text = evaluation.result.at("row_count").dump() + " rows";
-  if (evaluation.filter.empty()) return text;
-  return fmt::format("{} with {} ({} filtered out)", text, describe_filter(evaluation.filter),
-                     evaluation.result.at("filtered_row_count").dump());
+  if (!evaluation.filter.empty()) {
+    text += fmt::format(" with {} ({} filtered out)", describe_filter(evaluation.filter),
+                        evaluation.result.at("filtered_row_count").dump());
+  }
+  ClassCounts counts;
+  for (const Json& pair : evaluation.result.at("counts")) counts.insert(counts.end(), pair.begin(), pair.end());
+  if (counts != evaluation.policy.nodes.front().counts) return text;
+  return text + "; they match the training counts, so the estimates are optimistic";
 }
 
 std::string describe_value_unit(const Settings& settings) {

@@ -28,7 +28,7 @@ std::string format_ratio(uint64_t numerator, uint64_t denominator);
 std::string format_estimate(const nlohmann::json& interval);
 std::string format_bounds(const nlohmann::json& interval);
 
-// Returns text such as "5000 rows with holdout == 1 (20000 filtered out)".
+// Returns text such as "5000 rows with holdout == 1 (20000 filtered out)", with a warning for the training rows.
 std::string describe_evaluated_rows(const EvaluationView& evaluation);
 // Returns "positive rate" for the default payoffs, and otherwise "mean payoff".
 std::string describe_value_unit(const Settings& settings);

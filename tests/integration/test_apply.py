@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.fs
 import pyarrow.parquet
 import pytest
+from deployment import Deployment
 from s3_servers import ACCESS_KEY, BUCKET, run_minio
 from saved_policies import list_leaves, save_policy, write_random_job
 from support.jobs import create_job, create_table, write_job
@@ -128,7 +129,9 @@ def test_writes_each_row_once_when_workers_are_killed_and_paused(policy_path, tm
     tables = (pa.table({"id": ids, "x": np.sin(ids % 1000)}) for ids in map(np.arange, bounds, bounds[1:]))
     write_job(tmp_path, {}, tables)
     output = tmp_path / "output"
-    with Cluster(tmp_path / "cluster", 5, ("--threads", 1, "--failure-timeout", "1s")) as cluster:
+    with Cluster(
+        tmp_path / "cluster", 5, ("--threads", 1, "--memory-limit", "1GiB", "--failure-timeout", "1s")
+    ) as cluster:
         arguments = ["apply", policy_path, tmp_path / "data", "--key", "id", *cluster.arguments, "--workers", 5]
         run_command(*arguments, "--output", tmp_path / "expected")
         pids = [worker["pid"] for worker in cluster.list_workers()]
@@ -137,7 +140,7 @@ def test_writes_each_row_once_when_workers_are_killed_and_paused(policy_path, tm
         for pid, signal_number in zip(pids[:4], [signal.SIGKILL, signal.SIGSTOP] * 2, strict=True):
             os.kill(pid, signal_number)
         assert not (output / "_SUCCESS").exists()
-        wait_until(lambda: len(list(output.glob("part-*"))) >= 90)
+        wait_until(lambda: len(list(output.glob("part-*"))) >= 35)
         os.kill(pids[1], signal.SIGCONT)
         errors = process.communicate(timeout=300)[1]
         os.kill(pids[3], signal.SIGCONT)
@@ -145,7 +148,21 @@ def test_writes_each_row_once_when_workers_are_killed_and_paused(policy_path, tm
 
     assert read_files(output) == read_files(tmp_path / "expected")
     assert np.array_equal(np.sort(pyarrow.parquet.read_table(output, columns=["id"])["id"]), np.arange(bounds[-1]))
-    assert json.loads((output / "_SUCCESS").read_text())["file_count"] == 120
+    assert json.loads((output / "_SUCCESS").read_text())["file_count"] == 45
+
+
+def test_writes_rows_of_files_that_only_one_worker_can_read(policy_path, tmp_path):
+    table = create_table()
+    job = {"input": {"paths": ["local://data"], "expected_row_count": len(table)}, "label": {"column": "unused"}}
+    parameters = {"policy": json.loads(policy_path.read_text()), "keys": ["x"], "output": str(tmp_path / "output")}
+    with Deployment(tmp_path) as deployment:
+        for name, rows in {"a": table[:500], "b": table[500:]}.items():
+            (tmp_path / name / "data").mkdir(parents=True)
+            pyarrow.parquet.write_table(rows, tmp_path / name / f"data/{name}.parquet")
+            worker = deployment.start_worker("--data-directory", tmp_path / name)
+        job["input"]["inventory"] = worker.request_document("/v1/inventories", {"job": job})["digest"]
+        worker.run_job(job, kind="apply", parameters=parameters)
+    assert pyarrow.parquet.read_table(tmp_path / "output")["x"] == table["x"]
 
 
 def test_writes_to_s3_once(policy_path, tmp_path):

@@ -50,6 +50,7 @@ def test_reproduces_policy_counts_on_training_rows(cluster, tmp_path, seed):
         assert cutoff["value"] == float(expected["value"] or 0)
         assert bool(cutoff["violations"]) == (expected["status"] == "infeasible")
     page = run_command("report", path, "--job", job_path, *cluster.arguments, "--workers", 1 + seed % 3).stdout
+    assert "match the training counts" in page
     highlighted_counts = re.findall(r'<tr class="policy"><td>[^<]*</td><td>(\d+)', page)
     assert highlighted_counts == [str(np.sum(cutoff["counts"])) for cutoff in policy["cutoffs"] if cutoff["threshold"]]
 

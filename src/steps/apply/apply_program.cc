@@ -59,8 +59,17 @@ Bytes encode_identity(const JobContext& context) {
 
 std::string get_part_name(size_t part_index) { return fmt::format("part-{:08}.parquet", part_index); }
 
-// The output's parts are cut from the input files, whatever the shards are. The shard with a part's first row writes
-// all of it, which its worker can read because a part never spans files.
+// Returns the rows of each output file, which are the same in all epochs. Workers hold different local:// files, so a
+// part does not span those.
+std::vector<RowRange> list_parts(const JobContext& context) {
+  const Dataset& dataset = *context.dataset;
+  const RowRange all_rows{0, dataset.get_row_count()};
+  const bool has_local_files = std::ranges::any_of(dataset.list_files(all_rows), is_local_uri);
+  return split_into_chunks(has_local_files ? dataset.list_file_rows() : std::vector{all_rows},
+                           std::min(kRoutingChunkRows, context.cluster.shard_rows));
+}
+
+// The shard that has a part's first row writes the whole part.
 class ApplyProgram final : public StagedProgram {
  public:
   explicit ApplyProgram(const JobContext& context)
@@ -68,7 +77,7 @@ class ApplyProgram final : public StagedProgram {
         parameters_(parse_parameters(context.parameters)),
         router_(parameters_.policy),
         output_(parameters_.output, encode_identity(context)),
-        parts_(split_into_chunks(context.dataset->list_file_rows(), kRoutingChunkRows)),
+        parts_(list_parts(context)),
         pass_count_(std::clamp<size_t>(
             parts_.size() / context.cluster.worker_count / context.cluster.thread_count / kMinPartsPerThreadAndPass, 1,
             kMaxPassCount)) {

@@ -44,9 +44,14 @@ TEST_F(AnalysisProgramsTest, ApplyWritesIdenticalFilesUnderReshardingAndRepeated
     const Bytes result =
         compute_result("apply", {{"policy", policy_}, {"keys", {"f0000"}}, {"output", output}}, driver);
     EXPECT_EQ(read_file(output / "_SUCCESS"), result);
-    return read_file(output / "part-00000000.parquet").value() + read_file(output / "part-00000001.parquet").value();
+    std::map<fs::path, Bytes> files;
+    for (const fs::path& path : fs::directory_iterator(output)) files[path.filename()] = read_file(path).value();
+    files.erase("_JOB");
+    return files;
   };
-  EXPECT_TRUE(write_output("faulty", kFaultyDriver) == write_output("expected", {}));
+  // The size of a part follows the cluster's shard size, so both jobs have one shard count, with other bounds.
+  EXPECT_TRUE(write_output("faulty", kFaultyDriver) ==
+              write_output("expected", {.shard_count = kFaultyDriver.shard_count, .seed = 2}));
 }
 
 TEST(OutputDirectoryTest, RefusesLateWriteAfterAnotherJobReusedThePath) {
