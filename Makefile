@@ -15,6 +15,10 @@ LIST_FILES := git ls-files --cached --others --exclude-standard
 export CONDA_PREFIX := $(or $(realpath .env),$(CURDIR)/.env)
 export PATH := $(CONDA_PREFIX)/bin:$(PATH)
 export EXACTSPLIT_PROGRAM := $(CURDIR)/$(PROGRAM)
+# Checkouts in different directories share ccache entries, although each has its own copy of the compilers.
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := true
+export CCACHE_COMPILERCHECK := %compiler% -dumpfullversion -dumpversion
 export AWS_EC2_METADATA_DISABLED := true
 export MINIO_UPDATE := off
 export MINIO_CALLHOME_ENABLE := off

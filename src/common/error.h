@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <memory>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -16,19 +17,23 @@ enum class ErrorKind {
 };
 
 // The exception type of all expected failures. `what()` is shown to the user.
-class Error : public std::runtime_error {
+class Error : public std::exception {
  public:
-  Error(ErrorKind kind, const std::string& message) : std::runtime_error(message), kind_(kind) {}
+  Error(ErrorKind kind, const std::string& message)
+      : kind_(kind), message_(std::make_shared<const std::string>(message)) {}
+  [[nodiscard]] const char* what() const noexcept override { return message_->c_str(); }
   [[nodiscard]] ErrorKind get_kind() const { return kind_; }
 
  private:
   ErrorKind kind_;
+  // Copies pass between threads. ThreadSanitizer sees this reference count, unlike that of std::runtime_error.
+  std::shared_ptr<const std::string> message_;
 };
 
-// Returns `exception` if it is an Error, or else a kInternal error with its message.
+// Returns a copy of `exception` that shares no state with it. The kind is kInternal unless it is an Error.
 inline Error convert_to_error(const std::exception& exception) {
   const auto* error = dynamic_cast<const Error*>(&exception);
-  return error != nullptr ? *error : Error(ErrorKind::kInternal, exception.what());
+  return {error != nullptr ? error->get_kind() : ErrorKind::kInternal, exception.what()};
 }
 
 template <typename... Arguments>

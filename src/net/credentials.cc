@@ -72,7 +72,7 @@ Credentials load_credentials(const fs::path& path) {
       throw_refused("mode={:04o}, expected 0600; run chmod 600 on it", static_cast<unsigned>(permissions));
     }
     return decode_credentials(*bytes);
-  } catch (const std::runtime_error& error) {
+  } catch (const std::exception& error) {
     throw_refused("cannot load credentials \"{}\": {}", path.string(), error.what());
   }
 }

@@ -116,7 +116,8 @@ TEST(JobTest, RejectsMalformedDocument) {
       {std::string(100000, '['), "levels of nesting"},
       {std::string(kMaxJobBytes + 1, ' '), "exceeds the limit"},
   };
-  for (const auto& [text, reason] : cases) EXPECT_THAT([&] { parse_job_document(text); }, throws_error(ErrorKind::kRefused, reason));
+  for (const auto& [text, reason] : cases)
+    EXPECT_THAT([&] { parse_job_document(text); }, throws_error(ErrorKind::kRefused, reason));
 }
 
 TEST(JobTest, SkipsByteOrderMark) { EXPECT_EQ(parse_job_document("\xEF\xBB\xBF[1]").dump(), "[1]"); }
