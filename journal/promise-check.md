@@ -7,7 +7,7 @@ a model that wrote none of the product, from the documents and from reading the 
 
 ## Promises
 
-`tests/fault/promise_check/checker.py` checks the first group in every recorded history. Every fault test on a cluster
+`tests/fault/promise_check/checker.py` checks the first group in every recorded history. Every test of training under faults
 ends with an audit and that check. The second group needs a particular fault, so each has its own test.
 
 | Promise | Check |
@@ -27,6 +27,7 @@ ends with an audit and that check. The second group needs a particular fault, so
 | Corrupt, duplicated and lost frames; one side of any partition continues | `test_network_faults.py` |
 | Cache faults; rewritten, unreadable and crashing input; the only holder of a local file | `test_file_faults.py` |
 | Counting continues without the store; nothing is shown or acknowledged before its fsync succeeds | `test_store_faults.py` |
+| `apply` writes every row once, and a late write changes nothing | `test_apply_faults.py` |
 | Progress under constant failures | `test_random_faults.py` |
 
 ## Decisions
@@ -51,6 +52,7 @@ No run returned a wrong policy, row count or refusal.
 | A job stayed in the phase `save` for as long as only its root could not write to the store, although other members could | Reading the retry loop, then a test. Random faults missed it: their store outages affect all workers |
 | A job never started while only its acceptor's `fsync` failed or blocked, because leases need no `fsync` | The same |
 | After `cancelled` or `succeeded`, a worker without the store still reported `running` or `waiting` | Random faults, 1 run of the first 25; then a deterministic test |
+| An acknowledged job was unknown (404) if the store's directory returned between a failed read and the test for that directory | Predicted from the source and thought too rare to occur; random faults then hit it on an overloaded machine |
 | Two of three one-way partitions took 25 failure timeouts to resolve. The other partitions took under 2 | Test durations |
 
 ## Wrong guesses
