@@ -8,7 +8,6 @@
 
 #include "common/error.h"
 #include "histogram/bit_packing.h"
-#include "histogram/scratch_buffer.h"
 
 namespace exactsplit {
 namespace {
@@ -34,14 +33,6 @@ uint32_t find_bit_width(std::span<const uint16_t> bins, uint32_t max_bit_width) 
 
 size_t get_bin_column_size(size_t position_count, uint32_t bin_count) {
   return get_size_at_width(position_count, get_max_bit_width(bin_count));
-}
-
-size_t pack_bin_column(std::span<const uint16_t> row_bins, const RowOrder& order, uint32_t bin_count,
-                       std::span<std::byte> output) {
-  thread_local ScratchBuffer<uint16_t> buffer;
-  const std::span<uint16_t> position_bins = buffer.get_span(order.get_position_count());
-  order.get_class_rows().gather_bins(view_unpacked_bins(row_bins, bin_count), position_bins);
-  return pack_bin_column(position_bins, bin_count, output);
 }
 
 size_t pack_bin_column(std::span<const uint16_t> position_bins, uint32_t bin_count, std::span<std::byte> output) {

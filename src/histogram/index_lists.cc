@@ -67,4 +67,22 @@ void IndexLists::gather_bins(const BinColumnView& column, std::span<uint16_t> bi
   });
 }
 
+void IndexLists::gather_chunk_bins(size_t chunk_index, const ChunkBuffer& chunk, std::span<uint16_t> bins) const {
+  if (runs_.empty()) {
+    const auto get_chunk_index = [](uint32_t index) { return index / kChunkPositionCount; };
+    for (size_t list = 0; list < get_list_count(); ++list) {
+      const auto indices = get_indices().subspan(list_offsets_[list], get_list_range(list).size());
+      for (const uint32_t& index : std::ranges::equal_range(indices, chunk_index, {}, get_chunk_index)) {
+        bins[&index - indices_.data()] = chunk.bins[index % kChunkPositionCount];
+      }
+    }
+    return;
+  }
+  Prefetcher prefetcher{std::as_bytes(std::span(chunk.bins)).data()};
+  for (const Run& run : std::ranges::equal_range(runs_, chunk_index, {}, &Run::chunk)) {
+    gather_by_offsets(&chunk.bins[get_first_index(run) % kChunkPositionCount], get_offsets(run),
+                      &bins[run.first_element], prefetcher);
+  }
+}
+
 }  // namespace exactsplit

@@ -36,6 +36,8 @@ class IndexLists {
 
   // Writes the bin of `column` at get_indices()[i] to bins[i].
   void gather_bins(const BinColumnView& column, std::span<uint16_t> bins) const;
+  // The same for only the indices in one chunk of the column.
+  void gather_chunk_bins(size_t chunk_index, const ChunkBuffer& chunk, std::span<uint16_t> bins) const;
 
   // Returns false if the runs would be so short that random access is faster.
   [[nodiscard]] bool has_runs() const { return !runs_.empty(); }

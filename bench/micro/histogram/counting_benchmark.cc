@@ -4,6 +4,7 @@
 #include <random>
 #include <vector>
 
+#include "histogram/bin_permuter.h"
 #include "histogram/counting.h"
 #include "histogram/fingerprint.h"
 #include "micro/histogram/simd_targets.h"
@@ -90,12 +91,18 @@ void measure_listed_counting(benchmark::State& state) {
 
 void measure_packing(benchmark::State& state, bool is_permuted) {
   Shard shard({});
+  std::vector<uint16_t> position_bins = shard.bins;
   const HardwareLimit limit{is_permuted ? 0.5 : 0, 2 * shard.get_bytes_per_bin(),
                             is_permuted ? "2 stores a cycle" : "DRAM read and write"};
   run_against_limit(state, shard.bins.size() * shard.columns.size(), limit, [&] {
     for (auto& bytes : shard.packed_columns) {
-      benchmark::DoNotOptimize(is_permuted ? pack_bin_column(shard.bins, shard.order, shard.options.bin_count, bytes)
-                                           : pack_bin_column(shard.bins, shard.options.bin_count, bytes));
+      if (is_permuted) {
+        BinPermuter(shard.order, shard.bins.size(), position_bins)
+            .append_rows(shard.bins.size(), [&](size_t /*index*/, std::span<uint16_t> bins) {
+              std::copy_n(shard.bins.begin(), bins.size(), bins.begin());
+            });
+      }
+      benchmark::DoNotOptimize(pack_bin_column(position_bins, shard.options.bin_count, bytes));
     }
   });
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "histogram/bin_permuter.h"
 #include "histogram/categorical_binner.h"
 #include "histogram/numeric_binner.h"
 #include "input/dataset.h"
@@ -43,16 +44,38 @@ BinColumn view_packed_column(const OrderedShard& shard, const ManifestColumn& co
   return {buffer, view_packed_bins(buffer->get_span<std::byte>(), position_count, column.get_bin_count())};
 }
 
-void bin_batch(const NumericBinner& binner, NumericBatch batch, std::span<uint16_t> bins) {
-  std::visit([&](auto values) { binner.bin_values(values, bins); }, batch);
+// Returns the uint16_t bin of each position. `append_rows` supplies all rows of the shard.
+Buffer permute_bins(JobCache& cache, const OrderedShard& shard, const std::function<void(BinPermuter&)>& append_rows) {
+  Buffer bins = cache.allocate_buffer(shard.order.get_position_count() * sizeof(uint16_t));
+  BinPermuter permuter(shard.order, shard.rows.size(), bins.get_span<uint16_t>());
+  append_rows(permuter);
+  return bins;
 }
 
-void bin_texts(const ManifestColumn& column, const TextColumn& texts, std::span<uint16_t> bins) {
+Buffer pack_bins(JobCache& cache, const ManifestColumn& column, const Buffer& position_bins) {
+  const std::span<const uint16_t> bins = position_bins.get_span<uint16_t>();
+  Buffer packed = cache.allocate_buffer(get_bin_column_size(bins.size(), column.get_bin_count()));
+  packed.shrink_to(pack_bin_column(bins, column.get_bin_count(), packed.get_span<std::byte>()));
+  return packed;
+}
+
+void bin_batch(const NumericBinner& binner, NumericBatch batch, BinPermuter& permuter) {
+  const auto append_values = [&](auto values) {
+    permuter.append_rows(values.size(), [&](size_t index, std::span<uint16_t> bins) {
+      binner.bin_values(values.subspan(index, bins.size()), bins);
+    });
+  };
+  std::visit(append_values, batch);
+}
+
+void bin_texts(const ManifestColumn& column, const TextColumn& texts, BinPermuter& permuter) {
   const CategoricalBinner binner(column.categories);
   std::vector<uint16_t> code_bins(texts.texts.size());
   std::ranges::transform(texts.texts, code_bins.begin(),
                          [&](const std::string& text) { return binner.find_bin(text); });
-  std::ranges::transform(texts.codes, bins.begin(), [&](uint32_t code) { return code_bins[code]; });
+  permuter.append_rows(texts.codes.size(), [&](size_t index, std::span<uint16_t> bins) {
+    for (uint16_t& bin : bins) bin = code_bins[texts.codes[index++]];
+  });
 }
 
 }  // namespace
@@ -84,8 +107,9 @@ BinColumn BinSource::get_column(const OrderedShard& shard, const ManifestColumn&
   const SpillPolicy spill_policy = get_spill_policy(column);
   if (spill_policy == SpillPolicy::kAllowed ||
       (should_cache_generated_bins(shard.rows) && cache_.can_keep_in_memory(get_packed_size(shard, column)))) {
-    return view_packed_column(shard, column,
-                              cache_.insert_buffer(key, compute_packed_bins(shard, column), spill_policy));
+    return view_packed_column(
+        shard, column,
+        cache_.insert_buffer(key, pack_bins(cache_, column, compute_position_bins(shard, column)), spill_policy));
   }
   const auto buffer = std::make_shared<const Buffer>(generate_bins(shard, column, shard.order.get_rows()));
   return {buffer, view_unpacked_bins(buffer->get_span<uint16_t>(), column.get_bin_count())};
@@ -122,9 +146,10 @@ void BinSource::prefetch_column(RowRange rows, const ManifestColumn& column) con
 void BinSource::insert_column(RowRange rows, const ManifestColumn& column, NumericBatch values) const {
   const CacheKey key = get_column_key(rows, column);
   if (cache_.contains_entry(key)) return;
-  Buffer row_bins = cache_.allocate_buffer(rows.size() * sizeof(uint16_t));
-  bin_batch(NumericBinner(column.edges), values, row_bins.get_span<uint16_t>());
-  cache_.insert_buffer(key, pack_row_bins(*get_shard(rows), column, row_bins), get_spill_policy(column));
+  const Buffer bins = permute_bins(cache_, *get_shard(rows), [&](BinPermuter& permuter) {
+    bin_batch(NumericBinner(column.edges), values, permuter);
+  });
+  cache_.insert_buffer(key, pack_bins(cache_, column, bins), get_spill_policy(column));
 }
 
 std::vector<RowRange> BinSource::release_unused_shards() {
@@ -165,34 +190,16 @@ SpillPolicy BinSource::get_spill_policy(const ManifestColumn& column) const {
   return can_regenerate_ && is_generated(column) ? SpillPolicy::kNever : SpillPolicy::kAllowed;
 }
 
-Buffer BinSource::read_row_bins(RowRange rows, const ManifestColumn& column) const {
-  Buffer buffer = cache_.allocate_buffer(rows.size() * sizeof(uint16_t));
-  const std::span<uint16_t> bins = buffer.get_span<uint16_t>();
-  if (column.kind == ColumnKind::kCategorical) {
-    bin_texts(column, context_.dataset->read_texts(column.name, rows), bins);
-  } else {
+Buffer BinSource::compute_position_bins(const OrderedShard& shard, const ManifestColumn& column) const {
+  if (is_generated(column)) return generate_bins(shard, column, shard.order.get_rows());
+  return permute_bins(cache_, shard, [&](BinPermuter& permuter) {
+    if (column.kind == ColumnKind::kCategorical) {
+      return bin_texts(column, context_.dataset->read_texts(column.name, shard.rows), permuter);
+    }
     const NumericBinner binner = binners_.get_binner(column);
-    context_.dataset->read_numbers(column.name, rows, [&](uint64_t offset, NumericBatch batch) {
-      bin_batch(binner, batch, bins.subspan(offset));
-    });
-  }
-  return buffer;
-}
-
-Buffer BinSource::pack_row_bins(const OrderedShard& shard, const ManifestColumn& column, const Buffer& row_bins) const {
-  Buffer packed = cache_.allocate_buffer(get_packed_size(shard, column));
-  packed.shrink_to(pack_bin_column(row_bins.get_span<uint16_t>(), shard.order, column.get_bin_count(),
-                                   packed.get_span<std::byte>()));
-  return packed;
-}
-
-Buffer BinSource::compute_packed_bins(const OrderedShard& shard, const ManifestColumn& column) const {
-  if (!is_generated(column)) return pack_row_bins(shard, column, read_row_bins(shard.rows, column));
-  const Buffer position_bins = generate_bins(shard, column, shard.order.get_rows());
-  Buffer packed = cache_.allocate_buffer(get_packed_size(shard, column));
-  packed.shrink_to(
-      pack_bin_column(position_bins.get_span<uint16_t>(), column.get_bin_count(), packed.get_span<std::byte>()));
-  return packed;
+    context_.dataset->read_numbers(
+        column.name, shard.rows, [&](uint64_t /*offset*/, NumericBatch batch) { bin_batch(binner, batch, permuter); });
+  });
 }
 
 }  // namespace exactsplit

@@ -73,10 +73,8 @@ class BinSource {
   [[nodiscard]] CacheKey get_column_key(RowRange rows, const ManifestColumn& column) const;
   [[nodiscard]] bool should_cache_generated_bins(RowRange rows) const;
   [[nodiscard]] bool is_generated(const ManifestColumn& column) const;
-  [[nodiscard]] Buffer read_row_bins(RowRange rows, const ManifestColumn& column) const;
-  [[nodiscard]] Buffer pack_row_bins(const OrderedShard& shard, const ManifestColumn& column,
-                                     const Buffer& row_bins) const;
-  [[nodiscard]] Buffer compute_packed_bins(const OrderedShard& shard, const ManifestColumn& column) const;
+  // Returns the uint16_t bin of each position.
+  [[nodiscard]] Buffer compute_position_bins(const OrderedShard& shard, const ManifestColumn& column) const;
   [[nodiscard]] SpillPolicy get_spill_policy(const ManifestColumn& column) const;
 
   const JobContext& context_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "histogram/bin_column.h"
+#include "histogram/bin_permuter.h"
 
 namespace exactsplit {
 
@@ -33,7 +34,15 @@ inline std::vector<uint16_t> generate_bins(size_t row_count, uint32_t bin_count,
 struct PackedColumn {
   PackedColumn(std::span<const uint16_t> row_bins, const RowOrder& order, uint32_t bin_count)
       : bytes(get_bin_column_size(order.get_position_count(), bin_count)) {
-    bytes.resize(pack_bin_column(row_bins, order, bin_count, bytes));
+    std::vector<uint16_t> position_bins(order.get_position_count());
+    BinPermuter permuter(order, row_bins.size(), position_bins);
+    // The first batch ends inside a chunk.
+    for (const auto batch : {row_bins.first(row_bins.size() / 3), row_bins.subspan(row_bins.size() / 3)}) {
+      permuter.append_rows(batch.size(), [&](size_t index, std::span<uint16_t> bins) {
+        std::copy_n(&batch[index], bins.size(), bins.begin());
+      });
+    }
+    bytes.resize(pack_bin_column(position_bins, bin_count, bytes));
     bytes.shrink_to_fit();
     view = view_packed_bins(bytes, order.get_position_count(), bin_count);
   }
