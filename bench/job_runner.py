@@ -49,7 +49,8 @@ class JobRunner:
         for phase in report["phases"]:
             phase_seconds[phase["name"].rstrip("0123456789_ ")] += phase["seconds"]
         digest = hashlib.sha256(policy).hexdigest()
-        return Sample(seconds, report["peak_memory_bytes"], phase_seconds, cpu_seconds, digest)
+        startup_seconds = seconds - report["total_seconds"] - phase_seconds["save"]
+        return Sample(seconds, report["peak_memory_bytes"], phase_seconds, cpu_seconds, digest, startup_seconds)
 
     def freeze_job(self, job: Path) -> Path:
         """Store the manifest of `job`, and return a job that cites it."""

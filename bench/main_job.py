@@ -16,7 +16,10 @@ from job_runner import JobRunner, create_runner
 from measurement import check_digests, create_parser, print_table, run_alternately
 
 # By input directory name. Generated rows and the policy format are permanent, so these never change.
-EXPECTED_DIGESTS: dict[str, str] = {}
+EXPECTED_DIGESTS = {
+    "loans-2000000x1000": "60779e03f7ec477b6665e0dbe52b5b3ef001251cb0646ee77c8ad657cd5cdced",
+    "loans-2000000x500": "7cb977ff164514a4e20bbdc4288db2b373135a068dba4a4a8ed4f054e0cb50a7",
+}
 
 
 def add_input_options(parser: argparse.ArgumentParser) -> None:

@@ -20,6 +20,7 @@ class Sample:
     phase_seconds: dict[str, float]
     cpu_seconds: float
     digest: str | None = None  # Of the policy. Other libraries have none.
+    startup_seconds: float = 0  # The part of `seconds` before submission and after the save.
 
 
 Samples = dict[str, list[Sample]]
@@ -66,14 +67,11 @@ def check_digests(samples: Samples, expected_digest: str | None) -> None:
                 raise RuntimeError(f"{name}: policy digest={sample.digest}, expected {expected_digest}")
 
 
-def compute_median_seconds(runs: list[Sample]) -> float:
-    return statistics.median(sample.seconds for sample in runs)
-
-
-def format_seconds(runs: list[Sample]) -> str:
-    """Return "median (minimum to maximum)"."""
-    seconds = [sample.seconds for sample in runs]
-    return f"{statistics.median(seconds):.2f} ({min(seconds):.2f} to {max(seconds):.2f})"
+def format_times(runs: list[Sample], base_runs: list[Sample], get_seconds: Callable[[Sample], float]) -> str:
+    """Return two table cells: "median (minimum to maximum)", and the ratio to the median of `base_runs`."""
+    seconds = [get_seconds(sample) for sample in runs]
+    ratio = statistics.median(seconds) / statistics.median(map(get_seconds, base_runs))
+    return f"{statistics.median(seconds):.2f} ({min(seconds):.2f} to {max(seconds):.2f}) | {ratio:.2f}"
 
 
 def format_phases(runs: list[Sample]) -> str:
@@ -84,15 +82,15 @@ def format_phases(runs: list[Sample]) -> str:
 
 def print_table_header(title: str) -> None:
     print(f"\n{title}; {get_core_count()} cores, load average {os.getloadavg()[0]:.1f}\n")
-    print("| Run | Seconds: median (range) | Ratio | CPU seconds | Peak GiB | Phases |\n|---|---|---|---|---|---|")
+    names = ["Run", "Seconds", "Ratio", "Without start and exit", "Ratio", "CPU seconds", "Peak GiB", "Phases"]
+    print(f"| {' | '.join(names)} |\n{'|---' * len(names)}|")
 
 
 def print_table_row(name: str, runs: list[Sample], base_runs: list[Sample]) -> None:
-    """Print one Markdown row. Its ratio is the median of `runs` over that of `base_runs`."""
     cells = [
         name,
-        format_seconds(runs),
-        f"{compute_median_seconds(runs) / compute_median_seconds(base_runs):.2f}",
+        format_times(runs, base_runs, lambda sample: sample.seconds),
+        format_times(runs, base_runs, lambda sample: sample.seconds - sample.startup_seconds),
         f"{statistics.median(sample.cpu_seconds for sample in runs):.1f}",
         f"{max(sample.peak_memory_bytes for sample in runs) / 2**30:.2f}",
         format_phases(runs),

@@ -48,6 +48,7 @@ def read_rows(job_path: Path, rank: int = 0, process_count: int = 1) -> tuple[pa
     files = sorted((job_path.parent / "data").iterdir())[rank::process_count]
     label = job["label"]["column"]
     table = pyarrow.parquet.read_table(files, columns=[*job["features"], label], pre_buffer=False)
+    pa.default_memory_pool().release_unused()
     return table.drop_columns(label), table[label].to_numpy()
 
 
