@@ -15,6 +15,7 @@ constexpr Seconds kErrorDelayPerSlot = 0.005;
 Participant::Participant(ParticipantOptions options) : state_{.options = std::move(options)}, proposer_(state_) {}
 
 ActionQueue Participant::take_actions() {
+  monitor_completion();
   for (Action& action : state_.actions) {
     if (auto* send = std::get_if<SendMessage>(&action)) send->message.set_job_id(state_.options.job_id);
   }
@@ -104,6 +105,17 @@ void Participant::monitor_decisions() {
   if (state_.plan->get_member_count() < compute_useful_worker_count(state_.plan->get_content().job())) {
     proposer_->schedule_proposal(0, ProposalPurpose::kAddWorkers);
   }
+}
+
+// Every member holds the last decision, so each takes its turn to save the output if those before it cannot.
+void Participant::monitor_completion() {
+  if (status_ != Status::kActive || is_storing_output_ || !sequencer_ || !sequencer_->is_complete()) return;
+  if (!completion_time_) completion_time_ = state_.now;
+  const std::vector<Slot>& members = state_.plan->get_topology().get_members();
+  const auto rank = static_cast<double>(std::ranges::lower_bound(members, links_->get_slot()) - members.begin());
+  if (state_.now - *completion_time_ < rank * state_.get_timeouts().failure) return;
+  is_storing_output_ = true;
+  state_.actions.emplace_back(StoreOutcome{});
 }
 
 // Asks the first unsuspected member for a plan. For a required plan, this member also proposes after a delay.

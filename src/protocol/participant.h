@@ -68,6 +68,7 @@ class Participant {
   void monitor_peers();
   void monitor_own_load();
   void monitor_decisions();
+  void monitor_completion();
   void request_plan(bool is_required);
   // Notes that a task completed. Returns null unless this worker is a member.
   StepSequencer* record_task_completion();
@@ -81,6 +82,8 @@ class Participant {
   std::vector<ReceivedMessage> early_messages_;  // Of an epoch whose plan has not arrived.
   std::optional<Error> pending_error_;
   std::optional<Seconds> error_store_time_;
+  std::optional<Seconds> completion_time_;
+  bool is_storing_output_ = false;
   Seconds poll_time_ = 0;
   uint32_t checkpoint_count_ = 0;
   Seconds checkpoint_time_ = 0;

@@ -38,10 +38,11 @@ void PeerLinks::send_message(Slot peer, uint32_t step_index, wire::Message messa
   enqueue_message(peer, std::move(message), std::move(payload));
 }
 
-void PeerLinks::send_heartbeats(const wire::Load& load) {
+void PeerLinks::send_heartbeats(const wire::Load& load, Seconds now) {
   for (const auto& [peer, link] : links_) {
     wire::Message message;
     message.mutable_heartbeat()->set_last_sequence_number(link.sent_count);
+    message.mutable_heartbeat()->set_suspects_receiver(now - link.heard_time > get_silence_timeout(link));
     *message.mutable_heartbeat()->mutable_load() = load;
     enqueue_message(link.slot, std::move(message), {});
   }
@@ -64,6 +65,7 @@ void PeerLinks::record_message(Incarnation sender, const wire::Message& message,
   if (message.sequence_number() != 0) link.received_sequence_numbers.insert(message.sequence_number());
   if (message.has_heartbeat()) {
     link.announced_count = std::max(link.announced_count, message.heartbeat().last_sequence_number());
+    link.is_suspected_by_peer = message.heartbeat().suspects_receiver();
     link.load = message.heartbeat().load();
   }
 }
@@ -73,14 +75,17 @@ bool PeerLinks::record_connection_failure(Incarnation peer) {
   return entry != links_.end() && !std::exchange(entry->second.was_reset, true);
 }
 
+Seconds PeerLinks::get_silence_timeout(const Link& link) const {
+  return link.was_heard ? timeouts_.failure : timeouts_.get_first_contact_timeout();
+}
+
 std::vector<Incarnation> PeerLinks::list_suspects(Seconds now, double timeout_fraction) const {
   std::vector<Incarnation> suspects;
   for (const auto& [peer, link] : links_) {
-    const Seconds timeout = link.was_heard ? timeouts_.failure : timeouts_.get_first_contact_timeout();
-    const bool is_silent = now - link.heard_time > timeout_fraction * timeout;
+    const bool is_silent = now - link.heard_time > timeout_fraction * get_silence_timeout(link);
     const bool is_stalled =
         link.has_outstanding_message() && now - link.delivery_time > timeout_fraction * timeouts_.get_stall_timeout();
-    if (link.was_reset || is_silent || is_stalled) suspects.push_back(peer);
+    if (link.was_reset || link.is_suspected_by_peer || is_silent || is_stalled) suspects.push_back(peer);
   }
   return suspects;
 }

@@ -24,7 +24,7 @@ class PeerLinks {
 
   // Sends a message that must arrive. If it does not, the link fails at one of its ends.
   void send_message(Slot peer, uint32_t step_index, wire::Message message, Bytes payload = {});
-  void send_heartbeats(const wire::Load& load);
+  void send_heartbeats(const wire::Load& load, Seconds now);
 
   void record_message(Incarnation sender, const wire::Message& message, Seconds now);
   // Returns whether `peer` is a neighbor whose link had not been reset before.
@@ -40,6 +40,7 @@ class PeerLinks {
     Slot slot = 0;
     bool was_heard = false;
     bool was_reset = false;
+    bool is_suspected_by_peer = false;
     Seconds heard_time = 0;
     Seconds delivery_time = 0;  // When a sequenced message last arrived, or none was outstanding.
     uint64_t sent_count = 0;
@@ -50,6 +51,7 @@ class PeerLinks {
     [[nodiscard]] bool has_outstanding_message() const { return received_sequence_numbers.size() < announced_count; }
   };
 
+  [[nodiscard]] Seconds get_silence_timeout(const Link& link) const;
   void enqueue_message(Slot peer, wire::Message message, Bytes payload);
 
   PlanPointer plan_;

@@ -97,7 +97,7 @@ void StepSequencer::advance_state() {
   if (state_ != State::kRunning || !prepare_step()) return;
   if (step_->layout.tiles.empty()) {
     state_ = State::kComplete;
-    if (!tree.parent) actions_.emplace_back(StoreOutcome{});
+
     return;
   }
   if (!reducer_) start_reduction();

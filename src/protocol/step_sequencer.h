@@ -36,6 +36,7 @@ class StepSequencer {
   // Returns null between steps.
   [[nodiscard]] const TileReducer* get_reducer() const { return reducer_ ? &*reducer_ : nullptr; }
   [[nodiscard]] bool has_pending_task() const;
+  [[nodiscard]] bool is_complete() const { return state_ == State::kComplete; }
   [[nodiscard]] const wire::Load& get_load() const { return load_meter_.get_load(); }
 
  private:

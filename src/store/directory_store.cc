@@ -108,8 +108,9 @@ class DirectoryStore final : public Store {
 
   [[nodiscard]] std::optional<Bytes> read_object(const std::string& key) const {
     std::optional<Bytes> object = read_file(get_path(key));
-    if (!object) check_root();
-    return object;
+    if (object) return object;
+    check_root();
+    return read_file(get_path(key));  // A lost mount may have returned before the check.
   }
 
   // `directory_key` is empty or ends with '/'.

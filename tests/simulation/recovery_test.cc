@@ -74,6 +74,13 @@ TEST(RecoveryTest, KeepsTheFirstMembersSideWithoutAMajority) {
   }
 }
 
+TEST(RecoveryTest, EvictsARootThatCanSendButNotReceive) {
+  const auto cluster = start_job(16);
+  cluster->network.is_blocked = [](size_t /*from*/, size_t to) { return to == 0; };
+  ASSERT_TRUE(cluster->run_until([&] { return cluster->store.plans.size() == 2; }, 6));
+  EXPECT_EQ(cluster->get_latest_plan()->get_member_count(), 15);
+}
+
 TEST(RecoveryTest, EvictsOneEndOfAPermanentlyBlockedLink) {
   const auto cluster = start_job(16);
   cluster->network.is_blocked = [](size_t from, size_t to) { return from == 5 && to == 9; };

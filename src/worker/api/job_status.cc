@@ -132,8 +132,9 @@ nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, mil
         return describe_job(record, outcome.get());
       }
     } catch (const Error& error) {
-      // A job advances during a store outage.
       if (error.get_kind() != ErrorKind::kUnavailable || !progress) throw;
+      // Other workers may have stored an outcome, so the progress is not a valid status.
+      throw_unavailable("{}; job {} was last seen in phase \"{}\"", error.what(), record.id, progress->phase);
     }
     if (Clock::now() >= deadline || context.state == WorkerState::kStopping) {
       return describe_unfinished_job(record, progress);

@@ -1,6 +1,7 @@
 #include "worker/engine/job_scanner.h"
 
 #include <algorithm>
+#include <bit>
 #include <condition_variable>
 
 #include "worker/engine/recovery_store.h"
@@ -12,6 +13,7 @@ namespace exactsplit {
 namespace {
 
 constexpr size_t kMaxScanIntervalSeconds = 120;
+constexpr size_t kMaxScansWithoutPlan = 8;
 
 }  // namespace
 
@@ -43,9 +45,10 @@ void JobScanner::run_scans(const std::stop_token& stop_token) {
 
 void JobScanner::scan_jobs() {
   const std::vector<std::string> job_ids = services_.job_store.list_unfinished_jobs();
-  const std::set<std::string> previous_job_ids = std::exchange(previous_job_ids_, {job_ids.begin(), job_ids.end()});
+  std::erase_if(scan_counts_, [&](const auto& entry) { return std::ranges::count(job_ids, entry.first) == 0; });
   for (const std::string& job_id : job_ids) {
-    if (!previous_job_ids.contains(job_id)) continue;  // Most jobs end before the next scan.
+    const size_t scan_count = ++scan_counts_[job_id];
+    if (scan_count == 1) continue;  // Most jobs end before the next scan.
     const auto record = services_.job_store.load_record(job_id);
     if (!record) continue;
     const auto workers = services_.worker_directory.list_workers(std::chrono::seconds(1 + rank_ * rank_));
@@ -53,8 +56,12 @@ void JobScanner::scan_jobs() {
     const auto is_responsible = [&](const WorkerIdentity& worker) {
       return plan ? plan->find_slot(worker.incarnation).has_value() : worker.incarnation == record->acceptor;
     };
+    // The acceptor may hold a lease and yet be unable to write. Attempts are spaced, because each repeats the
+    // inventory.
+    const bool is_plan_overdue = !plan && scan_count >= kMaxScansWithoutPlan && std::has_single_bit(scan_count);
     // A responsible worker may not know the job, if a put that seemed to fail took effect.
-    if (is_responsible(identity_) || std::ranges::none_of(workers, is_responsible)) adopt_job_(job_id);
+    if (is_plan_overdue || is_responsible(identity_) || std::ranges::none_of(workers, is_responsible))
+      adopt_job_(job_id);
   }
 }
 

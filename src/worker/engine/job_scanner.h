@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <set>
+#include <map>
 #include <string>
 #include <thread>
 
@@ -24,7 +24,7 @@ class JobScanner {
   WorkerIdentity identity_;
   std::function<void(const std::string&)> adopt_job_;
   size_t rank_ = 0;
-  std::set<std::string> previous_job_ids_;
+  std::map<std::string, size_t> scan_counts_;  // How many scans have listed each unfinished job.
   std::jthread thread_;
 };
 
