@@ -71,7 +71,7 @@ void Participant::handle_tick(Seconds elapsed) {
   monitor_decisions();
   if (state_.now - heartbeat_time_ < timeouts.get_heartbeat_interval()) return;
   heartbeat_time_ = state_.now;
-  links_->send_heartbeats(sequencer_->get_load());
+  links_->send_heartbeats(sequencer_->get_load(), state_.now);
   monitor_peers();
   monitor_own_load();
 }
