@@ -1,0 +1,54 @@
+# Tuning the whole job on one machine
+
+**Problem.** Each kernel was tuned alone, on our own generator's files. `bench/shapes.py` and `perf` on whole jobs showed
+costs between the kernels, and on files that pyarrow writes. The main job's profile was already flat: no symbol had 7%.
+
+Other processes loaded the machine (load average 30 to 200 on 32 vCPUs), so figures are CPU seconds unless stated.
+Variants ran alternately, or "paired": at the same time on the same cores. The base job is 4,194,304 x 100 on 16 threads.
+
+## Changes
+
+| Change | Job | Before | After |
+|---|---|---|---|
+| Bin a column's cached values after its last freezing round, instead of decoding it again | base | 16.8, 12.1, 13.4 | 9.1, 8.3, 8.7 |
+| Freeze 32 columns at a time instead of all that fit | base | 9.4, 9.4, 8.6, 15.3; 2,296 MiB | 8.6, 9.3, 9.3, 8.9; 1,510 MiB |
+| Split CSV fields before a quote with SIMD (with the first change) | base as one CSV | 63.0, 49.7 | 36.3, 39.1 |
+| The same, wall time of indexing, which only this change affects | | 0.57 s | 0.19 s |
+| Permute each chunk of bins by class while it is in L1 (paired, user time) | 2M x 1,000, stored manifest | 18.0, 18.1, 17.0 | 14.8, 15.6, 16.5 |
+| | with freezing | 26.8, 20.5, 22.2 | 21.4, 19.0, 19.8 |
+| Three dictionary indices from each load (paired, `input_benchmark`, ms) | continuous values | 180, 269, 255 | 173, 251, 250 |
+| | 20 values | 143, 98, 143 | 130, 90, 129 |
+
+pyarrow quotes every string, so one text column had sent every CSV record down the scalar path: 23% of the profile.
+
+Clearing new pages took 27% of the base job's samples, and 52% with float64, when the host had to supply them. That cost
+varies between runs, so the column limit mainly removes bad runs and saves memory. A limit of one column a thread saved
+another 135 MiB, but its extra steps lengthened freezing from 0.78 to 0.99 s. The limit is two columns a thread, or 2^23
+cells a thread if that is more.
+
+## Low memory limits
+
+2M x 1,000 with `--memory-limit 257MiB` took 182 s and reached its limit. A job with 96 MiB exceeded its limit by 2 MiB.
+The budget preferred six threads with shards of 65,536 rows, so each histogram, lookup table and spilled buffer served
+few rows. Neither the manifest nor the index of 31,000 spilled buffers was charged.
+
+The budget now gives up threads before shards fall below 262,144 rows, and the manifest is reserved from the cache. With
+256 MiB the job then took 39 s and peaked at 207 MiB. That also includes the larger node batches of
+[tile-shape.md](tile-shape.md), which alone gave 109 to 60 s at 300 MiB.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Keep values until the last round at any memory limit | At 256 MiB they pushed the candidates to disk: 269 s instead of 182. They are now kept only if all bins fit too |
+| `-fno-tree-slp-vectorize`, because GCC passes the gather's indices through the stack | Paired, the permutation was 2 to 15% slower. The instructions were not the limit: memory traffic was |
+| Disable glibc's fast bins, because `malloc` had 16% of the samples with 10,000 files | 42.2, 39.8 against 39.4, 45.4 |
+| Read labels in larger pieces, on one row group of 60M rows | 16.5, 11.5, 13.3 against 8.7, 12.1, 11.5, and the same wall time. Small pieces also bound the memory of distinct invalid labels, so they stay |
+
+## Next bottlenecks
+
+- Small Parquet files: each footer is parsed twice, for the inventory and for reading, and a column chunk has a fixed
+  cost with a flat profile.
+- A read inside a row group visits every earlier page header, which is quadratic in the row group's size.
+- Each level begins with a row partition and row lists that one shard builds mostly on one thread.
+- Each process loads 140 shared libraries, most of them dependencies of libarrow that we never call.
