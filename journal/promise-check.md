@@ -55,6 +55,9 @@ No run returned a wrong policy, row count or refusal.
 | An acknowledged job was unknown (404) if the store's directory returned between a failed read and the test for that directory | Predicted from the source and thought too rare to occur; random faults then hit it on an overloaded machine |
 | Two of three one-way partitions took 25 failure timeouts to resolve. The other partitions took under 2 | Test durations |
 
+Commit 099ff61 addressed these. The repeated check showed one more hang: the plan's only member could not `fsync`, kept
+its lease, and retried the save while two other workers were idle.
+
 ## Wrong guesses
 
 - The first tests named phases `level0`, not `level 0`. They failed instead of passing without a fault, because each
