@@ -10,7 +10,9 @@ Example:
 
 import argparse
 import json
+import math
 import sys
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -27,29 +29,38 @@ from measurement import (
     run_command,
 )
 
+# Quantized gradients make LightGBM's tree faster, but approximate its split gains.
+LIGHTGBM_VARIANTS = {"lightgbm": "{}", "lightgbm, quantized gradients": '{"use_quantized_grad": true}'}
 
-def time_peer(library: str, job: Path) -> Sample:
+
+def time_peer(library: str, job: Path, parameters: str = "{}") -> Sample:
     prefix = ["unshare", "--map-root-user", "--net"] if library == "lightgbm-data-parallel" else []
-    output = run_command(*prefix, sys.executable, Path(__file__).with_name("peer_trainer.py"), library, job)
+    script = Path(__file__).with_name("peer_trainer.py")
+    output = run_command(*prefix, sys.executable, script, library, job, "--parameters", parameters)
     return Sample(**json.loads(output.splitlines()[-1]))
 
 
-def select_tree_times(samples: Samples, library: str) -> Samples:
-    """Return the runs of `library`, if it has any, with only the time of each one's fastest tree."""
-    selected: Samples = {}
-    for sample in samples.get(library, []):
+def create_lightgbm_runs(library: str, job: Path) -> dict[str, Callable[[], Sample]]:
+    return {name: partial(time_peer, library, job, parameters) for name, parameters in LIGHTGBM_VARIANTS.items()}
+
+
+def select_tree_times(samples: Samples) -> Samples:
+    """Return the other libraries' runs, with only the time of each one's fastest tree."""
+
+    def select_tree_time(sample: Sample) -> Sample:
         seconds = sample.phase_seconds.get("fastest tree", sample.phase_seconds["tree"])
-        selected.setdefault(library, []).append(Sample(seconds, sample.peak_memory_bytes, {}, float("nan")))
-    return selected
+        return Sample(seconds, sample.peak_memory_bytes, {}, math.nan)
+
+    return {name: [select_tree_time(sample) for sample in runs] for name, runs in samples.items() if not runs[0].digest}
 
 
 def compare_threads(arguments: argparse.Namespace, runner: JobRunner) -> None:
     job, expected_digest = prepare_job(arguments, runner, arguments.features)
     with runner.start_cluster(1) as cluster:
-        runs = {
+        runs: dict[str, Callable[[], Sample]] = {
             "exactsplit": partial(runner.time_job, job),
             "cached": partial(runner.time_job, runner.freeze_job(job), cluster=cluster),
-            "lightgbm": partial(time_peer, "lightgbm", job),
+            **create_lightgbm_runs("lightgbm", job),
             "xgboost": partial(time_peer, "xgboost", job),
         }
         runs["cached"]()
@@ -57,21 +68,20 @@ def compare_threads(arguments: argparse.Namespace, runner: JobRunner) -> None:
     check_digests(samples, expected_digest)
     cached = {"exactsplit": samples.pop("cached")}
     print_table(f"{job.parent.name}, from Parquet", samples)
-    cached |= select_tree_times(samples, "lightgbm") | select_tree_times(samples, "xgboost")
-    print_table(f"{job.parent.name}, bins in memory", cached)
+    print_table(f"{job.parent.name}, bins in memory", cached | select_tree_times(samples))
 
 
 def compare_processes(arguments: argparse.Namespace, runner: JobRunner) -> None:
     job, expected_digest = prepare_job(arguments, runner, arguments.features // 2)
-    library, process_count = "lightgbm-data-parallel", get_core_count()
+    process_count = get_core_count()
     with runner.start_cluster(process_count) as cluster:
         run_cached = partial(runner.time_job, runner.freeze_job(job), "--workers", process_count, cluster=cluster)
         run_cached()
-        runs = {"exactsplit": run_cached, library: partial(time_peer, library, job)}
-        samples = run_alternately(runs, arguments.repeats)
+        runs = create_lightgbm_runs("lightgbm-data-parallel", job)
+        samples = run_alternately({"exactsplit": run_cached, **runs}, arguments.repeats)
     check_digests(samples, expected_digest)
     title = f"{job.parent.name}, bins in memory, {process_count} one-thread processes"
-    print_table(title, samples | select_tree_times(samples, library))
+    print_table(title, samples | select_tree_times(samples))
 
 
 def main() -> None:
