@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "cli/worker_resources.h"
 #include "common/hash.h"
@@ -39,14 +40,19 @@ const std::vector<std::string>& TemporaryCluster::ensure_running() {
 
 void TemporaryCluster::start_workers() {
   std::deque<WorkerProcess> workers;
-  while (workers.size() < worker_count_) processes_.push_back(workers.emplace_back(arguments_, "").get_identity());
+  // A worker's lease replaces that of its predecessor at the same address, so the job resumes before that expires.
+  const std::vector<std::string> previous_addresses = std::exchange(addresses_, {});
+  for (size_t index = 0; index < worker_count_; ++index) {
+    WorkerArguments arguments = arguments_;
+    if (index < previous_addresses.size()) arguments["--listen"] = previous_addresses[index];
+    processes_.push_back(workers.emplace_back(arguments, "").get_identity());
+  }
   const auto deadline = std::chrono::steady_clock::now() + kWorkerStartTimeout;
-  addresses_.clear();
   for (const WorkerProcess& worker : workers) {
     std::string address = worker.wait_for_address(deadline);
     if (!address.empty()) {
       addresses_.push_back(std::move(address));
-    } else if (worker.reap_failed_worker()) {
+    } else if (worker.reap_failed_worker() && previous_addresses.empty()) {
       throw_refused("cannot start workers: a worker refused its options or its store");
     }
   }

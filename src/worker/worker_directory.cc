@@ -17,6 +17,10 @@ constexpr milliseconds kIdleListingIntervalPerWorker{500};
 constexpr seconds kTerminationRetention{30};
 // After a restart of the whole cluster every worker sees the same obsolete leases, so each removes a random sample.
 constexpr size_t kMaxRemovalsPerListing = 4;
+// An idle worker lists only a sample of a large pool, because 1,000 complete listings at start-up overload the store
+// (journal/one-machine-scale.md).
+constexpr size_t kWorkersPerSampledLease = 16;
+constexpr size_t kMinSampleSize = 6;
 
 }  // namespace
 
@@ -33,7 +37,7 @@ void WorkerDirectory::acquire_lease() {
   const milliseconds renewal_delay = renew_lease();
   holds_lease_ = true;
   renewal_task_.start(renewal_delay);
-  const milliseconds listing_delay = draw_delay(kMinIdleListingInterval / 8, kMinIdleListingInterval);
+  const milliseconds listing_delay = draw_delay(kMinIdleListingInterval / 16, kMinIdleListingInterval / 4);
   next_idle_listing_time_ = Clock::now() + listing_delay;
   maintenance_task_.start(listing_delay);
 }
@@ -98,7 +102,7 @@ std::vector<WorkerIdentity> WorkerDirectory::list_workers(milliseconds max_age) 
   const std::scoped_lock lock(mutex_);
   std::vector<WorkerIdentity> workers;
   if (holds_lease_) workers.push_back(identity_);
-  for (const Lease& lease : listing_.fresh_leases) {
+  for (const Lease& lease : fresh_leases_) {
     if (lease.identity != identity_) workers.push_back(lease.identity);
   }
   std::ranges::sort(workers, {}, &WorkerIdentity::api_address);
@@ -110,17 +114,35 @@ bool WorkerDirectory::has_listing(Clock::time_point call_time, milliseconds max_
   return listing_time_ && std::chrono::ceil<milliseconds>(call_time - *listing_time_) <= max_age;
 }
 
-void WorkerDirectory::refresh_listing() {
-  const Clock::time_point start_time = Clock::now();
-  std::vector<StoreEntry> entries = store_.list(key_prefix_);
+std::vector<Lease> WorkerDirectory::list_fresh_leases(const std::string& name_prefix) {
+  std::vector<StoreEntry> entries = store_.list(key_prefix_ + name_prefix);
   for (StoreEntry& entry : entries) entry.key.erase(0, key_prefix_.size());
   LeaseListing listing = classify_leases(std::move(entries), identity_, get_outage_allowance());
-  worker_count_ = std::max<size_t>(1, listing.fresh_leases.size());
-  std::ranges::shuffle(listing.obsolete_names, std::minstd_rand(std::random_device()()));
-  listing.obsolete_names.resize(std::min(listing.obsolete_names.size(), kMaxRemovalsPerListing));
-
   const std::scoped_lock lock(mutex_);
-  listing_ = std::move(listing);
+  std::ranges::sample(listing.obsolete_names, std::back_inserter(obsolete_names_), kMaxRemovalsPerListing,
+                      std::minstd_rand(std::random_device()()));
+  return std::move(listing.fresh_leases);
+}
+
+// Incarnations are random, so the leases that share this worker's first hexadecimal digit are a uniform sample.
+bool WorkerDirectory::estimate_pool_size() {
+  const size_t sample_size = list_fresh_leases(format_incarnation(identity_.incarnation).substr(0, 1)).size();
+  if (sample_size < kMinSampleSize) return false;
+  const size_t worker_count = (sample_size - 1) * kWorkersPerSampledLease + 1;
+  const std::scoped_lock lock(mutex_);
+  worker_count_ = worker_count;
+  rank_ = identity_.incarnation % worker_count;
+  return true;
+}
+
+void WorkerDirectory::refresh_listing() {
+  const Clock::time_point start_time = Clock::now();
+  std::vector<Lease> leases = list_fresh_leases("");
+  const std::scoped_lock lock(mutex_);
+  worker_count_ = std::max<size_t>(1, leases.size());
+  rank_ = std::ranges::count_if(
+      leases, [this](const Lease& lease) { return lease.identity.api_address < identity_.api_address; });
+  fresh_leases_ = std::move(leases);
   listing_time_ = start_time;
   std::erase_if(termination_times_,
                 [&](const auto& entry) { return start_time - entry.second > kTerminationRetention; });
@@ -129,6 +151,11 @@ void WorkerDirectory::refresh_listing() {
 
 size_t WorkerDirectory::get_worker_count() const { return worker_count_; }
 
+std::optional<size_t> WorkerDirectory::get_rank() const {
+  const std::scoped_lock lock(mutex_);
+  return rank_;
+}
+
 void WorkerDirectory::remove_lease(const WorkerIdentity& identity) {
   const std::scoped_lock lock(mutex_);
   termination_times_.emplace(identity.incarnation, Clock::now());
@@ -136,12 +163,12 @@ void WorkerDirectory::remove_lease(const WorkerIdentity& identity) {
 }
 
 void WorkerDirectory::schedule_removals() {
-  std::erase_if(listing_.fresh_leases, [this](const Lease& lease) {
+  std::erase_if(fresh_leases_, [this](const Lease& lease) {
     if (!termination_times_.contains(lease.identity.incarnation)) return false;
-    listing_.obsolete_names.push_back(encode_lease_name(lease));
+    obsolete_names_.push_back(encode_lease_name(lease));
     return true;
   });
-  if (!listing_.obsolete_names.empty()) maintenance_task_.wake();
+  if (!obsolete_names_.empty()) maintenance_task_.wake();
 }
 
 milliseconds WorkerDirectory::maintain_leases() {
@@ -149,11 +176,20 @@ milliseconds WorkerDirectory::maintain_leases() {
     return std::max(kMinIdleListingInterval, kIdleListingIntervalPerWorker * static_cast<int64_t>(worker_count_));
   };
   if (Clock::now() >= next_idle_listing_time_) {
-    list_workers(get_listing_interval() / 2);
+    const Clock::time_point start_time = Clock::now();
+    try {
+      const milliseconds max_age = get_listing_interval() / 2;
+      if (!has_listing(start_time, max_age) && !estimate_pool_size()) list_workers(max_age);
+    } catch (const Error&) {
+      // An overloaded store fails slowly, and prompt retries would keep it overloaded.
+      const auto duration = std::chrono::ceil<milliseconds>(Clock::now() - start_time);
+      next_idle_listing_time_ = Clock::now() + draw_delay(duration / 4, 4 * duration);
+      throw;
+    }
     next_idle_listing_time_ = Clock::now() + draw_delay(get_listing_interval() / 2, get_listing_interval() * 3 / 2);
   }
   std::unique_lock lock(mutex_);
-  const std::vector<std::string> names = std::exchange(listing_.obsolete_names, {});
+  const std::vector<std::string> names = std::exchange(obsolete_names_, {});
   lock.unlock();
   for (const std::string& name : names) store_.remove(key_prefix_ + name);
   return std::chrono::ceil<milliseconds>(next_idle_listing_time_ - Clock::now());

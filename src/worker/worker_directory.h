@@ -39,8 +39,12 @@ class WorkerDirectory {
 
   [[nodiscard]] const WorkerIdentity& get_identity() const { return identity_; }
 
-  // Returns the number of workers in the last listing, at least 1. Does not block.
+  // Returns the number of live workers, at least 1. In a large pool it may be estimated from a sample. Does not block.
   [[nodiscard]] size_t get_worker_count() const;
+
+  // Returns this worker's index among them, for staggering background work, or nothing before the first listing.
+  // Estimated ranks are uniformly distributed but not unique. Does not block.
+  [[nodiscard]] std::optional<size_t> get_rank() const;
 
   // Excludes a terminated incarnation from later results and removes its lease in the background. Does not block.
   // If the worker is alive after all (a firewall can refuse connections), it reappears after 30 s.
@@ -56,8 +60,12 @@ class WorkerDirectory {
   void record_renewal(const Lease& lease);
   [[nodiscard]] std::chrono::milliseconds get_outage_allowance() const;
   [[nodiscard]] bool has_listing(Clock::time_point call_time, std::chrono::milliseconds max_age) const;
+  // Lists the leases whose names start with `name_prefix`, and queues some obsolete ones for removal.
+  std::vector<Lease> list_fresh_leases(const std::string& name_prefix);
   void refresh_listing();
-  // Moves the leases of terminated workers to listing_.obsolete_names. Requires mutex_.
+  // Updates worker_count_ and rank_ from a sample of the leases. Returns false if the pool is too small for that.
+  bool estimate_pool_size();
+  // Moves the leases of terminated workers to obsolete_names_. Requires mutex_.
   void schedule_removals();
 
   Store& store_;
@@ -73,8 +81,10 @@ class WorkerDirectory {
   std::mutex listing_mutex_;                  // Held during a listing. Acquired before mutex_.
   Clock::time_point next_idle_listing_time_;  // Used by the maintenance thread.
 
-  mutable std::mutex mutex_;  // Guards the members below. Never held during I/O.
-  LeaseListing listing_;
+  mutable std::mutex mutex_;         // Guards the members below. Never held during I/O.
+  std::vector<Lease> fresh_leases_;  // Of the last complete listing.
+  std::vector<std::string> obsolete_names_;
+  std::optional<size_t> rank_;
   std::optional<Clock::time_point> listing_time_;
   std::map<Incarnation, Clock::time_point> termination_times_;
   std::optional<Clock::time_point> renewal_deadline_;

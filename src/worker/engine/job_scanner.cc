@@ -12,7 +12,6 @@
 namespace exactsplit {
 namespace {
 
-constexpr size_t kMaxScanIntervalSeconds = 120;
 constexpr size_t kMaxScansWithoutPlan = 8;
 
 }  // namespace
@@ -31,10 +30,9 @@ void JobScanner::run_scans(const std::stop_token& stop_token) {
   size_t idle_seconds = 0;
   while (!stopped.wait_for(lock, stop_token, std::chrono::seconds(1), [&] { return stop_token.stop_requested(); })) {
     try {
-      // The directory refreshes its listing by itself, and an old one is good enough to stagger the scans.
-      const std::vector<WorkerIdentity> workers = services_.worker_directory.list_workers(std::chrono::hours(1));
-      rank_ = std::ranges::find(workers, identity_) - workers.begin();
-      if (++idle_seconds <= std::min(rank_, kMaxScanIntervalSeconds)) continue;
+      const std::optional<size_t> rank = services_.worker_directory.get_rank();
+      if (!rank || ++idle_seconds <= *rank) continue;
+      rank_ = *rank;
       idle_seconds = 0;
       scan_jobs();
     } catch (const std::exception& exception) {
