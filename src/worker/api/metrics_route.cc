@@ -39,7 +39,7 @@ void add_job_metrics(MetricSnapshot& metrics, const ApiContext& context, const E
   }
   metrics.add_gauge("active_jobs", "Jobs that this worker plans or runs", engine.active_job_count);
   metrics.add_counter("adopted_plans_total", "Plans adopted: one a job, and one a recovery", engine.adopted_plan_count);
-  metrics.add_gauge("workers", "Fresh leases in the last listing",
+  metrics.add_gauge("workers", "Live workers, estimated in a large pool",
                     context.services.worker_directory.get_worker_count());
 }
 

@@ -93,6 +93,16 @@ TEST_F(WorkerDirectoryTest, ListsWorkersOfOwnPoolWhileTheyHoldLeases) {
   EXPECT_THAT(peer.list_workers(0ms), ElementsAre(kOwnLease.identity));
 }
 
+TEST_F(WorkerDirectoryTest, EstimatesPoolSizeFromLeasesWithOwnFirstDigitWhileIdle) {
+  for (int index = 1; index <= 10; ++index) write_lease({create_identity(UINT64_MAX - index, 1 + index), 3600s});
+  EXPECT_EQ(workers_.get_rank(), std::nullopt);
+  workers_.acquire_lease();
+  ASSERT_TRUE(wait_until([&] { return workers_.get_rank().has_value(); }));
+  EXPECT_EQ(workers_.get_worker_count(), 161);
+  EXPECT_EQ(workers_.list_workers(1h).size(), 11);
+  EXPECT_EQ(workers_.get_worker_count(), 11);
+}
+
 TEST_F(WorkerDirectoryTest, RemovesLeaseOfTerminatedPeer) {
   workers_.acquire_lease();
   write_lease(kPeerLease);
