@@ -7,6 +7,8 @@ link_directories(${EXACTSPLIT_ENVIRONMENT}/lib)
 set(CMAKE_BUILD_RPATH ${EXACTSPLIT_ENVIRONMENT}/lib)
 add_link_options(LINKER:--as-needed)
 
+# Later packages set this too. Without it here, the second configuration adds -pthread and so rebuilds everything.
+set(THREADS_PREFER_PTHREAD_FLAG ON)
 find_package(Threads REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(Protobuf CONFIG REQUIRED)
