@@ -83,7 +83,10 @@ void Participant::monitor_peers() {
 
 // Asks for a new plan if this member delays the others.
 void Participant::monitor_own_load() {
-  if (!sequencer_->has_pending_task()) task_completion_time_ = state_.now;
+  // One tile of billions of rows may outlast the stall timeout, so the task of each shard counts as progress.
+  const Seconds task_seconds = state_.options.collect_statistics().task_seconds();
+  const bool has_completed_task = std::exchange(observed_task_seconds_, task_seconds) != task_seconds;
+  if (has_completed_task || !sequencer_->has_pending_task()) task_completion_time_ = state_.now;
   if (state_.now < next_load_request_time_ || links_->get_peer_count() == 0) return;
   std::vector<const wire::Load*> loads = links_->list_loads();
   loads.push_back(&sequencer_->get_load());

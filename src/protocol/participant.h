@@ -95,6 +95,7 @@ class Participant {
   Seconds epoch_start_time_ = 0;
   Seconds heartbeat_time_ = 0;
   Seconds task_completion_time_ = 0;
+  Seconds observed_task_seconds_ = 0;
   Seconds next_load_request_time_ = 0;
 };
 
