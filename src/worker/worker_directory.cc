@@ -14,6 +14,7 @@ using std::chrono::seconds;
 constexpr milliseconds kMinIdleListingInterval{4000};
 // A pool of any size lists about twice a second in total.
 constexpr milliseconds kIdleListingIntervalPerWorker{500};
+constexpr milliseconds kOverdueWriteCheckInterval{250};
 constexpr seconds kTerminationRetention{30};
 // After a restart of the whole cluster every worker sees the same obsolete leases, so each removes a random sample.
 constexpr size_t kMaxRemovalsPerListing = 4;
@@ -53,7 +54,24 @@ void WorkerDirectory::release_lease() {
   }
 }
 
+std::shared_ptr<const void> WorkerDirectory::register_pending_write(milliseconds timeout) {
+  auto deadline = std::make_shared<const Clock::time_point>(Clock::now() + timeout);
+  const std::scoped_lock lock(mutex_);
+  write_deadlines_.push_back(deadline);
+  return deadline;
+}
+
+bool WorkerDirectory::has_overdue_write() {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(write_deadlines_, [](const auto& deadline) { return deadline.expired(); });
+  return std::ranges::any_of(write_deadlines_, [](const auto& weak_deadline) {
+    const auto deadline = weak_deadline.lock();
+    return deadline && *deadline <= Clock::now();
+  });
+}
+
 milliseconds WorkerDirectory::renew_lease() {
+  if (has_overdue_write()) return kOverdueWriteCheckInterval;
   const Lease lease{identity_, compute_renewal_interval(worker_count_, put_latency_)};
   const std::string key = key_prefix_ + encode_lease_name(lease);
   const bool is_new_key = own_keys_.insert(key).second;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -32,6 +33,10 @@ class WorkerDirectory {
   // Stops renewing the lease and removes it, so that no new plan includes this worker.
   void release_lease();
 
+  // Registers a durable write, which is pending until the result is destroyed. While one has been pending for longer
+  // than `timeout`, the lease is not renewed, so that other workers resume this worker's jobs. Does not block.
+  [[nodiscard]] std::shared_ptr<const void> register_pending_write(std::chrono::milliseconds timeout);
+
   // Returns the live workers in order of api_address, from a listing that began at most `max_age` before the call.
   // Includes this worker while it holds its lease. Concurrent calls share a listing, which is expensive in a large
   // cluster: idle callers should scale `max_age` with get_worker_count(). Throws kUnavailable.
@@ -57,6 +62,7 @@ class WorkerDirectory {
   std::chrono::milliseconds renew_lease();
   std::chrono::milliseconds maintain_leases();
 
+  bool has_overdue_write();
   void record_renewal(const Lease& lease);
   [[nodiscard]] std::chrono::milliseconds get_outage_allowance() const;
   [[nodiscard]] bool has_listing(Clock::time_point call_time, std::chrono::milliseconds max_age) const;
@@ -85,6 +91,7 @@ class WorkerDirectory {
   std::vector<Lease> fresh_leases_;  // Of the last complete listing.
   std::vector<std::string> obsolete_names_;
   std::optional<size_t> rank_;
+  std::vector<std::weak_ptr<const Clock::time_point>> write_deadlines_;
   std::optional<Clock::time_point> listing_time_;
   std::map<Incarnation, Clock::time_point> termination_times_;
   std::optional<Clock::time_point> renewal_deadline_;

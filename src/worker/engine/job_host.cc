@@ -197,11 +197,21 @@ void JobHost::perform_action(const StoreOutcome& action) {
       [action, executor = executor_, report = report_, plan = participant_.get_state().plan,
        &job_store = resources_.services.job_store](JobLoader& loader) -> Reply {
         const auto record = loader.load_record();
-        Outcome outcome = create_outcome(*executor, action.error);
+        loader.set_write_pending(true);
+        Outcome outcome;
+        try {
+          outcome = create_outcome(*executor, action.error);
+        } catch (const Error&) {
+          // If the store accepts the plan again, the job's own output failed, which must not cost the worker its lease.
+          if (plan) std::ignore = loader.get_recovery_store().store_plan(plan);
+          loader.set_write_pending(false);
+          throw;
+        }
         if (plan) outcome.inventory_digest = plan->get_content().job().inventory_digest();
         outcome.run_report =
             report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000);
         const OutcomeState state = job_store.save_outcome(*record, std::move(outcome))->state;
+        loader.set_write_pending(false);
         log_info(record->id, "outcome is durable: {}", get_state_name(state));
         return &Participant::finish_job;
       },

@@ -112,6 +112,17 @@ Survey JobLoader::load_survey(const SurveyStore& request) {
   return survey;
 }
 
+void JobLoader::set_write_pending(bool is_pending) {
+  constexpr int kFailureTimeoutsPerWrite = 4;
+  const std::lock_guard lock(mutex_);
+  if (!is_pending) {
+    pending_write_.reset();
+  } else if (!pending_write_) {
+    pending_write_ = resources_.services.worker_directory.register_pending_write(kFailureTimeoutsPerWrite *
+                                                                                 resources_.options.failure_timeout);
+  }
+}
+
 std::string JobLoader::describe_rows(const RangeSet& rows) const {
   constexpr size_t kMaxListedCount = 20;
   const std::lock_guard lock(mutex_);

@@ -38,6 +38,10 @@ class JobLoader {
   // Returns text such as "rows [0-99] of a.parquet". Does not block, and omits the files if no dataset is loaded.
   [[nodiscard]] std::string describe_rows(const RangeSet& rows) const;
 
+  // The worker's lease expires if a write stays pending for several failure timeouts: renewals need no fsync, so they
+  // do not show that the worker can save an outcome.
+  void set_write_pending(bool is_pending);
+
  private:
   std::shared_ptr<const Job> load_job(const Upstream& upstream = {});
   wire::JobSummary summarize_job();
@@ -50,6 +54,7 @@ class JobLoader {
   mutable std::mutex mutex_;
   std::shared_ptr<const Job> job_;
   std::unique_ptr<Dataset> dataset_;
+  std::shared_ptr<const void> pending_write_;
 };
 
 }  // namespace exactsplit
