@@ -73,3 +73,24 @@ without a fault), with SIGKILL as soon as the first plan exists:
 | Same address | 3.3, 3.4, 3.4 |
 
 Most of the remaining delay is the two scans, one second apart, in which a job must appear before it is adopted.
+
+## 40 billion rows x 3 features
+
+The job is from `generate --rows 40000000000 --features 3 --treatments 2 --job-only`, with depth 1, no cutoffs, and an
+imported manifest that has one edge for each feature. The right leaf's counts are therefore single histogram counters.
+
+| Options of `run` | Seconds | CPU seconds | Peak memory of a worker | Epochs |
+|---|---|---|---|---|
+| `--workers 1 --threads 12 --memory-limit 6GiB` | 591 | 3,159 | 5.5 GB | 1 |
+| `--workers 24 --threads 1 --memory-limit 512MiB --failure-timeout 1s` | 146 | 122 a worker (median) | 431 MB | 1 |
+
+Both gave digest `9bdf55efa18535de`. The root's counts sum to exactly 40,000,000,000, and one counter of the right leaf is
+13,419,521,181, or 3.1 x 2^32. The single worker obtained only about 5 cores on the busy machine. We had guessed 25 ns
+a row; it cost 79.
+
+A first attempt on 12 workers lost 6 healthy ones. The stall timeout (20 failure timeouts) restarted only when a tile
+was finished, and here a step is one tile of billions of rows. It now restarts after any shard's task. In the run on 24
+workers, tiles took up to 65 s against a stall timeout of 25 s, and nobody was evicted.
+
+Still open: `status` also reports progress by tiles, so it stayed at 1% for a whole level. A tile that outlasts the
+client's `--timeout` (10 minutes) would be reported as a lack of progress.
