@@ -11,7 +11,7 @@ import tempfile
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-BUNDLED_PATTERNS = ("README.md", "LICENSE*", "docs", "deploy", "examples")
+BUNDLED_PATTERNS = ("README.md", "CHANGELOG.md", "docs", "examples")
 GLIBC_LIBRARY_PATTERN = re.compile(r"lib(c|m|dl|rt|pthread|resolv|anl|util)\.so\.\d+")
 
 

@@ -1,6 +1,7 @@
 #include "cli/policy_job.h"
 
 #include <map>
+#include <set>
 
 #include "cli/files.h"
 #include "model/job.h"
@@ -29,24 +30,46 @@ nlohmann::json create_job_document(const nlohmann::json& input, const Policy& po
   return job;
 }
 
+// Appends those of `conditions` whose column the filter of `input` does not use, and returns them.
+std::vector<FilterCondition> inherit_conditions(const std::vector<FilterCondition>& conditions, nlohmann::json& input) {
+  std::set<std::string> overridden_columns;
+  for (const nlohmann::json& condition : input.value("filter", nlohmann::json::array())) {
+    overridden_columns.insert(condition.at("column").get<std::string>());
+  }
+  std::vector<FilterCondition> inherited;
+  for (const FilterCondition& condition : conditions) {
+    if (overridden_columns.contains(condition.column)) continue;
+    const auto value = condition.is_numeric ? nlohmann::json(condition.number) : nlohmann::json(condition.text);
+    input["filter"].push_back({{"column", condition.column}, {"op", get_name(condition.comparison)}, {"value", value}});
+    inherited.push_back(condition);
+  }
+  return inherited;
+}
+
 }  // namespace
 
 void PolicyJobOptions::add_options(CommandLine command) {
   command.add_option("POLICY", policy_path, "Policy file", Presence::kRequired);
   input.add_options(command);
+  command.add_flag("--no-filter", omits_filter,
+                   "Ignore the filters of the policy and of --job. --filter still applies");
   cluster.add_job_options(command);
 }
 
 PolicyJob PolicyJobOptions::load_job(const std::string& kind, const std::vector<std::string>& text_columns) const {
   PolicyJob job{.policy = parse_policy(read_user_file(policy_path, kMaxJobBytes))};
+  nlohmann::json input_document = input.build_input();
+  if (omits_filter) {
+    if (input.conditions.empty()) input_document.erase("filter");
+  } else if (const auto inherited = inherit_conditions(job.policy.settings.filter, input_document);
+             !inherited.empty()) {
+    fmt::println(stderr, "note: the policy's filter keeps only rows with {}; override it with --filter or --no-filter",
+                 describe_filter(inherited));
+  }
   job.request = {.kind = kind,
-                 .job = create_job_document(input.build_input(), job.policy, text_columns),
+                 .job = create_job_document(input_document, job.policy, text_columns),
                  .parameters = {{"policy", nlohmann::json::parse(encode_policy(job.policy))}}};
   job.filter = parse_job(job.request.job).settings.filter;
-  if (job.filter.empty() && !job.policy.settings.filter.empty()) {
-    fmt::println(stderr, "note: the policy was trained on rows with {}; without --filter, all rows are used",
-                 describe_filter(job.policy.settings.filter));
-  }
   return job;
 }
 

@@ -9,7 +9,7 @@ namespace exactsplit {
 // A job that runs a saved policy on rows.
 struct PolicyJob {
   Policy policy;
-  std::vector<FilterCondition> filter;  // Of the rows. The policy's own filter does not apply.
+  std::vector<FilterCondition> filter;  // The arguments' conditions, then the policy's on other columns.
   JobRequest request;                   // Its parameters hold the policy.
 };
 
@@ -17,6 +17,7 @@ struct PolicyJob {
 struct PolicyJobOptions {
   std::filesystem::path policy_path;
   InputOptions input;
+  bool omits_filter = false;
   ClusterOptions cluster;
 
   void add_options(CommandLine command);

@@ -1,3 +1,4 @@
+import json
 import re
 from html.parser import HTMLParser
 
@@ -40,7 +41,7 @@ def evaluate_groups(cluster, tmp_path):
 def test_reproduces_policy_counts_on_training_rows(cluster, tmp_path, seed):
     job_path, _ = write_random_job(tmp_path, seed)
     path, policy = save_policy(cluster, job_path)
-    evaluation = read_json("evaluate", path, "--job", job_path, *cluster.arguments, "--workers", 1 + seed % 5)
+    evaluation = read_json("evaluate", path, tmp_path / "data", *cluster.arguments, "--workers", 1 + seed % 5)
     assert evaluation["row_count"] == policy["row_count"]
     assert evaluation["filtered_row_count"] == policy.get("filtered_row_count", 0)
     for leaf, expected in zip(evaluation["leaves"], list_leaves(policy), strict=True):
@@ -102,10 +103,25 @@ def test_names_constraint_that_holdout_violates(approval_arguments):
     assert re.search(r"approve +1 +score <= 505 +505 +50.50% +40.59% +505 +violates max_positive_rate\n", text)
 
 
-def test_ignores_training_filter_and_says_so(approval_arguments):
-    process = run_command("evaluate", *approval_arguments)
-    assert "on 2000 rows\n" in process.stdout
-    assert "trained on rows with holdout == 0" in process.stderr
+@pytest.mark.parametrize(
+    ("options", "expected_row_count"),
+    [
+        ([], 600),
+        (["--filter", "holdout == 1"], 200),
+        (["--job", "job.json", "--filter", "holdout == 1"], 200),
+        (["--no-filter", "--filter", "risk == A"], 800),
+        (["--no-filter"], 1200),
+        (["--no-filter", "--job", "job.json"], 1200),
+    ],
+)
+def test_uses_policy_conditions_unless_overridden(cluster, tmp_path, options, expected_row_count):
+    table = create_table(risk=["A", "A", "B"] * 400, holdout=[0, 0, 0, 1] * 300)
+    conditions = [{"column": "risk", "op": "==", "value": "A"}, {"column": "holdout", "op": "==", "value": 0}]
+    path, _ = save_policy(cluster, write_job(tmp_path, create_job(input={"filter": conditions}), [table]))
+    for command in (["evaluate"], ["apply", "--key", "x", "--output", "output"]):
+        process = run_command(*command, path, "data", *options, *cluster.arguments, "--json", cwd=tmp_path)
+        assert json.loads(process.stdout)["row_count"] == expected_row_count
+        assert ('keeps only rows with risk == "A"' in process.stderr) == ("--no-filter" not in options)
 
 
 def test_report_lists_cumulative_and_marginal_rates(approval_arguments):

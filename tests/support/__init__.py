@@ -1,1 +1,1 @@
-"""Helpers shared by the integration and fault tests."""
+"""Utilities shared by the integration and fault tests."""
