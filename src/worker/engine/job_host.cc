@@ -112,7 +112,11 @@ void JobHost::perform_action(SendMessage action) {
   bytes_sent_ += header.size() + action.payload.size();
   ++messages_sent_;
   const Channel channel = is_bulk_message(action.message) ? Channel::kBulk : Channel::kControl;
-  resources_.services.transport.send_frame(action.peer, channel, std::move(header), std::move(action.payload));
+  try {
+    resources_.services.transport.send_frame(action.peer, channel, std::move(header), std::move(action.payload));
+  } catch (const Error& error) {
+    if (record_error(error)) participant_.restart_epoch();
+  }
 }
 
 void JobHost::perform_action(const BeginEpoch& action) {

@@ -28,6 +28,8 @@ template <typename Lock>
 std::function<void()> StepExecutor::guard_task(typename Lock::mutex_type& mutex, StepToken token, RowRange shard,
                                                std::function<void()> work) {
   return [self = shared_from_this(), generation = generation_.load(), &mutex, token, shard, work = std::move(work)] {
+    // An outdated task must not block a compute thread while the program advances.
+    if (generation != self->generation_) return;
     try {
       const Lock lock(mutex);
       if (generation == self->generation_) work();
