@@ -66,22 +66,22 @@ void SimulatedCluster::send_message(const SimulatedWorker& sender, SendMessage a
     if (draw_number() < 0.9) workers[from]->report_connection_failure(action.peer.incarnation, false);
     return;
   }
-  const auto delivery = [this, from, identity = sender.identity,
-                         shared = std::make_shared<SendMessage>(std::move(action))] {
-    deliver_message(from, identity, *shared);
-  };
+  const auto message =
+      std::make_shared<ReceivedMessage>(sender.identity, std::move(action.message), std::move(action.payload));
   do {
-    schedule_event(draw_number(is_remote && draw_number() < network.delay_probability ? 6 : 0.002), delivery);
+    schedule_event(draw_number(is_remote && draw_number() < network.delay_probability ? 6 : 0.002),
+                   [this, receiver = action.peer.incarnation, message] { deliver_message(receiver, message); });
   } while (draw_number() < network.duplicate_probability);
 }
 
-void SimulatedCluster::deliver_message(size_t from, const WorkerIdentity& sender, const SendMessage& action) {
-  const size_t to = machines_[action.peer.incarnation];
+void SimulatedCluster::deliver_message(Incarnation receiver, const std::shared_ptr<ReceivedMessage>& message) {
+  const size_t from = machines_[message->sender.incarnation];
+  const size_t to = machines_[receiver];
   if (is_silent_[to] || (from != to && network.is_blocked && network.is_blocked(from, to))) return;
-  if (workers[to] && workers[to]->identity == action.peer) {
-    workers[to]->receive_message({sender, action.message, action.payload});
-  } else if (workers[from] && workers[from]->identity == sender) {
-    workers[from]->report_connection_failure(action.peer.incarnation, true);
+  if (workers[to] && workers[to]->identity.incarnation == receiver) {
+    workers[to]->receive_message(message);
+  } else if (workers[from] && workers[from]->identity == message->sender) {
+    workers[from]->report_connection_failure(receiver, true);
   }
 }
 

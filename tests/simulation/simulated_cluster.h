@@ -78,7 +78,7 @@ class SimulatedCluster {
   size_t finalized_tile_count = 0;
 
  private:
-  void deliver_message(size_t from, const WorkerIdentity& sender, const SendMessage& action);
+  void deliver_message(Incarnation receiver, const std::shared_ptr<ReceivedMessage>& message);
 
   std::mt19937_64 random_;
   DecisionLog expected_decisions_;

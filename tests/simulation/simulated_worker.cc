@@ -21,7 +21,8 @@ void SimulatedWorker::start_timers() {
   schedule_event(cluster_.draw_number(kTickInterval), [this] { handle_tick(); });
 }
 
-void SimulatedWorker::schedule_event(Seconds delay, std::function<void()> event) {
+template <typename Function>
+void SimulatedWorker::schedule_event(Seconds delay, Function event) {
   cluster_.schedule_event(delay, [weak_worker = weak_from_this(), event = std::move(event)] {
     const auto worker = weak_worker.lock();
     if (!worker) return;
@@ -72,10 +73,12 @@ void SimulatedWorker::drain_worker() {
   schedule_reply(0, &Participant::drain_worker);
 }
 
-void SimulatedWorker::receive_message(ReceivedMessage received) {
-  schedule_event(0, [this, received = std::move(received)]() mutable {
-    const bool may_create = can_create_participant(received.message);
-    update_participant([&](Participant& participant) { participant.handle_message(std::move(received)); }, may_create);
+void SimulatedWorker::receive_message(std::shared_ptr<ReceivedMessage> received) {
+  schedule_event(0, [this, received = std::move(received)] {
+    const auto handle_message = [&received](Participant& participant) {
+      participant.handle_message(received.use_count() == 1 ? std::move(*received) : *received);
+    };
+    update_participant(handle_message, can_create_participant(received->message));
   });
 }
 

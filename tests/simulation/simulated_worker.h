@@ -14,7 +14,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
 
   void start_timers();
   void accept_job();
-  void receive_message(ReceivedMessage received);
+  // The duplicates of a message share `received`, and the last one to be handled moves from it.
+  void receive_message(std::shared_ptr<ReceivedMessage> received);
   void report_connection_failure(Incarnation peer, bool is_terminated);
   void drain_worker();
   [[nodiscard]] const Participant* get_participant() const { return participant_.get(); }
@@ -27,7 +28,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   using Event = std::function<void(Participant&)>;
 
   // Runs `event` after `delay` and any pause, unless the worker has crashed.
-  void schedule_event(Seconds delay, std::function<void()> event);
+  template <typename Function>
+  void schedule_event(Seconds delay, Function event);
   // The same, unless the participant has been discarded.
   void schedule_reply(Seconds delay, Event reply);
   // Calls `request` after the store's latency. Its argument is false if the caller must see a timeout.
