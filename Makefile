@@ -9,7 +9,6 @@ FUZZ_SECONDS ?= 5
 
 BUILD_DIRECTORY := build/$(PRESET)
 PROGRAM := $(BUILD_DIRECTORY)/bin/exactsplit
-PYTEST_DIRECTORIES := $(wildcard tests/integration tests/fault)
 LIST_FILES := git ls-files --cached --others --exclude-standard
 
 export CONDA_PREFIX := $(or $(realpath .env),$(CURDIR)/.env)
@@ -24,7 +23,7 @@ export MINIO_UPDATE := off
 export MINIO_CALLHOME_ENABLE := off
 export MINIO_BROWSER := off
 # The packaged protobuf does not annotate its containers.
-export ASAN_OPTIONS ?= detect_container_overflow=0
+export ASAN_OPTIONS ?= detect_container_overflow=0 handle_abort=1
 export UBSAN_OPTIONS ?= print_stacktrace=1
 export TSAN_OPTIONS ?= halt_on_error=1 suppressions='$(CURDIR)/.ci/tsan_suppressions.txt'
 ifneq ($(PRESET),release)
@@ -32,8 +31,8 @@ ifneq ($(PRESET),release)
 export ARROW_DEFAULT_MEMORY_POOL := system
 endif
 
-.PHONY: build environment configure build-all test test-unit test-end-to-end fuzz lint lint-format lint-python \
-	lint-cpp demo dist clean
+.PHONY: build environment configure generate build-all test test-unit test-end-to-end fuzz lint lint-format \
+	lint-python lint-cpp demo dist clean
 .NOTPARALLEL:
 
 build: configure
@@ -45,6 +44,9 @@ environment:
 configure: environment
 	cmake --preset $(PRESET) --log-level=WARNING
 
+generate: configure
+	ninja -C $(BUILD_DIRECTORY) exactsplit_proto
+
 build-all: configure
 	ninja -C $(BUILD_DIRECTORY) -j $(JOBS) -k 0
 
@@ -55,7 +57,8 @@ test-unit: build-all
 
 # Each of these tests starts several processes.
 test-end-to-end: build
-	pytest --numprocesses $$((($(JOBS) + 3) / 4)) $(PYTEST_OPTIONS) $(PYTEST_DIRECTORIES)
+	scripts/check_sanitizer_reports.sh $(BUILD_DIRECTORY)/sanitizer_reports \
+	  pytest --numprocesses $$((($(JOBS) + 3) / 4)) $(PYTEST_OPTIONS) tests/integration tests/fault
 
 fuzz:
 	$(MAKE) build-all PRESET=clang
@@ -72,8 +75,7 @@ lint-python: environment
 	ruff check
 	$(LIST_FILES) '*.py' ':!tests' | xargs mypy
 
-lint-cpp: configure
-	ninja -C $(BUILD_DIRECTORY) exactsplit_proto
+lint-cpp: generate
 	$(LIST_FILES) '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy --quiet -p $(BUILD_DIRECTORY)
 
 demo: build

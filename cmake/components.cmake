@@ -1,5 +1,10 @@
 option(EXACTSPLIT_BUILD_BENCHMARKS "Build the programs in bench/micro" ON)
 option(EXACTSPLIT_BUILD_FUZZERS "Link the programs in tests/fuzz, which needs clang" OFF)
+option(EXACTSPLIT_BUILD_ALL_SIMD_TARGETS "Also build the targets that repeat another's source code and vector width" ON)
+
+if(NOT EXACTSPLIT_BUILD_ALL_SIMD_TARGETS)
+  add_compile_definitions("HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SSE4|HWY_AVX3_ZEN4|HWY_AVX3_SPR|HWY_AVX10_2)")
+endif()
 
 # Defines the GoogleTest program NAME_test from the sources in DIRECTORY, linked to LIBRARY.
 function(add_test_program name directory library)

@@ -105,7 +105,8 @@ void fill_quotas(RowClass& row_class, size_t max_recipient_count, std::span<cons
   do {
     total_rows += get_rows(order[recipient_count]);
     total_weight += get_weight(order[recipient_count]);
-  } while (++recipient_count < std::min(order.size(), max_recipient_count) &&
+    ++recipient_count;
+  } while (recipient_count < std::min(order.size(), max_recipient_count) &&
            get_level(order[recipient_count]) < total_rows / total_weight);
   order.resize(recipient_count);
   for (const size_t index : order) {

@@ -153,6 +153,7 @@ def test_refuses_inconsistent_local_files(deployment, name, source_index, expect
     assert expected_text in response.document["error"]
 
 
+@pytest.mark.smoke
 def test_job_continues_on_other_worker_after_drain(deployment):
     draining, remaining = deployment.start_worker(), deployment.start_worker()
     job_path = draining.submit_job(deployment.generate_long_job(), worker_count=2)

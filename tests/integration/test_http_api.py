@@ -161,6 +161,7 @@ def test_result_of_refused_job_is_its_error(worker, job):
     assert_error(worker.send_request("GET", job_path + "/result"), 400, status["error"])
 
 
+@pytest.mark.smoke
 def test_cancellation_on_non_member_stops_job_and_ends_long_polls(deployment, workers):
     def list_idle_workers():
         return [worker for worker in workers if worker.request_document("/v1/workers/self")["active_job_count"] == 0]
