@@ -23,7 +23,7 @@ export MINIO_UPDATE := off
 export MINIO_CALLHOME_ENABLE := off
 export MINIO_BROWSER := off
 # The packaged protobuf does not annotate its containers.
-export ASAN_OPTIONS ?= detect_container_overflow=0 handle_abort=1
+export ASAN_OPTIONS ?= detect_container_overflow=0
 export UBSAN_OPTIONS ?= print_stacktrace=1
 export TSAN_OPTIONS ?= halt_on_error=1 suppressions='$(CURDIR)/.ci/tsan_suppressions.txt'
 ifneq ($(PRESET),release)

@@ -11,6 +11,7 @@ rm -f "$report_prefix".*
 for variable in ASAN_OPTIONS UBSAN_OPTIONS TSAN_OPTIONS; do
   export "$variable=${!variable:-} log_path='$report_prefix'"
 done
+ASAN_OPTIONS+=" handle_abort=1" # Also reports failed assertions and uncaught exceptions.
 
 exit_code=0
 "${@:2}" || exit_code=$?

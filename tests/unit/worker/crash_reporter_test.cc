@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
+#include <optional>
 
 #include "unit/temporary_directory.h"
 #include "worker/engine/recovery_store.h"
@@ -11,8 +13,21 @@
 namespace exactsplit {
 namespace {
 
+constexpr const char* kStoreVariable = "CRASH_REPORTER_TEST_STORE";
+
 class CrashReporterDeathTest : public testing::Test {
  protected:
+  // A fork of this multithreaded process must not start threads, so each child executes the test program again.
+  CrashReporterDeathTest() { GTEST_FLAG_SET(death_test_style, "threadsafe"); }
+  ~CrashReporterDeathTest() override { unsetenv(kStoreVariable); }
+
+  // The parent creates the directory, and its children inherit the path.
+  std::unique_ptr<Store> open_shared_store() {
+    if (const char* path = std::getenv(kStoreVariable)) return open_store(path);
+    setenv(kStoreVariable, directory_.emplace().get_path().c_str(), 1);
+    return open_store(directory_->get_path());
+  }
+
   void crash_while_reading(Incarnation incarnation, RowRange rows, void (*crash)()) {
     const CrashReporter reporter(
         [&](const ReadingScope& scope) { recovery_store_.store_crash(incarnation, scope.get_rows()); });
@@ -21,8 +36,8 @@ class CrashReporterDeathTest : public testing::Test {
   }
 
   std::string job_id_ = "job";
-  TemporaryDirectory directory_;
-  std::unique_ptr<Store> store_ = open_store(directory_.get_path());
+  std::optional<TemporaryDirectory> directory_;
+  std::unique_ptr<Store> store_ = open_shared_store();
   RecoveryStore recovery_store_{*store_, job_id_};
 };
 
