@@ -4,7 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
+
 #include "common/canonical_json.h"
+#include "input/direct_read.h"
 #include "input/file_uri.h"
 #include "store/s3_client.h"
 
@@ -34,8 +37,16 @@ class PosixFileReader final : public FileReader {
   }
   ~PosixFileReader() override { ::close(descriptor_); }
 
+  [[nodiscard]] size_t get_efficient_read_size() const override { return is_uncached_ ? size_t{1} << 20 : 0; }
+
  private:
   void read_range(uint64_t offset, std::span<char> destination) const override {
+    // Smaller files are left to the page cache, which then serves the next job.
+    constexpr uint64_t kMinDirectFileSize = uint64_t{256} << 20;
+    if (get_size() >= kMinDirectFileSize && read_if_uncached(descriptor_, offset, destination)) {
+      is_uncached_ = true;
+      return;
+    }
     while (!destination.empty()) {
       const ssize_t size = ::pread(descriptor_, destination.data(), destination.size(), static_cast<off_t>(offset));
       if (size < 0 && errno == EINTR) continue;
@@ -52,6 +63,7 @@ class PosixFileReader final : public FileReader {
   }
 
   int descriptor_;
+  mutable std::atomic<bool> is_uncached_ = false;
 };
 
 class S3ObjectReader final : public FileReader {
