@@ -45,9 +45,4 @@ bool SelectionConstraints::accepts_selection(uint64_t row_count, uint64_t positi
   return !has_max_rate_ || compare_with_rate(cutoff_.max_positive_rate, positive_count, row_count) >= 0;
 }
 
-bool meets_constraints(const CutoffSettings& cutoff, CountSpan scope_counts, CountSpan selected_counts) {
-  return SelectionConstraints(cutoff, count_rows(scope_counts))
-      .accepts_selection(count_rows(selected_counts), count_positives(selected_counts));
-}
-
 }  // namespace exactsplit

@@ -37,8 +37,4 @@ class SelectionConstraints {
   bool has_max_rate_;
 };
 
-// Returns whether a selection, which may be empty, meets min_selected_rows and the fraction and rate constraints. It is
-// feasible if its objective is also defined.
-bool meets_constraints(const CutoffSettings& cutoff, CountSpan scope_counts, CountSpan selected_counts);
-
 }  // namespace exactsplit

@@ -114,8 +114,8 @@ TEST(CutoffObjectiveTest, IsUndefinedWithoutBothLabelsOrControlRows) {
 }
 
 TEST(CutoffObjectiveTest, AcceptsEmptySelectionOnlyWithoutMinimumFraction) {
-  EXPECT_TRUE(meets_constraints({}, ClassCounts{9, 1}, ClassCounts{0, 0}));
-  EXPECT_FALSE(meets_constraints({.min_selected_fraction = Rational(1, 100)}, ClassCounts{9, 1}, ClassCounts{0, 0}));
+  EXPECT_TRUE(SelectionConstraints({}, 10).accepts_selection(0, 0));
+  EXPECT_FALSE(SelectionConstraints({.min_selected_fraction = Rational(1, 100)}, 10).accepts_selection(0, 0));
 }
 
 }  // namespace
