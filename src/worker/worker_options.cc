@@ -9,7 +9,6 @@
 namespace exactsplit {
 namespace {
 
-constexpr uint64_t kMinMemoryLimit = uint64_t{16} << 20;
 constexpr uint64_t kMaxThreadCount = 4096;
 constexpr uint64_t kMinFailureTimeoutMs = 100;
 
@@ -61,7 +60,6 @@ EngineOptions resolve_options(const WorkerOptions& options, uint16_t api_port, u
       .reduction_radix = options.reduction_radix,
       .failure_timeout = options.failure_timeout};
   resolved.disk_limit = options.disk_limit.value_or(get_default_disk_limit(resolved.cache_directory));
-  check_minimum("--memory-limit", resolved.memory_limit, kMinMemoryLimit, " bytes");
   check_minimum("--reduction-radix", resolved.reduction_radix, 2);
   check_minimum("--failure-timeout", std::max<int64_t>(0, resolved.failure_timeout.count()), kMinFailureTimeoutMs,
                 " ms");
