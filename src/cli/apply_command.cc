@@ -14,24 +14,13 @@ struct ApplyOptions : PolicyJobOptions {
   bool prints_json = false;
 };
 
-std::string resolve_location(const std::string& path) {
-  return is_uri(path) ? path : fs::weakly_canonical(fs::absolute(path)).string();
-}
-
-void check_output_outside_input(const std::string& output, const std::vector<std::string>& input_paths) {
-  for (const std::string& path : input_paths) {
-    if (!(output + "/").starts_with((fs::path(resolve_location(path)) / "").string())) continue;
-    throw_refused("invalid --output {:?}: it is inside the input {:?}, where later jobs would read it as data", output,
-                  path);
-  }
-}
-
 void apply_policy(const ApplyOptions& options) {
   if (options.keys.empty()) throw_refused("--key is required: name a column that identifies the rows");
   if (options.output.empty()) throw_refused("--output is empty: name a new directory");
   PolicyJob job = options.load_job("apply", options.keys);
-  const std::string output = resolve_location(options.output);
-  check_output_outside_input(output, job.request.job.at("input").at("paths"));
+  const std::string output =
+      is_uri(options.output) ? options.output : fs::weakly_canonical(fs::absolute(options.output)).string();
+  check_output_outside_inputs(output, job.request.job.at("input").at("paths"));
   job.request.parameters.update({{"keys", options.keys}, {"output", output}});
   const nlohmann::json summary = options.compute_result(job);
   if (options.prints_json) return print_json(summary);

@@ -84,7 +84,7 @@ void export_bundle(const ExportOptions& options) {
 
 void export_policy(const ExportOptions& options) {
   if (options.exports_sql == options.exports_bundle) throw_refused("expected exactly one of --sql and --bundle");
-  check_output_path(options.output_path);
+  check_output_path(options.output_path, {options.source});
   if (options.exports_bundle) return export_bundle(options);
   export_sql(options);
 }

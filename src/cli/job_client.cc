@@ -106,9 +106,12 @@ void ResultFiles::add_options(CommandLine command) {
   command.add_option("--report", report_path, "Write the run report to this file, as JSON");
 }
 
-void ResultFiles::check_paths() const {
-  check_output_path(output_path);
-  check_output_path(report_path);
+void ResultFiles::check_paths(const std::vector<std::string>& input_paths) const {
+  check_output_path(output_path, input_paths);
+  check_output_path(report_path, input_paths);
+  if (!report_path.empty() && report_path == output_path && !std::filesystem::is_other(report_path)) {
+    throw_refused("cannot write {}: it is both --output and --report", report_path.string());
+  }
 }
 
 void ResultFiles::write_files(ClusterClient& client, const nlohmann::json& status) const {

@@ -49,8 +49,8 @@ struct ResultFiles {
   std::filesystem::path report_path;  // Empty: no report.
 
   void add_options(CommandLine command);
-  // Throws kRefused if a file cannot be written.
-  void check_paths() const;
+  // Throws kRefused if a file cannot be written, or would overwrite the other or one of `input_paths`.
+  void check_paths(const std::vector<std::string>& input_paths = {}) const;
   // Writes the result and the run report of the succeeded job that has this `status`.
   void write_files(ClusterClient& client, const nlohmann::json& status) const;
 };

@@ -25,7 +25,7 @@ void print_digest(const ManifestOptions& options, const std::string& digest) {
 
 void freeze_manifest(const ManifestOptions& options) {
   const JobRequest request{.kind = "freeze", .job = load_job_file(options.input_path)};
-  check_output_path(options.output_path);
+  check_output_path(options.output_path, list_input_paths(request.job, options.input_path));
   ClusterClient client(options.cluster);
   const nlohmann::json status = run_job(client, request);
   write_run_report(client, status, options.output_path);

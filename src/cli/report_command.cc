@@ -13,7 +13,7 @@ struct ReportOptions : PolicyJobOptions {
 void write_report(const ReportOptions& options) {
   PolicyJob job = options.load_job("evaluate");
   job.request.parameters["curves"] = true;
-  check_output_path(options.output_path);
+  check_output_path(options.output_path, list_input_paths(job.request.job, options.policy_path));
   write_output(options.output_path, render_report_page({job.policy, options.compute_result(job), job.filter}));
 }
 

@@ -27,7 +27,7 @@ void compute_policy(const RunOptions& options) {
   if (!options.request_id.empty() && options.cluster.addresses.empty())
     throw_refused("--request-id requires --cluster");
   const JobRequest request{.job = load_job_file(options.job_path), .request_id = options.request_id};
-  options.files.check_paths();
+  options.files.check_paths(list_input_paths(request.job, options.job_path));
   ClusterClient client(options.cluster);
   const nlohmann::json status = run_job(client, request);
   options.files.write_files(client, status);

@@ -20,11 +20,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxListedEntryCount = 2'000'000;
 
-bool has_hidden_component(std::string_view relative_path) {
-  return relative_path.starts_with('.') || relative_path.starts_with('_') ||
-         relative_path.find("/.") != std::string_view::npos || relative_path.find("/_") != std::string_view::npos;
-}
-
 std::string append_slash(const std::string& prefix) {
   return prefix.empty() || prefix.ends_with('/') ? prefix : prefix + '/';
 }
@@ -134,6 +129,11 @@ class FileLister {
 };
 
 }  // namespace
+
+bool has_hidden_component(std::string_view relative_path) {
+  return relative_path.starts_with('.') || relative_path.starts_with('_') ||
+         relative_path.find("/.") != std::string_view::npos || relative_path.find("/_") != std::string_view::npos;
+}
 
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const fs::path& data_directory) {
   FileLister lister;

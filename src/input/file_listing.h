@@ -2,9 +2,13 @@
 
 #include <filesystem>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace exactsplit {
+
+// Returns whether a component of `relative_path` begins with "." or "_", so that a listing does not reach it.
+bool has_hidden_component(std::string_view relative_path);
 
 // Returns the sorted URIs of the files that `paths` (input.paths) reach, without reading them. Directories and S3
 // prefixes are listed recursively, following links and skipping names that begin with "." or "_". A local:// path

@@ -84,6 +84,40 @@ def test_refuses_invalid_option(job_path, options):
     assert options[-1] in run_command("run", job_path, *options, exit_code=2, cwd=job_path.parent).stderr
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        "run job.json --output job.json",
+        "run job.json --output data/part0.parquet",
+        "run job.json --report link/part0.parquet",
+        "run job.json --output data/policy.json",
+        "run job.json --output result.json --report result.json",
+        "manifest freeze job.json --report job.json",
+        "report policy.json data/ --output policy.json",
+        "report policy.json data/ --output data/part0.parquet",
+        "report policy.json link/part0.parquet --output data/part0.parquet",
+        "export policy.json --sql --output ./policy.json",
+    ],
+)
+def test_refuses_output_that_overwrites_or_extends_input(cluster, job_path, tmp_path, command):
+    (tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
+    (tmp_path / "link").symlink_to("data")
+    expected_files = {path: path.read_bytes() for path in tmp_path.rglob("*.*")}
+    assert f"cannot write {command.split()[-1]}" in run_command(*command.split(), exit_code=2, cwd=tmp_path).stderr
+    assert {path: path.read_bytes() for path in tmp_path.rglob("*.*")} == expected_files
+
+
+@pytest.mark.parametrize("output", ["data/_policy.json", "data.json"])
+def test_writes_output_beside_input_of_piped_job(cluster, job_path, tmp_path, output):
+    job_text = json.dumps(create_job(input={"paths": [str(tmp_path / "data")]}))
+    run_command("run", "/dev/stdin", "--output", tmp_path / output, *cluster.arguments, input=job_text)
+    assert (tmp_path / output).read_text() == cluster.compute_policy(job_path)
+
+
+def test_names_minimum_memory_limit(job_path):
+    assert "at least 64 MiB" in run_command("run", job_path, "--memory-limit", "1MiB", exit_code=2).stderr
+
+
 def test_submitted_job_has_status_result_and_listing(cluster, job_path):
     submission = ["submit", job_path, *cluster.arguments, "--request-id", "nightly"]
     job_id = read_line(*submission)
