@@ -90,11 +90,12 @@ void Participant::monitor_own_load() {
   if (state_.now < next_load_request_time_ || links_->get_peer_count() == 0) return;
   std::vector<const wire::Load*> loads = links_->list_loads();
   loads.push_back(&sequencer_->get_load());
-  const std::vector<double> relative = compute_relative_loads(loads, state_.get_timeouts().get_tolerated_lag());
+  const std::vector<double> relative =
+      compute_relative_loads(loads, state_.get_timeouts().get_tolerated_lag(state_.plan->get_member_count()));
   const bool is_slowest = !relative.empty() && relative.back() >= compute_rebalance_load(*state_.plan) &&
                           relative.back() == std::ranges::max(relative);
   if (!is_slowest && !is_stalled()) return;
-  next_load_request_time_ = state_.now + state_.get_timeouts().get_tolerated_lag();
+  next_load_request_time_ = state_.now + state_.get_timeouts().get_tolerated_lag(state_.plan->get_member_count());
   request_plan(false);
 }
 

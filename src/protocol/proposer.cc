@@ -137,7 +137,7 @@ void Proposer::finish_poll() {
                       .previous = state_.plan,
                       .radix = state_.options.radix,
                       .step_index = state_.history.get_step_index(),
-                      .tolerated_lag = state_.get_timeouts().get_tolerated_lag(),
+                      .tolerated_lag = state_.get_timeouts().get_tolerated_lag(poll_->get_replies().size()),
                       .has_crashed_reader = survey_.has_crashed_reader};
   bool has_busy_worker = false;
   for (const auto& [incarnation, worker] : poll_->get_pending_targets()) unavailable_workers_.insert(incarnation);

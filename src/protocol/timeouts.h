@@ -27,8 +27,11 @@ struct Timeouts {
   }
   // A polled worker keeps its admission for this long without a plan.
   [[nodiscard]] Seconds get_standby_timeout() const { return 20 * failure; }
-  // A member asks for a new plan when it has lost this much time to its peers, which is more than an epoch costs.
-  [[nodiscard]] Seconds get_tolerated_lag() const { return failure / 2; }
+  // A member asks for a new plan when it has lost this much time to its peers, which is more than an epoch costs. In a
+  // large plan an epoch costs more, and chance alone makes some member lag.
+  [[nodiscard]] Seconds get_tolerated_lag(size_t member_count) const {
+    return failure * (0.5 + static_cast<double>(member_count) / 720);
+  }
   // A member waits this long for the `rank` unsuspected members before it to propose a plan.
   [[nodiscard]] Seconds get_proposal_delay(size_t rank) const {
     return rank == 0 ? 0 : failure * (0.5 + 0.5 * std::log2(static_cast<double>(rank)));
