@@ -11,7 +11,7 @@ import signal
 from deployment import Deployment
 from promise_check.checker import find_violations, summarize_history
 from promise_check.client import RecordingClient
-from promise_check.history import HistoryWriter, read_events
+from promise_check.history import HistoryWriter, get_state, read_events
 from promise_check.load import LoadGenerator, audit_jobs
 from proxy import forward_frames, run_proxy
 from support.program import wait_until
@@ -128,6 +128,11 @@ class FaultCluster(Deployment):
     def wait_for_outcome(self, job):
         """Returns the final status."""
         return self.client.wait_for_outcome(job)["document"]
+
+    def wait_for_waiting_state(self, job):
+        """Returns the status's description of what the job waits for."""
+        response = self.client.retry_request("status", job, is_complete=lambda event: get_state(event) == "waiting")
+        return response["document"]["progress"]["detail"]
 
     def run_job(self, case):
         return self.wait_for_outcome(self.submit_job(case))

@@ -42,6 +42,13 @@ def stop_nodes(nodes, signal_number=signal.SIGKILL):
         node.start_process()
 
 
+def kill_all_nodes(cluster):
+    for node in cluster.nodes.values():
+        node.worker.process.send_signal(signal.SIGSTOP)  # The last one must not finish the job alone.
+    for node in cluster.nodes.values():
+        node.stop_process()
+
+
 @contextlib.contextmanager
 def unmount_store(cluster):
     moved_store = cluster.store.rename(cluster.directory / "unmounted")
@@ -85,10 +92,10 @@ def partition_network(cluster, senders, is_one_way):
 
 
 @contextlib.contextmanager
-def suspend_job(cluster, case, phase, body_field=PARTIAL, acceptor=None):
-    """Submits a job, and delivers only the first message of type `body_field` in `phase`, so the phase cannot end.
+def suspend_phase(cluster, start_job, phase, body_field=PARTIAL):
+    """Calls `start_job`, and delivers only the first message of type `body_field` in `phase`, so the phase cannot end.
 
-    Yields the job and the delivered frame.
+    Yields the return value of `start_job` and the delivered frame.
     """
     frames = []
 
@@ -99,9 +106,13 @@ def suspend_job(cluster, case, phase, body_field=PARTIAL, acceptor=None):
         return frame is not frames[0]
 
     with block_frames(cluster, should_block) as blocked_frames:
-        job = cluster.submit_job(case, acceptor)
+        job = start_job()
         wait_until(lambda: blocked_frames)
         yield job, frames[0]
+
+
+def suspend_job(cluster, case, phase, body_field=PARTIAL, acceptor=None):
+    return suspend_phase(cluster, lambda: cluster.submit_job(case, acceptor), phase, body_field)
 
 
 def flip_bit(data, bit_index):

@@ -7,7 +7,9 @@ import threading
 from dataclasses import dataclass
 
 FRAME_PREFIX = struct.Struct("<4sII12x")  # See src/net/frame.cc.
-# Field numbers of Message.body in proto/protocol.proto.
+# Field numbers of Message in proto/protocol.proto.
+EPOCH = 2
+STEP_INDEX = 4
 REPORT = 14
 PARTIAL = 16
 
@@ -32,8 +34,9 @@ class Frame:
     header: bytearray
     payload: bytearray
 
-    def get_body_field(self):
-        """Returns the number of the header's last protobuf field."""
+    def parse_header(self):
+        """Returns the protobuf fields by number. The value of a length-delimited field is its length."""
+        fields = {}
         stream = iter(self.header)
         with contextlib.suppress(StopIteration):
             while True:
@@ -41,7 +44,17 @@ class Frame:
                 value = read_bytes(stream, 8) if wire_type == 1 else read_varint(stream)
                 if wire_type == 2:
                     read_bytes(stream, value)
-        return field_number
+                fields[field_number] = value
+        return fields
+
+    def get_body_field(self):
+        return max(self.parse_header())
+
+    def get_epoch(self):
+        return self.parse_header().get(EPOCH, 0)
+
+    def get_step_index(self):
+        return self.parse_header().get(STEP_INDEX, 0)
 
 
 def read_frames(source):

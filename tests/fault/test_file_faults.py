@@ -10,7 +10,6 @@ import pyarrow.parquet
 import pytest
 from fault_cluster import FaultCluster
 from faults import suspend_job
-from promise_check.history import get_state
 from promise_check.near_tie import WINNER, create_near_tie_table
 from promise_check.preparation import compute_expected_policy, run_on_one_worker
 from promise_check.workload import Case
@@ -49,11 +48,6 @@ def rewrite_input(case):
     os.utime(path, ns=(old.st_atime_ns, old.st_mtime_ns))
     new = path.stat()
     assert (new.st_ino, new.st_size, new.st_mtime_ns) == (old.st_ino, old.st_size, old.st_mtime_ns)
-
-
-def wait_for_waiting_state(cluster, job):
-    response = cluster.client.retry_request("status", job, is_complete=lambda event: get_state(event) == "waiting")
-    return response["document"]
 
 
 @pytest.mark.parametrize("fault", ["flipped_bit", "lost_write", "misdirected_read", "read_error", "full_disk"])
@@ -122,7 +116,7 @@ def test_job_waits_for_only_holder_of_local_file(tmp_path, near_tie_case):
         case = cluster.client.pin_inventory(near_tie_case.replace_input(paths=["local://rows"]))
         with suspend_job(cluster, case, "level 1") as (job, _):
             holder.stop_process()
-        detail = wait_for_waiting_state(cluster, job)["progress"]["detail"]
+        detail = cluster.wait_for_waiting_state(job)
         assert "local://rows/part5.parquet" in detail
         assert "part4" not in detail
         cluster.assert_result_unavailable(job)

@@ -1,8 +1,10 @@
 """The directory store fails, for all workers or for one."""
 
 import contextlib
+import re
 
 import pytest
+from deployment import Deployment
 from fault_cluster import FaultCluster
 from faults import partition_network, suspend_job, unmount_store
 from file_faults import FileFaults
@@ -13,14 +15,15 @@ WRITE_FAULTS = ["full_disk", "sync_error", "blocked_sync"]
 
 
 @pytest.mark.parametrize("kills_member", [False, True])
+@pytest.mark.parametrize("phase", ["validate", "level 1"])
 @pytest.mark.parametrize("fault", WRITE_FAULTS)
 def test_job_is_saved_when_only_its_root_cannot_use_store(
-    tmp_path, near_tie_case, file_fault_library, fault, kills_member
+    tmp_path, near_tie_case, file_fault_library, fault, phase, kills_member
 ):
     with FaultCluster(tmp_path, "proxy") as cluster, contextlib.ExitStack() as outage_stack:
         node_faults = [FileFaults(file_fault_library, tmp_path / f"faults{index}") for index in range(4)]
         nodes = [cluster.add_nodes(1, launcher=file_faults.launcher)[0] for file_faults in node_faults]
-        with suspend_job(cluster, near_tie_case, "validate") as (job, _):
+        with suspend_job(cluster, near_tie_case, phase) as (job, _):
             root_index = next(index for index, node in enumerate(nodes) if "slot=0" in node.read_log())
             outage_stack.enter_context(node_faults[root_index].enable_fault(fault, "*/store*"))
             if kills_member:
@@ -69,6 +72,15 @@ def test_job_is_saved_after_store_outage(tmp_path, near_tie_case, file_faults, o
         wait_until(lambda: "cannot renew the lease" in survivor.read_log())
         if not kills_worker:
             wait_until(lambda: "phase=save" in cluster.read_logs())  # Counting continues.
+        elif outage == "full_disk":
+            assert "/store/" in cluster.wait_for_waiting_state(job)
+        else:
+            # A worker that cannot read outcomes reports no state, so the failed attempt to plan is only in the log.
+            wait_until(lambda: re.search(rf'{job.job_id}","message":"cannot ', cluster.read_logs()))
+            response = cluster.client.retry_request(
+                "status", job, is_complete=lambda event: "last seen" in event["document"].get("error", "")
+            )
+            assert response["status"] == 503
         cluster.assert_result_unavailable(job)
         other_job = cluster.client.create_job(near_tie_case)
         assert cluster.client.send_request("submit", other_job, other_job.submission, survivor.address)["status"] == 503
@@ -94,3 +106,19 @@ def test_no_worker_acknowledges_job_until_it_is_durable(tmp_path, near_tie_case,
             for address in cluster.nodes:
                 assert cluster.client.send_request("submit", job, job.submission, address)["status"] == 503
         cluster.client.submit_job(job)
+
+
+def test_job_fails_without_result_when_its_stored_inventory_is_corrupt(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        job_path = worker.submit_job(deployment.generate_long_job())
+        worker.wait_for_worker_count(job_path, 1)
+        worker.process.kill()
+        worker.process.wait()
+        (inventory_path,) = deployment.store.glob("inventories/[!.]*")
+        inventory_path.write_bytes(inventory_path.read_bytes()[:-1])
+        worker = deployment.start_worker()
+        status = worker.wait_for_outcome(job_path)
+        assert status["state"] == "failed"
+        assert inventory_path.name in status["error"]
+        assert worker.send_request("GET", job_path + "/result").status == 500

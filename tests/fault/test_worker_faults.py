@@ -7,8 +7,18 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from deployment import Deployment, replace_input
 from fault_cluster import FAILURE_TIMEOUT, HANG_TIMEOUT, FaultCluster
-from faults import NODE_FAULTS, block_frames, intercept_frames, kill_node, pause_node, stop_nodes, suspend_job
+from faults import (
+    NODE_FAULTS,
+    block_frames,
+    intercept_frames,
+    kill_all_nodes,
+    kill_node,
+    pause_node,
+    stop_nodes,
+    suspend_job,
+)
 from proxy import PARTIAL, REPORT
 from support.program import start_command, wait_until
 
@@ -36,6 +46,10 @@ def delay_reports(frame):
     """Lengthens each step, because checkpoints and the search for new workers are rate-limited."""
     if frame.get_body_field() == REPORT:
         time.sleep(FAILURE_TIMEOUT / 2)
+
+
+def count_checkpoints(cluster):
+    return len(list(cluster.store.glob("jobs/*/steps/[!.]*")))
 
 
 @pytest.mark.parametrize("inject_fault", NODE_FAULTS)
@@ -91,17 +105,24 @@ def test_job_resumes_from_checkpoint_after_all_workers_are_killed(tmp_path, near
         nodes = cluster.add_nodes(4)
         with intercept_frames(cluster, delay_reports), suspend_job(cluster, near_tie_case, "level 2") as (job, _):
             root_step_index = int(re.search(r"step_index=(\d+) begins: phase=level 0", cluster.read_logs())[1])
-            wait_until(lambda: len(list(cluster.store.glob("jobs/*/steps/[!.]*"))) > root_step_index)
-            for node in nodes:
-                node.worker.process.send_signal(signal.SIGSTOP)  # The last one must not finish the job alone.
-            for node in nodes:
-                node.stop_process()
-        for node in nodes[:restarted_count]:
-            node.start_process()
-        cluster.wait_for_outcome(job)
+            wait_until(lambda: count_checkpoints(cluster) > root_step_index)
+            kill_all_nodes(cluster)
+        checkpoint_count = count_checkpoints(cluster)
+        frames = []
+        with intercept_frames(cluster, frames.append):
+            for node in nodes[:restarted_count]:
+                node.start_process()
+            cluster.wait_for_outcome(job)
         logs = "".join(node.worker.log_path.read_text() for node in nodes[:restarted_count])
         assert "phase=level 2" in logs
         assert "phase=level 0" not in logs
+        # A member prepares step 0 before it receives the checkpoints, but must not send a partial sum for it.
+        assert set(map(int, re.findall(r"step_index=(\d+) begins", logs))).isdisjoint(range(1, checkpoint_count))
+        first_epoch = min(map(int, re.findall(r"epoch=(\d+) begins", logs)))
+        partial_sums = [
+            frame for frame in frames if frame.get_body_field() == PARTIAL and frame.get_epoch() >= first_epoch
+        ]
+        assert all(frame.get_step_index() >= checkpoint_count for frame in partial_sums)
 
 
 @pytest.mark.parametrize("inject_fault", [lambda node: stop_nodes([node]), pause_node], ids=["restarted", "resumed"])
@@ -158,3 +179,13 @@ def test_command_line_client_fails_over(tmp_path, near_tie_case, inject_fault):
         assert (command.returncode, policy) == (0, near_tie_case.policy), messages
         assert len(list(cluster.store.glob("records/[!.]*"))) == 1
         cluster.run_job(near_tie_case)
+
+
+def test_inventory_of_many_files_is_complete_when_peer_is_paused(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job("--files", 64, "--format", "csv", row_count=1_500_000)
+        worker, _, paused = [deployment.start_worker("--failure-timeout", "500ms") for _ in range(3)]
+        paused.process.send_signal(signal.SIGSTOP)
+        # The refusal states the inventory's row count, and ends the job early.
+        status = worker.wait_for_outcome(worker.submit_job(replace_input(job, expected_row_count=1)))
+        assert "1500000" in status["error"]
