@@ -31,8 +31,8 @@ ifneq ($(PRESET),release)
 export ARROW_DEFAULT_MEMORY_POOL := system
 endif
 
-.PHONY: build environment configure generate build-all test test-unit test-end-to-end fuzz lint lint-format \
-	lint-python lint-cpp demo dist clean
+.PHONY: build environment configure generate build-all test test-unit test-end-to-end build-fuzzers fuzz lint \
+	lint-format lint-python lint-cpp demo dist clean
 .NOTPARALLEL:
 
 build: configure
@@ -60,10 +60,12 @@ test-end-to-end: build
 	scripts/check_sanitizer_reports.sh $(BUILD_DIRECTORY)/sanitizer_reports \
 	  pytest --numprocesses $$((($(JOBS) + 3) / 4)) $(PYTEST_OPTIONS) tests/integration tests/fault
 
-fuzz:
+build-fuzzers:
 	$(MAKE) build-all PRESET=clang
+
+fuzz: build-fuzzers
 	basename -s .cc tests/fuzz/*_fuzzer.cc | xargs -P $(JOBS) -I {} \
-	  build/clang/bin/{} -max_total_time=$(FUZZ_SECONDS) -verbosity=0 -print_funcs=0 -artifact_prefix=build/clang/{}-
+	  env build/clang/bin/{} -max_total_time=$(FUZZ_SECONDS) -verbosity=0 -print_funcs=0 -artifact_prefix=build/clang/{}-
 
 lint: lint-format lint-python lint-cpp
 
