@@ -28,6 +28,8 @@ ends with an audit and that check. The second group needs a particular fault, so
 | Cache faults; rewritten, unreadable and crashing input; the only holder of a local file | `test_file_faults.py` |
 | Counting continues without the store; nothing is shown or acknowledged before its fsync succeeds | `test_store_faults.py` |
 | `apply` writes every row once, and a late write changes nothing | `test_apply_faults.py` |
+| `init`, `evaluate`, `report`, `apply` and `verify` recover as `run` does; `apply` keeps the input order and waits for durable parts; a job outlives its client | `test_command_faults.py` |
+| Repeated internal errors give `failed` and no result | `test_store_faults.py` |
 | Progress under constant failures | `test_random_faults.py` |
 
 ## Decisions
@@ -56,7 +58,7 @@ No run returned a wrong policy, row count or refusal.
 | Two of three one-way partitions took 25 failure timeouts to resolve. The other partitions took under 2 | Test durations |
 
 Commit 099ff61 addressed these. The repeated check showed one more hang: the plan's only member could not `fsync`, kept
-its lease, and retried the save while two other workers were idle.
+its lease, and retried the save while two other workers were idle. Commit cb0e84f fixed it.
 
 ## Wrong guesses
 
@@ -66,9 +68,53 @@ its lease, and retried the save while two other workers were idle.
   test now requires that the checkpointed root level is not repeated.
 - A root without the store was expected to block new plans too. The logs showed that another member writes them.
 
+## Review of changed tests
+
+A second model, which had written neither the product nor these tests, read every change to an existing file of
+`tests/fault/` and `tests/integration/`. Every restored check passed at its first run, so no change had hidden a defect.
+
+| Change | As strict? | Action |
+|---|---|---|
+| Checkpoint test: "never logs the first step" became "never logs level 0". This preceded its first commit, so only this journal records it | The original was wrong, but the replacement allowed validation and freezing to repeat | No checkpointed step after step 0 may begin, and no partial sum of any checkpointed step may be sent. One worker sends no frames, so only the four-worker case checks step 0 |
+| a438a28 removed the store outage test's wait for `waiting` | No. A worker that cannot read the store must respond 503, but a full store is readable. The outage could also end before any attempt to plan | A full store must give `waiting` with the path. An unmounted one must give a logged failure and 503 |
+| 5b16c34 dropped the cases in which the root loses the store at level 1 | No: 6 cases instead of 9 | Both phases, 12 cases |
+| 95f7e1a replaced the inventory test with a paused peer by a unit test | No: that peer responds 503, so no timeout runs | Restored beside the unit test |
+| 234cf22 resumes a paused `apply` worker after 35 of 45 parts, not 90 of 120 | Yes | That test sorts the ids, so a new one checks their order |
+| c74257c lets the checker accept a refusal that names `faulty_file` | Yes: only tests that damage that file set it | None |
+| a438a28 starts the 16-worker test at 40M rows, not 10M, and adds S3 outages; e4baa49 tests the checker's command on a real store | Yes | None |
+
+The other changes add assertions, move code or follow a changed interface.
+
+Comparing the documents with the product found these differences:
+
+| Statement | Behavior | Action |
+|---|---|---|
+| Crashes only make a job longer | Two crashes on the same rows refuse it | Documented |
+| Without the store, submission waits | The API responds 503, and commands retry | Documented |
+| A job continues after its client fails | Only on `--cluster` | Documented |
+| Validation covers every row and names the values | Rows that pass the filter, and 100 values for each column | Documented |
+| `apply` waits for an unreachable output | It is refused if the directory disappears | Documented |
+| Exit code 4 of `verify` is a difference | `chmod` on an input file during the rerun gave "the data differs" for equal bytes, because every refusal counts as one | Open |
+
+## Results
+
+| Commit | Run | Tests passed | Jobs under random faults | Succeeded, refused, cancelled | Violations | Longest job |
+|---|---|---|---|---|---|---|
+| 09471d4 | 13 machines | | 232 | 159, 55, 18 | 0 | 85 s |
+| 853b86c | All of `tests/fault/`, seeds 0 to 4 | 184 of 184 | 974 | 701, 213, 60 | 0 | 21 s |
+| 853b86c | Seeds 7100 to 7104 and 7200 to 7204 | 12 of 12 | 1,421 | 1,047, 280, 94 | 0 | 53 s |
+
+The workload includes invalid jobs and cancellations, and the checker requires that cause for each such outcome.
+
+The 13 machines were 12 one-core workers and a default MinIO (no `chattr`), with mutual TLS. Six submitters and the
+readers ran for 200 s. The faults were an even split, a one-way partition, a paused machine, three workers cut off from
+the store, three power losses of all 13 machines under load, and two destroyed machines. Every job was audited afterwards.
+The product's author, also a model, made that run. The other runs used 16 cores of one shared machine.
+
 ## Not covered
 
 - Power loss needs real machines: see `check_promises.py --help`. Here, a failing `fsync` shows only that the barrier runs.
 - Each round of random faults restarts the whole cluster, which would end a hang before the client's timeout of 120 s.
   Hangs are detected after the last restart, and by the single-fault tests.
 - A seed fixes the faults and the clients' choices, not the interleaving. `EXACTSPLIT_FAULT_SEED` selects other seeds.
+- `apply` has no test under power loss, or with faults of an S3 output. The random load submits only training jobs.
