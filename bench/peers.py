@@ -12,7 +12,6 @@ import argparse
 import json
 import math
 import sys
-from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -29,8 +28,8 @@ from measurement import (
     run_command,
 )
 
-# Quantized gradients make LightGBM's tree faster, but approximate its split gains.
-LIGHTGBM_VARIANTS = {"lightgbm": "{}", "lightgbm, quantized gradients": '{"use_quantized_grad": true}'}
+# Faster, but with approximate split gains. The data-parallel learner of LightGBM 4.7 fails an assertion with it.
+QUANTIZED_GRADIENTS = '{"use_quantized_grad": true}'
 
 
 def time_peer(library: str, job: Path, parameters: str = "{}") -> Sample:
@@ -38,10 +37,6 @@ def time_peer(library: str, job: Path, parameters: str = "{}") -> Sample:
     script = Path(__file__).with_name("peer_trainer.py")
     output = run_command(*prefix, sys.executable, script, library, job, "--parameters", parameters)
     return Sample(**json.loads(output.splitlines()[-1]))
-
-
-def create_lightgbm_runs(library: str, job: Path) -> dict[str, Callable[[], Sample]]:
-    return {name: partial(time_peer, library, job, parameters) for name, parameters in LIGHTGBM_VARIANTS.items()}
 
 
 def select_tree_times(samples: Samples) -> Samples:
@@ -57,10 +52,11 @@ def select_tree_times(samples: Samples) -> Samples:
 def compare_threads(arguments: argparse.Namespace, runner: JobRunner) -> None:
     job, expected_digest = prepare_job(arguments, runner, arguments.features)
     with runner.start_cluster(1) as cluster:
-        runs: dict[str, Callable[[], Sample]] = {
+        runs = {
             "exactsplit": partial(runner.time_job, job),
             "cached": partial(runner.time_job, runner.freeze_job(job), cluster=cluster),
-            **create_lightgbm_runs("lightgbm", job),
+            "lightgbm": partial(time_peer, "lightgbm", job),
+            "lightgbm, quantized gradients": partial(time_peer, "lightgbm", job, QUANTIZED_GRADIENTS),
             "xgboost": partial(time_peer, "xgboost", job),
         }
         runs["cached"]()
@@ -77,8 +73,8 @@ def compare_processes(arguments: argparse.Namespace, runner: JobRunner) -> None:
     with runner.start_cluster(process_count) as cluster:
         run_cached = partial(runner.time_job, runner.freeze_job(job), "--workers", process_count, cluster=cluster)
         run_cached()
-        runs = create_lightgbm_runs("lightgbm-data-parallel", job)
-        samples = run_alternately({"exactsplit": run_cached, **runs}, arguments.repeats)
+        runs = {"exactsplit": run_cached, "lightgbm": partial(time_peer, "lightgbm-data-parallel", job)}
+        samples = run_alternately(runs, arguments.repeats)
     check_digests(samples, expected_digest)
     title = f"{job.parent.name}, bins in memory, {process_count} one-thread processes"
     print_table(title, samples | select_tree_times(samples))

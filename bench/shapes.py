@@ -23,6 +23,7 @@ from measurement import REPOSITORY, check_digests, create_parser, print_table, r
 
 ROW_COUNT = 2**22
 FEATURE_COUNT = 100
+MODES = ["freeze", "manifest"]
 CRITERIA = ["euclidean", "chi_squared", "kl", "payoff", "gini", "delta_delta_p"]
 
 Jobs = dict[str, Path]
@@ -126,8 +127,8 @@ SUITES = {
 
 def time_suite(arguments: argparse.Namespace, runner: JobRunner, suite: str, jobs: Jobs) -> None:
     digests = {name: runner.time_job(job, "--workers", arguments.workers + 2).digest for name, job in jobs.items()}
-    frozen_jobs = {name: runner.freeze_job(job) for name, job in jobs.items()}
-    for mode, mode_jobs in (("with freezing", jobs), ("with a stored manifest", frozen_jobs)):
+    for mode in arguments.mode or MODES:
+        mode_jobs = jobs if mode == "freeze" else {name: runner.freeze_job(job) for name, job in jobs.items()}
         runs = {name: partial(runner.time_job, job, "--workers", arguments.workers) for name, job in mode_jobs.items()}
         samples = run_alternately(runs, arguments.repeats)
         for name, digest in digests.items():
@@ -138,6 +139,7 @@ def time_suite(arguments: argparse.Namespace, runner: JobRunner, suite: str, job
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--suite", choices=SUITES, action="append", help="default: all")
+    parser.add_argument("--mode", choices=MODES, action="append", help="default: both")
     parser.add_argument("--workers", type=int, default=1)
     parser.add_argument("--keep-data", action="store_true", help="keep each suite's files (up to 16 GB) for reuse")
     parser.add_argument(
