@@ -103,6 +103,7 @@ Comparing the documents with the product found these differences:
 | 09471d4 | 13 machines | | 232 | 159, 55, 18 | 0 | 85 s |
 | 853b86c | All of `tests/fault/`, seeds 0 to 4 | 184 of 184 | 974 | 701, 213, 60 | 0 | 21 s |
 | 853b86c | Seeds 7100 to 7104 and 7200 to 7204 | 12 of 12 | 1,421 | 1,047, 280, 94 | 0 | 53 s |
+| 4bbf420 (the same `src/`) | All of `tests/fault/` with the restored and new tests, seeds 7300 to 7304 | 226 of 226 | 1,163 | 809, 278, 76 | 0 | 21 s |
 
 The workload includes invalid jobs and cancellations, and the checker requires that cause for each such outcome.
 
