@@ -45,3 +45,9 @@ our code, 15% in the kernel and 5% in libraries and the network tunnel.
 2. Level 5 takes 3 to 6 s longer than even its slowest worker's tasks. It sends the most bytes, and we suspect waits for
    credit. We did not confirm that.
 3. A shard that is trimmed during the root level recomputes its fingerprint sums, although they are a prefix of the old ones.
+
+## 1,000 machines
+
+One attempt ran no job. The MinIO program had been left out of the files copied to the machines, to shorten the copy, so
+no worker could reach a store. That file list had not been rehearsed, and the start-up script did not check the store
+before it waited for workers.

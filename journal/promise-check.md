@@ -94,7 +94,7 @@ Comparing the documents with the product found these differences:
 | A job continues after its client fails | Only on `--cluster` | Documented |
 | Validation covers every row and names the values | Rows that pass the filter, and 100 values for each column | Documented |
 | `apply` waits for an unreachable output | It is refused if the directory disappears | Documented |
-| Exit code 4 of `verify` is a difference | `chmod` on an input file during the rerun gave "the data differs" for equal bytes, because every refusal counts as one | Open |
+| Exit code 4 of `verify` is a difference | `chmod` on an input file during the rerun gave "the data differs" for equal bytes, because every refusal counts as one | Fixed: it exits with 2. A refusal after two reader crashes still gives 4 |
 
 ## Results
 

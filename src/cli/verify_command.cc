@@ -62,6 +62,10 @@ nlohmann::json rerun_job(ClusterClient& client, const nlohmann::json& job) {
     return wait_for_job(client, job_id);
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;
+    // A file that got a new version during the rerun may still hold the same rows.
+    nlohmann::json unpinned_job = job;
+    unpinned_job.at("input").erase("inventory");
+    if (request_inventory(client, unpinned_job).at("digest") != job.at("input").at("inventory")) throw;
     throw_data_mismatch(fmt::format("the original job succeeded, but the rerun was refused: {}", error.what()));
   }
 }

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import json
+import shutil
 from collections import Counter
 
 import numpy as np
@@ -18,7 +19,7 @@ from saved_policies import list_leaves
 from support.jobs import write_job
 from support.program import run_command, start_command, wait_until
 
-NODE_COUNT = 4
+WORKER_COUNT = 4
 COPY_COUNT = 20  # `apply` reads this many copies of the training rows, so each node writes at least one part.
 
 
@@ -37,7 +38,7 @@ def input_directory(tmp_path_factory, near_tie_case):
 @pytest.fixture
 def start_client(input_directory):
     def start_on_cluster(cluster, *arguments):
-        options = ["--cluster", ",".join(cluster.nodes), "--workers", NODE_COUNT]
+        options = ["--cluster", ",".join(cluster.nodes), "--workers", WORKER_COUNT]
         client = start_command(*arguments, *options, env=cluster.environment, cwd=input_directory)
         cluster.enter_context(client)
         cluster.callback(client.kill)
@@ -50,7 +51,7 @@ def start_client(input_directory):
 def start_cluster(directory, case, launcher=()):
     """Yields a FaultCluster, which must compute the policy of `case` afterwards."""
     with FaultCluster(directory, "proxy") as cluster:
-        cluster.add_nodes(NODE_COUNT, launcher=launcher)
+        cluster.add_nodes(WORKER_COUNT, launcher=launcher)
         yield cluster
         cluster.run_job(case)
 
@@ -154,3 +155,14 @@ def test_retry_after_client_timeout_returns_same_job(tmp_path, near_tie_case, st
         wait_until(lambda: "outcome is durable: succeeded" in cluster.read_logs())
         assert wait_for_exit(start_client(cluster, *arguments)) == near_tie_case.policy
         assert len(list(cluster.store.glob("records/[!.]*"))) == 1
+
+
+def test_verify_reports_no_difference_when_file_gets_new_version_during_rerun(tmp_path, near_tie_case, start_client):
+    data_directory = shutil.copytree(near_tie_case.job["input"]["paths"][0], tmp_path / "rows")
+    arguments = ["verify", "policy.bundle", "--input", data_directory]
+    with start_cluster(tmp_path, near_tie_case) as cluster:
+        with suspend_phase(cluster, functools.partial(start_client, cluster, *arguments), "validate") as (client, _):
+            (data_directory / "part0.parquet").chmod(0o444)
+        output = client.communicate()
+    assert client.returncode == 2, output
+    assert "changed after it was pinned" in str(output)

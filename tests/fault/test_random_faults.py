@@ -18,7 +18,7 @@ from promise_check.workload import Case, load_cases
 from proxied_minio import ProxiedMinio
 from s3_servers import BUCKET
 
-NODE_COUNT = 5
+WORKER_COUNT = 5
 JOB_COUNT = 100  # For each configuration.
 RECOVERED_JOB_COUNT = 10
 CONFIGURATIONS = [
@@ -41,7 +41,7 @@ def create_faults(cluster, generator):
             flip_bit(frame.payload or frame.header, frame_generator.getrandbits(32))
 
     def select_addresses():
-        return generator.sample(list(cluster.nodes), generator.randrange(1, NODE_COUNT))
+        return generator.sample(list(cluster.nodes), generator.randrange(1, WORKER_COUNT))
 
     faults = {
         "restart": lambda: restart_node(generator.choice(nodes)),
@@ -76,10 +76,10 @@ def test_promises_hold_under_random_faults(tmp_path, workload_directory, seed, n
             cluster = FaultCluster(tmp_path, network)
             faults = {"store_outage": lambda: unmount_store(cluster)}
         stack.enter_context(cluster)
-        cluster.add_nodes(NODE_COUNT, "--data-directory", workload_directory, "--reduction-radix", 2 + seed % 4)
+        cluster.add_nodes(WORKER_COUNT, "--data-directory", workload_directory, "--reduction-radix", 2 + seed % 4)
         cases = load_cases(workload_directory, is_local=input_kind == "local")
         cluster.load.random.seed(seed)
-        cluster.load.start_submitters(8, cases.values(), NODE_COUNT)
+        cluster.load.start_submitters(8, cases.values(), WORKER_COUNT)
         faults |= create_faults(cluster, generator)
         fault_counts = Counter()
         while len(cluster.load.final_responses) < JOB_COUNT or count_recovered_jobs(cluster) < RECOVERED_JOB_COUNT:
