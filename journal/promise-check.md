@@ -96,6 +96,11 @@ Comparing the documents with the product found these differences:
 | `apply` waits for an unreachable output | It is refused if the directory disappears | Documented |
 | Exit code 4 of `verify` is a difference | `chmod` on an input file during the rerun gave "the data differs" for equal bytes, because every refusal counts as one | Fixed: it exits with 2. A refusal after two reader crashes still gives 4 |
 
+A third model, which had also written none of the product or tests, reviewed that fix, the only change to `src/` between
+4bbf420 and 00816ef, and found no defect. After a refusal, `verify` lists the input again and reports a difference only
+if the inventory digest is unchanged. A new fault test requires exit code 2 after `chmod`, and the integration test that
+requires 4 for an unknown treatment still passes. The only other change to `tests/` renames a constant.
+
 ## Results
 
 | Commit | Run | Tests passed | Jobs under random faults | Succeeded, refused, cancelled | Violations | Longest job |
@@ -104,13 +109,15 @@ Comparing the documents with the product found these differences:
 | 853b86c | All of `tests/fault/`, seeds 0 to 4 | 184 of 184 | 974 | 701, 213, 60 | 0 | 21 s |
 | 853b86c | Seeds 7100 to 7104 and 7200 to 7204 | 12 of 12 | 1,421 | 1,047, 280, 94 | 0 | 53 s |
 | 4bbf420 (the same `src/`) | All of `tests/fault/` with the restored and new tests, seeds 7300 to 7304 | 226 of 226 | 1,163 | 809, 278, 76 | 0 | 21 s |
+| 00816ef | All of `tests/fault/`, run once, seeds 7400 to 7404 | 227 of 227 | 717 | 503, 163, 51 | 0 | 16 s |
 
 The workload includes invalid jobs and cancellations, and the checker requires that cause for each such outcome.
 
 The 13 machines were 12 one-core workers and a default MinIO (no `chattr`), with mutual TLS. Six submitters and the
 readers ran for 200 s. The faults were an even split, a one-way partition, a paused machine, three workers cut off from
 the store, three power losses of all 13 machines under load, and two destroyed machines. Every job was audited afterwards.
-The product's author, also a model, made that run. The other runs used 16 cores of one shared machine.
+The product's author, also a model, made that run. The other runs used one shared machine: 32 cores for
+00816ef, and 16 for the rest.
 
 ## Not covered
 
