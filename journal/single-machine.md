@@ -55,3 +55,9 @@ The budget now gives up threads before shards fall below 262,144 rows, and the m
 
 Counting below the root is the only stage with a fifth of the main job's time that is over 2x from its limit.
 [counting.md](counting.md) lists the loops that were tried.
+
+## A busy machine overstated the ratios
+
+With the other 16 vCPUs busy, the ratios to LightGBM were 10.6x from Parquet, 2.8x from cached bins and 3.1x on 16
+processes. On the idle machine, against the same LightGBM setting, they were 11.4x, 1.86x and 2.96x. The load had slowed
+LightGBM's tree from 1.59 to 2.69 s, and ours only from 0.86 to 0.97 s.
