@@ -83,20 +83,6 @@ std::vector<JobColumn> parse_columns(const JsonField& job, const Settings& setti
 
 }  // namespace
 
-size_t Job::get_column_index(std::string_view name) const {
-  const auto column = std::ranges::lower_bound(columns, name, {}, &JobColumn::name);
-  if (column == columns.end() || column->name != name) throw_internal("the job has no column {}", quote_text(name));
-  return column - columns.begin();
-}
-
-std::vector<std::string> Job::list_input_columns() const {
-  std::set<std::string> names = {settings.label.column};
-  if (settings.treatment.column) names.insert(*settings.treatment.column);
-  for (const JobColumn& column : columns) names.insert(column.name);
-  for (const FilterCondition& condition : settings.filter) names.insert(condition.column);
-  return {names.begin(), names.end()};
-}
-
 nlohmann::json parse_job_document(std::string_view text) {
   if (text.size() > kMaxJobBytes) throw_refused("invalid job: the file exceeds the limit of {} bytes", kMaxJobBytes);
   return parse_strict_json(text, kDocumentName);

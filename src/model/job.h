@@ -36,11 +36,6 @@ struct Job {
   std::vector<JobColumn> columns;  // The distinct features and scores, in UTF-8 byte order. May be empty.
   uint32_t max_bins = 4096;
   std::optional<std::string> manifest;  // Digest of a stored manifest.
-
-  // Returns the index of `name` in `columns`. Throws kInternal if it is absent.
-  [[nodiscard]] size_t get_column_index(std::string_view name) const;
-  // Returns the distinct names that every input file must have, sorted: `columns`, label, treatment and filter.
-  [[nodiscard]] std::vector<std::string> list_input_columns() const;
 };
 
 // Parses the text of a job file as JSON. A byte-order mark is skipped. Throws kRefused for invalid JSON, a duplicate

@@ -41,8 +41,6 @@ TEST(JobTest, FillsInDefaults) {
   EXPECT_EQ(job.max_bins, 4096);
   EXPECT_THAT(job.columns, ElementsAre(JobColumn{"c", ColumnKind::kCategorical, true}, JobColumn{"s"},
                                        JobColumn{"x", ColumnKind::kNumeric, true}));
-  EXPECT_EQ(job.get_column_index("s"), 1);
-  EXPECT_THAT(job.list_input_columns(), ElementsAre("c", "s", "t", "x", "y"));
 }
 
 TEST(JobTest, DefaultsToGiniWithoutTreatment) {
