@@ -32,6 +32,9 @@ class ColumnSink {
   // Returns whether the cells become numbers. If not, a boolean or an integer beyond 2^53 must be appended as text.
   [[nodiscard]] virtual bool is_numeric() const = 0;
 
+  // Returns whether dates, times and timestamps may be appended, as integers in the unit of their ValueType.
+  [[nodiscard]] virtual bool accepts_temporal_values() const { return false; }
+
   // `values` may have any size. NaN is a missing value, and there is no -0.
   virtual void append_numbers(NumericBatch values) = 0;
 

@@ -26,7 +26,7 @@ struct TextColumn {
 };
 
 // How a file stores a column.
-enum class ValueType {
+enum class ValueType : uint8_t {
   kFloat,
   kBoolean,
   kSigned,
@@ -35,7 +35,18 @@ enum class ValueType {
   kDecimal,
   kNumericText,  // A CSV or partition column whose cells in the first megabytes are all numeric or missing.
   kText,
-  kUnsupported,  // Dates, times, lists and other types that a job cannot use.
+  kUnsupported,  // Lists and other types that cannot be read.
+  // The remaining types are temporal. Their values can only be copied, as integers.
+  kDate,
+  kTimeMillis,
+  kTimeMicros,
+  kTimeNanos,
+  kLocalTimestampMillis,
+  kLocalTimestampMicros,
+  kLocalTimestampNanos,
+  kUtcTimestampMillis,
+  kUtcTimestampMicros,
+  kUtcTimestampNanos,
 };
 
 struct ColumnDescription {

@@ -63,6 +63,8 @@ ValueType get_value_type(const ParquetColumnType& type) {
       return type.decimal_scale == 0 ? ValueType::kWholeDecimal : ValueType::kDecimal;
     case ParquetKind::kText:
       return ValueType::kText;
+    case ParquetKind::kTemporal:
+      return type.temporal_type;
     default:
       return ValueType::kUnsupported;
   }

@@ -130,11 +130,6 @@ class FileLister {
 
 }  // namespace
 
-bool has_hidden_component(std::string_view relative_path) {
-  return relative_path.starts_with('.') || relative_path.starts_with('_') ||
-         relative_path.find("/.") != std::string_view::npos || relative_path.find("/_") != std::string_view::npos;
-}
-
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const fs::path& data_directory) {
   FileLister lister;
   try {

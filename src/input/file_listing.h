@@ -8,7 +8,10 @@
 namespace exactsplit {
 
 // Returns whether a component of `relative_path` begins with "." or "_", so that a listing does not reach it.
-bool has_hidden_component(std::string_view relative_path);
+inline bool has_hidden_component(std::string_view relative_path) {
+  return relative_path.starts_with('.') || relative_path.starts_with('_') ||
+         relative_path.find("/.") != std::string_view::npos || relative_path.find("/_") != std::string_view::npos;
+}
 
 // Returns the sorted URIs of the files that `paths` (input.paths) reach, without reading them. Directories and S3
 // prefixes are listed recursively, following links and skipping names that begin with "." or "_". A local:// path

@@ -84,6 +84,45 @@ def test_copies_keys_exactly_without_label_or_treatment(tmp_path, run_apply):
     assert output.schema.types[-4:] == [pa.int64(), pa.string(), pa.bool_(), pa.string()]
 
 
+def test_copies_date_time_and_timestamp_keys_exactly(tmp_path, run_apply):
+    keys = {
+        "date": pa.array([datetime.date.min, None, datetime.date.max]),
+        "time_ms": pa.array([0, None, 86_399_999], pa.time32("ms")),
+        "time_us": pa.array([0, None, 86_399_999_999], pa.time64("us")),
+        "time_ns": pa.array([0, None, 86_399_999_999_999], pa.time64("ns")),
+    } | {
+        f"timestamp_{unit}_{zone}": pa.array([-1, None, maximum], pa.timestamp(unit, zone))
+        for unit, maximum in [("ms", 2**41 + 1), ("us", 2**53 + 1), ("ns", 2**63 - 1)]
+        for zone in [None, "UTC"]
+    }
+    write_job(tmp_path, {}, [pa.table(keys | {"x": [0, 1, 2]})])
+    run_apply(*keys)
+    assert pyarrow.parquet.read_table(tmp_path / "output", columns=list(keys)) == pa.table(keys)
+
+
+def write_int96_timestamps(directory, timestamps):
+    (directory / "data").mkdir()
+    table = pa.table({"time": timestamps, "x": range(len(timestamps))})
+    pyarrow.parquet.write_table(table, directory / "data/part.parquet", use_deprecated_int96_timestamps=True)
+
+
+def test_copies_int96_timestamp_key_as_nanoseconds(tmp_path, run_apply):
+    timestamps = pa.array([-86_400 * 10**9, None, 2**62 + 1], pa.timestamp("ns"))
+    write_int96_timestamps(tmp_path, timestamps)
+    run_apply("time")
+    assert pyarrow.parquet.read_table(tmp_path / "output")["time"].combine_chunks() == timestamps
+
+
+def test_refuses_int96_timestamp_key_that_overflows_nanoseconds(tmp_path, run_apply):
+    write_int96_timestamps(tmp_path, pa.array([0, 2**57], pa.timestamp("us")))
+    assert "row_index=1: an INT96 key must be in the years" in run_apply("time", exit_code=2).stderr
+
+
+def test_refuses_timestamp_key_if_files_differ_in_unit(tmp_path, run_apply):
+    write_job(tmp_path, {}, [pa.table({"time": pa.array([1], pa.timestamp(unit)), "x": [0]}) for unit in ["ms", "us"]])
+    assert "its files have 2 different types" in run_apply("time", exit_code=2).stderr
+
+
 def test_writes_key_as_text_if_files_differ_in_type(tmp_path, run_apply):
     write_job(tmp_path, {}, [pa.table({"id": [2**62 + 1], "x": [0]})], [pa.table({"id": ["007"], "x": [1]})])
     run_apply("id")
@@ -96,7 +135,7 @@ def test_writes_key_as_text_if_files_differ_in_type(tmp_path, run_apply):
         ({"x": [0]}, "id", "output", '"id": it is missing or duplicated in 1 of 1 files'),
         ({"id": [0]}, "id", "output", 'column "x" is missing'),
         ({"x": [0], "leaf": [0]}, "leaf", "output", "is the name of a decision column"),
-        ({"x": [0], "day": [datetime.date.min]}, "day", "output", "its type is unsupported"),
+        ({"x": [0], "id": [[1]]}, "id", "output", "its type is unsupported"),
         ({"x": [0], "id": pa.array([2**53 + 1], pa.decimal128(38))}, "id", "output", "less than 2^53"),
         ({"x": [0]}, "x", "data/output", "is inside the input"),
         ({"x": [0]}, "x", "job.json/output", "Not a directory"),

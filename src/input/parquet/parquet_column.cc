@@ -115,7 +115,8 @@ void read_parquet_column(const FileReader& reader, const ParquetFooter& footer, 
                          ColumnSink& sink) {
   const std::string& name = footer.names.get_names()[column_index];
   const std::vector<uint64_t>& first_rows = footer.first_rows;
-  if (footer.types[column_index].kind == ParquetKind::kUnsupported) {
+  const ParquetKind kind = footer.types[column_index].kind;
+  if (kind == ParquetKind::kUnsupported || (kind == ParquetKind::kTemporal && !sink.accepts_temporal_values())) {
     reader.throw_invalid(fmt::format(
         "column {} has an unsupported type, such as a date, a time or a list; expected numbers, booleans or text",
         quote_text(name)));

@@ -28,7 +28,32 @@ std::shared_ptr<parquet::FileMetaData> read_metadata(const FileReader& reader) {
   return parquet::FileMetaData::Make(reader.read_bytes(trailer_offset - footer_size, footer_size).data(), &footer_size);
 }
 
+ValueType select_by_unit(parquet::LogicalType::TimeUnit::unit unit, ValueType millis, ValueType micros,
+                         ValueType nanos) {
+  if (unit == parquet::LogicalType::TimeUnit::MILLIS) return millis;
+  return unit == parquet::LogicalType::TimeUnit::MICROS ? micros : nanos;
+}
+
+// Returns kUnsupported unless the column holds dates, times or timestamps.
+ValueType get_temporal_type(const parquet::ColumnDescriptor& column) {
+  using enum ValueType;
+  const parquet::LogicalType& logical = *column.logical_type();
+  if (logical.is_date()) return kDate;
+  if (logical.is_time()) {
+    return select_by_unit(static_cast<const parquet::TimeLogicalType&>(logical).time_unit(), kTimeMillis, kTimeMicros,
+                          kTimeNanos);
+  }
+  if (!logical.is_timestamp())
+    return column.physical_type() == parquet::Type::INT96 ? kLocalTimestampNanos : kUnsupported;
+  const auto& timestamp = static_cast<const parquet::TimestampLogicalType&>(logical);
+  return timestamp.is_adjusted_to_utc()
+             ? select_by_unit(timestamp.time_unit(), kUtcTimestampMillis, kUtcTimestampMicros, kUtcTimestampNanos)
+             : select_by_unit(timestamp.time_unit(), kLocalTimestampMillis, kLocalTimestampMicros,
+                              kLocalTimestampNanos);
+}
+
 ParquetKind classify_column(const parquet::ColumnDescriptor& column) {
+  if (get_temporal_type(column) != ValueType::kUnsupported) return ParquetKind::kTemporal;
   const parquet::LogicalType& logical = *column.logical_type();
   if (logical.is_decimal()) return ParquetKind::kDecimal;
   if (logical.is_float16()) return ParquetKind::kFloat16;
@@ -66,8 +91,9 @@ std::vector<int> convert_schema(const parquet::SchemaDescriptor& schema, Parquet
     footer.types.emplace_back();
     if (is_flat) {
       const parquet::ColumnDescriptor& column = *schema.Column(leaf_index);
-      footer.types.back() = {classify_column(column), static_cast<uint8_t>(column.physical_type()), field.is_optional(),
-                             column.type_length(), column.type_scale()};
+      footer.types.back() = {classify_column(column), static_cast<uint8_t>(column.physical_type()),
+                             field.is_optional(),     column.type_length(),
+                             column.type_scale(),     get_temporal_type(column)};
     }
     while (leaf_index < schema.num_columns() && schema.GetColumnRoot(leaf_index) == &field) ++leaf_index;
   }

@@ -5,12 +5,23 @@
 
 #include "common/range_set.h"
 #include "input/column_names.h"
+#include "input/column_values.h"
 #include "input/file_reader.h"
 
 namespace exactsplit {
 
 // The meaning of a column's physical values.
-enum class ParquetKind : uint8_t { kBoolean, kSigned, kUnsigned, kFloat, kFloat16, kDecimal, kText, kUnsupported };
+enum class ParquetKind : uint8_t {
+  kBoolean,
+  kSigned,
+  kUnsigned,
+  kFloat,
+  kFloat16,
+  kDecimal,
+  kText,
+  kTemporal,
+  kUnsupported
+};
 
 struct ParquetColumnType {
   ParquetKind kind = ParquetKind::kUnsupported;
@@ -18,6 +29,7 @@ struct ParquetColumnType {
   bool is_nullable = false;
   int32_t fixed_length = -1;
   int32_t decimal_scale = 0;
+  ValueType temporal_type = ValueType::kUnsupported;  // Set if the kind is kTemporal.
 };
 
 struct ParquetChunk {

@@ -18,6 +18,9 @@ namespace {
 template <typename Value>
 using BatchArray = std::array<Value, kMaxBatchRows + kExpansionPadding>;
 
+template <typename Value>
+concept BinaryValue = requires(Value value) { value.ptr; };
+
 // Converts the non-null physical values of a batch, inserts the nulls, and appends the requested rows to a sink.
 class BatchConverter {
  public:
@@ -52,8 +55,16 @@ class BatchConverter {
     }
   }
 
-  template <typename Binary>
-    requires std::is_class_v<Binary>
+  // An INT96 timestamp becomes nanoseconds since 1970, which may need more than 64 bits.
+  void append_values(std::span<const parquet::Int96> values, const PageBatch& batch) {
+    append_as_digits(values, batch, [](const parquet::Int96& timestamp) {
+      const auto [low_nanoseconds, high_nanoseconds, julian_day] = timestamp.value;
+      return (__int128_t{julian_day} - parquet::kJulianToUnixEpochDays) * parquet::kNanosecondsPerDay +
+             (uint64_t{high_nanoseconds} << 32 | low_nanoseconds);
+    });
+  }
+
+  template <BinaryValue Binary>
   void append_values(std::span<const Binary> values, const PageBatch& batch) {
     if (type_.kind == ParquetKind::kDecimal) {
       append_converted<double>(values, batch, [this](const Binary& value) {
@@ -112,12 +123,18 @@ class BatchConverter {
     } else if (bit_width <= std::numeric_limits<double>::digits || sink_.is_numeric()) {
       append_converted<double>(values, batch);
     } else {
-      std::vector<std::string> digits(values.size());
-      std::ranges::transform(values, digits.begin(), [](Integer value) { return std::to_string(value); });
-      texts_.assign(digits.begin(), digits.end());
-      publish_dictionary();
-      append_dictionary_in_order(batch);
+      append_as_digits(values, batch);
     }
+  }
+
+  template <typename Value, typename Conversion = std::identity>
+  void append_as_digits(std::span<const Value> values, const PageBatch& batch, Conversion convert_to_integer = {}) {
+    std::vector<std::string> digits(values.size());
+    std::ranges::transform(
+        values, digits.begin(), [](auto integer) { return fmt::to_string(integer); }, convert_to_integer);
+    texts_.assign(digits.begin(), digits.end());
+    publish_dictionary();
+    append_dictionary_in_order(batch);
   }
 
   // Passes texts_ to the sink, followed by the text of a null.
@@ -189,7 +206,7 @@ class TypedValueDecoder final : public ValueDecoder {
 
  private:
   using Value = typename PhysicalType::c_type;
-  static constexpr bool kIsBinary = std::is_class_v<Value>;
+  static constexpr bool kIsBinary = BinaryValue<Value>;
 
   parquet::Decoder& select_decoder(parquet::Encoding::type encoding) {
     if (!decoder_ || decoder_->encoding() != encoding)
@@ -240,6 +257,8 @@ std::unique_ptr<ValueDecoder> create_value_decoder(const ParquetColumnType& type
       return std::make_unique<TypedValueDecoder<parquet::Int32Type>>(type, descriptor, sink);
     case parquet::Type::INT64:
       return std::make_unique<TypedValueDecoder<parquet::Int64Type>>(type, descriptor, sink);
+    case parquet::Type::INT96:
+      return std::make_unique<TypedValueDecoder<parquet::Int96Type>>(type, descriptor, sink);
     case parquet::Type::FLOAT:
       return std::make_unique<TypedValueDecoder<parquet::FloatType>>(type, descriptor, sink);
     case parquet::Type::DOUBLE:

@@ -4,8 +4,10 @@
 #include <arrow/array/builder_primitive.h>
 #include <parquet/exception.h>
 
+#include <bit>
 #include <charconv>
 #include <cmath>
+#include <map>
 
 #include "common/canonical_json.h"
 #include "input/column_sink.h"
@@ -16,7 +18,39 @@
 namespace exactsplit {
 namespace {
 
-std::shared_ptr<arrow::DataType> select_output_type(const SchemaColumn& stored) {
+std::shared_ptr<arrow::DataType> convert_temporal_type(ValueType type) {
+  using enum ValueType;
+  using Unit = arrow::TimeUnit;
+  const std::map<ValueType, std::shared_ptr<arrow::DataType>> types = {
+      {kDate, arrow::date32()},
+      {kTimeMillis, arrow::time32(Unit::MILLI)},
+      {kTimeMicros, arrow::time64(Unit::MICRO)},
+      {kTimeNanos, arrow::time64(Unit::NANO)},
+      {kLocalTimestampMillis, arrow::timestamp(Unit::MILLI)},
+      {kLocalTimestampMicros, arrow::timestamp(Unit::MICRO)},
+      {kLocalTimestampNanos, arrow::timestamp(Unit::NANO)},
+      {kUtcTimestampMillis, arrow::timestamp(Unit::MILLI, "UTC")},
+      {kUtcTimestampMicros, arrow::timestamp(Unit::MICRO, "UTC")},
+      {kUtcTimestampNanos, arrow::timestamp(Unit::NANO, "UTC")}};
+  return types.at(type);
+}
+
+std::shared_ptr<arrow::DataType> select_output_type(const std::string& name, const SchemaColumn& stored) {
+  if (stored.has_type(ValueType::kUnsupported) || stored.has_type(ValueType::kDecimal)) {
+    throw_refused(
+        "cannot copy key column {}: its type is unsupported; expected an integer, float, boolean, string, date, time, "
+        "timestamp or decimal of scale 0",
+        quote_text(name));
+  }
+  if (stored.has_temporal_type()) {
+    if (!std::has_single_bit(stored.type_mask)) {
+      throw_refused(
+          "cannot copy key column {}: its files have {} different types; a date, time or timestamp key needs one "
+          "type, unit and time zone flag in all files",
+          quote_text(name), std::popcount(stored.type_mask));
+    }
+    return convert_temporal_type(static_cast<ValueType>(std::countr_zero(stored.type_mask)));
+  }
   const auto has_only = [&](auto... types) {
     return (stored.type_mask & ~(SchemaColumn::get_type_bit(types) | ...)) == 0;
   };
@@ -34,12 +68,15 @@ class KeySink final : public ColumnSink {
     PARQUET_THROW_NOT_OK(builder_.Reserve(classes.size()));
   }
 
-  std::shared_ptr<arrow::Array> take_array() {
+  // `type` must have the memory layout of the builder's type.
+  std::shared_ptr<arrow::Array> take_array(const std::shared_ptr<arrow::DataType>& type) {
     PARQUET_ASSIGN_OR_THROW(auto array, builder_.Finish());
+    PARQUET_ASSIGN_OR_THROW(array, array->View(type));
     return array;
   }
 
   [[nodiscard]] bool is_numeric() const override { return false; }
+  [[nodiscard]] bool accepts_temporal_values() const override { return true; }
 
   void append_numbers(NumericBatch values) override {
     const auto append_batch = [this](auto numbers) {
@@ -83,7 +120,10 @@ class KeySink final : public ColumnSink {
       return builder_.Append(text == "true");
     } else if constexpr (std::is_arithmetic_v<Value>) {
       Value value{};
-      std::from_chars(text.data(), text.data() + text.size(), value);
+      if (std::from_chars(text.data(), text.data() + text.size(), value).ec != std::errc()) {
+        throw InvalidValueError(row_count_ - 1,
+                                "an INT96 key must be in the years 1678 to 2261; store it as TIMESTAMP_MICROS");
+      }
       return builder_.Append(value);
     } else {
       if (!is_valid_utf8(text))
@@ -101,25 +141,23 @@ class KeySink final : public ColumnSink {
 
 }  // namespace
 
-KeyColumn::KeyColumn(std::string name, const SchemaColumn& stored)
-    : field_(arrow::field(std::move(name), select_output_type(stored))),
-      is_decimal_(stored.has_type(ValueType::kWholeDecimal)) {
-  if (stored.has_type(ValueType::kUnsupported) || stored.has_type(ValueType::kDecimal)) {
-    throw_refused(
-        "cannot copy key column {}: its type is unsupported; expected an integer, float, boolean, string or decimal of "
-        "scale 0",
-        quote_text(field_->name()));
-  }
-}
+KeyColumn::KeyColumn(const std::string& name, const SchemaColumn& stored)
+    : field_(arrow::field(name, select_output_type(name, stored))),
+      is_decimal_(stored.has_type(ValueType::kWholeDecimal)) {}
 
 std::shared_ptr<arrow::Array> KeyColumn::read_array(const Dataset& dataset, RowRange rows,
                                                     std::span<const uint8_t> classes) const {
   const auto read_into = [&](auto sink) {
     dataset.read_cells(field_->name(), rows, sink);
-    return sink.take_array();
+    return sink.take_array(field_->type());
   };
   switch (field_->type()->id()) {
+    case arrow::Type::DATE32:
+    case arrow::Type::TIME32:
+      return read_into(KeySink<arrow::Int32Builder, int32_t>(classes, is_decimal_));
     case arrow::Type::INT64:
+    case arrow::Type::TIME64:
+    case arrow::Type::TIMESTAMP:
       return read_into(KeySink<arrow::Int64Builder, int64_t>(classes, is_decimal_));
     case arrow::Type::UINT64:
       return read_into(KeySink<arrow::UInt64Builder, uint64_t>(classes, is_decimal_));

@@ -15,7 +15,7 @@ namespace exactsplit {
 class KeyColumn {
  public:
   // Selects one output type for all files. Throws kRefused for a stored type whose values cannot be copied exactly.
-  KeyColumn(std::string name, const SchemaColumn& stored);
+  KeyColumn(const std::string& name, const SchemaColumn& stored);
 
   [[nodiscard]] const std::shared_ptr<arrow::Field>& get_field() const { return field_; }
 

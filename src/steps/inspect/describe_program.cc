@@ -59,8 +59,9 @@ class DescribeProgram final : public StagedProgram {
     result.update(details);
     for (const auto& [name, column] : schema_) {
       const char* supported_type = column.has_type(ValueType::kText) ? "text" : "number";
+      const bool is_unsupported = column.has_type(ValueType::kUnsupported) || column.has_temporal_type();
       result["columns"].push_back({{"name", name},
-                                   {"type", column.has_type(ValueType::kUnsupported) ? "unsupported" : supported_type},
+                                   {"type", is_unsupported ? "unsupported" : supported_type},
                                    {"file_count", column.file_count}});
     }
     return {result.dump() + "\n", details};

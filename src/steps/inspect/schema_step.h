@@ -15,6 +15,7 @@ struct SchemaColumn {
 
   static constexpr uint64_t get_type_bit(ValueType type) { return uint64_t{1} << static_cast<int>(type); }
   [[nodiscard]] bool has_type(ValueType type) const { return (type_mask & get_type_bit(type)) != 0; }
+  [[nodiscard]] bool has_temporal_type() const { return type_mask >= get_type_bit(ValueType::kDate); }
 };
 
 using InputSchema = std::map<std::string, SchemaColumn>;

@@ -154,7 +154,7 @@ TEST_F(ParquetTest, RefusesOnlyUsedColumnsThatAreDuplicateOrUnsupported) {
   EXPECT_THAT([&] { read_numbers(dataset, "day"); }, is_refused(R"(column "day" has an unsupported type)"));
   EXPECT_THAT([&] { read_texts(dataset, "z"); }, is_refused(R"(column "z" is missing)"));
   const std::vector<ColumnDescription> expected = {{"pair", ValueType::kUnsupported},
-                                                   {"day", ValueType::kUnsupported},
+                                                   {"day", ValueType::kDate},
                                                    {"y", ValueType::kSigned},
                                                    {"x", ValueType::kSigned},
                                                    {"y", ValueType::kText}};
