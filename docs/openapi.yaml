@@ -298,7 +298,7 @@ components:
         error: {type: string}
     Progress:
       type: object
-      required: [phase, detail, fraction, step_index, finished_tile_count, tile_count, epoch, worker_count, row_count]
+      required: [phase, detail, fraction, step_index, finished_tile_count, tile_count, activity_count, epoch, worker_count, row_count]
       properties:
         phase: {type: string}
         detail: {type: string}
@@ -306,6 +306,7 @@ components:
         step_index: {type: integer}
         finished_tile_count: {type: integer}
         tile_count: {type: integer}
+        activity_count: {type: integer}
         epoch: {type: integer}
         worker_count: {type: integer}
         row_count: {type: integer}

@@ -18,7 +18,7 @@ from .transport import Transport
 LONG_POLL_MILLISECONDS = 500
 STATUS_KEYS = [field.name for field in dataclasses.fields(JobStatus)]
 # These members of `progress` increase when a job advances.
-POSITION_KEYS = ["step_index", "finished_tile_count", "fraction"]
+POSITION_KEYS = ["step_index", "finished_tile_count", "fraction", "activity_count"]
 
 
 class Client:

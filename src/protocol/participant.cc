@@ -86,6 +86,7 @@ void Participant::monitor_own_load() {
   // One tile of billions of rows may outlast the stall timeout, so the task of each shard counts as progress.
   const Seconds task_seconds = state_.options.collect_statistics().task_seconds();
   const bool has_completed_task = std::exchange(observed_task_seconds_, task_seconds) != task_seconds;
+  if (has_completed_task) links_->record_activity();
   if (has_completed_task || !sequencer_->has_pending_task()) task_completion_time_ = state_.now;
   if (state_.now < next_load_request_time_ || links_->get_peer_count() == 0) return;
   std::vector<const wire::Load*> loads = links_->list_loads();

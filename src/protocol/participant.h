@@ -59,6 +59,8 @@ class Participant {
   [[nodiscard]] const Proposer& get_proposer() const { return *proposer_; }
   // Returns null unless this worker is reducing a step's tiles.
   [[nodiscard]] const TileReducer* get_reducer() const { return sequencer_ ? sequencer_->get_reducer() : nullptr; }
+  // Returns a count that starts at 0 in each epoch, and grows while any member completes tasks.
+  [[nodiscard]] uint64_t get_activity_count() const { return links_ ? links_->get_activity_count() : 0; }
 
  private:
   void learn_plan(const PlanPointer& plan);

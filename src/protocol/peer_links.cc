@@ -44,6 +44,7 @@ void PeerLinks::send_heartbeats(const wire::Load& load, Seconds now) {
     message.mutable_heartbeat()->set_last_sequence_number(link.sent_count);
     message.mutable_heartbeat()->set_suspects_receiver(now - link.heard_time > get_silence_timeout(link));
     *message.mutable_heartbeat()->mutable_load() = load;
+    message.mutable_heartbeat()->set_activity_count(activity_count_);
     enqueue_message(link.slot, std::move(message), {});
   }
 }
@@ -67,6 +68,7 @@ void PeerLinks::record_message(Incarnation sender, const wire::Message& message,
     link.announced_count = std::max(link.announced_count, message.heartbeat().last_sequence_number());
     link.is_suspected_by_peer = message.heartbeat().suspects_receiver();
     link.load = message.heartbeat().load();
+    activity_count_ = std::max(activity_count_, message.heartbeat().activity_count());
   }
 }
 

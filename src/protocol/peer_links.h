@@ -35,6 +35,11 @@ class PeerLinks {
   // Returns the load in each peer's last heartbeat.
   [[nodiscard]] std::vector<const wire::Load*> list_loads() const;
 
+  // The activity count is a logical clock. A member increments it after completing tasks, and adopts any greater count
+  // from a heartbeat. So it grows on all members for as long as one of them completes tasks.
+  void record_activity() { ++activity_count_; }
+  [[nodiscard]] uint64_t get_activity_count() const { return activity_count_; }
+
  private:
   struct Link {
     Slot slot = 0;
@@ -60,6 +65,7 @@ class PeerLinks {
   ActionQueue& actions_;
   std::vector<TreeLinks> reduction_links_;  // By owner slot.
   std::map<Incarnation, Link> links_;
+  uint64_t activity_count_ = 0;
 };
 
 }  // namespace exactsplit

@@ -48,6 +48,7 @@ struct JobProgress {
   uint64_t step_index = 0;
   uint64_t finished_tile_count = 0;
   uint64_t tile_count = 0;
+  uint64_t activity_count = 0;  // Grows while any member completes tasks. Restarts with each step and epoch.
   uint64_t epoch = 0;
   uint64_t worker_count = 0;
   uint64_t row_count = 0;

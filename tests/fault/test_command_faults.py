@@ -4,12 +4,14 @@ import contextlib
 import functools
 import json
 import shutil
+import subprocess
 from collections import Counter
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
+from deployment import Deployment
 from fault_cluster import HANG_TIMEOUT, FaultCluster
 from faults import kill_all_nodes, kill_node, partition_network, pause_node, suspend_phase, unmount_store
 from promise_check.client import Job
@@ -166,3 +168,13 @@ def test_verify_reports_no_difference_when_file_gets_new_version_during_rerun(tm
         output = client.communicate()
     assert client.returncode == 2, output
     assert "changed after it was pinned" in str(output)
+
+
+def test_client_waits_while_tasks_of_one_long_tile_complete(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        deployment.generate_job("--job-only", row_count=10**12)  # Its validation is one tile.
+        watched_worker = deployment.start_worker()
+        deployment.start_worker()
+        arguments = ["run", tmp_path / f"loans{10**12}/job.json", "--cluster", watched_worker.address]
+        with pytest.raises(subprocess.TimeoutExpired):
+            run_command(*arguments, "--timeout", "4s", env=deployment.environment, timeout=10)

@@ -13,7 +13,7 @@
 namespace exactsplit {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, state, phase, detail, fraction, step_index, finished_tile_count,
-                                   tile_count, epoch, worker_count, row_count)
+                                   tile_count, activity_count, epoch, worker_count, row_count)
 
 namespace {
 

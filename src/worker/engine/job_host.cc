@@ -127,6 +127,7 @@ void JobHost::perform_action(const BeginEpoch& action) {
     admission_ = resources_.memory_budget.admit_job(plan.job(), loader_->get_cache(), /*is_forced=*/true);
   if (layout_.tiles.empty()) report_.begin_phase("load");
   report_.record_plan(action.plan);
+  initial_activity_count_ = 0;
   get_executor().start_action(action);
 }
 
@@ -234,6 +235,7 @@ void JobHost::handle_prepared_step(StepToken token, PreparedStep step) {
   if (step.layout.tiles.empty()) step.layout = {.phase = "save", .progress_begin = 1, .progress_end = 1};
   layout_ = step.layout;
   finished_tile_count_ = 0;
+  initial_activity_count_ = participant_.get_activity_count();
   log_debug(get_job_id(), "step_index={} begins: phase={}, tile_count={}", token.step_index, layout_.phase,
             layout_.tiles.size());
   report_.begin_phase(layout_.phase);
@@ -280,6 +282,7 @@ std::optional<JobProgress> JobHost::get_progress() const {
                        .step_index = state.history.get_step_index(),
                        .finished_tile_count = finished_tile_count_,
                        .tile_count = layout_.tiles.size(),
+                       .activity_count = participant_.get_activity_count() - initial_activity_count_,
                        .epoch = state.get_epoch(),
                        .worker_count = state.plan ? state.plan->get_member_count() : 0,
                        .row_count = state.plan ? state.plan->get_content().job().row_count() : 0};

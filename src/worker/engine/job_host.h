@@ -68,6 +68,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   RunReport report_;
   StepLayout layout_;
   uint64_t finished_tile_count_ = 0;
+  uint64_t initial_activity_count_ = 0;  // When the step began in this epoch.
   uint64_t bytes_sent_ = 0;
   uint64_t messages_sent_ = 0;
   double initial_cpu_seconds_ = measure_process().process_cpu_seconds();
