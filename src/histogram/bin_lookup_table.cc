@@ -15,6 +15,7 @@ constexpr int kKeyBits = 32;
 constexpr float kCollisionCost = 128;
 // The number of equal groups of thresholds from which the intervals are merged.
 constexpr size_t kInitialGroupCount = 48;
+constexpr size_t kMaxSubgridCellsPerThreshold = 6;
 
 // Maps a path in the pivot tree to its interval, and back.
 constexpr std::array<int32_t, kIntervalCount> kReversedBits = {0, 8, 4, 12, 2, 10, 6, 14, 1, 9, 5, 13, 3, 11, 7, 15};
@@ -116,7 +117,21 @@ void set_pivots(std::span<const int32_t> pivots, BinLookupTable& table) {
   }
 }
 
-// The cells of one interval.
+// Makes the thresholds, of which there are fewer than 2 * kIntervalCount, the pivots of all five levels.
+void build_complete_tree(Thresholds thresholds, BinLookupTable& table) {
+  const auto get_threshold = [&](size_t index) {
+    return index < thresholds.size() ? thresholds[index] : std::numeric_limits<int32_t>::max();
+  };
+  std::array<int32_t, kIntervalCount> pivots{};
+  for (size_t interval = 0; interval < kIntervalCount; ++interval) {
+    pivots[interval] = get_threshold(2 * interval + 1);
+    table.pivot_tree[kIntervalCount + kReversedBits[interval]] = get_threshold(2 * interval);
+    table.path_parameters[kReversedBits[interval]] = static_cast<int32_t>(2 * interval);
+  }
+  set_pivots(pivots, table);
+}
+
+// The cells of one interval or subgrid.
 struct CellGrid {
   int32_t first_key = 0;
   int32_t last_key = 0;
@@ -128,25 +143,60 @@ struct CellGrid {
   [[nodiscard]] size_t get_cell_count() const { return get_cell(last_key) + 1; }
 };
 
-// Fills `cells`, which are zero, and returns the greatest number of thresholds in one.
-uint32_t fill_cells(const CellGrid grid, const BinLookupTable& table, std::span<uint32_t> cells) {
-  const int bin_shift = table.bin_shift;
-  const uint32_t unresolved_offset = (table.get_missing_bin() + 1) << bin_shift;
-  for (const int32_t threshold : grid.thresholds) ++cells[grid.get_cell(threshold)];
-  const uint32_t max_threshold_count = std::ranges::max(cells);
+CellGrid create_subgrid(Thresholds thresholds, uint32_t first_bin) {
+  const uint32_t width = get_key_distance(thresholds.front(), thresholds.back());
+  return {.first_key = thresholds.front(),
+          .last_key = thresholds.back() + 1,
+          .shift = static_cast<int>(std::bit_width(width / (kMaxSubgridCellsPerThreshold * thresholds.size()))),
+          .first_bin = first_bin,
+          .thresholds = thresholds};
+}
+
+// Makes each of `cells`, which are zero, yield the number of thresholds below its first key.
+void fill_cells(const CellGrid grid, int bin_shift, std::span<uint32_t> cells) {
+  for (const int32_t threshold : grid.thresholds) cells[grid.get_cell(threshold)] += uint32_t{1} << bin_shift;
   const uint32_t first_cell_key = static_cast<uint32_t>(grid.first_key >> grid.shift) << grid.shift;
   uint32_t entry = (grid.first_bin << bin_shift) - first_cell_key;
-  for (uint32_t& cell : cells) {
-    const uint32_t threshold_count = cell;
-    cell = entry + static_cast<uint32_t>(threshold_count > 1) * unresolved_offset;
-    entry += (threshold_count << bin_shift) - (uint32_t{1} << grid.shift);
+  for (uint32_t& cell : cells) entry += std::exchange(cell, entry) - (uint32_t{1} << grid.shift);
+}
+
+// Appends the cells of `grid` to the table, and the subgrids that they need to `subgrids`. Returns the cell offset.
+uint32_t append_cells(const CellGrid grid, BinLookupTable& table, std::vector<CellGrid>& subgrids) {
+  const int bin_shift = table.bin_shift;
+  const auto first_cell = static_cast<uint32_t>(table.cells.size());
+  table.cells.resize(first_cell + grid.get_cell_count());
+  const std::span<uint32_t> cells = std::span(table.cells).subspan(first_cell);
+  fill_cells(grid, bin_shift, cells);
+  for (uint32_t begin = 0, end = 1; begin < grid.thresholds.size(); begin = end++) {
+    const size_t cell = grid.get_cell(grid.thresholds[begin]);
+    while (end < grid.thresholds.size() && grid.get_cell(grid.thresholds[end]) == cell) ++end;
+    const uint32_t bin = grid.first_bin + begin;
+    if (end - begin > 1 && grid.shift > 0) {
+      cells[cell] += (table.get_missing_bin() + 1 + subgrids.size() - bin) << bin_shift;
+      subgrids.push_back(create_subgrid(grid.thresholds.subspan(begin, end - begin), bin));
+      continue;
+    }
+    cells[cell] = ((bin + 1) << bin_shift) - 1 - grid.thresholds[begin];
+    if (end - begin > 1) table.max_equal_threshold_count = std::max(table.max_equal_threshold_count, end - begin);
   }
-  for (size_t index = 0; index < grid.thresholds.size(); ++index) {
-    const auto threshold = static_cast<uint32_t>(grid.thresholds[index]);
-    uint32_t& cell = cells[grid.get_cell(grid.thresholds[index])];
-    if (cell + threshold < unresolved_offset) cell = ((grid.first_bin + index + 1) << bin_shift) - 1 - threshold;
+  return first_cell - (grid.first_key >> grid.shift);
+}
+
+// Appends the cells of the intervals' `grids` and of all subgrids.
+void append_all_cells(std::span<const CellGrid> grids, BinLookupTable& table) {
+  constexpr uint32_t kCellIndexLimit = uint32_t{1} << BinLookupTable::kCellIndexBits;
+  table.cells.push_back(table.get_missing_bin() << table.bin_shift);
+  std::vector<CellGrid> subgrids;
+  for (size_t index = 0; index < grids.size(); ++index) {
+    const uint32_t cell_offset = append_cells(grids[index], table, subgrids);
+    table.path_parameters[kReversedBits[index]] = grids[index].shift * kCellIndexLimit + cell_offset % kCellIndexLimit;
   }
-  return max_threshold_count;
+  while (table.subgrids.size() < subgrids.size()) {
+    const CellGrid grid = subgrids[table.subgrids.size()];
+    const uint32_t cell_offset = append_cells(grid, table, subgrids);
+    table.subgrids.push_back({grid.first_key, grid.last_key, grid.shift, cell_offset});
+  }
+  table.cells.shrink_to_fit();
 }
 
 void build_cells(Thresholds thresholds, BinLookupTable& table) {
@@ -171,18 +221,8 @@ void build_cells(Thresholds thresholds, BinLookupTable& table) {
     first_bin = end_bin;
   }
   set_pivots(pivots, table);
-
-  table.cells.resize(cell_count);
-  table.cells[0] = table.get_missing_bin() << table.bin_shift;
-  uint32_t first_cell = 1;
-  for (size_t index = 0; index < grids.size(); ++index) {
-    const CellGrid& grid = grids[index];
-    const uint32_t cell_offset = first_cell - (grid.first_key >> grid.shift);
-    table.path_parameters[kReversedBits[index]] = cell_offset << BinLookupTable::kParameterShiftBits | grid.shift;
-    const std::span<uint32_t> cells = std::span(table.cells).subspan(first_cell, grid.get_cell_count());
-    table.max_cell_threshold_count = std::max(table.max_cell_threshold_count, fill_cells(grid, table, cells));
-    first_cell += cells.size();
-  }
+  table.cells.reserve(cell_count);
+  append_all_cells(grids, table);
 }
 
 }  // namespace
@@ -191,21 +231,34 @@ BinLookupTable build_bin_lookup_table(std::span<const double> edges) {
   std::vector<int32_t> thresholds(edges.size());
   std::ranges::transform(edges, thresholds.begin(), compute_threshold);
   BinLookupTable table{edges};
-  if (thresholds.size() < kIntervalCount && std::ranges::adjacent_find(thresholds) == thresholds.end()) {
-    set_pivots(thresholds, table);
-    table.path_parameters = kReversedBits;
+  if (thresholds.size() < 2 * kIntervalCount && std::ranges::adjacent_find(thresholds) == thresholds.end()) {
+    build_complete_tree(thresholds, table);
   } else {
     build_cells(thresholds, table);
   }
   return table;
 }
 
-template <typename Value>
-void search_edges(const BinLookupTable& table, std::span<const int32_t> indices, const Value* values, uint16_t* bins) {
+void search_subgrids(const BinLookupTable& table, std::span<const int32_t> indices, const int32_t* keys,
+                     const int32_t* cell_indices, uint16_t* bins) {
+  const uint32_t first_subgrid_code = table.get_missing_bin() + 1;
+  for (const int32_t index : indices) {
+    int32_t key = keys[index];
+    uint32_t bin = (table.cells[cell_indices[index]] + key) >> table.bin_shift;
+    while (bin >= first_subgrid_code) {
+      const BinLookupTable::Subgrid grid = table.subgrids[bin - first_subgrid_code];
+      key = std::min(std::max(key, grid.first_key), grid.last_key);
+      bin = (table.cells[(key >> grid.shift) + grid.cell_offset] + key) >> table.bin_shift;
+    }
+    bins[index] = bin;
+  }
+}
+
+void search_edges(const BinLookupTable& table, std::span<const int32_t> indices, const double* values, uint16_t* bins) {
   // The binary searches of a group advance together and without branches, so that their loads overlap.
   constexpr size_t kGroupSize = 8;
   const std::span<const double> edges = table.edges;
-  const size_t window_size = std::min<size_t>(table.max_cell_threshold_count, edges.size());
+  const size_t window_size = std::min<size_t>(table.max_equal_threshold_count, edges.size());
   for (size_t first = 0; first < indices.size(); first += kGroupSize) {
     const auto get_index = [&](size_t member) { return indices[std::min(first + member, indices.size() - 1)]; };
     std::array<double, kGroupSize> group_values;
@@ -223,8 +276,5 @@ void search_edges(const BinLookupTable& table, std::span<const int32_t> indices,
     for (size_t member = 0; member < kGroupSize; ++member) bins[get_index(member)] = group_bins[member];
   }
 }
-
-template void search_edges(const BinLookupTable&, std::span<const int32_t>, const float*, uint16_t*);
-template void search_edges(const BinLookupTable&, std::span<const int32_t>, const double*, uint16_t*);
 
 }  // namespace exactsplit

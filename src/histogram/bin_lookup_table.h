@@ -16,27 +16,36 @@ namespace exactsplit {
 //
 //   key       = clamp(key, min_key, max_key)
 //   parameter = path_parameters[path of key in pivot_tree]
-//   cell      = ((key >> (parameter & 31)) + (parameter >> 5)) mod 2^27
+//   cell      = ((key >> (parameter >> 27)) + parameter) mod 2^27
 //   bin       = (cells[cell] + key) >> bin_shift
 //
 // The last addition carries into the bin exactly if the key exceeds the cell's threshold. NaN takes the key and the
-// cell 0. A cell with several thresholds is unresolved: it yields a lower bound of the bin, plus the missing bin,
-// plus 1.
+// cell 0. A cell with several thresholds is divided into the narrower cells of a subgrid, recursively. Instead of a bin
+// it yields the subgrid's index, plus the missing bin, plus 1.
 struct BinLookupTable {
   static constexpr size_t kIntervalCount = 16;
-  static constexpr int kParameterShiftBits = 5;
+  static constexpr int kCellIndexBits = 27;
+
+  // A key's cell is (clamp(key, first_key, last_key) >> shift) + cell_offset, modulo 2^32.
+  struct Subgrid {
+    int32_t first_key = 0;
+    int32_t last_key = 0;
+    int shift = 0;
+    uint32_t cell_offset = 0;
+  };
 
   std::span<const double> edges;
   // A binary search tree. Bit i of a path is set if the key exceeds pivot_tree[2^i + the lower bits of the path].
-  // It is padded so that a whole vector can be loaded at each level.
+  // Only a table without cells uses the fifth level.
   std::array<int32_t, 2 * kIntervalCount> pivot_tree{};
   std::array<int32_t, kIntervalCount> path_parameters{};
-  // Empty if the pivots are the thresholds, so that the parameter is the bin.
+  // Empty if the pivots are the thresholds, so that the bin is the parameter plus the result of the fifth level.
   std::vector<uint32_t> cells;
+  std::vector<Subgrid> subgrids;
   int32_t min_key = 0;
   int32_t max_key = 0;
   int bin_shift = 0;
-  uint32_t max_cell_threshold_count = 1;
+  uint32_t max_equal_threshold_count = 1;
 
   [[nodiscard]] uint32_t get_missing_bin() const { return edges.size() + 1; }
 };
@@ -44,9 +53,13 @@ struct BinLookupTable {
 // `edges` are as NumericBinner requires.
 BinLookupTable build_bin_lookup_table(std::span<const double> edges);
 
+// For each of `indices`, sets bins[index] to the number of thresholds below keys[index], which is clamped and lies in
+// the cell cell_indices[index].
+void search_subgrids(const BinLookupTable& table, std::span<const int32_t> indices, const int32_t* keys,
+                     const int32_t* cell_indices, uint16_t* bins);
+
 // For each of `indices`, raises bins[index] to the bin of values[index], which exceeds it by at most
-// max_cell_threshold_count. Value is float or double.
-template <typename Value>
-void search_edges(const BinLookupTable& table, std::span<const int32_t> indices, const Value* values, uint16_t* bins);
+// max_equal_threshold_count.
+void search_edges(const BinLookupTable& table, std::span<const int32_t> indices, const double* values, uint16_t* bins);
 
 }  // namespace exactsplit

@@ -15,6 +15,8 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "histogram/table_lookup-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace {
@@ -22,9 +24,10 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kMaxLaneCount = 16;
 // The search of one vector is a dependency chain of about 60 cycles, so the steps of several are interleaved.
-constexpr size_t kGroupSize = 4;
+constexpr size_t kGroupSize = 8;
 constexpr size_t kMaxGroupValueCount = kGroupSize * kMaxLaneCount;
 constexpr size_t kBatchSize = 512;
+constexpr size_t kIntervalCount = BinLookupTable::kIntervalCount;
 constexpr int32_t kInfinityKey = 0x7F800000;
 
 using KeyTag = hn::CappedTag<int32_t, kMaxLaneCount>;
@@ -39,7 +42,7 @@ template <typename FloatVector>
 HWY_INLINE auto compute_keys(FloatVector values) {
   const hn::RebindToSigned<hn::DFromV<FloatVector>> tag;
   const auto magnitudes = hn::BitCast(tag, hn::Abs(values));
-  return hn::IfNegativeThenElse(hn::BitCast(tag, values), hn::Neg(magnitudes), magnitudes);
+  return hn::IfNegativeThenNegOrUndefIfZero(hn::BitCast(tag, values), magnitudes);
 }
 
 // A batch of float32 values.
@@ -103,34 +106,41 @@ HWY_INLINE KeyVector look_up_lanes(const int32_t* table, hn::Vec<Tag> indices) {
   }
 }
 
+// Sets the bit kBit, which is clear, in the lanes of `mask`.
+template <int32_t kBit>
+HWY_INLINE KeyVector set_bit(KeyVector values, KeyMask mask) {
+  const KeyVector bit = hn::Set(kKeyTag, kBit);
+  return HWY_TARGET <= HWY_AVX3 ? hn::MaskedAddOr(values, mask, values, bit)
+                                : hn::Or(values, hn::IfThenElseZero(mask, bit));
+}
+
 // Sets the bit kLevelSize of the paths whose keys exceed their pivot in that level of the tree.
 template <size_t kLevelSize>
 HWY_INLINE void descend_level(const BinLookupTable& table, const KeyGroup& keys, KeyGroup& paths) {
   for (size_t vector = 0; vector < kGroupSize; ++vector) {
     const auto is_above = hn::Gt(keys[vector], look_up_lanes<kLevelSize>(&table.pivot_tree[kLevelSize], paths[vector]));
-    const KeyVector bit = hn::Set(kKeyTag, kLevelSize);
-    paths[vector] = HWY_TARGET <= HWY_AVX3 ? hn::MaskedAddOr(paths[vector], is_above, paths[vector], bit)
-                                           : hn::Or(paths[vector], hn::IfThenElseZero(is_above, bit));
+    paths[vector] = set_bit<kLevelSize>(paths[vector], is_above);
   }
 }
 
-HWY_INLINE KeyGroup find_parameters(const BinLookupTable& table, const KeyGroup& keys) {
+HWY_INLINE KeyGroup find_paths(const BinLookupTable& table, const KeyGroup& keys) {
   KeyGroup paths;
   for (KeyVector& path : paths) path = hn::Zero(kKeyTag);
   descend_level<1>(table, keys, paths);
   descend_level<2>(table, keys, paths);
   descend_level<4>(table, keys, paths);
   descend_level<8>(table, keys, paths);
-  for (KeyVector& path : paths)
-    path = look_up_lanes<BinLookupTable::kIntervalCount>(table.path_parameters.data(), path);
   return paths;
 }
 
+HWY_INLINE KeyVector get_parameters(const BinLookupTable& table, KeyVector paths) {
+  return look_up_lanes<kIntervalCount>(table.path_parameters.data(), paths);
+}
+
 HWY_INLINE KeyVector find_cells(KeyVector keys, KeyVector parameters) {
-  constexpr int kShiftBits = BinLookupTable::kParameterShiftBits;
-  const KeyVector shifts = hn::And(parameters, hn::Set(kKeyTag, (1 << kShiftBits) - 1));
-  const KeyVector cells = hn::Add(hn::Shr(keys, shifts), hn::ShiftRight<kShiftBits>(parameters));
-  return hn::And(cells, hn::Set(kKeyTag, (1 << (32 - kShiftBits)) - 1));
+  constexpr int kIndexBits = BinLookupTable::kCellIndexBits;
+  const KeyVector shifts = hn::BitCast(kKeyTag, hn::ShiftRight<kIndexBits>(hn::BitCast(kCellTag, parameters)));
+  return hn::And(hn::Add(hn::Shr(keys, shifts), parameters), hn::Set(kKeyTag, (1 << kIndexBits) - 1));
 }
 
 HWY_INLINE KeyMask is_present(KeyVector keys) { return hn::Lt(hn::Abs(keys), hn::Set(kKeyTag, kInfinityKey + 1)); }
@@ -140,10 +150,12 @@ HWY_INLINE void store_bins(KeyVector values, uint16_t* bins) {
   hn::StoreU(hn::DemoteTo(bin_tag, values), bin_tag, bins);
 }
 
-// The values of a batch for which only a lower bound of the bin is known.
+// The values of a batch whose bins need a further search.
 struct UnresolvedValues {
   std::array<int32_t, kBatchSize> indices;
   size_t count = 0;
+
+  [[nodiscard]] std::span<const int32_t> get_indices() const { return {indices.data(), count}; }
 
   HWY_INLINE void add_lanes(size_t first_index, KeyMask mask) {
     count += hn::CompressStore(hn::Iota(kKeyTag, first_index), mask, kKeyTag, &indices[count]);
@@ -158,80 +170,76 @@ void search_pivots(const BinLookupTable& HWY_RESTRICT table, const Keys& inputs,
   for (size_t first = 0; first < count; first += kGroupSize * kLaneCount) {
     KeyGroup keys;
     for (size_t vector = 0; vector < kGroupSize; ++vector) keys[vector] = inputs.load_keys(first + vector * kLaneCount);
-    const KeyGroup parameters = find_parameters(table, keys);
+    const KeyGroup paths = find_paths(table, keys);
     for (size_t vector = 0; vector < kGroupSize; ++vector) {
       const size_t index = first + vector * kLaneCount;
-      store_bins(hn::IfThenElse(is_present(keys[vector]), parameters[vector], missing_bin), bins + index);
+      const KeyVector pivots = look_up_lanes<kIntervalCount>(&table.pivot_tree[kIntervalCount], paths[vector]);
+      const KeyVector values = set_bit<1>(get_parameters(table, paths[vector]), hn::Gt(keys[vector], pivots));
+      store_bins(hn::IfThenElse(is_present(keys[vector]), values, missing_bin), bins + index);
       if constexpr (std::is_same_v<Keys, DoubleKeys>) unresolved.add_lanes(index, inputs.is_rounded(index));
     }
   }
 }
 
-// The clamped key and the cell entry of each input of a batch.
+// The clamped key and the cell index of each input of a batch.
 struct CellBatch {
   HWY_ALIGN std::array<int32_t, kBatchSize> keys;
   HWY_ALIGN std::array<int32_t, kBatchSize> cells;
 };
 
-// Replaces cell indices by their entries. Scalar loads are faster than gather instructions (journal/binning.md).
-template <size_t kCount>
-HWY_INLINE void load_cells(const uint32_t* table_cells, int32_t* cells) {
-  HWY_UNROLL(64)
-  for (size_t index = 0; index < kCount; ++index) cells[index] = table_cells[cells[index]];
-}
-
+// Fills one group of `batch`, from the index `first`.
 template <typename Keys>
-HWY_NOINLINE void look_up_cells(const BinLookupTable& HWY_RESTRICT table, const Keys& HWY_RESTRICT inputs, size_t count,
-                                CellBatch& HWY_RESTRICT batch) {
-  const uint32_t* table_cells = table.cells.data();
-  const KeyVector min_key = hn::Set(kKeyTag, table.min_key);
-  const KeyVector max_key = hn::Set(kKeyTag, table.max_key);
-  for (size_t first = 0; first < count; first += kGroupSize * kLaneCount) {
-    KeyGroup keys;
-    std::array<KeyMask, kGroupSize> has_value;
-    for (size_t vector = 0; vector < kGroupSize; ++vector) {
-      const KeyVector unclamped = inputs.load_keys(first + vector * kLaneCount);
-      has_value[vector] = is_present(unclamped);
-      keys[vector] = hn::Clamp(unclamped, min_key, max_key);
-    }
-    const KeyGroup parameters = find_parameters(table, keys);
-    for (size_t vector = 0; vector < kGroupSize; ++vector) {
-      const size_t index = first + vector * kLaneCount;
-      const KeyVector cells = find_cells(keys[vector], parameters[vector]);
-      hn::Store(hn::IfThenElseZero(has_value[vector], keys[vector]), kKeyTag, &batch.keys[index]);
-      hn::Store(hn::IfThenElseZero(has_value[vector], cells), kKeyTag, &batch.cells[index]);
-    }
-    // The scalar loads of an earlier group overlap with the vector search of this one.
-    if (first >= kMaxGroupValueCount)
-      load_cells<kGroupSize * kLaneCount>(table_cells, &batch.cells[first - kMaxGroupValueCount]);
+HWY_INLINE void locate_group(const BinLookupTable& table, const Keys& inputs, size_t first, CellBatch& batch) {
+  KeyGroup keys;
+  std::array<KeyMask, kGroupSize> has_value;
+  for (size_t vector = 0; vector < kGroupSize; ++vector) {
+    const KeyVector unclamped = inputs.load_keys(first + vector * kLaneCount);
+    has_value[vector] = is_present(unclamped);
+    keys[vector] = hn::IfThenElseZero(
+        has_value[vector], hn::Clamp(unclamped, hn::Set(kKeyTag, table.min_key), hn::Set(kKeyTag, table.max_key)));
   }
-  load_cells<kMaxGroupValueCount>(table_cells, &batch.cells[count - kMaxGroupValueCount]);
+  const KeyGroup paths = find_paths(table, keys);
+  for (size_t vector = 0; vector < kGroupSize; ++vector) {
+    const size_t index = first + vector * kLaneCount;
+    const KeyVector cells = find_cells(keys[vector], get_parameters(table, paths[vector]));
+    hn::Store(keys[vector], kKeyTag, &batch.keys[index]);
+    hn::Store(hn::IfThenElseZero(has_value[vector], cells), kKeyTag, &batch.cells[index]);
+  }
 }
 
-// Writes the number of thresholds below each key of `batch`, or a lower bound of it in an unresolved cell.
+// Writes the number of thresholds below each key of `batch`, unless its cell has a subgrid.
 template <typename Keys>
-void compute_bins(const BinLookupTable& table, const Keys& inputs, const CellBatch& batch, size_t count,
-                  uint16_t* HWY_RESTRICT bins, UnresolvedValues& unresolved) {
+HWY_INLINE void look_up_cells(const BinLookupTable& table, const Keys& inputs, const CellBatch& batch, size_t count,
+                              uint16_t* bins, UnresolvedValues& unresolved) {
   const auto bin_shift = hn::Set(kCellTag, table.bin_shift);
   const KeyVector missing_bin = hn::Set(kKeyTag, table.get_missing_bin());
+  const uint32_t* cells = table.cells.data();
   for (size_t index = 0; index < count; index += kLaneCount) {
-    const KeyVector entries = hn::Load(kKeyTag, &batch.cells[index]);
-    const auto sums = hn::BitCast(kCellTag, hn::Add(entries, hn::Load(kKeyTag, &batch.keys[index])));
-    KeyVector values = hn::BitCast(kKeyTag, hn::Shr(sums, bin_shift));
-    const KeyMask is_unresolved_cell = hn::Gt(values, missing_bin);
-    KeyMask is_unresolved = is_unresolved_cell;
+    hwy::Prefetch(bins + index + 2 * kBatchSize);
+    const auto entries = load_table_entries(kCellTag, cells, &batch.cells[index]);
+    const auto sums = hn::Add(entries, hn::BitCast(kCellTag, hn::Load(kKeyTag, &batch.keys[index])));
+    const KeyVector values = hn::BitCast(kKeyTag, hn::Shr(sums, bin_shift));
+    KeyMask is_unresolved = hn::Gt(values, missing_bin);
     if constexpr (std::is_same_v<Keys, DoubleKeys>) {
       // An edge between a value and its rounded form has the key as its threshold, so the next key carries into the
       // bin.
       const auto next_values = hn::BitCast(kKeyTag, hn::Shr(hn::Add(sums, hn::Set(kCellTag, 1)), bin_shift));
       is_unresolved = hn::Or(is_unresolved, hn::AndNot(hn::Eq(values, next_values), inputs.is_rounded(index)));
     }
-    if (HWY_UNLIKELY(!hn::AllFalse(kKeyTag, is_unresolved))) {
-      values = hn::MaskedSubOr(values, is_unresolved_cell, values, hn::Add(missing_bin, hn::Set(kKeyTag, 1)));
-      unresolved.add_lanes(index, is_unresolved);
-    }
+    if (HWY_UNLIKELY(!hn::AllFalse(kKeyTag, is_unresolved))) unresolved.add_lanes(index, is_unresolved);
     store_bins(values, bins + index);
   }
+}
+
+// Writes the number of thresholds below each key, for a table with cells.
+template <typename Keys>
+HWY_NOINLINE void search_cells(const BinLookupTable& HWY_RESTRICT table, const Keys& HWY_RESTRICT inputs, size_t count,
+                               uint16_t* HWY_RESTRICT bins, UnresolvedValues& HWY_RESTRICT unresolved) {
+  CellBatch batch;
+  for (size_t first = 0; first < count; first += kGroupSize * kLaneCount) locate_group(table, inputs, first, batch);
+  look_up_cells(table, inputs, batch, count, bins, unresolved);
+  if (unresolved.count > 0)
+    search_subgrids(table, unresolved.get_indices(), batch.keys.data(), batch.cells.data(), bins);
 }
 
 // `count` is a multiple of kMaxGroupValueCount and at most kBatchSize.
@@ -242,11 +250,9 @@ void bin_batch(const BinLookupTable& table, const Value* values, size_t count, u
   if (table.cells.empty()) {
     search_pivots(table, inputs, count, bins, unresolved);
   } else {
-    CellBatch batch;
-    look_up_cells(table, inputs, count, batch);
-    compute_bins(table, inputs, batch, count, bins, unresolved);
+    search_cells(table, inputs, count, bins, unresolved);
   }
-  if (unresolved.count > 0) search_edges(table, std::span(unresolved.indices).first(unresolved.count), values, bins);
+  if constexpr (std::is_same_v<Value, double>) search_edges(table, unresolved.get_indices(), values, bins);
 }
 
 template <typename Value>
@@ -292,7 +298,10 @@ void NumericBinner::bin_values(std::span<const double> values, std::span<uint16_
   HWY_DYNAMIC_DISPATCH(bin_doubles)(*table_, values, bins.data());
 }
 
-size_t NumericBinner::get_memory_size() const { return sizeof(BinLookupTable) + std::span(table_->cells).size_bytes(); }
+size_t NumericBinner::get_memory_size() const {
+  return sizeof(BinLookupTable) + std::span(table_->cells).size_bytes() +
+         table_->subgrids.capacity() * sizeof(BinLookupTable::Subgrid);
+}
 
 }  // namespace exactsplit
 #endif

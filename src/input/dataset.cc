@@ -214,14 +214,15 @@ bool Dataset::is_random_access() const {
          implementation_->sources_.front() == &implementation_->synthetic_source_;
 }
 
-void Dataset::gather_numbers(const std::string& column_name, uint64_t base_row, std::span<const uint32_t> row_offsets,
-                             std::span<float> values) const {
+NumberGatherer Dataset::create_gatherer(const std::string& column_name, uint64_t base_row) const {
   if (!is_random_access())
     throw_internal("cannot gather column {}: the input is not random-access", quote_text(column_name));
-  if (!implementation_->synthetic_source_.gather_numbers(0, column_name, base_row, row_offsets, values)) {
+  NumberGatherer gatherer = implementation_->synthetic_source_.create_gatherer(0, column_name, base_row);
+  if (!gatherer) {
     throw_refused("cannot read {}: column {} is missing or not numeric", quote_text(locate_row(0).uri),
                   quote_text(column_name));
   }
+  return gatherer;
 }
 
 }  // namespace exactsplit

@@ -63,13 +63,11 @@ class Dataset {
   // Passes the cells of `rows` to `sink` as the files store them.
   void read_cells(const std::string& column_name, RowRange rows, ColumnSink& sink) const;
 
-  // Returns whether gather_numbers is available, which is so for a single synthetic:// input.
+  // Returns whether create_gatherer is available, which is so for a single synthetic:// input.
   [[nodiscard]] bool is_random_access() const;
 
-  // Sets values[i] to the value of row base_row + row_offsets[i]. The offsets may have any order. A call has an
-  // overhead of one name lookup, so pass cache-sized pieces.
-  void gather_numbers(const std::string& column_name, uint64_t base_row, std::span<const uint32_t> row_offsets,
-                      std::span<float> values) const;
+  // Returns random access to a numeric column. It is valid while the dataset exists.
+  [[nodiscard]] NumberGatherer create_gatherer(const std::string& column_name, uint64_t base_row) const;
 
  private:
   class Implementation;

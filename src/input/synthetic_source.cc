@@ -35,13 +35,14 @@ bool SyntheticSource::read_column(const FileSlice& slice, const std::string& col
   return true;
 }
 
-bool SyntheticSource::gather_numbers(size_t file_index, const std::string& column_name, uint64_t base_row,
-                                     std::span<const uint32_t> row_offsets, std::span<float> values) const {
+NumberGatherer SyntheticSource::create_gatherer(size_t file_index, const std::string& column_name,
+                                                uint64_t base_row) const {
   const Generator& generator = generators_by_file_index_.at(file_index);
   const std::optional<size_t> column_index = generator.names.find_index(column_name, kSyntheticScheme);
-  if (!column_index || *column_index == generator.loans.get_treatment_column()) return false;
-  generator.loans.gather_column(*column_index, base_row, row_offsets, values);
-  return true;
+  if (!column_index || *column_index == generator.loans.get_treatment_column()) return {};
+  return [&generator, index = *column_index, base_row](std::span<const uint32_t> row_offsets, std::span<float> values) {
+    generator.loans.gather_column(index, base_row, row_offsets, values);
+  };
 }
 
 }  // namespace exactsplit

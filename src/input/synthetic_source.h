@@ -16,9 +16,9 @@ class SyntheticSource final : public ColumnSource {
 
   bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
 
-  // As Dataset::gather_numbers. Returns false if the file has no such numeric column.
-  [[nodiscard]] bool gather_numbers(size_t file_index, const std::string& column_name, uint64_t base_row,
-                                    std::span<const uint32_t> row_offsets, std::span<float> values) const;
+  // As Dataset::create_gatherer. Returns an empty function if the file has no such numeric column.
+  [[nodiscard]] NumberGatherer create_gatherer(size_t file_index, const std::string& column_name,
+                                               uint64_t base_row) const;
 
  private:
   struct Generator {

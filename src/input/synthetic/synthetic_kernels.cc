@@ -1,5 +1,7 @@
 #include "input/synthetic/synthetic_kernels.h"
 
+#include <hwy/cache_control.h>
+
 #include "common/hash.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -38,14 +40,27 @@ class RowHasher {
     }
   }
 
+  // Replaces offsets by their hashes. One hash is a dependency chain of about 30 cycles, so their steps are
+  // interleaved.
+  template <size_t kCount>
+  HWY_INLINE void hash_offsets(std::array<UnsignedVector, kCount>& hashes) const {
+    for (UnsignedVector& hash : hashes) {
+      const auto has_carry = hn::Gt(hash, hn::Set(kUnsignedTag, max_offset_without_carry_));
+      const auto addend =
+          hn::IfThenElse(has_carry, hn::Set(kUnsignedTag, addends_[1]), hn::Set(kUnsignedTag, addends_[0]));
+      hash = hn::Add(hn::Mul(hash, hn::Set(kUnsignedTag, multiplier_)), addend);
+    }
+    for (UnsignedVector& hash : hashes) hash = hn::Xor(hash, hn::ShiftRight<16>(hash));
+    for (UnsignedVector& hash : hashes) hash = hn::Mul(hash, hn::Set(kUnsignedTag, 0x7FEB352DU));
+    for (UnsignedVector& hash : hashes) hash = hn::Xor(hash, hn::ShiftRight<15>(hash));
+    for (UnsignedVector& hash : hashes) hash = hn::Mul(hash, hn::Set(kUnsignedTag, 0x846CA68BU));
+    for (UnsignedVector& hash : hashes) hash = hn::Xor(hash, hn::ShiftRight<16>(hash));
+  }
+
   HWY_INLINE UnsignedVector operator()(UnsignedVector offsets) const {
-    const auto has_carry = hn::Gt(offsets, hn::Set(kUnsignedTag, max_offset_without_carry_));
-    const auto addend =
-        hn::IfThenElse(has_carry, hn::Set(kUnsignedTag, addends_[1]), hn::Set(kUnsignedTag, addends_[0]));
-    auto hash = hn::Add(hn::Mul(offsets, hn::Set(kUnsignedTag, multiplier_)), addend);
-    hash = hn::Mul(hn::Xor(hash, hn::ShiftRight<16>(hash)), hn::Set(kUnsignedTag, 0x7FEB352DU));
-    hash = hn::Mul(hn::Xor(hash, hn::ShiftRight<15>(hash)), hn::Set(kUnsignedTag, 0x846CA68BU));
-    return hn::Xor(hash, hn::ShiftRight<16>(hash));
+    std::array hashes = {offsets};
+    hash_offsets(hashes);
+    return hashes[0];
   }
 
  private:
@@ -164,12 +179,12 @@ struct OutcomeKernel {
 
 // The arguments are copies, so that the stores cannot alias them and their fields stay in registers.
 template <typename Kernel>
-HWY_INLINE void fill_rows(const Kernel kernel, const RowBatch rows) {
+HWY_INLINE void fill_rows(const Kernel kernel, const RowBatch rows, size_t first_index = 0) {
   const size_t lane_count = hn::Lanes(kFloatTag);
   const size_t tail_count = rows.values.size() % lane_count;
   const size_t tail_index = rows.values.size() - tail_count;
-  auto sequence = hn::Iota(kUnsignedTag, 0);
-  for (size_t index = 0; index < tail_index; index += lane_count) {
+  auto sequence = hn::Iota(kUnsignedTag, first_index);
+  for (size_t index = first_index; index < tail_index; index += lane_count) {
     const auto offsets = rows.offsets ? hn::LoadU(kUnsignedTag, rows.offsets + index) : sequence;
     hn::StoreU(kernel(offsets), kFloatTag, rows.values.data() + index);
     sequence = hn::Add(sequence, hn::Set(kUnsignedTag, lane_count));
@@ -179,17 +194,41 @@ HWY_INLINE void fill_rows(const Kernel kernel, const RowBatch rows) {
   hn::StoreN(kernel(offsets), kFloatTag, rows.values.data() + tail_index, tail_count);
 }
 
+// Like fill_rows, but computes groups of vectors.
+template <Shape kShape>
+HWY_INLINE void fill_row_groups(const FeatureKernel<kShape> kernel, const RowBatch rows) {
+  constexpr size_t kGroupSize = 8;
+  constexpr size_t kPrefetchDistance = 1024;
+  const size_t lane_count = hn::Lanes(kFloatTag);
+  size_t first = 0;
+  for (; first + kGroupSize * lane_count <= rows.values.size(); first += kGroupSize * lane_count) {
+    std::array<UnsignedVector, kGroupSize> hashes;
+    for (size_t vector = 0; vector < kGroupSize; ++vector) {
+      const size_t index = first + vector * lane_count;
+      if (rows.offsets) hwy::Prefetch(rows.offsets + index + kPrefetchDistance);
+      hashes[vector] = rows.offsets ? hn::LoadU(kUnsignedTag, rows.offsets + index) : hn::Iota(kUnsignedTag, index);
+    }
+    kernel.hasher.hash_offsets(hashes);
+    HWY_UNROLL(8)
+    for (size_t vector = 0; vector < kGroupSize; ++vector) {
+      hn::StoreU(compute_value<kShape>(kernel.distribution, hashes[vector]), kFloatTag,
+                 &rows.values[first + vector * lane_count]);
+    }
+  }
+  fill_rows(kernel, rows, first);
+}
+
 void fill_feature(const Distribution& distribution, const RowBatch& rows) {
   const RowHasher hasher(distribution.hash_key, rows.base_row);
   switch (distribution.shape) {
     case Shape::kAmount:
-      return fill_rows(FeatureKernel<Shape::kAmount>{distribution, hasher}, rows);
+      return fill_row_groups(FeatureKernel<Shape::kAmount>{distribution, hasher}, rows);
     case Shape::kBalance:
-      return fill_rows(FeatureKernel<Shape::kBalance>{distribution, hasher}, rows);
+      return fill_row_groups(FeatureKernel<Shape::kBalance>{distribution, hasher}, rows);
     case Shape::kBell:
-      return fill_rows(FeatureKernel<Shape::kBell>{distribution, hasher}, rows);
+      return fill_row_groups(FeatureKernel<Shape::kBell>{distribution, hasher}, rows);
     case Shape::kRamp:
-      return fill_rows(FeatureKernel<Shape::kRamp>{distribution, hasher}, rows);
+      return fill_row_groups(FeatureKernel<Shape::kRamp>{distribution, hasher}, rows);
   }
 }
 

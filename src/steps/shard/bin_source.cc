@@ -1,7 +1,5 @@
 #include "steps/shard/bin_source.h"
 
-#include <hwy/cache_control.h>
-
 #include <algorithm>
 #include <array>
 
@@ -14,18 +12,6 @@
 
 namespace exactsplit {
 namespace {
-
-// Generated values stay in the L1 cache until they are binned.
-constexpr size_t kGenerationBatchRows = 4096;
-// Between runs of this many binned values, as many row offsets of the next batch are prefetched. Otherwise generation
-// waits for memory (journal/bin-overflow.md).
-constexpr size_t kPrefetchRunRows = 512;
-
-HWY_INLINE void prefetch_offsets(std::span<const uint32_t> row_offsets, size_t begin) {
-  constexpr size_t kOffsetsPerCacheLine = 16;
-  const size_t end = std::min(begin + kPrefetchRunRows, row_offsets.size());
-  for (size_t index = begin; index < end; index += kOffsetsPerCacheLine) hwy::Prefetch(&row_offsets[index]);
-}
 
 // A worker with one shard usually bins each column once.
 uint64_t choose_binner_cache_bytes(const JobContext& context) {
@@ -124,19 +110,13 @@ std::optional<BinColumn> BinSource::find_column(const OrderedShard& shard, const
 
 Buffer BinSource::generate_bins(const OrderedShard& shard, const ManifestColumn& column,
                                 std::span<const uint32_t> row_offsets) const {
-  const NumericBinner binner = binners_.get_binner(column);
   Buffer bins = cache_.allocate_buffer(row_offsets.size() * sizeof(uint16_t));
-  alignas(64) std::array<float, kGenerationBatchRows> storage;
-  for (size_t begin = 0; begin < row_offsets.size(); begin += storage.size()) {
-    const std::span<float> values(storage.data(), std::min(storage.size(), row_offsets.size() - begin));
-    context_.dataset->gather_numbers(column.name, shard.rows.begin, row_offsets.subspan(begin, values.size()), values);
-    for (size_t index = 0; index < values.size(); index += kPrefetchRunRows) {
-      prefetch_offsets(row_offsets, begin + storage.size() + index);
-      binner.bin_values(values.subspan(index, std::min(kPrefetchRunRows, values.size() - index)),
-                        bins.get_span<uint16_t>().subspan(begin + index));
-    }
-  }
+  create_generator(shard, column).generate_bins(row_offsets, bins.get_span<uint16_t>());
   return bins;
+}
+
+BinGenerator BinSource::create_generator(const OrderedShard& shard, const ManifestColumn& column) const {
+  return {context_.dataset->create_gatherer(column.name, shard.rows.begin), binners_.get_binner(column)};
 }
 
 void BinSource::prefetch_column(RowRange rows, const ManifestColumn& column) const {

@@ -16,6 +16,7 @@
 #include "input/column_values.h"
 #include "model/manifest.h"
 #include "steps/job_context.h"
+#include "steps/shard/bin_generator.h"
 #include "steps/shard/binner_cache.h"
 
 namespace exactsplit {
@@ -57,6 +58,9 @@ class BinSource {
   // and a numeric column.
   [[nodiscard]] Buffer generate_bins(const OrderedShard& shard, const ManifestColumn& column,
                                      std::span<const uint32_t> row_offsets) const;
+
+  // Returns what generate_bins uses, for a caller that consumes the bins in cache-sized pieces.
+  [[nodiscard]] BinGenerator create_generator(const OrderedShard& shard, const ManifestColumn& column) const;
 
   // Starts to read the column if it is spilled.
   void prefetch_column(RowRange rows, const ManifestColumn& column) const;

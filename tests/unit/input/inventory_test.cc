@@ -159,7 +159,7 @@ TEST_F(DatasetTest, StreamsAndGathersTheSameSyntheticValues) {
   ASSERT_TRUE(dataset.is_random_access());
   const std::vector<uint32_t> offsets = {9999, 0, 4096};
   std::vector<float> gathered(offsets.size());
-  dataset.gather_numbers("risk_score", rows.begin, offsets, gathered);
+  dataset.create_gatherer("risk_score", rows.begin)(offsets, gathered);
   EXPECT_EQ(Numbers(gathered.begin(), gathered.end()), (Numbers{scores[9999], scores[0], scores[4096]}));
   EXPECT_THAT(dataset.read_texts("offer", rows).texts, testing::UnorderedElementsAre("control", "offer_1"));
   EXPECT_THAT(dataset.read_texts("accepted", rows).texts, testing::UnorderedElementsAre("0", "1"));
