@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <future>
 #include <mutex>
 #include <unordered_map>
@@ -15,6 +17,7 @@ namespace {
 
 // The heap memory of one entry, without its key.
 constexpr uint64_t kEntryOverheadBytes = 384;
+constexpr size_t kBackgroundThreadCount = 16;
 
 }  // namespace
 
@@ -23,10 +26,25 @@ struct Cache::Implementation {
       : memory_bytes(options.memory_bytes), page_pool(memory_bytes), memory(memory_bytes), disk(options, page_pool) {}
 
   // Returns the buffer that the memory tier holds for `key`, or null if there is no room.
-  SharedBuffer keep_in_memory(uint64_t job_number, const std::string& key, const SharedBuffer& buffer) {
-    const SpaceRequest request{job_number, buffer->capacity() + key.size() + kEntryOverheadBytes};
+  SharedBuffer keep_in_memory(uint64_t job_number, const std::string& key, const SharedBuffer& buffer,
+                              SpillPolicy spill_policy) {
+    const SpaceRequest request{job_number, buffer->capacity() + key.size() + kEntryOverheadBytes, EntryPriority::kLow,
+                               spill_policy == SpillPolicy::kAllowed};
     return std::static_pointer_cast<const Buffer>(
         memory.insert_entry(request, key, std::const_pointer_cast<Buffer>(buffer)));
+  }
+
+  void spill_evicted_buffers(uint64_t job_number) {
+    for (const auto& [key, value] : memory.take_evicted_entries(job_number)) {
+      disk.write_buffer(job_number, key, std::static_pointer_cast<const Buffer>(value));
+    }
+  }
+
+  std::optional<Reservation> reserve_memory(uint64_t job_number, uint64_t size_bytes) {
+    std::shared_ptr<void> charge = memory.reserve_space({job_number, size_bytes, EntryPriority::kHigh});
+    if (!charge) return std::nullopt;
+    spill_evicted_buffers(job_number);
+    return Reservation(std::move(charge));
   }
 
   // Objects and reservations are on the heap, so the pages of the buffers that they replace must leave the process.
@@ -52,6 +70,8 @@ struct Cache::Implementation {
   std::atomic<uint64_t> memory_hit_count = 0;
   std::atomic<uint64_t> disk_hit_count = 0;
   std::atomic<uint64_t> miss_count = 0;
+  std::once_flag background_start;
+  std::optional<asio::thread_pool> background_threads;
 };
 
 Cache::Cache(const CacheOptions& options) : implementation_(std::make_unique<Implementation>(options)) {}
@@ -86,8 +106,8 @@ Buffer JobCache::allocate_buffer(size_t size) { return {cache_.page_pool, size};
 SharedBuffer JobCache::insert_buffer(const CacheKey& key, Buffer buffer, SpillPolicy spill_policy) {
   const std::string qualified_key = qualify_key(key);
   SharedBuffer content = std::make_shared<Buffer>(std::move(buffer));
-  if (SharedBuffer kept = cache_.keep_in_memory(job_number_, qualified_key, content)) return kept;
-  if (spill_policy == SpillPolicy::kAllowed) cache_.disk.write_buffer(job_number_, qualified_key, content);
+  if (SharedBuffer kept = cache_.keep_in_memory(job_number_, qualified_key, content, spill_policy)) return kept;
+  if (spill_policy == SpillPolicy::kAllowed) cache_.disk.queue_write(job_number_, qualified_key, content);
   return content;
 }
 
@@ -100,13 +120,20 @@ SharedBuffer JobCache::find_buffer(const CacheKey& key) {
   SharedBuffer content = cache_.disk.read_buffer(job_number_, qualified_key);
   ++(content ? cache_.disk_hit_count : cache_.miss_count);
   if (!content) return nullptr;
-  SharedBuffer kept = cache_.keep_in_memory(job_number_, qualified_key, content);
+  SharedBuffer kept = cache_.keep_in_memory(job_number_, qualified_key, content, SpillPolicy::kAllowed);
   return kept ? kept : content;
 }
 
 void JobCache::prefetch_buffer(const CacheKey& key) {
   const std::string qualified_key = qualify_key(key);
   if (!cache_.memory.find_entry(job_number_, qualified_key)) cache_.disk.prefetch_buffer(job_number_, qualified_key);
+}
+
+uint64_t JobCache::get_max_queue_bytes() const { return cache_.disk.get_max_queue_bytes(); }
+
+void JobCache::run_in_background(std::function<void()> task) {
+  std::call_once(cache_.background_start, [this] { cache_.background_threads.emplace(kBackgroundThreadCount); });
+  asio::post(*cache_.background_threads, std::move(task));
 }
 
 bool JobCache::contains_entry(const CacheKey& key) {
@@ -139,10 +166,13 @@ bool JobCache::can_keep_on_disk(uint64_t size_bytes) const {
 }
 
 std::optional<Reservation> JobCache::try_reserve(uint64_t size_bytes) {
-  std::shared_ptr<void> charge = cache_.memory.reserve_space({job_number_, size_bytes, EntryPriority::kHigh});
-  if (!charge) return std::nullopt;
-  cache_.release_replaced_pages(size_bytes);
-  return Reservation(std::move(charge));
+  std::optional<Reservation> reservation = cache_.reserve_memory(job_number_, size_bytes);
+  if (reservation) cache_.release_replaced_pages(size_bytes);
+  return reservation;
+}
+
+std::optional<Reservation> JobCache::try_charge_buffer(const Buffer& buffer) {
+  return cache_.reserve_memory(job_number_, buffer.capacity());
 }
 
 std::shared_ptr<void> JobCache::find_untyped(const CacheKey& key) {
@@ -174,6 +204,7 @@ std::shared_ptr<void> JobCache::find_or_create_untyped(const CacheKey& key,
                                EntryPriority::kHigh};
     if (auto kept = cache_.memory.insert_entry(request, qualified_key, object)) {
       object = std::move(kept);
+      cache_.spill_evicted_buffers(job_number_);
       cache_.release_replaced_pages(size_bytes);
     }
     cache_.finish_creation(qualified_key, promise, object);

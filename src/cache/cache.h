@@ -17,6 +17,8 @@ struct CacheOptions {
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;          // 0 disables spilling.
   std::filesystem::path directory;  // Created when first needed. The spill file in it is unlinked.
+  // This much of the spill file goes through the kernel's page cache. The rest uses direct I/O.
+  uint64_t page_cache_bytes = 0;
 };
 
 struct CacheStatistics {
@@ -35,7 +37,8 @@ struct CacheStatistics {
 //   1. entries of finished jobs, least recently used first. Those that were used during a job that still runs may keep
 //      a quarter of the capacity, so a series of small jobs finds its entries while a large job fills the cache;
 //   2. entries of the running job that holds most, for a job that holds less;
-//   3. for an object or a reservation, the rest of 1, and then the buffers of running jobs, newest first.
+//   3. for an object or a reservation, the rest of 1, and then the buffers of running jobs, newest first. The
+//      requesting job's own buffers then move to disk if their SpillPolicy allows that.
 // Otherwise the new entry is not kept, so a job that cycles over 3x the capacity keeps a stable third. A referenced
 // entry is never evicted. Thread-safe. Must outlive everything that is obtained from it.
 class Cache {
@@ -103,6 +106,13 @@ class JobCache {
   // Starts to read the buffer in the background if it is on disk. Call it one task ahead of find_buffer.
   void prefetch_buffer(const CacheKey& key);
 
+  // Returns the limit of each queue of buffers that wait for I/O or for their reader.
+  [[nodiscard]] uint64_t get_max_queue_bytes() const;
+
+  // Runs `task`, which may block on I/O and must not throw, on one of the Cache's threads. It may outlive the JobCache.
+  // The Cache's destructor waits for running tasks and discards the others.
+  void run_in_background(std::function<void()> task);
+
   // Returns the object of `key`. If there is none, `create` runs on the calling thread while concurrent callers with
   // the same key wait. Its exception reaches only its own caller. The object is returned even if it cannot be kept.
   // `create` may use the cache with other keys. All users of a key must name the same type, which may be const.
@@ -134,6 +144,8 @@ class JobCache {
 
   // Charges `size_bytes`, evicting entries as needed. Returns nothing if that cannot make enough room.
   [[nodiscard]] std::optional<Reservation> try_reserve(uint64_t size_bytes);
+  // Like try_reserve, for a buffer that the caller keeps. The evicted entries' pages stay mapped for reuse.
+  [[nodiscard]] std::optional<Reservation> try_charge_buffer(const Buffer& buffer);
 
  private:
   std::shared_ptr<void> find_untyped(const CacheKey& key);

@@ -43,6 +43,7 @@ class DiskTier::SpilledBuffer {
   }
 
   [[nodiscard]] uint64_t get_size() const { return size_; }
+  [[nodiscard]] Range get_extent() const { return extent_; }
 
  private:
   SpillFile& file_;
@@ -61,25 +62,34 @@ DiskTier::DiskTier(const CacheOptions& options, PagePool& page_pool)
     : max_disk_bytes_(options.disk_bytes),
       max_queue_bytes_(std::min(options.memory_bytes / 32, kMaxQueueBytes)),
       page_pool_(page_pool),
-      file_(options.directory) {}
+      file_(options.directory, options.page_cache_bytes) {}
 
 DiskTier::~DiskTier() = default;
 
 bool DiskTier::can_make_room(const SpaceRequest& request) { return update_capacity() && table_.can_make_room(request); }
 
-void DiskTier::write_buffer(uint64_t job_number, const std::string& key, const SharedBuffer& buffer) {
+std::shared_ptr<DiskTier::SpilledBuffer> DiskTier::insert_entry(uint64_t job_number, const std::string& key,
+                                                                const SharedBuffer& buffer) {
   const SpaceRequest request{job_number, buffer->capacity()};
-  if (!can_make_room(request)) return;
+  if (table_.find_entry(job_number, key) || !can_make_room(request)) return nullptr;
   const auto extent = file_.allocate_extent(request.size_bytes);
-  if (!extent) return;
-  auto spilled = std::make_shared<SpilledBuffer>(file_, *extent, buffer);
-  if (table_.insert_entry(request, key, spilled) != spilled) return;
+  if (!extent) return nullptr;
+  const auto spilled = std::make_shared<SpilledBuffer>(file_, *extent, buffer);
+  return table_.insert_entry(request, key, spilled) == spilled ? spilled : nullptr;
+}
 
+void DiskTier::write_buffer(uint64_t job_number, const std::string& key, const SharedBuffer& buffer) {
+  if (const auto spilled = insert_entry(job_number, key, buffer)) spilled->write_content(*buffer);
+}
+
+void DiskTier::queue_write(uint64_t job_number, const std::string& key, const SharedBuffer& buffer) {
+  std::shared_ptr<SpilledBuffer> spilled = insert_entry(job_number, key, buffer);
+  if (!spilled) return;
   std::unique_lock lock(mutex_);
   write_finished_.wait(
-      lock, [&] { return queued_write_bytes_ == 0 || queued_write_bytes_ + request.size_bytes <= max_queue_bytes_; });
+      lock, [&] { return queued_write_bytes_ == 0 || queued_write_bytes_ + buffer->capacity() <= max_queue_bytes_; });
   if (!io_threads_) io_threads_ = std::make_unique<IoThreads>();
-  queued_write_bytes_ += request.size_bytes;
+  queued_write_bytes_ += buffer->capacity();
   asio::post(io_threads_->pool, [this, spilled = std::move(spilled), buffer] {
     spilled->write_content(*buffer);
     const std::lock_guard completion_lock(mutex_);
@@ -99,7 +109,7 @@ SharedBuffer DiskTier::read_buffer(uint64_t job_number, const std::string& key) 
 
 void DiskTier::prefetch_buffer(uint64_t job_number, const std::string& key) {
   const auto spilled = std::static_pointer_cast<SpilledBuffer>(table_.find_entry(job_number, key));
-  if (!spilled) return;
+  if (!spilled || file_.prefetch_to_page_cache(spilled->get_extent())) return;
   const std::lock_guard lock(mutex_);
   if (!io_threads_ || find_prefetch(spilled) != prefetches_.end()) return;
 

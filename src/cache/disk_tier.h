@@ -23,10 +23,13 @@ class DiskTier {
   ~DiskTier();
 
   [[nodiscard]] EntryTable& get_table() { return table_; }
+  [[nodiscard]] uint64_t get_max_queue_bytes() const { return max_queue_bytes_; }
 
   [[nodiscard]] bool can_make_room(const SpaceRequest& request);
 
-  // Queues the write if there is room on disk. The buffer can be read at once.
+  // Write the buffer, in the background or on this thread, if `key` is absent and there is room on disk. It can be read
+  // at once.
+  void queue_write(uint64_t job_number, const std::string& key, const SharedBuffer& buffer);
   void write_buffer(uint64_t job_number, const std::string& key, const SharedBuffer& buffer);
 
   // Returns null if `key` is absent. Also returns null, and erases the entry, if it was not written or is corrupt.
@@ -44,6 +47,8 @@ class DiskTier {
     std::future<SharedBuffer> result;
   };
 
+  // Returns the new entry, whose content is not yet written, or null.
+  std::shared_ptr<SpilledBuffer> insert_entry(uint64_t job_number, const std::string& key, const SharedBuffer& buffer);
   // Limits the table to the space that the file system has. Returns false if spilling is disabled.
   bool update_capacity();
   std::future<SharedBuffer> take_prefetch(const std::shared_ptr<SpilledBuffer>& source);

@@ -94,11 +94,11 @@ std::shared_ptr<void> EntryTable::insert_entry(const SpaceRequest& request, cons
   const std::lock_guard lock(mutex_);
   if (const auto found = entries_by_key_.find(key); found != entries_by_key_.end()) return found->second->value;
   if (!make_room(request)) return nullptr;
-  void* address = value.get();
-  const auto charge = std::make_shared<Charge>(entry_bytes_, request.size_bytes, std::move(value));
+  const auto charge = std::make_shared<Charge>(entry_bytes_, request.size_bytes, value);
   const OwnerIterator owner = owners_by_job_number_.at(request.job_number);
   std::list<Entry>& entries = owner->get_entries(request.priority);
-  entries.push_front({key, std::shared_ptr<void>(charge, address), request.size_bytes, request.priority, owner});
+  entries.push_front({key, std::shared_ptr<void>(charge, value.get()), request.size_bytes, request.priority, owner});
+  if (request.is_spillable) entries.front().spillable_value = std::move(value);
   owner->size_bytes += request.size_bytes;
   entries_by_key_.emplace(entries.front().key, entries.begin());
   return entries.front().value;
@@ -107,6 +107,11 @@ std::shared_ptr<void> EntryTable::insert_entry(const SpaceRequest& request, cons
 std::shared_ptr<void> EntryTable::reserve_space(const SpaceRequest& request) {
   const std::lock_guard lock(mutex_);
   return make_room(request) ? std::make_shared<Charge>(reserved_bytes_, request.size_bytes, nullptr) : nullptr;
+}
+
+std::vector<EvictedEntry> EntryTable::take_evicted_entries(uint64_t job_number) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(owners_by_job_number_.at(job_number)->evicted_entries, {});
 }
 
 bool EntryTable::can_make_room(const SpaceRequest& request) const {
@@ -163,7 +168,12 @@ void EntryTable::select_from_finished_jobs(VictimSelection& selection, uint64_t 
 bool EntryTable::make_room(const SpaceRequest& request) {
   const auto victims = select_victims(request);
   if (!victims) return false;
-  for (const Entry* victim : *victims) remove_entry(entries_by_key_.find(victim->key));
+  for (const Entry* victim : *victims) {
+    if (victim->spillable_value && victim->owner == owners_by_job_number_.at(request.job_number)) {
+      victim->owner->evicted_entries.push_back({victim->key, victim->spillable_value});
+    }
+    remove_entry(entries_by_key_.find(victim->key));
+  }
   eviction_count_ += victims->size();
   return true;
 }

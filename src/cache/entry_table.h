@@ -19,6 +19,12 @@ struct SpaceRequest {
   uint64_t job_number = 0;
   uint64_t size_bytes = 0;
   EntryPriority priority = EntryPriority::kLow;
+  bool is_spillable = false;  // Whether take_evicted_entries may return the entry.
+};
+
+struct EvictedEntry {
+  std::string key;
+  std::shared_ptr<void> value;  // No longer charged.
 };
 
 // The entries of one cache tier, under the eviction policy that cache/cache.h describes. A value is charged until it is
@@ -41,6 +47,10 @@ class EntryTable {
   // Returns a pointer that holds a charge without an entry, or null if there is no room.
   std::shared_ptr<void> reserve_space(const SpaceRequest& request);
 
+  // Returns the job's spillable entries that its own requests have evicted since the last call. Only requests of high
+  // priority do so. Call it after each of them.
+  std::vector<EvictedEntry> take_evicted_entries(uint64_t job_number);
+
   [[nodiscard]] bool can_make_room(const SpaceRequest& request) const;
   void erase_entry(const std::string& key);
   void erase_entries_with_prefix(const std::string& prefix);
@@ -60,6 +70,7 @@ class EntryTable {
   struct Owner {
     std::list<Entry> low_priority_entries;
     std::list<Entry> high_priority_entries;
+    std::vector<EvictedEntry> evicted_entries;
     uint64_t size_bytes = 0;
     bool is_finished = false;
     uint64_t last_concurrent_job_number = 0;
@@ -76,6 +87,7 @@ class EntryTable {
     uint64_t size_bytes = 0;
     EntryPriority priority = EntryPriority::kLow;
     OwnerIterator owner;
+    std::shared_ptr<void> spillable_value;  // `value` without its charge, or null.
   };
   using EntryIndex = std::map<std::string_view, std::list<Entry>::iterator>;
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/canonical_json.h"
+#include "input/column_predictor.h"
 #include "input/csv/csv_source.h"
 #include "input/file_inspection.h"
 #include "input/file_uri.h"
@@ -47,6 +48,12 @@ void append_repeated_text(std::string_view text, uint64_t row_count, ColumnSink&
   }
 }
 
+std::vector<std::string> list_column_names(const Job& job) {
+  std::vector<std::string> names(job.columns.size());
+  std::ranges::transform(job.columns, names.begin(), &JobColumn::name);
+  return names;
+}
+
 }  // namespace
 
 class Dataset::Implementation {
@@ -60,7 +67,8 @@ class Dataset::Implementation {
         files_(*inventory_, data_directory_),
         parquet_source_(files_, cache, task_runner),
         csv_source_(files_, job, cache, task_runner),
-        synthetic_source_(*inventory_) {
+        synthetic_source_(*inventory_),
+        predictor_(list_column_names(job)) {
     std::set<std::vector<std::string>> empty_schemas;
     for (const InputFile& file : inventory_->files) {
       first_rows_.push_back(first_rows_.back() + file.row_count);
@@ -108,6 +116,8 @@ class Dataset::Implementation {
     if (slices.empty()) return;
     parquet_source_.prefetch_footers(slices);
     csv_source_.prefetch_blocks(slices);
+    predictor_.record_read(column_name, rows,
+                           [&](const std::string& name) { return parquet_source_.try_prefetch_column(slices, name); });
     try {
       for (const FileSlice& slice : slices) {
         if (sources_[slice.file_index]->read_column(slice, column_name, sink)) continue;
@@ -129,6 +139,7 @@ class Dataset::Implementation {
   ParquetSource parquet_source_;
   CsvSource csv_source_;
   SyntheticSource synthetic_source_;
+  ColumnPredictor predictor_;
   std::vector<uint64_t> first_rows_ = {0};  // For each file, and then the row count.
   std::vector<ColumnSource*> sources_;      // For each file.
   // The files without rows. Of unpartitioned files with equal columns, only the first.

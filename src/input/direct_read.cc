@@ -20,16 +20,10 @@ struct alignas(kPageSize) AlignedBuffer {
   std::array<char, size_t{1} << 20> bytes;
 };
 
-// Uses cachestat(2) of Linux 6.5, which the build's kernel headers lack. Returns false on older kernels.
-bool is_mostly_uncached(int descriptor, uint64_t offset, uint64_t size) {
-  constexpr long kCachestatSystemCall = 451;
-  const std::array<uint64_t, 2> range{offset, size};
-  std::array<uint64_t, 5> page_counts{};  // The first is nr_cache.
-  return syscall(kCachestatSystemCall, descriptor, range.data(), page_counts.data(), 0) == 0 &&
-         2 * page_counts[0] * kPageSize < size;
-}
-
 bool read_aligned_blocks(int direct_descriptor, uint64_t offset, std::span<char> destination) {
+  if ((offset | reinterpret_cast<uintptr_t>(destination.data()) | destination.size()) % kPageSize == 0) {
+    return std::cmp_equal(pread(direct_descriptor, destination.data(), destination.size(), offset), destination.size());
+  }
   thread_local const auto buffer = std::make_unique<AlignedBuffer>();
   while (!destination.empty()) {
     const size_t padding = offset % kPageSize;
@@ -46,6 +40,15 @@ bool read_aligned_blocks(int direct_descriptor, uint64_t offset, std::span<char>
 }
 
 }  // namespace
+
+// Uses cachestat(2), which the build's kernel headers lack.
+bool is_mostly_uncached(int descriptor, uint64_t offset, uint64_t size) {
+  constexpr long kCachestatSystemCall = 451;
+  const std::array<uint64_t, 2> range{offset, size};
+  std::array<uint64_t, 5> page_counts{};  // The first is nr_cache.
+  return syscall(kCachestatSystemCall, descriptor, range.data(), page_counts.data(), 0) == 0 &&
+         2 * page_counts[0] * kPageSize < size;
+}
 
 bool read_if_uncached(int descriptor, uint64_t offset, std::span<char> destination) {
   if (destination.size() < kMinDirectReadSize || !is_mostly_uncached(descriptor, offset, destination.size())) {

@@ -37,14 +37,17 @@ class PosixFileReader final : public FileReader {
   }
   ~PosixFileReader() override { ::close(descriptor_); }
 
-  [[nodiscard]] size_t get_efficient_read_size() const override { return is_uncached_ ? size_t{1} << 20 : 0; }
+  [[nodiscard]] size_t get_efficient_read_size() const override { return has_read_directly_ ? size_t{1} << 20 : 0; }
+  [[nodiscard]] bool is_uncached(Range bytes) const override {
+    return is_mostly_uncached(descriptor_, bytes.begin, bytes.size());
+  }
 
  private:
   void read_range(uint64_t offset, std::span<char> destination) const override {
     // Smaller files are left to the page cache, which then serves the next job.
     constexpr uint64_t kMinDirectFileSize = uint64_t{256} << 20;
     if (get_size() >= kMinDirectFileSize && read_if_uncached(descriptor_, offset, destination)) {
-      is_uncached_ = true;
+      has_read_directly_ = true;
       return;
     }
     while (!destination.empty()) {
@@ -63,7 +66,7 @@ class PosixFileReader final : public FileReader {
   }
 
   int descriptor_;
-  mutable std::atomic<bool> is_uncached_ = false;
+  mutable std::atomic<bool> has_read_directly_ = false;
 };
 
 class S3ObjectReader final : public FileReader {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "common/range_set.h"
 
 namespace exactsplit {
 
@@ -32,6 +33,9 @@ class FileReader {
 
   // Returns the size below which the overhead of a read dominates its cost.
   [[nodiscard]] virtual size_t get_efficient_read_size() const { return 0; }
+
+  // Returns whether a read of `bytes` is known to wait for a disk.
+  [[nodiscard]] virtual bool is_uncached(Range /*bytes*/) const { return false; }
 
   // Throw kRefused if the range is not inside the file.
   void read_into(uint64_t offset, std::span<char> destination) const;

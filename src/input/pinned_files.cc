@@ -53,6 +53,12 @@ void PinnedFiles::read_file(size_t file_index, const std::function<void(const Fi
   }
 }
 
+std::shared_ptr<const FileReader> PinnedFiles::find_retained_reader(size_t file_index) {
+  if (get_descriptor_budget() > 0) get_reader(file_index);
+  const std::lock_guard lock(slots_[file_index].mutex);
+  return slots_[file_index].reader;
+}
+
 FileStatus PinnedFiles::fetch_checked_status(const InputFile& file) const {
   FileStatus status = fetch_file_status(file.uri, data_directory_);
   const bool needs_digest = is_local_uri(file.uri) && status.size_bytes == file.size_bytes;

@@ -26,6 +26,9 @@ class PinnedFiles {
   // Calls `read` with the file's reader, and then checks the version.
   void read_file(size_t file_index, const std::function<void(const FileReader&)>& read);
 
+  // Opens the file if needed. Returns null if the descriptor limit does not allow its reader to stay open.
+  std::shared_ptr<const FileReader> find_retained_reader(size_t file_index);
+
  private:
   struct ReaderSlot {
     std::mutex mutex;

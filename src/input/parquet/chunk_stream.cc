@@ -15,7 +15,8 @@ constexpr uint64_t kReadAheadBytes = 4096;
 
 }  // namespace
 
-ChunkStream::ChunkStream(const FileReader& reader, Range bytes) : reader_(reader), remaining_(bytes) {}
+ChunkStream::ChunkStream(const FileReader& reader, Range bytes, ByteView content)
+    : reader_(reader), remaining_(bytes), buffered_(content) {}
 
 arrow::Result<std::string_view> ChunkStream::Peek(int64_t size) {
   fill_buffer(size / kPeekDivisor);

@@ -12,8 +12,8 @@ namespace exactsplit {
 // until the next call. Throws as FileReader does. Not thread-safe.
 class ChunkStream final : public arrow::io::InputStream {
  public:
-  // `reader` must outlive the stream.
-  ChunkStream(const FileReader& reader, Range bytes);
+  // `reader` must outlive the stream, and so must `content`, which is empty or holds all of `bytes`.
+  ChunkStream(const FileReader& reader, Range bytes, ByteView content);
 
   // Makes the next Read advance without I/O. InputStream::Advance is not virtual, and calls Read.
   void skip_next_read() { is_skipping_ = true; }

@@ -54,8 +54,8 @@ class ChunkReader {
   }
 
   // Reads those of `rows` that are among the chunk's `chunk_rows`.
-  void read_chunk(const ParquetChunk& chunk, Range chunk_rows, Range rows) {
-    const auto stream = std::make_shared<ChunkStream>(reader_, chunk.bytes);
+  void read_chunk(const ParquetChunk& chunk, ByteView content, Range chunk_rows, Range rows) {
+    const auto stream = std::make_shared<ChunkStream>(reader_, chunk.bytes, content);
     const auto pages =
         parquet::PageReader::Open(stream, chunk_rows.size(), static_cast<parquet::Compression::type>(chunk.codec),
                                   properties_, descriptor_, chunk.is_always_compressed);
@@ -112,7 +112,7 @@ class ChunkReader {
 }  // namespace
 
 void read_parquet_column(const FileReader& reader, const ParquetFooter& footer, size_t column_index, Range rows,
-                         ColumnSink& sink) {
+                         ColumnSink& sink, const ChunkLookup& find_chunk) {
   const std::string& name = footer.names.get_names()[column_index];
   const std::vector<uint64_t>& first_rows = footer.first_rows;
   const ParquetKind kind = footer.types[column_index].kind;
@@ -125,9 +125,9 @@ void read_parquet_column(const FileReader& reader, const ParquetFooter& footer, 
     reader.throw_invalid(fmt::format("row_count={}, expected at least {}", first_rows.back(), rows.end));
   try {
     ChunkReader chunk_reader(reader, footer.types[column_index], sink);
-    size_t group = std::ranges::upper_bound(first_rows, rows.begin) - first_rows.begin() - 1;
-    for (; first_rows[group] < rows.end; ++group) {
-      chunk_reader.read_chunk(footer.chunks[group * footer.types.size() + column_index],
+    for (size_t group = footer.find_row_group(rows.begin); first_rows[group] < rows.end; ++group) {
+      const ParquetChunk& chunk = footer.get_chunk(group, column_index);
+      chunk_reader.read_chunk(chunk, find_chunk ? find_chunk(chunk.bytes) : ByteView(),
                               {first_rows[group], first_rows[group + 1]}, rows);
     }
   } catch (const parquet::ParquetException& error) {

@@ -5,9 +5,13 @@
 
 namespace exactsplit {
 
+// Returns the content of the column chunk at `bytes` if it is in memory, or else nothing. It stays valid until the next
+// call.
+using ChunkLookup = std::function<ByteView(Range bytes)>;
+
 // Appends the cells of `rows`, which count from the file's first row, to `sink`. Of the data pages before `rows` it
 // reads only the headers. Throws kRefused for an unsupported column type or a corrupt page.
 void read_parquet_column(const FileReader& reader, const ParquetFooter& footer, size_t column_index, Range rows,
-                         ColumnSink& sink);
+                         ColumnSink& sink, const ChunkLookup& find_chunk = {});
 
 }  // namespace exactsplit

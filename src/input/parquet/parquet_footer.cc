@@ -4,6 +4,8 @@
 #include <parquet/metadata.h>
 #include <parquet/schema.h>
 
+#include <algorithm>
+
 #include "model/json_field.h"
 
 namespace exactsplit {
@@ -149,6 +151,10 @@ ParquetFooter convert_metadata(const parquet::FileMetaData& metadata, uint64_t f
 }
 
 }  // namespace
+
+size_t ParquetFooter::find_row_group(uint64_t row) const {
+  return std::ranges::upper_bound(first_rows, row) - first_rows.begin() - 1;
+}
 
 uint64_t ParquetFooter::estimate_memory_bytes() const {
   return sizeof(*this) + names.estimate_memory_bytes() + std::span(types).size_bytes() +

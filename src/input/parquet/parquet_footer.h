@@ -44,8 +44,13 @@ struct ParquetFooter {
   ColumnNames names;
   std::vector<ParquetColumnType> types;
   std::vector<uint64_t> first_rows;  // For each non-empty row group, and then the row count.
-  std::vector<ParquetChunk> chunks;  // [row_group_index * types.size() + column_index].
+  std::vector<ParquetChunk> chunks;
 
+  // Returns the index of the row group that holds `row`.
+  [[nodiscard]] size_t find_row_group(uint64_t row) const;
+  [[nodiscard]] const ParquetChunk& get_chunk(size_t row_group_index, size_t column_index) const {
+    return chunks[row_group_index * types.size() + column_index];
+  }
   [[nodiscard]] uint64_t estimate_memory_bytes() const;
 };
 

@@ -13,7 +13,7 @@ bool ParentHistograms::try_insert(std::span<const Key> keys, ByteView histograms
   const std::scoped_lock lock(mutex_);
   if (histograms_.contains(keys.front())) return true;
   if (buffer.capacity() > available_bytes_) return false;
-  std::optional<Reservation> reservation = cache_.try_reserve(buffer.capacity());
+  std::optional<Reservation> reservation = cache_.try_charge_buffer(buffer);
   if (!reservation) return false;
   available_bytes_ -= buffer.capacity();
   allocations_.push_back({*std::move(reservation), std::move(buffer)});

@@ -32,7 +32,10 @@ class DiskTierTest : public testing::Test {
 
   TemporaryDirectory parent_directory_;
   const fs::path directory_ = fs::canonical(parent_directory_.get_path()) / "cache";
-  Cache cache_{{.memory_bytes = 4 * kSlotBytes, .disk_bytes = 20 * kSlotBytes, .directory = directory_}};
+  Cache cache_{{.memory_bytes = 4 * kSlotBytes,
+                .disk_bytes = 20 * kSlotBytes,
+                .directory = directory_,
+                .page_cache_bytes = 3 * kSlotBytes}};
 };
 
 TEST_F(DiskTierTest, KeepsBuffersUpToDiskLimitForLaterJob) {
@@ -52,6 +55,15 @@ TEST_F(DiskTierTest, ReplacesSpilledBuffersOfFinishedJob) {
     scan_buffers(job, prefix, 24);
     EXPECT_EQ(scan_buffers(job, prefix, 24), 24);
   }
+}
+
+TEST_F(DiskTierTest, SpillsBuffersThatOwnReservationOrObjectEvicts) {
+  JobCache job(cache_);
+  scan_buffers(job, "a", 4);
+  const auto reservation = job.try_reserve(2 * kSlotBytes);
+  job.find_or_create_object<int>({"object"}, [] { return SizedObject<int>{std::make_shared<int>(), kBufferBytes}; });
+  EXPECT_EQ(scan_buffers(job, "a", 4), 4);
+  EXPECT_EQ(cache_.get_statistics().disk_hit_count, 3);
 }
 
 TEST_F(DiskTierTest, UsesUnlinkedPrivateFile) {
