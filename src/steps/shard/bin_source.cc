@@ -21,6 +21,13 @@ uint64_t choose_binner_cache_bytes(const JobContext& context) {
   return std::min(context.job->columns.size() * kBytesPerColumn, cluster.cache_bytes / 64);
 }
 
+// Touching memory for a part of the bins costs more than regenerating that part (journal/bin-overflow.md).
+bool should_cache_generated_bins(const JobContext& context) {
+  constexpr uint64_t kTypicalBitWidth = 10;
+  const uint64_t row_bytes = context.job->columns.size() * kTypicalBitWidth / 8;
+  return context.dataset->get_row_count() / context.cluster.worker_count <= context.cluster.cache_bytes / row_bytes;
+}
+
 size_t get_packed_size(const OrderedShard& shard, const ManifestColumn& column) {
   return get_bin_column_size(shard.order.get_position_count(), column.get_bin_count());
 }
@@ -92,7 +99,7 @@ BinColumn BinSource::get_column(const OrderedShard& shard, const ManifestColumn&
   if (const SharedBuffer buffer = cache_.find_buffer(key)) return view_packed_column(shard, column, buffer);
   const SpillPolicy spill_policy = get_spill_policy(column);
   if (spill_policy == SpillPolicy::kAllowed ||
-      (should_cache_generated_bins(shard.rows) && cache_.can_keep_in_memory(get_packed_size(shard, column)))) {
+      (should_cache_generated_bins(context_) && cache_.can_keep_in_memory(get_packed_size(shard, column)))) {
     return view_packed_column(
         shard, column,
         cache_.insert_buffer(key, pack_bins(cache_, column, compute_position_bins(shard, column)), spill_policy));
@@ -151,15 +158,6 @@ std::string BinSource::get_shard_prefix(RowRange rows) const {
 
 CacheKey BinSource::get_column_key(RowRange rows, const ManifestColumn& column) const {
   return {fmt::format("{}bins/{}/{}/{}", get_shard_prefix(rows), get_name(column.kind), column.sha256, column.name)};
-}
-
-// The cache is filled with all columns of the first shards rather than the first columns of all shards. A worker's last
-// rows, which it gives up when it is slow, then have no cached bins to lose (journal/load-balancing.md).
-bool BinSource::should_cache_generated_bins(RowRange rows) const {
-  const std::lock_guard lock(shards_mutex_);
-  const uint64_t estimated_bytes = cached_generated_rows_.size() * context_.job->columns.size() * 3 / 2;
-  if (estimated_bytes < context_.cluster.cache_bytes) cached_generated_rows_.insert(rows);
-  return cached_generated_rows_.contains(rows.begin);
 }
 
 bool BinSource::is_generated(const ManifestColumn& column) const {

@@ -75,7 +75,6 @@ class BinSource {
  private:
   [[nodiscard]] std::string get_shard_prefix(RowRange rows) const;
   [[nodiscard]] CacheKey get_column_key(RowRange rows, const ManifestColumn& column) const;
-  [[nodiscard]] bool should_cache_generated_bins(RowRange rows) const;
   [[nodiscard]] bool is_generated(const ManifestColumn& column) const;
   // Returns the uint16_t bin of each position.
   [[nodiscard]] Buffer compute_position_bins(const OrderedShard& shard, const ManifestColumn& column) const;
@@ -89,7 +88,6 @@ class BinSource {
   mutable std::mutex shards_mutex_;
   mutable std::set<RowRange> current_shards_;  // Used since the last call of release_unused_shards.
   std::set<RowRange> previous_shards_;
-  mutable RangeSet cached_generated_rows_;
 };
 
 }  // namespace exactsplit

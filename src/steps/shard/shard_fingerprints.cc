@@ -28,11 +28,25 @@ size_t count_batches(size_t column_count) { return (column_count + kBatchColumnC
 
 class ShardFingerprints::RowSums {
  public:
-  explicit RowSums(Buffer buffer)
+  RowSums(Buffer buffer, const RowOrder& order)
       : buffer_(std::move(buffer)),
         sums_(buffer_.get_span<uint64_t>()),
         stripe_mutexes_((sums_.size() + kStripeSize - 1) / kStripeSize) {
     std::ranges::fill(sums_, 0);
+    for (uint32_t class_index = 0; class_index < order.get_class_count(); ++class_index) {
+      const Range positions = order.get_class_positions(class_index);
+      class_sums_.push_back(sums_.subspan(positions.begin, positions.size()));
+    }
+  }
+
+  // Copies the sums and columns of a shard that begins with this one's rows. Rows are stably sorted by class, so each
+  // class is a prefix too. Call it before this object is shared.
+  void copy_prefix(RowSums& source) {
+    const std::scoped_lock lock(source.addition_mutex_);
+    columns_ = source.columns_;
+    for (size_t index = 0; index < class_sums_.size(); ++index) {
+      std::ranges::copy(source.class_sums_[index].first(class_sums_[index].size()), class_sums_[index].begin());
+    }
   }
 
   // Returns the lock that a thread holds while it loads columns and passes them to add_columns.
@@ -81,6 +95,7 @@ class ShardFingerprints::RowSums {
 
   Buffer buffer_;
   std::span<uint64_t> sums_;
+  std::vector<std::span<uint64_t>> class_sums_;
   std::vector<std::mutex> stripe_mutexes_;
   std::shared_mutex addition_mutex_;
   std::mutex columns_mutex_;
@@ -91,8 +106,12 @@ bool ShardFingerprints::is_incremental() const { return context_.job->columns.si
 
 void ShardFingerprints::add_columns(RowRange rows, ColumnSpan columns, const ColumnVisitor& visit) const {
   const auto shard = bin_source_.get_shard(rows);
-  const auto row_sums =
-      context_.cache->find_or_create_object<RowSums>(get_row_sums_key(rows), [&] { return create_row_sums(*shard); });
+  const auto row_sums = context_.cache->find_or_create_object<RowSums>(get_row_sums_key(rows), [&] {
+    SizedObject<RowSums> created = create_row_sums(*shard);
+    const std::scoped_lock lock(shard_ends_mutex_);
+    shard_ends_[rows.begin] = rows.end;
+    return created;
+  });
   for (size_t index = 0; index < count_batches(columns.size()); ++index) {
     add_batch(*shard, columns, index, *row_sums, visit);
   }
@@ -116,7 +135,16 @@ void ShardFingerprints::erase_row_sums() const {
 SizedObject<ShardFingerprints::RowSums> ShardFingerprints::create_row_sums(const OrderedShard& shard) const {
   Buffer buffer = context_.cache->allocate_buffer(shard.order.get_position_count() * sizeof(uint64_t));
   const uint64_t size_bytes = buffer.capacity();
-  return {std::make_shared<RowSums>(std::move(buffer)), size_bytes};
+  const auto row_sums = std::make_shared<RowSums>(std::move(buffer), shard.order);
+  if (const auto untrimmed = find_untrimmed_row_sums(shard.rows)) row_sums->copy_prefix(*untrimmed);
+  return {row_sums, size_bytes};
+}
+
+std::shared_ptr<ShardFingerprints::RowSums> ShardFingerprints::find_untrimmed_row_sums(RowRange rows) const {
+  const std::scoped_lock lock(shard_ends_mutex_);
+  const auto entry = shard_ends_.find(rows.begin);
+  if (entry == shard_ends_.end() || entry->second <= rows.end) return nullptr;
+  return context_.cache->find_object<RowSums>(get_row_sums_key({rows.begin, entry->second}));
 }
 
 void ShardFingerprints::add_batch(const OrderedShard& shard, ColumnSpan columns, size_t batch_index, RowSums& row_sums,

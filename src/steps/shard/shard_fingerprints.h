@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "histogram/fingerprint.h"
@@ -10,8 +12,8 @@
 namespace exactsplit {
 
 // Computes the data fingerprints of shards. Each shard's row sums are cached together with the set of columns that
-// they cover, so a column is added exactly once although tasks repeat and entries are evicted. Methods throw as
-// Dataset's reads do. Thread-safe.
+// they cover, so a column is added exactly once although tasks repeat and entries are evicted. A shard that has
+// lost its last rows to another worker keeps the sums of the others. Methods throw as Dataset's reads do. Thread-safe.
 class ShardFingerprints {
  public:
   using ColumnVisitor = std::function<void(const OrderedShard& shard, const BinColumnView& bins)>;
@@ -37,11 +39,15 @@ class ShardFingerprints {
   class RowSums;
 
   [[nodiscard]] SizedObject<RowSums> create_row_sums(const OrderedShard& shard) const;
+  // Returns the row sums of a shard of which `rows` are the first rows, or null.
+  [[nodiscard]] std::shared_ptr<RowSums> find_untrimmed_row_sums(RowRange rows) const;
   void add_batch(const OrderedShard& shard, ColumnSpan columns, size_t batch_index, RowSums& row_sums,
                  const ColumnVisitor& visit) const;
 
   const JobContext& context_;
   const BinSource& bin_source_;
+  mutable std::mutex shard_ends_mutex_;
+  mutable std::map<uint64_t, uint64_t> shard_ends_;  // By first row: the end of the latest shard with cached row sums.
 };
 
 }  // namespace exactsplit
