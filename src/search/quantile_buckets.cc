@@ -1,6 +1,5 @@
 #include "search/quantile_buckets.h"
 
-#include <hwy/cache_control.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
@@ -12,17 +11,14 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "histogram/table_lookup-inl.h"
+#include "search/quantile_blocks-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
-
-template <typename Value>
-using ValueTag = hn::CappedTag<Value, 16>;
-constexpr size_t kBlockSize = 128;
-constexpr size_t kPrefetchDistance = 1024;
-constexpr size_t kCacheLineBytes = 64;
 
 template <typename Value>
 HWY_INLINE auto compute_indices(const BucketMap<Value>& map, hn::Vec<ValueTag<Value>> values) {
@@ -42,68 +38,73 @@ HWY_INLINE auto compute_indices(const BucketMap<Value>& map, hn::Vec<ValueTag<Va
                         hn::IfNegativeThenElse(prefixes, negative_indices, positive_indices));
 }
 
-// Calls visit_block(values, is_padded) for each kBlockSize values. The last block is padded with NaN.
 template <typename Value, typename VisitBlock>
-HWY_INLINE void visit_blocks(std::span<const Value> values, VisitBlock visit_block) {
-  for (; values.size() >= kBlockSize; values = values.subspan(kBlockSize)) {
-    if (values.size() >= kPrefetchDistance + kBlockSize) {
-      for (size_t index = 0; index < kBlockSize; index += kCacheLineBytes / sizeof(Value))
-        hwy::Prefetch(&values[kPrefetchDistance + index]);
-    }
-    visit_block(values.data(), false);
-  }
-  std::array<Value, kBlockSize> last_block;
-  std::fill(std::ranges::copy(values, last_block.begin()).out, last_block.end(),
-            std::numeric_limits<Value>::quiet_NaN());
-  visit_block(last_block.data(), true);
+HWY_INLINE void visit_bucket_blocks(std::span<const Value> values, const BucketMap<Value> map, VisitBlock visit_block) {
+  visit_blocks(
+      values, [=](hn::Vec<ValueTag<Value>> vector) HWY_ATTR { return compute_indices(map, vector); }, visit_block);
 }
 
-// `counts` has one element for each bucket and for NaN.
+// `counts` has one zero for each bucket and for NaN. Only their low bytes are accessed often, so they stay in the
+// cache.
 template <typename Value>
-void increment_counts(std::span<const Value> all_values, const BucketMap<Value> map, uint32_t* counts) {
-  visit_blocks(all_values, [=](const Value* values, bool /*is_padded*/) HWY_ATTR {
-    const ValueTag<Value> tag;
-    HWY_ALIGN typename BucketMap<Value>::Prefix bucket_indices[kBlockSize];
-    for (size_t index = 0; index < kBlockSize; index += hn::Lanes(tag)) {
-      hn::Store(compute_indices(map, hn::LoadU(tag, values + index)), hn::RebindToSigned<decltype(tag)>(),
-                bucket_indices + index);
-    }
-    HWY_UNROLL(8)
-    for (const auto bucket_index : bucket_indices) ++counts[bucket_index];
-  });
+void increment_counts(std::span<const Value> all_values, const BucketMap<Value> map, std::span<uint32_t> counts) {
+  constexpr size_t kCacheLineValues = 64 / sizeof(Value);
+  std::vector<uint8_t> storage(counts.size());
+  uint8_t* const low_bytes = storage.data();
+  visit_bucket_blocks(all_values, map,
+                      [=](const Value* values, const BlockIndices<Value>& indices, bool /*is_padded*/) HWY_ATTR {
+                        for (size_t first = 0; first < kValueBlockSize; first += kCacheLineValues) {
+                          prefetch_later_block(values + first);
+                          HWY_UNROLL(16)
+                          for (size_t index = 0; index < kCacheLineValues; ++index) {
+                            const size_t bucket_index = indices[first + index];
+                            if (HWY_UNLIKELY(++low_bytes[bucket_index] == 0)) counts[bucket_index] += 256;
+                          }
+                        }
+                        return true;
+                      });
+  std::ranges::transform(counts, storage, counts.begin(), std::plus());
 }
 
-// Copies the values for whose vector of bucket indices `is_selected` returns a true lane.
-template <typename Value, typename IsSelected>
+// Copies some of the values. For the bucket indices of a block, `create_selector` returns a function from an index in
+// the block to the mask of the vector at that index.
+template <typename Value, typename CreateSelector>
 HWY_INLINE size_t copy_selected(std::span<const Value> all_values, const BucketMap<Value> map, Value* all_output,
-                                IsSelected is_selected) {
+                                CreateSelector create_selector) {
   size_t total_count = 0;
-  visit_blocks(all_values, [&total_count, map, all_output, is_selected](const Value* values, bool is_padded) HWY_ATTR {
+  const auto copy_block = [&total_count, all_output, create_selector](
+                              const Value* values, const BlockIndices<Value>& indices, bool is_padded) HWY_ATTR {
     const ValueTag<Value> tag;
-    std::array<Value, kBlockSize> padded_output;  // Whole vectors are stored, which could exceed `all_output`.
+    std::array<Value, kValueBlockSize> padded_output;  // Whole vectors are stored, which could exceed `all_output`.
     Value* output = is_padded ? padded_output.data() : all_output + total_count;
+    const auto is_selected = create_selector(indices);
     size_t count = 0;
-    for (size_t index = 0; index < kBlockSize; index += hn::Lanes(tag)) {
-      const auto vector = hn::LoadU(tag, values + index);
-      const auto is_kept = hn::RebindMask(tag, is_selected(compute_indices(map, vector)));
-      hn::StoreU(hn::Compress(vector, is_kept), tag, output + count);
+    for (size_t index = 0; index < kValueBlockSize; index += hn::Lanes(tag)) {
+      prefetch_later_block(values + index);
+      const auto is_kept = hn::RebindMask(tag, is_selected(index));
+      hn::StoreU(hn::Compress(hn::LoadU(tag, values + index), is_kept), tag, output + count);
       count += hn::CountTrue(tag, is_kept);
     }
     if (is_padded) std::copy_n(output, count, all_output + total_count);
     total_count += count;
-  });
+    return true;
+  };
+  visit_bucket_blocks(all_values, map, copy_block);
   return total_count;
 }
 
 template <typename Value>
 size_t copy_outliers(std::span<const Value> values, const BucketMap<Value> map, Value* output) {
-  return copy_selected(values, map, output, [=](auto indices) HWY_ATTR {
-    const hn::RebindToSigned<ValueTag<Value>> tag;
-    auto is_outlier = hn::Eq(indices, hn::Zero(tag));
-    for (const uint64_t bucket_index : {map.negative.size() - 1, map.negative.size(), map.get_bucket_count() - 1}) {
-      is_outlier = hn::Or(is_outlier, hn::Eq(indices, hn::Set(tag, bucket_index)));
-    }
-    return is_outlier;
+  return copy_selected(values, map, output, [=](const BlockIndices<Value>& bucket_indices) HWY_ATTR {
+    return [=, &bucket_indices](size_t index) HWY_ATTR {
+      const hn::RebindToSigned<ValueTag<Value>> tag;
+      const auto indices = hn::Load(tag, &bucket_indices[index]);
+      auto is_outlier = hn::Eq(indices, hn::Zero(tag));
+      for (const uint64_t bucket_index : {map.negative.size() - 1, map.negative.size(), map.get_bucket_count() - 1}) {
+        is_outlier = hn::Or(is_outlier, hn::Eq(indices, hn::Set(tag, bucket_index)));
+      }
+      return is_outlier;
+    };
   });
 }
 
@@ -111,12 +112,21 @@ size_t copy_outliers(std::span<const Value> values, const BucketMap<Value> map, 
 template <typename Value>
 size_t copy_by_bitmap(std::span<const Value> values, const BucketMap<Value> map, const hwy::MakeUnsigned<Value>* bitmap,
                       Value* output) {
-  return copy_selected(values, map, output, [=](auto indices) HWY_ATTR {
-    constexpr size_t kWordBits = 8 * sizeof(Value);
-    const hn::RebindToUnsigned<ValueTag<Value>> tag;
-    const auto words = hn::GatherIndex(tag, bitmap, hn::ShiftRight<std::countr_zero(kWordBits)>(indices));
-    return hn::TestBit(hn::Shr(words, hn::And(hn::BitCast(tag, indices), hn::Set(tag, kWordBits - 1))),
-                       hn::Set(tag, 1));
+  constexpr size_t kWordBits = 8 * sizeof(Value);
+  const hn::RebindToUnsigned<ValueTag<Value>> tag;
+  const hn::RebindToSigned<ValueTag<Value>> index_tag;
+  HWY_ALIGN BlockIndices<Value> word_indices;
+  return copy_selected(values, map, output, [=, &word_indices](const BlockIndices<Value>& indices) HWY_ATTR {
+    for (size_t index = 0; index < kValueBlockSize; index += hn::Lanes(tag)) {
+      hn::Store(hn::ShiftRight<std::countr_zero(kWordBits)>(hn::Load(index_tag, &indices[index])), index_tag,
+                &word_indices[index]);
+    }
+    return [=, &indices, &word_indices](size_t index) HWY_ATTR {
+      const auto words = load_table_entries(tag, bitmap, &word_indices[index]);
+      const auto bit_indices =
+          hn::And(hn::BitCast(tag, hn::Load(index_tag, &indices[index])), hn::Set(tag, kWordBits - 1));
+      return hn::TestBit(hn::Shr(words, bit_indices), hn::Set(tag, 1));
+    };
   });
 }
 
@@ -199,7 +209,7 @@ size_t ValueBuckets<Value>::find_bucket(uint64_t key) const {
 template <typename Value>
 std::vector<uint32_t> ValueBuckets<Value>::count_values() const {
   std::vector<uint32_t> counts(get_bucket_count() + 1);
-  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(increment_counts<Value>)(values_, map_, counts.data());
+  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(increment_counts<Value>)(values_, map_, counts);
   counts.pop_back();
   return counts;
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "search/quantile_decision.h"
+#include "search/quantile_distinct.h"
 #include "search/quantile_histogram.h"
 #include "search/quantile_kernels.h"
 
@@ -148,7 +149,7 @@ Bytes QuantileSearch::compute_decision(std::span<const ByteView> partials) const
 
 template <typename Value>
 Bytes QuantileSearch::compute_single_round_decision(std::span<const Value> values, std::span<Value> scratch) const {
-  const auto distinct_values = count_distinct_values(values, max_bins_);
+  const auto distinct_values = find_distinct_values(values, max_bins_, ValueCounts::kOmit);
   if (!distinct_values) return encode_subintervals(intervals_, select_target_keys(values, max_bins_, scratch));
   std::vector<KeyInterval> keys;
   for (const KeyHistogram::Bucket& bucket : *distinct_values) keys.push_back({bucket.first_key, 0});

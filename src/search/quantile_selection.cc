@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "search/quantile_buckets.h"
+#include "search/quantile_distinct.h"
 #include "search/quantile_kernels.h"
 
 namespace exactsplit {
@@ -53,98 +54,15 @@ std::vector<Bucket> list_aligned_buckets(const ValueBuckets<Value>& buckets, std
   return result;
 }
 
-// Counts values by their bits in a linear-probing hash table. Its low load makes the first probe predictable.
-template <typename Value>
-class ValueCountTable {
- public:
-  explicit ValueCountTable(size_t max_size)
-      : max_size_(max_size), index_bits_(std::bit_width(8 * max_size)), slots_(size_t{1} << index_bits_) {}
-
-  // Returns false if the table is full.
-  bool add_values(std::span<const Value> values) {
-    Slot* const slots = slots_.data();
-    const int index_bits = index_bits_;
-    for (const Value value : values) {
-      Slot& slot = slots[hash_value(value, index_bits)];
-      if (slot.bits == std::bit_cast<Bits>(value)) [[likely]] {
-        ++slot.count;
-      } else if (!add_displaced_value(value)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  std::vector<Bucket> list_buckets() {
-    // The sort may change the sign of a zero, so both zeros are counted as one value.
-    const auto get_count = [&](Value value) {
-      return find_slot(value).bits == kEmptyBits ? 0 : find_slot(value).count;
-    };
-    std::vector<Bucket> buckets;
-    uint64_t cumulative_count = 0;
-    for (const Value value : sort_present_values<Value>(stored_values_, stored_values_)) {
-      if (!buckets.empty() && buckets.back().first_key == convert_to_key(value)) continue;
-      cumulative_count += get_count(value) + (value == 0 ? get_count(-value) : 0);
-      buckets.push_back({convert_to_key(value), cumulative_count});
-    }
-    return buckets;
-  }
-
- private:
-  using Bits = std::make_unsigned_t<typename BucketMap<Value>::Prefix>;
-  static constexpr Bits kEmptyBits = ~Bits{0};  // A NaN, whose count is ignored.
-  struct Slot {
-    Bits bits = kEmptyBits;
-    uint32_t count = 0;
-  };
-
-  static size_t hash_value(Value value, int index_bits) {
-    const uint64_t bits = std::bit_cast<Bits>(value);
-    return (bits ^ (bits >> 32)) * 0x9E3779B97F4A7C15ULL >> (64 - index_bits);
-  }
-
-  Slot& find_slot(Value value) {
-    for (size_t index = hash_value(value, index_bits_);; index = (index + 1) & (slots_.size() - 1)) {
-      if (slots_[index].bits == std::bit_cast<Bits>(value) || slots_[index].bits == kEmptyBits) return slots_[index];
-    }
-  }
-
-  bool add_displaced_value(Value value) {
-    Slot& slot = find_slot(value);
-    if (slot.bits != kEmptyBits) {
-      ++slot.count;
-    } else if (!std::isnan(value) || !std::exchange(has_nan_, true)) {
-      slot = {std::bit_cast<Bits>(value), 1};
-      stored_values_.push_back(value);
-    }
-    return stored_values_.size() <= max_size_;
-  }
-
-  size_t max_size_;
-  int index_bits_;
-  std::vector<Slot> slots_;
-  std::vector<Value> stored_values_;
-  bool has_nan_ = false;
-};
-
 }  // namespace
-
-template <typename Value>
-std::optional<std::vector<Bucket>> count_distinct_values(std::span<const Value> values, size_t max_count) {
-  // The table also holds -0, and one NaN so that a missing value causes no branch misprediction.
-  ValueCountTable<Value> table(std::min(max_count, values.size()) + 2);
-  if (!table.add_values(values)) return std::nullopt;
-  std::vector<Bucket> buckets = table.list_buckets();
-  if (buckets.size() > max_count) return std::nullopt;
-  return buckets;
-}
 
 template <typename Value>
 KeyHistogram build_key_histogram(std::span<const Value> values, size_t max_bucket_count, std::span<Value> scratch) {
   constexpr size_t kMaxHashedValueCount = 2047;
   KeyHistogram histogram(max_bucket_count);
   if (values.size() >= 2 * max_bucket_count) {
-    if (auto distinct_values = count_distinct_values(values, std::min(max_bucket_count, kMaxHashedValueCount))) {
+    if (auto distinct_values =
+            find_distinct_values(values, std::min(max_bucket_count, kMaxHashedValueCount), ValueCounts::kCompute)) {
       histogram.assign_buckets(0, std::move(*distinct_values));
       return histogram;
     }
@@ -220,8 +138,6 @@ size_t compute_balanced_bucket_count(uint64_t value_count, uint64_t target_count
   return static_cast<size_t>(std::sqrt(static_cast<double>(value_count * target_count)));
 }
 
-template std::optional<std::vector<Bucket>> count_distinct_values(std::span<const float>, size_t);
-template std::optional<std::vector<Bucket>> count_distinct_values(std::span<const double>, size_t);
 template KeyHistogram build_key_histogram(std::span<const float>, size_t, std::span<float>);
 template KeyHistogram build_key_histogram(std::span<const double>, size_t, std::span<double>);
 template Candidates<float> select_candidates(std::span<const float>, std::span<const KeyInterval>, std::span<float>,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -25,10 +24,6 @@ struct Candidates {
   std::span<const Value> sorted_values;
   std::span<const OmittedCount> omitted_counts;  // For the first key of each interval, and then for kInvalidKey.
 };
-
-// Returns one bucket for each distinct value, or nothing if there are more than `max_count`.
-template <typename Value>
-std::optional<std::vector<KeyHistogram::Bucket>> count_distinct_values(std::span<const Value> values, size_t max_count);
 
 template <typename Value>
 KeyHistogram build_key_histogram(std::span<const Value> values, size_t max_bucket_count, std::span<Value> scratch);
