@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "histogram/histogram_view.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "histogram/frequent_bins.cc"
 #include <hwy/foreach_target.h>
@@ -36,8 +34,9 @@ namespace exactsplit {
 
 HWY_EXPORT(redirect_bin);
 
-FrequentBins::FrequentBins(const BinColumnView& column, size_t counted_row_count)
-    : stride_(HistogramShape{1, column.bin_count}.get_stride()) {
+FrequentBins::FrequentBins(const BinColumnView& column, const CoarseBinMap* coarse_map, size_t stride,
+                           size_t counted_row_count)
+    : stride_(stride) {
   constexpr size_t kMinRowCount = 4096;
   constexpr size_t kMaxCounterCount = 65536;
   if (counted_row_count < kMinRowCount || stride_ + kMaxBinCount * kCountersPerBin > kMaxCounterCount) return;
@@ -51,6 +50,7 @@ FrequentBins::FrequentBins(const BinColumnView& column, size_t counted_row_count
   }
   std::array<uint16_t, kSampleSize> sample;
   gather_bins(column, positions, sample);
+  if (coarse_map != nullptr) coarse_map->map_bins(sample, sample.data());
   std::array<uint8_t, 1024> frequencies{};
   for (const uint16_t bin : sample) {
     const bool is_frequent = ++frequencies[(bin ^ bin >> 7) % frequencies.size()] == kSampleSize / 8;

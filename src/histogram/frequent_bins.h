@@ -6,6 +6,7 @@
 #include <span>
 
 #include "histogram/bin_column_view.h"
+#include "histogram/coarse_bin_map.h"
 
 namespace exactsplit {
 
@@ -17,8 +18,9 @@ class FrequentBins {
   static constexpr size_t kMaxBinCount = 4;
   static constexpr size_t kCountersPerBin = 32;
 
-  // Samples `column`, unless `counted_row_count` is too small to repay that.
-  FrequentBins(const BinColumnView& column, size_t counted_row_count);
+  // Samples `column`, unless `counted_row_count` is too small to repay that. With a `coarse_map`, all bins of this
+  // class are coarse bins. They are below `stride`.
+  FrequentBins(const BinColumnView& column, const CoarseBinMap* coarse_map, size_t stride, size_t counted_row_count);
 
   // Returns the stride plus the number of spare counters.
   [[nodiscard]] size_t get_counter_count() const { return stride_ + frequent_count_ * kCountersPerBin; }

@@ -33,20 +33,29 @@ SegmentCounter::Scratch& SegmentCounter::get_thread_scratch() {
   return scratch;
 }
 
-SegmentCounter::SegmentCounter(const BinColumnView& column, size_t counted_row_count)
+SegmentCounter::SegmentCounter(const BinColumnView& column, const CoarseBinMap* coarse_map, size_t counted_row_count)
     : column_(column),
-      stride_(HistogramShape{1, column.bin_count}.get_stride()),
-      frequent_bins_(column, counted_row_count),
+      coarse_map_(coarse_map),
+      stride_(HistogramShape{1, coarse_map != nullptr ? coarse_map->get_coarse_bin_count() : column.bin_count}
+                  .get_stride()),
+      frequent_bins_(column, coarse_map, stride_, counted_row_count),
       scratch_(get_thread_scratch()) {
   scratch_.segments.clear();
   scratch_.segment_offsets = {0};
+}
+
+std::span<const uint16_t> SegmentCounter::map_bins(std::span<const uint16_t> bins, ChunkBuffer& buffer) const {
+  if (coarse_map_ == nullptr) return bins;
+  coarse_map_->map_bins(bins, buffer.bins.data());
+  return std::span(buffer.bins).first(bins.size());
 }
 
 void SegmentCounter::count_range(const BinColumnView& column, Range positions) {
   ChunkBuffer buffer;
   if (is_bin_list(positions.size(), stride_)) {
     append_varint(positions.size(), scratch_.segments);
-    visit_chunks(column, positions, buffer, [&](const Chunk& chunk) { append_bins(chunk.bins, scratch_.segments); });
+    visit_chunks(column, positions, buffer,
+                 [&](const Chunk& chunk) { append_bins(map_bins(chunk.bins, buffer), scratch_.segments); });
     scratch_.segment_offsets.push_back(scratch_.segments.size());
     return;
   }
@@ -56,7 +65,8 @@ void SegmentCounter::count_range(const BinColumnView& column, Range positions) {
     if (column.bin_count <= kMaxComparedBinCount) {
       for (uint32_t bin = 0; bin < column.bin_count; ++bin) counters[bin] += count_equal_bins(chunk.bins, bin);
     } else {
-      count_bins(frequent_bins_.map_to_counters(chunk.bins, buffer), counters.data(), chunk.prefetcher);
+      count_bins(frequent_bins_.map_to_counters(map_bins(chunk.bins, buffer), buffer), counters.data(),
+                 chunk.prefetcher);
     }
   });
   encode_counters(counters, positions.size());
@@ -70,7 +80,7 @@ void SegmentCounter::count_runs(const IndexLists& lists) {
   std::ranges::fill(table, 0);
   ChunkBuffer buffer;
   lists.visit_runs(column_, buffer, [&](Chunk chunk, std::span<const IndexLists::Run> runs) {
-    const uint16_t* indices = frequent_bins_.map_to_counters(chunk.bins, buffer).data();
+    const uint16_t* indices = frequent_bins_.map_to_counters(map_bins(chunk.bins, buffer), buffer).data();
     for (const IndexLists::Run& run : runs) {
       count_by_offsets(indices, lists.get_offsets(run), &table[run.list * counter_count], chunk.prefetcher);
     }

@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "common/range_set.h"
+#include "histogram/coarse_bin_map.h"
 #include "histogram/frequent_bins.h"
 #include "histogram/index_lists.h"
 
@@ -16,8 +17,9 @@ namespace exactsplit {
 // It uses thread-local memory, so a thread has at most one at a time.
 class SegmentCounter {
  public:
-  // The memory of `column` must outlive the counter. `counted_row_count` is the total over all segments.
-  SegmentCounter(const BinColumnView& column, size_t counted_row_count);
+  // The memory of `column` and `coarse_map`, which may be null, must outlive the counter. `counted_row_count` is the
+  // total over all segments.
+  SegmentCounter(const BinColumnView& column, const CoarseBinMap* coarse_map, size_t counted_row_count);
 
   // Counts one segment.
   void count_range(Range positions) { count_range(column_, positions); }
@@ -30,6 +32,8 @@ class SegmentCounter {
   struct Scratch;
   static Scratch& get_thread_scratch();
 
+  // Returns the counted bin of each of `bins`, which are at most one chunk and may lie in `buffer`.
+  [[nodiscard]] std::span<const uint16_t> map_bins(std::span<const uint16_t> bins, ChunkBuffer& buffer) const;
   void count_range(const BinColumnView& column, Range positions);
   // Counts all lists in one pass over the column. Counter must hold the size of each list.
   template <typename Counter>
@@ -38,6 +42,7 @@ class SegmentCounter {
   [[nodiscard]] ByteView get_segment(size_t index) const;
 
   BinColumnView column_;
+  const CoarseBinMap* coarse_map_;
   size_t stride_;
   FrequentBins frequent_bins_;
   Scratch& scratch_;

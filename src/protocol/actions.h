@@ -24,7 +24,7 @@ struct StepToken {
 
 struct PreparedStep {
   StepLayout layout;  // Has no tile after the job's last step.
-  std::function<bool(ByteView candidate, ByteView incumbent)> is_better_entry;
+  std::function<void(uint64_t key, ByteView entry, Bytes& merged)> merge_entry;  // See Step::merge_entry.
 };
 
 struct Admission {

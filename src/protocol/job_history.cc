@@ -8,7 +8,8 @@ void JobHistory::add_decision(uint32_t step_index, const Bytes& decision) {
   finished_tiles_ = {};
   entries_.clear();
   unretained_tiles_.clear();
-  retained_groups_.erase(retained_groups_.begin(), retained_groups_.lower_bound(step_index));
+  std::erase_if(retained_groups_,
+                [this](const auto& entry) { return entry.first + kMaxStateStepDistance < get_step_index(); });
 }
 
 void JobHistory::add_decisions(const wire::Decisions& decisions) {
@@ -43,8 +44,8 @@ void JobHistory::add_reported_results(const PreparedStep& step, const wire::Repo
 }
 
 void JobHistory::add_entry(const PreparedStep& step, uint64_t key, const Bytes& value) {
-  Bytes& incumbent = entries_.try_emplace(key, value).first->second;
-  if (incumbent != value && step.is_better_entry(value, incumbent)) incumbent = value;
+  Bytes& merged = entries_.try_emplace(key, value).first->second;
+  if (merged != value) step.merge_entry(key, value, merged);
 }
 
 }  // namespace exactsplit

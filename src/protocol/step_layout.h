@@ -17,6 +17,8 @@ struct TileLayout {
   uint64_t partial_bytes = 0;
 };
 
+inline constexpr uint32_t kMaxStateStepDistance = 2;
+
 // The tiles of one step, in their global order. Every worker must derive the same layout.
 struct StepLayout {
   std::string phase;  // Such as "validate", "freeze", "level 3" or "cutoffs". The run report sums times by phase.
@@ -24,12 +26,15 @@ struct StepLayout {
   // Estimated fractions of the job that are complete before and after this step.
   double progress_begin = 0;
   double progress_end = 0;
+  // The owner state that the tiles use is from this many steps earlier: 1 to kMaxStateStepDistance.
+  uint32_t state_step_distance = 1;
 };
 
 struct TileTask {
   uint32_t tile_index = 0;
-  // True if the owner finalized every tile of this group in the previous step with retained_state set. All workers get
-  // the same value, but it may differ when the tile is repeated in a later epoch. The tile's result must not differ.
+  // True if the owner finalized every tile of this group with retained_state set, state_step_distance steps earlier.
+  // All workers get the same value, but it may differ when the tile is repeated in a later epoch. The tile's result
+  // must not differ.
   bool owner_has_state = false;
 };
 
@@ -38,7 +43,7 @@ using ResultEntries = std::map<uint64_t, Bytes>;
 
 struct TileResult {
   ResultEntries entries;
-  bool retained_state = false;  // The owner keeps this tile's merged counts until the next step is decided.
+  bool retained_state = false;  // The owner keeps this tile's merged counts for a later step.
 };
 
 }  // namespace exactsplit

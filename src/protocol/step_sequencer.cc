@@ -204,8 +204,7 @@ void StepSequencer::finish_round() {
   }
   wire::Start start;
   *start.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
-  const auto retained = report.retained_groups().find(history_.get_step_index() - 1);
-  if (retained != report.retained_groups().end()) *start.mutable_retained_groups() = retained->second;
+  *start.mutable_retained_groups() = report.retained_groups();
   start_step(std::move(start));
 }
 

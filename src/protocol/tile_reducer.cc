@@ -20,7 +20,9 @@ TileReducer::TileReducer(StepToken token, const StepLayout& layout, const wire::
 
 std::vector<TileReducer::Tile> TileReducer::list_tiles(const StepLayout& layout, const wire::Start& start) const {
   const RangeSet finished_tiles = decode_range_set(start.finished_tiles());
-  const RangeSet retained_groups = decode_range_set(start.retained_groups());
+  const auto retained = start.retained_groups().find(token_.step_index - layout.state_step_distance);
+  const RangeSet retained_groups =
+      retained == start.retained_groups().end() ? RangeSet() : decode_range_set(retained->second);
   std::vector<Tile> tiles;
   for (uint32_t tile_index = 0; tile_index < layout.tiles.size(); ++tile_index) {
     if (finished_tiles.contains(tile_index)) continue;

@@ -10,6 +10,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/coarse_scan-inl.h"
 #include "search/feature_scan-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -61,6 +62,21 @@ void scan_wide_counts(const NodeConstants<double>& node, HistogramView<const uin
   FeatureScan(node, histogram, request).scan_candidates();
 }
 
+GainBounds bound_small_node(const NodeConstants<float>& node, HistogramView<const uint32_t> histogram,
+                            std::span<const uint16_t> run_lengths) {
+  return CoarseScan(node, histogram, run_lengths).bound_best_gain();
+}
+
+GainBounds bound_narrow_counts(const NodeConstants<double>& node, HistogramView<const uint32_t> histogram,
+                               std::span<const uint16_t> run_lengths) {
+  return CoarseScan(node, histogram, run_lengths).bound_best_gain();
+}
+
+GainBounds bound_wide_counts(const NodeConstants<double>& node, HistogramView<const uint64_t> histogram,
+                             std::span<const uint16_t> run_lengths) {
+  return CoarseScan(node, histogram, run_lengths).bound_best_gain();
+}
+
 }  // namespace
 }  // namespace exactsplit::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -91,6 +107,9 @@ HWY_EXPORT(bound_single_gain);
 HWY_EXPORT(scan_small_node);
 HWY_EXPORT(scan_narrow_counts);
 HWY_EXPORT(scan_wide_counts);
+HWY_EXPORT(bound_small_node);
+HWY_EXPORT(bound_narrow_counts);
+HWY_EXPORT(bound_wide_counts);
 
 SplitFilter::SplitFilter(const Settings& settings, CountSpan node_counts, uint32_t baseline)
     : SplitFilter(settings, node_counts, baseline, estimate_relative_payoffs(settings, node_counts, baseline)) {}
@@ -114,6 +133,17 @@ void SplitFilter::scan_feature(HistogramView<const uint32_t> histogram, const Sc
 
 void SplitFilter::scan_feature(HistogramView<const uint64_t> histogram, const ScanRequest& request) const {
   HWY_DYNAMIC_DISPATCH(scan_wide_counts)(double_constants_, histogram, request);
+}
+
+GainBounds SplitFilter::bound_feature(HistogramView<const uint32_t> histogram,
+                                      std::span<const uint16_t> run_lengths) const {
+  if (float_constants_) return HWY_DYNAMIC_DISPATCH(bound_small_node)(*float_constants_, histogram, run_lengths);
+  return HWY_DYNAMIC_DISPATCH(bound_narrow_counts)(double_constants_, histogram, run_lengths);
+}
+
+GainBounds SplitFilter::bound_feature(HistogramView<const uint64_t> histogram,
+                                      std::span<const uint16_t> run_lengths) const {
+  return HWY_DYNAMIC_DISPATCH(bound_wide_counts)(double_constants_, histogram, run_lengths);
 }
 
 GainBounds SplitFilter::bound_gain(CountSpan left_counts) const {

@@ -49,6 +49,7 @@ class SplitSearcher::State {
                                      }});
   }
 
+  [[nodiscard]] const SplitFilter& get_filter() const { return filter_; }
   [[nodiscard]] const std::optional<Split>& get_winner() const { return winner_; }
 
  private:
@@ -107,6 +108,16 @@ void SplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, Histogr
 
 void SplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint64_t> histogram) {
   state_->add_feature(feature_index, kind, histogram);
+}
+
+GainBounds SplitSearcher::bound_feature(HistogramView<const uint32_t> histogram,
+                                        std::span<const uint16_t> run_lengths) const {
+  return state_->get_filter().bound_feature(histogram, run_lengths);
+}
+
+GainBounds SplitSearcher::bound_feature(HistogramView<const uint64_t> histogram,
+                                        std::span<const uint16_t> run_lengths) const {
+  return state_->get_filter().bound_feature(histogram, run_lengths);
 }
 
 std::optional<Split> SplitSearcher::find_winner() { return state_->get_winner(); }

@@ -31,6 +31,12 @@ class SplitSearcher {
   void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint32_t> histogram);
   void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint64_t> histogram);
 
+  // See SplitFilter::bound_feature. The winner does not change.
+  [[nodiscard]] GainBounds bound_feature(HistogramView<const uint32_t> histogram,
+                                         std::span<const uint16_t> run_lengths) const;
+  [[nodiscard]] GainBounds bound_feature(HistogramView<const uint64_t> histogram,
+                                         std::span<const uint16_t> run_lengths) const;
+
   // Returns the best valid candidate so far, or nothing if none has a positive gain.
   [[nodiscard]] std::optional<Split> find_winner();
 

@@ -35,9 +35,9 @@ class Step {
   // Runs at the tile's owner. The one or more `partials` together cover every input row exactly once.
   virtual TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) = 0;
 
-  // The strict total order between entries that different tiles return for one key. It runs on the protocol thread.
-  // A step whose tiles use distinct keys needs no override.
-  [[nodiscard]] virtual bool is_better_entry(ByteView /*candidate*/, ByteView /*incumbent*/) const { return false; }
+  // Combines two unequal entries that tiles returned for one key. The operation must be commutative, associative and
+  // idempotent. It runs on the protocol thread. A step whose tiles use distinct keys needs no override.
+  virtual void merge_entry(uint64_t /*key*/, ByteView /*entry*/, Bytes& /*merged*/) const {}
 };
 
 struct JobOutput {

@@ -29,9 +29,8 @@ class ExtendedStep final : public Step {
     return select_step(task).finalize_tile(task, partials);
   }
 
-  [[nodiscard]] bool is_better_entry(ByteView candidate, ByteView incumbent) const override {
-    // The summary's entry meets only its own copy, from a repeated tile.
-    return candidate != incumbent && step_->is_better_entry(candidate, incumbent);
+  void merge_entry(uint64_t key, ByteView entry, Bytes& merged) const override {
+    step_->merge_entry(key, entry, merged);
   }
 
  private:

@@ -21,7 +21,10 @@ uint64_t ModelJob::compute_state(const DecisionLog& decisions) {
 }
 
 PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
-  PreparedStep step{.is_better_entry = std::greater<>()};
+  PreparedStep step{.merge_entry = [](uint64_t /*key*/, ByteView entry, Bytes& merged) {
+    if (entry > merged) merged = entry;
+  }};
+  step.layout.state_step_distance = 1 + mix_bits(compute_state(decisions)) % kMaxStateStepDistance;
   const uint32_t tile_count = decisions.size() == step_count
                                   ? 0
                                   : min_tile_count + compute_state(decisions) % (max_tile_count - min_tile_count + 1);

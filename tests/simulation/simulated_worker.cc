@@ -141,10 +141,11 @@ void SimulatedWorker::perform_action(const MergeTile& action) {
 
 void SimulatedWorker::perform_action(const FinalizeTile& action) {
   const uint32_t step_index = action.token.step_index;
+  const uint32_t state_step_index = step_index - layouts_.at(step_index).state_step_distance;
   const uint32_t group_index = layouts_.at(step_index).tiles[action.task.tile_index].group_index;
-  for (uint32_t index = 0; action.task.owner_has_state && index < layouts_.at(step_index - 1).tiles.size(); ++index) {
-    if (layouts_.at(step_index - 1).tiles[index].group_index == group_index &&
-        !retained_tiles_.contains({step_index - 1, index})) {
+  for (uint32_t index = 0; action.task.owner_has_state && index < layouts_.at(state_step_index).tiles.size(); ++index) {
+    if (layouts_.at(state_step_index).tiles[index].group_index == group_index &&
+        !retained_tiles_.contains({state_step_index, index})) {
       throw SafetyViolation(fmt::format("the owner of group_index={} lacks tile_index={}", group_index, index));
     }
   }

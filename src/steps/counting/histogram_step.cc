@@ -24,29 +24,25 @@ std::span<const ByteView> HistogramReader::read_histograms() {
 
 bool HistogramReader::is_at_end() const { return std::ranges::all_of(readers_, &ByteReader::is_at_end); }
 
-HistogramStep::HistogramStep(const JobContext& context, std::string phase, ProgressRange progress, ColumnSpan columns,
-                             std::span<const NodeSetSize> node_sets)
-    : context_(context),
-      phase_(std::move(phase)),
-      progress_(progress),
-      columns_(columns.begin(), columns.end()),
-      tiles_(plan_tiles({context.cluster, context.dataset->get_row_count(), context.job->settings.get_class_count()},
-                        columns, node_sets)) {}
+HistogramStep::HistogramStep(const JobContext& context, std::string phase, ProgressRange progress,
+                             HistogramStepPlan plan)
+    : context_(context), phase_(std::move(phase)), progress_(progress), plan_(std::move(plan)) {}
 
 StepLayout HistogramStep::get_layout() const {
-  StepLayout layout{phase_, std::vector<TileLayout>(tiles_.size()), progress_.begin, progress_.end};
-  std::ranges::transform(tiles_, layout.tiles.begin(), &HistogramTile::layout);
+  StepLayout layout{phase_, std::vector<TileLayout>(plan_.tiles.size()), progress_.begin, progress_.end,
+                    plan_.state_step_distance};
+  std::ranges::transform(plan_.tiles, layout.tiles.begin(), &HistogramTile::layout);
   return layout;
 }
 
 Bytes HistogramStep::merge_partials(const TileTask& task, std::span<const ByteView> partials) {
-  const ColumnSpan columns = get_columns(task);
+  const CountedColumnSpan columns = get_columns(task);
   const size_t node_count = count_histograms(partials.front()) / columns.size();
   HistogramReader reader(partials);
   Bytes output;
-  for (const ManifestColumn* column : columns) {
+  for (const CountedColumn& column : columns) {
     for (size_t index = 0; index < node_count; ++index) {
-      merge_histograms(get_shape(*column), reader.read_histograms(), output);
+      merge_histograms(get_shape(column), reader.read_histograms(), output);
     }
   }
   if (!reader.is_at_end()) {
@@ -56,24 +52,25 @@ Bytes HistogramStep::merge_partials(const TileTask& task, std::span<const ByteVi
   return output;
 }
 
-ColumnSpan HistogramStep::get_columns(const TileTask& task) const {
+CountedColumnSpan HistogramStep::get_columns(const TileTask& task) const {
   const Range indices = get_tile(task).columns;
-  return std::span(columns_).subspan(indices.begin, indices.size());
+  return std::span(plan_.columns).subspan(indices.begin, indices.size());
 }
 
-HistogramShape HistogramStep::get_shape(const ManifestColumn& column) const {
+HistogramShape HistogramStep::get_shape(const CountedColumn& column) const {
   return {context_.job->settings.get_class_count(), column.get_bin_count()};
 }
 
 Bytes HistogramStep::count_nodes(const NodeCounter& counter, const TileTask& task, RowRange shard,
                                  std::span<const uint32_t> node_ids) const {
-  const ColumnSpan columns = get_columns(task);
-  return counter.count_nodes(shard, columns, {.node_ids = node_ids, .is_shared = columns.size() < columns_.size()});
+  const CountedColumnSpan columns = get_columns(task);
+  return counter.count_nodes(shard, columns,
+                             {.node_ids = node_ids, .is_shared = columns.size() < plan_.columns.size()});
 }
 
 Buffer HistogramStep::allocate_histogram(const TileTask& task) const {
-  const ManifestColumn* largest_column = std::ranges::max(get_columns(task), {}, &ManifestColumn::get_bin_count);
-  return context_.cache->allocate_buffer(get_shape(*largest_column).get_cell_count() * sizeof(uint64_t));
+  const CountedColumn largest_column = std::ranges::max(get_columns(task), {}, &CountedColumn::get_bin_count);
+  return context_.cache->allocate_buffer(get_shape(largest_column).get_cell_count() * sizeof(uint64_t));
 }
 
 }  // namespace exactsplit

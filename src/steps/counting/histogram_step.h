@@ -27,6 +27,12 @@ class HistogramReader {
   std::vector<ByteView> histograms_;
 };
 
+struct HistogramStepPlan {
+  std::vector<CountedColumn> columns;
+  std::vector<HistogramTile> tiles;  // At least one.
+  uint32_t state_step_distance = 1;  // See StepLayout.
+};
+
 // A step whose partials are what NodeCounter::count_nodes returns for the columns and nodes of a tile.
 class HistogramStep : public Step {
  public:
@@ -34,13 +40,12 @@ class HistogramStep : public Step {
   Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) final;
 
  protected:
-  // `context` must outlive the step. Neither `columns` nor `node_sets` is empty.
-  HistogramStep(const JobContext& context, std::string phase, ProgressRange progress, ColumnSpan columns,
-                std::span<const NodeSetSize> node_sets);
+  // `context` must outlive the step.
+  HistogramStep(const JobContext& context, std::string phase, ProgressRange progress, HistogramStepPlan plan);
 
-  [[nodiscard]] const HistogramTile& get_tile(const TileTask& task) const { return tiles_.at(task.tile_index); }
-  [[nodiscard]] ColumnSpan get_columns(const TileTask& task) const;
-  [[nodiscard]] HistogramShape get_shape(const ManifestColumn& column) const;
+  [[nodiscard]] const HistogramTile& get_tile(const TileTask& task) const { return plan_.tiles.at(task.tile_index); }
+  [[nodiscard]] CountedColumnSpan get_columns(const TileTask& task) const;
+  [[nodiscard]] HistogramShape get_shape(const CountedColumn& column) const;
   // Returns the partial of `task`, given the ids of the tile's nodes that are counted.
   [[nodiscard]] Bytes count_nodes(const NodeCounter& counter, const TileTask& task, RowRange shard,
                                   std::span<const uint32_t> node_ids) const;
@@ -51,8 +56,7 @@ class HistogramStep : public Step {
   const JobContext& context_;
   std::string phase_;
   ProgressRange progress_;
-  std::vector<const ManifestColumn*> columns_;
-  std::vector<HistogramTile> tiles_;
+  HistogramStepPlan plan_;
 };
 
 }  // namespace exactsplit

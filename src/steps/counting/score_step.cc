@@ -3,24 +3,21 @@
 #include <algorithm>
 
 #include "histogram/histogram_encoding.h"
-#include "search/class_counts.h"
 #include "steps/counting/histogram_step.h"
 
 namespace exactsplit {
 namespace {
 
-std::vector<NodeSetSize> list_node_sizes(std::span<const PolicyNode* const> nodes) {
-  std::vector<NodeSetSize> sizes;
-  sizes.reserve(nodes.size());
-  for (const PolicyNode* node : nodes) sizes.push_back({1, count_rows(node->counts)});
-  return sizes;
+HistogramStepPlan plan_scores(const JobContext& context, ColumnSpan scores, std::span<const PolicyNode* const> nodes) {
+  const std::vector<CountedColumn> columns = list_uncoarsened_columns(scores);
+  return {columns, plan_tiles(create_tile_plan_input(context), columns, list_node_sizes(nodes))};
 }
 
 class ScoreStep final : public HistogramStep {
  public:
   ScoreStep(ScoreInput input, Scope scope, ProgressRange progress, ColumnSpan scores,
             std::vector<const PolicyNode*> nodes)
-      : HistogramStep(input.context, "cutoffs", progress, scores, list_node_sizes(nodes)),
+      : HistogramStep(input.context, "cutoffs", progress, plan_scores(input.context, scores, nodes)),
         input_(std::move(input)),
         scope_(scope),
         nodes_(std::move(nodes)) {}
@@ -35,11 +32,11 @@ class ScoreStep final : public HistogramStep {
     HistogramReader reader(partials);
     Buffer dense_counts = allocate_histogram(task);
     TileResult result;
-    for (const ManifestColumn* score : get_columns(task)) {
-      const HistogramView<uint64_t> histogram{get_shape(*score), dense_counts.get_span<uint64_t>().data()};
+    for (const CountedColumn& score : get_columns(task)) {
+      const HistogramView<uint64_t> histogram{get_shape(score), dense_counts.get_span<uint64_t>().data()};
       for (const PolicyNode* node : get_nodes(task)) {
         decode_histograms(reader.read_histograms(), histogram);
-        evaluate_cutoffs(score->name, *node, histogram, result.entries);
+        evaluate_cutoffs(score.column->name, *node, histogram, result.entries);
       }
     }
     return result;

@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "histogram/histogram_encoding.h"
+#include "input/dataset.h"
+#include "model/job.h"
+#include "search/class_counts.h"
 
 namespace exactsplit {
 namespace {
@@ -47,14 +50,14 @@ TileLimits choose_limits(const TilePlanInput& input, uint64_t column_count) {
                                            : partial_bytes};
 }
 
-uint64_t estimate_partial_bytes(const TilePlanInput& input, const ManifestColumn& column, NodeSetSize size) {
+uint64_t estimate_partial_bytes(const TilePlanInput& input, const CountedColumn& column, NodeSetSize size) {
   const uint64_t mean_row_count = 1 + size.row_count / (size.node_count * input.cluster.worker_count);
   return size.node_count * estimate_encoded_size({input.class_count, column.get_bin_count()}, mean_row_count);
 }
 
-std::vector<NodeSetBatch> batch_node_sets(const TilePlanInput& input, ColumnSpan columns,
+std::vector<NodeSetBatch> batch_node_sets(const TilePlanInput& input, CountedColumnSpan columns,
                                           std::span<const NodeSetSize> node_sets, TileLimits limits) {
-  const ManifestColumn& largest_column = *std::ranges::max(columns, {}, &ManifestColumn::get_bin_count);
+  const CountedColumn largest_column = std::ranges::max(columns, {}, &CountedColumn::get_bin_count);
   const uint64_t tile_count = kTilesPerThread * input.cluster.thread_count * input.cluster.worker_count;
   const uint64_t node_set_limit =
       std::max(kMinNodeSetLimit, node_sets.size() * columns.size() / limits.group_column_count / tile_count);
@@ -87,7 +90,18 @@ void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_
 
 }  // namespace
 
-std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
+TilePlanInput create_tile_plan_input(const JobContext& context) {
+  return {context.cluster, context.dataset->get_row_count(), context.job->settings.get_class_count()};
+}
+
+std::vector<NodeSetSize> list_node_sizes(std::span<const PolicyNode* const> nodes) {
+  std::vector<NodeSetSize> sizes;
+  sizes.reserve(nodes.size());
+  for (const PolicyNode* node : nodes) sizes.push_back({1, count_rows(node->counts)});
+  return sizes;
+}
+
+std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, CountedColumnSpan columns,
                                       std::span<const NodeSetSize> node_sets) {
   const TileLimits limits = choose_limits(input, columns.size());
   const std::vector<NodeSetBatch> batches = batch_node_sets(input, columns, node_sets, limits);
@@ -97,7 +111,7 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan col
     const auto group_index = static_cast<uint32_t>(group_begin / limits.group_column_count);
     for (const NodeSetBatch& batch : batches) {
       for (uint64_t index = group_begin; index < group_end; ++index) {
-        const uint64_t column_bytes = estimate_partial_bytes(input, *columns[index], batch.size);
+        const uint64_t column_bytes = estimate_partial_bytes(input, columns[index], batch.size);
         if (index == group_begin || tiles.back().layout.partial_bytes + column_bytes > limits.partial_bytes) {
           tiles.push_back({{index, index}, batch.node_sets, {.group_index = group_index}});
         }

@@ -48,6 +48,12 @@ std::shared_ptr<const RowOffsets> get_listed_rows(JobCache& cache, const Ordered
 
 }  // namespace
 
+std::vector<CountedColumn> list_uncoarsened_columns(ColumnSpan columns) {
+  std::vector<CountedColumn> counted_columns(columns.size());
+  for (size_t index = 0; index < columns.size(); ++index) counted_columns[index].column = columns[index];
+  return counted_columns;
+}
+
 void NodeCounter::add_level(std::span<const NodeSplit> splits) {
   std::map<std::string_view, ColumnSplits> splits_by_column;
   for (const NodeSplit& split : splits) splits_by_column[split.column->name].push_back(split);
@@ -58,26 +64,55 @@ void NodeCounter::add_level(std::span<const NodeSplit> splits) {
 
 void NodeCounter::erase_partition(RowRange rows) const { cache_.erase_entry(get_partition_key(rows)); }
 
-Bytes NodeCounter::count_nodes(RowRange rows, ColumnSpan columns, const NodeBatch& nodes) const {
+Bytes NodeCounter::count_nodes(RowRange rows, CountedColumnSpan columns, const NodeBatch& nodes) const {
   const auto shard = bin_source_.get_shard(rows);
   const bool is_root = nodes.node_ids.front() == kRootNodeId;
   const auto lists = is_root ? nullptr : get_row_lists(*shard, nodes);
   std::shared_ptr<const RowOffsets> listed_rows;
   Bytes output;
   for (size_t index = 0; index < columns.size(); ++index) {
-    if (index + 1 < columns.size()) bin_source_.prefetch_column(rows, *columns[index + 1]);
-    const ManifestColumn& column = *columns[index];
+    if (index + 1 < columns.size()) bin_source_.prefetch_column(rows, *columns[index + 1].column);
+    const ManifestColumn& column = *columns[index].column;
+    const CoarseBinMap* coarse_map = columns[index].coarse_map;
     if (is_root) {
-      count_column(bin_source_.get_column(*shard, column).view, shard->root_lists, output);
+      count_column(bin_source_.get_column(*shard, column).view, shard->root_lists, output, coarse_map);
     } else if (const std::optional<BinColumn> bins = bin_source_.find_column(*shard, column)) {
-      count_column(bins->view, *lists, output);
+      count_column(bins->view, *lists, output, coarse_map);
     } else {
       if (!listed_rows) listed_rows = get_listed_rows(cache_, *shard, nodes, *lists);
       const Buffer listed_bins = bin_source_.generate_bins(*shard, column, *listed_rows);
-      count_listed_bins(listed_bins.get_span<uint16_t>(), column.get_bin_count(), *lists, output);
+      count_listed_bins(listed_bins.get_span<uint16_t>(), column.get_bin_count(), *lists, output, coarse_map);
     }
   }
   return output;
+}
+
+Bytes NodeCounter::count_nodes_separately(RowRange rows, const ManifestColumn& column,
+                                          std::span<const uint32_t> node_ids) const {
+  const auto shard = bin_source_.get_shard(rows);
+  const auto partition = get_partition(*shard);
+  const std::optional<BinColumn> bins = bin_source_.find_column(*shard, column);
+  Bytes output;
+  for (const uint32_t node_id : node_ids) {
+    const std::span<const uint32_t> positions = partition->get_positions(node_id);
+    const Buffer node_bins = read_bins(*shard, column, bins, positions);
+    count_node_bins(view_unpacked_bins(node_bins.get_span<uint16_t>(), column.get_bin_count()), positions, shard->order,
+                    output);
+  }
+  return output;
+}
+
+Buffer NodeCounter::read_bins(const OrderedShard& shard, const ManifestColumn& column,
+                              const std::optional<BinColumn>& bins, std::span<const uint32_t> positions) const {
+  if (bins) {
+    Buffer gathered_bins = cache_.allocate_buffer(positions.size() * sizeof(uint16_t));
+    gather_ascending_bins(bins->view, positions, gathered_bins.get_span<uint16_t>());
+    return gathered_bins;
+  }
+  Buffer row_offsets = cache_.allocate_buffer(positions.size_bytes());
+  std::ranges::transform(positions, row_offsets.get_span<uint32_t>().begin(),
+                         [rows = shard.order.get_rows()](uint32_t position) { return rows[position]; });
+  return bin_source_.generate_bins(shard, column, row_offsets.get_span<uint32_t>());
 }
 
 void NodeCounter::apply_splits(const OrderedShard& shard, const ColumnSplits& splits, RowPartition& partition) const {
@@ -86,14 +121,7 @@ void NodeCounter::apply_splits(const OrderedShard& shard, const ColumnSplits& sp
   for (const NodeSplit& split : splits) {
     const std::span<const uint32_t> positions = partition.get_positions(split.node_id);
     if (positions.empty()) continue;
-    if (bins) {
-      partition.split_node(split.node_id, split.bins, bins->view);
-      continue;
-    }
-    Buffer row_offsets = cache_.allocate_buffer(positions.size_bytes());
-    std::ranges::transform(positions, row_offsets.get_span<uint32_t>().begin(),
-                           [rows = shard.order.get_rows()](uint32_t position) { return rows[position]; });
-    const Buffer node_bins = bin_source_.generate_bins(shard, column, row_offsets.get_span<uint32_t>());
+    const Buffer node_bins = read_bins(shard, column, bins, positions);
     partition.split_node(split.node_id, split.bins, node_bins.get_span<uint16_t>(), column.get_bin_count());
   }
 }

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "histogram/coarse_bin_map.h"
 #include "histogram/row_partition.h"
 #include "steps/shard/bin_source.h"
 
@@ -19,6 +20,20 @@ struct NodeSplit {
   const ManifestColumn* column = nullptr;
   BinSplit bins;
 };
+
+// A column and the bins in which it is counted.
+struct CountedColumn {
+  const ManifestColumn* column = nullptr;
+  const CoarseBinMap* coarse_map = nullptr;  // Null for the column's own bins.
+
+  [[nodiscard]] uint32_t get_bin_count() const {
+    return coarse_map != nullptr ? coarse_map->get_coarse_bin_count() : column->get_bin_count();
+  }
+};
+
+using CountedColumnSpan = std::span<const CountedColumn>;
+
+std::vector<CountedColumn> list_uncoarsened_columns(ColumnSpan columns);
 
 struct NodeBatch {
   std::span<const uint32_t> node_ids;  // Distinct leaves of the current tree, or the root alone.
@@ -40,12 +55,19 @@ class NodeCounter {
 
   // Returns one length-prefixed encoded histogram for each of `columns` and, within it, each of `nodes`.
   // Throws as Dataset's reads do. Thread-safe.
-  [[nodiscard]] Bytes count_nodes(RowRange rows, ColumnSpan columns, const NodeBatch& nodes) const;
+  [[nodiscard]] Bytes count_nodes(RowRange rows, CountedColumnSpan columns, const NodeBatch& nodes) const;
+
+  // The same for leaves that no other column shares. It builds no row lists, but reads the column once for each node.
+  [[nodiscard]] Bytes count_nodes_separately(RowRange rows, const ManifestColumn& column,
+                                             std::span<const uint32_t> node_ids) const;
 
  private:
   // The splits of one level that use the same column.
   using ColumnSplits = std::vector<NodeSplit>;
 
+  // Returns the uint16_t bin at each of the ascending `positions`. `bins` is the result of BinSource::find_column.
+  [[nodiscard]] Buffer read_bins(const OrderedShard& shard, const ManifestColumn& column,
+                                 const std::optional<BinColumn>& bins, std::span<const uint32_t> positions) const;
   void apply_splits(const OrderedShard& shard, const ColumnSplits& splits, RowPartition& partition) const;
   [[nodiscard]] std::shared_ptr<const RowPartition> get_partition(const OrderedShard& shard) const;
   [[nodiscard]] std::shared_ptr<const RowLists> get_row_lists(const OrderedShard& shard, const NodeBatch& nodes) const;

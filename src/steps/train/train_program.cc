@@ -49,7 +49,7 @@ class TrainProgram final : public FreezeProgram {
                 if (fingerprints_.is_incremental()) apply_fingerprint(decision);
                 apply_level(decision);
               });
-    // Owner state lasts for one step, so no other step may come between two levels.
+    // The builder counts the steps since the owners retained their state, so no other step may come between two levels.
     add_repeated_stage([this] { return create_level_step(); }, std::bind_front(&TrainProgram::apply_level, this));
     add_stage([this] { return data_fingerprint_.empty() ? create_fingerprint_summary() : nullptr; },
               std::bind_front(&TrainProgram::apply_fingerprint, this));
@@ -91,7 +91,7 @@ class TrainProgram final : public FreezeProgram {
   }
 
   void apply_level(const ResultEntries& decision) {
-    tree_->apply_decision(decision);
+    if (!tree_->apply_decision(decision)) return;
     for (const RowRange rows : bin_source_.release_unused_shards()) counter_.erase_partition(rows);
   }
 

@@ -7,6 +7,8 @@
 #include "search/criteria.h"
 #include "search/split_searcher.h"
 #include "search/treatment_assignment.h"
+#include "steps/train/refinement_step.h"
+#include "steps/train/tile_search.h"
 
 namespace exactsplit {
 namespace {
@@ -16,6 +18,13 @@ namespace {
 constexpr uint64_t kMaxRetainedCellsPerRow = 4;
 // The histograms of one level may displace cached bins from this fraction of the cache.
 constexpr uint64_t kRetainedCacheDivisor = 4;
+
+std::vector<const ManifestColumn*> list_features(const Settings& settings, const Manifest& manifest) {
+  std::vector<const ManifestColumn*> features;
+  features.reserve(settings.features.size());
+  for (const std::string& name : settings.features) features.push_back(manifest.find_column(name));
+  return features;
+}
 
 PolicySplit convert_to_policy_split(const ManifestColumn& column, const Split& split) {
   PolicySplit result{.feature = column.name, .missing_goes_left = split.missing_goes_left};
@@ -36,16 +45,17 @@ TreeBuilder::TreeBuilder(const JobContext& context, const Manifest& manifest, No
       settings_(context.job->settings),
       counter_(counter),
       fingerprints_(fingerprints),
+      features_(list_features(settings_, manifest)),
+      screening_(features_, count_rows(root_counts)),
       nodes_{{.id = kRootNodeId, .counts = root_counts, .treatment = find_best_treatment(settings_, root_counts)}} {
   uint64_t cell_count = 0;
-  for (const std::string& name : settings_.features) {
-    features_.push_back(manifest.find_column(name));
-    cell_count += features_.back()->get_bin_count() * settings_.get_class_count();
-  }
+  for (const ManifestColumn* feature : features_) cell_count += feature->get_bin_count() * settings_.get_class_count();
   if (!features_.empty()) min_retained_rows_ = cell_count / features_.size() / kMaxRetainedCellsPerRow;
 }
 
 std::unique_ptr<Step> TreeBuilder::create_step(ProgressRange progress) {
+  const LevelInput level{context_, counter_, features_, depth_};
+  if (!refinement_plan_.empty()) return create_refinement_step(level, refinement_plan_, {progress.end, progress.end});
   if (!settings_.tree || depth_ == settings_.tree->max_depth) return nullptr;
   std::vector<SiblingSet> sibling_sets = list_sibling_sets();
   if (sibling_sets.empty()) return nullptr;
@@ -54,18 +64,33 @@ std::unique_ptr<Step> TreeBuilder::create_step(ProgressRange progress) {
         std::make_unique<ParentHistograms>(*context_.cache, context_.cluster.cache_bytes / kRetainedCacheDivisor);
   }
   return create_level_step(
-      {context_, counter_, fingerprints_, features_, depth_, std::move(sibling_sets), parents_.get(), retained_.get()},
+      {level, fingerprints_, screening_, std::move(sibling_sets), parents_.get(), level_step_count_, retained_.get()},
       progress);
 }
 
-void TreeBuilder::apply_decision(const ResultEntries& decision) {
+bool TreeBuilder::apply_decision(const ResultEntries& decision) {
+  for (const auto& [key, entry] : decision) {
+    if (key == SummaryStep::kSumKey || LevelKey::decode_key(key).kind != LevelEntryKind::kSplit) continue;
+    const auto [winner, is_new] = winners_.try_emplace(key, entry);
+    if (!is_new) merge_search_entry(settings_, key, entry, winner->second);
+  }
+  const bool is_refined = !refinement_plan_.empty();
+  level_step_count_ = is_refined ? 2 : 1;
+  refinement_plan_ =
+      is_refined ? RefinementPlan() : screening_.apply_decision(decision, std::span(nodes_).subspan(level_begin_));
+  if (!refinement_plan_.empty()) return false;
+  split_level();
+  return true;
+}
+
+void TreeBuilder::split_level() {
   parents_ = std::move(retained_);
   level_begin_ = nodes_.size();
   ++depth_;
   std::vector<NodeSplit> splits;
-  splits.reserve(decision.size());
-  for (const auto& [node_id, entry] : decision) {
-    if (node_id != SummaryStep::kSumKey) splits.push_back(split_node(node_id, decode_split(entry)));
+  splits.reserve(winners_.size());
+  for (const auto& [key, entry] : std::exchange(winners_, {})) {
+    splits.push_back(split_node(LevelKey::decode_key(key).index, decode_split(entry)));
   }
   counter_.add_level(splits);
 }

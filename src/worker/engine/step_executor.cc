@@ -78,9 +78,7 @@ PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionL
   if (!context_) context_ = loader_->load_context(*epoch.plan, epoch.slot);
   if (!program_ || applied_decision_count_ < decisions.size()) advance_program(decisions);
   if (!step_) return {};
-  return {step_->get_layout(), [step = step_.get()](ByteView candidate, ByteView incumbent) {
-            return step->is_better_entry(candidate, incumbent);
-          }};
+  return {step_->get_layout(), std::bind_front(&Step::merge_entry, step_.get())};
 }
 
 // After an exception program_ is null, so the next call replays all decisions on a new program.

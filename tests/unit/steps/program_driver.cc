@@ -37,7 +37,9 @@ void ProgramDriver::restart_worker(uint32_t worker_index) {
     programs_[worker_index]->create_step();
     programs_[worker_index]->apply_decision(decision);
   }
-  std::erase_if(stateful_groups_, [&](uint32_t group) { return group % options_.worker_count == worker_index; });
+  for (std::set<uint32_t>& groups : stateful_groups_) {
+    std::erase_if(groups, [&](uint32_t group) { return group % options_.worker_count == worker_index; });
+  }
 }
 
 TileResult ProgramDriver::run_tile(const Steps& steps, const TileTask& task, uint32_t group_index) const {
@@ -60,8 +62,11 @@ TileResult ProgramDriver::run_tile(const Steps& steps, const TileTask& task, uin
 std::vector<TileResult> ProgramDriver::run_tiles(const Steps& steps, const StepLayout& layout) {
   std::vector<TileTask> tasks;
   std::vector<bool> is_repeated;
+  const std::set<uint32_t> stateful_groups =
+      stateful_groups_.empty() ? std::set<uint32_t>()
+                               : stateful_groups_.at(stateful_groups_.size() - layout.state_step_distance);
   for (uint32_t index = 0; index < layout.tiles.size(); ++index) {
-    tasks.push_back({index, stateful_groups_.contains(layout.tiles[index].group_index)});
+    tasks.push_back({index, stateful_groups.contains(layout.tiles[index].group_index)});
     stateful_tile_count_ += tasks.back().owner_has_state ? 1 : 0;
     is_repeated.push_back(draw_event(options_.repeat_probability));
   }
@@ -97,13 +102,13 @@ bool ProgramDriver::run_step() {
   const std::vector<TileResult> results = run_tiles(steps, layout);
 
   ResultEntries& decision = decisions_.emplace_back();
-  stateful_groups_.clear();
-  for (const TileLayout& tile : layout.tiles) stateful_groups_.insert(tile.group_index);
+  std::set<uint32_t>& stateful_groups = stateful_groups_.emplace_back();
+  for (const TileLayout& tile : layout.tiles) stateful_groups.insert(tile.group_index);
   for (size_t index = results.size(); index-- > 0;) {
-    if (!results[index].retained_state) stateful_groups_.erase(layout.tiles[index].group_index);
+    if (!results[index].retained_state) stateful_groups.erase(layout.tiles[index].group_index);
     for (const auto& [key, entry] : results[index].entries) {
-      const auto [incumbent, is_new] = decision.emplace(key, entry);
-      if (!is_new && steps[0]->is_better_entry(entry, incumbent->second)) incumbent->second = entry;
+      Bytes& merged = decision.try_emplace(key, entry).first->second;
+      if (merged != entry) steps[0]->merge_entry(key, entry, merged);
     }
   }
   steps.clear();

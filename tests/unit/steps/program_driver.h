@@ -57,8 +57,8 @@ class ProgramDriver {
   DriverOptions options_;
   std::mt19937_64 random_;
   std::vector<std::unique_ptr<JobProgram>> programs_;
-  std::vector<std::vector<RowRange>> shards_;  // By worker.
-  std::set<uint32_t> stateful_groups_;
+  std::vector<std::vector<RowRange>> shards_;        // By worker.
+  std::vector<std::set<uint32_t>> stateful_groups_;  // By step.
   std::vector<ResultEntries> decisions_;
   std::vector<StepLayout> layouts_;
   uint64_t stateful_tile_count_ = 0;

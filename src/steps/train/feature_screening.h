@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "histogram/coarse_bin_map.h"
+#include "histogram/histogram_view.h"
+#include "search/feature_bounds.h"
+#include "steps/train/level.h"
+
+namespace exactsplit {
+
+// By feature index: the nodes in which the feature may win, and must therefore be counted in all its bins.
+using RefinementPlan = std::map<uint32_t, std::vector<const PolicyNode*>>;
+
+// Returns the value bins that hold many of the root's `row_count` rows. Count is uint32_t or uint64_t.
+template <typename Count>
+Bytes encode_frequent_bins(HistogramView<const Count> histogram, uint64_t row_count);
+
+// Returns empty bounds for one node. Their capacity bounds the size of a level's decision.
+FeatureBounds create_feature_bounds(uint32_t node_id);
+
+// Decides which features a level counts in coarse bins, and which of those it must count again (journal/screening.md).
+// These choices affect only speed. They are a pure function of the decisions. Const methods are thread-safe.
+class FeatureScreening {
+ public:
+  // `features` must outlive this object. `row_count` is that of the root.
+  FeatureScreening(ColumnSpan features, uint64_t row_count);
+
+  // Returns whether the root level must report the feature's frequent bins.
+  [[nodiscard]] bool can_screen_feature(uint32_t feature_index) const;
+
+  // Returns each feature's map at the current level, or null if all its bins are counted.
+  [[nodiscard]] std::span<const CoarseBinMap* const> get_coarse_maps() const { return coarse_maps_; }
+
+  // Returns whether one of `feature_indices` had another map at the previous level.
+  [[nodiscard]] bool has_changed_map(Range feature_indices) const;
+
+  // Applies the decision of the level step that searched `nodes`, and advances to the next level.
+  RefinementPlan apply_decision(const ResultEntries& decision, std::span<const PolicyNode> nodes);
+
+ private:
+  void create_coarse_maps(const ResultEntries& root_decision);
+  [[nodiscard]] RefinementPlan plan_refinement(const ResultEntries& decision, std::span<const PolicyNode> nodes) const;
+  void remove_ineffective_maps(const RefinementPlan& plan, std::span<const PolicyNode> nodes);
+  [[nodiscard]] std::vector<uint32_t> list_screened_features() const;
+
+  ColumnSpan features_;
+  uint32_t max_coarse_bin_count_;
+  bool is_enabled_;
+  std::map<std::pair<uint32_t, std::vector<uint16_t>>, CoarseBinMap> distinct_maps_;  // By bin count and isolated bins.
+  std::vector<const CoarseBinMap*> coarse_maps_;
+  std::vector<const CoarseBinMap*> previous_coarse_maps_;
+};
+
+}  // namespace exactsplit
