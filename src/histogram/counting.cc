@@ -30,7 +30,7 @@ void count_listed_bins(std::span<const uint16_t> listed_bins, uint32_t bin_count
   for (uint32_t class_index = 0; class_index < lists.get_class_count(); ++class_index) {
     const size_t class_begin = lists.get_class_range(class_index).begin;
     for (size_t node = 0; node < lists.get_node_count(); ++node) {
-      const Range range = lists.get_class_lists(class_index).get_list_range(node);
+      const Range range = lists.get_class_lists(class_index).lists.get_list_range(node);
       counter.count_range({class_begin + range.begin, class_begin + range.end});
     }
   }

@@ -6,12 +6,6 @@
 #include "histogram/indexed_access.h"
 
 namespace exactsplit {
-namespace {
-
-// Below this mean run size, random access is faster than a sequential pass.
-constexpr size_t kMinMeanRunSize = 8;
-
-}  // namespace
 
 IndexLists::IndexLists(std::vector<uint32_t> indices, std::vector<uint32_t> list_offsets)
     : indices_(std::move(indices)), list_offsets_(std::move(list_offsets)) {

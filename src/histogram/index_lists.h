@@ -15,6 +15,9 @@ namespace exactsplit {
 // the column. Immutable.
 class IndexLists {
  public:
+  // Below this mean run size, random access is faster than a sequential pass.
+  static constexpr size_t kMinMeanRunSize = 8;
+
   // The elements of one list that lie in one chunk of the column.
   struct Run {
     uint32_t list = 0;
@@ -31,6 +34,8 @@ class IndexLists {
   [[nodiscard]] size_t get_list_count() const { return list_offsets_.size() - 1; }
   // Returns the part of get_indices() that a list occupies.
   [[nodiscard]] Range get_list_range(size_t list) const { return {list_offsets_[list], list_offsets_[list + 1]}; }
+  // Returns the range from the least to the greatest index.
+  [[nodiscard]] Range get_index_range() const { return index_range_; }
   [[nodiscard]] size_t get_max_list_size() const { return max_list_size_; }
   [[nodiscard]] size_t get_memory_size() const;
 
@@ -68,7 +73,7 @@ class IndexLists {
   std::vector<uint32_t> indices_;
   std::vector<uint32_t> list_offsets_;
   size_t max_list_size_ = 0;
-  Range index_range_;                    // From the least to the greatest index.
+  Range index_range_;
   std::vector<Run> runs_;                // In chunk order.
   std::vector<uint16_t> chunk_offsets_;  // In run order.
 };

@@ -6,38 +6,49 @@
 namespace exactsplit {
 namespace {
 
-// Removes the positions below `end_position` from each of `node_positions` and returns them.
-IndexLists take_positions(std::span<std::span<const uint32_t>> node_positions, uint64_t end_position) {
-  std::vector<uint32_t> offsets(node_positions.size() + 1);
-  for (size_t node = 0; node < node_positions.size(); ++node) {
-    const std::span<const uint32_t> remaining = node_positions[node];
-    offsets[node + 1] = offsets[node] + (std::ranges::lower_bound(remaining, end_position) - remaining.begin());
-  }
-  std::vector<uint32_t> positions;
-  positions.reserve(offsets.back());
-  for (size_t node = 0; node < node_positions.size(); ++node) {
-    const std::span<const uint32_t> taken = node_positions[node].first(offsets[node + 1] - offsets[node]);
-    positions.insert(positions.end(), taken.begin(), taken.end());
-    node_positions[node] = node_positions[node].subspan(taken.size());
-  }
-  return {std::move(positions), std::move(offsets)};
+std::span<const uint32_t> select_positions(std::span<const uint32_t> positions, Range range) {
+  return {std::ranges::lower_bound(positions, range.begin), std::ranges::lower_bound(positions, range.end)};
 }
 
 }  // namespace
 
 RowLists::RowLists(const RowOrder& order, const RowPartition& partition, std::span<const uint32_t> node_ids)
-    : node_count_(node_ids.size()) {
-  std::vector<std::span<const uint32_t>> node_positions(node_count_);
-  for (size_t node = 0; node < node_count_; ++node) node_positions[node] = partition.get_positions(node_ids[node]);
-  const bool needs_lists = node_count_ != 1 || node_positions[0].size() != order.get_position_count();
+    : RowLists(Deferred(), order, partition, node_ids) {
+  for (uint32_t index = 0; index < get_class_count(); ++index) build_class(index, order, partition, node_ids);
+}
+
+RowLists::RowLists(Deferred /*unused*/, const RowOrder& order, const RowPartition& partition,
+                   std::span<const uint32_t> node_ids)
+    : node_count_(node_ids.size()), shard_position_count_(order.get_position_count()) {
+  std::vector<size_t> class_sizes(order.get_class_count());
+  for (const uint32_t node_id : node_ids) {
+    const std::span<const uint32_t> positions = partition.get_positions(node_id);
+    for (uint32_t index = 0; index < class_sizes.size(); ++index) {
+      class_sizes[index] += select_positions(positions, order.get_class_positions(index)).size();
+    }
+  }
   size_t position_count = 0;
-  for (uint32_t class_index = 0; class_index < order.get_class_count(); ++class_index) {
-    const Range positions = order.get_class_positions(class_index);
-    if (needs_lists) class_lists_.push_back(take_positions(node_positions, positions.end));
-    const size_t size = needs_lists ? class_lists_.back().get_indices().size() : positions.size();
+  for (const size_t size : class_sizes) {
     class_ranges_.push_back({position_count, position_count + size});
     position_count += size;
   }
+  if (node_count_ != 1 || position_count != shard_position_count_) class_lists_.resize(class_sizes.size());
+}
+
+void RowLists::build_class(uint32_t class_index, const RowOrder& order, const RowPartition& partition,
+                           std::span<const uint32_t> node_ids) {
+  if (is_whole_shard()) return;
+  std::vector<uint32_t> positions;
+  positions.reserve(class_ranges_[class_index].size());
+  std::vector<uint32_t> offsets{0};
+  for (const uint32_t node_id : node_ids) {
+    const auto selected = select_positions(partition.get_positions(node_id), order.get_class_positions(class_index));
+    positions.insert(positions.end(), selected.begin(), selected.end());
+    offsets.push_back(positions.size());
+  }
+  auto result = std::make_unique<ClassLists>(IndexLists(std::move(positions), std::move(offsets)));
+  if (result->lists.has_runs() && node_count_ <= UINT16_MAX) result->selection.emplace(result->lists);
+  class_lists_[class_index] = std::move(result);
 }
 
 std::vector<uint32_t> RowLists::list_input_rows(const RowOrder& order) const {
@@ -45,16 +56,21 @@ std::vector<uint32_t> RowLists::list_input_rows(const RowOrder& order) const {
   if (is_whole_shard()) return {position_rows.begin(), position_rows.end()};
   std::vector<uint32_t> rows(get_position_count());
   uint32_t* next_row = rows.data();
-  for (const IndexLists& lists : class_lists_) {
-    for (const uint32_t position : lists.get_indices()) *next_row++ = position_rows[position];
+  for (const std::unique_ptr<ClassLists>& element : class_lists_) {
+    for (const uint32_t position : element->lists.get_indices()) *next_row++ = position_rows[position];
   }
   return rows;
 }
 
 size_t RowLists::get_memory_size() const {
-  size_t size = sizeof(*this) + class_ranges_.capacity() * sizeof(Range);
-  for (const IndexLists& lists : class_lists_) size += lists.get_memory_size();
-  return size;
+  // An index, a chunk offset and a list.
+  constexpr size_t kBytesPerPosition = 8;
+  const size_t fixed_size = sizeof(*this) + get_class_count() * (sizeof(ClassLists) + node_count_ * sizeof(uint32_t));
+  if (is_whole_shard()) return fixed_size;
+  const size_t run_count = std::min(get_position_count() / IndexLists::kMinMeanRunSize,
+                                    node_count_ * (get_class_count() + shard_position_count_ / kChunkPositionCount));
+  return fixed_size + get_position_count() * kBytesPerPosition + run_count * sizeof(IndexLists::Run) +
+         std::min(shard_position_count_ / 8, get_position_count() * kBytesPerPosition);
 }
 
 }  // namespace exactsplit

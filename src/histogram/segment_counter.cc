@@ -65,24 +65,28 @@ void SegmentCounter::count_range(const BinColumnView& column, Range positions) {
     if (column.bin_count <= kMaxComparedBinCount) {
       for (uint32_t bin = 0; bin < column.bin_count; ++bin) counters[bin] += count_equal_bins(chunk.bins, bin);
     } else {
-      count_bins(frequent_bins_.map_to_counters(map_bins(chunk.bins, buffer), buffer), counters.data(),
-                 chunk.prefetcher);
+      increment_counters(frequent_bins_.map_to_counters(map_bins(chunk.bins, buffer), buffer), counters.data(),
+                         chunk.prefetcher);
     }
   });
   encode_counters(counters, positions.size());
 }
 
 template <typename Counter>
-void SegmentCounter::count_runs(const IndexLists& lists) {
+void SegmentCounter::count_selection(const IndexLists& lists, const ListSelection& selection) {
   thread_local ScratchBuffer<Counter> table_buffer;
   const size_t counter_count = frequent_bins_.get_counter_count();
   const std::span<Counter> table = table_buffer.get_span(lists.get_list_count() * counter_count);
   std::ranges::fill(table, 0);
   ChunkBuffer buffer;
-  lists.visit_runs(column_, buffer, [&](Chunk chunk, std::span<const IndexLists::Run> runs) {
-    const uint16_t* indices = frequent_bins_.map_to_counters(map_bins(chunk.bins, buffer), buffer).data();
-    for (const IndexLists::Run& run : runs) {
-      count_by_offsets(indices, lists.get_offsets(run), &table[run.list * counter_count], chunk.prefetcher);
+  selection.visit_selected_bins(column_, buffer, [&](Chunk chunk, std::span<const uint16_t> bin_lists) {
+    const std::span<const uint16_t> bins = frequent_bins_.map_to_counters(map_bins(chunk.bins, buffer), buffer);
+    if (lists.get_list_count() == 1) return increment_counters(bins, table.data(), chunk.prefetcher);
+    alignas(64) std::array<uint32_t, 1024> indices;
+    for (size_t begin = 0; begin < bins.size(); begin += indices.size()) {
+      const size_t count = std::min(indices.size(), bins.size() - begin);
+      compute_counter_indices(bins.subspan(begin, count), &bin_lists[begin], counter_count, indices.data());
+      increment_counters(std::span<const uint32_t>(indices).first(count), table.data(), chunk.prefetcher);
     }
   });
   for (size_t list = 0; list < lists.get_list_count(); ++list) {
@@ -97,19 +101,20 @@ void SegmentCounter::count_runs(const IndexLists& lists) {
   }
 }
 
-void SegmentCounter::count_lists(const IndexLists& lists) {
+void SegmentCounter::count_lists(const ClassLists& class_lists) {
+  const auto& [lists, selection] = class_lists;
   const size_t row_count = lists.get_indices().size();
   const size_t list_count = lists.get_list_count();
   const size_t counter_count = list_count * frequent_bins_.get_counter_count();
-  if (!lists.has_runs() || is_bin_list(row_count / list_count, stride_) || counter_count > kL2CounterCount) {
+  if (!selection || is_bin_list(row_count / list_count, stride_) || counter_count > kL2CounterCount) {
     const std::span<uint16_t> bins = scratch_.gathered_bins.get_span(row_count);
     lists.gather_bins(column_, bins);
     const BinColumnView gathered = view_unpacked_bins(bins, column_.bin_count);
     for (size_t list = 0; list < list_count; ++list) count_range(gathered, lists.get_list_range(list));
   } else if (counter_count > kL1CounterCount && lists.get_max_list_size() <= std::numeric_limits<uint16_t>::max()) {
-    count_runs<uint16_t>(lists);
+    count_selection<uint16_t>(lists, *selection);
   } else {
-    count_runs<uint32_t>(lists);
+    count_selection<uint32_t>(lists, *selection);
   }
 }
 

@@ -9,7 +9,7 @@
 #include "common/range_set.h"
 #include "histogram/coarse_bin_map.h"
 #include "histogram/frequent_bins.h"
-#include "histogram/index_lists.h"
+#include "histogram/row_lists.h"
 
 namespace exactsplit {
 
@@ -24,7 +24,7 @@ class SegmentCounter {
   // Counts one segment.
   void count_range(Range positions) { count_range(column_, positions); }
   // Counts one segment for each list of positions.
-  void count_lists(const IndexLists& lists);
+  void count_lists(const ClassLists& class_lists);
 
   void append_histograms(size_t node_count, Bytes& output) const;
 
@@ -37,7 +37,7 @@ class SegmentCounter {
   void count_range(const BinColumnView& column, Range positions);
   // Counts all lists in one pass over the column. Counter must hold the size of each list.
   template <typename Counter>
-  void count_runs(const IndexLists& lists);
+  void count_selection(const IndexLists& lists, const ListSelection& selection);
   void encode_counters(std::span<uint32_t> counters, size_t row_count);
   [[nodiscard]] ByteView get_segment(size_t index) const;
 

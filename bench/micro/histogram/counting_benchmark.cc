@@ -1,6 +1,7 @@
 #include <hwy/aligned_allocator.h>
 
 #include <algorithm>
+#include <optional>
 #include <random>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct ShardOptions {
   uint32_t bin_count = 4097;
   uint32_t frequent_percent = 0;  // The share of the rows that one bin holds.
   int level = 0;
+  bool is_coarse = false;
 };
 
 // A shard with 8 uneven treatments and 10% positive labels, whose columns together exceed the caches.
@@ -68,12 +70,15 @@ void measure_counting(benchmark::State& state, const ShardOptions& options) {
   const Shard shard(options);
   const RowLists lists(shard.order, shard.partition, shard.node_ids);
   const double counted_share = static_cast<double>(lists.get_position_count()) / static_cast<double>(options.row_count);
+  std::optional<CoarseBinMap> coarse_map;
+  if (options.is_coarse)
+    coarse_map.emplace(options.bin_count, 256, std::vector<uint16_t>(options.frequent_percent > 0 ? 1 : 0, 1));
   Bytes output;
   run_against_limit(state, lists.get_position_count() * shard.columns.size(),
                     {1, shard.get_bytes_per_bin() / counted_share, "1 increment a cycle"}, [&] {
                       for (const BinColumnView& column : shard.columns) {
                         output.clear();
-                        count_column(column, lists, output);
+                        count_column(column, lists, output, coarse_map ? &*coarse_map : nullptr);
                       }
                     });
   state.counters["bytes"] = static_cast<double>(output.size());
@@ -139,13 +144,18 @@ void register_counting(const std::string& name, const ShardOptions& options) {
 const bool kIsRegistered = [] {
   for (const int level : {0, 1, 2, 3, 4, 5, 10}) register_counting("2M_rows", {.level = level});
   for (const int level : {0, 1, 3, 5}) register_counting("125k_rows", {.row_count = 125'000, .level = level});
+  for (const int level : {1, 2, 3, 4, 5, 10}) register_counting("2M_rows_coarse", {.level = level, .is_coarse = true});
+  register_counting("125k_rows_coarse", {.row_count = 125'000, .level = 5, .is_coarse = true});
+  register_counting("30_percent_in_one_coarse_bin", {.frequent_percent = 30, .level = 3, .is_coarse = true});
   for (const uint32_t percent : {5, 30, 95}) {
     for (const int level : {0, 5}) {
       register_counting(fmt::format("{}_percent_in_one_bin", percent), {.frequent_percent = percent, .level = level});
     }
   }
   for (const uint32_t bin_count : {2, 8, 16, 32, 64, 257, 1025, 65536}) {
-    register_counting(fmt::format("{}_bins", bin_count), {.bin_count = bin_count});
+    for (const int level : {0, 1, 5}) {
+      register_counting(fmt::format("{}_bins", bin_count), {.bin_count = bin_count, .level = level});
+    }
   }
   register_for_targets("count/listed/level_5", measure_listed_counting);
   register_for_targets("pack", [](auto& state) { measure_packing(state, false); });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <map>
 
 #include "histogram/counting.h"
@@ -18,6 +19,14 @@ struct ShardPartition {
 
   RowPartition partition;
   std::array<SharedTasks, kMaxTreeDepth> level_tasks;
+};
+
+struct SharedRowLists {
+  explicit SharedRowLists(RowLists deferred_lists) : lists(std::move(deferred_lists)) {}
+
+  RowLists lists;
+  SharedTasks class_tasks;
+  std::atomic<bool> is_complete = false;
 };
 
 using RowOffsets = std::vector<uint32_t>;
@@ -141,13 +150,20 @@ std::shared_ptr<const RowPartition> NodeCounter::get_partition(const OrderedShar
 }
 
 std::shared_ptr<const RowLists> NodeCounter::get_row_lists(const OrderedShard& shard, const NodeBatch& nodes) const {
-  if (auto lists = cache_.find_object<const RowLists>(get_batch_key("lists", shard, nodes))) return lists;
-  // Outside the single-flight creation below, so that concurrent callers share the work.
+  auto state = cache_.find_object<SharedRowLists>(get_batch_key("lists", shard, nodes));
+  if (state && state->is_complete) return {state, &state->lists};
+  // The costly work is outside the single-flight creation, so that concurrent callers share it.
   const auto partition = get_partition(shard);
-  return get_batch_object<const RowLists>(cache_, "lists", shard, nodes, [&]() -> SizedObject<const RowLists> {
-    const auto lists = std::make_shared<RowLists>(shard.order, *partition, nodes.node_ids);
-    return {lists, lists->get_memory_size()};
+  state = get_batch_object<SharedRowLists>(cache_, "lists", shard, nodes, [&]() -> SizedObject<SharedRowLists> {
+    const auto created =
+        std::make_shared<SharedRowLists>(RowLists(RowLists::Deferred(), shard.order, *partition, nodes.node_ids));
+    return {created, created->lists.get_memory_size()};
   });
+  state->class_tasks.run_tasks(shard.order.get_class_count(), [&](size_t class_index) {
+    state->lists.build_class(class_index, shard.order, *partition, nodes.node_ids);
+  });
+  state->is_complete = true;
+  return {state, &state->lists};
 }
 
 }  // namespace exactsplit
