@@ -10,6 +10,8 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "histogram/prefix_sums-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace {
@@ -68,6 +70,14 @@ void apply_formula(const CoarseBinMap::Formula& formula, std::span<const uint16_
   map_vectors(formula, bins, coarse_bins);
 }
 
+void accumulate_counts(std::span<uint32_t> counts) {
+  const hn::CappedTag<uint32_t, 16> tag;
+  auto carry = hn::Zero(tag);
+  for (size_t bin = 0; bin < counts.size(); bin += hn::Lanes(tag)) {
+    carry = store_prefix_sums(tag, hn::LoadU(tag, &counts[bin]), carry, &counts[bin]);
+  }
+}
+
 }  // namespace
 }  // namespace exactsplit::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -76,6 +86,7 @@ HWY_AFTER_NAMESPACE();
 namespace exactsplit {
 
 HWY_EXPORT(apply_formula);
+HWY_EXPORT(accumulate_counts);
 
 CoarseBinMap::CoarseBinMap(uint32_t bin_count, uint32_t max_coarse_bin_count, std::vector<uint16_t> isolated_bins)
     : formula_{.last_value_bin = static_cast<uint16_t>(bin_count - 2), .isolated_bins = std::move(isolated_bins)} {
@@ -103,6 +114,29 @@ CoarseBinMap::CoarseBinMap(uint32_t bin_count, uint32_t max_coarse_bin_count, st
 
 void CoarseBinMap::map_bins(std::span<const uint16_t> bins, uint16_t* coarse_bins) const {
   HWY_DYNAMIC_DISPATCH(apply_formula)(formula_, bins, coarse_bins);
+}
+
+template <typename Count>
+void CoarseBinMap::subtract_prefix_sums(const Count* prefix_sums, std::span<Count> coarse_counts) const {
+  auto output = coarse_counts.begin();
+  size_t end_bin = 0;
+  Count previous_sum = 0;
+  for (const uint16_t run_length : run_lengths_) {
+    end_bin += run_length;
+    const Count sum = end_bin == 0 ? 0 : prefix_sums[end_bin - 1];
+    *output++ = sum - std::exchange(previous_sum, sum);
+  }
+  std::fill(output, coarse_counts.end(), 0);
+}
+
+void CoarseBinMap::sum_counts(std::span<uint32_t> counts, std::span<uint32_t> coarse_counts) const {
+  HWY_DYNAMIC_DISPATCH(accumulate_counts)(counts);
+  subtract_prefix_sums(counts.data(), coarse_counts);
+}
+
+void CoarseBinMap::sum_counts(std::span<uint64_t> counts, std::span<uint64_t> coarse_counts) const {
+  std::inclusive_scan(counts.begin(), counts.end(), counts.begin());
+  subtract_prefix_sums(counts.data(), coarse_counts);
 }
 
 }  // namespace exactsplit

@@ -40,7 +40,15 @@ class CoarseBinMap {
   // Writes the coarse bin of each of `bins` to `coarse_bins`, which may overlap them from below.
   void map_bins(std::span<const uint16_t> bins, uint16_t* coarse_bins) const;
 
+  // Writes the sum of `counts` over each coarse bin, and zero padding, to `coarse_counts`. `counts` is a multiple of 64
+  // values, whose total fits in their type. It is overwritten.
+  void sum_counts(std::span<uint32_t> counts, std::span<uint32_t> coarse_counts) const;
+  void sum_counts(std::span<uint64_t> counts, std::span<uint64_t> coarse_counts) const;
+
  private:
+  template <typename Count>
+  void subtract_prefix_sums(const Count* prefix_sums, std::span<Count> coarse_counts) const;
+
   Formula formula_;
   std::vector<uint16_t> run_lengths_;
 };

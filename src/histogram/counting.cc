@@ -8,7 +8,8 @@
 namespace exactsplit {
 
 void count_column(const BinColumnView& column, const RowLists& lists, Bytes& output, const CoarseBinMap* coarse_map) {
-  SegmentCounter counter(column, coarse_map, lists.get_position_count());
+  SegmentCounter counter(column, coarse_map, lists.get_position_count(),
+                         lists.get_node_count() * lists.get_class_count());
   for (uint32_t class_index = 0; class_index < lists.get_class_count(); ++class_index) {
     if (lists.is_whole_shard()) {
       counter.count_range(lists.get_class_range(class_index));
@@ -26,11 +27,11 @@ void count_listed_bins(std::span<const uint16_t> listed_bins, uint32_t bin_count
   }
   const BinColumnView column = view_unpacked_bins(listed_bins, bin_count);
   if (lists.is_whole_shard()) return count_column(column, lists, output, coarse_map);
-  SegmentCounter counter(column, coarse_map, listed_bins.size());
+  SegmentCounter counter(column, coarse_map, listed_bins.size(), lists.get_node_count() * lists.get_class_count());
   for (uint32_t class_index = 0; class_index < lists.get_class_count(); ++class_index) {
     const size_t class_begin = lists.get_class_range(class_index).begin;
     for (size_t node = 0; node < lists.get_node_count(); ++node) {
-      const Range range = lists.get_class_lists(class_index).lists.get_list_range(node);
+      const Range range = lists.get_class_lists(class_index).get_list_range(node);
       counter.count_range({class_begin + range.begin, class_begin + range.end});
     }
   }
@@ -39,7 +40,7 @@ void count_listed_bins(std::span<const uint16_t> listed_bins, uint32_t bin_count
 
 void count_node_bins(const BinColumnView& node_bins, std::span<const uint32_t> positions, const RowOrder& order,
                      Bytes& output) {
-  SegmentCounter counter(node_bins, nullptr, positions.size());
+  SegmentCounter counter(node_bins, nullptr, positions.size(), order.get_class_count());
   Range indices;
   for (uint32_t class_index = 0; class_index < order.get_class_count(); ++class_index) {
     indices.begin = indices.end;

@@ -67,7 +67,7 @@ std::span<const uint16_t> FrequentBins::map_to_counters(std::span<const uint16_t
   return bins;
 }
 
-std::span<const uint32_t> FrequentBins::fold_counters(std::span<uint32_t> counters) const {
+std::span<uint32_t> FrequentBins::fold_counters(std::span<uint32_t> counters) const {
   for (size_t index = 0; index < frequent_count_; ++index) {
     const auto spare_counters = counters.subspan(stride_ + index * kCountersPerBin, kCountersPerBin);
     counters[frequent_bins_[index]] += std::reduce(spare_counters.begin(), spare_counters.end());

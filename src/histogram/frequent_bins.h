@@ -29,7 +29,7 @@ class FrequentBins {
   [[nodiscard]] std::span<const uint16_t> map_to_counters(std::span<const uint16_t> bins, ChunkBuffer& buffer) const;
 
   // Adds the spare counters to the counters of their bins, and returns the first `stride` counters.
-  [[nodiscard]] std::span<const uint32_t> fold_counters(std::span<uint32_t> counters) const;
+  [[nodiscard]] std::span<uint32_t> fold_counters(std::span<uint32_t> counters) const;
 
  private:
   size_t stride_;

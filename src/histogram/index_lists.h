@@ -27,6 +27,7 @@ class IndexLists {
     uint32_t first_offset = 0;
   };
 
+  IndexLists() = default;
   // List i is indices[list_offsets[i]] up to indices[list_offsets[i + 1]], exclusive.
   IndexLists(std::vector<uint32_t> indices, std::vector<uint32_t> list_offsets);
 
@@ -34,8 +35,6 @@ class IndexLists {
   [[nodiscard]] size_t get_list_count() const { return list_offsets_.size() - 1; }
   // Returns the part of get_indices() that a list occupies.
   [[nodiscard]] Range get_list_range(size_t list) const { return {list_offsets_[list], list_offsets_[list + 1]}; }
-  // Returns the range from the least to the greatest index.
-  [[nodiscard]] Range get_index_range() const { return index_range_; }
   [[nodiscard]] size_t get_max_list_size() const { return max_list_size_; }
   [[nodiscard]] size_t get_memory_size() const;
 
@@ -71,9 +70,9 @@ class IndexLists {
   }
 
   std::vector<uint32_t> indices_;
-  std::vector<uint32_t> list_offsets_;
+  std::vector<uint32_t> list_offsets_{0};
   size_t max_list_size_ = 0;
-  Range index_range_;
+  Range index_range_;                    // From the least to the greatest index.
   std::vector<Run> runs_;                // In chunk order.
   std::vector<uint16_t> chunk_offsets_;  // In run order.
 };

@@ -55,12 +55,18 @@ inline void gather_by_offsets(const uint16_t* bins, std::span<const uint16_t> of
   });
 }
 
-// Increments counters[indices[i]].
-template <typename Index, typename Counter>
-void increment_counters(std::span<const Index> indices, Counter* counters, Prefetcher& prefetcher) {
+// Increments counters[bins[offsets[i]]].
+template <typename Counter>
+void count_by_offsets(const uint16_t* bins, std::span<const uint16_t> offsets, Counter* counters,
+                      Prefetcher& prefetcher) {
+  visit_offsets(bins, offsets, prefetcher, [=](size_t /*index*/, size_t bin) { ++counters[bin]; });
+}
+
+// Increments counters[bins[i]].
+inline void count_bins(std::span<const uint16_t> bins, uint32_t* counters, Prefetcher& prefetcher) {
   run_unrolled(
-      indices.size(), prefetcher, [=](size_t position) { return indices[position]; },
-      [=](size_t /*position*/, size_t index) { ++counters[index]; });
+      bins.size(), prefetcher, [=](size_t index) { return bins[index]; },
+      [=](size_t /*index*/, size_t bin) { ++counters[bin]; });
 }
 
 }  // namespace exactsplit

@@ -46,9 +46,7 @@ void RowLists::build_class(uint32_t class_index, const RowOrder& order, const Ro
     positions.insert(positions.end(), selected.begin(), selected.end());
     offsets.push_back(positions.size());
   }
-  auto result = std::make_unique<ClassLists>(IndexLists(std::move(positions), std::move(offsets)));
-  if (result->lists.has_runs() && node_count_ <= UINT16_MAX) result->selection.emplace(result->lists);
-  class_lists_[class_index] = std::move(result);
+  class_lists_[class_index] = {std::move(positions), std::move(offsets)};
 }
 
 std::vector<uint32_t> RowLists::list_input_rows(const RowOrder& order) const {
@@ -56,21 +54,20 @@ std::vector<uint32_t> RowLists::list_input_rows(const RowOrder& order) const {
   if (is_whole_shard()) return {position_rows.begin(), position_rows.end()};
   std::vector<uint32_t> rows(get_position_count());
   uint32_t* next_row = rows.data();
-  for (const std::unique_ptr<ClassLists>& element : class_lists_) {
-    for (const uint32_t position : element->lists.get_indices()) *next_row++ = position_rows[position];
+  for (const IndexLists& lists : class_lists_) {
+    for (const uint32_t position : lists.get_indices()) *next_row++ = position_rows[position];
   }
   return rows;
 }
 
 size_t RowLists::get_memory_size() const {
-  // An index, a chunk offset and a list.
-  constexpr size_t kBytesPerPosition = 8;
-  const size_t fixed_size = sizeof(*this) + get_class_count() * (sizeof(ClassLists) + node_count_ * sizeof(uint32_t));
+  // An index and a chunk offset.
+  constexpr size_t kBytesPerPosition = 6;
+  const size_t fixed_size = sizeof(*this) + get_class_count() * (sizeof(IndexLists) + node_count_ * sizeof(uint32_t));
   if (is_whole_shard()) return fixed_size;
   const size_t run_count = std::min(get_position_count() / IndexLists::kMinMeanRunSize,
                                     node_count_ * (get_class_count() + shard_position_count_ / kChunkPositionCount));
-  return fixed_size + get_position_count() * kBytesPerPosition + run_count * sizeof(IndexLists::Run) +
-         std::min(shard_position_count_ / 8, get_position_count() * kBytesPerPosition);
+  return fixed_size + get_position_count() * kBytesPerPosition + run_count * sizeof(IndexLists::Run);
 }
 
 }  // namespace exactsplit

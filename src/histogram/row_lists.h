@@ -2,24 +2,16 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "common/range_set.h"
 #include "histogram/index_lists.h"
-#include "histogram/list_selection.h"
 #include "histogram/row_order.h"
 #include "histogram/row_partition.h"
 
 namespace exactsplit {
-
-// The positions of one class, as one list for each node.
-struct ClassLists {
-  IndexLists lists;
-  std::optional<ListSelection> selection;  // Absent unless the lists have runs.
-};
 
 // The positions of each (class, node) pair for a batch of nodes. Build it once and count every feature with it.
 // "List order" is by class, then by index in `node_ids`, then by position. Refers to none of its arguments. Const
@@ -44,8 +36,8 @@ class RowLists {
   [[nodiscard]] bool is_whole_shard() const { return class_lists_.empty(); }
   // Returns the part of the list order that a class occupies.
   [[nodiscard]] Range get_class_range(uint32_t class_index) const { return class_ranges_[class_index]; }
-  // Requires !is_whole_shard().
-  [[nodiscard]] const ClassLists& get_class_lists(uint32_t class_index) const { return *class_lists_[class_index]; }
+  // Returns the positions of a class, as one list for each node. Requires !is_whole_shard().
+  [[nodiscard]] const IndexLists& get_class_lists(uint32_t class_index) const { return class_lists_[class_index]; }
   // Returns the shard's input row of each listed position, in list order.
   [[nodiscard]] std::vector<uint32_t> list_input_rows(const RowOrder& order) const;
   // Returns an estimate, which is also valid before the classes are built.
@@ -55,7 +47,7 @@ class RowLists {
   size_t node_count_;
   size_t shard_position_count_;
   std::vector<Range> class_ranges_;
-  std::vector<std::unique_ptr<ClassLists>> class_lists_;
+  std::vector<IndexLists> class_lists_;
 };
 
 }  // namespace exactsplit

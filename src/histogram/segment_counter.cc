@@ -19,12 +19,24 @@ constexpr uint32_t kMaxComparedBinCount = 8;
 constexpr size_t kL1CounterCount = 9000;
 constexpr size_t kL2CounterCount = 300'000;
 
+size_t get_stride(const BinColumnView& column, const CoarseBinMap* coarse_map) {
+  return HistogramShape{1, coarse_map != nullptr ? coarse_map->get_coarse_bin_count() : column.bin_count}.get_stride();
+}
+
+std::span<const uint16_t> map_bins(const CoarseBinMap* coarse_map, std::span<const uint16_t> bins,
+                                   ChunkBuffer& buffer) {
+  if (coarse_map == nullptr) return bins;
+  coarse_map->map_bins(bins, buffer.bins.data());
+  return std::span(buffer.bins).first(bins.size());
+}
+
 }  // namespace
 
 struct SegmentCounter::Scratch {
   Bytes segments;
   std::vector<size_t> segment_offsets;
   ScratchBuffer<uint32_t> counters;
+  ScratchBuffer<uint32_t> coarse_counts;
   ScratchBuffer<uint16_t> gathered_bins;
 };
 
@@ -33,29 +45,29 @@ SegmentCounter::Scratch& SegmentCounter::get_thread_scratch() {
   return scratch;
 }
 
-SegmentCounter::SegmentCounter(const BinColumnView& column, const CoarseBinMap* coarse_map, size_t counted_row_count)
+SegmentCounter::SegmentCounter(const BinColumnView& column, const CoarseBinMap* coarse_map, size_t counted_row_count,
+                               size_t segment_count)
     : column_(column),
       coarse_map_(coarse_map),
-      stride_(HistogramShape{1, coarse_map != nullptr ? coarse_map->get_coarse_bin_count() : column.bin_count}
-                  .get_stride()),
-      frequent_bins_(column, coarse_map, stride_, counted_row_count),
+      row_map_(counted_row_count < segment_count * column.bin_count ? coarse_map : nullptr),
+      stride_(get_stride(column, coarse_map)),
+      frequent_bins_(column, row_map_, get_stride(column, row_map_), counted_row_count),
       scratch_(get_thread_scratch()) {
   scratch_.segments.clear();
   scratch_.segment_offsets = {0};
 }
 
-std::span<const uint16_t> SegmentCounter::map_bins(std::span<const uint16_t> bins, ChunkBuffer& buffer) const {
-  if (coarse_map_ == nullptr) return bins;
-  coarse_map_->map_bins(bins, buffer.bins.data());
-  return std::span(buffer.bins).first(bins.size());
+std::span<const uint16_t> SegmentCounter::map_to_counters(std::span<const uint16_t> bins, ChunkBuffer& buffer) const {
+  return frequent_bins_.map_to_counters(map_bins(row_map_, bins, buffer), buffer);
 }
 
 void SegmentCounter::count_range(const BinColumnView& column, Range positions) {
   ChunkBuffer buffer;
   if (is_bin_list(positions.size(), stride_)) {
     append_varint(positions.size(), scratch_.segments);
-    visit_chunks(column, positions, buffer,
-                 [&](const Chunk& chunk) { append_bins(map_bins(chunk.bins, buffer), scratch_.segments); });
+    visit_chunks(column, positions, buffer, [&](const Chunk& chunk) {
+      append_bins(map_bins(coarse_map_, chunk.bins, buffer), scratch_.segments);
+    });
     scratch_.segment_offsets.push_back(scratch_.segments.size());
     return;
   }
@@ -65,28 +77,23 @@ void SegmentCounter::count_range(const BinColumnView& column, Range positions) {
     if (column.bin_count <= kMaxComparedBinCount) {
       for (uint32_t bin = 0; bin < column.bin_count; ++bin) counters[bin] += count_equal_bins(chunk.bins, bin);
     } else {
-      increment_counters(frequent_bins_.map_to_counters(map_bins(chunk.bins, buffer), buffer), counters.data(),
-                         chunk.prefetcher);
+      count_bins(map_to_counters(chunk.bins, buffer), counters.data(), chunk.prefetcher);
     }
   });
   encode_counters(counters, positions.size());
 }
 
 template <typename Counter>
-void SegmentCounter::count_selection(const IndexLists& lists, const ListSelection& selection) {
+void SegmentCounter::count_runs(const IndexLists& lists) {
   thread_local ScratchBuffer<Counter> table_buffer;
   const size_t counter_count = frequent_bins_.get_counter_count();
   const std::span<Counter> table = table_buffer.get_span(lists.get_list_count() * counter_count);
   std::ranges::fill(table, 0);
   ChunkBuffer buffer;
-  selection.visit_selected_bins(column_, buffer, [&](Chunk chunk, std::span<const uint16_t> bin_lists) {
-    const std::span<const uint16_t> bins = frequent_bins_.map_to_counters(map_bins(chunk.bins, buffer), buffer);
-    if (lists.get_list_count() == 1) return increment_counters(bins, table.data(), chunk.prefetcher);
-    alignas(64) std::array<uint32_t, 1024> indices;
-    for (size_t begin = 0; begin < bins.size(); begin += indices.size()) {
-      const size_t count = std::min(indices.size(), bins.size() - begin);
-      compute_counter_indices(bins.subspan(begin, count), &bin_lists[begin], counter_count, indices.data());
-      increment_counters(std::span<const uint32_t>(indices).first(count), table.data(), chunk.prefetcher);
+  lists.visit_runs(column_, buffer, [&](Chunk chunk, std::span<const IndexLists::Run> runs) {
+    const uint16_t* indices = map_to_counters(chunk.bins, buffer).data();
+    for (const IndexLists::Run& run : runs) {
+      count_by_offsets(indices, lists.get_offsets(run), &table[run.list * counter_count], chunk.prefetcher);
     }
   });
   for (size_t list = 0; list < lists.get_list_count(); ++list) {
@@ -101,25 +108,30 @@ void SegmentCounter::count_selection(const IndexLists& lists, const ListSelectio
   }
 }
 
-void SegmentCounter::count_lists(const ClassLists& class_lists) {
-  const auto& [lists, selection] = class_lists;
+void SegmentCounter::count_lists(const IndexLists& lists) {
   const size_t row_count = lists.get_indices().size();
   const size_t list_count = lists.get_list_count();
   const size_t counter_count = list_count * frequent_bins_.get_counter_count();
-  if (!selection || is_bin_list(row_count / list_count, stride_) || counter_count > kL2CounterCount) {
+  if (!lists.has_runs() || is_bin_list(row_count / list_count, stride_) || counter_count > kL2CounterCount) {
     const std::span<uint16_t> bins = scratch_.gathered_bins.get_span(row_count);
     lists.gather_bins(column_, bins);
     const BinColumnView gathered = view_unpacked_bins(bins, column_.bin_count);
     for (size_t list = 0; list < list_count; ++list) count_range(gathered, lists.get_list_range(list));
   } else if (counter_count > kL1CounterCount && lists.get_max_list_size() <= std::numeric_limits<uint16_t>::max()) {
-    count_selection<uint16_t>(lists, *selection);
+    count_runs<uint16_t>(lists);
   } else {
-    count_selection<uint32_t>(lists, *selection);
+    count_runs<uint32_t>(lists);
   }
 }
 
 void SegmentCounter::encode_counters(std::span<uint32_t> counters, size_t row_count) {
-  append_segment(frequent_bins_.fold_counters(counters), row_count, scratch_.segments);
+  std::span<uint32_t> counts = frequent_bins_.fold_counters(counters);
+  if (coarse_map_ != row_map_) {
+    const std::span<uint32_t> coarse_counts = scratch_.coarse_counts.get_span(stride_);
+    coarse_map_->sum_counts(counts, coarse_counts);
+    counts = coarse_counts;
+  }
+  append_segment<uint32_t>(counts, row_count, scratch_.segments);
   scratch_.segment_offsets.push_back(scratch_.segments.size());
 }
 

@@ -9,7 +9,7 @@
 #include "common/range_set.h"
 #include "histogram/coarse_bin_map.h"
 #include "histogram/frequent_bins.h"
-#include "histogram/row_lists.h"
+#include "histogram/index_lists.h"
 
 namespace exactsplit {
 
@@ -18,13 +18,14 @@ namespace exactsplit {
 class SegmentCounter {
  public:
   // The memory of `column` and `coarse_map`, which may be null, must outlive the counter. `counted_row_count` is the
-  // total over all segments.
-  SegmentCounter(const BinColumnView& column, const CoarseBinMap* coarse_map, size_t counted_row_count);
+  // total over all `segment_count` segments.
+  SegmentCounter(const BinColumnView& column, const CoarseBinMap* coarse_map, size_t counted_row_count,
+                 size_t segment_count);
 
   // Counts one segment.
   void count_range(Range positions) { count_range(column_, positions); }
   // Counts one segment for each list of positions.
-  void count_lists(const ClassLists& class_lists);
+  void count_lists(const IndexLists& lists);
 
   void append_histograms(size_t node_count, Bytes& output) const;
 
@@ -32,18 +33,21 @@ class SegmentCounter {
   struct Scratch;
   static Scratch& get_thread_scratch();
 
-  // Returns the counted bin of each of `bins`, which are at most one chunk and may lie in `buffer`.
-  [[nodiscard]] std::span<const uint16_t> map_bins(std::span<const uint16_t> bins, ChunkBuffer& buffer) const;
+  // Returns the counter index of each of `bins`, which are at most one chunk and may lie in `buffer`.
+  [[nodiscard]] std::span<const uint16_t> map_to_counters(std::span<const uint16_t> bins, ChunkBuffer& buffer) const;
   void count_range(const BinColumnView& column, Range positions);
   // Counts all lists in one pass over the column. Counter must hold the size of each list.
   template <typename Counter>
-  void count_selection(const IndexLists& lists, const ListSelection& selection);
+  void count_runs(const IndexLists& lists);
   void encode_counters(std::span<uint32_t> counters, size_t row_count);
   [[nodiscard]] ByteView get_segment(size_t index) const;
 
   BinColumnView column_;
   const CoarseBinMap* coarse_map_;
-  size_t stride_;
+  // Equals coarse_map_ if the rows are so few that mapping each costs less than summing the counters, and is otherwise
+  // null.
+  const CoarseBinMap* row_map_;
+  size_t stride_;  // Of the encoded segments.
   FrequentBins frequent_bins_;
   Scratch& scratch_;
 };

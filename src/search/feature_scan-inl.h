@@ -13,9 +13,9 @@
 #include <array>
 
 #include "histogram/scratch_buffer.h"
+#include "search/block_sums-inl.h"
 #include "search/conservation.h"
 #include "search/gain_bounds-inl.h"
-#include "search/prefix_sums-inl.h"
 #include "search/split_filter.h"
 
 HWY_BEFORE_NAMESPACE();

@@ -45,20 +45,26 @@ uint64_t count_node_rows(std::span<const PolicyNode* const> nodes) {
 }  // namespace
 
 template <typename Count>
-Bytes encode_frequent_bins(HistogramView<const Count> histogram, uint64_t row_count) {
+std::vector<uint16_t> find_frequent_bins(HistogramView<const Count> histogram, uint64_t row_count) {
   std::vector<Count> bin_rows(histogram.shape.get_stride());
   for (uint32_t class_index = 0; class_index < histogram.shape.class_count; ++class_index) {
     std::ranges::transform(bin_rows, histogram.get_class_counts(class_index), bin_rows.begin(), std::plus<Count>());
   }
-  ByteWriter writer;
+  std::vector<uint16_t> bins;
   for (uint32_t bin = 0; bin < histogram.shape.get_missing_bin(); ++bin) {
-    if (bin_rows[bin] > row_count / kFrequentBinDivisor) writer.write_fixed<uint16_t>(bin);
+    if (bin_rows[bin] > row_count / kFrequentBinDivisor) bins.push_back(bin);
   }
-  return writer.take_bytes();
+  return bins;
 }
 
-template Bytes encode_frequent_bins(HistogramView<const uint32_t>, uint64_t);
-template Bytes encode_frequent_bins(HistogramView<const uint64_t>, uint64_t);
+template std::vector<uint16_t> find_frequent_bins(HistogramView<const uint32_t>, uint64_t);
+template std::vector<uint16_t> find_frequent_bins(HistogramView<const uint64_t>, uint64_t);
+
+Bytes encode_frequent_bins(std::span<const uint16_t> bins) {
+  ByteWriter writer;
+  for (const uint16_t bin : bins) writer.write_fixed(bin);
+  return writer.take_bytes();
+}
 
 FeatureBounds create_feature_bounds(uint32_t node_id) {
   constexpr size_t kMaxFeaturesPerLevel = size_t{1} << 16;
@@ -76,6 +82,12 @@ FeatureScreening::FeatureScreening(ColumnSpan features, uint64_t row_count)
 
 bool FeatureScreening::can_screen_feature(uint32_t feature_index) const {
   return is_enabled_ && has_many_bins(max_coarse_bin_count_, features_[feature_index]);
+}
+
+std::optional<CoarseBinMap> FeatureScreening::create_coarse_map(uint32_t feature_index,
+                                                                const std::vector<uint16_t>& frequent_bins) const {
+  if (frequent_bins.size() > CoarseBinMap::kMaxIsolatedBinCount) return std::nullopt;
+  return CoarseBinMap(features_[feature_index]->get_bin_count(), max_coarse_bin_count_, frequent_bins);
 }
 
 bool FeatureScreening::has_changed_map(Range feature_indices) const {
@@ -99,12 +111,11 @@ void FeatureScreening::create_coarse_maps(const ResultEntries& root_decision) {
     if (!can_screen_feature(index)) continue;
     const Bytes* entry = find_entry(root_decision, {LevelEntryKind::kFrequentBins, index});
     const std::vector<uint16_t> frequent_bins = decode_frequent_bins(entry != nullptr ? *entry : ByteView());
-    if (frequent_bins.size() > CoarseBinMap::kMaxIsolatedBinCount) continue;
-    const uint32_t bin_count = features_[index]->get_bin_count();
-    coarse_maps_[index] =
-        &distinct_maps_.try_emplace({bin_count, frequent_bins}, bin_count, max_coarse_bin_count_, frequent_bins)
-             .first->second;
+    std::optional<CoarseBinMap>& map = distinct_maps_[{features_[index]->get_bin_count(), frequent_bins}];
+    if (!map) map = create_coarse_map(index, frequent_bins);
+    if (map) coarse_maps_[index] = &*map;
   }
+  previous_coarse_maps_ = coarse_maps_;  // The root retains coarse histograms.
 }
 
 RefinementPlan FeatureScreening::plan_refinement(const ResultEntries& decision,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -18,7 +19,9 @@ using RefinementPlan = std::map<uint32_t, std::vector<const PolicyNode*>>;
 
 // Returns the value bins that hold many of the root's `row_count` rows. Count is uint32_t or uint64_t.
 template <typename Count>
-Bytes encode_frequent_bins(HistogramView<const Count> histogram, uint64_t row_count);
+std::vector<uint16_t> find_frequent_bins(HistogramView<const Count> histogram, uint64_t row_count);
+
+Bytes encode_frequent_bins(std::span<const uint16_t> bins);
 
 // Returns empty bounds for one node. Their capacity bounds the size of a level's decision.
 FeatureBounds create_feature_bounds(uint32_t node_id);
@@ -33,10 +36,19 @@ class FeatureScreening {
   // Returns whether the root level must report the feature's frequent bins.
   [[nodiscard]] bool can_screen_feature(uint32_t feature_index) const;
 
+  // Returns about the number of bins in which the levels below the root count the feature.
+  [[nodiscard]] uint32_t estimate_bin_count(uint32_t feature_index) const {
+    return can_screen_feature(feature_index) ? max_coarse_bin_count_ : features_[feature_index]->get_bin_count();
+  }
+
+  // Returns the map of a feature that can be screened at level 1, or nothing if it has too many `frequent_bins`.
+  [[nodiscard]] std::optional<CoarseBinMap> create_coarse_map(uint32_t feature_index,
+                                                              const std::vector<uint16_t>& frequent_bins) const;
+
   // Returns each feature's map at the current level, or null if all its bins are counted.
   [[nodiscard]] std::span<const CoarseBinMap* const> get_coarse_maps() const { return coarse_maps_; }
 
-  // Returns whether one of `feature_indices` had another map at the previous level.
+  // Returns whether one of `feature_indices` has lost the map with which its parents' histograms were retained.
   [[nodiscard]] bool has_changed_map(Range feature_indices) const;
 
   // Applies the decision of the level step that searched `nodes`, and advances to the next level.
@@ -51,7 +63,8 @@ class FeatureScreening {
   ColumnSpan features_;
   uint32_t max_coarse_bin_count_;
   bool is_enabled_;
-  std::map<std::pair<uint32_t, std::vector<uint16_t>>, CoarseBinMap> distinct_maps_;  // By bin count and isolated bins.
+  // By bin count and frequent bins.
+  std::map<std::pair<uint32_t, std::vector<uint16_t>>, std::optional<CoarseBinMap>> distinct_maps_;
   std::vector<const CoarseBinMap*> coarse_maps_;
   std::vector<const CoarseBinMap*> previous_coarse_maps_;
 };

@@ -55,20 +55,36 @@ class TileFinalizer {
     if (node.is_searched) search_node(feature_index, node, histogram, summands);
   }
 
+  // Overwrites `histogram`.
+  template <typename Count>
+  static void retain_coarse_histogram(const CoarseBinMap& map, HistogramView<Count> histogram) {
+    const HistogramShape shape{histogram.shape.class_count, map.get_coarse_bin_count()};
+    std::vector<Count> counts(shape.get_cell_count());
+    const HistogramView<Count> coarse_histogram{shape, counts.data()};
+    for (uint32_t index = 0; index < shape.class_count; ++index) {
+      map.sum_counts(histogram.get_class_counts(index), coarse_histogram.get_class_counts(index));
+    }
+    encode_histogram(coarse_histogram, get_retained_bytes());
+  }
+
   // `summands` are the encoded histograms whose sum is `histogram`, or none if it was derived.
   template <typename Count>
   void search_node(uint32_t feature_index, const LevelNode& level_node, HistogramView<Count> histogram,
                    std::span<const ByteView> summands) {
     const PolicyNode& node = *level_node.node;
     search_.add_histogram(feature_index, input_.screening.get_coarse_maps()[feature_index], node, histogram);
+    std::optional<CoarseBinMap> child_map;
     if (node.id == kRootNodeId && input_.screening.can_screen_feature(feature_index)) {
-      Bytes bins = encode_frequent_bins<Count>(histogram, level_node.row_count);
-      if (!bins.empty())
-        entries_[LevelKey{LevelEntryKind::kFrequentBins, feature_index}.encode_key()] = std::move(bins);
+      const std::vector<uint16_t> bins = find_frequent_bins<Count>(histogram, level_node.row_count);
+      const LevelKey key{LevelEntryKind::kFrequentBins, feature_index};
+      if (!bins.empty()) entries_[key.encode_key()] = encode_frequent_bins(bins);
+      child_map = input_.screening.create_coarse_map(feature_index, bins);
     }
     if (!level_node.is_retained) return;
     retained_keys_.push_back({feature_index, node.id});
-    if (summands.size() == 1) {
+    if (child_map) {
+      retain_coarse_histogram(*child_map, histogram);
+    } else if (summands.size() == 1) {
       append_varint(summands.front().size(), get_retained_bytes());
       get_retained_bytes().append(summands.front());
     } else {

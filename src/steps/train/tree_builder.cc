@@ -49,7 +49,9 @@ TreeBuilder::TreeBuilder(const JobContext& context, const Manifest& manifest, No
       screening_(features_, count_rows(root_counts)),
       nodes_{{.id = kRootNodeId, .counts = root_counts, .treatment = find_best_treatment(settings_, root_counts)}} {
   uint64_t cell_count = 0;
-  for (const ManifestColumn* feature : features_) cell_count += feature->get_bin_count() * settings_.get_class_count();
+  for (uint32_t index = 0; index < features_.size(); ++index) {
+    cell_count += screening_.estimate_bin_count(index) * settings_.get_class_count();
+  }
   if (!features_.empty()) min_retained_rows_ = cell_count / features_.size() / kMaxRetainedCellsPerRow;
 }
 

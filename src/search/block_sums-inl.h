@@ -1,10 +1,10 @@
 // Block sums and prefix sums of counts in floating point, which are exact if the type represents their total.
 // Compiled once for each SIMD target.
-#if defined(EXACTSPLIT_SEARCH_PREFIX_SUMS_INL_H) == defined(HWY_TARGET_TOGGLE)
-#ifdef EXACTSPLIT_SEARCH_PREFIX_SUMS_INL_H
-#undef EXACTSPLIT_SEARCH_PREFIX_SUMS_INL_H
+#if defined(EXACTSPLIT_SEARCH_BLOCK_SUMS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef EXACTSPLIT_SEARCH_BLOCK_SUMS_INL_H
+#undef EXACTSPLIT_SEARCH_BLOCK_SUMS_INL_H
 #else
-#define EXACTSPLIT_SEARCH_PREFIX_SUMS_INL_H
+#define EXACTSPLIT_SEARCH_BLOCK_SUMS_INL_H
 #endif
 
 #include <hwy/highway.h>
@@ -15,6 +15,7 @@
 #include <type_traits>
 
 #include "histogram/histogram_view.h"
+#include "histogram/prefix_sums-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
@@ -39,24 +40,6 @@ HWY_INLINE hn::Vec<Tag> load_counts(Tag tag, const Count* counts) {
   } else {
     return hn::ConvertTo(tag, integers);
   }
-}
-
-// Returns the inclusive prefix sums of the lanes.
-template <size_t kDistance = 1, class Tag>
-HWY_INLINE hn::Vec<Tag> accumulate_lanes(Tag tag, hn::Vec<Tag> values) {
-  if constexpr (kDistance < hn::MaxLanes(Tag())) {
-    return accumulate_lanes<2 * kDistance>(tag, values + hn::SlideUpLanes(tag, values, kDistance));
-  } else {
-    return values;
-  }
-}
-
-// Stores `carry` plus the inclusive prefix sums of `values`, and returns the last of them in every lane.
-template <class Tag>
-HWY_INLINE hn::Vec<Tag> store_prefix_sums(Tag tag, hn::Vec<Tag> values, hn::Vec<Tag> carry, hn::TFromD<Tag>* sums) {
-  const auto lane_sums = accumulate_lanes(tag, values);
-  hn::StoreU(carry + lane_sums, tag, sums);
-  return carry + hn::BroadcastLane<hn::MaxLanes(Tag()) - 1>(lane_sums);
 }
 
 // Returns a vector of kBlockCount equal groups of lanes, in which group i sums to the total of block i.
