@@ -37,13 +37,6 @@ Chunk read_chunk(const BinColumnView& column, Range positions, std::span<uint16_
   return {bins.subspan(positions.begin - first_position, positions.size()), prefetcher};
 }
 
-void unpack_bins(const BinColumnView& column, size_t first_position, std::span<uint16_t> bins) {
-  ChunkBuffer buffer;
-  auto next = bins.begin();
-  visit_chunks(column, {first_position, first_position + bins.size()}, buffer,
-               [&](const Chunk& chunk) { next = std::ranges::copy(chunk.bins, next).out; });
-}
-
 void gather_bins(const BinColumnView& column, std::span<const uint32_t> positions, std::span<uint16_t> bins) {
   const uint16_t* words = get_words(column);
   const uint32_t bit_width = column.bit_width;

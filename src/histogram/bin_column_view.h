@@ -54,9 +54,6 @@ void visit_chunks(const BinColumnView& column, Range positions, ChunkBuffer& buf
   }
 }
 
-// Writes the bins of the bins.size() positions from `first_position`.
-void unpack_bins(const BinColumnView& column, size_t first_position, std::span<uint16_t> bins);
-
 // Writes the bin at positions[i] to bins[i].
 void gather_bins(const BinColumnView& column, std::span<const uint32_t> positions, std::span<uint16_t> bins);
 

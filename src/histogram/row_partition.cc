@@ -63,13 +63,6 @@ RowPartition::RowPartition(const RowPartition& other) : positions_(other.positio
   leaf_ranges_ = other.leaf_ranges_;
 }
 
-void RowPartition::split_node(uint32_t node_id, const BinSplit& split, const BinColumnView& column) {
-  const std::span<const uint32_t> positions = get_positions(node_id);
-  std::vector<uint16_t> node_bins(positions.size());
-  gather_ascending_bins(column, positions, node_bins);
-  split_node(node_id, split, node_bins, column.bin_count);
-}
-
 void RowPartition::split_node(uint32_t node_id, const BinSplit& split, std::span<const uint16_t> node_bins,
                               uint32_t bin_count) {
   const Range range = get_leaf_range(node_id);

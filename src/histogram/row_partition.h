@@ -28,8 +28,7 @@ class RowPartition {
   RowPartition(const RowPartition& other);
 
   // Moves the positions of the leaf `node_id` to its children, in time linear in their number.
-  void split_node(uint32_t node_id, const BinSplit& split, const BinColumnView& column);
-  // The same, given the bin of each element of get_positions(node_id).
+  // `node_bins` has the bin of each element of get_positions(node_id).
   void split_node(uint32_t node_id, const BinSplit& split, std::span<const uint16_t> node_bins, uint32_t bin_count);
 
   // Returns the ascending positions of `node_id`, or none if it is not a leaf. Valid until the node is split.

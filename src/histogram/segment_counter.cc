@@ -19,6 +19,9 @@ constexpr uint32_t kMaxComparedBinCount = 8;
 constexpr size_t kL1CounterCount = 9000;
 constexpr size_t kL2CounterCount = 300'000;
 
+// With fewer rows for each counter, rows are mapped to coarse bins before they are counted.
+constexpr size_t kMinRowsPerSummedCounter = 3;
+
 size_t get_stride(const BinColumnView& column, const CoarseBinMap* coarse_map) {
   return HistogramShape{1, coarse_map != nullptr ? coarse_map->get_coarse_bin_count() : column.bin_count}.get_stride();
 }
@@ -49,7 +52,7 @@ SegmentCounter::SegmentCounter(const BinColumnView& column, const CoarseBinMap* 
                                size_t segment_count)
     : column_(column),
       coarse_map_(coarse_map),
-      row_map_(counted_row_count < segment_count * column.bin_count ? coarse_map : nullptr),
+      row_map_(counted_row_count < kMinRowsPerSummedCounter * segment_count * column.bin_count ? coarse_map : nullptr),
       stride_(get_stride(column, coarse_map)),
       frequent_bins_(column, row_map_, get_stride(column, row_map_), counted_row_count),
       scratch_(get_thread_scratch()) {

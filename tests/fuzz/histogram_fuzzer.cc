@@ -4,6 +4,7 @@
 
 #include "histogram/bin_column.h"
 #include "histogram/histogram_encoding.h"
+#include "unit/histogram/random_shard.h"
 
 namespace exactsplit {
 namespace {

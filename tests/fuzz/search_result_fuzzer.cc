@@ -1,15 +1,19 @@
 #include "search/cutoff_search.h"
+#include "search/feature_bounds.h"
 #include "search/split.h"
 #include "unit/search/search_fixture.h"
 
-// The first byte selects a criterion, under which two splits are compared, or else the cutoff decoder.
+// The first byte selects a criterion, under which two splits are compared, or else another decoder.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace exactsplit;
   const Bytes bytes(data, data + size);
   ByteReader reader(bytes);
   try {
-    const auto criterion = static_cast<Criterion>(reader.read_fixed<uint8_t>() % 8);
-    if (criterion > Criterion::kDeltaDeltaP) {
+    const int selector = reader.read_fixed<uint8_t>() % 8;
+    const auto criterion = static_cast<Criterion>(selector);
+    if (selector == 7) {
+      FeatureBounds(16).add_encoded_bounds(reader.get_remaining());
+    } else if (criterion > Criterion::kDeltaDeltaP) {
       decode_cutoff_result(reader.get_remaining());
     } else {
       const ByteView candidate = reader.read_string();

@@ -114,9 +114,11 @@ void measure_packing(benchmark::State& state, bool is_permuted) {
 
 void measure_partitioning(benchmark::State& state) {
   const Shard shard({});
+  std::vector<uint16_t> node_bins(shard.bins.size());
   run_against_limit(state, shard.bins.size(), {1, 0, "2 stores a row"}, [&] {
     RowPartition partition = shard.partition;
-    partition.split_node(1, {0, 1638}, shard.columns.front());
+    gather_ascending_bins(shard.columns.front(), partition.get_positions(1), node_bins);
+    partition.split_node(1, {0, 1638}, node_bins, shard.options.bin_count);
     benchmark::DoNotOptimize(RowLists(shard.order, partition, std::array{2U}));
   });
 }

@@ -27,26 +27,42 @@ class PartitionedShard {
   void split_leaves() {
     const std::vector<uint16_t> bins = generate_bins(classes_.size(), 100, random_);
     const PackedColumn column(bins, order_, 100);
-    for (uint32_t node = first_leaf_; node < 2 * first_leaf_; ++node) partition_.split_node(node, {0, 40}, column.view);
+    for (uint32_t node = first_leaf_; node < 2 * first_leaf_; ++node) {
+      std::vector<uint16_t> node_bins(partition_.get_positions(node).size());
+      gather_ascending_bins(column.view, partition_.get_positions(node), node_bins);
+      partition_.split_node(node, {0, 40}, node_bins, 100);
+    }
     for (size_t row = 0; row < bins.size(); ++row) row_nodes_[row] = 2 * row_nodes_[row] + (bins[row] > 40 ? 1 : 0);
     first_leaf_ *= 2;
   }
 
   // Counts every `leaf_step`-th leaf, in descending order.
-  void check_counts(uint32_t bin_count, uint32_t frequent_percent, uint32_t leaf_step) {
+  void check_counts(uint32_t bin_count, uint32_t frequent_percent, uint32_t leaf_step,
+                    const CoarseBinMap* coarse_map = nullptr) {
     SCOPED_TRACE(
         fmt::format("first_leaf={} bin_count={} frequent_percent={}", first_leaf_, bin_count, frequent_percent));
     std::vector<uint32_t> node_ids;
     for (uint32_t leaf = 0; leaf < first_leaf_; leaf += leaf_step) node_ids.push_back(2 * first_leaf_ - 1 - leaf);
-    const std::vector<uint16_t> bins = generate_bins(classes_.size(), bin_count, random_, frequent_percent);
+    std::vector<uint16_t> bins = generate_bins(classes_.size(), bin_count, random_, frequent_percent);
     const RowLists lists(order_, partition_, node_ids);
     Bytes encoded;
-    count_column(PackedColumn(bins, order_, bin_count).view, lists, encoded);
+    count_column(PackedColumn(bins, order_, bin_count).view, lists, encoded, coarse_map);
     Bytes recomputed;
-    count_listed_bins(select_bins(bins, lists.list_input_rows(order_)), bin_count, lists, recomputed);
+    count_listed_bins(select_bins(bins, lists.list_input_rows(order_)), bin_count, lists, recomputed, coarse_map);
+    if (coarse_map != nullptr) {
+      coarse_map->map_bins(bins, bins.data());
+      bin_count = coarse_map->get_coarse_bin_count();
+    }
+    const std::vector<uint16_t> position_bins = select_bins(bins, order_.get_rows());
+    Bytes separate;
+    for (const uint32_t node_id : node_ids) {
+      const std::span<const uint32_t> positions = partition_.get_positions(node_id);
+      count_node_bins(view_unpacked_bins(select_bins(position_bins, positions), bin_count), positions, order_,
+                      separate);
+    }
 
     const HistogramShape shape{order_.get_class_count(), bin_count};
-    std::array readers = {ByteReader(encoded), ByteReader(recomputed)};
+    std::array readers = {ByteReader(encoded), ByteReader(recomputed), ByteReader(separate)};
     for (const uint32_t node_id : node_ids) {
       std::vector<uint32_t> expected(shape.get_cell_count());
       for (const uint32_t row : order_.get_rows()) {
@@ -84,6 +100,16 @@ TEST_P(CountingTest, MatchesRowByRowCountsWhenFewBinsHoldMostRows) {
   for (int level = 0; level < 2; ++level, shard.split_leaves()) {
     for (const uint32_t bin_count : {2, 12, 64, 257, 1000, 4097, 65536}) {
       for (const uint32_t frequent_percent : {30, 100}) shard.check_counts(bin_count, frequent_percent, 1);
+    }
+  }
+}
+
+TEST_P(CountingTest, MatchesRowByRowCountsInCoarseBins) {
+  const CoarseBinMap coarse_map(1000, 256, {499});
+  for (const size_t row_count : {0, 300, 60000}) {
+    PartitionedShard shard(row_count, 8, random_);
+    for (int level = 0; level < 4; ++level, shard.split_leaves()) {
+      for (const uint32_t frequent_percent : {0, 60}) shard.check_counts(1000, frequent_percent, 1, &coarse_map);
     }
   }
 }

@@ -51,6 +51,14 @@ struct PackedColumn {
   BinColumnView view;
 };
 
+// Writes the bins of the bins.size() positions from `first_position`.
+inline void unpack_bins(const BinColumnView& column, size_t first_position, std::span<uint16_t> bins) {
+  ChunkBuffer buffer;
+  auto next = bins.begin();
+  visit_chunks(column, {first_position, first_position + bins.size()}, buffer,
+               [&](const Chunk& chunk) { next = std::ranges::copy(chunk.bins, next).out; });
+}
+
 inline std::vector<uint16_t> select_bins(std::span<const uint16_t> bins, std::span<const uint32_t> indices) {
   std::vector<uint16_t> selected(indices.size());
   std::ranges::transform(indices, selected.begin(), [&](uint32_t index) { return bins[index]; });
