@@ -5,7 +5,8 @@
 #include "common/bytes.h"
 #include "model/manifest.h"
 
-// Each function describes the first difference between a bundle's object and the unequal one of a rerun. Thread-safe.
+// Each describe function gives the first difference between a bundle's object and the unequal one of a rerun.
+// Thread-safe.
 namespace exactsplit {
 
 // Returns "SUBJECT is ACTUAL, but the bundle has EXPECTED".
@@ -19,5 +20,9 @@ std::string describe_manifest_difference(const Manifest& expected, const Manifes
 
 // Names the JSON path. The settings precede the nodes, and those the cutoffs. Both arguments must be valid policies.
 std::string describe_policy_difference(ByteView expected, ByteView actual);
+
+// Returns whether the `message` of a refused job is about the content of its input. Any other refusal, such as for
+// crashed workers, a low memory limit or the store, is no evidence about the data.
+bool is_content_refusal(std::string_view message);
 
 }  // namespace exactsplit

@@ -178,3 +178,18 @@ def test_client_waits_while_tasks_of_one_long_tile_complete(tmp_path):
         arguments = ["run", tmp_path / f"loans{10**12}/job.json", "--cluster", watched_worker.address]
         with pytest.raises(subprocess.TimeoutExpired):
             run_command(*arguments, "--timeout", "4s", env=deployment.environment, timeout=10)
+
+
+def test_verify_reports_no_difference_when_readers_crash(tmp_path, near_tie_case, start_client, file_faults):
+    data_directory = shutil.copytree(near_tie_case.job["input"]["paths"][0], tmp_path / "rows")
+    with FaultCluster(tmp_path, "proxy") as cluster:
+        nodes = cluster.add_nodes(6, launcher=file_faults.launcher)
+        cluster.run_job(near_tie_case)
+        start_verify = functools.partial(start_client, cluster, "verify", "policy.bundle", "--input", data_directory)
+        with suspend_phase(cluster, start_verify, "validate") as (client, _):
+            cluster.enter_context(file_faults.enable_fault("crash_on_read", "*/part0.parquet"))
+        output = client.communicate(timeout=HANG_TIMEOUT)
+        for node in nodes:
+            node.is_started = "crashed while reading" not in node.read_log()
+    assert client.returncode == 2, output
+    assert "2 workers crashed" in str(output)
