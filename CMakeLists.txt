@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.28)
-project(exactsplit VERSION 0.1.0 LANGUAGES C CXX)
+project(exactsplit VERSION 0.2.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -19,6 +19,7 @@ add_component(common nlohmann_json::nlohmann_json spdlog::spdlog OpenSSL::Crypto
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(src/common/checksum_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
 endif()
+set_source_files_properties(src/common/release.cc PROPERTIES COMPILE_DEFINITIONS EXACTSPLIT_VERSION="${PROJECT_VERSION}")
 add_component(model exactsplit_common)
 add_component(render exactsplit_model)
 add_component(histogram exactsplit_model hwy)
@@ -38,10 +39,15 @@ add_component(worker exactsplit_steps exactsplit_net prometheus-cpp-core)
 add_component(audit exactsplit_input)
 add_component(cli exactsplit_worker exactsplit_audit)
 
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/main.cc)
-  add_executable(exactsplit src/main.cc)
-  target_link_libraries(exactsplit PRIVATE exactsplit_cli)
-endif()
+add_executable(exactsplit_complete src/main.cc)
+target_link_libraries(exactsplit_complete PRIVATE exactsplit_cli)
+# The directory is part of the name, or else `ninja exactsplit` would build only this file.
+set_target_properties(exactsplit_complete PROPERTIES
+  OUTPUT_NAME libexec/exactsplit RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+# --as-needed drops the shared libraries that the client commands do not use.
+add_executable(exactsplit src/client_main.cc)
+target_link_libraries(exactsplit PRIVATE exactsplit_cli)
+add_dependencies(exactsplit exactsplit_complete)
 
 add_fuzzers(exactsplit_cli)
 add_subdirectory(tests/simulation)

@@ -86,7 +86,7 @@ demo: build
 	$(PROGRAM) run build/demo/job.json --workers 4 --store build/demo/store --output build/demo/policy.json
 
 dist: build
-	python scripts/build_archive.py $(PROGRAM) dist
+	python scripts/build_archive.py $(BUILD_DIRECTORY) dist
 
 clean:
 	rm -rf build dist

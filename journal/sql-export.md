@@ -8,6 +8,12 @@ The first version removed NaN with `nullif(x, 'NaN')`. That passed on a float64 
 to the wrong leaf for float32 Parquet columns with finite bounds: `nullif` returned the NaN. Parquet statistics omit NaN,
 which is the likely cause. `isnan` gives the right result.
 
+## Decimals of more than 38 digits
+
+Wrong leaves for such columns were first blamed on the query's literals. The query has no decimal literal: each threshold
+is `DOUBLE '...'`. DuckDB 1.5.1's Parquet reader types these columns as `DOUBLE`, and a plain `SELECT x` returns
+9.007e16 for 1.25 at precision 39 or 40, 20971520 at 50, and 1.25 at 57 and 76. So no query can detect or repair it.
+
 ## Deep trees
 
 The query for a depth-20 tree with 37,742 leaves was by far the slowest use of any new command. DuckDB's profile showed

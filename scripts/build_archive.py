@@ -5,12 +5,12 @@ import json
 import os
 import platform
 import re
-import shutil
 import subprocess
 import tempfile
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
+PROGRAMS = ("bin/exactsplit", "libexec/exactsplit")
 BUNDLED_PATTERNS = ("README.md", "CHANGELOG.md", "docs", "examples")
 GLIBC_LIBRARY_PATTERN = re.compile(r"lib(c|m|dl|rt|pthread|resolv|anl|util)\.so\.\d+")
 
@@ -46,16 +46,19 @@ def describe_packages(environment: Path, libraries: dict[str, Path]) -> str:
     )
 
 
-def stage_files(program: Path, environment: Path, root: Path) -> None:
-    for directory in ("bin", "lib"):
-        (root / directory).mkdir(parents=True)
-    staged_program = Path(shutil.copy(program, root / "bin"))
-    # Unlike RUNPATH, RPATH takes precedence over LD_LIBRARY_PATH.
-    run_command("patchelf", "--force-rpath", "--set-rpath", "$ORIGIN/../lib", staged_program)
-    libraries = find_libraries(program, environment)
+def stage_files(build_directory: Path, environment: Path, root: Path) -> None:
+    (root / "lib").mkdir(parents=True)
+    libraries: dict[str, Path] = {}
+    for program in PROGRAMS:
+        libraries |= find_libraries(build_directory / program, environment)
     for name, path in libraries.items():
-        shutil.copy(path, root / "lib" / name)
-    find_libraries(staged_program, root / "lib")
+        run_command("strip", "--strip-unneeded", "-o", root / "lib" / name, path)
+    for program in PROGRAMS:
+        (root / program).parent.mkdir()
+        run_command("strip", "--strip-debug", "-o", root / program, build_directory / program)
+        # Unlike RUNPATH, RPATH takes precedence over LD_LIBRARY_PATH.
+        run_command("patchelf", "--force-rpath", "--set-rpath", "$ORIGIN/../lib", root / program)
+        find_libraries(root / program, root / "lib")
     (root / "THIRD_PARTY.txt").write_text(describe_packages(environment, libraries))
     for path in (path for pattern in BUNDLED_PATTERNS for path in REPOSITORY.glob(pattern)):
         run_command("cp", "--recursive", path, root)
@@ -63,15 +66,17 @@ def stage_files(program: Path, environment: Path, root: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("program", type=Path)
+    parser.add_argument("build_directory", type=Path)
     parser.add_argument("output_directory", type=Path)
     arguments = parser.parse_args()
-    version = re.findall(r"\d+\.\d+\.\d+", run_command(arguments.program, "--version"))[0]
+    version = re.findall(r"\d+\.\d+\.\d+", run_command(arguments.build_directory / PROGRAMS[0], "--version"))[0]
     name = f"exactsplit-{version}-linux-{platform.machine()}"
     archive = arguments.output_directory / f"{name}.tar.gz"
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory() as staging_directory:
-        stage_files(arguments.program, Path(os.environ["CONDA_PREFIX"]).resolve(), Path(staging_directory, name))
+        stage_files(
+            arguments.build_directory, Path(os.environ["CONDA_PREFIX"]).resolve(), Path(staging_directory, name)
+        )
         run_command("tar", "--owner=0", "--group=0", "--mode=go-w", "-czf", archive, "-C", staging_directory, name)
     print(archive)
 

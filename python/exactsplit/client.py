@@ -4,6 +4,7 @@ import dataclasses
 import re
 import secrets
 import time
+import warnings
 from collections.abc import Iterable
 from typing import Any
 
@@ -45,7 +46,8 @@ class Client:
         Repeating a `request_id` returns the same job. A `worker_count` of 0 selects as many workers as help the job.
         """
         body = {"job": load_job(job), "request_id": request_id or secrets.token_hex(12), "worker_count": worker_count}
-        self.discover_workers()
+        if (live_count := len(self.discover_workers())) < worker_count:
+            warnings.warn(f"worker_count={worker_count} exceeds the cluster's {live_count} live workers", stacklevel=2)
         return self._request_status("/v1/jobs", body).id
 
     def wait_for_job(self, job_id: str) -> JobResult:

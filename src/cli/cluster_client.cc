@@ -69,7 +69,7 @@ ClusterClient::ClusterClient(const ClusterOptions& options)
   }
   if (options.store_uri.empty()) arguments["--store"] = create_default_store();
   arguments["--credentials"] = options.credentials.get_path();
-  credentials_ = options.credentials.initialize_cluster(arguments["--store"]);
+  credentials_ = options.credentials.load_or_create_file();
   temporary_cluster_ = std::make_unique<TemporaryCluster>(arguments, std::max(options.worker_count, 1U));
   addresses_ = temporary_cluster_->ensure_running();
   requested_worker_count_ = addresses_.size();
@@ -84,6 +84,16 @@ void ClusterClient::discover_workers() {
     const std::string address = worker.at("address");
     if (std::ranges::find(addresses_, address) == addresses_.end()) addresses_.push_back(address);
   }
+}
+
+void ClusterClient::warn_of_missing_workers() {
+  if (temporary_cluster_ || requested_worker_count_ <= 1) return;
+  const size_t live_count = request_json({.path = "/v1/workers"}).at("workers").size();
+  if (live_count >= requested_worker_count_) return;
+  fmt::println(stderr,
+               "warning: --workers {} exceeds the cluster's {} live workers; the job starts on those and adds workers "
+               "as they join",
+               requested_worker_count_, live_count);
 }
 
 HttpResponse ClusterClient::send_to_current_worker(const HttpRequest& request, milliseconds timeout) {

@@ -41,6 +41,8 @@ class ClusterClient {
 
   // Adds the cluster's other workers as alternatives, if few addresses are known.
   void discover_workers();
+  // Prints a warning if --workers exceeds the live workers. That is no refusal, because a worker may be restarting.
+  void warn_of_missing_workers();
 
   // Returns the body of a successful response. Tries another worker after a connection failure, status 503, or no
   // response within a few seconds more than `processing_time`. Throws the error of any other status, and kUnavailable

@@ -1,4 +1,5 @@
 #include "cli/cluster_client.h"
+#include "cli/cluster_registration.h"
 #include "cli/commands.h"
 #include "cli/files.h"
 #include "cli/local_cluster.h"
@@ -43,7 +44,7 @@ void show_cluster(const ClusterCommandOptions& options) {
 
 void create_credentials(const ClusterCommandOptions& options) {
   const CredentialsOption credentials(options.output_path);
-  credentials.initialize_cluster(options.store_uri);
+  register_credentials(credentials, options.store_uri);
   print_line(credentials.get_path().string());
 }
 

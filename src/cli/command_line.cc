@@ -10,24 +10,12 @@
 #include <ranges>
 
 #include "common/error.h"
+#include "common/release.h"
 
 namespace exactsplit {
 namespace {
 
 using Units = std::map<std::string, double>;
-
-int get_exit_code(ErrorKind kind) {
-  switch (kind) {
-    case ErrorKind::kRefused:
-      return 2;
-    case ErrorKind::kUnavailable:
-      return 3;
-    case ErrorKind::kMismatch:
-      return 4;
-    default:
-      return 1;
-  }
-}
 
 // Returns the number in `text` times the factor of its unit, rounded up.
 uint64_t parse_quantity(const std::string& name, const std::string& text, const Units& units, double minimum) {
@@ -130,11 +118,30 @@ void CommandLine::add_flag(const std::string& name, bool& value, const std::stri
 
 void CommandLine::set_callback(std::function<void()> callback) { app_->callback(std::move(callback)); }
 
+int get_exit_code(ErrorKind kind) {
+  switch (kind) {
+    case ErrorKind::kRefused:
+      return 2;
+    case ErrorKind::kUnavailable:
+      return 3;
+    case ErrorKind::kMismatch:
+      return 4;
+    default:
+      return 1;
+  }
+}
+
+bool declares_command(void (*add_commands)(CommandLine), const std::string& name) {
+  CLI::App app;
+  add_commands(CommandLine(app));
+  return app.get_subcommand_no_throw(name) != nullptr;
+}
+
 int run_command_line(int argument_count, const char* const* arguments, void (*add_commands)(CommandLine)) {
   CLI::App app("Exact, reproducible uplift trees and score cutoffs on a cluster.", "exactsplit");
   try {
     app.get_formatter()->enable_footer_formatting(false);
-    app.set_version_flag("--version", "exactsplit " EXACTSPLIT_VERSION);
+    app.set_version_flag("--version", fmt::format("exactsplit {}", get_release()));
     app.footer(
         "Example:\n  exactsplit generate --rows 1000000 --features 50 --output loans\n"
         "  exactsplit run loans/job.json --output policy.json");

@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "common/error.h"
+
 namespace CLI {
 class App;
 }
@@ -51,6 +53,11 @@ class CommandLine {
 
   CLI::App* app_;
 };
+
+int get_exit_code(ErrorKind kind);
+
+// Returns whether `add_commands` declares the top-level command `name`.
+bool declares_command(void (*add_commands)(CommandLine), const std::string& name);
 
 // Parses the arguments against the commands that `add_commands` declares, runs the selected action, prints any error
 // and returns the exit code.

@@ -24,23 +24,28 @@ void add_generate_command(CommandLine parent);
 void add_cluster_command(CommandLine parent);
 void add_worker_command(CommandLine parent);
 
-// Declares all commands, in the order of --help.
-inline void add_all_commands(CommandLine program) {
-  add_init_command(program);
+// Declares the commands whose code uses neither Arrow nor the store.
+inline void add_client_commands(CommandLine program) {
   add_run_command(program);
   add_submit_command(program);
   add_status_command(program);
   add_result_command(program);
   add_cancel_command(program);
   add_list_command(program);
+  add_inventory_command(program);
+  add_manifest_command(program);
   add_show_command(program);
+}
+
+// Declares all commands, in the order of --help.
+inline void add_all_commands(CommandLine program) {
+  add_init_command(program);
+  add_client_commands(program);
   add_export_command(program);
   add_verify_command(program);
   add_evaluate_command(program);
   add_report_command(program);
   add_apply_command(program);
-  add_manifest_command(program);
-  add_inventory_command(program);
   add_generate_command(program);
   add_cluster_command(program);
   add_worker_command(program);

@@ -3,8 +3,6 @@
 #include <cstdlib>
 
 #include "cli/files.h"
-#include "store/store.h"
-#include "worker/store_check.h"
 
 namespace exactsplit {
 
@@ -22,12 +20,10 @@ std::filesystem::path CredentialsOption::get_path() const {
   return is_default() ? get_home_directory() / "credentials" : std::filesystem::absolute(path_);
 }
 
-Credentials CredentialsOption::initialize_cluster(const std::string& store_uri) const {
+Credentials CredentialsOption::load_or_create_file() const {
   const std::filesystem::path path = get_path();
   create_private_directory(path.parent_path());
-  Credentials credentials = load_or_create_credentials(path);
-  register_cluster(*open_store(store_uri), credentials.cluster_id);
-  return credentials;
+  return load_or_create_credentials(path);
 }
 
 }  // namespace exactsplit

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <string>
 
 #include "cli/command_line.h"
 #include "net/credentials.h"
@@ -20,8 +19,7 @@ class CredentialsOption {
   // Returns an absolute path.
   [[nodiscard]] std::filesystem::path get_path() const;
 
-  // Creates the file if it is absent, and allows its workers to use the store.
-  Credentials initialize_cluster(const std::string& store_uri) const;
+  [[nodiscard]] Credentials load_or_create_file() const;
 
  private:
   std::filesystem::path path_;

@@ -39,6 +39,7 @@ std::string get_job_path(const std::string& job_id, std::string_view suffix) {
 }
 
 nlohmann::json submit_job(ClusterClient& client, const JobRequest& request) {
+  client.warn_of_missing_workers();
   const nlohmann::json body = {
       {"kind", request.kind},
       {"job", request.job},

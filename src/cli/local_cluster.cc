@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "cli/cluster_registration.h"
 #include "cli/credentials_option.h"
 #include "cli/files.h"
 #include "cli/worker_resources.h"
@@ -86,7 +87,7 @@ void LocalCluster::start_workers(uint32_t worker_count, const WorkerArguments& a
   if (worker_count == 0) worker_count = std::max<size_t>(workers_.size(), 1);
   merge_arguments(arguments);
   const WorkerArguments worker_arguments = add_resource_shares(arguments_, worker_count);
-  CredentialsOption(arguments_["--credentials"]).initialize_cluster(arguments_["--store"]);
+  register_credentials(CredentialsOption(arguments_["--credentials"]), arguments_["--store"]);
   stop_workers(worker_count);
   workers_.resize(worker_count);
   try {
@@ -114,7 +115,8 @@ void LocalCluster::start_stopped_workers(WorkerArguments arguments) {
     const bool had_address = !workers_[index].address.empty();
     workers_[index].address = process.wait_for_address(deadline);
     if (!workers_[index].address.empty()) continue;
-    const ErrorKind kind = process.reap_failed_worker() ? ErrorKind::kRefused : ErrorKind::kUnavailable;
+    const ErrorKind kind =
+        process.reap_failed_worker() == ErrorKind::kRefused ? ErrorKind::kRefused : ErrorKind::kUnavailable;
     const std::string log_path = get_log_path(index);
     if (!had_address)
       throw Error(kind,

@@ -48,12 +48,18 @@ void TemporaryCluster::start_workers() {
     processes_.push_back(workers.emplace_back(arguments, "").get_identity());
   }
   const auto deadline = std::chrono::steady_clock::now() + kWorkerStartTimeout;
+  uint32_t unavailable_count = 0;
   for (const WorkerProcess& worker : workers) {
     std::string address = worker.wait_for_address(deadline);
     if (!address.empty()) {
       addresses_.push_back(std::move(address));
-    } else if (worker.reap_failed_worker() && previous_addresses.empty()) {
-      throw_refused("cannot start workers: a worker refused its options or its store");
+      continue;
+    }
+    const ErrorKind kind = worker.reap_failed_worker();
+    if (!previous_addresses.empty()) continue;
+    if (kind == ErrorKind::kRefused) throw_refused("cannot start workers: a worker refused its options or its store");
+    if (kind == ErrorKind::kUnavailable && ++unavailable_count == worker_count_) {
+      throw_unavailable("cannot start workers: all {} exited with code {}", worker_count_, get_exit_code(kind));
     }
   }
 }

@@ -1,3 +1,4 @@
+#include "cli/cluster_registration.h"
 #include "cli/commands.h"
 #include "cli/credentials_option.h"
 #include "cli/files.h"
@@ -21,8 +22,9 @@ void start_worker(const WorkerCommandOptions& options) {
   worker.credentials_path = options.credentials.get_path();
   worker.parent_pid = static_cast<pid_t>(options.parent_pid);
   // Workers on several machines must not register themselves: each unshared directory would become its own cluster.
-  if (options.credentials.is_default() && is_loopback_host(parse_address(worker.listen_address).host)) {
-    options.credentials.initialize_cluster(worker.store_uri);
+  if ((options.credentials.is_default() || worker.parent_pid != 0) &&
+      is_loopback_host(parse_address(worker.listen_address).host)) {
+    register_credentials(options.credentials, worker.store_uri);
   }
   run_worker(worker, [](const WorkerIdentity& identity) { print_line(identity.api_address); });
 }

@@ -17,7 +17,7 @@
 #include <thread>
 #include <vector>
 
-#include "common/error.h"
+#include "cli/command_line.h"
 #include "net/socket.h"
 
 namespace exactsplit {
@@ -25,8 +25,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 using namespace std::chrono_literals;
-
-constexpr int kRefusedExitCode = 2;
 
 std::string read_first_line(const std::string& path) {
   std::string line;
@@ -102,7 +100,7 @@ void stop_processes(std::span<const ProcessIdentity> processes, std::chrono::mil
 }
 
 WorkerProcess::WorkerProcess(const WorkerArguments& arguments, const std::filesystem::path& log_path) {
-  std::vector<std::string> command = {std::filesystem::read_symlink("/proc/self/exe"), "worker"};
+  std::vector<std::string> command = {get_complete_program_path(), "worker"};
   for (const auto& [name, value] : arguments) command.insert(command.end(), {name, value});
   raise_descriptor_limit();
   std::array<int, 2> descriptors{};
@@ -135,12 +133,15 @@ std::string WorkerProcess::wait_for_address(Clock::time_point deadline) const {
   return line;
 }
 
-bool WorkerProcess::reap_failed_worker() const {
+ErrorKind WorkerProcess::reap_failed_worker() const {
   // A process closes its pipe only after its exit code is set, so the signal does not change that code.
   kill(identity_.pid, SIGKILL);
   int status = 0;
   waitpid(identity_.pid, &status, 0);
-  return WIFEXITED(status) && WEXITSTATUS(status) == kRefusedExitCode;
+  for (const ErrorKind kind : {ErrorKind::kRefused, ErrorKind::kUnavailable}) {
+    if (WIFEXITED(status) && WEXITSTATUS(status) == get_exit_code(kind)) return kind;
+  }
+  return ErrorKind::kInternal;
 }
 
 }  // namespace exactsplit

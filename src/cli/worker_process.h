@@ -8,10 +8,15 @@
 #include <span>
 #include <string>
 
+#include "common/error.h"
+
 namespace exactsplit {
 
 // Options of `exactsplit worker`, by name: {"--threads", "4"}.
 using WorkerArguments = std::map<std::string, std::string>;
+
+// Returns the executable that has the `worker` command. Each executable's main file defines this function.
+std::filesystem::path get_complete_program_path();
 
 // Identifies a process even after its pid is reused or the machine restarts.
 struct ProcessIdentity {
@@ -40,8 +45,9 @@ class WorkerProcess {
   // Returns the address that the worker prints when it is ready, or empty text if it exits or `deadline` passes.
   [[nodiscard]] std::string wait_for_address(std::chrono::steady_clock::time_point deadline) const;
 
-  // Kills and reaps a worker that did not become ready. Returns whether it had refused its options or its store.
-  [[nodiscard]] bool reap_failed_worker() const;
+  // Kills and reaps a worker that did not become ready. Returns kRefused or kUnavailable if it had exited with
+  // the code of that error, and else kInternal.
+  [[nodiscard]] ErrorKind reap_failed_worker() const;
 
  private:
   ProcessIdentity identity_;

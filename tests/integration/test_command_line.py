@@ -5,11 +5,12 @@ import os
 import re
 import signal
 import socket
+import subprocess
 from pathlib import Path
 
 import pytest
 from support.jobs import create_job, create_table, generate_job, write_job
-from support.program import Cluster, read_json, read_line, run_command, start_command, wait_until
+from support.program import PROGRAM, Cluster, read_json, read_line, run_command, start_command, wait_until
 
 
 @pytest.fixture
@@ -213,3 +214,16 @@ def test_cluster_down_spares_process_that_reuses_pid(private_cluster, tmp_path):
 
 def test_names_misspelled_command():
     assert '"freez"' in run_command("manifest", "freez", exit_code=2).stderr
+
+
+@pytest.mark.parametrize("command", ["run", "submit"])
+def test_warns_only_if_cluster_has_fewer_workers_than_requested(cluster, job_path, command):
+    arguments = [command, job_path, *cluster.arguments, "--workers"]
+    assert "warning: --workers 9 exceeds the cluster's 5 live workers" in run_command(*arguments, 9).stderr
+    assert "warning" not in run_command(*arguments, 5).stderr
+
+
+def test_client_executable_loads_no_library_of_workers():
+    libraries = subprocess.run(["ldd", PROGRAM], capture_output=True, text=True, check=True).stdout
+    assert "libssl" in libraries
+    assert not re.findall("lib(?:arrow|aws|protobuf)", libraries)

@@ -33,6 +33,11 @@ def test_client_returns_bytes_of_command_line_and_repeats_request_id(cluster, jo
     assert load_policy(tmp_path / "policy.json") == result.policy
 
 
+def test_client_warns_if_cluster_has_fewer_workers_than_requested(cluster, job_path):
+    with pytest.warns(UserWarning, match="worker_count=9 exceeds the cluster's 5 live workers"):
+        assert Client(cluster.addresses).run_job(job_path, worker_count=9).report["worker_count"] == 5
+
+
 def test_tables_agree_with_rows():
     data = create_table().to_pandas()
     policy = run_local_job(create_job(tree={"max_depth": 1}), data, program=PROGRAM).policy
