@@ -45,7 +45,6 @@ function(add_component name)
   endif()
   add_library(exactsplit_${name} STATIC ${sources})
   target_include_directories(exactsplit_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
-  target_compile_definitions(exactsplit_${name} PUBLIC EXACTSPLIT_VERSION="${PROJECT_VERSION}")
   target_link_libraries(exactsplit_${name} PUBLIC ${ARGN})
 
   add_test_program(${name} tests/unit/${name} exactsplit_${name})

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "common/release.h"
 #include "net/transport.h"
 #include "worker/engine/crash_reporter.h"
 #include "worker/engine/job_host.h"
@@ -63,9 +64,20 @@ class JobEngine::Implementation {
   // Thread-safe.
   void send_job_finished(const WorkerIdentity& peer, const std::string& job_id) const {
     wire::Message message;
-    message.set_job_id(job_id);
     message.mutable_job_finished();
-    resources.services.transport.send_frame(peer, Channel::kControl, message.SerializeAsString(), {});
+    send_message(peer, job_id, std::move(message));
+  }
+
+  // Keeps workers of different releases out of one plan: each declines the other's polls as a draining worker does.
+  // Returns whether to dispatch `received`. Thread-safe.
+  bool filter_by_release(ReceivedMessage& received) const {
+    wire::Message& message = received.message;
+    if (message.release() == get_release() || message.has_job_finished()) return true;
+    if (message.has_poll())
+      send_message(received.sender, message.job_id(), create_declining_reply(message.poll().poll_id()));
+    if (!message.has_poll_reply()) return false;
+    *message.mutable_poll_reply() = create_declining_reply(message.poll_reply().poll_id()).poll_reply();
+    return true;
   }
 
   EngineResources resources;
@@ -76,6 +88,19 @@ class JobEngine::Implementation {
 
  private:
   static constexpr size_t kMaxFinishedJobCount = 1024;
+
+  static wire::Message create_declining_reply(uint64_t poll_id) {
+    wire::Message message;
+    message.mutable_poll_reply()->set_poll_id(poll_id);
+    message.mutable_poll_reply()->set_status(wire::PollReply::DRAINING);
+    return message;
+  }
+
+  void send_message(const WorkerIdentity& peer, const std::string& job_id, wire::Message message) const {
+    message.set_job_id(job_id);
+    message.set_release(get_release());
+    resources.services.transport.send_frame(peer, Channel::kControl, message.SerializeAsString(), {});
+  }
 
   [[nodiscard]] bool is_finished(const std::string& job_id) const {
     return std::ranges::find(finished_job_ids_, job_id) != finished_job_ids_.end();
@@ -185,6 +210,7 @@ void JobEngine::handle_frame(const WorkerIdentity& sender, ByteView header, Byte
   if (!received.message.ParseFromString(header)) {
     throw_internal("cannot decode a message of {} bytes from {}", header.size(), sender.api_address);
   }
+  if (!implementation_->filter_by_release(received)) return;
   implementation_->resources.event_loop.post_event(
       [engine = implementation_.get(), received = std::move(received)]() mutable {
         engine->dispatch_message(received);

@@ -5,6 +5,7 @@
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
+#include "common/release.h"
 #include "store/store.h"
 #include "worker/log.h"
 #include "worker/object_relay.h"
@@ -91,7 +92,7 @@ std::shared_ptr<const JobRecord> JobStore::load_record(const std::string& job_id
 std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, Outcome outcome) {
   if (outcome.state == OutcomeState::kSucceeded) outcome.result_digest = compute_sha256(outcome.result);
   outcome.job_document = record.job_document;
-  outcome.release = EXACTSPLIT_VERSION;
+  outcome.release = get_release();
   outcome.completion_time_ms = get_unix_time_ms();
   const Bytes bytes = encode_outcome(outcome);
   if (store_.put_if_absent(kOutcomePrefix + record.id, bytes)) {

@@ -3,11 +3,15 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
+#include <future>
 
+#include "common/release.h"
 #include "net/address.h"
 #include "net/transport.h"
 #include "store/store.h"
 #include "worker/api/routes.h"
+#include "worker/exit_deadline.h"
 #include "worker/file_inspector.h"
 #include "worker/inventory_service.h"
 #include "worker/job_store.h"
@@ -20,7 +24,10 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::chrono::seconds kDrainTimeout{20};
+constexpr std::chrono::seconds kDrainTimeout{17};
+constexpr std::chrono::seconds kLeaseReleaseTimeout{1};
+constexpr std::chrono::seconds kStopTimeout{2};
+constexpr std::chrono::milliseconds kStartCheckInterval{250};
 constexpr timespec kParentCheckInterval{.tv_sec = 0, .tv_nsec = 250'000'000};
 // Each cache of the services gets this fraction of --memory-limit.
 constexpr uint64_t kServiceCacheDivisor = 64;
@@ -52,6 +59,7 @@ class Worker {
   }
 
   ~Worker() {
+    stop_deadline_.emplace(kStopTimeout);
     api_->state = WorkerState::kStopping;
     transport_.stop();
     server_.stop();
@@ -69,7 +77,7 @@ class Worker {
     object_relay_.add_routes(server_);
     file_inspector_.add_routes(server_);
     server_.start();
-    log_info({}, "started: release={} incarnation={} thread_count={} memory_limit={} disk_limit={}", EXACTSPLIT_VERSION,
+    log_info({}, "started: release={} incarnation={} thread_count={} memory_limit={} disk_limit={}", get_release(),
              format_incarnation(options_.identity.incarnation), options_.thread_count, options_.memory_limit,
              options_.disk_limit);
   }
@@ -77,7 +85,8 @@ class Worker {
   void drain_jobs() {
     log_info({}, "draining");
     api_->state = WorkerState::kDraining;
-    worker_directory_.release_lease();
+    lease_release_ = std::async(std::launch::async, [this] { worker_directory_.release_lease(); });
+    lease_release_.wait_for(kLeaseReleaseTimeout);
     engine_->drain_jobs(kDrainTimeout);
   }
 
@@ -88,6 +97,7 @@ class Worker {
   }
 
  private:
+  std::optional<ExitDeadline> stop_deadline_;  // Destroyed last.
   const Credentials credentials_;
   const std::string pool_id_;
   const std::unique_ptr<Store> store_;
@@ -102,7 +112,18 @@ class Worker {
   InventoryService inventory_service_;
   std::unique_ptr<JobEngine> engine_;
   std::unique_ptr<ApiContext> api_;
+  std::future<void> lease_release_;
 };
+
+// Ends the process if one of the blocked `signals` arrives while the constructor waits for the store.
+std::unique_ptr<Worker> create_worker(const WorkerOptions& options, const sigset_t& signals) {
+  constexpr timespec kNoDelay{};
+  auto worker = std::async(std::launch::async, [&options] { return std::make_unique<Worker>(options); });
+  while (worker.wait_for(kStartCheckInterval) != std::future_status::ready) {
+    if (sigtimedwait(&signals, nullptr, &kNoDelay) > 0) std::_Exit(0);
+  }
+  return worker.get();
+}
 
 // Returns true after one of the blocked `signals`, or false once `parent_pid` (if not 0) has exited.
 bool wait_for_signal(const sigset_t& signals, pid_t parent_pid) {
@@ -122,15 +143,16 @@ void run_worker(const WorkerOptions& options, const std::function<void(const Wor
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
 
-  Worker worker(options);
-  worker.start_serving();
-  on_ready(worker.get_identity());
+  const std::unique_ptr<Worker> worker = create_worker(options, signals);
+  worker->start_serving();
+  on_ready(worker->get_identity());
   const bool is_signalled = wait_for_signal(signals, options.parent_pid);
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A second signal ends the process at once.
+  const ExitDeadline deadline(kLeaseReleaseTimeout + kDrainTimeout + kStopTimeout);
   if (!is_signalled) {
-    worker.cancel_unfinished_jobs();
+    worker->cancel_unfinished_jobs();
   } else if (options.parent_pid == 0) {
-    worker.drain_jobs();
+    worker->drain_jobs();
   }
 }
 

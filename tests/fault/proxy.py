@@ -12,6 +12,7 @@ EPOCH = 2
 STEP_INDEX = 4
 REPORT = 14
 PARTIAL = 16
+RELEASE = 100
 
 
 def read_varint(stream):
@@ -48,7 +49,7 @@ class Frame:
         return fields
 
     def get_body_field(self):
-        return max(self.parse_header())
+        return max(self.parse_header().keys() - {RELEASE})
 
     def get_epoch(self):
         return self.parse_header().get(EPOCH, 0)

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import time
 
 import pytest
 from deployment import Deployment
@@ -122,3 +123,23 @@ def test_job_fails_without_result_when_its_stored_inventory_is_corrupt(tmp_path)
         assert status["state"] == "failed"
         assert inventory_path.name in status["error"]
         assert worker.send_request("GET", job_path + "/result").status == 500
+
+
+def test_refused_save_is_retried_after_delay_and_keeps_result(tmp_path, near_tie_case, file_faults):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker(launcher=file_faults.launcher)
+        with file_faults.enable_fault("blocked_read", "*.parquet"):
+            job_path = worker.submit_job(near_tie_case.job)
+            file_faults.wait_for_injection("blocked_read")
+            unknown_object_path = deployment.store / "outcomes" / job_path.rpartition("/")[2]
+            unknown_object_path.parent.mkdir()
+            unknown_object_path.write_text("exactsplit-object 99 0\n")
+            start_time = time.monotonic()
+
+        def count_attempts():
+            return worker.log_path.read_text().count("cannot save the outcome")
+
+        wait_until(lambda: count_attempts() >= 5, timeout=30)
+        assert count_attempts() <= (time.monotonic() - start_time) / 0.2
+        unknown_object_path.unlink()
+        assert worker.wait_for_result(job_path).decode() == near_tie_case.policy

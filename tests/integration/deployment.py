@@ -96,12 +96,12 @@ class Deployment(contextlib.ExitStack):
     def read_output(self, *arguments):
         return run_command(*arguments, env=self.environment).stdout
 
-    def start_worker(self, *options, launcher=()):
+    def start_worker(self, *options, launcher=(), program=PROGRAM):
         self.worker_count += 1
         log_path = self.directory / f"worker{self.worker_count}.log"
         command = [
             *launcher,
-            PROGRAM,
+            program,
             "worker",
             "--store",
             self.store,

@@ -12,8 +12,10 @@
 
 namespace exactsplit {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, state, phase, detail, fraction, step_index, finished_tile_count,
-                                   tile_count, activity_count, epoch, worker_count, row_count)
+// A worker of an earlier release sends fewer members.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobProgress, state, phase, detail, fraction, step_index,
+                                                finished_tile_count, tile_count, activity_count, epoch, worker_count,
+                                                row_count)
 
 namespace {
 

@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "common/release.h"
 #include "worker/api/handler.h"
 #include "worker/worker_directory.h"
 
@@ -24,7 +25,7 @@ HttpResponse describe_self(ApiContext& context, const HttpRequest& /*request*/) 
   nlohmann::json worker = describe_worker(context.options.identity);
   worker.update({{"pid", getpid()},
                  {"pool", context.pool_name},
-                 {"release", EXACTSPLIT_VERSION},
+                 {"release", get_release()},
                  {"thread_count", context.options.thread_count},
                  {"memory_limit", context.options.memory_limit},
                  {"active_job_count", context.engine.get_statistics().active_job_count}});

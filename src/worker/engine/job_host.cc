@@ -1,5 +1,6 @@
 #include "worker/engine/job_host.h"
 
+#include "common/release.h"
 #include "input/dataset.h"
 #include "net/transport.h"
 #include "worker/job_store.h"
@@ -20,6 +21,17 @@ Outcome create_outcome(StepExecutor& executor, const std::optional<Error>& error
   }
   JobOutput output = executor.build_output();
   return {.state = OutcomeState::kSucceeded, .result = std::move(output.result), .details = std::move(output.details)};
+}
+
+// Converts a refusal by the store, such as HTTP status 403, to kUnavailable. It is no property of the job, so it must
+// not replace the job's outcome.
+auto call_retriable(const auto& store_call) {
+  try {
+    return store_call();
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kRefused) throw;
+    throw_unavailable("cannot save the outcome: {}", error.what());
+  }
 }
 
 }  // namespace
@@ -108,6 +120,7 @@ void JobHost::perform_action(SendMessage action) {
     create_reply_poster()([received](Participant& participant) { participant.handle_message(received); });
     return;
   }
+  action.message.set_release(get_release());
   Bytes header = action.message.SerializeAsString();
   bytes_sent_ += header.size() + action.payload.size();
   ++messages_sent_;
@@ -201,7 +214,7 @@ void JobHost::perform_action(const StoreOutcome& action) {
   call_store(
       [action, executor = executor_, report = report_, plan = participant_.get_state().plan,
        &job_store = resources_.services.job_store](JobLoader& loader) -> Reply {
-        const auto record = loader.load_record();
+        const auto record = call_retriable([&] { return loader.load_record(); });
         loader.set_write_pending(true);
         Outcome outcome;
         try {
@@ -215,7 +228,8 @@ void JobHost::perform_action(const StoreOutcome& action) {
         if (plan) outcome.inventory_digest = plan->get_content().job().inventory_digest();
         outcome.run_report =
             report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000);
-        const OutcomeState state = job_store.save_outcome(*record, std::move(outcome))->state;
+        const OutcomeState state =
+            call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome)); })->state;
         loader.set_write_pending(false);
         log_info(record->id, "outcome is durable: {}", get_state_name(state));
         return &Participant::finish_job;

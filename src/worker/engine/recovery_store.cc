@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/hash.h"
+#include "common/release.h"
 #include "worker/job_store.h"
 
 namespace exactsplit {
@@ -39,7 +40,7 @@ std::string RecoveryStore::get_checkpoint_prefix(const Plan& plan) const {
   const wire::Plan& content = plan.get_content();
   const uint64_t shape =
       compute_checksum(content.initial_capacity().SerializeAsString(), content.initial_worker_count());
-  return fmt::format("{}steps/{}-{}-{:016x}-", prefix_, content.job().inventory_digest(), EXACTSPLIT_VERSION, shape);
+  return fmt::format("{}steps/{}-{}-{:016x}-", prefix_, content.job().inventory_digest(), get_release(), shape);
 }
 
 DecisionLog RecoveryStore::load_checkpoints(const Plan& plan) const {

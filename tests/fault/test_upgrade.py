@@ -1,0 +1,69 @@
+"""Workers of two releases share a store, and never a plan."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from deployment import Deployment
+from support.program import PROGRAM, read_line, wait_until
+
+
+@pytest.fixture(scope="module")
+def other_program(tmp_path_factory):
+    """$EXACTSPLIT_OTHER_RELEASE, or else a copy of the program with another version number."""
+    if "EXACTSPLIT_OTHER_RELEASE" in os.environ:
+        return Path(os.environ["EXACTSPLIT_OTHER_RELEASE"])
+    release = read_line("--version").split()[-1].encode()
+    path = Path(shutil.copy(PROGRAM.parent.parent / "libexec/exactsplit", tmp_path_factory.mktemp("release")))
+    path.write_bytes(path.read_bytes().replace(b"\0" + release + b"\0", b"\0" + b"9" + release[1:] + b"\0"))
+    return path
+
+
+@pytest.fixture(params=["upgrade", "downgrade"])
+def programs(request, other_program):
+    return (other_program, PROGRAM) if request.param == "upgrade" else (PROGRAM, other_program)
+
+
+def has_joined_plan(worker):
+    return "begins with worker_count" in worker.log_path.read_text()
+
+
+@pytest.mark.parametrize("worker_count", [1, 5])
+def test_job_uses_only_workers_of_acceptor_release(tmp_path, near_tie_case, programs, worker_count):
+    with Deployment(tmp_path) as deployment:
+        other_workers = [deployment.start_worker(program=programs[0]) for _ in range(3)]
+        acceptor, _ = (deployment.start_worker(program=programs[1]) for _ in range(2))
+        job_path = acceptor.submit_job(near_tie_case.job, worker_count=worker_count)
+        assert other_workers[0].wait_for_result(job_path).decode() == near_tie_case.policy
+        assert acceptor.request_document(job_path + "/report")["worker_count"] == min(worker_count, 2)
+        assert not any(map(has_joined_plan, other_workers))
+
+
+@pytest.mark.parametrize("stop_method", ["terminate", "kill"])
+def test_running_job_finishes_after_all_workers_are_replaced(
+    tmp_path, near_tie_case, file_faults, programs, stop_method
+):
+    with Deployment(tmp_path) as deployment, file_faults.enable_fault("sync_error", "*/store/outcomes/*"):
+        old_workers = [deployment.start_worker(program=programs[0], launcher=file_faults.launcher) for _ in range(3)]
+        job_path = old_workers[0].submit_job(near_tie_case.job, worker_count=3)
+        file_faults.wait_for_injection("sync_error")  # The old workers cannot save the outcome.
+        new_workers = []
+        while old_workers:
+            old_workers[0].wait_for_worker_count(job_path, len(old_workers))
+            assert not any(map(has_joined_plan, new_workers))
+            worker = old_workers.pop()
+            getattr(worker.process, stop_method)()
+            worker.process.wait()
+            new_workers.append(deployment.start_worker(program=programs[1]))
+        assert new_workers[0].wait_for_result(job_path).decode() == near_tie_case.policy
+        assert any(map(has_joined_plan, new_workers))
+
+
+def test_worker_of_other_release_shows_progress_and_cancels_job(tmp_path, programs):
+    with Deployment(tmp_path) as deployment:
+        member, other_worker = (deployment.start_worker(program=program) for program in programs)
+        job_path = member.submit_job(deployment.generate_long_job())
+        other_worker.wait_for_worker_count(job_path, 1)
+        assert other_worker.request_document(job_path + "/cancel", {})["state"] == "cancelled"
+        wait_until(lambda: member.request_document("/v1/workers/self")["active_job_count"] == 0)
