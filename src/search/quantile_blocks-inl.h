@@ -25,9 +25,9 @@ inline constexpr size_t kValueBlockSize = 256;
 template <typename Value>
 using BlockIndices = std::array<hwy::MakeSigned<Value>, kValueBlockSize>;
 
-// Calls visit_block(values, indices, is_padded) for each kValueBlockSize values, with the indices that
-// `compute_indices` returns for their vectors. The last block is padded with NaN. The visitor may change the indices,
-// and returns whether to continue.
+// Calls visit_block(values, indices, is_padded) for each kValueBlockSize values, with the results of
+// compute_indices(vector, its index in the block). The last block is padded with NaN. The visitor may change the
+// indices, and returns whether to continue.
 template <typename Value, typename ComputeIndices, typename VisitBlock>
 HWY_INLINE void visit_blocks(std::span<const Value> values, ComputeIndices compute_indices, VisitBlock visit_block) {
   namespace hn = hwy::HWY_NAMESPACE;
@@ -40,7 +40,8 @@ HWY_INLINE void visit_blocks(std::span<const Value> values, ComputeIndices compu
     const Value* block = is_padded ? last_block.data() : &values[first];
     HWY_ALIGN BlockIndices<Value> indices;
     for (size_t index = 0; index < kValueBlockSize; index += hn::Lanes(tag)) {
-      hn::Store(compute_indices(hn::LoadU(tag, block + index)), hn::RebindToSigned<decltype(tag)>(), &indices[index]);
+      hn::Store(compute_indices(hn::LoadU(tag, block + index), index), hn::RebindToSigned<decltype(tag)>(),
+                &indices[index]);
     }
     if (!visit_block(block, indices, is_padded)) return;
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/quantile_buckets.cc"
@@ -20,8 +21,8 @@ namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-template <typename Value>
-HWY_INLINE auto compute_indices(const BucketMap<Value>& map, hn::Vec<ValueTag<Value>> values) {
+template <typename Value, typename Indices>
+HWY_INLINE Indices compute_indices(const BucketMap<Value>& map, hn::Vec<ValueTag<Value>> values, Indices nan_indices) {
   using Prefix = typename BucketMap<Value>::Prefix;
   const hn::Rebind<Prefix, ValueTag<Value>> tag;
   const auto magnitudes = hn::BitCast(tag, hn::Abs(values));
@@ -33,37 +34,43 @@ HWY_INLINE auto compute_indices(const BucketMap<Value>& map, hn::Vec<ValueTag<Va
   const auto positive_indices =
       hn::Add(hn::Clamp(prefixes, hn::Set(tag, map.positive.first), hn::Set(tag, map.positive.last)),
               hn::Set(tag, static_cast<Prefix>(map.negative.size() - map.positive.first)));
-  return hn::IfThenElse(hn::RebindMask(tag, hn::IsNaN(values)),
-                        hn::Set(tag, static_cast<Prefix>(map.get_bucket_count())),
+  return hn::IfThenElse(hn::RebindMask(tag, hn::IsNaN(values)), nan_indices,
                         hn::IfNegativeThenElse(prefixes, negative_indices, positive_indices));
 }
 
-template <typename Value, typename VisitBlock>
-HWY_INLINE void visit_bucket_blocks(std::span<const Value> values, const BucketMap<Value> map, VisitBlock visit_block) {
-  visit_blocks(
-      values, [=](hn::Vec<ValueTag<Value>> vector) HWY_ATTR { return compute_indices(map, vector); }, visit_block);
-}
-
-// `counts` has one zero for each bucket and for NaN. Only their low bytes are accessed often, so they stay in the
-// cache.
+// NaN and `frequent_bucket` are spread over spare counters, because increments of one counter wait for each other. Only
+// the low bytes of the counters are accessed often, so they stay in the cache.
 template <typename Value>
-void increment_counts(std::span<const Value> all_values, const BucketMap<Value> map, std::span<uint32_t> counts) {
+std::vector<uint32_t> count_buckets(std::span<const Value> all_values, const BucketMap<Value> map,
+                                    size_t frequent_bucket) {
   constexpr size_t kCacheLineValues = 64 / sizeof(Value);
+  std::vector<uint32_t> counts(map.get_bucket_count() + 2 * kValueBlockSize);
   std::vector<uint8_t> storage(counts.size());
   uint8_t* const low_bytes = storage.data();
-  visit_bucket_blocks(all_values, map,
-                      [=](const Value* values, const BlockIndices<Value>& indices, bool /*is_padded*/) HWY_ATTR {
-                        for (size_t first = 0; first < kValueBlockSize; first += kCacheLineValues) {
-                          prefetch_later_block(values + first);
-                          HWY_UNROLL(16)
-                          for (size_t index = 0; index < kCacheLineValues; ++index) {
-                            const size_t bucket_index = indices[first + index];
-                            if (HWY_UNLIKELY(++low_bytes[bucket_index] == 0)) counts[bucket_index] += 256;
-                          }
-                        }
-                        return true;
-                      });
-  std::ranges::transform(counts, storage, counts.begin(), std::plus());
+  const auto compute_counter_indices = [=](hn::Vec<ValueTag<Value>> values, size_t index) HWY_ATTR {
+    const hn::RebindToSigned<ValueTag<Value>> tag;
+    const auto spare_indices = hn::Iota(tag, map.get_bucket_count() + index);
+    const auto indices = compute_indices(map, values, hn::Add(spare_indices, hn::Set(tag, kValueBlockSize)));
+    return hn::IfThenElse(hn::Eq(indices, hn::Set(tag, frequent_bucket)), spare_indices, indices);
+  };
+  const auto count_block = [low_bytes, &counts](const Value* values, const BlockIndices<Value>& indices,
+                                                bool /*is_padded*/) HWY_ATTR {
+    for (size_t first = 0; first < kValueBlockSize; first += kCacheLineValues) {
+      prefetch_later_block(values + first);
+      HWY_UNROLL(16)
+      for (size_t index = 0; index < kCacheLineValues; ++index) {
+        const size_t bucket_index = indices[first + index];
+        if (HWY_UNLIKELY(++low_bytes[bucket_index] == 0)) counts[bucket_index] += 256;
+      }
+    }
+    return true;
+  };
+  visit_blocks(all_values, compute_counter_indices, count_block);
+  for (size_t index = 0; index < counts.size(); ++index) counts[index] += low_bytes[index];
+  const auto frequent_counts = std::span(counts).subspan(map.get_bucket_count(), kValueBlockSize);
+  counts[frequent_bucket] = std::reduce(frequent_counts.begin(), frequent_counts.end());
+  counts.resize(map.get_bucket_count());
+  return counts;
 }
 
 // Copies some of the values. For the bucket indices of a block, `create_selector` returns a function from an index in
@@ -89,7 +96,10 @@ HWY_INLINE size_t copy_selected(std::span<const Value> all_values, const BucketM
     total_count += count;
     return true;
   };
-  visit_bucket_blocks(all_values, map, copy_block);
+  const auto compute_bucket_indices = [=](hn::Vec<ValueTag<Value>> values, size_t /*index*/) HWY_ATTR {
+    return compute_indices(map, values, hn::Set(hn::RebindToSigned<ValueTag<Value>>(), map.get_bucket_count()));
+  };
+  visit_blocks(all_values, compute_bucket_indices, copy_block);
   return total_count;
 }
 
@@ -148,15 +158,30 @@ auto convert_to_signed_bits(Value value) {
   return value < 0 ? -magnitude : magnitude;
 }
 
+template <typename Value>
+Value get_sample_value(std::span<const Value> values, uint32_t sample_index) {
+  constexpr uint32_t kGoldenRatio = 0x9E3779B9;
+  return values[uint64_t{sample_index * kGoldenRatio} * values.size() >> 32];
+}
+
+// Returns the most frequent value of a sample other than NaN, or 0.
+template <typename Value>
+Value find_frequent_value(std::span<const Value> values) {
+  std::array<Value, 64> sample{};
+  for (uint32_t index = 1; index < std::min(values.size(), sample.size()); ++index) {
+    sample[index] = get_sample_value(values, index);
+  }
+  return std::ranges::max(sample, {}, [&](Value value) { return std::ranges::count(sample, value); });
+}
+
 // Returns the sorted signed bits of a sample. It omits values near the subnormal range and near infinity, where float32
 // and float64 bits are not proportional, so those values are outliers.
 template <typename Value>
 auto sample_signed_bits(std::span<const Value> values) {
   using Limits = std::numeric_limits<Value>;
-  constexpr uint32_t kGoldenRatio = 0x9E3779B9;
   std::vector<typename BucketMap<Value>::Prefix> sample;
   for (uint32_t index = 0; index < std::min(values.size(), kMaxSampleSize); ++index) {
-    const Value value = values[uint64_t{index * kGoldenRatio} * values.size() >> 32];
+    const Value value = get_sample_value(values, index);
     if (std::abs(value) >= 4 * Limits::min() && std::abs(value) <= Limits::max() / 4)
       sample.push_back(convert_to_signed_bits(value));
   }
@@ -208,10 +233,9 @@ size_t ValueBuckets<Value>::find_bucket(uint64_t key) const {
 
 template <typename Value>
 std::vector<uint32_t> ValueBuckets<Value>::count_values() const {
-  std::vector<uint32_t> counts(get_bucket_count() + 1);
-  HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(increment_counts<Value>)(values_, map_, counts);
-  counts.pop_back();
-  return counts;
+  const size_t frequent_bucket = find_bucket(convert_to_key(find_frequent_value(values_)));
+  HWY_EXPORT_T(Table, count_buckets<Value>);
+  return HWY_DYNAMIC_DISPATCH_T(Table)(values_, map_, frequent_bucket);
 }
 
 template <typename Value>

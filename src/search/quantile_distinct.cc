@@ -95,7 +95,8 @@ bool hash_distinct_values(std::span<const Value> values, size_t max_count, bool 
                           std::vector<KeyHistogram::Bucket>& buckets) {
   ValueSet<Value> set(std::min(max_count, values.size()));
   std::vector<uint32_t> counts(needs_counts ? set.get_slot_count() : 0);
-  const auto hash_values = [&](hn::Vec<ValueTag<Value>> vector) HWY_ATTR { return set.hash_values(vector); };
+  const auto hash_values = [&](hn::Vec<ValueTag<Value>> vector, size_t /*index*/)
+                               HWY_ATTR { return set.hash_values(vector); };
   visit_blocks(values, hash_values, [&](const Value* block, BlockIndices<Value>& indices, bool /*is_padded*/) HWY_ATTR {
     set.insert_block(block, indices);
     if (needs_counts) {
