@@ -14,9 +14,9 @@ namespace exactsplit::HWY_NAMESPACE {
 namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
-// The kernels for one block. With kFixedWidth > 0 the block is whole, and the loops unroll to constant shifts.
+// The kernels for one block. With kFixedWidth > 0 it has kFixedCount values, and the loops unroll to constant shifts.
 // With kFixedWidth = 0 they use their run-time parameters.
-template <typename Word, int kFixedWidth>
+template <typename Word, int kFixedWidth, size_t kFixedCount>
 struct BlockCodec {
   static constexpr int kWordBits = 8 * sizeof(Word);
   static constexpr size_t kStripeLanes = kStripeSize / sizeof(Word);
@@ -48,7 +48,7 @@ struct BlockCodec {
   static void pack_block(const Word* values, size_t value_count, Word base, int bit_width, std::byte* packed) {
     const Tag tag;
     const int width = kFixedWidth > 0 ? kFixedWidth : bit_width;
-    const int stripe_count = kFixedWidth > 0 ? kWordBits : static_cast<int>(value_count / kStripeLanes);
+    const int stripe_count = static_cast<int>((kFixedWidth > 0 ? kFixedCount : value_count) / kStripeLanes);
     for (size_t lane = 0; lane < kStripeLanes; lane += hn::Lanes(tag)) {
       Vector words = hn::Zero(tag);
       HWY_UNROLL(32)
@@ -72,7 +72,7 @@ struct BlockCodec {
     const int width = kFixedWidth > 0 ? kFixedWidth : bit_width;
     const Tag tag;
     const Vector mask = hn::Set(tag, static_cast<Word>((uint64_t{1} << width) - 1));
-    const int stripe_count = kFixedWidth > 0 ? kWordBits : static_cast<int>(value_count / kStripeLanes);
+    const int stripe_count = static_cast<int>((kFixedWidth > 0 ? kFixedCount : value_count) / kStripeLanes);
     for (size_t lane = 0; lane < kStripeLanes; lane += hn::Lanes(tag)) {
       HWY_UNROLL(32)
       for (int stripe = 0; stripe < stripe_count; ++stripe) {
@@ -92,18 +92,23 @@ struct BlockCodec {
 };
 
 // The kernels by kFixedWidth.
-template <typename Word, typename Widths>
+template <typename Word, size_t kFixedCount, typename Widths>
 struct CodecTable;
-template <typename Word, int... kWidths>
-struct CodecTable<Word, std::integer_sequence<int, kWidths...>> {
-  static constexpr std::array kPack = {&BlockCodec<Word, kWidths>::pack_block...};
-  static constexpr std::array kUnpack = {&BlockCodec<Word, kWidths>::unpack_block...};
+template <typename Word, size_t kFixedCount, int... kWidths>
+struct CodecTable<Word, kFixedCount, std::integer_sequence<int, kWidths...>> {
+  static constexpr std::array kPack = {&BlockCodec<Word, kWidths, kFixedCount>::pack_block...};
+  static constexpr std::array kUnpack = {&BlockCodec<Word, kWidths, kFixedCount>::unpack_block...};
 };
-using BinCodecs = CodecTable<uint16_t, std::make_integer_sequence<int, 16>>;
-using CountCodecs = CodecTable<uint32_t, std::make_integer_sequence<int, 17>>;
+using BinCodecs = CodecTable<uint16_t, kBlockValueCount, std::make_integer_sequence<int, 16>>;
+using CountCodecs = CodecTable<uint32_t, kBlockValueCount, std::make_integer_sequence<int, 17>>;
+// For coarse histograms.
+using HalfBlockCodecs = CodecTable<uint32_t, kBlockValueCount / 2, std::make_integer_sequence<int, 17>>;
 
 size_t select_count_codec(size_t value_count, uint32_t bit_width) {
-  return value_count == kBlockValueCount && bit_width < CountCodecs::kPack.size() ? bit_width : 0;
+  return (value_count == kBlockValueCount || value_count == kBlockValueCount / 2) &&
+                 bit_width < CountCodecs::kPack.size()
+             ? bit_width
+             : 0;
 }
 
 void pack_bin_blocks(std::span<const uint16_t> bins, uint32_t bit_width, std::byte* packed) {
@@ -120,12 +125,14 @@ void unpack_bin_blocks(const std::byte* packed, uint32_t bit_width, std::span<ui
 
 void pack_count_block(std::span<const uint32_t> counts, uint32_t base, uint32_t bit_width, std::byte* packed) {
   const size_t codec = select_count_codec(counts.size(), bit_width);
-  CountCodecs::kPack[codec](counts.data(), counts.size(), base, bit_width, packed);
+  const auto& kernels = counts.size() == kBlockValueCount ? CountCodecs::kPack : HalfBlockCodecs::kPack;
+  kernels[codec](counts.data(), counts.size(), base, bit_width, packed);
 }
 
 void add_count_block(const std::byte* packed, uint32_t base, uint32_t bit_width, std::span<uint32_t> counts) {
   const size_t codec = select_count_codec(counts.size(), bit_width);
-  CountCodecs::kUnpack[codec](packed, base, bit_width, counts.data(), counts.size());
+  const auto& kernels = counts.size() == kBlockValueCount ? CountCodecs::kUnpack : HalfBlockCodecs::kUnpack;
+  kernels[codec](packed, base, bit_width, counts.data(), counts.size());
 }
 
 }  // namespace

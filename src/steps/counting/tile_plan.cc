@@ -12,17 +12,22 @@ namespace {
 
 // Row classes, class order, partition, row lists and fingerprint sums.
 constexpr uint64_t kShardStateBytesPerRow = 24;
-// Scoring time follows the node count, so small batches spread it over the owner's threads.
+// Scoring time follows the node count, so small batches spread it over the owner's threads. With too few columns and
+// shards for the threads, batches are smaller still.
 constexpr uint64_t kMinNodeSetLimit = 64;
 // With this many tiles for each thread of an owner, batches grow instead: a larger batch reads a column more densely.
 constexpr uint64_t kTilesPerThread = 4;
 // Each batch of nodes takes another pass over a column, so a worker with many rows gets larger tiles.
 constexpr uint64_t kRowsPerPartialByte = 16;
 
+// Counting this many cells takes much longer than sending and acknowledging a tile.
+constexpr uint64_t kCellsPerMessage = uint64_t{1} << 21;
+
 struct TileLimits {
   uint64_t group_column_count = 0;
   uint64_t partial_bytes = 0;  // Of a tile with several columns.
   uint64_t batch_bytes = 0;    // Of one column in one batch of nodes. At least partial_bytes.
+  uint64_t min_node_set_limit = kMinNodeSetLimit;
 };
 
 struct NodeSetBatch {
@@ -44,10 +49,15 @@ TileLimits choose_limits(const TilePlanInput& input, uint64_t column_count) {
       std::clamp(worker_row_count / kRowsPerPartialByte, min_partial_bytes, max_partial_bytes);
   // Then each batch of nodes may read a column from disk again.
   const bool bins_exceed_cache = worker_row_count * column_count * sizeof(uint16_t) > cluster.cache_bytes;
-  return {.group_column_count = std::clamp<uint64_t>(task_count / (kTilesPerThread * cluster.thread_count), 1, 4),
+  const uint64_t max_group_column_count = std::clamp<uint64_t>(
+      std::min(kCellsPerMessage / (1 + worker_row_count), 1 + column_count / (2 * cluster.worker_count)), 4, 16);
+  const uint64_t parallel_task_count = std::min<uint64_t>(cluster.thread_count * cluster.worker_count, 16);
+  return {.group_column_count =
+              std::clamp<uint64_t>(task_count / (kTilesPerThread * cluster.thread_count), 1, max_group_column_count),
           .partial_bytes = partial_bytes,
           .batch_bytes = bins_exceed_cache ? std::max(partial_bytes, std::min(max_partial_bytes, uint64_t{8} << 20))
-                                           : partial_bytes};
+                                           : partial_bytes,
+          .min_node_set_limit = kMinNodeSetLimit * std::min(task_count, parallel_task_count) / parallel_task_count};
 }
 
 uint64_t estimate_partial_bytes(const TilePlanInput& input, const CountedColumn& column, NodeSetSize size) {
@@ -60,7 +70,7 @@ std::vector<NodeSetBatch> batch_node_sets(const TilePlanInput& input, CountedCol
   const CountedColumn largest_column = std::ranges::max(columns, {}, &CountedColumn::get_bin_count);
   const uint64_t tile_count = kTilesPerThread * input.cluster.thread_count * input.cluster.worker_count;
   const uint64_t node_set_limit =
-      std::max(kMinNodeSetLimit, node_sets.size() * columns.size() / limits.group_column_count / tile_count);
+      std::max(limits.min_node_set_limit, node_sets.size() * columns.size() / limits.group_column_count / tile_count);
   std::vector<NodeSetBatch> batches;
   uint64_t batch_bytes = 0;
   for (uint64_t index = 0; index < node_sets.size(); ++index) {
