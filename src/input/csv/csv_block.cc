@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "input/csv/csv_tokenizer.h"
+#include "input/csv/plain_decimal.h"
 #include "input/value_text.h"
 
 namespace exactsplit {
@@ -33,23 +34,31 @@ class ColumnEncoder {
  public:
   ColumnEncoder(CsvColumnRequest request, uint32_t row_count, char decimal_separator)
       : field_index_(request.field_index),
-        header_{row_count, request.is_numeric ? ColumnEncoding::kFloat32 : ColumnEncoding::kText, decimal_separator} {
-    request.is_numeric ? floats_.reserve(row_count) : indices_.reserve(row_count);
+        header_{row_count, request.is_numeric ? ColumnEncoding::kFloat64 : ColumnEncoding::kText, decimal_separator} {
+    request.is_numeric ? numbers_.reserve(row_count) : indices_.reserve(row_count);
   }
 
   [[nodiscard]] bool has_invalid_number() const { return has_invalid_number_; }
 
-  // `text` must stay valid until take_bytes.
-  void append_field(const char* text, std::span<const uint32_t> field_offsets) {
-    const std::string_view field(text + field_offsets[field_index_], text + field_offsets[field_index_ + 1] - 1);
-    header_.encoding == ColumnEncoding::kText ? append_text(field) : append_number(field);
+  // `fields` are the first of their records. Their text must stay valid until take_bytes.
+  void append_fields(CsvFields fields) {
+    fields.offsets += field_index_;
+    if (header_.encoding != ColumnEncoding::kText) return append_numbers(fields);
+    for (size_t index = 0; index < fields.count; ++index) append_text(fields.get_field(index));
   }
 
   Bytes take_bytes() {
+    const auto is_float32 = [](double number) { return !std::islessgreater(number, static_cast<float>(number)); };
+    std::vector<float> floats;
+    if (header_.encoding == ColumnEncoding::kFloat64 && std::ranges::all_of(numbers_, is_float32)) {
+      header_.encoding = ColumnEncoding::kFloat32;
+      floats.assign(numbers_.begin(), numbers_.end());
+      numbers_.clear();
+    }
     ByteWriter writer;
     write_array(std::vector{header_}, writer);
-    write_array(std::exchange(floats_, {}), writer);
-    write_array(std::exchange(doubles_, {}), writer);
+    write_array(floats, writer);
+    write_array(std::exchange(numbers_, {}), writer);
     write_array(std::exchange(indices_, {}), writer);
     if (header_.encoding == ColumnEncoding::kText) writer.write_varint(distinct_fields_.size());
     for (const std::string_view field : distinct_fields_) writer.write_string(unquote_field(field));
@@ -63,31 +72,55 @@ class ColumnEncoder {
     indices_.push_back(entry->second);
   }
 
-  void append_number(std::string_view field) {
-    double number = 0;
+  void append_numbers(const CsvFields& fields) {
+    numbers_.resize(numbers_.size() + fields.count);
+    const std::span<double> numbers = std::span(numbers_).last(fields.count);
+    parse_plain_decimals(fields, header_.decimal_separator, numbers);
+    for (size_t index = 0; index < fields.count; ++index) {
+      if (std::isnan(numbers[index])) parse_other_number(fields.get_field(index), numbers[index]);
+    }
+  }
+
+  void parse_other_number(std::string_view field, double& number) {
     if (!parse_number_into(field, header_.decimal_separator, number) &&
         !parse_number_into(strip_quotes(field), header_.decimal_separator, number)) {
       has_invalid_number_ = true;
     }
-    if (header_.encoding == ColumnEncoding::kFloat32) {
-      if (!std::islessgreater(number, static_cast<float>(number))) return floats_.push_back(static_cast<float>(number));
-      header_.encoding = ColumnEncoding::kFloat64;
-      doubles_.reserve(header_.row_count);
-      for (const float previous : std::exchange(floats_, {})) doubles_.push_back(previous);
-    }
-    doubles_.push_back(number);
   }
 
   size_t field_index_;
   ColumnHeader header_;
   bool has_invalid_number_ = false;
-  // Only the array of header_.encoding is not empty.
-  std::vector<float> floats_;
-  std::vector<double> doubles_;
+  std::vector<double> numbers_;
   std::vector<uint32_t> indices_;
   std::vector<std::string_view> distinct_fields_;
   std::unordered_map<std::string_view, uint32_t> indices_by_field_;
 };
+
+// Appends the records of `text` to the encoders. Returns their number, or nothing if one is invalid.
+std::optional<uint64_t> encode_records(ByteView text, char delimiter, size_t field_count,
+                                       std::span<ColumnEncoder> encoders) {
+  // A batch's text and offsets stay in the CPU's cache while its columns are converted.
+  constexpr size_t kBatchRowCount = 64;
+  const size_t stride = field_count + 1;
+  CsvTokenizer tokenizer(text, delimiter, true);
+  std::vector<uint32_t> offsets;
+  uint64_t row_count = 0;
+  const auto encode_batch = [&] {
+    for (ColumnEncoder& encoder : encoders)
+      encoder.append_fields({text, offsets.data(), stride, offsets.size() / stride});
+    offsets.clear();
+  };
+  for (CsvToken token = tokenizer.read_token(); token != CsvToken::kEnd; token = tokenizer.read_token()) {
+    if (token == CsvToken::kBlankLine) continue;
+    if (token != CsvToken::kRecord || tokenizer.get_field_count() != field_count) return std::nullopt;
+    const std::span<const uint32_t> record_offsets = tokenizer.get_field_offsets();
+    offsets.insert(offsets.end(), record_offsets.begin(), record_offsets.end());
+    if (++row_count % kBatchRowCount == 0) encode_batch();
+  }
+  if (!offsets.empty()) encode_batch();
+  return row_count;
+}
 
 }  // namespace
 
@@ -98,16 +131,7 @@ std::vector<Bytes> parse_csv_block(const CsvContent& content, CsvDialect dialect
   encoders.reserve(columns.size());
   for (const CsvColumnRequest& column : columns)
     encoders.emplace_back(column, block.row_count, dialect.decimal_separator);
-  CsvTokenizer tokenizer(text, dialect.delimiter, true);
-  CsvToken token = tokenizer.read_token();
-  uint64_t row_count = 0;
-  for (; token != CsvToken::kEnd; token = tokenizer.read_token()) {
-    if (token == CsvToken::kBlankLine) continue;
-    if (token != CsvToken::kRecord || tokenizer.get_field_count() != field_count) break;
-    for (ColumnEncoder& encoder : encoders) encoder.append_field(text.data(), tokenizer.get_field_offsets());
-    ++row_count;
-  }
-  if (token != CsvToken::kEnd || row_count != block.row_count) {
+  if (encode_records(text, dialect.delimiter, field_count, encoders) != block.row_count) {
     content.reader.throw_invalid(
         fmt::format("the block at byte_offset={} differs from the inventory: expected {} rows of {} fields", offset,
                     block.row_count, field_count));

@@ -12,22 +12,22 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
 size_t search_delimiters(std::string_view text, Range line, char delimiter, uint32_t* starts) {
-  const hn::CappedTag<uint8_t, 32> tag;
+  const hn::CappedTag<uint32_t, kDelimiterSearchPadding> tag;
+  const hn::Rebind<uint8_t, decltype(tag)> byte_tag;
   const auto* bytes = reinterpret_cast<const uint8_t*>(text.data());
+  const auto delimiters = hn::Set(tag, static_cast<uint8_t>(delimiter));
+  const auto ends = hn::Set(tag, line.end);
   size_t count = 0;
-  for (size_t position = line.begin; position < line.end; position += hn::Lanes(tag)) {
-    const auto characters = hn::LoadN(tag, bytes + position, text.size() - position);
-    uint64_t bits = 0;
-    hn::StoreMaskBits(tag, hn::Eq(characters, hn::Set(tag, delimiter)), reinterpret_cast<uint8_t*>(&bits));
-    bits &= (uint64_t{1} << HWY_MIN(hn::Lanes(tag), line.end - position)) - 1;
-    uint32_t* output = starts + count;
-    count += hwy::PopCount(bits);
-    // Writing a fixed number of entries makes the loop's exit predictable.
-    do {
-      for (size_t index = 0; index < kDelimiterSearchPadding; ++index, bits &= bits - 1) {
-        *output++ = position + 1 + hwy::Num0BitsBelowLS1Bit_Nonzero64(bits | (uint64_t{1} << 63));
-      }
-    } while (bits != 0);
+  size_t position = line.begin;
+  auto next_positions = hn::Iota(tag, position + 1);
+  for (; position < line.end && position + hn::Lanes(tag) <= text.size(); position += hn::Lanes(tag)) {
+    const auto is_delimiter = hn::Eq(hn::PromoteTo(tag, hn::LoadU(byte_tag, bytes + position)), delimiters);
+    count +=
+        hn::CompressStore(next_positions, hn::And(is_delimiter, hn::Le(next_positions, ends)), tag, starts + count);
+    next_positions = hn::Add(next_positions, hn::Set(tag, hn::Lanes(tag)));
+  }
+  for (; position < line.end; ++position) {
+    if (text[position] == delimiter) starts[count++] = position + 1;
   }
   return count;
 }

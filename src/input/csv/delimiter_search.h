@@ -7,7 +7,7 @@
 
 namespace exactsplit {
 
-inline constexpr size_t kDelimiterSearchPadding = 8;
+inline constexpr size_t kDelimiterSearchPadding = 16;
 
 // Writes the position after each `delimiter` in the part `line` of `text` to `starts`, and returns their number.
 // `starts` needs room for kDelimiterSearchPadding more.
