@@ -30,7 +30,7 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
   if (get_file_format(file.uri) == FileFormat::kParquet) {
     const ParquetFooter footer = read_parquet_footer(reader);
     file.row_count = footer.first_rows.back();
-    if (file.row_count == 0) file.column_names = footer.names.get_names();
+    if (file.row_count == 0) file.column_names = footer.schema->names.get_names();
     return file;
   }
   const CsvContent content = open_csv_content(reader);
@@ -84,8 +84,8 @@ std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, c
   const std::unique_ptr<FileReader> reader = open_file(uri, fetch_file_status(uri, data_directory), data_directory);
   if (format != FileFormat::kParquet) return describe_csv_columns(*reader, csv_options);
   const ParquetFooter footer = read_parquet_footer(*reader);
-  for (size_t index = 0; index < footer.types.size(); ++index) {
-    columns.push_back({footer.names.get_names()[index], get_value_type(footer.types[index])});
+  for (size_t index = 0; index < footer.schema->types.size(); ++index) {
+    columns.push_back({footer.schema->names.get_names()[index], get_value_type(footer.schema->types[index])});
   }
   return columns;
 }

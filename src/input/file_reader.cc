@@ -1,6 +1,7 @@
 #include "input/file_reader.h"
 
 #include <fcntl.h>
+#include <fmt/compile.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -22,7 +23,7 @@ namespace {
 // differs between the clients of a shared file system.
 FileStatus convert_status(const struct stat& status) {
   return {
-      fmt::format("size={},inode={},mtime={}.{:09},ctime={}.{:09}", status.st_size, status.st_ino,
+      fmt::format(FMT_COMPILE("size={},inode={},mtime={}.{:09},ctime={}.{:09}"), status.st_size, status.st_ino,
                   status.st_mtim.tv_sec, status.st_mtim.tv_nsec, status.st_ctim.tv_sec, status.st_ctim.tv_nsec),
       static_cast<uint64_t>(status.st_size),
       std::chrono::system_clock::from_time_t(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec)};

@@ -35,11 +35,12 @@ Bytes apply_edits(ByteView edits) {
 void read_all_columns(ByteView content) {
   const MemoryFileReader reader("a.parquet", content);
   const ParquetFooter footer = read_parquet_footer(reader);
-  for (size_t column_index = 0; column_index < footer.types.size(); ++column_index) {
+  PageIndex page_index;
+  for (size_t column_index = 0; column_index < footer.schema->types.size(); ++column_index) {
     const Range rows{column_index % 3, std::min<uint64_t>(footer.first_rows.back(), 10000)};
     if (rows.empty()) continue;
     TextSink sink(rows.size());
-    read_parquet_column(reader, footer, column_index, rows, sink);
+    read_parquet_column({reader, footer, page_index}, column_index, rows, sink);
     if (sink.take_column().codes.size() != rows.size()) std::abort();
   }
 }

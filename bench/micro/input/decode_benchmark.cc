@@ -89,12 +89,6 @@ constexpr auto decode_float64 = decode_parquet<arrow::DoubleBuilder>;
 constexpr auto decode_int64 = decode_parquet<arrow::Int64Builder>;
 constexpr auto decode_string = decode_parquet<arrow::StringBuilder>;
 
-void decode_float32_avx2(benchmark::State& state, const TableShape& shape) {
-  hwy::SetSupportedTargetsForTest(hwy::SupportedTargets() & ~(HWY_AVX2 - 1));
-  decode_float32(state, shape);
-  hwy::SetSupportedTargetsForTest(0);
-}
-
 void decode_csv(benchmark::State& state, TableShape shape, int fraction_digit_count) {
   shape.row_count /= 8;
   Bytes content;
@@ -108,14 +102,23 @@ void decode_csv(benchmark::State& state, TableShape shape, int fraction_digit_co
   measure_reads(state, shape, ".csv", content);
 }
 
+template <typename Benchmark, typename... Arguments>
+void run_on_avx2(benchmark::State& state, Benchmark run_benchmark, const Arguments&... arguments) {
+  hwy::SetSupportedTargetsForTest(hwy::SupportedTargets() & ~(HWY_AVX2 - 1));
+  run_benchmark(state, arguments...);
+  hwy::SetSupportedTargetsForTest(0);
+}
+
 BENCHMARK_CAPTURE(decode_float32, required, TableShape{});
 BENCHMARK_CAPTURE(decode_float32, nulls_5_percent, TableShape{.null_percent = 5});
-BENCHMARK_CAPTURE(decode_float32_avx2, nulls_5_percent, TableShape{.null_percent = 5});
+BENCHMARK_CAPTURE(run_on_avx2, nulls_5_percent, decode_float32, TableShape{.null_percent = 5});
 BENCHMARK_CAPTURE(decode_float32, nulls_30_percent, TableShape{.null_percent = 30});
 BENCHMARK_CAPTURE(decode_float32, pyarrow_continuous, TableShape{.null_percent = 5, .has_pyarrow_defaults = true});
 BENCHMARK_CAPTURE(decode_float32, pyarrow_125k_rows,
                   TableShape{.file_count = 32, .row_count = 125'000, .null_percent = 5, .has_pyarrow_defaults = true});
 BENCHMARK_CAPTURE(decode_float32, pyarrow_20_values,
+                  TableShape{.distinct_count = 20, .null_percent = 5, .has_pyarrow_defaults = true});
+BENCHMARK_CAPTURE(run_on_avx2, pyarrow_20_values, decode_float32,
                   TableShape{.distinct_count = 20, .null_percent = 5, .has_pyarrow_defaults = true});
 BENCHMARK_CAPTURE(decode_float32, small_files,
                   TableShape{.file_count = 1000, .row_count = 200, .column_count = 100, .null_percent = 5});
@@ -126,6 +129,7 @@ BENCHMARK_CAPTURE(decode_int64, label,
 BENCHMARK_CAPTURE(decode_string, treatment,
                   TableShape{.distinct_count = 8, .has_pyarrow_defaults = true, .is_read_as_text = true});
 BENCHMARK_CAPTURE(decode_csv, decimals, TableShape{.null_percent = 5}, 4);
+BENCHMARK_CAPTURE(run_on_avx2, csv_decimals, decode_csv, TableShape{.null_percent = 5}, 4);
 BENCHMARK_CAPTURE(decode_csv, small_integers, TableShape{.distinct_count = 20}, 0);
 BENCHMARK_CAPTURE(decode_csv, wide, TableShape{.row_count = 16384, .column_count = 1000}, 4);
 

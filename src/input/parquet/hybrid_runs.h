@@ -1,10 +1,11 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <cstdint>
-#include <cstring>
 #include <span>
 #include <vector>
+
+#include "input/column_values.h"
 
 // Parquet's RLE/bit-packed hybrid encoding.
 namespace exactsplit {
@@ -12,70 +13,48 @@ namespace exactsplit {
 // Removes a run's ULEB128 header from `encoded`. Returns 0, which is no valid header, if it is truncated or overlong.
 uint64_t decode_run_header(std::span<const uint8_t>& encoded);
 
+// The number of 32-bit words past the end of its input and its output that unpack_indices may access.
+inline constexpr size_t kIndexPadding = 16;
+
+// Fills `indices` with the values of `bit_width` <= 32 bits in `packed`, least significant bit first.
+void unpack_indices(const uint8_t* packed, size_t bit_width, std::span<uint32_t> indices);
+
+// Returns 0 if `indices` is empty.
+uint32_t find_max_index(std::span<const uint32_t> indices);
+
 // Decodes the dictionary indices of one data page. Not thread-safe.
 class IndexDecoder {
  public:
   // `encoded` is the bit width followed by the runs. It must stay valid until the page's last decode_indices.
   void start_page(std::span<const uint8_t> encoded, size_t dictionary_size);
 
-  // Fills `output` with look_up(index) of the next indices. Returns false if the runs are invalid or too short, or an
-  // index is not in the dictionary.
-  template <typename Value, typename Lookup>
-  [[nodiscard]] bool decode_indices(std::span<Value> output, Lookup look_up) {
-    while (!output.empty()) {
-      if (run_.remaining_count == 0 && !start_run()) return false;
-      const size_t count = std::min(output.size(), run_.remaining_count);
-      const bool is_grouped = run_.bit_stride != 0 && kGroupSize * bit_width_ <= kLoadedBits;
-      const size_t grouped_count = is_grouped ? count - count % kGroupSize : 0;
-      if (!decode_groups<kGroupSize>(output.first(grouped_count), look_up) ||
-          !decode_groups<1>(output.first(count).subspan(grouped_count), look_up)) {
-        return false;
-      }
-      run_.remaining_count -= count;
-      output = output.subspan(count);
-    }
-    return true;
-  }
+  // Returns the next `count` <= kMaxBatchRows indices, which are followed by kIndexPadding readable ones and valid
+  // until the next call. Throws parquet::ParquetException if the runs are invalid or too short, or an index is not in
+  // the dictionary.
+  std::span<const uint32_t> decode_indices(size_t count);
 
  private:
+  static constexpr size_t kGroupSize = 8;
+
   struct Run {
-    const uint8_t* bytes = nullptr;  // Followed by 8 readable bytes.
-    size_t bit_position = 0;
-    size_t bit_stride = 0;  // 0 for a repeated index.
+    const uint8_t* bytes = nullptr;  // Padded for unpack_indices.
+    bool is_packed = false;
     size_t remaining_count = 0;
   };
 
-  // One load at a byte offset yields at least this many bits, which usually hold a group of indices.
-  static constexpr size_t kLoadedBits = 57;
-  static constexpr size_t kGroupSize = 3;
-
-  bool start_run();
-
-  // The size of `output` is a multiple of kSize, and at most the run's remaining count.
-  template <size_t kSize, typename Value, typename Lookup>
-  bool decode_groups(std::span<Value> output, Lookup look_up) {
-    // Local copies cannot alias `output`.
-    Run run = run_;
-    const uint64_t dictionary_size = dictionary_size_;
-    const uint64_t mask = (uint64_t{1} << bit_width_) - 1;
-    for (size_t first = 0; first < output.size(); first += kSize, run.bit_position += kSize * run.bit_stride) {
-      uint64_t word = 0;
-      std::memcpy(&word, run.bytes + run.bit_position / 8, sizeof(word));
-      word >>= run.bit_position % 8;
-      for (size_t member = 0; member < kSize; ++member, word >>= run.bit_stride) {
-        if ((word & mask) >= dictionary_size) return false;
-        output[first + member] = look_up(word & mask);
-      }
-    }
-    run_.bit_position = run.bit_position;
-    return true;
-  }
+  void start_run();
+  // Appends `count` indices of the run, rounded up to whole groups, or the rest of it.
+  void append_from_run(size_t count);
+  [[noreturn]] void throw_invalid() const;
 
   std::span<const uint8_t> encoded_;
   size_t dictionary_size_ = 0;
   size_t bit_width_ = 0;
   Run run_;
-  std::vector<uint8_t> padded_run_;
+  std::vector<uint8_t> padded_tail_;  // A copy of the page's last runs, once encoded_ refers to it.
+  size_t returned_count_ = 0;
+  size_t decoded_count_ = 0;
+  std::array<uint32_t, kMaxBatchRows + kGroupSize + kIndexPadding> indices_;
 };
 
 }  // namespace exactsplit

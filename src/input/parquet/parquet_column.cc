@@ -1,97 +1,69 @@
 #include "input/parquet/parquet_column.h"
 
-#include <parquet/column_reader.h>
+#include <parquet/exception.h>
 
 #include <algorithm>
 
 #include "common/canonical_json.h"
-#include "input/parquet/chunk_stream.h"
+#include "input/parquet/page_reader.h"
 #include "input/parquet/validity.h"
 #include "input/parquet/value_decoder.h"
 
 namespace exactsplit {
 namespace {
 
-using ByteSpan = std::span<const uint8_t>;
-
-ByteSpan take_prefix(ByteSpan& bytes, size_t size) {
-  if (size > bytes.size())
-    throw parquet::ParquetException("the levels have ", size, " bytes, but the page has ", bytes.size());
-  return std::exchange(bytes, bytes.subspan(size)).first(size);
-}
-
-// Removes the levels from the front of `bytes`, the content of `page`, and returns the definition levels.
-ByteSpan take_definition_levels(const parquet::DataPage& page, bool is_nullable, ByteSpan& bytes) {
-  if (page.type() == parquet::PageType::DATA_PAGE_V2) {
-    const auto& header = static_cast<const parquet::DataPageV2&>(page);
-    take_prefix(bytes, header.repetition_levels_byte_length());
-    return take_prefix(bytes, header.definition_levels_byte_length());
-  }
-  if (!is_nullable) return {};
-  if (static_cast<const parquet::DataPageV1&>(page).definition_level_encoding() != parquet::Encoding::RLE) {
-    throw parquet::ParquetException("the encoding of the definition levels is not RLE");
-  }
-  uint32_t size = 0;
-  std::memcpy(&size, take_prefix(bytes, sizeof(size)).data(), sizeof(size));
-  return take_prefix(bytes, size);
-}
-
-parquet::ColumnDescriptor create_descriptor(const ParquetColumnType& type) {
-  return {parquet::schema::PrimitiveNode::Make("", parquet::Repetition::REQUIRED,
-                                               static_cast<parquet::Type::type>(type.physical_type),
-                                               parquet::ConvertedType::NONE, type.fixed_length),
-          0, 0};
+// Returns the part of `rows` that is in `part`, which they overlap, counted from part.begin.
+Range get_relative_rows(Range rows, Range part) {
+  return {std::max(rows.begin, part.begin) - part.begin, std::min(rows.end, part.end) - part.begin};
 }
 
 class ChunkReader {
  public:
-  ChunkReader(const FileReader& reader, const ParquetColumnType& type, ColumnSink& sink)
-      : reader_(reader),
-        is_nullable_(type.is_nullable),
-        descriptor_(create_descriptor(type)),
-        decoder_(create_value_decoder(type, descriptor_, sink)) {
-    properties_.set_page_checksum_verification(true);
-  }
+  ChunkReader(const ParquetFile& file, const ParquetColumnType& type, ColumnSink& sink)
+      : file_(file), is_nullable_(type.is_nullable), decoder_(create_value_decoder(type, sink)) {}
 
-  // Reads those of `rows` that are among the chunk's `chunk_rows`.
-  void read_chunk(const ParquetChunk& chunk, ByteView content, Range chunk_rows, Range rows) {
-    const auto stream = std::make_shared<ChunkStream>(reader_, chunk.bytes, content);
-    const auto pages =
-        parquet::PageReader::Open(stream, chunk_rows.size(), static_cast<parquet::Compression::type>(chunk.codec),
-                                  properties_, descriptor_, chunk.is_always_compressed);
-    Range page_rows{chunk_rows.begin, chunk_rows.begin};
-    pages->set_data_page_filter([&](const parquet::DataPageStats& statistics) {
-      page_rows = {page_rows.end, page_rows.end + statistics.num_values};
-      if (page_rows.end > chunk_rows.end)
-        throw parquet::ParquetException("the pages have more than the row group's ", chunk_rows.size(), " rows");
-      if (page_rows.end > rows.begin && !page_rows.empty()) return false;
-      stream->skip_next_read();
-      return true;
-    });
+  // Reads `rows` of the chunk's `row_count` rows.
+  void read_chunk(const ParquetChunk& chunk, uint64_t row_count, Range rows) {
+    const PagePosition start = file_.page_index.find_page(chunk.bytes.begin, rows.begin);
+    PageReader pages(file_.reader, chunk, start.offset, file_.find_chunk ? file_.find_chunk(chunk.bytes) : ByteView());
+    bool is_dictionary_skipped = start.offset != chunk.bytes.begin;
     decoder_->start_chunk();
-    while (page_rows.end < std::min(rows.end, chunk_rows.end)) {
-      const std::shared_ptr<parquet::Page> page = pages->NextPage();
-      if (!page)
-        throw parquet::ParquetException("the pages have ", page_rows.end - chunk_rows.begin, " rows, expected ",
-                                        chunk_rows.size());
-      if (page->type() == parquet::PageType::DICTIONARY_PAGE) {
-        decoder_->load_dictionary(static_cast<const parquet::DictionaryPage&>(*page));
-      } else {
-        read_page(static_cast<const parquet::DataPage&>(*page),
-                  {std::max(rows.begin, page_rows.begin) - page_rows.begin,
-                   std::min(rows.end, page_rows.end) - page_rows.begin});
+    for (Range page_rows{0, start.first_row}; page_rows.end < rows.end;) {
+      const Range bytes = pages.get_remaining();
+      if (bytes.empty())
+        throw parquet::ParquetException("the pages have ", page_rows.end, " rows, expected ", row_count);
+      const PageHeader header = pages.read_header();
+      if (load_if_dictionary(pages, header)) continue;
+      page_rows = {page_rows.end, page_rows.end + header.value_count};
+      if (page_rows.end > row_count) {
+        throw parquet::ParquetException("the pages have more than the row group's ", row_count, " rows");
       }
+      if (rows.size() < row_count) file_.page_index.record_page(chunk.bytes.begin, bytes.begin, page_rows);
+      if (page_rows.end <= rows.begin || page_rows.empty()) {
+        pages.skip_content(header);
+        continue;
+      }
+      if (header.has_dictionary_indices() && std::exchange(is_dictionary_skipped, false)) {
+        PageReader first_page(file_.reader, chunk, chunk.bytes.begin, {});
+        load_if_dictionary(first_page, first_page.read_header());
+      }
+      read_page(header, pages.read_content(header, is_nullable_), get_relative_rows(rows, page_rows));
     }
   }
 
  private:
+  bool load_if_dictionary(PageReader& pages, const PageHeader& header) {
+    if (header.type != PageType::kDictionary) return false;
+    decoder_->load_dictionary(header.value_count, pages.read_content(header, false).values);
+    return true;
+  }
+
   // `rows` count from the page's first row.
-  void read_page(const parquet::DataPage& page, Range rows) {
-    ByteSpan bytes(page.data(), page.size());
-    const ByteSpan levels = take_definition_levels(page, is_nullable_, bytes);
-    if (is_nullable_ && !decode_validity(levels, rows.end, validity_))
+  void read_page(const PageHeader& header, const PageContent& content, Range rows) {
+    if (is_nullable_ && !decode_validity(content.definition_levels, rows.end, validity_)) {
       throw parquet::ParquetException("invalid definition levels");
-    decoder_->start_page(page, bytes);
+    }
+    decoder_->start_page(header, content.values);
     for (size_t row = 0; row < rows.end; row += kMaxBatchRows) {
       PageBatch batch{.row_count = std::min(kMaxBatchRows, rows.end - row)};
       batch.skipped_row_count = std::clamp(rows.begin, row, row + batch.row_count) - row;
@@ -101,21 +73,20 @@ class ChunkReader {
     }
   }
 
-  const FileReader& reader_;
+  const ParquetFile& file_;
   bool is_nullable_;
-  parquet::ReaderProperties properties_;
-  parquet::ColumnDescriptor descriptor_;
   std::unique_ptr<ValueDecoder> decoder_;
   std::vector<uint8_t> validity_;
 };
 
 }  // namespace
 
-void read_parquet_column(const FileReader& reader, const ParquetFooter& footer, size_t column_index, Range rows,
-                         ColumnSink& sink, const ChunkLookup& find_chunk) {
-  const std::string& name = footer.names.get_names()[column_index];
+void read_parquet_column(const ParquetFile& file, size_t column_index, Range rows, ColumnSink& sink) {
+  const FileReader& reader = file.reader;
+  const ParquetFooter& footer = file.footer;
+  const std::string& name = footer.schema->names.get_names()[column_index];
   const std::vector<uint64_t>& first_rows = footer.first_rows;
-  const ParquetKind kind = footer.types[column_index].kind;
+  const ParquetKind kind = footer.schema->types[column_index].kind;
   if (kind == ParquetKind::kUnsupported || (kind == ParquetKind::kTemporal && !sink.accepts_temporal_values())) {
     reader.throw_invalid(fmt::format(
         "column {} has an unsupported type, such as a date, a time or a list; expected numbers, booleans or text",
@@ -124,11 +95,11 @@ void read_parquet_column(const FileReader& reader, const ParquetFooter& footer, 
   if (rows.end > first_rows.back())
     reader.throw_invalid(fmt::format("row_count={}, expected at least {}", first_rows.back(), rows.end));
   try {
-    ChunkReader chunk_reader(reader, footer.types[column_index], sink);
+    ChunkReader chunk_reader(file, footer.schema->types[column_index], sink);
     for (size_t group = footer.find_row_group(rows.begin); first_rows[group] < rows.end; ++group) {
-      const ParquetChunk& chunk = footer.get_chunk(group, column_index);
-      chunk_reader.read_chunk(chunk, find_chunk ? find_chunk(chunk.bytes) : ByteView(),
-                              {first_rows[group], first_rows[group + 1]}, rows);
+      const Range group_rows{first_rows[group], first_rows[group + 1]};
+      chunk_reader.read_chunk(footer.get_chunk(group, column_index), group_rows.size(),
+                              get_relative_rows(rows, group_rows));
     }
   } catch (const parquet::ParquetException& error) {
     reader.throw_invalid(fmt::format("corrupt Parquet data in column {}: {}", quote_text(name), error.what()));

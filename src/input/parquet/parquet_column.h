@@ -1,6 +1,7 @@
 #pragma once
 
 #include "input/column_sink.h"
+#include "input/parquet/page_index.h"
 #include "input/parquet/parquet_footer.h"
 
 namespace exactsplit {
@@ -9,9 +10,16 @@ namespace exactsplit {
 // call.
 using ChunkLookup = std::function<ByteView(Range bytes)>;
 
+struct ParquetFile {
+  const FileReader& reader;
+  const ParquetFooter& footer;
+  PageIndex& page_index;
+  ChunkLookup find_chunk;  // Optional.
+};
+
 // Appends the cells of `rows`, which count from the file's first row, to `sink`. Of the data pages before `rows` it
-// reads only the headers. Throws kRefused for an unsupported column type or a corrupt page.
-void read_parquet_column(const FileReader& reader, const ParquetFooter& footer, size_t column_index, Range rows,
-                         ColumnSink& sink, const ChunkLookup& find_chunk = {});
+// reads only the headers that follow the nearest entry of the page index. Throws kRefused for an unsupported column
+// type or a corrupt page.
+void read_parquet_column(const ParquetFile& file, size_t column_index, Range rows, ColumnSink& sink);
 
 }  // namespace exactsplit

@@ -11,7 +11,8 @@ ParquetSource::ParquetSource(PinnedFiles& files, JobCache& cache, TaskRunner& ta
       footers_("parquet-footer", files, cache,
                [](const InputFile&, const FileReader& reader) { return read_parquet_footer(reader); }),
       file_claims_(files.get_inventory().files.size()),
-      read_queue_(files, cache) {}
+      read_queue_(files, cache),
+      page_indices_(files.get_inventory().files.size()) {}
 
 void ParquetSource::prefetch_footers(std::span<const FileSlice> slices) {
   const Range file_indices{slices.front().file_index, slices.back().file_index + 1};
@@ -37,14 +38,16 @@ bool ParquetSource::try_prefetch_column(std::span<const FileSlice> slices, const
 bool ParquetSource::read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) {
   const std::shared_ptr<const ParquetFooter> footer = footers_.get_object(slice.file_index);
   const std::optional<size_t> column_index =
-      footer->names.find_index(column_name, files_.get_inventory().files[slice.file_index].uri);
+      footer->schema->names.find_index(column_name, files_.get_inventory().files[slice.file_index].uri);
   if (!column_index) return false;
   files_.read_file(slice.file_index, [&](const FileReader& reader) {
     PrefetchedBytes chunk;
-    read_parquet_column(reader, *footer, *column_index, slice.rows, sink, [&](Range bytes) {
+    const auto find_chunk = [&](Range bytes) {
       chunk = read_queue_.take_bytes({slice.file_index, bytes});
       return chunk.bytes;
-    });
+    };
+    read_parquet_column({reader, *footer, page_indices_[slice.file_index], std::ref(find_chunk)}, *column_index,
+                        slice.rows, sink);
   });
   return true;
 }
@@ -57,7 +60,7 @@ bool ParquetSource::has_parquet_rows(size_t file_index) const {
 std::vector<FileRange> ParquetSource::list_chunks(const FileSlice& slice, const std::string& column_name) {
   if (!has_parquet_rows(slice.file_index)) return {};
   const std::shared_ptr<const ParquetFooter> footer = footers_.get_object(slice.file_index);
-  const std::span<const uint32_t> column_indices = footer->names.find_all_indices(column_name);
+  const std::span<const uint32_t> column_indices = footer->schema->names.find_all_indices(column_name);
   if (column_indices.size() != 1) return {};
   std::vector<FileRange> chunks;
   const std::vector<uint64_t>& first_rows = footer->first_rows;

@@ -2,6 +2,7 @@
 
 #include "input/column_source.h"
 #include "input/file_object_cache.h"
+#include "input/parquet/page_index.h"
 #include "input/parquet/parquet_footer.h"
 #include "input/read_queue.h"
 #include "input/work_claims.h"
@@ -33,6 +34,7 @@ class ParquetSource final : public ColumnSource {
   FileObjectCache<ParquetFooter> footers_;
   WorkClaims file_claims_;
   ReadQueue read_queue_;
+  std::vector<PageIndex> page_indices_;  // For each file.
 };
 
 }  // namespace exactsplit

@@ -3,6 +3,7 @@
 #include <arrow/util/float16.h>
 #include <parquet/encoding.h>
 #include <parquet/exception.h>
+#include <parquet/schema.h>
 
 #include <algorithm>
 #include <limits>
@@ -39,7 +40,7 @@ class BatchConverter {
     texts_ = {"false", "true"};
     publish_dictionary();
     std::ranges::copy(values, indices_.begin());
-    append_indices(batch);
+    append_indices(indices_.data(), batch);
   }
 
   template <std::signed_integral Integer>
@@ -87,14 +88,12 @@ class BatchConverter {
     publish_dictionary();
   }
 
-  // Returns the array from which append_indices takes the dictionary indices of the non-null rows.
-  uint32_t* get_index_buffer() { return indices_.data(); }
-
-  void append_indices(const PageBatch& batch) {
+  // `dense` is a padded array of the non-null rows' dictionary indices.
+  void append_indices(const uint32_t* dense, const PageBatch& batch) {
     const auto null_index = static_cast<uint32_t>(texts_.size() - 1);
     BatchArray<uint32_t> buffer;
     const std::span<uint32_t> indices(buffer.data(), batch.row_count);
-    expand_values(indices_.data(), batch.validity, null_index, indices);
+    expand_values(dense, batch.validity, null_index, indices);
     sink_.append_indices(indices.subspan(batch.skipped_row_count));
   }
 
@@ -145,7 +144,7 @@ class BatchConverter {
 
   void append_dictionary_in_order(const PageBatch& batch) {
     std::iota(indices_.begin(), indices_.begin() + batch.valid_count, 0);
-    append_indices(batch);
+    append_indices(indices_.data(), batch);
   }
 
   ParquetColumnType type_;
@@ -154,119 +153,134 @@ class BatchConverter {
   BatchArray<uint32_t> indices_;
 };
 
+parquet::schema::NodePtr create_schema_node(const ParquetColumnType& type) {
+  return parquet::schema::PrimitiveNode::Make("", parquet::Repetition::REQUIRED,
+                                              static_cast<parquet::Type::type>(type.physical_type),
+                                              parquet::ConvertedType::NONE, type.fixed_length);
+}
+
 template <typename PhysicalType>
 class TypedValueDecoder final : public ValueDecoder {
  public:
-  TypedValueDecoder(const ParquetColumnType& type, const parquet::ColumnDescriptor& descriptor, ColumnSink& sink)
-      : descriptor_(descriptor), is_text_(type.kind == ParquetKind::kText), converter_(type, sink) {}
+  TypedValueDecoder(const ParquetColumnType& type, ColumnSink& sink) : type_(type), converter_(type, sink) {}
 
   void start_chunk() override { dictionary_ = {}; }
 
-  void load_dictionary(const parquet::DictionaryPage& page) override {
-    const int value_count = page.num_values();
+  void load_dictionary(int value_count, std::span<const uint8_t> values) override {
     if (!dictionary_.empty()) throw parquet::ParquetException("a column chunk has two dictionary pages");
-    if (value_count > page.size())
-      throw parquet::ParquetException("a dictionary has ", value_count, " values in ", page.size(), " bytes");
-    dictionary_bytes_ = parquet::AllocateBuffer(arrow::default_memory_pool(),
-                                                value_count * sizeof(Value) + (kIsBinary ? page.size() : 0));
-    dictionary_ = {dictionary_bytes_->mutable_data_as<Value>(), static_cast<size_t>(value_count)};
-    const uint8_t* encoded = page.data();
-    if constexpr (kIsBinary) {  // The values point into the page, whose buffer is reused.
-      uint8_t* copy = dictionary_bytes_->mutable_data() + dictionary_.size_bytes();
-      std::copy_n(std::exchange(encoded, copy), page.size(), copy);
+    if (std::cmp_greater(value_count, values.size())) {
+      throw parquet::ParquetException("a dictionary has ", value_count, " values in ", values.size(), " bytes");
     }
-    select_decoder(parquet::Encoding::PLAIN).SetData(value_count, encoded, page.size());
+    dictionary_ = dictionary_values_.allocate_span<Value>(value_count);
+    if constexpr (BinaryValue<Value>) {  // The values point into the page, whose buffer is reused.
+      dictionary_page_.assign(values.begin(), values.end());
+      values = dictionary_page_;
+    }
+    start_values(parquet::Encoding::PLAIN, value_count, values);
     decode_values(dictionary_);
     is_dictionary_published_ = false;
   }
 
-  void start_page(const parquet::DataPage& page, std::span<const uint8_t> values) override {
-    const parquet::Encoding::type encoding = page.encoding();
-    has_indices_ = encoding == parquet::Encoding::RLE_DICTIONARY || encoding == parquet::Encoding::PLAIN_DICTIONARY;
+  void start_page(const PageHeader& header, std::span<const uint8_t> values) override {
+    has_indices_ = header.has_dictionary_indices();
     if (has_indices_) {
       index_decoder_.start_page(values, dictionary_.size());
     } else {
-      select_decoder(encoding).SetData(page.num_values(), values.data(), static_cast<int>(values.size()));
+      start_values(header.encoding, header.value_count, values);
       is_dictionary_published_ = false;
     }
   }
 
   void decode_batch(const PageBatch& batch) override {
-    if constexpr (kIsBinary) {
-      if (is_text_ && has_indices_) return decode_text_indices(batch);
+    if constexpr (BinaryValue<Value>) {
+      if (type_.kind == ParquetKind::kText && has_indices_) return decode_text_indices(batch);
     }
     const std::span<Value> values(values_.data(), batch.valid_count);
-    if (has_indices_) {
-      decode_indices(values, [dictionary = dictionary_](size_t index) { return dictionary[index]; });
-    } else {
-      decode_values(values);
-    }
+    has_indices_ ? look_up_values(values) : decode_values(values);
     if (batch.skipped_row_count < batch.row_count) converter_.append_values(std::span<const Value>(values), batch);
   }
 
  private:
   using Value = typename PhysicalType::c_type;
-  static constexpr bool kIsBinary = BinaryValue<Value>;
 
-  parquet::Decoder& select_decoder(parquet::Encoding::type encoding) {
-    if (!decoder_ || decoder_->encoding() != encoding)
-      decoder_ = parquet::MakeTypedDecoder<PhysicalType>(encoding, &descriptor_);
-    return *decoder_;
+  // Plain numbers are copied, which avoids the cost of creating libparquet's decoder for each small chunk.
+  void start_values(parquet::Encoding::type encoding, int value_count, std::span<const uint8_t> values) {
+    if (encoding == parquet::Encoding::PLAIN && std::is_signed_v<Value>) {
+      plain_numbers_ = values;
+      decoder_.reset();
+      return;
+    }
+    if (!descriptor_) descriptor_.emplace(create_schema_node(type_), 0, 0);
+    if (!decoder_ || decoder_->encoding() != encoding) {
+      decoder_ = parquet::MakeTypedDecoder<PhysicalType>(encoding, &*descriptor_);
+    }
+    decoder_->SetData(value_count, values.data(), static_cast<int>(values.size()));
+  }
+
+  size_t copy_plain_numbers(std::span<Value> values) {
+    const size_t size = std::min(values.size_bytes(), plain_numbers_.size());
+    std::copy_n(plain_numbers_.data(), size, reinterpret_cast<uint8_t*>(values.data()));
+    plain_numbers_ = plain_numbers_.subspan(size);
+    return size / sizeof(Value);
   }
 
   void decode_values(std::span<Value> values) {
-    const size_t value_count = values.empty() ? 0 : decoder_->Decode(values.data(), values.size());
-    if (value_count != values.size())
+    if (values.empty()) return;
+    const size_t value_count = decoder_ ? decoder_->Decode(values.data(), values.size()) : copy_plain_numbers(values);
+    if (value_count != values.size()) {
       throw parquet::ParquetException("a page yields ", value_count, " values, expected ", values.size());
+    }
   }
 
-  template <typename Output, typename Lookup>
-  void decode_indices(std::span<Output> output, Lookup look_up) {
-    if (!index_decoder_.decode_indices(output, look_up)) {
-      throw parquet::ParquetException("invalid indices for a dictionary of ", dictionary_.size(), " values");
-    }
+  void look_up_values(std::span<Value> values) {
+    const std::span<const uint32_t> indices = index_decoder_.decode_indices(values.size());
+    const Value* dictionary = dictionary_.data();
+    const size_t count = values.size();
+#pragma GCC unroll 8
+    for (size_t position = 0; position < count; ++position) values[position] = dictionary[indices[position]];
   }
 
   // Keeps the dictionary form, so that the sink converts each distinct text once.
   void decode_text_indices(const PageBatch& batch) {
+    static_assert(kIndexPadding >= kExpansionPadding);
     if (!std::exchange(is_dictionary_published_, true)) converter_.set_dictionary(std::span<const Value>(dictionary_));
-    decode_indices(std::span(converter_.get_index_buffer(), batch.valid_count), std::identity());
-    converter_.append_indices(batch);
+    converter_.append_indices(index_decoder_.decode_indices(batch.valid_count).data(), batch);
   }
 
-  const parquet::ColumnDescriptor& descriptor_;
-  bool is_text_;
+  ParquetColumnType type_;
   bool has_indices_ = false;  // Whether the current page is dictionary-encoded.
   bool is_dictionary_published_ = false;
-  std::shared_ptr<arrow::Buffer> dictionary_bytes_;
+  std::vector<uint8_t> dictionary_page_;
+  ScratchBuffer dictionary_values_;
   std::span<Value> dictionary_;
-  IndexDecoder index_decoder_;
+  std::span<const uint8_t> plain_numbers_;  // The page's remaining values, if decoder_ is null.
+  std::optional<parquet::ColumnDescriptor> descriptor_;
   std::unique_ptr<parquet::TypedDecoder<PhysicalType>> decoder_;
+  IndexDecoder index_decoder_;
   BatchConverter converter_;
   BatchArray<Value> values_;
 };
 
 }  // namespace
 
-std::unique_ptr<ValueDecoder> create_value_decoder(const ParquetColumnType& type,
-                                                   const parquet::ColumnDescriptor& descriptor, ColumnSink& sink) {
-  switch (descriptor.physical_type()) {
+std::unique_ptr<ValueDecoder> create_value_decoder(const ParquetColumnType& type, ColumnSink& sink) {
+  switch (type.physical_type) {
     case parquet::Type::BOOLEAN:
-      return std::make_unique<TypedValueDecoder<parquet::BooleanType>>(type, descriptor, sink);
+      return std::make_unique<TypedValueDecoder<parquet::BooleanType>>(type, sink);
     case parquet::Type::INT32:
-      return std::make_unique<TypedValueDecoder<parquet::Int32Type>>(type, descriptor, sink);
+      return std::make_unique<TypedValueDecoder<parquet::Int32Type>>(type, sink);
     case parquet::Type::INT64:
-      return std::make_unique<TypedValueDecoder<parquet::Int64Type>>(type, descriptor, sink);
+      return std::make_unique<TypedValueDecoder<parquet::Int64Type>>(type, sink);
     case parquet::Type::INT96:
-      return std::make_unique<TypedValueDecoder<parquet::Int96Type>>(type, descriptor, sink);
+      return std::make_unique<TypedValueDecoder<parquet::Int96Type>>(type, sink);
     case parquet::Type::FLOAT:
-      return std::make_unique<TypedValueDecoder<parquet::FloatType>>(type, descriptor, sink);
+      return std::make_unique<TypedValueDecoder<parquet::FloatType>>(type, sink);
     case parquet::Type::DOUBLE:
-      return std::make_unique<TypedValueDecoder<parquet::DoubleType>>(type, descriptor, sink);
+      return std::make_unique<TypedValueDecoder<parquet::DoubleType>>(type, sink);
     case parquet::Type::BYTE_ARRAY:
-      return std::make_unique<TypedValueDecoder<parquet::ByteArrayType>>(type, descriptor, sink);
+      return std::make_unique<TypedValueDecoder<parquet::ByteArrayType>>(type, sink);
     case parquet::Type::FIXED_LEN_BYTE_ARRAY:
-      return std::make_unique<TypedValueDecoder<parquet::FLBAType>>(type, descriptor, sink);
+      return std::make_unique<TypedValueDecoder<parquet::FLBAType>>(type, sink);
     default:
       throw_internal("cannot decode Parquet physical_type={}", type.physical_type);
   }

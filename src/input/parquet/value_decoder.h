@@ -1,13 +1,10 @@
 #pragma once
 
-#include <parquet/column_page.h>
-#include <parquet/schema.h>
-
 #include <memory>
 #include <span>
 
 #include "input/column_sink.h"
-#include "input/parquet/parquet_footer.h"
+#include "input/parquet/page_reader.h"
 
 namespace exactsplit {
 
@@ -27,14 +24,13 @@ class ValueDecoder {
 
   // Forgets the previous column chunk's dictionary.
   virtual void start_chunk() = 0;
-  virtual void load_dictionary(const parquet::DictionaryPage& page) = 0;
-  // `values` is the part of `page` after the levels. It must stay valid until the page's last batch.
-  virtual void start_page(const parquet::DataPage& page, std::span<const uint8_t> values) = 0;
+  virtual void load_dictionary(int value_count, std::span<const uint8_t> values) = 0;
+  // `values` must stay valid until the page's last batch.
+  virtual void start_page(const PageHeader& header, std::span<const uint8_t> values) = 0;
   virtual void decode_batch(const PageBatch& batch) = 0;
 };
 
-// `type` is not kUnsupported. `descriptor` and `sink` must outlive the decoder.
-std::unique_ptr<ValueDecoder> create_value_decoder(const ParquetColumnType& type,
-                                                   const parquet::ColumnDescriptor& descriptor, ColumnSink& sink);
+// `type` is not kUnsupported. `sink` must outlive the decoder.
+std::unique_ptr<ValueDecoder> create_value_decoder(const ParquetColumnType& type, ColumnSink& sink);
 
 }  // namespace exactsplit

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "input/file_reader.h"
 
 namespace exactsplit {
@@ -10,12 +12,16 @@ class MemoryFileReader final : public FileReader {
   MemoryFileReader(std::string uri, ByteView content)
       : FileReader(std::move(uri), {"1", content.size()}), content_(content) {}
 
+  [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
+
  private:
   void read_range(uint64_t offset, std::span<char> destination) const override {
+    ++read_count_;
     content_.copy(destination.data(), destination.size(), offset);
   }
 
   ByteView content_;
+  mutable std::atomic<uint64_t> read_count_ = 0;
 };
 
 }  // namespace exactsplit

@@ -1,7 +1,9 @@
 #include <random>
 
 #include "common/canonical_json.h"
+#include "input/parquet/parquet_column.h"
 #include "unit/input/input_fixture.h"
+#include "unit/input/memory_file_reader.h"
 #include "unit/input/parquet_encoding.h"
 
 namespace exactsplit {
@@ -117,6 +119,49 @@ TEST_F(ParquetTest, ReadsDeltaAndByteStreamEncodings) {
                       PropertiesBuilder().disable_dictionary()->encoding(parquet::Encoding::DELTA_BYTE_ARRAY));
   check_random_ranges(arrow::utf8(),
                       PropertiesBuilder().disable_dictionary()->encoding(parquet::Encoding::DELTA_LENGTH_BYTE_ARRAY));
+}
+
+TEST_F(ParquetTest, ReadsEveryCodecWithChecksumsInBothPageVersions) {
+  using Codec = parquet::Compression;
+  for (const auto codec : {Codec::SNAPPY, Codec::GZIP, Codec::BROTLI, Codec::ZSTD, Codec::LZ4, Codec::LZ4_HADOOP}) {
+    for (const auto version : {parquet::ParquetDataPageVersion::V1, parquet::ParquetDataPageVersion::V2}) {
+      check_random_ranges(arrow::float32(), PropertiesBuilder()
+                                                .compression(codec)
+                                                ->data_page_version(version)
+                                                ->enable_page_checksum()
+                                                ->max_row_group_length(2500));
+    }
+  }
+}
+
+TEST(PageIndexTest, VisitsEachPageOfLargeChunkABoundedNumberOfTimes) {
+  constexpr uint64_t kRowCount = 12 * PageIndex::kRowStride;
+  constexpr uint64_t kPageRowCount = 1000;
+  // The dictionary overflows after about half of the rows.
+  const auto get_value = [](uint64_t row) { return static_cast<float>(row >> 4); };
+  arrow::FloatBuilder builder;
+  for (uint64_t row = 0; row < kRowCount; ++row) PARQUET_THROW_NOT_OK(builder.Append(get_value(row)));
+  const Bytes content =
+      encode_parquet({{"x", builder.Finish().ValueOrDie()}}, PropertiesBuilder()
+                                                                 .max_rows_per_page(kPageRowCount)
+                                                                 ->dictionary_pagesize_limit(kRowCount / 8)
+                                                                 ->max_row_group_length(kRowCount)
+                                                                 ->build());
+  const MemoryFileReader reader("a.parquet", content);
+  const ParquetFooter footer = read_parquet_footer(reader);
+  PageIndex page_index;
+  uint64_t row = 0;
+  uint64_t correct_count = 0;
+  const NumericConsumer check_batch = [&](uint64_t, NumericBatch batch) {
+    for (const float value : std::get<0>(batch)) correct_count += value == get_value(row++) ? 1 : 0;
+  };
+  NumberSink sink(check_batch);
+  while (row < kRowCount)
+    read_parquet_column({reader, footer, page_index}, 0, {row, row + PageIndex::kRowStride}, sink);
+  EXPECT_EQ(correct_count, kRowCount);
+  const uint64_t partial_read_count = reader.get_read_count();
+  read_parquet_column({reader, footer, page_index}, 0, {0, kRowCount}, sink);
+  EXPECT_LT(partial_read_count, 2 * (reader.get_read_count() - partial_read_count));
 }
 
 TEST_F(ParquetTest, ReadsPageHeadersWithLongStatistics) {

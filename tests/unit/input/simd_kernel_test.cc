@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
+#include <parquet/exception.h>
 
 #include <numeric>
 
 #include "input/csv/delimiter_search.h"
+#include "input/parquet/hybrid_runs.h"
 #include "input/parquet/validity.h"
 #include "unit/histogram/simd_target_test.h"
 
@@ -53,6 +55,33 @@ TEST_P(InputKernelTest, FindsOnlyTheDelimitersOfTheLine) {
     starts.resize(find_field_starts(text, line, ';', starts.data()));
     EXPECT_EQ(starts, expected);
   }
+}
+
+TEST_P(InputKernelTest, UnpacksIndicesOfEveryWidth) {
+  for (size_t bit_width = 0; bit_width <= 32; ++bit_width) {
+    std::vector<uint32_t> expected(1 + random_() % 100);
+    std::vector<uint8_t> packed((expected.size() * bit_width + 7) / 8 + kIndexPadding * sizeof(uint32_t));
+    for (uint8_t& byte : packed) byte = random_();
+    for (size_t bit = 0; bit < expected.size() * bit_width; ++bit) {
+      expected[bit / bit_width] |= (packed[bit / 8] >> bit % 8 & 1U) << bit % bit_width;
+    }
+    std::vector<uint32_t> indices(expected.size() + kIndexPadding);
+    unpack_indices(packed.data(), bit_width, {indices.data(), expected.size()});
+    indices.resize(expected.size());
+    EXPECT_EQ(indices, expected) << bit_width;
+    EXPECT_EQ(find_max_index(indices), std::ranges::max(expected));
+  }
+}
+
+TEST(IndexDecoderTest, RejectsOnlyUsedIndicesOutsideTheDictionary) {
+  const std::vector<uint8_t> encoded = {4, 2 << 1, 2, 1 << 1 | 1, 0x10, 0xFF, 0xFF, 0xFF};
+  IndexDecoder decoder;
+  decoder.start_page(encoded, 3);
+  EXPECT_THAT(decoder.decode_indices(3), testing::ElementsAre(2, 2, 0));
+  EXPECT_THAT(decoder.decode_indices(1), testing::ElementsAre(1));
+  EXPECT_THROW(decoder.decode_indices(1), parquet::ParquetException);
+  decoder.start_page(encoded, 16);
+  EXPECT_THROW(decoder.decode_indices(11), parquet::ParquetException);
 }
 
 TEST(ValidityTest, RejectsInvalidRuns) {

@@ -1,0 +1,96 @@
+#include "input/parquet/parquet_schema.h"
+
+#include <parquet/metadata.h>
+#include <parquet/schema.h>
+
+namespace exactsplit {
+namespace {
+
+ValueType select_by_unit(parquet::LogicalType::TimeUnit::unit unit, ValueType millis, ValueType micros,
+                         ValueType nanos) {
+  if (unit == parquet::LogicalType::TimeUnit::MILLIS) return millis;
+  return unit == parquet::LogicalType::TimeUnit::MICROS ? micros : nanos;
+}
+
+// Returns kUnsupported unless the column holds dates, times or timestamps.
+ValueType get_temporal_type(const parquet::ColumnDescriptor& column) {
+  using enum ValueType;
+  const parquet::LogicalType& logical = *column.logical_type();
+  if (logical.is_date()) return kDate;
+  if (logical.is_time()) {
+    return select_by_unit(static_cast<const parquet::TimeLogicalType&>(logical).time_unit(), kTimeMillis, kTimeMicros,
+                          kTimeNanos);
+  }
+  if (!logical.is_timestamp())
+    return column.physical_type() == parquet::Type::INT96 ? kLocalTimestampNanos : kUnsupported;
+  const auto& timestamp = static_cast<const parquet::TimestampLogicalType&>(logical);
+  return timestamp.is_adjusted_to_utc()
+             ? select_by_unit(timestamp.time_unit(), kUtcTimestampMillis, kUtcTimestampMicros, kUtcTimestampNanos)
+             : select_by_unit(timestamp.time_unit(), kLocalTimestampMillis, kLocalTimestampMicros,
+                              kLocalTimestampNanos);
+}
+
+ParquetKind classify_column(const parquet::ColumnDescriptor& column) {
+  if (get_temporal_type(column) != ValueType::kUnsupported) return ParquetKind::kTemporal;
+  const parquet::LogicalType& logical = *column.logical_type();
+  if (logical.is_decimal()) return ParquetKind::kDecimal;
+  if (logical.is_float16()) return ParquetKind::kFloat16;
+  if (logical.is_string() || logical.is_enum() || logical.is_JSON()) return ParquetKind::kText;
+  if (logical.is_int())
+    return logical.sort_order() == parquet::SortOrder::SIGNED ? ParquetKind::kSigned : ParquetKind::kUnsigned;
+  if (!logical.is_none() && !logical.is_null()) return ParquetKind::kUnsupported;
+  switch (column.physical_type()) {
+    case parquet::Type::BOOLEAN:
+      return ParquetKind::kBoolean;
+    case parquet::Type::INT32:
+    case parquet::Type::INT64:
+      return ParquetKind::kSigned;
+    case parquet::Type::FLOAT:
+    case parquet::Type::DOUBLE:
+      return ParquetKind::kFloat;
+    case parquet::Type::BYTE_ARRAY:
+    case parquet::Type::FIXED_LEN_BYTE_ARRAY:
+      return ParquetKind::kText;
+    default:
+      return ParquetKind::kUnsupported;
+  }
+}
+
+ParquetSchema convert_schema(const parquet::SchemaDescriptor& schema) {
+  std::vector<std::string> names;
+  ParquetSchema columns{.leaf_count = static_cast<size_t>(schema.num_columns())};
+  int leaf_index = 0;
+  for (int field_index = 0; field_index < schema.group_node()->field_count(); ++field_index) {
+    const parquet::schema::Node& field = *schema.group_node()->field(field_index);
+    const bool is_flat = field.is_primitive() && !field.is_repeated();
+    names.push_back(field.name());
+    columns.leaf_indices.push_back(is_flat ? leaf_index : -1);
+    columns.types.emplace_back();
+    if (is_flat) {
+      const parquet::ColumnDescriptor& column = *schema.Column(leaf_index);
+      columns.types.back() = {classify_column(column), static_cast<uint8_t>(column.physical_type()),
+                              field.is_optional(),     column.type_length(),
+                              column.type_scale(),     get_temporal_type(column)};
+    }
+    while (leaf_index < schema.num_columns() && schema.GetColumnRoot(leaf_index) == &field) ++leaf_index;
+  }
+  columns.names = ColumnNames(std::move(names));
+  return columns;
+}
+
+}  // namespace
+
+uint64_t ParquetSchema::estimate_memory_bytes() const {
+  return sizeof(*this) + names.estimate_memory_bytes() + std::span(types).size_bytes() +
+         std::span(leaf_indices).size_bytes();
+}
+
+ParquetSchema decode_parquet_schema(ByteView encoded) {
+  // libparquet parses only whole footers. This one has version 1, the schema, 0 rows and no row groups.
+  using namespace std::string_literals;
+  const Bytes footer = "\x15\x02\x19"s + Bytes(encoded) + "\x16\x00\x19\x0C\x00"s;
+  auto footer_size = static_cast<uint32_t>(footer.size());
+  return convert_schema(*parquet::FileMetaData::Make(footer.data(), &footer_size)->schema());
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/bytes.h"
+#include "input/column_names.h"
+#include "input/column_values.h"
+
+namespace exactsplit {
+
+// The meaning of a column's physical values.
+enum class ParquetKind : uint8_t {
+  kBoolean,
+  kSigned,
+  kUnsigned,
+  kFloat,
+  kFloat16,
+  kDecimal,
+  kText,
+  kTemporal,
+  kUnsupported
+};
+
+struct ParquetColumnType {
+  ParquetKind kind = ParquetKind::kUnsupported;
+  uint8_t physical_type = 0;  // A parquet::Type::type.
+  bool is_nullable = false;
+  int32_t fixed_length = -1;
+  int32_t decimal_scale = 0;
+  ValueType temporal_type = ValueType::kUnsupported;  // Set if the kind is kTemporal.
+};
+
+// The columns of a Parquet file, which are the top-level fields of its schema.
+struct ParquetSchema {
+  ColumnNames names;
+  std::vector<ParquetColumnType> types;
+  std::vector<int> leaf_indices;  // Each column's index among the chunks of a row group, or -1 if it is nested.
+  size_t leaf_count = 0;
+
+  [[nodiscard]] uint64_t estimate_memory_bytes() const;
+};
+
+// `encoded` is the Thrift list of a footer's schema elements. Throws parquet::ParquetException if it is invalid.
+ParquetSchema decode_parquet_schema(ByteView encoded);
+
+}  // namespace exactsplit
