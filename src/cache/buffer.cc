@@ -6,8 +6,8 @@
 
 namespace exactsplit {
 
-Buffer::Buffer(PagePool& pool, size_t size)
-    : pool_(&pool), size_(size), capacity_(round_up_to_pages(size + kPaddingBytes)) {
+Buffer::Buffer(PagePool& pool, size_t size, std::shared_ptr<void> charge)
+    : pool_(&pool), size_(size), capacity_(round_up_to_pages(size + kPaddingBytes)), charge_(std::move(charge)) {
   data_ = pool.allocate_pages(capacity_);
 }
 
@@ -20,6 +20,7 @@ Buffer& Buffer::operator=(Buffer&& other) noexcept {
   data_ = std::exchange(other.data_, nullptr);
   size_ = std::exchange(other.size_, 0);
   capacity_ = std::exchange(other.capacity_, 0);
+  charge_ = std::move(other.charge_);
   return *this;
 }
 

@@ -15,7 +15,8 @@ class Buffer {
   static constexpr size_t kPaddingBytes = 64;
 
   Buffer() = default;
-  Buffer(PagePool& pool, size_t size);
+  // Holds `charge` until the pages are freed.
+  Buffer(PagePool& pool, size_t size, std::shared_ptr<void> charge = nullptr);
   Buffer(Buffer&& other) noexcept;
   Buffer& operator=(Buffer&& other) noexcept;
   ~Buffer();
@@ -43,6 +44,7 @@ class Buffer {
   std::byte* data_ = nullptr;
   size_t size_ = 0;
   size_t capacity_ = 0;
+  std::shared_ptr<void> charge_;
 };
 
 using SharedBuffer = std::shared_ptr<const Buffer>;

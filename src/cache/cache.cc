@@ -10,7 +10,9 @@
 
 #include "cache/disk_tier.h"
 #include "cache/entry_table.h"
+#include "cache/memory_limit.h"
 #include "cache/page_pool.h"
+#include "cache/scratch_limiter.h"
 
 namespace exactsplit {
 namespace {
@@ -63,6 +65,7 @@ struct Cache::Implementation {
   PagePool page_pool;
   EntryTable memory;
   DiskTier disk;
+  ScratchLimiter scratch_limiter{memory_bytes / 4};
   std::mutex creation_mutex;
   // The objects that are being created, by key. A failed creation yields null.
   std::unordered_map<std::string, std::shared_future<std::shared_ptr<void>>> creations;
@@ -102,6 +105,12 @@ JobCache::~JobCache() {
 }
 
 Buffer JobCache::allocate_buffer(size_t size) { return {cache_.page_pool, size}; }
+
+Buffer JobCache::allocate_scratch_buffer(size_t size) {
+  if (size <= kMaxUnchargedScratchBytes) return allocate_buffer(size);
+  const auto try_reserve = [&] { return cache_.reserve_memory(job_number_, size); };
+  return {cache_.page_pool, size, cache_.scratch_limiter.acquire_permit(size, try_reserve)};
+}
 
 SharedBuffer JobCache::insert_buffer(const CacheKey& key, Buffer buffer, SpillPolicy spill_policy) {
   const std::string qualified_key = qualify_key(key);

@@ -96,6 +96,11 @@ class JobCache {
   // is also the cheapest scratch memory: it usually causes no page fault.
   [[nodiscard]] Buffer allocate_buffer(size_t size);
 
+  // The same for scratch memory whose size does not follow a task's rows. The job must have reserved the size of one
+  // such buffer. Further ones over kMaxUnchargedScratchBytes block until they can be charged, so a task may hold only
+  // one.
+  [[nodiscard]] Buffer allocate_scratch_buffer(size_t size);
+
   // Keeps `buffer` in memory if there is room, or else writes it to disk in the background if `spill_policy` allows
   // that, blocking while the write queue is full. Does nothing if `key` exists. Returns the content in all cases.
   SharedBuffer insert_buffer(const CacheKey& key, Buffer buffer, SpillPolicy spill_policy);

@@ -1,20 +1,24 @@
 """Jobs that need far more than --memory-limit stay within it, and give the same policy."""
 
 import json
+import re
 import shutil
 
 import numpy as np
+import pytest
 from support.jobs import create_job, create_table, generate_job, write_job
 from support.program import run_command
 
 MEMORY_LIMIT = 96 * 2**20
 
 
-def run_within_limit(job_path):
+def run_within_limit(job_path, memory_limit=MEMORY_LIMIT):
     """Returns the policy, after comparing it with that of a worker whose memory suffices."""
     report_path = job_path.with_name("report.json")
-    policy = run_command("run", job_path, "--memory-limit", MEMORY_LIMIT, "--report", report_path).stdout
-    assert json.loads(report_path.read_text())["peak_memory_bytes"] <= MEMORY_LIMIT
+    policy = run_command(
+        "run", job_path, "--threads", 16, "--memory-limit", memory_limit, "--report", report_path
+    ).stdout
+    assert json.loads(report_path.read_text())["peak_memory_bytes"] <= memory_limit
     assert policy == run_command("run", job_path, "--threads", 4, "--memory-limit", "3GiB").stdout
     return json.loads(policy)
 
@@ -39,3 +43,17 @@ def test_stays_within_limit_at_depth_14(tmp_path):
     node_ids = [node["id"] for node in run_within_limit(job_path)["nodes"]]
     assert max(node_ids) >= 2**14
     assert len(node_ids) >= 1000
+
+
+@pytest.mark.parametrize(
+    ("row_count", "feature_count", "treatment_count", "max_bins"),
+    [(1_000_000, 10, 64, 65535), (10_000, 1000, 2, 4096)],
+    ids=["large_histogram", "many_edges"],
+)
+def test_refusal_names_limit_that_job_then_stays_within(tmp_path, row_count, feature_count, treatment_count, max_bins):
+    job_path = generate_job(tmp_path, row_count, feature_count, "--treatments", treatment_count)
+    job_path.write_text(json.dumps(json.loads(job_path.read_text()) | {"max_bins": max_bins, "tree": {"max_depth": 2}}))
+    message = run_command("run", job_path, "--memory-limit", "64MiB", exit_code=2).stderr
+    memory_limit = int(re.search(r"need --memory-limit (\d+)MiB", message)[1]) * 2**20
+    assert memory_limit < 400 * 2**20
+    assert run_within_limit(job_path, memory_limit)["row_count"] == row_count

@@ -70,7 +70,7 @@ Bytes HistogramStep::count_nodes(const NodeCounter& counter, const TileTask& tas
 
 Buffer HistogramStep::allocate_histogram(const TileTask& task) const {
   const CountedColumn largest_column = std::ranges::max(get_columns(task), {}, &CountedColumn::get_bin_count);
-  return context_.cache->allocate_buffer(get_shape(largest_column).get_cell_count() * sizeof(uint64_t));
+  return context_.cache->allocate_scratch_buffer(get_shape(largest_column).get_cell_count() * sizeof(uint64_t));
 }
 
 }  // namespace exactsplit

@@ -6,6 +6,7 @@
 
 #include "model/job.h"
 #include "steps/freeze/freeze_step.h"
+#include "steps/memory_demand.h"
 
 namespace exactsplit {
 namespace {
@@ -26,11 +27,14 @@ size_t compute_max_active_column_count(const JobContext& context) {
   // Bound the size of a decision, and the search state that every worker holds.
   constexpr uint64_t kMaxSingleRoundTargets = uint64_t{1} << 23;
   constexpr uint64_t kMaxActiveTargets = uint64_t{1} << 20;
-  constexpr uint64_t kCacheBytesPerActiveTarget = 512;
-  const uint64_t max_bins = context.job->max_bins;
-  if (is_single_round_freeze(context)) return kMaxSingleRoundTargets / max_bins;
 
-  const uint64_t target_count = std::min(kMaxActiveTargets, context.cluster.cache_bytes / kCacheBytesPerActiveTarget);
+  const uint64_t max_bins = context.job->max_bins;
+  const uint64_t affordable_target_count = context.cluster.cache_bytes / get_bytes_per_freeze_target(context);
+  if (is_single_round_freeze(context)) {
+    return std::max<uint64_t>(1, std::min(kMaxSingleRoundTargets, affordable_target_count) / max_bins);
+  }
+
+  const uint64_t target_count = std::min(kMaxActiveTargets, affordable_target_count);
   const uint64_t cached_value_count = context.cluster.cache_bytes * 3 / 4 / sizeof(double);
   return std::max<uint64_t>(1, std::min({cached_value_count / estimate_worker_row_count(context),
                                          target_count / max_bins, compute_saturating_column_count(context)}));
@@ -45,6 +49,7 @@ class Freezer::Implementation {
         frozen_columns_(context.job->columns.size()) {}
 
   std::unique_ptr<Step> create_step(double progress_begin, double progress_end) {
+    reserve_memory();
     StepLayout layout{.phase = "freeze"};
     layout.progress_begin = std::lerp(progress_begin, progress_end, compute_started_fraction());
     start_columns();
@@ -69,6 +74,14 @@ class Freezer::Implementation {
   Manifest take_manifest() { return create_manifest(std::move(frozen_columns_)); }
 
  private:
+  void reserve_memory() {
+    MemoryDemand demand{.unfrozen_column_count =
+                            frozen_columns_.size() - started_column_count_ + active_columns_.size()};
+    for (const ManifestColumn& column : frozen_columns_) demand.add_column(column);
+    reservation_.reset();
+    if (demand.unfrozen_column_count > 0) reservation_ = reserve_job_memory(context_, demand);
+  }
+
   void start_columns() {
     const size_t max_count = compute_max_active_column_count(context_);
     while (active_columns_.size() < max_count && started_column_count_ < frozen_columns_.size()) {
@@ -89,6 +102,7 @@ class Freezer::Implementation {
   std::vector<ManifestColumn> frozen_columns_;
   std::vector<ActiveColumn> active_columns_;
   uint32_t started_column_count_ = 0;
+  std::optional<Reservation> reservation_;
 };
 
 Freezer::Freezer(const JobContext& context, FrozenColumnCallback on_frozen_column)

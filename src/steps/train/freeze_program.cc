@@ -1,9 +1,8 @@
 #include "steps/train/freeze_program.h"
 
-#include <algorithm>
-
 #include "model/job.h"
 #include "model/manifest_encoding.h"
+#include "steps/memory_demand.h"
 #include "store/store.h"
 
 namespace exactsplit {
@@ -11,14 +10,10 @@ namespace {
 
 constexpr double kValidationProgress = 0.01;
 
-// The cache yields up to a quarter of its memory to the edges, the decisions that they came from, and their encoding.
 std::optional<Reservation> reserve_manifest_memory(const JobContext& context, const Manifest& manifest) {
-  constexpr uint64_t kBytesPerEdge = 16;
-  uint64_t edge_count = 0;
-  for (const ManifestColumn* column : manifest.select_columns(context.job->columns)) {
-    edge_count += column->get_edge_count();
-  }
-  return context.cache->try_reserve(std::min(edge_count * kBytesPerEdge, context.cluster.cache_bytes / 4));
+  MemoryDemand demand;
+  for (const ManifestColumn* column : manifest.select_columns(context.job->columns)) demand.add_column(*column);
+  return reserve_job_memory(context, demand);
 }
 
 }  // namespace

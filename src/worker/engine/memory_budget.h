@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "cache/cache.h"
+#include "cache/memory_limit.h"
 #include "protocol/wire.h"
 
 namespace exactsplit {
@@ -23,17 +24,15 @@ class MemoryBudget {
   // one.
   MemoryBudget(uint64_t memory_limit, uint32_t thread_count);
 
-  [[nodiscard]] uint32_t get_thread_count() const { return thread_count_; }
-  [[nodiscard]] uint64_t get_shard_rows() const { return shard_rows_; }
-  [[nodiscard]] uint64_t get_cache_bytes() const { return cache_bytes_; }
+  [[nodiscard]] uint32_t get_thread_count() const { return division_.thread_count; }
+  [[nodiscard]] uint64_t get_shard_rows() const { return division_.shard_rows; }
+  [[nodiscard]] uint64_t get_cache_bytes() const { return division_.cache_bytes; }
 
   // Returns nothing if running jobs leave no room, unless `is_forced`. Large jobs always leave room for small ones.
   std::optional<JobAdmission> admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced);
 
  private:
-  uint32_t thread_count_;
-  uint64_t shard_rows_;
-  uint64_t cache_bytes_;
+  MemoryDivision division_;
   std::atomic<uint64_t> admitted_bytes_ = 0;
 };
 

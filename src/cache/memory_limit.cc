@@ -1,0 +1,45 @@
+#include "cache/memory_limit.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/error.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kMinMemoryLimit = 64 * kMebibyte;
+// Code, stacks, connections, the index of spilled buffers and allocator slack take this much, and a sixteenth of the
+// limit.
+constexpr uint64_t kProcessBytes = 64 * kMebibyte;
+constexpr uint64_t kMinProcessBytes = 45 * kMebibyte;  // An idle worker has 41 MiB, mostly code.
+constexpr uint64_t kScratchBytesPerThread = kMaxUnchargedScratchBytes + 2 * kMebibyte;
+constexpr uint64_t kScratchBytesPerRow = 40;
+// In smaller shards, fixed costs for each histogram and cache entry outweigh further threads.
+constexpr uint64_t kEfficientShardRows = uint64_t{1} << 18;
+
+}  // namespace
+
+MemoryDivision divide_memory_limit(uint64_t memory_limit, uint32_t max_thread_count, uint64_t max_shard_rows) {
+  if (memory_limit < kMinMemoryLimit) {
+    throw_refused("invalid --memory-limit: {} bytes, expected at least {} MiB", memory_limit,
+                  kMinMemoryLimit / kMebibyte);
+  }
+  const uint64_t max_scratch_bytes = memory_limit / 4;
+  const uint64_t affordable_thread_count =
+      max_scratch_bytes / (kScratchBytesPerThread + kScratchBytesPerRow * kEfficientShardRows);
+  const uint32_t thread_count = std::max<uint64_t>(1, std::min<uint64_t>(max_thread_count, affordable_thread_count));
+  const uint64_t affordable_rows = (max_scratch_bytes / thread_count - kScratchBytesPerThread) / kScratchBytesPerRow;
+  const uint64_t shard_rows = std::min(std::bit_floor(affordable_rows), max_shard_rows);
+  const uint64_t scratch_bytes = thread_count * (kScratchBytesPerThread + kScratchBytesPerRow * shard_rows);
+  const uint64_t process_bytes =
+      std::min(kProcessBytes + memory_limit / 16, std::max(kMinProcessBytes, memory_limit / 8 * 5));
+  return {thread_count, shard_rows, memory_limit - process_bytes - scratch_bytes};
+}
+
+uint64_t compute_sufficient_memory_limit(uint64_t cache_bytes) {
+  // The process and the threads take at most kProcessBytes and 5/16 of the limit.
+  return ((cache_bytes + kProcessBytes) * 16 / 11 / kMebibyte + 1) * kMebibyte;
+}
+
+}  // namespace exactsplit
