@@ -4,23 +4,19 @@
 #include <bit>
 #include <functional>
 #include <limits>
+#include <numeric>
 #include <utility>
+
+#include "histogram/cell_grid.h"
 
 namespace exactsplit {
 namespace {
 
 constexpr size_t kIntervalCount = BinLookupTable::kIntervalCount;
 constexpr int kKeyBits = 32;
-// The number of table cells that is worth spending to separate two adjacent thresholds.
-constexpr float kCollisionCost = 128;
-// The number of equal groups of thresholds from which the intervals are merged.
-constexpr size_t kInitialGroupCount = 48;
-constexpr size_t kMaxSubgridCellsPerThreshold = 6;
 
 // Maps a path in the pivot tree to its interval, and back.
 constexpr std::array<int32_t, kIntervalCount> kReversedBits = {0, 8, 4, 12, 2, 10, 6, 14, 1, 9, 5, 13, 3, 11, 7, 15};
-
-using Thresholds = std::span<const int32_t>;
 
 int32_t compute_threshold(double edge) {
   const auto nearest = static_cast<float>(edge);
@@ -29,83 +25,16 @@ int32_t compute_threshold(double edge) {
   return (bits < 0 ? -magnitude : magnitude) - (nearest > edge ? 1 : 0);
 }
 
-uint32_t get_key_distance(int32_t low, int32_t high) { return static_cast<uint32_t>(high) - low; }
-
-// The keys above the previous interval, up to thresholds[last_index].
-struct Interval {
-  size_t last_index = 0;
-  std::array<float, kKeyBits> costs{};  // Cells plus collision costs, by log2 of the cell width.
-  float least_cost = 0;
-
-  [[nodiscard]] int find_best_shift() const { return std::ranges::min_element(costs) - costs.begin(); }
-};
-
-Interval create_interval(Thresholds thresholds, size_t first_index, size_t last_index, int max_shift) {
-  // Two keys share a cell if the shift removes their highest differing bit.
-  std::array<uint32_t, kKeyBits + 1> new_collisions{};
-  for (size_t index = first_index; index < last_index; ++index) {
-    ++new_collisions[std::bit_width(static_cast<uint32_t>(thresholds[index] ^ thresholds[index + 1]))];
+// Moves the nonzero thresholds toward zero by the returned distance.
+int32_t remove_zero_gap(std::span<int32_t> thresholds) {
+  constexpr int32_t kRemainingGap = 1 << 20;  // Zero is often frequent, so it keeps a cell of its own.
+  int32_t min_magnitude = std::numeric_limits<int32_t>::max();
+  for (const int32_t threshold : thresholds) {
+    min_magnitude = std::min(min_magnitude, threshold == 0 ? std::numeric_limits<int32_t>::max() : std::abs(threshold));
   }
-  Interval interval{last_index};
-  interval.costs.fill(std::numeric_limits<float>::infinity());
-  auto cell_count = static_cast<float>(get_key_distance(thresholds[first_index], thresholds[last_index]));
-  uint32_t collision_count = 0;
-  for (int shift = 0; shift <= max_shift; ++shift, cell_count /= 2) {
-    collision_count += new_collisions[shift];
-    interval.costs[shift] = cell_count + kCollisionCost * static_cast<float>(collision_count);
-  }
-  interval.least_cost = std::ranges::min(interval.costs);
-  return interval;
-}
-
-Interval merge_intervals(const Interval& low, const Interval& high) {
-  Interval merged{high.last_index};
-  std::ranges::transform(low.costs, high.costs, merged.costs.begin(), std::plus());
-  merged.least_cost = std::ranges::min(merged.costs);
-  return merged;
-}
-
-// Returns equal groups of thresholds. A gap that dominates its group, such as the one around zero, is its own interval.
-std::vector<Interval> create_initial_intervals(Thresholds thresholds, int max_shift) {
-  std::vector<Interval> intervals;
-  const size_t group_size = thresholds.size() / kInitialGroupCount + 1;
-  for (size_t first = 0; first + 1 < thresholds.size();) {
-    const size_t last = std::min(first + group_size, thresholds.size() - 1);
-    uint64_t widest = 0;  // The width of the gap in the high half, and its index in the low half.
-    for (size_t index = first; index < last; ++index) {
-      widest = std::max(widest, uint64_t{get_key_distance(thresholds[index], thresholds[index + 1])} << 32 | index);
-    }
-    const bool is_dominant = (widest >> 32) > get_key_distance(thresholds[first], thresholds[last]) / 4;
-    const size_t gap_index = is_dominant ? static_cast<uint32_t>(widest) : last;
-    // An edge at zero has a wide gap on each side.
-    for (const size_t end : {std::max<size_t>(gap_index, 1) - (is_dominant ? 1 : 0), gap_index + 2, last}) {
-      if (std::min(end, last) <= first) continue;
-      intervals.push_back(create_interval(thresholds, first, std::min(end, last), max_shift));
-      first = intervals.back().last_index;
-    }
-  }
-  return intervals;
-}
-
-// Merges the adjacent intervals whose merge costs least, until at most kIntervalCount remain.
-std::vector<Interval> select_intervals(Thresholds thresholds, int max_shift) {
-  std::vector<Interval> intervals = create_initial_intervals(thresholds, max_shift);
-  const auto compute_merge_cost = [&](size_t index) {
-    const Interval& low = intervals[index];
-    const Interval& high = intervals[index + 1];
-    return merge_intervals(low, high).least_cost - low.least_cost - high.least_cost;
-  };
-  std::vector<float> merge_costs(intervals.size() - 1);
-  for (size_t index = 0; index < merge_costs.size(); ++index) merge_costs[index] = compute_merge_cost(index);
-  while (intervals.size() > kIntervalCount) {
-    const size_t index = std::ranges::min_element(merge_costs) - merge_costs.begin();
-    intervals[index] = merge_intervals(intervals[index], intervals[index + 1]);
-    intervals.erase(intervals.begin() + index + 1);
-    merge_costs.erase(merge_costs.begin() + index);
-    if (index > 0) merge_costs[index - 1] = compute_merge_cost(index - 1);
-    if (index < merge_costs.size()) merge_costs[index] = compute_merge_cost(index);
-  }
-  return intervals;
+  const int32_t gap = std::max(min_magnitude - kRemainingGap, 0);
+  for (int32_t& threshold : thresholds) threshold -= std::min(std::max(threshold, -gap), gap);
+  return gap;
 }
 
 void set_pivots(std::span<const int32_t> pivots, BinLookupTable& table) {
@@ -129,27 +58,6 @@ void build_complete_tree(Thresholds thresholds, BinLookupTable& table) {
     table.path_parameters[kReversedBits[interval]] = static_cast<int32_t>(2 * interval);
   }
   set_pivots(pivots, table);
-}
-
-// The cells of one interval or subgrid.
-struct CellGrid {
-  int32_t first_key = 0;
-  int32_t last_key = 0;
-  int shift = 0;
-  uint32_t first_bin = 0;
-  Thresholds thresholds;
-
-  [[nodiscard]] size_t get_cell(int32_t key) const { return get_key_distance(first_key >> shift, key >> shift); }
-  [[nodiscard]] size_t get_cell_count() const { return get_cell(last_key) + 1; }
-};
-
-CellGrid create_subgrid(Thresholds thresholds, uint32_t first_bin) {
-  const uint32_t width = get_key_distance(thresholds.front(), thresholds.back());
-  return {.first_key = thresholds.front(),
-          .last_key = thresholds.back() + 1,
-          .shift = static_cast<int>(std::bit_width(width / (kMaxSubgridCellsPerThreshold * thresholds.size()))),
-          .first_bin = first_bin,
-          .thresholds = thresholds};
 }
 
 // Makes each of `cells`, which are zero, yield the number of thresholds below its first key.
@@ -185,11 +93,15 @@ uint32_t append_cells(const CellGrid grid, BinLookupTable& table, std::vector<Ce
 // Appends the cells of the intervals' `grids` and of all subgrids.
 void append_all_cells(std::span<const CellGrid> grids, BinLookupTable& table) {
   constexpr uint32_t kCellIndexLimit = uint32_t{1} << BinLookupTable::kCellIndexBits;
+  table.cells.reserve(std::transform_reduce(grids.begin(), grids.end(), size_t{1}, std::plus(),
+                                            std::mem_fn(&CellGrid::get_cell_count)));
   table.cells.push_back(table.get_missing_bin() << table.bin_shift);
   std::vector<CellGrid> subgrids;
   for (size_t index = 0; index < grids.size(); ++index) {
     const uint32_t cell_offset = append_cells(grids[index], table, subgrids);
-    table.path_parameters[kReversedBits[index]] = grids[index].shift * kCellIndexLimit + cell_offset % kCellIndexLimit;
+    const size_t path = table.interval_shift ? (grids[index].first_key >> *table.interval_shift) & (kIntervalCount - 1)
+                                             : kReversedBits[index];
+    table.path_parameters[path] = grids[index].shift * kCellIndexLimit + cell_offset % kCellIndexLimit;
   }
   while (table.subgrids.size() < subgrids.size()) {
     const CellGrid grid = subgrids[table.subgrids.size()];
@@ -199,30 +111,17 @@ void append_all_cells(std::span<const CellGrid> grids, BinLookupTable& table) {
   table.cells.shrink_to_fit();
 }
 
-void build_cells(Thresholds thresholds, BinLookupTable& table) {
+void build_cells(std::span<int32_t> thresholds, BinLookupTable& table) {
+  table.zero_gap = remove_zero_gap(thresholds);
   table.min_key = thresholds.front();
   table.max_key = thresholds.back() + 1;
   table.bin_shift = kKeyBits - std::bit_width(2 * thresholds.size());
-  std::vector<CellGrid> grids;
-  std::vector<int32_t> pivots;
-  size_t cell_count = 1;
-  uint32_t first_bin = 0;
-  for (const Interval& interval : select_intervals(thresholds, table.bin_shift)) {
-    // Distinct float64 edges may have equal thresholds, which all belong to one interval.
-    const size_t end_bin = std::ranges::upper_bound(thresholds, thresholds[interval.last_index]) - thresholds.begin();
-    if (end_bin == first_bin) continue;
-    grids.push_back({.first_key = pivots.empty() ? table.min_key : pivots.back() + 1,
-                     .last_key = end_bin == thresholds.size() ? table.max_key : thresholds[interval.last_index],
-                     .shift = interval.find_best_shift(),
-                     .first_bin = first_bin,
-                     .thresholds = thresholds.subspan(first_bin, end_bin - first_bin)});
-    pivots.push_back(grids.back().last_key);
-    cell_count += grids.back().get_cell_count();
-    first_bin = end_bin;
-  }
+  const IntervalGrids intervals = select_interval_grids(thresholds, table.bin_shift);
+  table.interval_shift = intervals.interval_shift;
+  std::vector<int32_t> pivots(intervals.grids.size());
+  std::ranges::transform(intervals.grids, pivots.begin(), &CellGrid::last_key);
   set_pivots(pivots, table);
-  table.cells.reserve(cell_count);
-  append_all_cells(grids, table);
+  append_all_cells(intervals.grids, table);
 }
 
 }  // namespace
@@ -237,21 +136,6 @@ BinLookupTable build_bin_lookup_table(std::span<const double> edges) {
     build_cells(thresholds, table);
   }
   return table;
-}
-
-void search_subgrids(const BinLookupTable& table, std::span<const int32_t> indices, const int32_t* keys,
-                     const int32_t* cell_indices, uint16_t* bins) {
-  const uint32_t first_subgrid_code = table.get_missing_bin() + 1;
-  for (const int32_t index : indices) {
-    int32_t key = keys[index];
-    uint32_t bin = (table.cells[cell_indices[index]] + key) >> table.bin_shift;
-    while (bin >= first_subgrid_code) {
-      const BinLookupTable::Subgrid grid = table.subgrids[bin - first_subgrid_code];
-      key = std::min(std::max(key, grid.first_key), grid.last_key);
-      bin = (table.cells[(key >> grid.shift) + grid.cell_offset] + key) >> table.bin_shift;
-    }
-    bins[index] = bin;
-  }
 }
 
 void search_edges(const BinLookupTable& table, std::span<const int32_t> indices, const double* values, uint16_t* bins) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -14,8 +15,9 @@ namespace exactsplit {
 // an edge is the key of the greatest float32 that does not exceed it. A float32's bin is the number of thresholds below
 // its key. The keys are cut into 16 intervals, and each interval into cells of one power-of-two width:
 //
-//   key       = clamp(key, min_key, max_key)
-//   parameter = path_parameters[path of key in pivot_tree]
+//   key       = clamp(sign(key) * max(|key| - zero_gap, 1), min_key, max_key)
+//   path      = (key >> interval_shift) mod 16, or for intervals of unequal width the path of key in pivot_tree
+//   parameter = path_parameters[path]
 //   cell      = ((key >> (parameter >> 27)) + parameter) mod 2^27
 //   bin       = (cells[cell] + key) >> bin_shift
 //
@@ -42,6 +44,8 @@ struct BinLookupTable {
   // Empty if the pivots are the thresholds, so that the bin is the parameter plus the result of the fifth level.
   std::vector<uint32_t> cells;
   std::vector<Subgrid> subgrids;
+  std::optional<int> interval_shift;
+  int32_t zero_gap = 0;
   int32_t min_key = 0;
   int32_t max_key = 0;
   int bin_shift = 0;
@@ -52,11 +56,6 @@ struct BinLookupTable {
 
 // `edges` are as NumericBinner requires.
 BinLookupTable build_bin_lookup_table(std::span<const double> edges);
-
-// For each of `indices`, sets bins[index] to the number of thresholds below keys[index], which is clamped and lies in
-// the cell cell_indices[index].
-void search_subgrids(const BinLookupTable& table, std::span<const int32_t> indices, const int32_t* keys,
-                     const int32_t* cell_indices, uint16_t* bins);
 
 // For each of `indices`, raises bins[index] to the bin of values[index], which exceeds it by at most
 // max_equal_threshold_count.

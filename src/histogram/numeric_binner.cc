@@ -7,6 +7,7 @@
 #include <bit>
 #include <limits>
 #include <type_traits>
+#include <utility>
 
 #include "histogram/bin_lookup_table.h"
 
@@ -15,80 +16,21 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "histogram/key_batch-inl.h"
 #include "histogram/table_lookup-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace {
-namespace hn = hwy::HWY_NAMESPACE;
 
-constexpr size_t kMaxLaneCount = 16;
 // The search of one vector is a dependency chain of about 60 cycles, so the steps of several are interleaved.
 constexpr size_t kGroupSize = 8;
 constexpr size_t kMaxGroupValueCount = kGroupSize * kMaxLaneCount;
-constexpr size_t kBatchSize = 512;
 constexpr size_t kIntervalCount = BinLookupTable::kIntervalCount;
 constexpr int32_t kInfinityKey = 0x7F800000;
-
-using KeyTag = hn::CappedTag<int32_t, kMaxLaneCount>;
-using KeyVector = hn::Vec<KeyTag>;
-using KeyMask = hn::Mask<KeyTag>;
-using KeyGroup = std::array<KeyVector, kGroupSize>;
-constexpr KeyTag kKeyTag;
 constexpr size_t kLaneCount = hn::MaxLanes(kKeyTag);
 constexpr hn::RebindToUnsigned<KeyTag> kCellTag;
-
-template <typename FloatVector>
-HWY_INLINE auto compute_keys(FloatVector values) {
-  const hn::RebindToSigned<hn::DFromV<FloatVector>> tag;
-  const auto magnitudes = hn::BitCast(tag, hn::Abs(values));
-  return hn::IfNegativeThenNegOrUndefIfZero(hn::BitCast(tag, values), magnitudes);
-}
-
-// A batch of float32 values.
-class FloatKeys {
- public:
-  FloatKeys(const float* values, size_t /*count*/) : values_(values) {}
-
-  [[nodiscard]] HWY_INLINE KeyVector load_keys(size_t index) const {
-    hwy::Prefetch(values_ + index + kBatchSize);
-    return compute_keys(hn::LoadU(hn::RebindToFloat<KeyTag>(), values_ + index));
-  }
-
- private:
-  const float* values_;
-};
-
-// A batch of float64 values, each rounded down to float32.
-class DoubleKeys {
- public:
-  DoubleKeys(const double* values, size_t count) {
-    const hn::CappedTag<double, kMaxLaneCount> tag;
-    const hn::Rebind<float, decltype(tag)> float_tag;
-    const hn::Rebind<int32_t, decltype(tag)> key_tag;
-    const auto narrow_mask = [&](hn::Mask<decltype(tag)> mask) HWY_ATTR {
-      return hn::VecFromMask(key_tag, hn::RebindMask(key_tag, hn::DemoteMaskTo(float_tag, tag, mask)));
-    };
-    for (size_t index = 0; index < count; index += hn::Lanes(tag)) {
-      hwy::Prefetch(values + index + kBatchSize);
-      const auto exact = hn::LoadU(tag, values + index);
-      const auto nearest = hn::DemoteTo(float_tag, exact);
-      const auto above = narrow_mask(hn::Gt(hn::PromoteTo(tag, nearest), exact));
-      const auto below = narrow_mask(hn::Lt(hn::PromoteTo(tag, nearest), exact));
-      hn::Store(hn::Add(compute_keys(nearest), above), key_tag, &keys_[index]);
-      hn::Store(hn::Or(above, below), key_tag, &rounded_[index]);
-    }
-  }
-
-  [[nodiscard]] HWY_INLINE KeyVector load_keys(size_t index) const { return hn::Load(kKeyTag, &keys_[index]); }
-  [[nodiscard]] HWY_INLINE KeyMask is_rounded(size_t index) const {
-    return hn::MaskFromVec(hn::Load(kKeyTag, &rounded_[index]));
-  }
-
- private:
-  HWY_ALIGN std::array<int32_t, kBatchSize> keys_;
-  HWY_ALIGN std::array<int32_t, kBatchSize> rounded_;  // -1 if the value is not a float32, else 0.
-};
+using KeyGroup = std::array<KeyVector, kGroupSize>;
 
 // Returns table[indices], for indices below kSize. A whole vector must be readable at `table`.
 template <size_t kSize, typename Tag = KeyTag>
@@ -143,14 +85,14 @@ HWY_INLINE KeyVector find_cells(KeyVector keys, KeyVector parameters) {
   return hn::And(hn::Add(hn::Shr(keys, shifts), parameters), hn::Set(kKeyTag, (1 << kIndexBits) - 1));
 }
 
-HWY_INLINE KeyMask is_present(KeyVector keys) { return hn::Lt(hn::Abs(keys), hn::Set(kKeyTag, kInfinityKey + 1)); }
+HWY_INLINE KeyMask is_present(KeyVector magnitudes) { return hn::Lt(magnitudes, hn::Set(kKeyTag, kInfinityKey + 1)); }
 
 HWY_INLINE void store_bins(KeyVector values, uint16_t* bins) {
   const hn::Rebind<uint16_t, KeyTag> bin_tag;
   hn::StoreU(hn::DemoteTo(bin_tag, values), bin_tag, bins);
 }
 
-// The values of a batch whose bins need a further search.
+// The values of a batch for which only a lower bound of the bin is known.
 struct UnresolvedValues {
   std::array<int32_t, kBatchSize> indices;
   size_t count = 0;
@@ -169,13 +111,14 @@ void search_pivots(const BinLookupTable& HWY_RESTRICT table, const Keys& inputs,
   const KeyVector missing_bin = hn::Set(kKeyTag, table.get_missing_bin());
   for (size_t first = 0; first < count; first += kGroupSize * kLaneCount) {
     KeyGroup keys;
-    for (size_t vector = 0; vector < kGroupSize; ++vector) keys[vector] = inputs.load_keys(first + vector * kLaneCount);
+    for (size_t vector = 0; vector < kGroupSize; ++vector)
+      keys[vector] = compute_keys(inputs.load_bits(first + vector * kLaneCount));
     const KeyGroup paths = find_paths(table, keys);
     for (size_t vector = 0; vector < kGroupSize; ++vector) {
       const size_t index = first + vector * kLaneCount;
       const KeyVector pivots = look_up_lanes<kIntervalCount>(&table.pivot_tree[kIntervalCount], paths[vector]);
       const KeyVector values = set_bit<1>(get_parameters(table, paths[vector]), hn::Gt(keys[vector], pivots));
-      store_bins(hn::IfThenElse(is_present(keys[vector]), values, missing_bin), bins + index);
+      store_bins(hn::IfThenElse(is_present(hn::Abs(keys[vector])), values, missing_bin), bins + index);
       if constexpr (std::is_same_v<Keys, DoubleKeys>) unresolved.add_lanes(index, inputs.is_rounded(index));
     }
   }
@@ -187,59 +130,114 @@ struct CellBatch {
   HWY_ALIGN std::array<int32_t, kBatchSize> cells;
 };
 
-// Fills one group of `batch`, from the index `first`.
-template <typename Keys>
-HWY_INLINE void locate_group(const BinLookupTable& table, const Keys& inputs, size_t first, CellBatch& batch) {
-  KeyGroup keys;
-  std::array<KeyMask, kGroupSize> has_value;
-  for (size_t vector = 0; vector < kGroupSize; ++vector) {
-    const KeyVector unclamped = inputs.load_keys(first + vector * kLaneCount);
-    has_value[vector] = is_present(unclamped);
-    keys[vector] = hn::IfThenElseZero(
-        has_value[vector], hn::Clamp(unclamped, hn::Set(kKeyTag, table.min_key), hn::Set(kKeyTag, table.max_key)));
-  }
-  const KeyGroup paths = find_paths(table, keys);
-  for (size_t vector = 0; vector < kGroupSize; ++vector) {
-    const size_t index = first + vector * kLaneCount;
-    const KeyVector cells = find_cells(keys[vector], get_parameters(table, paths[vector]));
-    hn::Store(keys[vector], kKeyTag, &batch.keys[index]);
-    hn::Store(hn::IfThenElseZero(has_value[vector], cells), kKeyTag, &batch.cells[index]);
+// Fills `batch`. `find_group_paths` maps a KeyGroup to its paths.
+template <typename Keys, typename FindPaths>
+HWY_INLINE void locate_cells(const BinLookupTable& table, const Keys& inputs, size_t count, CellBatch& batch,
+                             FindPaths find_group_paths) {
+  const KeyVector zero_gap = hn::Set(kKeyTag, table.zero_gap);
+  const KeyVector min_key = hn::Set(kKeyTag, table.min_key);
+  const KeyVector max_key = hn::Set(kKeyTag, table.max_key);
+  for (size_t first = 0; first < count; first += kGroupSize * kLaneCount) {
+    KeyGroup keys;
+    std::array<KeyMask, kGroupSize> has_value;
+    HWY_UNROLL(8)
+    for (size_t vector = 0; vector < kGroupSize; ++vector) {
+      const KeyVector bits = inputs.load_bits(first + vector * kLaneCount);
+      const KeyVector magnitudes = get_magnitudes(bits);
+      const KeyVector reduced = hn::Max(hn::Sub(magnitudes, zero_gap), hn::Min(magnitudes, hn::Set(kKeyTag, 1)));
+      has_value[vector] = is_present(magnitudes);
+      keys[vector] = hn::IfThenElseZero(has_value[vector],
+                                        hn::Clamp(hn::IfNegativeThenNegOrUndefIfZero(bits, reduced), min_key, max_key));
+    }
+    const KeyGroup paths = find_group_paths(keys);
+    HWY_UNROLL(8)
+    for (size_t vector = 0; vector < kGroupSize; ++vector) {
+      const size_t index = first + vector * kLaneCount;
+      const KeyVector cells = find_cells(keys[vector], get_parameters(table, paths[vector]));
+      hn::Store(keys[vector], kKeyTag, &batch.keys[index]);
+      hn::Store(hn::IfThenElseZero(has_value[vector], cells), kKeyTag, &batch.cells[index]);
+    }
   }
 }
 
-// Writes the number of thresholds below each key of `batch`, unless its cell has a subgrid.
+// The inputs of a batch whose cells have subgrids.
+struct SubgridInputs {
+  HWY_ALIGN std::array<int32_t, kBatchSize> indices;
+  HWY_ALIGN std::array<int32_t, kBatchSize> results;  // Of the cells.
+  size_t count = 0;
+
+  HWY_INLINE void add_lanes(KeyVector new_indices, KeyVector new_results, KeyMask mask) {
+    hn::StoreU(hn::Compress(new_indices, mask), kKeyTag, &indices[count]);
+    hn::StoreU(hn::Compress(new_results, mask), kKeyTag, &results[count]);
+    count += hn::CountTrue(kKeyTag, mask);
+  }
+};
+
+// Writes the number of thresholds below the keys of `pending`. Each pass descends one level, so no branch depends on a
+// key.
+void search_subgrids(const BinLookupTable& HWY_RESTRICT table, const CellBatch& batch,
+                     SubgridInputs& HWY_RESTRICT pending, uint16_t* HWY_RESTRICT bins) {
+  const auto missing_bin = static_cast<int32_t>(table.get_missing_bin());
+  while (pending.count > 0) {
+    const size_t count = std::exchange(pending.count, 0);
+    for (size_t index = 0; index < count; ++index) {
+      const BinLookupTable::Subgrid grid = table.subgrids[pending.results[index] - missing_bin - 1];
+      const int32_t key = std::min(std::max(batch.keys[pending.indices[index]], grid.first_key), grid.last_key);
+      pending.results[index] = (table.cells[(key >> grid.shift) + grid.cell_offset] + key) >> table.bin_shift;
+      bins[pending.indices[index]] = pending.results[index];
+    }
+    for (size_t index = 0; index < count; index += kLaneCount) {
+      const KeyVector results = hn::LoadN(kKeyTag, &pending.results[index], count - index);
+      pending.add_lanes(hn::LoadN(kKeyTag, &pending.indices[index], count - index), results,
+                        hn::Gt(results, hn::Set(kKeyTag, missing_bin)));
+    }
+  }
+}
+
+// Writes the number of thresholds below each key of `batch`.
 template <typename Keys>
 HWY_INLINE void look_up_cells(const BinLookupTable& table, const Keys& inputs, const CellBatch& batch, size_t count,
                               uint16_t* bins, UnresolvedValues& unresolved) {
   const auto bin_shift = hn::Set(kCellTag, table.bin_shift);
   const KeyVector missing_bin = hn::Set(kKeyTag, table.get_missing_bin());
   const uint32_t* cells = table.cells.data();
+  SubgridInputs pending;
   for (size_t index = 0; index < count; index += kLaneCount) {
     hwy::Prefetch(bins + index + 2 * kBatchSize);
     const auto entries = load_table_entries(kCellTag, cells, &batch.cells[index]);
     const auto sums = hn::Add(entries, hn::BitCast(kCellTag, hn::Load(kKeyTag, &batch.keys[index])));
     const KeyVector values = hn::BitCast(kKeyTag, hn::Shr(sums, bin_shift));
-    KeyMask is_unresolved = hn::Gt(values, missing_bin);
+    const KeyMask has_subgrid = hn::Gt(values, missing_bin);
+    if (HWY_UNLIKELY(!hn::AllFalse(kKeyTag, has_subgrid)))
+      pending.add_lanes(hn::Iota(kKeyTag, index), values, has_subgrid);
     if constexpr (std::is_same_v<Keys, DoubleKeys>) {
       // An edge between a value and its rounded form has the key as its threshold, so the next key carries into the
       // bin.
       const auto next_values = hn::BitCast(kKeyTag, hn::Shr(hn::Add(sums, hn::Set(kCellTag, 1)), bin_shift));
-      is_unresolved = hn::Or(is_unresolved, hn::AndNot(hn::Eq(values, next_values), inputs.is_rounded(index)));
+      const KeyMask is_unresolved = hn::And(hn::Or(has_subgrid, hn::Ne(values, next_values)), inputs.is_rounded(index));
+      if (HWY_UNLIKELY(!hn::AllFalse(kKeyTag, is_unresolved))) unresolved.add_lanes(index, is_unresolved);
     }
-    if (HWY_UNLIKELY(!hn::AllFalse(kKeyTag, is_unresolved))) unresolved.add_lanes(index, is_unresolved);
     store_bins(values, bins + index);
   }
+  search_subgrids(table, batch, pending, bins);
 }
 
 // Writes the number of thresholds below each key, for a table with cells.
 template <typename Keys>
-HWY_NOINLINE void search_cells(const BinLookupTable& HWY_RESTRICT table, const Keys& HWY_RESTRICT inputs, size_t count,
-                               uint16_t* HWY_RESTRICT bins, UnresolvedValues& HWY_RESTRICT unresolved) {
+HWY_NOINLINE HWY_FLATTEN void search_cells(const BinLookupTable& HWY_RESTRICT table, const Keys& HWY_RESTRICT inputs,
+                                           size_t count, uint16_t* HWY_RESTRICT bins,
+                                           UnresolvedValues& HWY_RESTRICT unresolved) {
   CellBatch batch;
-  for (size_t first = 0; first < count; first += kGroupSize * kLaneCount) locate_group(table, inputs, first, batch);
+  if (table.interval_shift) {
+    const KeyVector shift = hn::Set(kKeyTag, *table.interval_shift);
+    locate_cells(table, inputs, count, batch, [&](KeyGroup keys) HWY_ATTR {
+      for (KeyVector& key : keys) key = hn::And(hn::Shr(key, shift), hn::Set(kKeyTag, kIntervalCount - 1));
+      return keys;
+    });
+  } else {
+    locate_cells(table, inputs, count, batch, [&](const KeyGroup& keys) HWY_ATTR { return find_paths(table, keys); });
+  }
   look_up_cells(table, inputs, batch, count, bins, unresolved);
-  if (unresolved.count > 0)
-    search_subgrids(table, unresolved.get_indices(), batch.keys.data(), batch.cells.data(), bins);
 }
 
 // `count` is a multiple of kMaxGroupValueCount and at most kBatchSize.

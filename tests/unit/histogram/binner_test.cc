@@ -61,7 +61,7 @@ void check_bins(std::vector<double> edges) {
 
 template <typename GenerateEdge>
 void check_distribution(GenerateEdge generate_edge) {
-  for (const size_t edge_count : {1, 2, 3, 15, 16, 17, 47, 48, 49, 255, 256, 4095, 4096, 65534}) {
+  for (const size_t edge_count : {1, 2, 3, 15, 16, 17, 31, 32, 47, 48, 49, 255, 256, 4095, 4096, 65534}) {
     std::vector<double> edges(edge_count);
     std::ranges::generate(edges, generate_edge);
     check_bins(edges);
@@ -95,6 +95,24 @@ TEST_P(NumericBinnerTest, MatchesBinarySearchForConsecutiveIntegers) {
 
 TEST_P(NumericBinnerTest, MatchesBinarySearchWhenEdgesAreCloserThanFloat32Precision) {
   check_distribution([&] { return std::normal_distribution<double>(std::pow(100.0, random_() % 5), 1e-3)(random_); });
+}
+
+TEST_P(NumericBinnerTest, MatchesBinarySearchForNestedClusters) {
+  check_distribution([&] {
+    double edge = 0;
+    for (int level = 0; level < 8; ++level) edge = edge / 50 + static_cast<double>(random_() % 4) - 1;
+    return edge;
+  });
+}
+
+TEST_P(NumericBinnerTest, MatchesBinarySearchForEdgesAroundZero) {
+  for (const double step : {1e-300, 1e-45, 3e-45, 1.0}) {
+    for (int first = -70; first < 6; ++first) {
+      std::vector<double> edges(64);
+      std::ranges::generate(edges, [step, next = first]() mutable { return step * next++; });
+      check_bins(edges);
+    }
+  }
 }
 
 TEST_P(NumericBinnerTest, MatchesBinarySearchForRandomBitPatterns) {
