@@ -4,9 +4,11 @@ import contextlib
 import os
 import signal
 import threading
+import time
 
-from proxy import PARTIAL
-from support.program import wait_until
+from fault_cluster import FAILURE_TIMEOUT
+from proxy import PARTIAL, REPORT
+from support.program import count_phase_steps, wait_until
 
 
 @contextlib.contextmanager
@@ -92,15 +94,18 @@ def partition_network(cluster, senders, is_one_way):
 
 
 @contextlib.contextmanager
-def suspend_phase(cluster, start_job, phase, body_field=PARTIAL):
+def suspend_phase(cluster, start_job, phase, body_field=PARTIAL, step_offset=0):
     """Calls `start_job`, and delivers only the first message of type `body_field` in `phase`, so the phase cannot end.
 
+    The first `step_offset` steps of `phase` are not affected.
     Yields the return value of `start_job` and the delivered frame.
     """
     frames = []
 
     def should_block(frame):
-        if frame.get_body_field() != body_field or f"phase={phase}," not in cluster.nodes[frame.sender].read_log():
+        if frame.get_body_field() != body_field:
+            return False
+        if count_phase_steps(cluster.nodes[frame.sender].read_log())[phase] <= step_offset:
             return False
         frames.append(frame)
         return frame is not frames[0]
@@ -111,8 +116,37 @@ def suspend_phase(cluster, start_job, phase, body_field=PARTIAL):
         yield job, frames[0]
 
 
-def suspend_job(cluster, case, phase, body_field=PARTIAL, acceptor=None):
-    return suspend_phase(cluster, lambda: cluster.submit_job(case, acceptor), phase, body_field)
+def suspend_job(cluster, case, phase, body_field=PARTIAL, step_offset=0, acceptor=None):
+    return suspend_phase(cluster, lambda: cluster.submit_job(case, acceptor), phase, body_field, step_offset)
+
+
+def run_job_with_node_fault(cluster, case, point, role, inject_fault):
+    """`point` holds the arguments of suspend_job. The fault hits the "sender" or "receiver" of the delivered frame."""
+    with suspend_job(cluster, case, *point) as (job, delivered_frame):
+        epoch = cluster.find_latest_epoch()
+        with inject_fault(cluster.nodes[getattr(delivered_frame, role)]):
+            cluster.wait_for_epoch_after(epoch)
+    cluster.wait_for_outcome(job)  # The frames of the old epoch arrive now.
+
+
+def run_job_with_partition(cluster, case, point, sender_count, is_one_way):
+    """`point` holds the arguments of suspend_job. The partition begins there, and lasts as long as `cluster`."""
+    senders = list(cluster.nodes)[:sender_count]
+    with suspend_job(cluster, case, *point) as (job, _):
+        blocked_frames = cluster.enter_context(partition_network(cluster, senders, is_one_way))
+        wait_until(lambda: blocked_frames)
+    cluster.wait_for_outcome(job)
+    assert cluster.find_latest_epoch() > 1
+
+
+def delay_reports(frame):
+    """Lengthens each step, because checkpoints and the search for new workers are rate-limited."""
+    if frame.get_body_field() == REPORT:
+        time.sleep(FAILURE_TIMEOUT / 2)
+
+
+def count_checkpoints(cluster):
+    return len(list(cluster.store.glob("jobs/*/steps/[!.]*")))
 
 
 def flip_bit(data, bit_index):

@@ -4,9 +4,8 @@ import itertools
 
 import pytest
 from fault_cluster import FaultCluster
-from faults import flip_bit, intercept_frames, partition_network, suspend_job
+from faults import flip_bit, intercept_frames, run_job_with_partition
 from proxy import PARTIAL, REPORT
-from support.program import wait_until
 
 
 def duplicate_frame(frame):
@@ -58,9 +57,5 @@ def test_each_shard_counts_once(tmp_path, near_tie_case, body_field, changes):
 )
 def test_job_finishes_during_partition(tmp_path, near_tie_case, sender_count, is_one_way):
     with FaultCluster(tmp_path, "proxy") as cluster:
-        senders = [node.address for node in cluster.add_nodes(4)[:sender_count]]
-        with suspend_job(cluster, near_tie_case, "level 0") as (job, _):
-            blocked_frames = cluster.enter_context(partition_network(cluster, senders, is_one_way))
-            wait_until(lambda: blocked_frames)
-        cluster.wait_for_outcome(job)
-        assert cluster.find_latest_epoch() > 1
+        cluster.add_nodes(4)
+        run_job_with_partition(cluster, near_tie_case, ("level 0", PARTIAL), sender_count, is_one_way)

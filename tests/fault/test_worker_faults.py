@@ -3,19 +3,21 @@
 import json
 import re
 import signal
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from deployment import Deployment, replace_input
-from fault_cluster import FAILURE_TIMEOUT, HANG_TIMEOUT, FaultCluster
+from fault_cluster import HANG_TIMEOUT, FaultCluster
 from faults import (
     NODE_FAULTS,
     block_frames,
+    count_checkpoints,
+    delay_reports,
     intercept_frames,
     kill_all_nodes,
     kill_node,
     pause_node,
+    run_job_with_node_fault,
     stop_nodes,
     suspend_job,
 )
@@ -42,27 +44,13 @@ STORE_POINTS = {
 }
 
 
-def delay_reports(frame):
-    """Lengthens each step, because checkpoints and the search for new workers are rate-limited."""
-    if frame.get_body_field() == REPORT:
-        time.sleep(FAILURE_TIMEOUT / 2)
-
-
-def count_checkpoints(cluster):
-    return len(list(cluster.store.glob("jobs/*/steps/[!.]*")))
-
-
 @pytest.mark.parametrize("inject_fault", NODE_FAULTS)
 @pytest.mark.parametrize("role", ["sender", "receiver"])
 @pytest.mark.parametrize("point", STEP_POINTS)
 def test_result_is_exact_after_fault_within_step(tmp_path, near_tie_case, point, role, inject_fault):
     with FaultCluster(tmp_path, "proxy") as cluster:
         cluster.add_nodes(4, "--reduction-radix", 2)
-        with suspend_job(cluster, near_tie_case, *STEP_POINTS[point]) as (job, delivered_frame):
-            epoch = cluster.find_latest_epoch()
-            with inject_fault(cluster.nodes[getattr(delivered_frame, role)]):
-                cluster.wait_for_epoch_after(epoch)
-        cluster.wait_for_outcome(job)  # The frames of the old epoch arrive now.
+        run_job_with_node_fault(cluster, near_tie_case, STEP_POINTS[point], role, inject_fault)
 
 
 @pytest.mark.parametrize("inject_fault", NODE_FAULTS)

@@ -2,8 +2,10 @@
 
 import json
 import os
+import re
 import subprocess
 import time
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -41,6 +43,11 @@ def read_line(*arguments):
 
 def read_json(*arguments):
     return json.loads(run_command(*arguments, "--json").stdout)
+
+
+def count_phase_steps(log):
+    """Returns a Counter of the distinct step indices that have begun in each phase of the debug `log`."""
+    return Counter(phase for _, phase in set(re.findall(r"step_index=(\d+) begins: phase=([^,]+),", log)))
 
 
 @dataclass

@@ -9,6 +9,7 @@ import numpy as np
 from support.jobs import generate_job, replace_values, write_job
 from support.program import run_command
 from support.reference import REFERENCE, run_reference
+from wide_jobs import create_features_with_missing_values, create_wide_job, create_wide_table
 
 from promise_check.near_tie import JOB, ROW_COUNT, create_near_tie_table
 from promise_check.workload import INDEX_NAME
@@ -37,10 +38,10 @@ def compute_expected_policy(job_path):
     return run_reference(job_path) if REFERENCE.exists() else run_on_one_worker(job_path)
 
 
-def write_layout(directory, name, **files):
+def write_layout(directory, name, job=JOB, row_count=ROW_COUNT, **files):
     """Returns a job whose input path is relative to `directory`."""
-    write_job(directory / name, JOB, **files)
-    return JOB | {"input": {"paths": [f"{name}/data"], "expected_row_count": ROW_COUNT}}
+    write_job(directory / name, job, **files)
+    return job | {"input": {"paths": [f"{name}/data"], "expected_row_count": row_count}}
 
 
 def write_valid_cases(directory, table):
@@ -66,6 +67,17 @@ def write_invalid_case(directory, name, table, column_names):
     return {name: {"job": write_layout(directory, name, tables=split_evenly(table, 6)), "unknown_values": row_counts}}
 
 
+def write_wide_case(directory, name, copy_count):
+    """Returns a screened case whose first `copy_count` features are equal."""
+    random = np.random.default_rng(3)
+    matrix = create_features_with_missing_values(random, (28, 6000))
+    matrix[:copy_count] = matrix[0]
+    table = create_wide_table(random, matrix, treatment_count=2, effect_count=12)
+    job = create_wide_job(table, "euclidean", max_depth=4, min_leaf_rows=200, max_bins=800)
+    job = write_layout(directory, name, job, len(table), tables=split_evenly(table, 6))
+    return {name: {"job": job, "policy": compute_expected_policy(directory / name / "job.json")}}
+
+
 def create_synthetic_case(row_count, feature_count, uses_reference):
     with tempfile.TemporaryDirectory() as directory:
         job_path = generate_job(Path(directory) / "synthetic", row_count, feature_count, "--job-only")
@@ -84,6 +96,8 @@ def prepare_workload(directory, long_row_count):
     cases = write_valid_cases(directory, table)
     cases |= write_invalid_case(directory, "unknown_labels", table, ["accepted"])
     cases |= write_invalid_case(directory, "unknown_labels_and_treatments", table, ["accepted", "offer"])
+    cases |= write_wide_case(directory, "wide", copy_count=1)
+    cases |= write_wide_case(directory, "wide_with_ties", copy_count=18)  # The copies are not screened after level 1.
     cases["synthetic_short"] = create_synthetic_case(200_000, 6, uses_reference=True)
     cases["synthetic_long"] = create_synthetic_case(long_row_count, 20, uses_reference=False)
     (directory / INDEX_NAME).write_text(json.dumps(cases))
