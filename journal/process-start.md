@@ -23,7 +23,10 @@ workers now register their credentials in the store, which the client did.
 
 Of the 49 ms, the job takes 32. Status requests were already long polls, and loopback uses no TLS, so neither adds a delay.
 The rest has no single large part: 11 consecutive fsyncs of about 1 ms in the store, which are kept for durability, and
-about 3 ms in OpenSSL. A worker still loads all libraries, and so do the commands that only the complete program has, which
+about 3 ms in OpenSSL. Taking random bytes from `getrandom` instead gained nothing (43.6 against 42.8 ms, 21 alternating
+runs), and was reverted.
+
+A worker still loads all libraries, and so do the commands that only the complete program has, which
 now also pay for the small executable's start.
 
 Stripping the executables and libraries reduced the archive from 73 to 46 MB, and its unpacked size from 217 to 125 MB.

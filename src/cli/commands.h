@@ -35,6 +35,9 @@ inline void add_client_commands(CommandLine program) {
   add_inventory_command(program);
   add_manifest_command(program);
   add_show_command(program);
+  add_evaluate_command(program);
+  add_report_command(program);
+  add_apply_command(program);
 }
 
 // Declares all commands, in the order of --help.
@@ -43,9 +46,6 @@ inline void add_all_commands(CommandLine program) {
   add_client_commands(program);
   add_export_command(program);
   add_verify_command(program);
-  add_evaluate_command(program);
-  add_report_command(program);
-  add_apply_command(program);
   add_generate_command(program);
   add_cluster_command(program);
   add_worker_command(program);

@@ -1,9 +1,8 @@
 #include "input/value_text.h"
 
-#include <arrow/util/string.h>
-#include <arrow/util/utf8.h>
 #include <fast_float/fast_float.h>
 
+#include <cctype>
 #include <limits>
 
 #include "common/canonical_json.h"
@@ -15,7 +14,8 @@ namespace {
 constexpr double kMissing = std::numeric_limits<double>::quiet_NaN();
 
 [[gnu::noinline]] bool parse_keyword(std::string_view text, double& number) {
-  const std::string keyword = arrow::internal::AsciiToLower(text);
+  std::string keyword(text);
+  for (char& character : keyword) character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
   const bool is_boolean = keyword == "true" || keyword == "false";
   number = is_boolean ? static_cast<double>(keyword == "true") : kMissing;
   return is_boolean || keyword == "na" || keyword == "n/a" || keyword == "#n/a" || keyword == "nan" ||
@@ -42,11 +42,6 @@ std::optional<double> parse_number(std::string_view text, char decimal_separator
   const bool is_complete = fast_float::from_chars_advanced(begin, end, number, options).ptr == end;
   number += 0.0;
   return (is_complete && !std::isnan(number)) || parse_keyword(text, number);
-}
-
-bool is_valid_utf8(std::string_view text) {
-  arrow::util::InitializeUTF8();
-  return arrow::util::ValidateUTF8(text);
 }
 
 std::string quote_excerpt(std::string_view text) {

@@ -2,20 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/plan_builder.h"
+#include "unit/protocol/equal_plan.h"
 
 namespace exactsplit {
 namespace {
-
-PlanPointer create_plan_of_three_equal_shards() {
-  PlanRequest request;
-  request.job.set_row_count(300);
-  for (Incarnation incarnation = 1; incarnation <= 3; ++incarnation) {
-    request.candidates.push_back({{incarnation, fmt::format("host:{}", incarnation)}});
-    *request.candidates.back().reply.mutable_readable_rows() = encode_range_set(RangeSet({0, 300}));
-  }
-  return build_plan(request).plan;
-}
 
 // Slot 0 owns the only tile, and has computed its own partial sum.
 class TileReducerTest : public testing::Test {
