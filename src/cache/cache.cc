@@ -8,6 +8,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "cache/adaptive_mutex.h"
 #include "cache/disk_tier.h"
 #include "cache/entry_table.h"
 #include "cache/memory_limit.h"
@@ -66,7 +67,7 @@ struct Cache::Implementation {
   EntryTable memory;
   DiskTier disk;
   ScratchLimiter scratch_limiter{memory_bytes / 4};
-  std::mutex creation_mutex;
+  AdaptiveMutex creation_mutex;
   // The objects that are being created, by key. A failed creation yields null.
   std::unordered_map<std::string, std::shared_future<std::shared_ptr<void>>> creations;
   std::atomic<uint64_t> started_job_count = 0;

@@ -10,6 +10,8 @@
 #include <string>
 #include <vector>
 
+#include "cache/adaptive_mutex.h"
+
 namespace exactsplit {
 
 enum class EntryPriority { kLow, kHigh };
@@ -101,7 +103,7 @@ class EntryTable {
   std::atomic<uint64_t> entry_bytes_ = 0;
   std::atomic<uint64_t> reserved_bytes_ = 0;
   std::atomic<uint64_t> eviction_count_ = 0;
-  mutable std::mutex mutex_;
+  mutable AdaptiveMutex mutex_;
   std::list<Owner> running_owners_;
   std::list<Owner> finished_owners_;  // In the order in which they finished. None is empty.
   std::map<uint64_t, OwnerIterator> owners_by_job_number_;

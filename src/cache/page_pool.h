@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <mutex>
 
+#include "cache/adaptive_mutex.h"
 #include "cache/free_extent_set.h"
 
 namespace exactsplit {
@@ -32,7 +33,7 @@ class PagePool {
   void unmap_free_pages(uint64_t kept_bytes);
 
   const uint64_t max_fragment_bytes_;
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   FreeExtentSet free_extents_;
 };
 

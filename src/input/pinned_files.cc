@@ -1,5 +1,6 @@
 #include "input/pinned_files.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -13,7 +14,9 @@ namespace {
 
 // Returns the number of further readers that the process may keep open.
 std::atomic<int64_t>& get_descriptor_budget() {
-  static std::atomic<int64_t> budget = ::sysconf(_SC_OPEN_MAX) / 4;
+  constexpr int64_t kOtherDescriptorCount = 8192;
+  static std::atomic<int64_t> budget =
+      std::max(::sysconf(_SC_OPEN_MAX) / 4, ::sysconf(_SC_OPEN_MAX) - kOtherDescriptorCount);
   return budget;
 }
 
@@ -23,6 +26,13 @@ bool try_reserve_descriptor() {
   while (remaining > 0 && !budget.compare_exchange_weak(remaining, remaining - 1)) {
   }
   return remaining > 0;
+}
+
+// Each doubling of the kernel's descriptor table blocks every open for an RCU grace period, so it is grown in one step.
+void grow_descriptor_table(size_t file_count) {
+  const int64_t descriptor_count = std::min<int64_t>(file_count, get_descriptor_budget());
+  const int descriptor = ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(descriptor_count));
+  if (descriptor >= 0) ::close(descriptor);
 }
 
 }  // namespace
@@ -72,6 +82,7 @@ std::shared_ptr<const FileReader> PinnedFiles::get_reader(size_t file_index) {
   ReaderSlot& slot = slots_[file_index];
   const std::lock_guard lock(slot.mutex);
   if (slot.reader) return slot.reader;
+  std::call_once(first_open_, grow_descriptor_table, slots_.size());
   const InputFile& file = inventory_.files[file_index];
   const FileStatus status =
       is_local_uri(file.uri) ? fetch_checked_status(file) : FileStatus{file.version, file.size_bytes};

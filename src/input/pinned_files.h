@@ -11,7 +11,8 @@
 namespace exactsplit {
 
 // Opens the pinned versions of an inventory's files. Readers stay open until the object is destroyed, as long as all
-// objects together use at most a quarter of the process's descriptor limit. Thread-safe. Throws as FileReader does.
+// objects together leave 8,192 descriptors or three quarters of the process's limit. Thread-safe. Throws as FileReader
+// does.
 class PinnedFiles {
  public:
   // `inventory` must outlive the object.
@@ -41,6 +42,7 @@ class PinnedFiles {
   const Inventory& inventory_;
   std::filesystem::path data_directory_;
   std::vector<ReaderSlot> slots_;
+  std::once_flag first_open_;
 };
 
 }  // namespace exactsplit

@@ -22,6 +22,10 @@ void unpack_indices(const uint8_t* packed, size_t bit_width, std::span<uint32_t>
 // Returns 0 if `indices` is empty.
 uint32_t find_max_index(std::span<const uint32_t> indices);
 
+// Sets values[i] to dictionary[indices[i]] for whole vectors of indices, if the dictionary fits in two SIMD registers.
+// Returns the number of values that it has set.
+size_t look_up_in_registers(std::span<const float> dictionary, std::span<const uint32_t> indices, float* values);
+
 // Decodes the dictionary indices of one data page. Not thread-safe.
 class IndexDecoder {
  public:

@@ -52,6 +52,21 @@ uint32_t find_max_lane(std::span<const uint32_t> indices) {
   return hn::ReduceMax(kTag, hn::Max(maximum, hn::LoadN(kTag, indices.data(), indices.size())));
 }
 
+size_t look_up_lanes(std::span<const float> dictionary, std::span<const uint32_t> indices, float* values) {
+  const hn::Rebind<float, decltype(kTag)> tag;
+  const size_t lane_count = hn::Lanes(tag);
+  if (dictionary.size() > 2 * lane_count) return 0;
+  const size_t low_count = std::min(lane_count, dictionary.size());
+  const auto low = hn::LoadN(tag, dictionary.data(), low_count);
+  const auto high = hn::LoadN(tag, dictionary.data() + low_count, dictionary.size() - low_count);
+  size_t position = 0;
+  for (; position + lane_count <= indices.size(); position += lane_count) {
+    const auto lanes = hn::IndicesFromVec(tag, hn::LoadU(kTag, &indices[position]));
+    hn::StoreU(hn::TwoTablesLookupLanes(tag, low, high, lanes), tag, values + position);
+  }
+  return position;
+}
+
 }  // namespace
 }  // namespace exactsplit::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -61,6 +76,11 @@ namespace exactsplit {
 
 HWY_EXPORT(unpack_lanes);
 HWY_EXPORT(find_max_lane);
+HWY_EXPORT(look_up_lanes);
+
+size_t look_up_in_registers(std::span<const float> dictionary, std::span<const uint32_t> indices, float* values) {
+  return HWY_DYNAMIC_DISPATCH(look_up_lanes)(dictionary, indices, values);
+}
 
 void unpack_indices(const uint8_t* packed, size_t bit_width, std::span<uint32_t> indices) {
   HWY_DYNAMIC_DISPATCH(unpack_lanes)(packed, bit_width, indices);

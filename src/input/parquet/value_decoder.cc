@@ -234,10 +234,12 @@ class TypedValueDecoder final : public ValueDecoder {
 
   void look_up_values(std::span<Value> values) {
     const std::span<const uint32_t> indices = index_decoder_.decode_indices(values.size());
+    size_t position = 0;
+    if constexpr (std::is_same_v<Value, float>) position = look_up_in_registers(dictionary_, indices, values.data());
     const Value* dictionary = dictionary_.data();
     const size_t count = values.size();
 #pragma GCC unroll 8
-    for (size_t position = 0; position < count; ++position) values[position] = dictionary[indices[position]];
+    for (; position < count; ++position) values[position] = dictionary[indices[position]];
   }
 
   // Keeps the dictionary form, so that the sink converts each distinct text once.

@@ -73,6 +73,17 @@ TEST_P(InputKernelTest, UnpacksIndicesOfEveryWidth) {
   }
 }
 
+TEST_P(InputKernelTest, LooksUpPrefixOfIndicesInSmallDictionary) {
+  for (std::vector<float> dictionary = {0.5}; dictionary.size() < 40; dictionary.push_back(dictionary.back() + 1)) {
+    std::vector<uint32_t> indices(101);
+    for (uint32_t& index : indices) index = random_() % dictionary.size();
+    std::vector<float> values(indices.size());
+    const size_t count = look_up_in_registers(dictionary, indices, values.data());
+    EXPECT_TRUE(dictionary.size() > 2 || count + kIndexPadding > indices.size());
+    for (size_t position = 0; position < count; ++position) ASSERT_EQ(values[position], dictionary[indices[position]]);
+  }
+}
+
 TEST(IndexDecoderTest, RejectsOnlyUsedIndicesOutsideTheDictionary) {
   const std::vector<uint8_t> encoded = {4, 2 << 1, 2, 1 << 1 | 1, 0x10, 0xFF, 0xFF, 0xFF};
   IndexDecoder decoder;
