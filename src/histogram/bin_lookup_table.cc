@@ -68,7 +68,7 @@ void fill_cells(const CellGrid grid, int bin_shift, std::span<uint32_t> cells) {
   for (uint32_t& cell : cells) entry += std::exchange(cell, entry) - (uint32_t{1} << grid.shift);
 }
 
-// Appends the cells of `grid` to the table, and the subgrids that they need to `subgrids`. Returns the cell offset.
+// Appends the cells of `grid` to the table, and the subgrids that they need to `subgrids`. Returns its parameter.
 uint32_t append_cells(const CellGrid grid, BinLookupTable& table, std::vector<CellGrid>& subgrids) {
   const int bin_shift = table.bin_shift;
   const auto first_cell = static_cast<uint32_t>(table.cells.size());
@@ -87,26 +87,26 @@ uint32_t append_cells(const CellGrid grid, BinLookupTable& table, std::vector<Ce
     cells[cell] = ((bin + 1) << bin_shift) - 1 - grid.thresholds[begin];
     if (end - begin > 1) table.max_equal_threshold_count = std::max(table.max_equal_threshold_count, end - begin);
   }
-  return first_cell - (grid.first_key >> grid.shift);
+  constexpr uint32_t kCellIndexLimit = uint32_t{1} << BinLookupTable::kCellIndexBits;
+  return grid.shift * kCellIndexLimit + (first_cell - (grid.first_key >> grid.shift)) % kCellIndexLimit;
 }
 
 // Appends the cells of the intervals' `grids` and of all subgrids.
 void append_all_cells(std::span<const CellGrid> grids, BinLookupTable& table) {
-  constexpr uint32_t kCellIndexLimit = uint32_t{1} << BinLookupTable::kCellIndexBits;
   table.cells.reserve(std::transform_reduce(grids.begin(), grids.end(), size_t{1}, std::plus(),
                                             std::mem_fn(&CellGrid::get_cell_count)));
   table.cells.push_back(table.get_missing_bin() << table.bin_shift);
   std::vector<CellGrid> subgrids;
   for (size_t index = 0; index < grids.size(); ++index) {
-    const uint32_t cell_offset = append_cells(grids[index], table, subgrids);
     const size_t path = table.interval_shift ? (grids[index].first_key >> *table.interval_shift) & (kIntervalCount - 1)
                                              : kReversedBits[index];
-    table.path_parameters[path] = grids[index].shift * kCellIndexLimit + cell_offset % kCellIndexLimit;
+    table.path_parameters[path] = append_cells(grids[index], table, subgrids);
   }
-  while (table.subgrids.size() < subgrids.size()) {
-    const CellGrid grid = subgrids[table.subgrids.size()];
-    const uint32_t cell_offset = append_cells(grid, table, subgrids);
-    table.subgrids.push_back({grid.first_key, grid.last_key, grid.shift, cell_offset});
+  while (table.subgrid_parameters.size() < subgrids.size()) {
+    const CellGrid grid = subgrids[table.subgrid_parameters.size()];
+    table.subgrid_min_keys.push_back(grid.first_key);
+    table.subgrid_max_keys.push_back(grid.last_key);
+    table.subgrid_parameters.push_back(append_cells(grid, table, subgrids));
   }
   table.cells.shrink_to_fit();
 }

@@ -28,14 +28,6 @@ struct BinLookupTable {
   static constexpr size_t kIntervalCount = 16;
   static constexpr int kCellIndexBits = 27;
 
-  // A key's cell is (clamp(key, first_key, last_key) >> shift) + cell_offset, modulo 2^32.
-  struct Subgrid {
-    int32_t first_key = 0;
-    int32_t last_key = 0;
-    int shift = 0;
-    uint32_t cell_offset = 0;
-  };
-
   std::span<const double> edges;
   // A binary search tree. Bit i of a path is set if the key exceeds pivot_tree[2^i + the lower bits of the path].
   // Only a table without cells uses the fifth level.
@@ -43,7 +35,10 @@ struct BinLookupTable {
   std::array<int32_t, kIntervalCount> path_parameters{};
   // Empty if the pivots are the thresholds, so that the bin is the parameter plus the result of the fifth level.
   std::vector<uint32_t> cells;
-  std::vector<Subgrid> subgrids;
+  // What replaces min_key, max_key and the parameter in each subgrid.
+  std::vector<uint32_t> subgrid_min_keys;
+  std::vector<uint32_t> subgrid_max_keys;
+  std::vector<uint32_t> subgrid_parameters;
   std::optional<int> interval_shift;
   int32_t zero_gap = 0;
   int32_t min_key = 0;

@@ -17,67 +17,16 @@
 #include <hwy/highway.h>
 
 #include "histogram/key_batch-inl.h"
+#include "histogram/pivot_tree-inl.h"
 #include "histogram/table_lookup-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace {
 
-// The search of one vector is a dependency chain of about 60 cycles, so the steps of several are interleaved.
-constexpr size_t kGroupSize = 8;
 constexpr size_t kMaxGroupValueCount = kGroupSize * kMaxLaneCount;
-constexpr size_t kIntervalCount = BinLookupTable::kIntervalCount;
 constexpr int32_t kInfinityKey = 0x7F800000;
-constexpr size_t kLaneCount = hn::MaxLanes(kKeyTag);
 constexpr hn::RebindToUnsigned<KeyTag> kCellTag;
-using KeyGroup = std::array<KeyVector, kGroupSize>;
-
-// Returns table[indices], for indices below kSize. A whole vector must be readable at `table`.
-template <size_t kSize, typename Tag = KeyTag>
-HWY_INLINE KeyVector look_up_lanes(const int32_t* table, hn::Vec<Tag> indices) {
-  constexpr Tag kTag;
-  if constexpr (kSize == 1) {
-    return hn::Set(kTag, *table);
-  } else if constexpr (kSize <= kLaneCount) {
-    return hn::TableLookupLanes(hn::LoadU(kTag, table), hn::IndicesFromVec(kTag, indices));
-  } else if constexpr (kSize == 2 * kLaneCount && kLaneCount > 1) {
-    return hn::TwoTablesLookupLanes(kTag, hn::LoadU(kTag, table), hn::LoadU(kTag, table + kLaneCount),
-                                    hn::IndicesFromVec(kTag, indices));
-  } else {
-    return hn::GatherIndex(kTag, table, indices);
-  }
-}
-
-// Sets the bit kBit, which is clear, in the lanes of `mask`.
-template <int32_t kBit>
-HWY_INLINE KeyVector set_bit(KeyVector values, KeyMask mask) {
-  const KeyVector bit = hn::Set(kKeyTag, kBit);
-  return HWY_TARGET <= HWY_AVX3 ? hn::MaskedAddOr(values, mask, values, bit)
-                                : hn::Or(values, hn::IfThenElseZero(mask, bit));
-}
-
-// Sets the bit kLevelSize of the paths whose keys exceed their pivot in that level of the tree.
-template <size_t kLevelSize>
-HWY_INLINE void descend_level(const BinLookupTable& table, const KeyGroup& keys, KeyGroup& paths) {
-  for (size_t vector = 0; vector < kGroupSize; ++vector) {
-    const auto is_above = hn::Gt(keys[vector], look_up_lanes<kLevelSize>(&table.pivot_tree[kLevelSize], paths[vector]));
-    paths[vector] = set_bit<kLevelSize>(paths[vector], is_above);
-  }
-}
-
-HWY_INLINE KeyGroup find_paths(const BinLookupTable& table, const KeyGroup& keys) {
-  KeyGroup paths;
-  for (KeyVector& path : paths) path = hn::Zero(kKeyTag);
-  descend_level<1>(table, keys, paths);
-  descend_level<2>(table, keys, paths);
-  descend_level<4>(table, keys, paths);
-  descend_level<8>(table, keys, paths);
-  return paths;
-}
-
-HWY_INLINE KeyVector get_parameters(const BinLookupTable& table, KeyVector paths) {
-  return look_up_lanes<kIntervalCount>(table.path_parameters.data(), paths);
-}
 
 HWY_INLINE KeyVector find_cells(KeyVector keys, KeyVector parameters) {
   constexpr int kIndexBits = BinLookupTable::kCellIndexBits;
@@ -160,39 +109,66 @@ HWY_INLINE void locate_cells(const BinLookupTable& table, const Keys& inputs, si
   }
 }
 
-// The inputs of a batch whose cells have subgrids.
-struct SubgridInputs {
-  HWY_ALIGN std::array<int32_t, kBatchSize> indices;
-  HWY_ALIGN std::array<int32_t, kBatchSize> results;  // Of the cells.
-  size_t count = 0;
-
-  HWY_INLINE void add_lanes(KeyVector new_indices, KeyVector new_results, KeyMask mask) {
-    hn::StoreU(hn::Compress(new_indices, mask), kKeyTag, &indices[count]);
-    hn::StoreU(hn::Compress(new_results, mask), kKeyTag, &results[count]);
-    count += hn::CountTrue(kKeyTag, mask);
-  }
-};
-
-// Writes the number of thresholds below the keys of `pending`. Each pass descends one level, so no branch depends on a
-// key.
-void search_subgrids(const BinLookupTable& HWY_RESTRICT table, const CellBatch& batch,
-                     SubgridInputs& HWY_RESTRICT pending, uint16_t* HWY_RESTRICT bins) {
-  const auto missing_bin = static_cast<int32_t>(table.get_missing_bin());
-  while (pending.count > 0) {
-    const size_t count = std::exchange(pending.count, 0);
-    for (size_t index = 0; index < count; ++index) {
-      const BinLookupTable::Subgrid grid = table.subgrids[pending.results[index] - missing_bin - 1];
-      const int32_t key = std::min(std::max(batch.keys[pending.indices[index]], grid.first_key), grid.last_key);
-      pending.results[index] = (table.cells[(key >> grid.shift) + grid.cell_offset] + key) >> table.bin_shift;
-      bins[pending.indices[index]] = pending.results[index];
-    }
-    for (size_t index = 0; index < count; index += kLaneCount) {
-      const KeyVector results = hn::LoadN(kKeyTag, &pending.results[index], count - index);
-      pending.add_lanes(hn::LoadN(kKeyTag, &pending.indices[index], count - index), results,
-                        hn::Gt(results, hn::Set(kKeyTag, missing_bin)));
-    }
-  }
+// Returns the cell entry plus the key, for the vector of `batch` at `index`.
+HWY_INLINE auto compute_cell_sums(const uint32_t* table_cells, const CellBatch& batch, size_t index) {
+  return hn::Add(load_table_entries(kCellTag, table_cells, &batch.cells[index]),
+                 hn::BitCast(kCellTag, hn::Load(kKeyTag, &batch.keys[index])));
 }
+
+// The inputs of a batch whose cells have subgrids. All descend one level together, so no branch depends on a key.
+class SubgridSearch {
+ public:
+  explicit SubgridSearch(const BinLookupTable& table) : table_(table), missing_bin_(table.get_missing_bin()) {}
+
+  // Adds the lanes of `mask`, in which the cells' `results` are not bins. `keys` is the address of a vector.
+  HWY_INLINE void add_inputs(KeyVector indices, const int32_t* keys, KeyVector results, KeyMask mask) {
+    const KeyVector subgrids = hn::Sub(results, hn::Set(kKeyTag, missing_bin_ + 1));
+    hn::StoreU(hn::Compress(indices, mask), kKeyTag, &indices_[count_]);
+    hn::StoreU(hn::Compress(hn::Load(kKeyTag, keys), mask), kKeyTag, &batch_.keys[count_]);
+    hn::StoreU(hn::Compress(subgrids, mask), kKeyTag, &subgrids_[count_]);
+    count_ += hn::CountTrue(kKeyTag, mask);
+  }
+
+  // Writes the number of thresholds below the key of each added input.
+  HWY_INLINE void write_bins(uint16_t* bins) {
+    while (count_ > 0) search_level(std::exchange(count_, 0), bins);
+  }
+
+ private:
+  HWY_NOINLINE void search_level(size_t count, uint16_t* bins) {
+    for (size_t index = count; index % kLaneCount != 0; ++index)
+      indices_[index] = subgrids_[index] = batch_.keys[index] = 0;
+    for (size_t index = 0; index < count; index += kLaneCount) {
+      const auto load_field = [&](const std::vector<uint32_t>& field) HWY_ATTR {
+        return hn::BitCast(kKeyTag, load_table_entries(kCellTag, field.data(), &subgrids_[index]));
+      };
+      const KeyVector keys = hn::Clamp(hn::Load(kKeyTag, &batch_.keys[index]), load_field(table_.subgrid_min_keys),
+                                       load_field(table_.subgrid_max_keys));
+      hn::Store(keys, kKeyTag, &batch_.keys[index]);
+      hn::Store(find_cells(keys, load_field(table_.subgrid_parameters)), kKeyTag, &batch_.cells[index]);
+    }
+    HWY_ALIGN std::array<int32_t, kBatchSize> results;
+    for (size_t index = 0; index < count; index += kLaneCount) {
+      const auto sums = compute_cell_sums(table_.cells.data(), batch_, index);
+      hn::Store(hn::BitCast(kKeyTag, hn::ShiftRightSame(sums, table_.bin_shift)), kKeyTag, &results[index]);
+    }
+    HWY_UNROLL(4)
+    for (size_t index = 0; index < count; ++index) bins[indices_[index]] = results[index];
+    for (size_t index = 0; index < count; index += kLaneCount) {
+      const KeyVector values = hn::LoadN(kKeyTag, &results[index], count - index);
+      const KeyMask mask = hn::Gt(values, hn::Set(kKeyTag, missing_bin_));
+      if (!hn::AllFalse(kKeyTag, mask))
+        add_inputs(hn::Load(kKeyTag, &indices_[index]), &batch_.keys[index], values, mask);
+    }
+  }
+
+  HWY_ALIGN std::array<int32_t, kBatchSize> indices_;
+  HWY_ALIGN std::array<int32_t, kBatchSize> subgrids_;
+  CellBatch batch_;
+  const BinLookupTable& table_;
+  size_t count_ = 0;
+  uint32_t missing_bin_;
+};
 
 // Writes the number of thresholds below each key of `batch`.
 template <typename Keys>
@@ -201,15 +177,15 @@ HWY_INLINE void look_up_cells(const BinLookupTable& table, const Keys& inputs, c
   const auto bin_shift = hn::Set(kCellTag, table.bin_shift);
   const KeyVector missing_bin = hn::Set(kKeyTag, table.get_missing_bin());
   const uint32_t* cells = table.cells.data();
-  SubgridInputs pending;
+  SubgridSearch subgrid_search(table);
   for (size_t index = 0; index < count; index += kLaneCount) {
     hwy::Prefetch(bins + index + 2 * kBatchSize);
-    const auto entries = load_table_entries(kCellTag, cells, &batch.cells[index]);
-    const auto sums = hn::Add(entries, hn::BitCast(kCellTag, hn::Load(kKeyTag, &batch.keys[index])));
+    const auto sums = compute_cell_sums(cells, batch, index);
     const KeyVector values = hn::BitCast(kKeyTag, hn::Shr(sums, bin_shift));
     const KeyMask has_subgrid = hn::Gt(values, missing_bin);
-    if (HWY_UNLIKELY(!hn::AllFalse(kKeyTag, has_subgrid)))
-      pending.add_lanes(hn::Iota(kKeyTag, index), values, has_subgrid);
+    if (HWY_UNLIKELY(!hn::AllFalse(kKeyTag, has_subgrid))) {
+      subgrid_search.add_inputs(hn::Iota(kKeyTag, index), &batch.keys[index], values, has_subgrid);
+    }
     if constexpr (std::is_same_v<Keys, DoubleKeys>) {
       // An edge between a value and its rounded form has the key as its threshold, so the next key carries into the
       // bin.
@@ -219,7 +195,7 @@ HWY_INLINE void look_up_cells(const BinLookupTable& table, const Keys& inputs, c
     }
     store_bins(values, bins + index);
   }
-  search_subgrids(table, batch, pending, bins);
+  subgrid_search.write_bins(bins);
 }
 
 // Writes the number of thresholds below each key, for a table with cells.
@@ -298,7 +274,7 @@ void NumericBinner::bin_values(std::span<const double> values, std::span<uint16_
 
 size_t NumericBinner::get_memory_size() const {
   return sizeof(BinLookupTable) + std::span(table_->cells).size_bytes() +
-         table_->subgrids.capacity() * sizeof(BinLookupTable::Subgrid);
+         3 * table_->subgrid_parameters.capacity() * sizeof(uint32_t);
 }
 
 }  // namespace exactsplit

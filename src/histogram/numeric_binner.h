@@ -14,7 +14,7 @@ struct BinLookupTable;
 class NumericBinner {
  public:
   // `edges` must outlive the binner: at most 65,534 strictly ascending values, without NaN or +Infinity.
-  // Time and memory are linear in the edge count: about 50 microseconds and 45 KB for 4,095 edges.
+  // Time and memory are linear in the edge count: about 45 microseconds and 40 KB for 4,095 edges.
   explicit NumericBinner(std::span<const double> edges);
 
   // Writes the bin of values[i] to bins[i]. `bins` has at least values.size() elements.
