@@ -73,6 +73,10 @@ void NodeCounter::add_level(std::span<const NodeSplit> splits) {
 
 void NodeCounter::erase_partition(RowRange rows) const { cache_.erase_entry(get_partition_key(rows)); }
 
+void NodeCounter::prefetch_columns(RowRange rows, CountedColumnSpan columns) const {
+  for (const CountedColumn& column : columns) bin_source_.prefetch_column(rows, *column.column);
+}
+
 Bytes NodeCounter::count_nodes(RowRange rows, CountedColumnSpan columns, const NodeBatch& nodes) const {
   const auto shard = bin_source_.get_shard(rows);
   const bool is_root = nodes.node_ids.front() == kRootNodeId;

@@ -53,6 +53,9 @@ class NodeCounter {
   // Frees the partition of a shard that this worker no longer has.
   void erase_partition(RowRange rows) const;
 
+  // Starts to read those of `columns` that are spilled. Thread-safe.
+  void prefetch_columns(RowRange rows, CountedColumnSpan columns) const;
+
   // Returns one length-prefixed encoded histogram for each of `columns` and, within it, each of `nodes`.
   // Throws as Dataset's reads do. Thread-safe.
   [[nodiscard]] Bytes count_nodes(RowRange rows, CountedColumnSpan columns, const NodeBatch& nodes) const;

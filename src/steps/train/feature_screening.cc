@@ -13,9 +13,9 @@ namespace {
 constexpr size_t kMinScreenedFeatureCount = 24;
 // A frequent bin has at least this fraction of the rows. In a longer run, it would make the run's bound useless.
 constexpr uint64_t kFrequentBinDivisor = 64;
-// Refining a feature on this fraction of a level's rows costs about what screening it saves.
+// Refining a feature on this fraction of a level costs about what screening it saves.
 constexpr uint64_t kBreakEvenDivisor = 4;
-// Refining less than this fraction of the screened cells costs less than changing any map.
+// Refining less than this fraction of all screened features costs less than changing any map.
 constexpr uint64_t kNegligibleDivisor = 16;
 
 // The gains that win in a large input can be smaller, which takes tighter bounds.
@@ -36,10 +36,12 @@ std::vector<uint16_t> decode_frequent_bins(ByteView encoded) {
   return bins;
 }
 
-uint64_t count_node_rows(std::span<const PolicyNode* const> nodes) {
-  uint64_t row_count = 0;
-  for (const PolicyNode* node : nodes) row_count += count_rows(node->counts);
-  return row_count;
+// Returns the time to count and search one feature in `nodes`, in rows.
+uint64_t estimate_cost(std::span<const PolicyNode* const> nodes) {
+  constexpr uint64_t kRowsPerHistogram = 4096;
+  uint64_t cost = 0;
+  for (const PolicyNode* node : nodes) cost += count_rows(node->counts) + kRowsPerHistogram;
+  return cost;
 }
 
 }  // namespace
@@ -102,7 +104,7 @@ RefinementPlan FeatureScreening::apply_decision(const ResultEntries& decision, s
     return {};
   }
   RefinementPlan plan = plan_refinement(decision, nodes);
-  remove_ineffective_maps(plan, nodes);
+  remove_ineffective_maps(plan, decision, nodes);
   return plan;
 }
 
@@ -135,14 +137,17 @@ RefinementPlan FeatureScreening::plan_refinement(const ResultEntries& decision,
   return plan;
 }
 
-void FeatureScreening::remove_ineffective_maps(const RefinementPlan& plan, std::span<const PolicyNode> nodes) {
-  uint64_t level_row_count = 0;
-  for (const PolicyNode& node : nodes) level_row_count += count_rows(node.counts);
-  uint64_t refined_cell_count = 0;
-  for (const auto& [index, refined_nodes] : plan) refined_cell_count += count_node_rows(refined_nodes);
-  if (refined_cell_count < level_row_count / kNegligibleDivisor * list_screened_features().size()) return;
+void FeatureScreening::remove_ineffective_maps(const RefinementPlan& plan, const ResultEntries& decision, std::span<const PolicyNode> nodes) {
+  std::vector<const PolicyNode*> searched_nodes;
+  for (const PolicyNode& node : nodes) {
+    if (find_entry(decision, {LevelEntryKind::kFeatureBounds, node.id}) != nullptr) searched_nodes.push_back(&node);
+  }
+  const uint64_t feature_cost = estimate_cost(searched_nodes);
+  uint64_t refinement_cost = 0;
+  for (const auto& [index, refined_nodes] : plan) refinement_cost += estimate_cost(refined_nodes);
+  if (refinement_cost < feature_cost / kNegligibleDivisor * list_screened_features().size()) return;
   for (const auto& [index, refined_nodes] : plan) {
-    if (count_node_rows(refined_nodes) > level_row_count / kBreakEvenDivisor) coarse_maps_[index] = nullptr;
+    if (estimate_cost(refined_nodes) > feature_cost / kBreakEvenDivisor) coarse_maps_[index] = nullptr;
   }
 }
 

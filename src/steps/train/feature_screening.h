@@ -36,11 +36,6 @@ class FeatureScreening {
   // Returns whether the root level must report the feature's frequent bins.
   [[nodiscard]] bool can_screen_feature(uint32_t feature_index) const;
 
-  // Returns about the number of bins in which the levels below the root count the feature.
-  [[nodiscard]] uint32_t estimate_bin_count(uint32_t feature_index) const {
-    return can_screen_feature(feature_index) ? max_coarse_bin_count_ : features_[feature_index]->get_bin_count();
-  }
-
   // Returns the map of a feature that can be screened at level 1, or nothing if it has too many `frequent_bins`.
   [[nodiscard]] std::optional<CoarseBinMap> create_coarse_map(uint32_t feature_index,
                                                               const std::vector<uint16_t>& frequent_bins) const;
@@ -57,7 +52,7 @@ class FeatureScreening {
  private:
   void create_coarse_maps(const ResultEntries& root_decision);
   [[nodiscard]] RefinementPlan plan_refinement(const ResultEntries& decision, std::span<const PolicyNode> nodes) const;
-  void remove_ineffective_maps(const RefinementPlan& plan, std::span<const PolicyNode> nodes);
+  void remove_ineffective_maps(const RefinementPlan& plan, const ResultEntries& decision, std::span<const PolicyNode> nodes);
   [[nodiscard]] std::vector<uint32_t> list_screened_features() const;
 
   ColumnSpan features_;

@@ -48,18 +48,22 @@ TreeBuilder::TreeBuilder(const JobContext& context, const Manifest& manifest, No
       features_(list_features(settings_, manifest)),
       screening_(features_, count_rows(root_counts)),
       nodes_{{.id = kRootNodeId, .counts = root_counts, .treatment = find_best_treatment(settings_, root_counts)}} {
-  uint64_t cell_count = 0;
-  for (uint32_t index = 0; index < features_.size(); ++index) {
-    cell_count += screening_.estimate_bin_count(index) * settings_.get_class_count();
+}
+
+uint64_t TreeBuilder::compute_min_retained_rows() const {
+  uint64_t bin_count = 0;
+  for (size_t index = 0; index < features_.size(); ++index) {
+    bin_count += CountedColumn{features_[index], screening_.get_coarse_maps()[index]}.get_bin_count();
   }
-  if (!features_.empty()) min_retained_rows_ = cell_count / features_.size() / kMaxRetainedCellsPerRow;
+  return bin_count * settings_.get_class_count() / features_.size() / kMaxRetainedCellsPerRow;
 }
 
 std::unique_ptr<Step> TreeBuilder::create_step(ProgressRange progress) {
   const LevelInput level{context_, counter_, features_, depth_};
   if (!refinement_plan_.empty()) return create_refinement_step(level, refinement_plan_, {progress.end, progress.end});
   if (!settings_.tree || depth_ == settings_.tree->max_depth) return nullptr;
-  std::vector<SiblingSet> sibling_sets = list_sibling_sets();
+  parent_min_retained_rows_ = std::exchange(min_retained_rows_, compute_min_retained_rows());
+ std::vector<SiblingSet> sibling_sets = list_sibling_sets();
   if (sibling_sets.empty()) return nullptr;
   if (std::ranges::any_of(std::span(nodes_).subspan(level_begin_), std::bind_front(&TreeBuilder::is_retained, this))) {
     retained_ =
@@ -130,7 +134,7 @@ std::vector<SiblingSet> TreeBuilder::list_sibling_sets() const {
       LevelNode larger = describe_node(nodes_[index + 1]);
       if (larger.row_count < siblings.first.row_count) std::swap(larger, siblings.first);
       if (larger.is_searched) siblings.second = larger;
-      siblings.is_parent_retained = is_retained(get_node(nodes_[index].id / 2));
+      siblings.is_parent_retained = count_rows(get_node(nodes_[index].id / 2).counts) >= parent_min_retained_rows_;
     }
     if (siblings.first.is_searched || siblings.second) sibling_sets.push_back(siblings);
   }
