@@ -42,3 +42,16 @@ run each, with equal digests:
 So cached generated bins mainly serve later jobs. They enter the cache only when all rows are needed anyway, as at the
 root. Deeper levels at first refilled any freed memory, generating whole columns to count under half of their rows. That
 change was not timed by itself.
+
+Generated bins are now cached only if all of the worker's are expected to fit. On 6.67M x 400 with 900 MiB, in one
+simultaneous pair of runs, system time fell from 3.4 to 1.3 s, user time rose from 15.4 to 16.2 s, and the root level fell
+from 5.8 to 2.7 s. The cost is that a repeated job on such a worker finds no bins.
+
+## Smaller batches
+
+Batches of 4,096 values competed with the binner's table for the L1 cache, and each looked its column up by name. A
+`BinGenerator` now resolves the column once and works in batches of 512, and the generator prefetches the offsets itself.
+This was not timed apart from the second design of binning.md.
+
+We did not stream generated bins into the counters. Counting took 17,500 profile samples in one of eight concurrent workers
+and 17,900 in a worker alone, so it does not wait for the buffer between them.

@@ -76,6 +76,27 @@ generation and validation included.
 | 20M x 10, 65,535 bins | 2 x 2 | 3.3 s | 41 | 409 MiB | 9 MiB |
 | 1 billion x 1, and 2 scores; 512 MiB limit | 1 x 4 | 21.9 s | 24 | 408 MiB | |
 
+## Faster passes
+
+| Change (paired) | Before | After | Kept |
+|---|---|---|---|
+| One-byte counters that carry into 32-bit ones, and the bitmap read by lane loads instead of gathers | single 2.58, 2.00 | 2.40, 1.81 | yes |
+| Spread NaN and the most frequent bucket over 256 counters each (30% zeros) | single 2.41 | 2.16 | yes |
+| Probe distinct values a vector at a time, without counting them in a single round (100 values) | single 1.38 | 0.39 | yes |
+| All three | rounds 10.3, 11.2 | 10.0, 10.8 | |
+| Count and select in one pass, in rounds 1 and 2 | rounds 7.5, 7.1 | 7.7, 7.3 | no |
+
+We expected the last to save two of four reads of the values. In a 16-thread job on 20M x 100 its pass took 8% more
+samples than the separate ones.
+
+Bare loops (`histogram_benchmark --benchmark_filter=indexed`) take 0.40 ns for an increment among the 180,000 counters of
+a 2M-row shard, and 0.22 ns for a load from a table of about the bitmap's size. Their sum confirms the limit of two passes.
+The phase that reads, freezes and bins 2M x 1,000 values on 16 threads fell from 1.07, 1.01 and 0.93 s to 0.81, 0.90 and
+0.81 s in alternating runs. That includes faster binning and reading.
+
+Not tried: the selection pass of a single round could also write the bins of the buckets without a target. We estimate
+5% of that job. It would have to guess which edges are equal before it sorts them.
+
 ## Remaining costs
 
 - A shard of 62,500 rows has 15 rows for each target, so fixed costs for each interval dominate: 35 ns a cell.

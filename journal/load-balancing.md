@@ -45,6 +45,7 @@ our code, 15% in the kernel and 5% in libraries and the network tunnel.
 2. Level 5 takes 3 to 6 s longer than even its slowest worker's tasks. It sends the most bytes, and we suspect waits for
    credit. We did not confirm that.
 3. A shard that is trimmed during the root level recomputes its fingerprint sums, although they are a prefix of the old ones.
+   It now copies them. The gain on a cluster was not timed by itself.
 
 ## 1,000 machines
 

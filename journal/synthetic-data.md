@@ -17,7 +17,7 @@ Variants of the AVX2 loop in a standalone probe, on a shared Zen 5 machine, best
 | Variant | ns a cell | Decision |
 |---|---|---|
 | As above | 0.36, 0.38 | Chosen |
-| Hash and shape in two passes, to shorten the dependency chain | 0.34, 0.31 | Not adopted yet; it would keep the values |
+| Hash and shape in two passes, to shorten the dependency chain | 0.34, 0.31 | Interleaving does the same, see below |
 | No check for a carry into the upper half of the row number | 0.34, 0.32 | Not adopted: it needs a second path for batches that cross 2^32 |
 | No carry check and only one round | 0.26, 0.25 | Rejected, see below |
 
@@ -28,6 +28,9 @@ are 3.6 and 3.3, as for random data.
 The Highway kernel takes 0.31 to 0.44 ns a cell with AVX2 and 0.16 to 0.23 ns with AVX-512 (without and with missing
 values; `input_benchmark`), and up to 0.75 and 0.38 ns while other programs loaded the machine. A list of rows costs the
 same as a range.
+
+Interleaving the hash steps of 8 vectors later took a list of rows from 0.23 to 0.31 ns down to 0.18 to 0.21 ns with
+AVX-512, and from 0.43 to 0.58 ns down to 0.37 to 0.47 ns with AVX2 (both builds simultaneously on one core).
 
 ## Planted effects
 
