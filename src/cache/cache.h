@@ -17,8 +17,6 @@ struct CacheOptions {
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;          // 0 disables spilling.
   std::filesystem::path directory;  // Created when first needed. The spill file in it is unlinked.
-  // This much of the spill file goes through the kernel's page cache. The rest uses direct I/O.
-  uint64_t page_cache_bytes = 0;
 };
 
 struct CacheStatistics {

@@ -62,7 +62,7 @@ DiskTier::DiskTier(const CacheOptions& options, PagePool& page_pool)
     : max_disk_bytes_(options.disk_bytes),
       max_queue_bytes_(std::min(options.memory_bytes / 32, kMaxQueueBytes)),
       page_pool_(page_pool),
-      file_(options.directory, options.page_cache_bytes) {}
+      file_(options.directory) {}
 
 DiskTier::~DiskTier() = default;
 
@@ -109,7 +109,7 @@ SharedBuffer DiskTier::read_buffer(uint64_t job_number, const std::string& key) 
 
 void DiskTier::prefetch_buffer(uint64_t job_number, const std::string& key) {
   const auto spilled = std::static_pointer_cast<SpilledBuffer>(table_.find_entry(job_number, key));
-  if (!spilled || file_.prefetch_to_page_cache(spilled->get_extent())) return;
+  if (!spilled) return;
   const std::lock_guard lock(mutex_);
   if (!io_threads_ || find_prefetch(spilled) != prefetches_.end()) return;
 

@@ -19,8 +19,7 @@ constexpr uint64_t kMaxHeadroomBytes = uint64_t{1} << 30;
 
 }  // namespace
 
-SpillFile::SpillFile(std::filesystem::path directory, uint64_t page_cache_bytes)
-    : directory_(std::move(directory)), page_cache_bytes_(page_cache_bytes) {
+SpillFile::SpillFile(std::filesystem::path directory) : directory_(std::move(directory)) {
   // A write past RLIMIT_FSIZE would terminate the process with SIGXFSZ.
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
@@ -29,7 +28,6 @@ SpillFile::SpillFile(std::filesystem::path directory, uint64_t page_cache_bytes)
 
 SpillFile::~SpillFile() {
   if (descriptor_ >= 0) close(descriptor_);
-  if (direct_descriptor_ >= 0) close(direct_descriptor_);
 }
 
 uint64_t SpillFile::measure_available_bytes() {
@@ -53,21 +51,11 @@ void SpillFile::free_extent(Range extent) {
 }
 
 bool SpillFile::write_extent(Range extent, const std::byte* data) const {
-  std::unique_lock lock(buffered_write_mutex_, std::defer_lock);
-  if (is_buffered(extent)) lock.lock();
-  return std::cmp_equal(pwrite(get_descriptor(extent), data, extent.size(), extent.begin), extent.size());
+  return std::cmp_equal(pwrite(descriptor_, data, extent.size(), extent.begin), extent.size());
 }
 
 bool SpillFile::read_extent(Range extent, std::byte* data) const {
-  return std::cmp_equal(pread(get_descriptor(extent), data, extent.size(), extent.begin), extent.size());
-}
-
-bool SpillFile::prefetch_to_page_cache(Range extent) const {
-  return is_buffered(extent) && posix_fadvise(descriptor_, extent.begin, extent.size(), POSIX_FADV_WILLNEED) == 0;
-}
-
-int SpillFile::get_descriptor(Range extent) const {
-  return is_buffered(extent) || direct_descriptor_ < 0 ? descriptor_ : direct_descriptor_;
+  return std::cmp_equal(pread(descriptor_, data, extent.size(), extent.begin), extent.size());
 }
 
 bool SpillFile::open_file() {
@@ -86,7 +74,7 @@ bool SpillFile::open_file() {
     return false;
   }
   unlink(path.c_str());
-  direct_descriptor_ = open(fmt::format("/proc/self/fd/{}", descriptor_).c_str(), O_RDWR | O_CLOEXEC | O_DIRECT);
+  fcntl(descriptor_, F_SETFL, O_DIRECT);
   return true;
 }
 

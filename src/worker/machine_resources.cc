@@ -47,8 +47,4 @@ uint64_t get_default_memory_limit() {
   return limit / 4 * 3;
 }
 
-uint64_t get_page_cache_limit(uint64_t memory_limit) {
-  return std::max(get_default_memory_limit(), memory_limit) - memory_limit;
-}
-
 }  // namespace exactsplit

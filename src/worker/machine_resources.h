@@ -10,7 +10,4 @@ uint32_t get_default_thread_count();
 // Returns 75% of the machine's memory or of this process's cgroup limit, whichever is lower.
 uint64_t get_default_memory_limit();
 
-// Returns how many spilled bytes the kernel's page cache may hold: what `memory_limit` leaves of the default limit.
-uint64_t get_page_cache_limit(uint64_t memory_limit);
-
 }  // namespace exactsplit

@@ -131,12 +131,12 @@ HWY_INLINE Doubles round_to_doubles(Words high, Words low, Words exponents) {
 }
 
 template <size_t kWordCount>
-HWY_INLINE Doubles parse_lanes(const char* text, Words ends, Words sizes, char decimal_separator) {
+HWY_INLINE Doubles parse_lanes(std::string_view text, Words ends, Words sizes, char decimal_separator) {
   FieldSummary summary{set_words(0), set_words(0)};
   std::array<Words, 4> digits{set_words(0), set_words(0), set_words(0), set_words(0)};
   for (size_t index = 0; index < kWordCount; ++index) {
-    const Words word =
-        hn::GatherOffset(kWordTag, reinterpret_cast<const int64_t*>(text), hn::Sub(ends, set_words(8 * index + 8)));
+    const Words word = hn::GatherOffset(kWordTag, reinterpret_cast<const int64_t*>(text.data()),
+                                        hn::Sub(ends, set_words(8 * index + 8)));
     digits[index] = extract_digits(word, get_positions(index), broadcast_low_bytes(sizes), decimal_separator, summary);
   }
   for (size_t index = 0; index < kWordCount; ++index) {
@@ -160,7 +160,7 @@ HWY_INLINE Doubles parse_lanes(const char* text, Words ends, Words sizes, char d
 }
 
 // Each of `offset_pairs` holds the two 32-bit offsets of a field.
-HWY_INLINE Doubles parse_vector(const char* text, Words offset_pairs, char decimal_separator) {
+HWY_INLINE Doubles parse_vector(std::string_view text, Words offset_pairs, char decimal_separator) {
   const Words half_mask = set_words(UINT32_MAX);
   const Words max_size = set_words(kMaxFieldSize);
   Words ends = hn::Sub(hn::And(hn::ShiftRight<32>(offset_pairs), half_mask), set_words(1));
@@ -185,7 +185,7 @@ HWY_FLATTEN void parse_fields(const CsvFields& fields, char decimal_separator, s
   for (size_t index = 0; index < fields.count; index += lane_count) {
     const Words offset_pairs =
         hn::GatherOffset(kWordTag, reinterpret_cast<const int64_t*>(fields.offsets), hn::Min(positions, last_position));
-    hn::StoreN(parse_vector(fields.text.data(), offset_pairs, decimal_separator), kDoubleTag, &numbers[index],
+    hn::StoreN(parse_vector(fields.text, offset_pairs, decimal_separator), kDoubleTag, &numbers[index],
                fields.count - index);
     positions = hn::Add(positions, set_words(lane_count * stride_bytes));
   }

@@ -91,7 +91,7 @@ void ThriftReader::skip_container(ThriftType type, int depth) {
 
 ByteView ThriftReader::read_bytes(uint64_t size) {
   if (size > remaining_.size()) throw_truncated(size);
-  const ByteView bytes(remaining_.data(), size);
+  const ByteView bytes = remaining_.substr(0, size);
   remaining_.remove_prefix(size);
   return bytes;
 }

@@ -5,7 +5,6 @@
 #include "worker/engine/memory_budget.h"
 #include "worker/engine/task_pool.h"
 #include "worker/job_engine.h"
-#include "worker/machine_resources.h"
 
 namespace exactsplit {
 
@@ -14,8 +13,7 @@ struct EngineResources {
   EngineOptions options;
   EngineServices services;
   MemoryBudget memory_budget{options.memory_limit, options.thread_count};
-  Cache cache{{memory_budget.get_cache_bytes(), options.disk_limit, options.cache_directory,
-               get_page_cache_limit(options.memory_limit)}};
+  Cache cache{{memory_budget.get_cache_bytes(), options.disk_limit, options.cache_directory}};
   EventLoop event_loop;
   TaskPool task_pool{memory_budget.get_thread_count()};
 };

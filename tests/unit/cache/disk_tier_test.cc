@@ -32,10 +32,7 @@ class DiskTierTest : public testing::Test {
 
   TemporaryDirectory parent_directory_;
   const fs::path directory_ = fs::canonical(parent_directory_.get_path()) / "cache";
-  Cache cache_{{.memory_bytes = 4 * kSlotBytes,
-                .disk_bytes = 20 * kSlotBytes,
-                .directory = directory_,
-                .page_cache_bytes = 3 * kSlotBytes}};
+  Cache cache_{{.memory_bytes = 4 * kSlotBytes, .disk_bytes = 20 * kSlotBytes, .directory = directory_}};
 };
 
 TEST_F(DiskTierTest, KeepsBuffersUpToDiskLimitForLaterJob) {
