@@ -1,5 +1,7 @@
 #include "histogram/coarse_bin_map.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <bit>
 #include <numeric>
@@ -110,6 +112,10 @@ CoarseBinMap::CoarseBinMap(uint32_t bin_count, uint32_t max_coarse_bin_count, st
     run_lengths_[*run_begin] =
         std::find_if(run_begin, bins.end(), [&](uint16_t bin) { return bin != *run_begin; }) - run_begin;
   }
+}
+
+std::string CoarseBinMap::format_key() const {
+  return fmt::format("{}:{}", formula_.lines.front().intercept, fmt::join(formula_.isolated_bins, ","));
 }
 
 void CoarseBinMap::map_bins(std::span<const uint16_t> bins, uint16_t* coarse_bins) const {

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 namespace exactsplit {
@@ -36,6 +37,9 @@ class CoarseBinMap {
   [[nodiscard]] uint32_t get_coarse_bin_count() const { return run_lengths_.size(); }
   // Returns the number of bins in each coarse bin, which may be 0.
   [[nodiscard]] std::span<const uint16_t> get_run_lengths() const { return run_lengths_; }
+
+  // Returns a text that differs between any two maps of one column.
+  [[nodiscard]] std::string format_key() const;
 
   // Writes the coarse bin of each of `bins` to `coarse_bins`, which may overlap them from below.
   void map_bins(std::span<const uint16_t> bins, uint16_t* coarse_bins) const;

@@ -50,16 +50,24 @@ class IndexLists {
     return {&chunk_offsets_[run.first_offset], run.size};
   }
 
-  // Calls `visit` with each Chunk of `column` that has runs, and with a span of those runs.
+  // Calls `visit` for each chunk that has runs, with the index to which their offsets are relative and a span of them.
   template <typename Visit>
-  void visit_runs(const BinColumnView& column, ChunkBuffer& buffer, Visit visit) const {
+  void visit_chunk_runs(Visit visit) const {
     for (auto first = runs_.begin(); first != runs_.end();) {
       const auto end = std::find_if(first, runs_.end(), [&](const Run& run) { return run.chunk != first->chunk; });
-      Chunk chunk = read_chunk(column, {get_first_index(*first), index_range_.end}, buffer.bins);
-      chunk.prefetcher.step = chunk.prefetcher.step * index_range_.size() / indices_.size() + 1;
-      visit(chunk, std::span(first, end));
+      visit(get_first_index(*first), std::span(first, end));
       first = end;
     }
+  }
+
+  // The same with the Chunk of `column` that starts at that index.
+  template <typename Visit>
+  void visit_runs(const BinColumnView& column, ChunkBuffer& buffer, Visit visit) const {
+    visit_chunk_runs([&](uint32_t first_index, std::span<const Run> runs) {
+      Chunk chunk = read_chunk(column, {first_index, index_range_.end}, buffer.bins);
+      chunk.prefetcher.step = chunk.prefetcher.step * index_range_.size() / indices_.size() + 1;
+      visit(chunk, runs);
+    });
   }
 
  private:

@@ -36,8 +36,6 @@ std::span<const uint16_t> map_bins(const CoarseBinMap* coarse_map, std::span<con
 }  // namespace
 
 struct SegmentCounter::Scratch {
-  Bytes segments;
-  std::vector<size_t> segment_offsets;
   ScratchBuffer<uint32_t> counters;
   ScratchBuffer<uint32_t> coarse_counts;
   ScratchBuffer<uint16_t> gathered_bins;
@@ -55,10 +53,7 @@ SegmentCounter::SegmentCounter(const BinColumnView& column, const CoarseBinMap* 
       row_map_(counted_row_count < kMinRowsPerSummedCounter * segment_count * column.bin_count ? coarse_map : nullptr),
       stride_(get_stride(column, coarse_map)),
       frequent_bins_(column, row_map_, get_stride(column, row_map_), counted_row_count),
-      scratch_(get_thread_scratch()) {
-  scratch_.segments.clear();
-  scratch_.segment_offsets = {0};
-}
+      scratch_(get_thread_scratch()) {}
 
 std::span<const uint16_t> SegmentCounter::map_to_counters(std::span<const uint16_t> bins, ChunkBuffer& buffer) const {
   return frequent_bins_.map_to_counters(map_bins(row_map_, bins, buffer), buffer);
@@ -67,11 +62,11 @@ std::span<const uint16_t> SegmentCounter::map_to_counters(std::span<const uint16
 void SegmentCounter::count_range(const BinColumnView& column, Range positions) {
   ChunkBuffer buffer;
   if (is_bin_list(positions.size(), stride_)) {
-    append_varint(positions.size(), scratch_.segments);
+    append_varint(positions.size(), segments_.get_bytes());
     visit_chunks(column, positions, buffer, [&](const Chunk& chunk) {
-      append_bins(map_bins(coarse_map_, chunk.bins, buffer), scratch_.segments);
+      append_bins(map_bins(coarse_map_, chunk.bins, buffer), segments_.get_bytes());
     });
-    scratch_.segment_offsets.push_back(scratch_.segments.size());
+    segments_.finish_segment();
     return;
   }
   const std::span<uint32_t> counters = scratch_.counters.get_span(frequent_bins_.get_counter_count());
@@ -134,25 +129,8 @@ void SegmentCounter::encode_counters(std::span<uint32_t> counters, size_t row_co
     coarse_map_->sum_counts(counts, coarse_counts);
     counts = coarse_counts;
   }
-  append_segment<uint32_t>(counts, row_count, scratch_.segments);
-  scratch_.segment_offsets.push_back(scratch_.segments.size());
-}
-
-ByteView SegmentCounter::get_segment(size_t index) const {
-  const std::vector<size_t>& offsets = scratch_.segment_offsets;
-  return {&scratch_.segments[offsets[index]], offsets[index + 1] - offsets[index]};
-}
-
-void SegmentCounter::append_histograms(size_t node_count, Bytes& output) const {
-  constexpr size_t kMaxPrefixSize = 4;
-  const size_t segment_count = scratch_.segment_offsets.size() - 1;
-  output.reserve(output.size() + scratch_.segments.size() + node_count * kMaxPrefixSize);
-  for (size_t node = 0; node < node_count; ++node) {
-    size_t size = 0;
-    for (size_t index = node; index < segment_count; index += node_count) size += get_segment(index).size();
-    append_varint(size, output);
-    for (size_t index = node; index < segment_count; index += node_count) output.append(get_segment(index));
-  }
+  append_segment<uint32_t>(counts, row_count, segments_.get_bytes());
+  segments_.finish_segment();
 }
 
 }  // namespace exactsplit

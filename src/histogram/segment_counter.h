@@ -10,6 +10,7 @@
 #include "histogram/coarse_bin_map.h"
 #include "histogram/frequent_bins.h"
 #include "histogram/index_lists.h"
+#include "histogram/segment_table.h"
 
 namespace exactsplit {
 
@@ -27,7 +28,7 @@ class SegmentCounter {
   // Counts one segment for each list of positions.
   void count_lists(const IndexLists& lists);
 
-  void append_histograms(size_t node_count, Bytes& output) const;
+  void append_histograms(size_t node_count, Bytes& output) const { segments_.append_histograms(node_count, output); }
 
  private:
   struct Scratch;
@@ -40,7 +41,6 @@ class SegmentCounter {
   template <typename Counter>
   void count_runs(const IndexLists& lists);
   void encode_counters(std::span<uint32_t> counters, size_t row_count);
-  [[nodiscard]] ByteView get_segment(size_t index) const;
 
   BinColumnView column_;
   const CoarseBinMap* coarse_map_;
@@ -50,6 +50,7 @@ class SegmentCounter {
   size_t stride_;  // Of the encoded segments.
   FrequentBins frequent_bins_;
   Scratch& scratch_;
+  SegmentTable& segments_ = SegmentTable::reset_thread_table();
 };
 
 }  // namespace exactsplit

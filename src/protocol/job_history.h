@@ -15,7 +15,7 @@ class JobHistory {
   [[nodiscard]] uint32_t get_step_index() const { return static_cast<uint32_t>(decisions_.size()); }
   [[nodiscard]] const RangeSet& get_finished_tiles() const { return finished_tiles_; }
   [[nodiscard]] const ResultEntries& get_entries() const { return entries_; }
-  // By step index, for the current step and the one before it.
+  // By step index, for the current step and the kMaxStateStepDistance before it.
   [[nodiscard]] const std::map<uint32_t, RangeSet>& get_retained_groups() const { return retained_groups_; }
 
   // Appends the decision if `step_index` is the first undecided step, and ignores it otherwise.

@@ -8,6 +8,7 @@
 #include "histogram/bin_permuter.h"
 #include "histogram/counting.h"
 #include "histogram/fingerprint.h"
+#include "histogram/interleaved_columns.h"
 #include "micro/histogram/simd_targets.h"
 #include "micro/roofline.h"
 
@@ -84,6 +85,26 @@ void measure_counting(benchmark::State& state, const ShardOptions& options) {
   state.counters["bytes"] = static_cast<double>(output.size());
 }
 
+void measure_interleaved_counting(benchmark::State& state, const ShardOptions& options) {
+  const Shard shard(options);
+  const RowLists lists(shard.order, shard.partition, shard.node_ids);
+  const CoarseBinMap coarse_map(options.bin_count, kMaxInterleavedBinCount, {});
+  const InterleavingInput input{shard.columns.front(), &coarse_map};
+  std::vector groups(shard.columns.size(), std::vector<uint32_t>(options.row_count));
+  for (std::vector<uint32_t>& words : groups) interleave_columns({input, input, input, input}, words);
+  const uint32_t bin_count = coarse_map.get_coarse_bin_count();
+  const double bytes_per_cell =
+      static_cast<double>(options.row_count) / static_cast<double>(lists.get_position_count());
+  Bytes output;
+  run_against_limit(state, lists.get_position_count() * groups.size() * kInterleavedColumnCount,
+                    {1, bytes_per_cell, "1 increment a cycle"}, [&] {
+                      for (const std::vector<uint32_t>& words : groups) {
+                        output.clear();
+                        count_interleaved_columns(words, {bin_count, bin_count, bin_count, bin_count}, lists, output);
+                      }
+                    });
+}
+
 void measure_listed_counting(benchmark::State& state) {
   const Shard shard({.level = 5});
   const RowLists lists(shard.order, shard.partition, shard.node_ids);
@@ -149,6 +170,10 @@ const bool kIsRegistered = [] {
   for (const int level : {1, 2, 3, 4, 5, 10}) register_counting("2M_rows_coarse", {.level = level, .is_coarse = true});
   register_counting("125k_rows_coarse", {.row_count = 125'000, .level = 5, .is_coarse = true});
   register_counting("30_percent_in_one_coarse_bin", {.frequent_percent = 30, .level = 3, .is_coarse = true});
+  for (const int level : {1, 2, 3, 4, 5}) {
+    register_for_targets(fmt::format("count/2M_rows_interleaved/level_{}", level),
+                         [=](auto& state) { measure_interleaved_counting(state, {.level = level}); });
+  }
   for (const uint32_t percent : {5, 30, 95}) {
     for (const int level : {0, 5}) {
       register_counting(fmt::format("{}_percent_in_one_bin", percent), {.frequent_percent = percent, .level = level});

@@ -66,8 +66,9 @@ Bytes HistogramStep::count_nodes(const NodeCounter& counter, const TileTask& tas
   const CountedColumnSpan columns = get_columns(task);
   // The tiles in between are already running on other threads.
   const size_t next_tile_index = task.tile_index + context_.task_runner->get_thread_count();
-  if (next_tile_index < plan_.tiles.size()) counter.prefetch_columns(shard, get_columns({static_cast<uint32_t>(next_tile_index)}));
-  return counter.count_nodes(shard, columns,
+  if (next_tile_index < plan_.tiles.size())
+    counter.prefetch_columns(shard, get_columns({static_cast<uint32_t>(next_tile_index)}));
+  return counter.count_nodes(shard, columns, get_tile(task).columns.begin,
                              {.node_ids = node_ids, .is_shared = columns.size() < plan_.columns.size()});
 }
 

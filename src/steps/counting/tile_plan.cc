@@ -1,6 +1,7 @@
 #include "steps/counting/tile_plan.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "histogram/histogram_encoding.h"
 #include "input/dataset.h"
@@ -52,8 +53,8 @@ TileLimits choose_limits(const TilePlanInput& input, uint64_t column_count) {
   const uint64_t max_group_column_count = std::clamp<uint64_t>(
       std::min(kCellsPerMessage / (1 + worker_row_count), 1 + column_count / (2 * cluster.worker_count)), 4, 16);
   const uint64_t parallel_task_count = std::min<uint64_t>(cluster.thread_count * cluster.worker_count, 16);
-  return {.group_column_count =
-              std::clamp<uint64_t>(task_count / (kTilesPerThread * cluster.thread_count), 1, max_group_column_count),
+  return {.group_column_count = std::bit_floor(
+              std::clamp<uint64_t>(task_count / (kTilesPerThread * cluster.thread_count), 1, max_group_column_count)),
           .partial_bytes = partial_bytes,
           .batch_bytes = bins_exceed_cache ? std::max(partial_bytes, std::min(max_partial_bytes, uint64_t{8} << 20))
                                            : partial_bytes,

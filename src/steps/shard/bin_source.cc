@@ -5,6 +5,7 @@
 
 #include "histogram/bin_permuter.h"
 #include "histogram/categorical_binner.h"
+#include "histogram/interleaved_columns.h"
 #include "histogram/numeric_binner.h"
 #include "input/dataset.h"
 #include "model/job.h"
@@ -100,6 +101,7 @@ BinColumn BinSource::get_column(const OrderedShard& shard, const ManifestColumn&
   const SpillPolicy spill_policy = get_spill_policy(column);
   if (spill_policy == SpillPolicy::kAllowed ||
       (should_cache_generated_bins(context_) && cache_.can_keep_in_memory(get_packed_size(shard, column)))) {
+    has_binned_column_ = true;
     return view_packed_column(
         shard, column,
         cache_.insert_buffer(key, pack_bins(cache_, column, compute_position_bins(shard, column)), spill_policy));
@@ -113,6 +115,30 @@ std::optional<BinColumn> BinSource::find_column(const OrderedShard& shard, const
   const SharedBuffer buffer = cache_.find_buffer(get_column_key(shard.rows, column));
   if (!buffer) return std::nullopt;
   return view_packed_column(shard, column, buffer);
+}
+
+SharedBuffer BinSource::find_interleaved_columns(const OrderedShard& shard, CountedColumnSpan columns,
+                                                 bool may_create) const {
+  std::string key = get_shard_prefix(shard.rows) + "interleaved";
+  for (const auto& [column, coarse_map] : columns) {
+    key += fmt::format("/{}/{}/{}/{:?}", get_name(column->kind), column->sha256,
+                       coarse_map != nullptr ? coarse_map->format_key() : "", column->name);
+  }
+  if (SharedBuffer words = cache_.find_buffer({key})) return words;
+  const size_t size_bytes = shard.order.get_position_count() * sizeof(uint32_t);
+  if (!may_create || has_binned_column_ || !cache_.can_keep_in_memory(size_bytes + context_.cluster.cache_bytes / 4))
+    return nullptr;
+  std::array<SharedBuffer, kInterleavedColumnCount> buffers;
+  std::array<InterleavingInput, kInterleavedColumnCount> inputs;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const std::optional<BinColumn> bins = find_column(shard, *columns[index].column);
+    if (!bins) return nullptr;
+    buffers[index] = bins->buffer;
+    inputs[index] = {bins->view, columns[index].coarse_map};
+  }
+  Buffer words = cache_.allocate_buffer(size_bytes);
+  interleave_columns(inputs, words.get_span<uint32_t>());
+  return cache_.insert_buffer({key}, std::move(words), SpillPolicy::kNever);
 }
 
 Buffer BinSource::generate_bins(const OrderedShard& shard, const ManifestColumn& column,
@@ -133,6 +159,7 @@ void BinSource::prefetch_column(RowRange rows, const ManifestColumn& column) con
 void BinSource::insert_column(RowRange rows, const ManifestColumn& column, NumericBatch values) const {
   const CacheKey key = get_column_key(rows, column);
   if (cache_.contains_entry(key)) return;
+  has_binned_column_ = true;
   const Buffer bins = permute_bins(cache_, *get_shard(rows), [&](BinPermuter& permuter) {
     bin_batch(NumericBinner(column.edges), values, permuter);
   });

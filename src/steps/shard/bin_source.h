@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -11,6 +12,7 @@
 
 #include "cache/cache.h"
 #include "histogram/bin_column.h"
+#include "histogram/coarse_bin_map.h"
 #include "histogram/row_lists.h"
 #include "histogram/row_order.h"
 #include "input/column_values.h"
@@ -22,6 +24,18 @@
 namespace exactsplit {
 
 using ColumnSpan = std::span<const ManifestColumn* const>;
+
+// A column and the bins in which it is counted.
+struct CountedColumn {
+  const ManifestColumn* column = nullptr;
+  const CoarseBinMap* coarse_map = nullptr;  // Null for the column's own bins.
+
+  [[nodiscard]] uint32_t get_bin_count() const {
+    return coarse_map != nullptr ? coarse_map->get_coarse_bin_count() : column->get_bin_count();
+  }
+};
+
+using CountedColumnSpan = std::span<const CountedColumn>;
 
 // A shard whose rows are sorted by class.
 struct OrderedShard {
@@ -54,6 +68,12 @@ class BinSource {
   // only some rows then calls generate_bins.
   [[nodiscard]] std::optional<BinColumn> find_column(const OrderedShard& shard, const ManifestColumn& column) const;
 
+  // Returns the cached uint32_t words of `columns` (interleaved_columns.h), or null. With `may_create`, it interleaves
+  // them if the cache has ample room and an earlier job has cached all bins. A single job would not repay the memory
+  // (journal/counting.md).
+  [[nodiscard]] SharedBuffer find_interleaved_columns(const OrderedShard& shard, CountedColumnSpan columns,
+                                                      bool may_create) const;
+
   // Returns the uint16_t bin of each of `row_offsets`, which are relative to the shard. Requires random-access input
   // and a numeric column.
   [[nodiscard]] Buffer generate_bins(const OrderedShard& shard, const ManifestColumn& column,
@@ -85,6 +105,7 @@ class BinSource {
   std::string class_digest_;
   bool can_regenerate_;
   mutable BinnerCache binners_;
+  mutable std::atomic<bool> has_binned_column_ = false;
   mutable std::mutex shards_mutex_;
   mutable std::set<RowRange> current_shards_;  // Used since the last call of release_unused_shards.
   std::set<RowRange> previous_shards_;

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "histogram/counting.h"
+#include "histogram/interleaved_columns.h"
 #include "model/settings.h"
 #include "steps/shard/shared_tasks.h"
 
@@ -77,13 +78,36 @@ void NodeCounter::prefetch_columns(RowRange rows, CountedColumnSpan columns) con
   for (const CountedColumn& column : columns) bin_source_.prefetch_column(rows, *column.column);
 }
 
-Bytes NodeCounter::count_nodes(RowRange rows, CountedColumnSpan columns, const NodeBatch& nodes) const {
+bool NodeCounter::try_count_interleaved(const OrderedShard& shard, CountedColumnSpan columns, const RowLists& lists,
+                                        Bytes& output) const {
+  if (columns.size() < kInterleavedColumnCount || lists.is_whole_shard() ||
+      lists.get_node_count() > kMaxInterleavedNodeCount)
+    return false;
+  columns = columns.first(kInterleavedColumnCount);
+  std::array<uint32_t, kInterleavedColumnCount> bin_counts{};
+  std::ranges::transform(columns, bin_counts.begin(), &CountedColumn::get_bin_count);
+  if (std::ranges::max(bin_counts) > kMaxInterleavedBinCount) return false;
+  // Interleaving repays its cost within this many levels.
+  constexpr size_t kMinLevelCount = 3;
+  const SharedBuffer words =
+      bin_source_.find_interleaved_columns(shard, columns, levels_.size() + kMinLevelCount <= max_depth_);
+  if (words) count_interleaved_columns(words->get_span<uint32_t>(), bin_counts, lists, output);
+  return words != nullptr;
+}
+
+Bytes NodeCounter::count_nodes(RowRange rows, CountedColumnSpan columns, size_t first_column_index,
+                               const NodeBatch& nodes) const {
   const auto shard = bin_source_.get_shard(rows);
   const bool is_root = nodes.node_ids.front() == kRootNodeId;
   const auto lists = is_root ? nullptr : get_row_lists(*shard, nodes);
   std::shared_ptr<const RowOffsets> listed_rows;
   Bytes output;
   for (size_t index = 0; index < columns.size(); ++index) {
+    if (!is_root && (first_column_index + index) % kInterleavedColumnCount == 0 &&
+        try_count_interleaved(*shard, columns.subspan(index), *lists, output)) {
+      index += kInterleavedColumnCount - 1;
+      continue;
+    }
     if (index + 1 < columns.size()) bin_source_.prefetch_column(rows, *columns[index + 1].column);
     const ManifestColumn& column = *columns[index].column;
     const CoarseBinMap* coarse_map = columns[index].coarse_map;

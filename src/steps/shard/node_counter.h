@@ -6,7 +6,6 @@
 #include <span>
 #include <vector>
 
-#include "histogram/coarse_bin_map.h"
 #include "histogram/row_partition.h"
 #include "steps/shard/bin_source.h"
 
@@ -21,18 +20,6 @@ struct NodeSplit {
   BinSplit bins;
 };
 
-// A column and the bins in which it is counted.
-struct CountedColumn {
-  const ManifestColumn* column = nullptr;
-  const CoarseBinMap* coarse_map = nullptr;  // Null for the column's own bins.
-
-  [[nodiscard]] uint32_t get_bin_count() const {
-    return coarse_map != nullptr ? coarse_map->get_coarse_bin_count() : column->get_bin_count();
-  }
-};
-
-using CountedColumnSpan = std::span<const CountedColumn>;
-
 std::vector<CountedColumn> list_uncoarsened_columns(ColumnSpan columns);
 
 struct NodeBatch {
@@ -44,8 +31,9 @@ struct NodeBatch {
 // level at a time. For a shard that is new or was evicted, it is recomputed from the splits. A job has one NodeCounter.
 class NodeCounter {
  public:
-  // The arguments must outlive the counter.
-  NodeCounter(JobCache& cache, const BinSource& bin_source) : cache_(cache), bin_source_(bin_source) {}
+  // The arguments must outlive the counter. `max_depth` affects only what is cached.
+  NodeCounter(JobCache& cache, const BinSource& bin_source, uint32_t max_depth)
+      : cache_(cache), bin_source_(bin_source), max_depth_(max_depth) {}
 
   // Appends the splits of the tree's next level, whose columns must outlive the counter. Not thread-safe.
   void add_level(std::span<const NodeSplit> splits);
@@ -57,8 +45,10 @@ class NodeCounter {
   void prefetch_columns(RowRange rows, CountedColumnSpan columns) const;
 
   // Returns one length-prefixed encoded histogram for each of `columns` and, within it, each of `nodes`.
+  // `first_column_index` is that of columns[0] in its step, so that all levels interleave the same columns.
   // Throws as Dataset's reads do. Thread-safe.
-  [[nodiscard]] Bytes count_nodes(RowRange rows, CountedColumnSpan columns, const NodeBatch& nodes) const;
+  [[nodiscard]] Bytes count_nodes(RowRange rows, CountedColumnSpan columns, size_t first_column_index,
+                                  const NodeBatch& nodes) const;
 
   // The same for leaves that no other column shares. It builds no row lists, but reads the column once for each node.
   [[nodiscard]] Bytes count_nodes_separately(RowRange rows, const ManifestColumn& column,
@@ -68,6 +58,9 @@ class NodeCounter {
   // The splits of one level that use the same column.
   using ColumnSplits = std::vector<NodeSplit>;
 
+  // Counts the first kInterleavedColumnCount of `columns`, or returns false if they are not interleaved.
+  bool try_count_interleaved(const OrderedShard& shard, CountedColumnSpan columns, const RowLists& lists,
+                             Bytes& output) const;
   // Returns the uint16_t bin at each of the ascending `positions`. `bins` is the result of BinSource::find_column.
   [[nodiscard]] Buffer read_bins(const OrderedShard& shard, const ManifestColumn& column,
                                  const std::optional<BinColumn>& bins, std::span<const uint32_t> positions) const;
@@ -77,6 +70,7 @@ class NodeCounter {
 
   JobCache& cache_;
   const BinSource& bin_source_;
+  uint32_t max_depth_;
   std::vector<std::vector<ColumnSplits>> levels_;
 };
 

@@ -18,6 +18,9 @@ constexpr uint64_t kBreakEvenDivisor = 4;
 // Refining less than this fraction of all screened features costs less than changing any map.
 constexpr uint64_t kNegligibleDivisor = 16;
 
+// A refinement step takes up to 32 bytes for each pair, which must stay a small part of the memory.
+constexpr uint64_t kCacheBytesPerPair = 1024;
+
 // The gains that win in a large input can be smaller, which takes tighter bounds.
 uint32_t choose_max_coarse_bin_count(uint64_t row_count) { return row_count < (uint64_t{1} << 26) ? 256 : 512; }
 
@@ -73,9 +76,10 @@ FeatureBounds create_feature_bounds(uint32_t node_id) {
   return FeatureBounds(std::clamp<size_t>(kMaxFeaturesPerLevel / std::bit_floor(node_id), 16, 256));
 }
 
-FeatureScreening::FeatureScreening(ColumnSpan features, uint64_t row_count)
+FeatureScreening::FeatureScreening(ColumnSpan features, uint64_t row_count, uint64_t cache_bytes)
     : features_(features),
       max_coarse_bin_count_(choose_max_coarse_bin_count(row_count)),
+      max_pair_count_(cache_bytes / kCacheBytesPerPair),
       is_enabled_(
           std::cmp_greater_equal(std::ranges::count_if(features, std::bind_front(has_many_bins, max_coarse_bin_count_)),
                                  kMinScreenedFeatureCount)),
@@ -105,6 +109,7 @@ RefinementPlan FeatureScreening::apply_decision(const ResultEntries& decision, s
   }
   RefinementPlan plan = plan_refinement(decision, nodes);
   remove_ineffective_maps(plan, decision, nodes);
+  if (2 * nodes.size() * list_screened_features().size() > max_pair_count_) std::ranges::fill(coarse_maps_, nullptr);
   return plan;
 }
 
@@ -137,7 +142,8 @@ RefinementPlan FeatureScreening::plan_refinement(const ResultEntries& decision,
   return plan;
 }
 
-void FeatureScreening::remove_ineffective_maps(const RefinementPlan& plan, const ResultEntries& decision, std::span<const PolicyNode> nodes) {
+void FeatureScreening::remove_ineffective_maps(const RefinementPlan& plan, const ResultEntries& decision,
+                                               std::span<const PolicyNode> nodes) {
   std::vector<const PolicyNode*> searched_nodes;
   for (const PolicyNode& node : nodes) {
     if (find_entry(decision, {LevelEntryKind::kFeatureBounds, node.id}) != nullptr) searched_nodes.push_back(&node);

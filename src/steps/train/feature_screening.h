@@ -31,7 +31,7 @@ FeatureBounds create_feature_bounds(uint32_t node_id);
 class FeatureScreening {
  public:
   // `features` must outlive this object. `row_count` is that of the root.
-  FeatureScreening(ColumnSpan features, uint64_t row_count);
+  FeatureScreening(ColumnSpan features, uint64_t row_count, uint64_t cache_bytes);
 
   // Returns whether the root level must report the feature's frequent bins.
   [[nodiscard]] bool can_screen_feature(uint32_t feature_index) const;
@@ -52,11 +52,13 @@ class FeatureScreening {
  private:
   void create_coarse_maps(const ResultEntries& root_decision);
   [[nodiscard]] RefinementPlan plan_refinement(const ResultEntries& decision, std::span<const PolicyNode> nodes) const;
-  void remove_ineffective_maps(const RefinementPlan& plan, const ResultEntries& decision, std::span<const PolicyNode> nodes);
+  void remove_ineffective_maps(const RefinementPlan& plan, const ResultEntries& decision,
+                               std::span<const PolicyNode> nodes);
   [[nodiscard]] std::vector<uint32_t> list_screened_features() const;
 
   ColumnSpan features_;
   uint32_t max_coarse_bin_count_;
+  uint64_t max_pair_count_;  // Of (feature, node) pairs that a level may have to refine.
   bool is_enabled_;
   // By bin count and frequent bins.
   std::map<std::pair<uint32_t, std::vector<uint16_t>>, std::optional<CoarseBinMap>> distinct_maps_;

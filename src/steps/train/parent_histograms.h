@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory_resource>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -42,7 +43,8 @@ class ParentHistograms {
   mutable std::mutex mutex_;
   uint64_t available_bytes_;
   std::vector<Allocation> allocations_;
-  std::map<Key, ByteView> histograms_;
+  std::pmr::monotonic_buffer_resource map_memory_;  // Freeing each map node would delay the next level.
+  std::pmr::map<Key, ByteView> histograms_{&map_memory_};
 };
 
 }  // namespace exactsplit

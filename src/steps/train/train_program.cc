@@ -42,7 +42,7 @@ class TrainProgram final : public FreezeProgram {
                         bin_source_.insert_column(shard, column, values);
                       }),
         bin_source_(get_context(), parse_overflow_policy(context.parameters)),
-        counter_(*context.cache, bin_source_),
+        counter_(*context.cache, bin_source_, context.job->settings.tree ? context.job->settings.tree->max_depth : 0),
         fingerprints_(get_context(), bin_source_) {
     add_stage([this] { return create_root_step(); },
               [this](const ResultEntries& decision) {

@@ -46,9 +46,8 @@ TreeBuilder::TreeBuilder(const JobContext& context, const Manifest& manifest, No
       counter_(counter),
       fingerprints_(fingerprints),
       features_(list_features(settings_, manifest)),
-      screening_(features_, count_rows(root_counts)),
-      nodes_{{.id = kRootNodeId, .counts = root_counts, .treatment = find_best_treatment(settings_, root_counts)}} {
-}
+      screening_(features_, count_rows(root_counts), context.cluster.cache_bytes),
+      nodes_{{.id = kRootNodeId, .counts = root_counts, .treatment = find_best_treatment(settings_, root_counts)}} {}
 
 uint64_t TreeBuilder::compute_min_retained_rows() const {
   uint64_t bin_count = 0;
@@ -63,7 +62,7 @@ std::unique_ptr<Step> TreeBuilder::create_step(ProgressRange progress) {
   if (!refinement_plan_.empty()) return create_refinement_step(level, refinement_plan_, {progress.end, progress.end});
   if (!settings_.tree || depth_ == settings_.tree->max_depth) return nullptr;
   parent_min_retained_rows_ = std::exchange(min_retained_rows_, compute_min_retained_rows());
- std::vector<SiblingSet> sibling_sets = list_sibling_sets();
+  std::vector<SiblingSet> sibling_sets = list_sibling_sets();
   if (sibling_sets.empty()) return nullptr;
   if (std::ranges::any_of(std::span(nodes_).subspan(level_begin_), std::bind_front(&TreeBuilder::is_retained, this))) {
     retained_ =

@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "histogram/histogram_encoding.h"
+#include "histogram/interleaved_columns.h"
 #include "unit/histogram/random_shard.h"
 #include "unit/histogram/simd_target_test.h"
 
@@ -77,6 +80,39 @@ class PartitionedShard {
     for (const ByteReader& reader : readers) EXPECT_TRUE(reader.is_at_end());
   }
 
+  void check_interleaved_counts(uint32_t leaf_step) {
+    std::vector<uint32_t> node_ids;
+    for (uint32_t leaf = 0; leaf < first_leaf_; leaf += leaf_step) node_ids.push_back(first_leaf_ + leaf);
+    const RowLists lists(order_, partition_, node_ids);
+    const CoarseBinMap coarse_map(4097, 256, {7});
+    std::array<uint32_t, kInterleavedColumnCount> bin_counts = {2, 4097, 70, 256};
+    std::array<InterleavingInput, kInterleavedColumnCount> inputs;
+    std::deque<PackedColumn> columns;
+    Bytes expected;
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      const uint32_t bin_count = bin_counts[index];
+      columns.emplace_back(generate_bins(classes_.size(), bin_count, random_, 20), order_, bin_count);
+      inputs[index] = {columns.back().view, index == 1 ? &coarse_map : nullptr};
+      count_column(inputs[index].bins, lists, expected, inputs[index].coarse_map);
+    }
+    bin_counts[1] = coarse_map.get_coarse_bin_count();
+    std::vector<uint32_t> words(order_.get_position_count());
+    interleave_columns(inputs, words);
+    Bytes encoded;
+    count_interleaved_columns(words, bin_counts, lists, encoded);
+
+    const auto decode_counts = [&](ByteView bytes) {
+      std::vector<std::vector<uint32_t>> histograms;
+      for (ByteReader reader(bytes); !reader.is_at_end();) {
+        const HistogramShape shape{order_.get_class_count(), bin_counts.at(histograms.size() / node_ids.size())};
+        decode_histograms(std::array{reader.read_string()},
+                          {shape, histograms.emplace_back(shape.get_cell_count()).data()});
+      }
+      return histograms;
+    };
+    EXPECT_EQ(decode_counts(encoded), decode_counts(expected));
+  }
+
  private:
   std::mt19937_64& random_;
   std::vector<uint8_t> classes_;
@@ -110,6 +146,16 @@ TEST_P(CountingTest, MatchesRowByRowCountsInCoarseBins) {
     PartitionedShard shard(row_count, 8, random_);
     for (int level = 0; level < 4; ++level, shard.split_leaves()) {
       for (const uint32_t frequent_percent : {0, 60}) shard.check_counts(1000, frequent_percent, 1, &coarse_map);
+    }
+  }
+}
+
+TEST_P(CountingTest, CountsInterleavedColumnsLikeSeparateOnes) {
+  for (const size_t row_count : {40, 30001}) {
+    PartitionedShard shard(row_count, 4, random_);
+    for (int level = 1; level < 5; ++level) {
+      shard.split_leaves();
+      for (const uint32_t leaf_step : {1, 2}) shard.check_interleaved_counts(leaf_step);
     }
   }
 }

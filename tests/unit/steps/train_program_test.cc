@@ -105,6 +105,22 @@ TEST_F(TrainProgramTest, ReusesCachedBinsInLaterJob) {
   EXPECT_EQ(cluster.get_cache_statistics().memory_bytes, memory_bytes);
 }
 
+TEST_F(TrainProgramTest, InterleavesCoarseBinsOnlyInRepeatedJob) {
+  job_ = create_synthetic_job(10'000, 42);
+  job_["max_bins"] = 2000;
+  SimulatedCluster cluster({.driver = {.shard_count = 2, .thread_count = 2}});
+  const JobOutput expected = cluster.run_job(job_);
+  const uint64_t first_bytes = cluster.get_cache_statistics().memory_bytes;
+  EXPECT_EQ(cluster.run_job(job_).result, expected.result);
+  const uint64_t second_bytes = cluster.get_cache_statistics().memory_bytes;
+  EXPECT_GE(second_bytes, first_bytes + 400'000);
+  EXPECT_EQ(cluster.run_job(job_).result, expected.result);
+  EXPECT_EQ(cluster.get_cache_statistics().memory_bytes, second_bytes);
+  job_["features"].erase(1);
+  job_["tree"]["criterion"] = "kl";
+  expect_single_worker_output(cluster.run_job(job_));
+}
+
 TEST_F(TrainProgramTest, IgnoresCachedBinsOfAnotherRowOrderOrEdges) {
   SimulatedCluster cluster;
   cluster.run_job(job_);
