@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/stopwatch.h"
 #include "histogram/bin_permuter.h"
 #include "histogram/categorical_binner.h"
 #include "histogram/interleaved_columns.h"
@@ -27,6 +28,14 @@ bool should_cache_generated_bins(const JobContext& context) {
   constexpr uint64_t kTypicalBitWidth = 10;
   const uint64_t row_bytes = context.job->columns.size() * kTypicalBitWidth / 8;
   return context.dataset->get_row_count() / context.cluster.worker_count <= context.cluster.cache_bytes / row_bytes;
+}
+
+// Where first touching memory is slow, interleaving is spread over several jobs, so that none takes much longer.
+double get_max_interleaving_seconds(const JobContext& context) {
+  constexpr double kSecondsPerCell = 0.8e-9;
+  constexpr double kMinSeconds = 0.1;
+  const uint64_t worker_row_count = context.dataset->get_row_count() / context.cluster.worker_count;
+  return std::max(kMinSeconds, kSecondsPerCell * static_cast<double>(worker_row_count * context.job->columns.size()));
 }
 
 size_t get_packed_size(const OrderedShard& shard, const ManifestColumn& column) {
@@ -124,10 +133,11 @@ SharedBuffer BinSource::find_interleaved_columns(const OrderedShard& shard, Coun
     key += fmt::format("/{}/{}/{}/{:?}", get_name(column->kind), column->sha256,
                        coarse_map != nullptr ? coarse_map->format_key() : "", column->name);
   }
-  if (SharedBuffer words = cache_.find_buffer({key})) return words;
+  if (Sharedconst Stopwatch stopwatch; Buffer words = cache_.find_buffer({key})) return words;
   const size_t size_bytes = shard.order.get_position_count() * sizeof(uint32_t);
-  if (!may_create || has_binned_column_ || !cache_.can_keep_in_memory(size_bytes + context_.cluster.cache_bytes / 4))
+  if (!may_create || has_binned_column_ || interleaving_seconds_ > get_max_interleaving_seconds(context_))
     return nullptr;
+  if (!cache_.can_keep_in_memory(size_bytes + context_.cluster.cache_bytes / 4)) return nullptr;
   std::array<SharedBuffer, kInterleavedColumnCount> buffers;
   std::array<InterleavingInput, kInterleavedColumnCount> inputs;
   for (size_t index = 0; index < inputs.size(); ++index) {
@@ -138,6 +148,7 @@ SharedBuffer BinSource::find_interleaved_columns(const OrderedShard& shard, Coun
   }
   Buffer words = cache_.allocate_buffer(size_bytes);
   interleave_columns(inputs, words.get_span<uint32_t>());
+  interleaving_seconds_ += stopwatch.get_seconds();
   return cache_.insert_buffer({key}, std::move(words), SpillPolicy::kNever);
 }
 
