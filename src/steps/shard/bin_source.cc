@@ -133,7 +133,7 @@ SharedBuffer BinSource::find_interleaved_columns(const OrderedShard& shard, Coun
     key += fmt::format("/{}/{}/{}/{:?}", get_name(column->kind), column->sha256,
                        coarse_map != nullptr ? coarse_map->format_key() : "", column->name);
   }
-  if (Sharedconst Stopwatch stopwatch; Buffer words = cache_.find_buffer({key})) return words;
+  if (SharedBuffer words = cache_.find_buffer({key})) return words;
   const size_t size_bytes = shard.order.get_position_count() * sizeof(uint32_t);
   if (!may_create || has_binned_column_ || interleaving_seconds_ > get_max_interleaving_seconds(context_))
     return nullptr;
@@ -146,6 +146,7 @@ SharedBuffer BinSource::find_interleaved_columns(const OrderedShard& shard, Coun
     buffers[index] = bins->buffer;
     inputs[index] = {bins->view, columns[index].coarse_map};
   }
+  const Stopwatch stopwatch;
   Buffer words = cache_.allocate_buffer(size_bytes);
   interleave_columns(inputs, words.get_span<uint32_t>());
   interleaving_seconds_ += stopwatch.get_seconds();
