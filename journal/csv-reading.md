@@ -27,6 +27,25 @@ reference instead of `std::optional`, with fast_float inlined, took cells of one
 
 A quarter of that file as gzip took 1.8 s to index, because the first decompression is serial.
 
+## Converting decimals with SIMD
+
+Conversion took half of the user time of a job on one CSV file of 2M x 100 values (16 threads, a stored manifest).
+
+| Conversion | User seconds of the job |
+|---|---|
+| fast_float for each cell | 11.5 |
+| A scalar parser without branches on the sign or the lengths, 8 digits to a word (not kept) | 10.6 |
+| One cell in each 64-bit lane, over a column of 64 rows, and delimiters by compressing a vector of positions (chosen) | 6.2 |
+
+I blamed branch mispredictions, but the scalar parser has over 100 instructions a cell and gained little. The vector parser
+divides by an exact power of ten up to 2^53, and passes longer significands to fast_float's rounding, so the bits are those
+of the general parser, which still handles every other form.
+
+In three alternating runs the job fell from 1.47-1.93 s to 0.84-0.87 s, with unrelated gains of about 0.1 s in counting.
+`input_benchmark` fell from 25-26 to 12-15 ns a cell (18 with AVX2), and from 41-63 to 24-25 ns for 1,000 columns. The
+largest remaining cost is first touching the 8 bytes a cell of parsed blocks: short runs on new pages took 41-44 ns, against
+42-77 before.
+
 ## What was wrong at first
 
 - Taking the first record of the most frequent width as the header skipped the first of two concatenated tables as a

@@ -15,5 +15,41 @@ machines, and rows without a replica cannot move to a faster worker.
 We kept direct I/O for files of 256 MiB or more, because the cores are then free for other jobs. Its cost is that such a
 file never enters the page cache, so a job that freezes in several rounds reads it from disk twice.
 
-Not tried: reading the next column ahead asynchronously, and replicas with balancing. A share of 1.5M rows also pays the
+Not tried: replicas with balancing. A share of 1.5M rows also pays the
 same 1.2 GB of count traffic as one of 6.67M nearly does, but the disks could not hold more.
+
+## Reading ahead
+
+The dataset detects that a shard's columns are read in ascending order, and background threads read the chunks of up to
+8 further columns into pool pages with direct I/O, within 1/32 of the cache. Callers give no hint, so freezing benefits
+too. Each background read checks the file's version, and a failed one is repeated by its consumer. Two defects appeared
+meanwhile. Bins that a job's own state evicted were dropped, to be read and binned again, and now spill. Each retained
+histogram made the pool unmap as many free pages, and correcting that saved 0.8 GB of new pages in the job below.
+
+One machine, 2 threads, 1.5M x 1,000, a 1 GiB limit, input evicted from the page cache, builds on other cores:
+
+| Version | Seconds | Root level | Levels 1 to 5 |
+|---|---|---|---|
+| Synchronous reads | 13.6, 15.3, 15.9 | 5.2, 6.1, 7.3 | 7.7, 8.5, 7.6 |
+| Commit 4965697: read-ahead, both corrections, and spilling through the page cache | 8.7, 8.8, 8.2 | 4.1, 4.3, 4.0 | 4.1, 4.0, 3.6 |
+
+## Where spilled bins go
+
+That commit sent spilled bins through the page cache, up to the memory that the limit left unused. With feature screening:
+
+| Spilled bins | Levels 1 to 5 of the job above | 25 machines: job | Their root level |
+|---|---|---|---|
+| Direct I/O, one column ahead within a tile | 3.7, 4.4, 4.0 | | |
+| Direct I/O, all of the tile's columns at once | 3.4, 3.8, 4.1 | | |
+| Direct I/O, one tile ahead (chosen) | 3.6, 3.4, 3.1 | 25.2 | 12.0 |
+| Page cache (removed in 49ca570) | 2.3, 2.6, 2.7 | 32.1, 31.4 | 19.8, 18.6 |
+
+I expected the page cache to win on the 25 machines too, because their cores had been idle in the root level. With
+read-ahead they no longer were, and first touching the page cache's pages took a third of that level. Their later levels
+took the same time either way.
+
+## No clear gain
+
+Data that a disk has written is in no CPU cache, so copying a page waits for memory. Batches of 512 rows with a software
+prefetch of the next one more than halved that copy, but their overhead left a gain of 1% to 3% of the root level's user
+time. Not kept. Merging the reads of adjacent columns was not tried.

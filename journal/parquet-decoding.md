@@ -3,7 +3,7 @@
 Decoding is on the cold job's critical path. The design's probes gave 5.6 ns a cell with nulls for `parquet::arrow`, 3.0
 for the column reader, and 0.4 for a required column. So the cost was in the nulls, and the aim was 1 ns.
 
-libparquet still parses footers and page headers, decompresses, and decodes plain, delta and byte-stream values. We decode
+At first libparquet parsed footers and page headers, decompressed, and decoded plain, delta and byte-stream values. We decode
 definition levels directly into a bitmap, without a branch on the kind of run, and expand the values with SIMD.
 
 ## Each change
@@ -36,8 +36,25 @@ worker.
 | Treatment strings / int64 labels, as text codes | 1.5 / 3.8 |
 | float32 in files of 200 rows | 67 |
 
-## Next bottleneck
+## Dictionary indices with SIMD
 
-A column chunk has a fixed cost of about 13 us, so small files are slow. The profile is flat: Thrift parsing, allocation,
-two system calls, and cache misses on each file's metadata, because a task reads one column of every file. Decoding all
-columns of a small file at once, as for CSV blocks, is untried. It would also replace one S3 request for each chunk.
+Indices are now unpacked with SIMD. A float32 dictionary that fits in two registers is looked up there, and any other
+with scalar loads. The fastest iterations of three alternating runs on a loaded machine, with the page reader of
+`small-files.md` included:
+
+| pyarrow's defaults, 5% nulls | Before | After |
+|---|---|---|
+| 20 values | 1.25, 1.31, 1.74 | 0.88, 1.18, 0.92 |
+| Continuous, row groups of 125,000 rows | 1.80, 2.38, 2.49 | 1.55, 2.05, 2.41 |
+| Continuous, row groups of 1M rows, mostly plain pages | 1.19, 1.20, 1.43 | 1.10, 1.47, 1.29 |
+
+The register lookup alone took 20 values from 1.38-1.55 to 1.14-1.24 ns. Gather instructions were 5% to 17% slower than
+scalar loads on Zen 5, and were not kept. The remaining profile is flat: the kernel's copy, the lookup, definition levels,
+Snappy and the expansion.
+
+## Reads inside a large row group
+
+Each read visited all earlier page headers, so reading a row group in pieces was quadratic. A job now remembers one page
+position for each 262,144 rows of a chunk that it reads in part, and after a jump loads the dictionary only for a page that
+needs it. `evaluate` on one row group of 67M rows fell from 3.68-3.83 s to 0.69-0.70 s, the new page reader included. A
+piece is still decoded from the start of its page, which matters for a writer that puts millions of rows in one page.
