@@ -30,13 +30,9 @@ bool should_cache_generated_bins(const JobContext& context) {
   return context.dataset->get_row_count() / context.cluster.worker_count <= context.cluster.cache_bytes / row_bytes;
 }
 
-// Where first touching memory is slow, interleaving is spread over several jobs, so that none takes much longer.
-double get_max_interleaving_seconds(const JobContext& context) {
-  constexpr double kSecondsPerCell = 0.8e-9;
-  constexpr double kMinSeconds = 0.1;
-  const uint64_t worker_row_count = context.dataset->get_row_count() / context.cluster.worker_count;
-  return std::max(kMinSeconds, kSecondsPerCell * static_cast<double>(worker_row_count * context.job->columns.size()));
-}
+// A job interleaves only while that costs less than it saves, which fails where first touching memory is slow.
+constexpr double kSavedSecondsPerInterleavedByte = 1e-9;
+constexpr double kMaxInterleavingLossSeconds = 0.02;
 
 size_t get_packed_size(const OrderedShard& shard, const ManifestColumn& column) {
   return get_bin_column_size(shard.order.get_position_count(), column.get_bin_count());
@@ -135,8 +131,7 @@ SharedBuffer BinSource::find_interleaved_columns(const OrderedShard& shard, Coun
   }
   if (SharedBuffer words = cache_.find_buffer({key})) return words;
   const size_t size_bytes = shard.order.get_position_count() * sizeof(uint32_t);
-  if (!may_create || has_binned_column_ || interleaving_seconds_ > get_max_interleaving_seconds(context_))
-    return nullptr;
+  if (!may_create || has_binned_column_ || interleaving_loss_seconds_ > kMaxInterleavingLossSeconds) return nullptr;
   if (!cache_.can_keep_in_memory(size_bytes + context_.cluster.cache_bytes / 4)) return nullptr;
   std::array<SharedBuffer, kInterleavedColumnCount> buffers;
   std::array<InterleavingInput, kInterleavedColumnCount> inputs;
@@ -149,7 +144,8 @@ SharedBuffer BinSource::find_interleaved_columns(const OrderedShard& shard, Coun
   const Stopwatch stopwatch;
   Buffer words = cache_.allocate_buffer(size_bytes);
   interleave_columns(inputs, words.get_span<uint32_t>());
-  interleaving_seconds_ += stopwatch.get_seconds();
+  interleaving_loss_seconds_ +=
+      stopwatch.get_seconds() - kSavedSecondsPerInterleavedByte * static_cast<double>(size_bytes);
   return cache_.insert_buffer({key}, std::move(words), SpillPolicy::kNever);
 }
 

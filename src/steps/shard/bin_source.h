@@ -106,7 +106,7 @@ class BinSource {
   bool can_regenerate_;
   mutable BinnerCache binners_;
   mutable std::atomic<bool> has_binned_column_ = false;
-  mutable std::atomic<double> interleaving_seconds_ = 0;
+  mutable std::atomic<double> interleaving_loss_seconds_ = 0;
   mutable std::mutex shards_mutex_;
   mutable std::set<RowRange> current_shards_;  // Used since the last call of release_unused_shards.
   std::set<RowRange> previous_shards_;
