@@ -1,6 +1,7 @@
 #include "protocol/member_assessment.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "protocol/load.h"
@@ -9,7 +10,8 @@ namespace exactsplit {
 namespace {
 
 // Part of a measured difference is noise, and the rows that move cost more than the cached ones that stay.
-constexpr double kCorrectionExponent = 0.8;
+// By the number of earlier corrections, after which more of it is noise (journal/load-balancing.md).
+constexpr std::array kCorrectionExponents = {0.8, 0.4, 0.3};
 
 using Members = std::map<Incarnation, const wire::PollReply*>;
 using FailedLink = std::pair<Incarnation, Incarnation>;
@@ -50,11 +52,13 @@ void assess_links(const Plan& previous, const Members& members, MemberAssessment
 // Moves weights toward rows per second, with the same sum as before.
 void measure_weights(const Plan& previous, const std::map<Incarnation, double>& relative_loads,
                      MemberAssessment& assessment) {
+  const double exponent =
+      kCorrectionExponents[std::min<size_t>(previous.get_content().rebalance_count(), kCorrectionExponents.size() - 1)];
   double total_weight = 0;
   double total_rate = 0;
   for (const auto& [member, relative_load] : relative_loads) {
     const Slot slot = *previous.find_slot(member);
-    const double rate = static_cast<double>(previous.count_rows(slot)) / std::pow(relative_load, kCorrectionExponent);
+    const double rate = static_cast<double>(previous.count_rows(slot)) / std::pow(relative_load, exponent);
     if (rate == 0) continue;
     assessment.measured_weights[member] = rate;
     total_rate += rate;
@@ -72,12 +76,14 @@ void assess_loads(const PlanRequest& request, const Members& members, MemberAsse
   std::map<Incarnation, double> relative_loads;
   bool is_uneven = false;
   auto member = members.begin();
-  for (const double relative_load : compute_relative_loads(loads, request.tolerated_lag)) {
+  const std::vector<double> member_loads = compute_relative_loads(loads, request.tolerated_lag);
+  const double rebalance_load = compute_rebalance_load(*request.previous, member_loads);
+  for (const double relative_load : member_loads) {
     if (relative_load >= kEvictionLoad) {
       assessment.stragglers.insert(member->first);
     } else if (relative_load > 0) {
       relative_loads[member->first] = relative_load;
-      is_uneven |= relative_load >= compute_rebalance_load(*request.previous);
+      is_uneven |= relative_load >= rebalance_load;
     }
     ++member;
   }

@@ -93,7 +93,7 @@ void Participant::monitor_own_load() {
   loads.push_back(&sequencer_->get_load());
   const std::vector<double> relative =
       compute_relative_loads(loads, state_.get_timeouts().get_tolerated_lag(state_.plan->get_member_count()));
-  const bool is_slowest = !relative.empty() && relative.back() >= compute_rebalance_load(*state_.plan) &&
+  const bool is_slowest = !relative.empty() && relative.back() >= compute_rebalance_load(*state_.plan, relative) &&
                           relative.back() == std::ranges::max(relative);
   if (!is_slowest && !is_stalled()) return;
   next_load_request_time_ = state_.now + state_.get_timeouts().get_tolerated_lag(state_.plan->get_member_count());
