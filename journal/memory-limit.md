@@ -25,3 +25,13 @@ first estimate of 32 bytes an edge asked for 572 MiB for 2,000 features that pea
 
 The refusal comes as soon as the frozen columns show that the job cannot fit. It assumes the most edges for the remaining
 columns, so the limit that it names suffices, but a lower one may too.
+
+Two terms of the estimate refused jobs that fit. Both examples have 3 features and 65,535 bins.
+
+| Job | Limit that the refusal named | Correction | Peak MiB afterwards |
+|---|---|---|---|
+| 2M rows, 9 distinct values | 161 MiB | The search state is charged only once a column needs a second round | 51 at 64 |
+| 100,000 rows, 64 treatments | 348 MiB | Encoded partial sums have at most one count for each row | 107 at 256 |
+
+The first correction delays a refusal by one round. With 2M distinct values, that round peaked at 68 MiB under a limit of
+64, and 81 under 80. After the second, 4M x 10 with 64 treatments peaks at 201 under 285.

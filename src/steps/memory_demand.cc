@@ -13,23 +13,23 @@ namespace {
 
 // The edge, the decisions that it came from, and its encoding.
 constexpr uint64_t kBytesPerEdge = 16;
-// A dense 64-bit count, and as much for the encoded partial sums of its tile.
-constexpr uint64_t kBytesPerHistogramCell = 16;
 constexpr uint64_t kNegligibleBytes = kMebibyte;
 
 uint32_t get_max_edge_count(const JobContext& context) {
   return std::min<uint64_t>(context.job->max_bins, context.dataset->get_row_count());
 }
 
+// Dense 64-bit counts, and as much for each nonzero count in the encoded partial sums of their tile.
 uint64_t estimate_histogram_bytes(const JobContext& context, const MemoryDemand& demand) {
   if (context.kind == "freeze") return 0;
-  return HistogramShape{context.job->settings.get_class_count(), demand.max_bin_count}.get_cell_count() *
-         kBytesPerHistogramCell;
+  const uint64_t cell_count =
+      HistogramShape{context.job->settings.get_class_count(), demand.max_bin_count}.get_cell_count();
+  return (cell_count + std::min(cell_count, context.dataset->get_row_count())) * sizeof(uint64_t);
 }
 
 uint64_t estimate_freeze_bytes(const JobContext& context, const MemoryDemand& demand) {
   const uint64_t size_bytes = get_max_edge_count(context) * get_bytes_per_freeze_target(context);
-  return demand.unfrozen_column_count > 0 && size_bytes > kMaxUnchargedScratchBytes ? size_bytes : 0;
+  return demand.has_quantile_search && size_bytes > kMaxUnchargedScratchBytes ? size_bytes : 0;
 }
 
 uint64_t estimate_reserved_bytes(const JobContext& context, const MemoryDemand& demand) {
@@ -47,6 +47,7 @@ MemoryDemand project_final_demand(const JobContext& context, MemoryDemand demand
   if (demand.unfrozen_column_count == 0) return demand;
   demand.edge_count += demand.unfrozen_column_count * get_max_edge_count(context);
   demand.max_bin_count = std::max(demand.max_bin_count, get_max_edge_count(context) + 2);
+  demand.has_quantile_search = true;
   return demand;
 }
 

@@ -13,6 +13,8 @@ struct MemoryDemand {
   uint64_t edge_count = 0;     // Of the columns whose edges are known.
   uint32_t max_bin_count = 0;  // Of those columns.
   uint64_t unfrozen_column_count = 0;
+  // Whether a column needs more than the first round of freezing, which suffices for few distinct values.
+  bool has_quantile_search = false;
 
   void add_column(const ManifestColumn& column);
 };

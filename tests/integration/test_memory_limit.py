@@ -57,3 +57,22 @@ def test_refusal_names_limit_that_job_then_stays_within(tmp_path, row_count, fea
     memory_limit = int(re.search(r"need --memory-limit (\d+)MiB", message)[1]) * 2**20
     assert memory_limit < 400 * 2**20
     assert run_within_limit(job_path, memory_limit)["row_count"] == row_count
+
+
+@pytest.mark.parametrize(
+    ("row_count", "distinct_count", "treatment_count", "memory_limit"),
+    [(1_000_000, 9, 2, MEMORY_LIMIT), (100_000, 10**9, 64, 256 * 2**20)],
+    ids=["few_distinct_values", "fewer_rows_than_histogram_cells"],
+)
+def test_accepts_65535_bins_when_data_needs_little_memory(
+    tmp_path, row_count, distinct_count, treatment_count, memory_limit
+):
+    random = np.random.default_rng(0)
+    columns = {
+        "value": random.integers(distinct_count, size=row_count),
+        "group": random.integers(treatment_count, size=row_count),
+    }
+    treatment = {"column": "group", "values": list(range(treatment_count))}
+    job = create_job(features=["value", "channel"], treatment=treatment, max_bins=65535, cutoffs=None)
+    job_path = write_job(tmp_path, job, [create_table(row_count, **columns)])
+    assert run_within_limit(job_path, memory_limit)["row_count"] == row_count

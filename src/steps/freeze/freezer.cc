@@ -75,8 +75,9 @@ class Freezer::Implementation {
 
  private:
   void reserve_memory() {
-    MemoryDemand demand{.unfrozen_column_count =
-                            frozen_columns_.size() - started_column_count_ + active_columns_.size()};
+    MemoryDemand demand{
+        .unfrozen_column_count = frozen_columns_.size() - started_column_count_ + active_columns_.size(),
+        .has_quantile_search = !active_columns_.empty()};
     for (const ManifestColumn& column : frozen_columns_) demand.add_column(column);
     reservation_.reset();
     if (demand.unfrozen_column_count > 0) reservation_ = reserve_job_memory(context_, demand);
