@@ -7,11 +7,20 @@ set(malloc_tunables GLIBC_TUNABLES=glibc.malloc.tcache_count=65535:glibc.malloc.
 
 add_executable(simulation_test random_faults_test.cc recovery_test.cc)
 target_link_libraries(simulation_test PRIVATE exactsplit_simulator)
-foreach(shard_index RANGE 7)
-  add_test(NAME simulation_${shard_index} COMMAND simulation_test)
-  set_tests_properties(simulation_${shard_index} PROPERTIES
-    LABELS simulation ENVIRONMENT "${malloc_tunables};GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard_index}")
-endforeach()
+
+# Divides the simulation tests that match FILTER among the tests NAME_0 to NAME_<SHARD_COUNT - 1>.
+function(add_simulation_shards name shard_count filter)
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(shard_index RANGE ${last_index})
+    add_test(NAME ${name}_${shard_index} COMMAND simulation_test --gtest_filter=${filter})
+    set_tests_properties(${name}_${shard_index} PROPERTIES LABELS simulation
+      ENVIRONMENT "${malloc_tunables};GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${shard_index}")
+  endforeach()
+endfunction()
+
+# The asan preset runs simulation_0, in which one ThousandWorkerTest would take several minutes.
+add_simulation_shards(simulation 8 -*ThousandWorkerTest*)
+add_simulation_shards(simulation_thousand_workers 3 *ThousandWorkerTest*)
 
 add_executable(mutation_test mutation_test.cc)
 target_link_libraries(mutation_test PRIVATE exactsplit_simulator)
