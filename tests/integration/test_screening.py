@@ -42,6 +42,7 @@ def test_selects_first_name_when_more_features_tie_than_decision_lists(tmp_path)
     assert {node["split"]["feature"] for node in nodes[1:] if node["split"]} - {"channel"} == {"x0"}
 
 
+@pytest.mark.smoke
 def test_deep_tree_on_noise_equals_reference(tmp_path):
     random = np.random.default_rng(0)
     table = create_wide_table(random, random.normal(size=(24, 800)), treatment_count=1, effect_count=0)
