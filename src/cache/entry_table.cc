@@ -1,6 +1,7 @@
 #include "cache/entry_table.h"
 
 #include <algorithm>
+#include <mutex>
 #include <ranges>
 #include <unordered_set>
 #include <utility>

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <mutex>
 
 #include "cache/adaptive_mutex.h"
 #include "cache/free_extent_set.h"

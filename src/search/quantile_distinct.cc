@@ -4,8 +4,6 @@
 #include <bit>
 #include <limits>
 
-#include "search/quantile_buckets.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/quantile_distinct.cc"
 #include <hwy/foreach_target.h>

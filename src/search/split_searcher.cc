@@ -1,7 +1,6 @@
 #include "search/split_searcher.h"
 
 #include <algorithm>
-#include <functional>
 #include <map>
 
 #include "search/conservation.h"

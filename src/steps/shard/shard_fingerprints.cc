@@ -1,10 +1,10 @@
 #include "steps/shard/shard_fingerprints.h"
 
 #include <algorithm>
-#include <atomic>
 #include <mutex>
 #include <shared_mutex>
 #include <unordered_set>
+#include <vector>
 
 #include "common/hash.h"
 #include "model/job.h"

@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <vector>
 
 #include "histogram/fingerprint.h"
 #include "steps/shard/bin_source.h"

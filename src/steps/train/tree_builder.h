@@ -36,7 +36,7 @@ class TreeBuilder {
 
  private:
   [[nodiscard]] uint64_t compute_min_retained_rows() const;
- [[nodiscard]] bool is_retained(const PolicyNode& node) const;
+  [[nodiscard]] bool is_retained(const PolicyNode& node) const;
   [[nodiscard]] size_t find_node_index(uint64_t node_id) const;
   [[nodiscard]] LevelNode describe_node(const PolicyNode& node) const;
   [[nodiscard]] std::vector<SiblingSet> list_sibling_sets() const;
@@ -52,8 +52,8 @@ class TreeBuilder {
   RefinementPlan refinement_plan_;  // Not empty if the next step is a refinement step.
   ResultEntries winners_;           // The best kSplit entries of the current level so far.
   uint32_t level_step_count_ = 1;   // Of the latest level.
-  uint64_t min_retained_rows_ = 0; // For the nodes at depth_.
- uint64_t parent_min_retained_rows_ = 0;
+  uint64_t min_retained_rows_ = 0;  // For the nodes at depth_.
+  uint64_t parent_min_retained_rows_ = 0;
   std::vector<PolicyNode> nodes_;
   size_t level_begin_ = 0;  // Index in nodes_ of the first node at depth_.
   uint32_t depth_ = 0;

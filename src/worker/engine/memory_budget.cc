@@ -1,7 +1,6 @@
 #include "worker/engine/memory_budget.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "steps/step.h"
 
