@@ -141,11 +141,13 @@ SharedBuffer BinSource::find_interleaved_columns(const OrderedShard& shard, Coun
     buffers[index] = bins->buffer;
     inputs[index] = {bins->view, columns[index].coarse_map};
   }
+  // Charged in advance, so that only a few threads find out that memory is slow.
+  const double saved_seconds = kSavedSecondsPerInterleavedByte * static_cast<double>(size_bytes);
+  interleaving_loss_seconds_ += saved_seconds;
   const Stopwatch stopwatch;
   Buffer words = cache_.allocate_buffer(size_bytes);
   interleave_columns(inputs, words.get_span<uint32_t>());
-  interleaving_loss_seconds_ +=
-      stopwatch.get_seconds() - kSavedSecondsPerInterleavedByte * static_cast<double>(size_bytes);
+  interleaving_loss_seconds_ += stopwatch.get_seconds() - 2 * saved_seconds;
   return cache_.insert_buffer({key}, std::move(words), SpillPolicy::kNever);
 }
 
