@@ -71,3 +71,24 @@ A row's state is linear in its bins, so a cell costs one multiplication and one 
 sums dominate the memory traffic: 0.41 ns a cell with one column a call, 0.16 with 8 and 0.13 with 32 (1.8, 0.52 and 0.30
 while other jobs saturated DRAM). With 8 columns a call, adding four in registers gave 0.68 to 0.50, and prefetching inside
 the loop, row sums included, instead of in bursts gave 0.21 to 0.16.
+
+## Below the root, with coarse bins
+
+After [screening](screening.md), this loop took 60% of the cached job. Many vCPUs are hardware threads, and with a busy
+sibling each indexed load costs 0.3 ns, so the number of memory operations decides. Nanoseconds a counted cell on busy cores:
+
+| Option | AVX-512, levels 1 / 5 | AVX2, levels 1 / 5 |
+|---|---|---|
+| Offsets into an unpacked chunk | 0.96 / 1.06 | 1.21 / 1.32 |
+| Compress by a row mask, then one load and one increment (f10484a) | 1.08 / 1.25 | 1.71 / 1.90 |
+| Four features' coarse bins in one cached word (e6242d7; offsets took 0.56 to 0.79 / 0.90 in these runs) | 0.32 to 0.42 / 0.39 to 0.60 | The same scalar loop |
+
+Compression lost a second time. The words reach the limit, and take the cached 2M x 1,000 job from 0.58 to 0.61 s to 0.46
+to 0.54 s. They cost one more byte a cell, and where the host has to supply each new page, a byte costs 6 ns.
+
+| When to build the words | Result on such a machine |
+|---|---|
+| In every job | Level 1 of the first job takes 786 ms instead of 70, and a single job needs 2 GB more |
+| Only if an earlier job cached the bins | The second job takes 1.19 s instead of 0.58 |
+| The same, for at most 0.8 ns a cell in each job (9912f92) | 0.67 to 0.73 s in each of the three jobs that were timed |
+| The same, only while it saves time within the job | 0.55 to 0.62 s. Chosen |

@@ -35,20 +35,39 @@ A window of fixed length was half normal when a worker had just become 10x slowe
 of none. The measure is now the shortest run of recent tiles in which the lag accrued. One of 25 workers slowed 10x was
 evicted in the level in which it slowed, and the job took 92.6 s.
 
+## Chasing noise
+
+We recorded the speed of a fixed loop on 25 one-core machines, each second for 100 s. Each machine alternates between two
+speeds 2x apart, every few seconds, probably with its core's other hardware thread. A model of the job replayed shifted
+copies of those traces, and made each level and each epoch a barrier. These are modelled seconds for 25 / 600 machines.
+Perfect balance would give 47.
+
+| Policy | The traces | With lasting differences of ±30% | With 5% of machines at half speed |
+|---|---|---|---|
+| No balancing | 66 / 75 | 76 / 91 | 98 / 125 |
+| Whenever one lags, by load^0.8 (0.1.0) | 68 / 83 | 69 / 84 | 73 / 87 |
+| The same by load^0.5 | 67 / 80 | 66 / 82 | 71 / 85 |
+| Only take rows from the slow | 67 / 83 | 66 / 86 | 70 / 88 |
+| After the first time only for an outlier, with falling exponents (eb4af33) | 66 / 77 | 66 / 80 | 70 / 83 |
+
+Limiting a member's share to 1.05x to 1.2x gained nothing. The surprise was that balancing loses to none on these traces:
+a machine that was fast gets more rows and then turns slow. On 600 real machines the chosen policy took 3 or 4 epochs
+instead of 8 to 10. Its gain in time was not measured apart from screening.
+
 ## Next bottleneck
 
-On 600 machines the median worker runs tasks for 65% to 69% of the job. One worker's profile showed 30% idle time, 50% in
-our code, 15% in the kernel and 5% in libraries and the network tunnel.
-
-1. Each level waits for its slowest worker: 3 to 5 s a level. Moving rows without discarding finished local partial sums
-   would make an epoch cheap enough to do that more often.
-2. Level 5 takes 3 to 6 s longer than even its slowest worker's tasks. It sends the most bytes, and we suspect waits for
-   credit. We did not confirm that.
-3. A shard that is trimmed during the root level recomputes its fingerprint sums, although they are a prefix of the old ones.
-   It now copies them. The gain on a cluster was not timed by itself.
+On 600 machines the median worker's tasks take 47 to 48 s, against 45 to 46 s on 25. The loss of efficiency is waiting:
+each level ends within 0.7 s of its slowest worker's tasks, which take 1.15x to 1.7x the median's. No division of rows
+can follow speeds that change within a level. That needs idle workers to take single tasks from slow ones. We did not
+build it: a thief must first read and bin the rows, which only generated input makes cheap.
 
 ## 1,000 machines
 
 One attempt ran no job. The MinIO program had been left out of the files copied to the machines, to shorten the copy, so
 no worker could reach a store. That file list had not been rehearsed, and the start-up script did not check the store
 before it waited for workers.
+
+The next attempt gave the digest of the 600-machine runs. Its first job spent 27 s before counting: 11 s until the first plan,
+and 15 s until a failed connection or task led to a second. The second job on the same workers spent 0.7 s. That
+network delays the first packets between many machines by seconds, and the one-core proposer makes 2,000 TLS handshakes.
+We did not separate the two causes. Polling through a tree would remove the second.

@@ -53,3 +53,16 @@ took the same time either way.
 Data that a disk has written is in no CPU cache, so copying a page waits for memory. Batches of 512 rows with a software
 prefetch of the next one more than halved that copy, but their overhead left a gain of 1% to 3% of the root level's user
 time. Not kept. Merging the reads of adjacent columns was not tried.
+
+## Remaining gap
+
+| Rows a worker | `--memory-limit` | Seconds | Core-ns a cell | Task seconds: fastest / median / slowest |
+|---|---|---|---|---|
+| 1.5M | 2 GiB | 25.2 | 16.8 | 12.8 / 16.7 / 22.5 |
+| 1.5M | 1 GiB | 25.0 | 16.6 | 6.8 / 15.8 / 19.7 |
+| 1.5M | 512 MiB | 35.1 | 23.4 | 9.1 / 20.7 / 31.4 |
+| 2M | 1 GiB | 37.6, 35.1 | 18.8, 17.5 | 9.4 / 20.4 / 33.3 in the first |
+
+I expected a lower limit to save first touches, and more rows to amortize the 2 s in which the manifest is distributed.
+The slowest machine cancelled both. The median worker needs 10 to 11 core-ns a cell, so the rest of the gap needs
+replicas, for which these disks had no room.

@@ -49,12 +49,9 @@ The budget now gives up threads before shards fall below 262,144 rows, and the m
 
 - Small Parquet files: each footer is parsed twice, for the inventory and for reading, and a column chunk has a fixed
   cost with a flat profile.
-- A read inside a row group visits every earlier page header, which is quadratic in the row group's size.
-- Each level begins with a row partition and row lists that one shard builds mostly on one thread: about 40 ms a job.
-- Each process loads 140 shared libraries, most of them dependencies of libarrow that we never call.
-
-Counting below the root is the only stage with a fifth of the main job's time that is over 2x from its limit.
-[counting.md](counting.md) lists the loops that were tried.
+- A worker process loads 140 shared libraries, most of them dependencies of libarrow that we never call.
+- Deep levels: a depth-14 tree takes 4x the time of a depth-6 tree.
+- With generated input, each refined (feature, node) pair gathers its row numbers again: 18% of a 67M x 100 job.
 
 ## A busy machine overstated the ratios
 
