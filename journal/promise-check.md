@@ -32,6 +32,24 @@ ends with an audit and that check. The second group needs a particular fault, so
 | Repeated internal errors give `failed` and no result | `test_store_faults.py` |
 | Progress under constant failures | `test_random_faults.py` |
 
+Release 0.2.0 adds these promises. Its random load also submits two screened jobs.
+
+| Promise | File in `tests/` |
+|---|---|
+| Screening never changes a policy, also with ties and a full list of features | `integration/test_screening.py`, `unit/steps/screening_test.cc` |
+| Coarse bounds contain the exact gain, and are equal on every instruction set | `unit/search/split_property_test.cc` |
+| Promises 1 to 4 hold for worker faults, partitions and checkpoints in both steps of a screened level | `fault/test_screening_faults.py` |
+| A plan has one release; a job survives a rolling upgrade with the same result; any worker answers for any job | `fault/test_upgrade.py` |
+| Stored outcomes and bundles of 0.1.0 stay valid | `integration/test_golden_files.py` |
+| SIGTERM ends a worker within 20 s although a store call is blocked | `fault/test_shutdown.py` |
+| A refused save keeps the result, and is retried every 0.2 s | `fault/test_store_faults.py` |
+| A job whose edges and histograms exceed `--memory-limit` is refused, and stays within the limit that the error names | `integration/test_memory_limit.py` |
+| `verify` exits with 2 if its rerun is refused for a reason other than its rows | `fault/test_command_faults.py` |
+| A completed task on any worker is progress for `--timeout` | `fault/test_command_faults.py`, `unit/protocol/peer_links_test.cc` |
+| Rows are balanced a second time only for an outlier | `simulation/recovery_test.cc` |
+| `apply` copies date, time and timestamp keys exactly | `integration/test_apply.py` |
+| A client warns if `--workers` exceeds the cluster's size | `integration/test_command_line.py` |
+
 ## Decisions
 
 - **Near tie.** With one rival feature, a miscounted shard would favor the rival only half of the time. So there are
@@ -94,12 +112,23 @@ Comparing the documents with the product found these differences:
 | A job continues after its client fails | Only on `--cluster` | Documented |
 | Validation covers every row and names the values | Rows that pass the filter, and 100 values for each column | Documented |
 | `apply` waits for an unreachable output | It is refused if the directory disappears | Documented |
-| Exit code 4 of `verify` is a difference | `chmod` on an input file during the rerun gave "the data differs" for equal bytes, because every refusal counts as one | Fixed: it exits with 2. A refusal after two reader crashes still gives 4 |
+| Exit code 4 of `verify` is a difference | `chmod` on an input file during the rerun gave "the data differs" for equal bytes, because every refusal counts as one | Fixed: it exits with 2. A refusal after two reader crashes gave 4 until 0.2.0 |
 
 A third model, which had also written none of the product or tests, reviewed that fix, the only change to `src/` between
 4bbf420 and 00816ef, and found no defect. After a refusal, `verify` lists the input again and reports a difference only
 if the inventory digest is unchanged. A new fault test requires exit code 2 after `chmod`, and the integration test that
 requires 4 for an unknown treatment still passes. The only other change to `tests/` renames a constant.
+
+A fourth model, also no author of the product or tests, read the changes from 644adad to dc38043 (0.2.0) in `tests/fault/`,
+`tests/simulation/` and the build's test configuration. No test became less strict. `.ci/` and the presets are unchanged.
+
+| Change | Why it is as strict |
+|---|---|
+| The bodies of the node fault and partition tests moved to `faults.py` | The cases, waits and assertions are the same |
+| `suspend_phase` counts a phase's steps, and the proxy ignores the release field of a header | The default offset selects the same step, and a test still fails if no frame matches |
+| The random load has 11 cases instead of 9 | It needs 125 jobs instead of 100, so no case becomes rarer in a run |
+| A simulated owner's state is from one or two steps earlier, not always one | The safety check requires the tiles of the step that the layout names, as the protocol now does |
+| The 1,000-worker simulations have their own CTest shards | The two filters are complementary, so the release preset runs every test. The ASan shard had 5 tests and none of these at 644adad too |
 
 ## Results
 
@@ -110,6 +139,7 @@ requires 4 for an unknown treatment still passes. The only other change to `test
 | 853b86c | Seeds 7100 to 7104 and 7200 to 7204 | 12 of 12 | 1,421 | 1,047, 280, 94 | 0 | 53 s |
 | 4bbf420 (the same `src/`) | All of `tests/fault/` with the restored and new tests, seeds 7300 to 7304 | 226 of 226 | 1,163 | 809, 278, 76 | 0 | 21 s |
 | 00816ef | All of `tests/fault/`, run once, seeds 7400 to 7404 | 227 of 227 | 717 | 503, 163, 51 | 0 | 16 s |
+| dc38043 | All of `tests/fault/`, run once, seeds 8100 to 8104 | 316 of 316 | 1,214 | 914, 217, 83 | 0 | 10 s |
 
 The workload includes invalid jobs and cancellations, and the checker requires that cause for each such outcome.
 
@@ -119,6 +149,9 @@ the store, three power losses of all 13 machines under load, and two destroyed m
 The product's author, also a model, made that run. The other runs used one shared machine: 32 cores for
 00816ef, and 16 for the rest.
 
+At dc38043, the other files in the table for 0.2.0 and all simulations also passed, each run once in the release build.
+So did the 10 tests of `test_upgrade.py` with the real 0.1.0 executable as `EXACTSPLIT_OTHER_RELEASE`.
+
 ## Not covered
 
 - Power loss needs real machines: see `check_promises.py --help`. Here, a failing `fsync` shows only that the barrier runs.
@@ -126,3 +159,13 @@ The product's author, also a model, made that run. The other runs used one share
   Hangs are detected after the last restart, and by the single-fault tests.
 - A seed fixes the faults and the clients' choices, not the interleaving. `EXACTSPLIT_FAULT_SEED` selects other seeds.
 - `apply` has no test under power loss, or with faults of an S3 output. The random load submits only training jobs.
+- Upgrades: by default, as in CI, the other release is the same code with another version number. No test has a command-line
+  client of the other release, `local://` input or random faults with two releases, or asserts a worker's `release` field or
+  the restart from the first step. Workers are replaced while the job tries to save, not within a level.
+- Shutdown: the test allows 25 s for the promised 20 s, and blocks `fsync` in a directory store, not an S3 request.
+- Refused saves: the test uses one worker and an object of an unknown format, not HTTP status 403. That other members take
+  over is tested only for a full disk and a failed or blocked `fsync`.
+- Memory refusals are tested on one worker without faults, and not in `verify`. The example limits in `docs/cli.md` have no test.
+- No test asserts that repeated work is not progress for `--timeout`.
+- The screened jobs that are compared with the reference are small, so none has the 512 coarse bins of 2^26 rows or more.
+  No test asserts that screening ends when a level has too many (feature, node) pairs for the cache.
