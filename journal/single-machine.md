@@ -58,3 +58,8 @@ The budget now gives up threads before shards fall below 262,144 rows, and the m
 With the other 16 vCPUs busy, the ratios to LightGBM were 10.6x from Parquet, 2.8x from cached bins and 3.1x on 16
 processes. On the idle machine, against the same LightGBM setting, they were 11.4x, 1.86x and 2.96x. The load had slowed
 LightGBM's tree from 1.59 to 2.69 s, and ours only from 0.86 to 0.97 s.
+
+For 0.2.0, a series on the idle machine just before the last change gave 11.9x, 2.6x and 5.3x. We discarded another that
+gave 6.3x from cached bins: a microbenchmark was still running on one of its 16 cores, and LightGBM's tree took 3.6 s.
+Alternating with 0.1.0, the main job takes 1.74 s instead of 2.06 with freezing, 1.36 instead of 1.65 with a stored
+manifest, and 0.69 instead of 0.86 with cached bins.
