@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "common/hash.h"
-#include "input/inventory.h"
+#include "input/inventory/inventory.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/manifest_encoding.h"

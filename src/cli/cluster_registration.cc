@@ -1,7 +1,7 @@
 #include "cli/cluster_registration.h"
 
 #include "store/store.h"
-#include "worker/store_check.h"
+#include "worker/job_store/store_check.h"
 
 namespace exactsplit {
 

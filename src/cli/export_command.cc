@@ -6,7 +6,7 @@
 #include "cli/job_client.h"
 #include "common/hash.h"
 #include "render/policy_sql.h"
-#include "worker/job_record.h"
+#include "worker/job_store/job_record.h"
 
 namespace exactsplit {
 namespace {

@@ -13,7 +13,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/file.h"
-#include "input/file_listing.h"
+#include "input/inventory/file_listing.h"
 #include "model/job.h"
 
 namespace exactsplit {

@@ -6,7 +6,7 @@
 #include "cli/files.h"
 #include "common/file.h"
 #include "input/synthetic/synthetic_files.h"
-#include "worker/machine_resources.h"
+#include "worker/process/machine_resources.h"
 
 namespace exactsplit {
 namespace {

@@ -10,7 +10,7 @@
 #include "cli/policy_job.h"
 #include "model/job.h"
 #include "model/text.h"
-#include "steps/validation/class_summary.h"
+#include "shard/class_summary.h"
 
 namespace exactsplit {
 namespace {

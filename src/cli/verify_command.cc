@@ -6,7 +6,7 @@
 #include "cli/files.h"
 #include "cli/job_client.h"
 #include "common/hash.h"
-#include "input/file_uri.h"
+#include "input/io/file_uri.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/manifest_encoding.h"

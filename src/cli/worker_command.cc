@@ -4,7 +4,7 @@
 #include "cli/files.h"
 #include "cli/worker_resources.h"
 #include "net/address.h"
-#include "worker/worker.h"
+#include "worker/process/worker.h"
 
 namespace exactsplit {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
-#include "worker/machine_resources.h"
+#include "worker/process/machine_resources.h"
 
 namespace exactsplit {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "cli/command_line.h"
 #include "cli/worker_process.h"
-#include "worker/worker.h"
+#include "worker/process/worker.h"
 
 namespace exactsplit {
 

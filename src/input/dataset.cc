@@ -4,13 +4,13 @@
 #include <set>
 
 #include "common/canonical_json.h"
-#include "input/column_predictor.h"
 #include "input/csv/csv_source.h"
-#include "input/file_inspection.h"
-#include "input/file_uri.h"
+#include "input/inventory/file_inspection.h"
+#include "input/inventory/pinned_files.h"
+#include "input/io/column_predictor.h"
+#include "input/io/file_uri.h"
 #include "input/parquet/parquet_source.h"
-#include "input/pinned_files.h"
-#include "input/synthetic_source.h"
+#include "input/synthetic/synthetic_source.h"
 
 namespace exactsplit {
 namespace {

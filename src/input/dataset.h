@@ -8,7 +8,7 @@
 #include "common/range_set.h"
 #include "common/task_runner.h"
 #include "input/column_values.h"
-#include "input/inventory.h"
+#include "input/inventory/inventory.h"
 
 namespace exactsplit {
 

@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/plan.h"
+#include "protocol/membership/plan.h"
 
 namespace exactsplit {
 
@@ -32,7 +32,7 @@ struct Admission {
   RangeSet readable_rows;
 };
 
-struct Survey {
+struct StoreSnapshot {
   bool has_outcome = false;  // If true, the other fields are unused.
   PlanPointer latest_plan;   // Null if the store has none.
   wire::JobSummary job;
@@ -89,8 +89,8 @@ struct RequestAdmission {
 
 struct ReleaseAdmission {};
 
-// Read the job's state from the store. Reply: handle_survey.
-struct SurveyStore {
+// Read the job's state from the store. Reply: handle_snapshot.
+struct LoadStoreSnapshot {
   bool needs_checkpoints = false;
 };
 
@@ -116,7 +116,7 @@ struct StoreOutcome {
 
 using Action =
     std::variant<SendMessage, BeginEpoch, PrepareStep, ComputeTile, MergeTile, FinalizeTile, RequestAdmission,
-                 ReleaseAdmission, SurveyStore, StorePlan, StoreCheckpoints, RecordStatistics, StoreOutcome>;
+                 ReleaseAdmission, LoadStoreSnapshot, StorePlan, StoreCheckpoints, RecordStatistics, StoreOutcome>;
 using ActionQueue = std::vector<Action>;
 
 }  // namespace exactsplit

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/coverage.h"
+#include "protocol/reduction/coverage.h"
 
 namespace exactsplit {
 namespace {
@@ -251,24 +251,24 @@ void Participant::handle_admission(const std::optional<Admission>& admission) {
   }
 }
 
-void Participant::handle_survey(const std::optional<Survey>& survey) {
-  if (survey && survey->has_outcome) return finish_job();
-  if (!proposer_->is_surveying()) return;
-  if (!survey) return proposer_->handle_store_failure();
-  if (const PlanPointer& plan = survey->latest_plan; plan && plan->get_epoch() > state_.get_epoch()) {
+void Participant::handle_snapshot(const std::optional<StoreSnapshot>& snapshot) {
+  if (snapshot && snapshot->has_outcome) return finish_job();
+  if (!proposer_->is_loading_snapshot()) return;
+  if (!snapshot) return proposer_->handle_store_failure();
+  if (const PlanPointer& plan = snapshot->latest_plan; plan && plan->get_epoch() > state_.get_epoch()) {
     if (links_ || plan->find_slot(state_.options.identity.incarnation)) return learn_plan(plan);
     state_.plan = plan;
   }
   if (!links_) {
-    if (const std::vector<WorkerIdentity> members = proposer_->list_leased_members(*survey); !members.empty()) {
+    if (const std::vector<WorkerIdentity> members = proposer_->list_leased_members(*snapshot); !members.empty()) {
       announce_plan(members.front());  // The plan's proposer may have failed before it told any member.
       status_ = Status::kDetached;
       return;
     }
     uint32_t step_index = 0;
-    for (const auto& decision : survey->checkpoints) state_.history.add_decision(step_index++, *decision);
+    for (const auto& decision : snapshot->checkpoints) state_.history.add_decision(step_index++, *decision);
   }
-  proposer_->handle_survey(*survey);
+  proposer_->handle_snapshot(*snapshot);
 }
 
 void Participant::handle_plan_stored(const PlanPointer& winning_plan) {

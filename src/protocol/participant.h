@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/proposer.h"
-#include "protocol/step_sequencer.h"
+#include "protocol/membership/proposer.h"
+#include "protocol/reduction/step_sequencer.h"
 
 namespace exactsplit {
 
@@ -46,7 +46,7 @@ class Participant {
 
   // Replies to actions. An empty argument means that the worker is busy, or that the store is unavailable.
   void handle_admission(const std::optional<Admission>& admission);
-  void handle_survey(const std::optional<Survey>& survey);
+  void handle_snapshot(const std::optional<StoreSnapshot>& snapshot);
   void handle_plan_stored(const PlanPointer& winning_plan);
   void handle_step_prepared(StepToken token, PreparedStep step);
   // `partials` is empty if the member has no rows. `seconds` is their task time divided by the thread count.

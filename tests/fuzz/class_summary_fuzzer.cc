@@ -1,6 +1,6 @@
 #include <cstdlib>
 
-#include "steps/validation/class_summary.h"
+#include "shard/class_summary.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   constexpr uint32_t kClassCount = 4;

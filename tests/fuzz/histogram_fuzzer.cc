@@ -2,9 +2,9 @@
 #include <cstdint>
 #include <vector>
 
-#include "histogram/bin_column.h"
-#include "histogram/histogram_encoding.h"
-#include "unit/histogram/random_shard.h"
+#include "counting/bin_column.h"
+#include "encoding/histogram_encoding.h"
+#include "unit/counting/random_shard.h"
 
 namespace exactsplit {
 namespace {

@@ -1,6 +1,6 @@
 #include <cstdlib>
 
-#include "input/inventory.h"
+#include "input/inventory/inventory.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const exactsplit::ByteView bytes(reinterpret_cast<const char*>(data), size);

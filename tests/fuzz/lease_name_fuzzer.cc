@@ -1,4 +1,4 @@
-#include "worker/lease.h"
+#include "worker/membership/lease.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   try {

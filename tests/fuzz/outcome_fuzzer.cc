@@ -1,4 +1,4 @@
-#include "worker/job_record.h"
+#include "worker/job_store/job_record.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   try {

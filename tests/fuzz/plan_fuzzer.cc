@@ -1,4 +1,4 @@
-#include "protocol/peer_links.h"
+#include "protocol/membership/peer_links.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace exactsplit;

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <tuple>
 
-#include "search/quantile_search.h"
+#include "quantile/quantile_search.h"
 
 // The input is max_bins, followed for each round by a selector byte and a decision or two partials.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -1,7 +1,7 @@
-#include "search/cutoff_search.h"
-#include "search/feature_bounds.h"
-#include "search/split.h"
-#include "unit/search/search_fixture.h"
+#include "scoring/cutoff_search.h"
+#include "scoring/feature_bounds.h"
+#include "scoring/split.h"
+#include "unit/scoring/search_fixture.h"
 
 // The first byte selects a criterion, under which two splits are compared, or else another decoder.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -3,13 +3,13 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/coverage.h"
+#include "protocol/reduction/coverage.h"
 #include "simulation/random_faults.h"
 
 namespace exactsplit {
 
 namespace production {
-#include "protocol/coverage.cc"
+#include "protocol/reduction/coverage.cc"
 }
 
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "protocol/load.h"
+#include "protocol/membership/load.h"
 #include "simulation/simulated_cluster.h"
 #include "simulation/simulated_worker.h"
 

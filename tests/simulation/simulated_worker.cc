@@ -171,19 +171,19 @@ void SimulatedWorker::perform_action(const RequestAdmission& /*action*/) {
   schedule_reply(0, [admission](Participant& participant) { participant.handle_admission(admission); });
 }
 
-void SimulatedWorker::perform_action(const SurveyStore& action) {
+void SimulatedWorker::perform_action(const LoadStoreSnapshot& action) {
   schedule_store_request([action, &cluster = cluster_](bool is_answered) -> Event {
-    std::optional<Survey> survey;
+    std::optional<StoreSnapshot> snapshot;
     if (is_answered) {
-      survey = {.has_outcome = cluster.store.has_outcome,
-                .latest_plan = cluster.get_latest_plan(),
-                .leased_workers = cluster.list_leased_workers(),
-                .checkpoints = action.needs_checkpoints ? cluster.store.checkpoints : DecisionLog()};
-      survey->job.set_row_count(cluster.options.job.row_count);
-      survey->job.set_requested_worker_count(cluster.options.machine_count);
-      survey->job.set_has_local_input(cluster.options.replica_count != 0);
+      snapshot = {.has_outcome = cluster.store.has_outcome,
+                  .latest_plan = cluster.get_latest_plan(),
+                  .leased_workers = cluster.list_leased_workers(),
+                  .checkpoints = action.needs_checkpoints ? cluster.store.checkpoints : DecisionLog()};
+      snapshot->job.set_row_count(cluster.options.job.row_count);
+      snapshot->job.set_requested_worker_count(cluster.options.machine_count);
+      snapshot->job.set_has_local_input(cluster.options.replica_count != 0);
     }
-    return [survey](Participant& participant) { participant.handle_survey(survey); };
+    return [snapshot](Participant& participant) { participant.handle_snapshot(snapshot); };
   });
 }
 

@@ -44,7 +44,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void perform_action(const MergeTile& action);
   void perform_action(const FinalizeTile& action);
   void perform_action(const RequestAdmission& action);
-  void perform_action(const SurveyStore& action);
+  void perform_action(const LoadStoreSnapshot& action);
   void perform_action(const StorePlan& action);
   void perform_action(const StoreCheckpoints& action);
   void perform_action(const StoreOutcome& action);

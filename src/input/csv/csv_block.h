@@ -6,7 +6,7 @@
 #include "common/range_set.h"
 #include "input/column_sink.h"
 #include "input/csv/csv_content.h"
-#include "input/input_file.h"
+#include "input/inventory/input_file.h"
 
 namespace exactsplit {
 

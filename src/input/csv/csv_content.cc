@@ -1,6 +1,6 @@
 #include "input/csv/csv_content.h"
 
-#include "input/file_uri.h"
+#include "input/io/file_uri.h"
 
 namespace exactsplit {
 

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "input/csv/gzip_index.h"
-#include "input/file_reader.h"
+#include "input/io/file_reader.h"
 
 namespace exactsplit {
 

@@ -5,7 +5,7 @@
 
 #include "input/column_values.h"
 #include "input/csv/csv_content.h"
-#include "input/input_file.h"
+#include "input/inventory/input_file.h"
 #include "model/job.h"
 
 namespace exactsplit {

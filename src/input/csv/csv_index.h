@@ -2,7 +2,7 @@
 
 #include "common/task_runner.h"
 #include "input/csv/csv_content.h"
-#include "input/input_file.h"
+#include "input/inventory/input_file.h"
 #include "model/job.h"
 
 namespace exactsplit {

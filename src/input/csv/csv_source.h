@@ -6,8 +6,8 @@
 #include "input/column_names.h"
 #include "input/column_source.h"
 #include "input/csv/csv_block.h"
-#include "input/file_object_cache.h"
-#include "input/work_claims.h"
+#include "input/io/file_object_cache.h"
+#include "input/io/work_claims.h"
 #include "model/job.h"
 
 namespace exactsplit {

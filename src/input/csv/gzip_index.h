@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "input/file_reader.h"
+#include "input/io/file_reader.h"
 
 namespace exactsplit {
 

@@ -7,8 +7,8 @@
 #include <optional>
 #include <span>
 
+#include "input/io/pooled_buffer.h"
 #include "input/parquet/parquet_footer.h"
-#include "input/scratch_buffer.h"
 
 namespace exactsplit {
 
@@ -67,8 +67,8 @@ class PageReader {
   const ParquetChunk& chunk_;
   Range remaining_;
   ByteView buffered_;  // A prefix of `remaining_`.
-  ScratchBuffer stored_bytes_;
-  ScratchBuffer uncompressed_bytes_;
+  PooledBuffer stored_bytes_;
+  PooledBuffer uncompressed_bytes_;
   std::unique_ptr<arrow::util::Codec> codec_;
 };
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "common/range_set.h"
-#include "input/file_reader.h"
+#include "input/io/file_reader.h"
 #include "input/parquet/parquet_schema.h"
 
 namespace exactsplit {

@@ -1,6 +1,6 @@
 #include "input/parquet/parquet_source.h"
 
-#include "input/file_uri.h"
+#include "input/io/file_uri.h"
 #include "input/parquet/parquet_column.h"
 
 namespace exactsplit {

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "input/column_source.h"
-#include "input/file_object_cache.h"
+#include "input/io/file_object_cache.h"
+#include "input/io/read_queue.h"
+#include "input/io/work_claims.h"
 #include "input/parquet/page_index.h"
 #include "input/parquet/parquet_footer.h"
-#include "input/read_queue.h"
-#include "input/work_claims.h"
 
 namespace exactsplit {
 

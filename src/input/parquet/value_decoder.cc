@@ -253,7 +253,7 @@ class TypedValueDecoder final : public ValueDecoder {
   bool has_indices_ = false;  // Whether the current page is dictionary-encoded.
   bool is_dictionary_published_ = false;
   std::vector<uint8_t> dictionary_page_;
-  ScratchBuffer dictionary_values_;
+  PooledBuffer dictionary_values_;
   std::span<Value> dictionary_;
   std::span<const uint8_t> plain_numbers_;  // The page's remaining values, if decoder_ is null.
   std::optional<parquet::ColumnDescriptor> descriptor_;

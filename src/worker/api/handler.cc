@@ -3,8 +3,8 @@
 #include <charconv>
 
 #include "common/canonical_json.h"
-#include "worker/log.h"
 #include "worker/not_found_error.h"
+#include "worker/process/log.h"
 
 namespace exactsplit {
 

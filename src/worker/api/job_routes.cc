@@ -1,14 +1,14 @@
 #include "model/job.h"
 #include "model/json_field.h"
-#include "steps/job_context.h"
+#include "step/job_context.h"
 #include "worker/api/handler.h"
+#include "worker/api/inventory_service.h"
 #include "worker/api/job_status.h"
-#include "worker/inventory_service.h"
-#include "worker/io_task_runner.h"
-#include "worker/job_store.h"
-#include "worker/log.h"
+#include "worker/engine/io_task_runner.h"
+#include "worker/job_store/job_store.h"
 #include "worker/not_found_error.h"
-#include "worker/object_relay.h"
+#include "worker/process/log.h"
+#include "worker/relay/object_relay.h"
 
 namespace exactsplit {
 namespace {

@@ -5,10 +5,10 @@
 #include <thread>
 
 #include "worker/api/handler.h"
-#include "worker/job_store.h"
-#include "worker/log.h"
-#include "worker/peer_client.h"
-#include "worker/worker_directory.h"
+#include "worker/job_store/job_store.h"
+#include "worker/membership/worker_directory.h"
+#include "worker/process/log.h"
+#include "worker/relay/peer_client.h"
 
 namespace exactsplit {
 

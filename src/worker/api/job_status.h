@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "worker/api/routes.h"
-#include "worker/job_record.h"
+#include "worker/job_store/job_record.h"
 
 namespace exactsplit {
 

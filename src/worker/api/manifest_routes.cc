@@ -2,7 +2,7 @@
 #include "model/manifest_encoding.h"
 #include "store/store.h"
 #include "worker/api/handler.h"
-#include "worker/object_relay.h"
+#include "worker/relay/object_relay.h"
 
 namespace exactsplit {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "net/transport.h"
 #include "worker/api/handler.h"
-#include "worker/job_store.h"
-#include "worker/worker_directory.h"
+#include "worker/job_store/job_store.h"
+#include "worker/membership/worker_directory.h"
 
 namespace exactsplit {
 namespace {

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "net/http_server.h"
-#include "worker/job_engine.h"
+#include "worker/engine/job_engine.h"
 
 namespace exactsplit {
 

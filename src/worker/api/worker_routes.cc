@@ -2,7 +2,7 @@
 
 #include "common/release.h"
 #include "worker/api/handler.h"
-#include "worker/worker_directory.h"
+#include "worker/membership/worker_directory.h"
 
 namespace exactsplit {
 namespace {

@@ -2,9 +2,9 @@
 
 #include "cache/cache.h"
 #include "worker/engine/event_loop.h"
+#include "worker/engine/job_engine.h"
 #include "worker/engine/memory_budget.h"
 #include "worker/engine/task_pool.h"
-#include "worker/job_engine.h"
 
 namespace exactsplit {
 

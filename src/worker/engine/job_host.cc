@@ -3,8 +3,8 @@
 #include "common/release.h"
 #include "input/dataset.h"
 #include "net/transport.h"
-#include "worker/job_store.h"
-#include "worker/log.h"
+#include "worker/job_store/job_store.h"
+#include "worker/process/log.h"
 
 namespace exactsplit {
 namespace {
@@ -167,17 +167,17 @@ void JobHost::perform_action(const RequestAdmission& action) {
 
 void JobHost::perform_action(const ReleaseAdmission& /*action*/) { admission_.reset(); }
 
-void JobHost::perform_action(const SurveyStore& action) {
+void JobHost::perform_action(const LoadStoreSnapshot& action) {
   call_store(
       [action, this](JobLoader& loader) -> Reply {
-        return [this, survey = loader.load_survey(action)](Participant& participant) {
+        return [this, snapshot = loader.load_snapshot(action)](Participant& participant) {
           if (!participant.get_state().is_member()) report_.begin_phase("planning");
-          participant.handle_survey(survey);
+          participant.handle_snapshot(snapshot);
         };
       },
       [this](const Error& error) {
         record_error(error);
-        participant_.handle_survey(std::nullopt);
+        participant_.handle_snapshot(std::nullopt);
       });
 }
 

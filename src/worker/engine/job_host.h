@@ -39,7 +39,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   void perform_action(const BeginEpoch& action);
   void perform_action(const RequestAdmission& action);
   void perform_action(const ReleaseAdmission& action);
-  void perform_action(const SurveyStore& action);
+  void perform_action(const LoadStoreSnapshot& action);
   void perform_action(const StorePlan& action);
   void perform_action(const StoreCheckpoints& action);
   void perform_action(const RecordStatistics& action);

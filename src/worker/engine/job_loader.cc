@@ -7,11 +7,11 @@
 #include <set>
 
 #include "input/dataset.h"
-#include "input/inventory.h"
-#include "worker/inventory_service.h"
-#include "worker/job_store.h"
-#include "worker/object_relay.h"
-#include "worker/worker_directory.h"
+#include "input/inventory/inventory.h"
+#include "worker/api/inventory_service.h"
+#include "worker/job_store/job_store.h"
+#include "worker/membership/worker_directory.h"
+#include "worker/relay/object_relay.h"
 
 namespace exactsplit {
 
@@ -85,31 +85,32 @@ wire::JobSummary JobLoader::summarize_job() {
   return summary;
 }
 
-Survey JobLoader::load_survey(const SurveyStore& request) {
+StoreSnapshot JobLoader::load_snapshot(const LoadStoreSnapshot& request) {
   // The three reads are independent, and each is a round trip to the store.
   auto workers =
       std::async(std::launch::async, [this] { return resources_.services.worker_directory.list_workers({}); });
   auto outcome = std::async(std::launch::async, [this] { return resources_.services.job_store.load_outcome(job_id_); });
-  Survey survey{.latest_plan = recovery_store_.load_latest_plan()};
+  StoreSnapshot snapshot{.latest_plan = recovery_store_.load_latest_plan()};
   if (outcome.get()) return {.has_outcome = true};
-  survey.job = survey.latest_plan ? survey.latest_plan->get_content().job() : summarize_job();
-  survey.leased_workers = workers.get();
-  if (!survey.latest_plan) return survey;
+  snapshot.job = snapshot.latest_plan ? snapshot.latest_plan->get_content().job() : summarize_job();
+  snapshot.leased_workers = workers.get();
+  if (!snapshot.latest_plan) return snapshot;
 
   const CrashHistory crashes = recovery_store_.load_crashes();
   if (!crashes.repeated_rows.empty()) {
-    load_dataset(survey.job.inventory_digest());
+    load_dataset(snapshot.job.inventory_digest());
     throw_refused("cannot read {}: 2 workers crashed while reading them; rewrite or remove the files",
                   describe_rows(crashes.repeated_rows));
   }
-  survey.has_crashed_reader = crashes.has_crashed_reader;
-  const bool has_leased_member = std::ranges::any_of(survey.leased_workers, [&survey](const WorkerIdentity& worker) {
-    return survey.latest_plan->find_slot(worker.incarnation).has_value();
-  });
+  snapshot.has_crashed_reader = crashes.has_crashed_reader;
+  const bool has_leased_member =
+      std::ranges::any_of(snapshot.leased_workers, [&snapshot](const WorkerIdentity& worker) {
+        return snapshot.latest_plan->find_slot(worker.incarnation).has_value();
+      });
   if (request.needs_checkpoints && !has_leased_member) {
-    survey.checkpoints = recovery_store_.load_checkpoints(*survey.latest_plan);
+    snapshot.checkpoints = recovery_store_.load_checkpoints(*snapshot.latest_plan);
   }
-  return survey;
+  return snapshot;
 }
 
 void JobLoader::set_write_pending(bool is_pending) {

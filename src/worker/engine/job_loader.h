@@ -7,10 +7,10 @@
 
 #include "model/job.h"
 #include "protocol/actions.h"
-#include "steps/job_context.h"
+#include "step/job_context.h"
 #include "worker/engine/engine_resources.h"
 #include "worker/engine/recovery_store.h"
-#include "worker/job_record.h"
+#include "worker/job_store/job_record.h"
 
 namespace exactsplit {
 
@@ -33,7 +33,7 @@ class JobLoader {
   JobContext load_context(const Plan& plan, Slot slot);
 
   // Pins the inventory if the job has no plan. Throws kRefused if the same rows have crashed two readers.
-  Survey load_survey(const SurveyStore& request);
+  StoreSnapshot load_snapshot(const LoadStoreSnapshot& request);
 
   // Returns text such as "rows [0-99] of a.parquet". Does not block, and omits the files if no dataset is loaded.
   [[nodiscard]] std::string describe_rows(const RangeSet& rows) const;

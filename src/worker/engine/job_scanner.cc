@@ -5,9 +5,9 @@
 #include <condition_variable>
 
 #include "worker/engine/recovery_store.h"
-#include "worker/job_store.h"
-#include "worker/log.h"
-#include "worker/worker_directory.h"
+#include "worker/job_store/job_store.h"
+#include "worker/membership/worker_directory.h"
+#include "worker/process/log.h"
 
 namespace exactsplit {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <thread>
 
-#include "worker/job_engine.h"
+#include "worker/engine/job_engine.h"
 
 namespace exactsplit {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "steps/step.h"
+#include "step/step.h"
 
 namespace exactsplit {
 namespace {

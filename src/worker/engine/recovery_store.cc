@@ -4,7 +4,7 @@
 
 #include "common/hash.h"
 #include "common/release.h"
-#include "worker/job_store.h"
+#include "worker/job_store/job_store.h"
 
 namespace exactsplit {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/stopwatch.h"
-#include "protocol/plan.h"
+#include "protocol/membership/plan.h"
 
 namespace exactsplit {
 

@@ -1,4 +1,4 @@
-#include "input/column_predictor.h"
+#include "input/io/column_predictor.h"
 
 #include <gtest/gtest.h>
 

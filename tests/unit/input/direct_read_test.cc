@@ -1,4 +1,4 @@
-#include "input/direct_read.h"
+#include "input/io/direct_read.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

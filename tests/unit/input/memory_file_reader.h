@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "input/file_reader.h"
+#include "input/io/file_reader.h"
 
 namespace exactsplit {
 

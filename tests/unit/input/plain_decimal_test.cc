@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "input/value_text.h"
-#include "unit/histogram/simd_target_test.h"
+#include "unit/simd_target_test.h"
 
 namespace exactsplit {
 namespace {

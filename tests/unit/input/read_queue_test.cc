@@ -1,4 +1,4 @@
-#include "input/read_queue.h"
+#include "input/io/read_queue.h"
 
 #include <fcntl.h>
 #include <unistd.h>

@@ -6,7 +6,7 @@
 #include "input/csv/delimiter_search.h"
 #include "input/parquet/hybrid_runs.h"
 #include "input/parquet/validity.h"
-#include "unit/histogram/simd_target_test.h"
+#include "unit/simd_target_test.h"
 
 namespace exactsplit {
 namespace {

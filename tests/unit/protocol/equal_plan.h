@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/plan_builder.h"
+#include "protocol/membership/plan_builder.h"
 
 namespace exactsplit {
 

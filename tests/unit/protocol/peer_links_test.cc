@@ -1,4 +1,4 @@
-#include "protocol/peer_links.h"
+#include "protocol/membership/peer_links.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/row_assignment.h"
+#include "protocol/membership/row_assignment.h"
 
 #include <gmock/gmock.h>
 

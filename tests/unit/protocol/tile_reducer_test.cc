@@ -1,4 +1,4 @@
-#include "protocol/tile_reducer.h"
+#include "protocol/reduction/tile_reducer.h"
 
 #include <gmock/gmock.h>
 

@@ -1,12 +1,12 @@
-#include "worker/inventory_service.h"
+#include "worker/api/inventory_service.h"
 
 #include "common/file.h"
-#include "input/file_inspection.h"
+#include "input/inventory/file_inspection.h"
 #include "unit/wait_until.h"
 #include "unit/worker/service_fixture.h"
-#include "worker/file_inspector.h"
-#include "worker/job_record.h"
-#include "worker/worker_directory.h"
+#include "worker/api/file_inspector.h"
+#include "worker/job_store/job_record.h"
+#include "worker/membership/worker_directory.h"
 
 namespace exactsplit {
 namespace {

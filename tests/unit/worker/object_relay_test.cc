@@ -5,8 +5,8 @@
 #include "model/manifest_encoding.h"
 #include "unit/error_matcher.h"
 #include "unit/worker/service_fixture.h"
-#include "worker/io_task_runner.h"
-#include "worker/object_transfer.h"
+#include "worker/engine/io_task_runner.h"
+#include "worker/relay/object_transfer.h"
 
 namespace exactsplit {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "store/store.h"
 #include "unit/temporary_directory.h"
-#include "worker/object_relay.h"
+#include "worker/relay/object_relay.h"
 
 namespace exactsplit {
 

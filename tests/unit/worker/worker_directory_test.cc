@@ -1,11 +1,11 @@
-#include "worker/worker_directory.h"
+#include "worker/membership/worker_directory.h"
 
 #include <fstream>
 
 #include "unit/error_matcher.h"
 #include "unit/wait_until.h"
 #include "unit/worker/service_fixture.h"
-#include "worker/store_check.h"
+#include "worker/job_store/store_check.h"
 
 namespace exactsplit {
 namespace {

@@ -1,0 +1,129 @@
+#include "encoding/segment_encoding.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <limits>
+#include <vector>
+
+#include "encoding/bit_packing.h"
+#include "encoding/reductions.h"
+#include "encoding/scratch_buffer.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint32_t kWordBits = 32;
+
+template <typename Count>
+std::span<Count> get_block(std::span<Count> counts, size_t first_cell) {
+  return counts.subspan(first_cell, std::min(kBlockValueCount, counts.size() - first_cell));
+}
+
+// Returns the bit width of the block.
+uint32_t append_block_header(uint64_t minimum, uint64_t maximum, Bytes& output) {
+  const uint32_t bit_width = std::bit_width(maximum - minimum);
+  append_varint(minimum, output);
+  output.push_back(static_cast<char>(bit_width));
+  return bit_width;
+}
+
+void append_packed_words(std::span<const uint32_t> words, uint32_t base, uint32_t bit_width, Bytes& output) {
+  alignas(kStripeSize) std::array<std::byte, get_packed_size(kBlockValueCount, kWordBits)> packed;
+  pack_count_block(words, base, bit_width, packed.data());
+  output.append(reinterpret_cast<const char*>(packed.data()), get_packed_size(words.size(), bit_width));
+}
+
+void append_block(std::span<const uint32_t> counts, Bytes& output) {
+  const auto [minimum, maximum] = find_count_range(counts);
+  append_packed_words(counts, minimum, append_block_header(minimum, maximum, output), output);
+}
+
+void append_block(std::span<const uint64_t> counts, Bytes& output) {
+  const auto [minimum, maximum] = std::ranges::minmax(counts);
+  const uint32_t bit_width = append_block_header(minimum, maximum, output);
+  for (uint32_t shift = 0; shift < bit_width; shift += kWordBits) {
+    std::array<uint32_t, kBlockValueCount> words;
+    for (size_t cell = 0; cell < counts.size(); ++cell) words[cell] = (counts[cell] - minimum) >> shift;
+    append_packed_words({words.data(), counts.size()}, 0, std::min(bit_width - shift, kWordBits), output);
+  }
+}
+
+void add_block(ByteReader& reader, uint32_t base, uint32_t bit_width, std::span<uint32_t> counts) {
+  const ByteView packed = reader.read_raw(get_packed_size(counts.size(), bit_width));
+  add_count_block(std::as_bytes(std::span(packed)).data(), base, bit_width, counts);
+}
+
+void add_block(ByteReader& reader, uint64_t base, uint32_t bit_width, std::span<uint64_t> counts) {
+  for (uint64_t& count : counts) count += base;
+  for (uint32_t shift = 0; shift < bit_width; shift += kWordBits) {
+    std::array<uint32_t, kBlockValueCount> words{};
+    add_block(reader, 0, std::min(bit_width - shift, kWordBits), std::span(words.data(), counts.size()));
+    for (size_t cell = 0; cell < counts.size(); ++cell) counts[cell] += uint64_t{words[cell]} << shift;
+  }
+}
+
+void append_sparse_counts(std::span<const uint32_t> counts, size_t row_count, Bytes& output) {
+  // Writing this many copies of every bin avoids a mispredicted branch on most counts.
+  constexpr uint32_t kUnconditionalCopies = 4;
+  thread_local ScratchBuffer<uint32_t> index_buffer;
+  thread_local ScratchBuffer<uint16_t> bin_buffer;
+  const std::span<uint32_t> indices = index_buffer.get_span(counts.size());
+  const std::span<uint16_t> bins = bin_buffer.get_span(row_count + kUnconditionalCopies);
+  uint16_t* next = bins.data();
+  for (const uint32_t bin : indices.first(find_nonzero_counts(counts, indices))) {
+    std::fill_n(next, kUnconditionalCopies, bin);
+    if (counts[bin] > kUnconditionalCopies) std::fill_n(next, counts[bin], bin);
+    next += counts[bin];
+  }
+  append_bins(bins.first(row_count), output);
+}
+
+void append_sparse_counts(std::span<const uint64_t> counts, size_t row_count, Bytes& output) {
+  const std::vector<uint32_t> narrow_counts(counts.begin(), counts.end());
+  append_sparse_counts(narrow_counts, row_count, output);
+}
+
+template <typename Count>
+void add_bin_list(ByteView bins, std::span<Count> counts) {
+  for (size_t offset = 0; offset < bins.size(); offset += sizeof(uint16_t)) {
+    uint16_t bin = 0;
+    std::memcpy(&bin, &bins[offset], sizeof(bin));
+    if (bin >= counts.size()) {
+      throw_internal("cannot decode histogram: bin={}, expected less than {}", uint32_t{bin}, counts.size());
+    }
+    ++counts[bin];
+  }
+}
+
+}  // namespace
+
+template <typename Count>
+void append_segment(std::span<const Count> counts, uint64_t row_count, Bytes& output) {
+  append_varint(row_count, output);
+  if (row_count == 0) return;
+  if (is_bin_list(row_count, counts.size())) return append_sparse_counts(counts, row_count, output);
+  for (size_t cell = 0; cell < counts.size(); cell += kBlockValueCount) append_block(get_block(counts, cell), output);
+}
+
+template <typename Count>
+void add_segment(ByteReader& reader, uint64_t row_count, std::span<Count> counts) {
+  if (is_bin_list(row_count, counts.size())) return add_bin_list(reader.read_raw(row_count * sizeof(uint16_t)), counts);
+  for (size_t cell = 0; cell < counts.size(); cell += kBlockValueCount) {
+    const auto base = static_cast<Count>(reader.read_varint());
+    const uint32_t bit_width = reader.read_fixed<uint8_t>();
+    constexpr uint32_t kMaxBitWidth = std::numeric_limits<Count>::digits;
+    if (bit_width > kMaxBitWidth) {
+      throw_internal("cannot decode histogram: bit_width={}, expected at most {}", bit_width, kMaxBitWidth);
+    }
+    add_block(reader, base, bit_width, get_block(counts, cell));
+  }
+}
+
+template void append_segment(std::span<const uint32_t>, uint64_t, Bytes&);
+template void append_segment(std::span<const uint64_t>, uint64_t, Bytes&);
+template void add_segment(ByteReader&, uint64_t, std::span<uint32_t>);
+template void add_segment(ByteReader&, uint64_t, std::span<uint64_t>);
+
+}  // namespace exactsplit

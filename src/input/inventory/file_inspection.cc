@@ -1,0 +1,139 @@
+#include "input/inventory/file_inspection.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/canonical_json.h"
+#include "input/csv/csv_header.h"
+#include "input/csv/csv_index.h"
+#include "input/inventory/content_digest.h"
+#include "input/inventory/file_listing.h"
+#include "input/io/file_memo.h"
+#include "input/io/file_uri.h"
+#include "input/parquet/parquet_footer.h"
+#include "input/synthetic/synthetic_loans.h"
+#include "input/value_text.h"
+
+namespace exactsplit {
+namespace {
+
+InputFile inspect_synthetic(const std::string& uri) {
+  const SyntheticParameters parameters = parse_synthetic_uri(uri);
+  InputFile file{.uri = uri, .version = "1", .row_count = parameters.row_count};
+  if (file.row_count == 0) file.column_names = SyntheticLoans(parameters).get_column_names();
+  return file;
+}
+
+InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_options, TaskRunner& task_runner) {
+  InputFile file{.uri = reader.get_uri(), .version = reader.get_version(), .size_bytes = reader.get_size()};
+  if (get_file_format(file.uri) == FileFormat::kParquet) {
+    const ParquetFooter footer = read_parquet_footer(reader);
+    file.row_count = footer.first_rows.back();
+    if (file.row_count == 0) file.column_names = footer.schema->names.get_names();
+    return file;
+  }
+  const CsvContent content = open_csv_content(reader);
+  file.csv = index_csv(content, csv_options, task_runner);
+  for (const CsvBlock& block : file.csv->blocks) file.row_count += block.row_count;
+  if (file.row_count == 0) file.column_names = read_csv_names(content, *file.csv);
+  return file;
+}
+
+// Waiting for a permission would never end, so inspection refuses what a later read reports as unavailable.
+void check_read_permission(const std::string& uri, const std::filesystem::path& data_directory) {
+  if (uri.starts_with(kS3Scheme)) return;
+  const std::filesystem::path path = resolve_file_path(uri, data_directory);
+  if (::access(path.c_str(), R_OK) != 0 && errno == EACCES)
+    throw_refused("cannot read file {}: Permission denied", quote_text(uri));
+}
+
+ValueType get_value_type(const ParquetColumnType& type) {
+  switch (type.kind) {
+    case ParquetKind::kBoolean:
+      return ValueType::kBoolean;
+    case ParquetKind::kSigned:
+      return ValueType::kSigned;
+    case ParquetKind::kUnsigned:
+      return ValueType::kUnsigned;
+    case ParquetKind::kFloat:
+    case ParquetKind::kFloat16:
+      return ValueType::kFloat;
+    case ParquetKind::kDecimal:
+      return type.decimal_scale == 0 ? ValueType::kWholeDecimal : ValueType::kDecimal;
+    case ParquetKind::kText:
+      return ValueType::kText;
+    case ParquetKind::kTemporal:
+      return type.temporal_type;
+    default:
+      return ValueType::kUnsupported;
+  }
+}
+
+std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, const CsvOptions& csv_options,
+                                                       const std::filesystem::path& data_directory) {
+  std::vector<ColumnDescription> columns;
+  const FileFormat format = get_file_format(uri);
+  if (format == FileFormat::kSynthetic) {
+    const SyntheticLoans loans(parse_synthetic_uri(uri));
+    for (const std::string& name : loans.get_column_names()) columns.push_back({name, ValueType::kFloat});
+    columns[loans.get_label_column()].type = ValueType::kSigned;
+    columns[loans.get_treatment_column()].type = ValueType::kText;
+    return columns;
+  }
+  const std::unique_ptr<FileReader> reader = open_file(uri, fetch_file_status(uri, data_directory), data_directory);
+  if (format != FileFormat::kParquet) return describe_csv_columns(*reader, csv_options);
+  const ParquetFooter footer = read_parquet_footer(*reader);
+  for (size_t index = 0; index < footer.schema->types.size(); ++index) {
+    columns.push_back({footer.schema->names.get_names()[index], get_value_type(footer.schema->types[index])});
+  }
+  return columns;
+}
+
+}  // namespace
+
+InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
+                       const std::filesystem::path& data_directory, TaskRunner& task_runner) {
+  if (uri.starts_with(kSyntheticScheme)) return inspect_synthetic(uri);
+  static FileMemo<InputFile> memo;
+  const std::string options_key =
+      fmt::format("{}{}{}", csv_options.delimiter.value_or('\n'), csv_options.decimal_separator.value_or('.'),
+                  csv_options.header_line.value_or(0));
+  try {
+    const FileStatus status = fetch_file_status(uri, data_directory);
+    InputFile file = memo.find_or_compute(uri, status, data_directory, options_key, [&](const FileReader& reader) {
+      return inspect_content(reader, csv_options, task_runner);
+    });
+    if (is_local_uri(uri)) file.version = compute_content_digest(uri, status, data_directory);
+    return file;
+  } catch (const Error&) {
+    check_read_permission(uri, data_directory);
+    throw;
+  }
+}
+
+std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const CsvOptions& csv_options,
+                                     const std::filesystem::path& data_directory, TaskRunner& task_runner) {
+  std::vector<InputFile> files(uris.size());
+  task_runner.run_parallel(uris.size(), [&](size_t index) {
+    files[index] = inspect_file(uris[index], csv_options, data_directory, task_runner);
+  });
+  return files;
+}
+
+Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner) {
+  const std::vector<std::string> uris = list_input_files(input.paths, data_directory);
+  return assemble_inventory(inspect_files(uris, input.csv, data_directory, task_runner), input.expected_row_count);
+}
+
+std::vector<ColumnDescription> describe_columns(const std::string& uri, const CsvOptions& csv_options,
+                                                const std::filesystem::path& data_directory) {
+  std::vector<ColumnDescription> columns = describe_stored_columns(uri, csv_options, data_directory);
+  for (const PartitionColumn& partition : parse_partition_columns(uri)) {
+    if (std::ranges::find(columns, partition.name, &ColumnDescription::name) != columns.end()) continue;
+    columns.push_back({partition.name, parse_number(partition.text) ? ValueType::kNumericText : ValueType::kText});
+  }
+  return columns;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/task_runner.h"
+#include "input/column_values.h"
+#include "input/inventory/input_file.h"
+#include "input/inventory/inventory.h"
+#include "model/job.h"
+
+namespace exactsplit {
+
+// All functions are thread-safe. They throw kRefused, naming the file, for invalid content or a file that changes
+// meanwhile, and kUnavailable if this process cannot reach the file.
+
+// Reads a Parquet footer or indexes a whole CSV file, and hashes a local:// file. The process remembers the result by
+// version, so that a repeated call costs one stat or HEAD request.
+InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
+                       const std::filesystem::path& data_directory, TaskRunner& task_runner);
+
+// Calls inspect_file for each of `uris` in parallel, and returns the results in the same order.
+std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const CsvOptions& csv_options,
+                                     const std::filesystem::path& data_directory, TaskRunner& task_runner);
+
+// Lists, inspects and assembles input.paths in this process alone.
+Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner);
+
+// Returns the file's columns in order, then its partition columns.
+std::vector<ColumnDescription> describe_columns(const std::string& uri, const CsvOptions& csv_options,
+                                                const std::filesystem::path& data_directory);
+
+}  // namespace exactsplit

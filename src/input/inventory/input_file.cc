@@ -1,0 +1,74 @@
+#include "input/inventory/input_file.h"
+
+#include <nlohmann/json.hpp>
+
+#include "common/error.h"
+#include "input/csv/csv_limits.h"
+#include "input/io/file_uri.h"
+#include "model/json_field.h"
+
+namespace exactsplit {
+namespace {
+
+nlohmann::json encode_layout(const CsvLayout& layout) {
+  nlohmann::json blocks = nlohmann::json::array();
+  for (const CsvBlock& block : layout.blocks) blocks.push_back({block.size_bytes, block.row_count});
+  return {{"delimiter", std::string(1, layout.dialect.delimiter)},
+          {"decimal_separator", std::string(1, layout.dialect.decimal_separator)},
+          {"header_offset", layout.header_offset},
+          {"header_size", layout.header_size},
+          {"blocks", std::move(blocks)}};
+}
+
+char decode_character(const JsonField& field) {
+  if (field.get_string().size() != 1) field.throw_unexpected("one ASCII character");
+  return field.get_string().front();
+}
+
+CsvLayout decode_layout(const JsonField& field, uint64_t expected_row_count) {
+  CsvLayout layout{.dialect = {decode_character(field.get_member("delimiter")),
+                               decode_character(field.get_member("decimal_separator"))},
+                   .header_offset = field.get_member("header_offset").get_integer(0),
+                   .header_size = field.get_member("header_size").get_integer(1, kMaxCsvRecordBytes)};
+  uint64_t row_count = 0;
+  for (const JsonField& block : field.get_member("blocks").list_elements()) {
+    const std::vector<JsonField> pair = block.list_elements(2, 2);
+    const uint64_t size_bytes = pair[0].get_integer(1, kMaxCsvBlockStride + kMaxCsvRecordBytes);
+    layout.blocks.push_back({size_bytes, pair[1].get_integer(0, size_bytes)});
+    row_count += layout.blocks.back().row_count;
+  }
+  if (row_count != expected_row_count) {
+    field.throw_invalid(fmt::format("the blocks have {} rows, expected row_count={}", row_count, expected_row_count));
+  }
+  return layout;
+}
+
+}  // namespace
+
+void to_json(nlohmann::json& document, const InputFile& file) {
+  document = {
+      {"uri", file.uri}, {"version", file.version}, {"size_bytes", file.size_bytes}, {"row_count", file.row_count}};
+  if (file.csv) document["csv"] = encode_layout(*file.csv);
+  if (file.row_count == 0) document["column_names"] = file.column_names;
+}
+
+void from_json(const nlohmann::json& document, InputFile& file) {
+  const JsonField root(document, "inventory entry");
+  root.check_keys({"uri", "version", "size_bytes", "row_count", "csv", "column_names"});
+  file = InputFile();
+  file.uri = root.get_member("uri").get_string();
+  file.version = root.get_member("version").get_string();
+  file.size_bytes = root.get_member("size_bytes").get_integer(0);
+  file.row_count = root.get_member("row_count").get_integer(0);
+  const FileFormat format = get_file_format(file.uri);
+  if (format == FileFormat::kCsv || format == FileFormat::kGzipCsv) {
+    file.csv = decode_layout(root.get_member("csv"), file.row_count);
+  }
+  if (file.row_count > 0) return;
+  for (const JsonField& name : root.get_member("column_names").list_elements()) {
+    if (!name.get_json().is_string()) name.throw_unexpected("a string");
+    file.column_names.push_back(name.get_json());
+  }
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,95 @@
+#include "input/inventory/inventory.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <unordered_map>
+
+#include "common/canonical_json.h"
+#include "common/hash.h"
+#include "input/io/file_uri.h"
+#include "model/json_field.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kInventoryFormat = 1;
+
+// `files` is sorted by URI.
+void remove_replicas(std::vector<InputFile>& files) {
+  const auto is_replica = [](const InputFile& first, const InputFile& second) {
+    if (first.uri != second.uri) return false;
+    if (!is_local_uri(first.uri))
+      throw_refused("cannot build inventory: file {} is reached twice", quote_text(first.uri));
+    if (first != second) {
+      throw_refused("cannot build inventory: {} has two contents on different workers, {} and {}; remove or rename one",
+                    quote_text(first.uri), first.version, second.version);
+    }
+    return true;
+  };
+  files.erase(std::unique(files.begin(), files.end(), is_replica), files.end());
+}
+
+void check_distinct_contents(const std::vector<InputFile>& files) {
+  std::unordered_map<std::string_view, std::string_view> uris_by_version;
+  for (const InputFile& file : files) {
+    if (!is_local_uri(file.uri) || file.row_count == 0) continue;
+    const auto [entry, is_new] = uris_by_version.emplace(file.version, file.uri);
+    if (!is_new) {
+      throw_refused(
+          "cannot build inventory: {} and {} have the same content, so its rows would count twice; give replicas one "
+          "path",
+          quote_text(entry->second), quote_text(file.uri));
+    }
+  }
+}
+
+}  // namespace
+
+Inventory assemble_inventory(std::vector<InputFile> files, std::optional<uint64_t> expected_row_count) {
+  std::ranges::sort(files, {}, [](const InputFile& file) { return std::tie(file.uri, file.version); });
+  remove_replicas(files);
+  check_distinct_contents(files);
+  Inventory inventory{.files = std::move(files)};
+  for (const InputFile& file : inventory.files) {
+    if (file.row_count > kMaxJsonInteger - inventory.row_count) {
+      throw_refused("cannot build inventory: with file {}, row_count exceeds {}", quote_text(file.uri),
+                    kMaxJsonInteger);
+    }
+    inventory.row_count += file.row_count;
+  }
+  check_expected_row_count(inventory, expected_row_count);
+  if (inventory.row_count == 0) {
+    throw_refused("cannot build inventory: the input is empty: input.paths has {} files and no rows",
+                  inventory.files.size());
+  }
+  inventory.digest = compute_sha256(encode_inventory(inventory));
+  return inventory;
+}
+
+void check_expected_row_count(const Inventory& inventory, std::optional<uint64_t> expected_row_count) {
+  if (expected_row_count && *expected_row_count != inventory.row_count) {
+    const bool has_csv =
+        std::ranges::any_of(inventory.files, [](const InputFile& file) { return file.csv.has_value(); });
+    throw_refused("cannot pin input: row_count={} in {} files, but input.expected_row_count={}{}", inventory.row_count,
+                  inventory.files.size(), *expected_row_count,
+                  has_csv ? "; if a CSV title was taken for the header, set input.csv.header_line" : "");
+  }
+}
+
+Bytes encode_inventory(const Inventory& inventory) {
+  return encode_canonical_json(
+      {{"format", kInventoryFormat}, {"row_count", inventory.row_count}, {"files", inventory.files}});
+}
+
+Inventory decode_inventory(ByteView bytes) {
+  const nlohmann::json document = parse_strict_json(bytes, "inventory");
+  const JsonField root(document, "inventory");
+  root.check_format(kInventoryFormat);
+  std::vector<InputFile> files;
+  for (const JsonField& file : root.get_member("files").list_elements()) files.push_back(file.get_json());
+  Inventory inventory = assemble_inventory(std::move(files), std::nullopt);
+  if (inventory.digest != compute_sha256(bytes)) root.throw_invalid("the document is not in canonical form");
+  return inventory;
+}
+
+}  // namespace exactsplit

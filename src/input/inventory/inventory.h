@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "input/inventory/input_file.h"
+
+namespace exactsplit {
+
+// The pinned files of a job, which number its rows from 0. The digest determines every value of every row.
+// To build one, call list_input_files (file_listing.h), inspect_file (file_inspection.h) and assemble_inventory.
+struct Inventory {
+  std::vector<InputFile> files;  // In byte order of their distinct URIs.
+  uint64_t row_count = 0;
+  std::string digest;  // The SHA-256 of encode_inventory().
+};
+
+// Sorts `files` and counts equal local:// entries, which are replicas, once. Throws kRefused for a URI that is repeated
+// otherwise, one non-empty local:// content under two paths, no rows, or a row count other than `expected_row_count`.
+Inventory assemble_inventory(std::vector<InputFile> files, std::optional<uint64_t> expected_row_count);
+
+// Throws kRefused if `expected_row_count` is given and differs from the inventory's row count.
+void check_expected_row_count(const Inventory& inventory, std::optional<uint64_t> expected_row_count);
+
+// Returns canonical JSON in the permanent format 1.
+Bytes encode_inventory(const Inventory& inventory);
+
+// Throws kRefused unless `bytes` is a result of encode_inventory.
+Inventory decode_inventory(ByteView bytes);
+
+}  // namespace exactsplit

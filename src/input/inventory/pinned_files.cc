@@ -1,0 +1,94 @@
+#include "input/inventory/pinned_files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "input/inventory/content_digest.h"
+#include "input/io/file_uri.h"
+#include "input/synthetic/synthetic_loans.h"
+
+namespace exactsplit {
+namespace {
+
+// Returns the number of further readers that the process may keep open.
+std::atomic<int64_t>& get_descriptor_budget() {
+  constexpr int64_t kOtherDescriptorCount = 8192;
+  static std::atomic<int64_t> budget =
+      std::max(::sysconf(_SC_OPEN_MAX) / 4, ::sysconf(_SC_OPEN_MAX) - kOtherDescriptorCount);
+  return budget;
+}
+
+bool try_reserve_descriptor() {
+  std::atomic<int64_t>& budget = get_descriptor_budget();
+  int64_t remaining = budget;
+  while (remaining > 0 && !budget.compare_exchange_weak(remaining, remaining - 1)) {
+  }
+  return remaining > 0;
+}
+
+// Each doubling of the kernel's descriptor table blocks every open for an RCU grace period, so it is grown in one step.
+void grow_descriptor_table(size_t file_count) {
+  const int64_t descriptor_count = std::min<int64_t>(file_count, get_descriptor_budget());
+  const int descriptor = ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(descriptor_count));
+  if (descriptor >= 0) ::close(descriptor);
+}
+
+}  // namespace
+
+PinnedFiles::PinnedFiles(const Inventory& inventory, std::filesystem::path data_directory)
+    : inventory_(inventory), data_directory_(std::move(data_directory)), slots_(inventory.files.size()) {}
+
+PinnedFiles::~PinnedFiles() {
+  for (const ReaderSlot& slot : slots_) {
+    if (slot.reader) ++get_descriptor_budget();
+  }
+}
+
+void PinnedFiles::check_version(size_t file_index) const {
+  const InputFile& file = inventory_.files[file_index];
+  if (!file.uri.starts_with(kSyntheticScheme)) std::ignore = fetch_checked_status(file);
+}
+
+void PinnedFiles::read_file(size_t file_index, const std::function<void(const FileReader&)>& read) {
+  const std::shared_ptr<const FileReader> reader = get_reader(file_index);
+  try {
+    reader->run_with_version_check([&] { read(*reader); });
+  } catch (const Error&) {
+    // A retry must open the file again: the descriptor may be stale, or the replica restored.
+    const std::lock_guard lock(slots_[file_index].mutex);
+    if (std::exchange(slots_[file_index].reader, nullptr)) ++get_descriptor_budget();
+    throw;
+  }
+}
+
+std::shared_ptr<const FileReader> PinnedFiles::find_retained_reader(size_t file_index) {
+  if (get_descriptor_budget() > 0) get_reader(file_index);
+  const std::lock_guard lock(slots_[file_index].mutex);
+  return slots_[file_index].reader;
+}
+
+FileStatus PinnedFiles::fetch_checked_status(const InputFile& file) const {
+  FileStatus status = fetch_file_status(file.uri, data_directory_);
+  const bool needs_digest = is_local_uri(file.uri) && status.size_bytes == file.size_bytes;
+  check_same_version(file.uri,
+                     needs_digest ? compute_content_digest(file.uri, status, data_directory_) : status.version,
+                     file.version);
+  return status;
+}
+
+std::shared_ptr<const FileReader> PinnedFiles::get_reader(size_t file_index) {
+  ReaderSlot& slot = slots_[file_index];
+  const std::lock_guard lock(slot.mutex);
+  if (slot.reader) return slot.reader;
+  std::call_once(first_open_, grow_descriptor_table, slots_.size());
+  const InputFile& file = inventory_.files[file_index];
+  const FileStatus status =
+      is_local_uri(file.uri) ? fetch_checked_status(file) : FileStatus{file.version, file.size_bytes};
+  std::shared_ptr<const FileReader> reader = open_file(file.uri, status, data_directory_);
+  if (try_reserve_descriptor()) slot.reader = reader;
+  return reader;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "input/inventory/inventory.h"
+#include "input/io/file_reader.h"
+
+namespace exactsplit {
+
+// Opens the pinned versions of an inventory's files. Readers stay open until the object is destroyed, as long as all
+// objects together leave 8,192 descriptors or three quarters of the process's limit. Thread-safe. Throws as FileReader
+// does.
+class PinnedFiles {
+ public:
+  // `inventory` must outlive the object.
+  PinnedFiles(const Inventory& inventory, std::filesystem::path data_directory);
+  ~PinnedFiles();
+
+  [[nodiscard]] const Inventory& get_inventory() const { return inventory_; }
+
+  // Throws unless the file's URI now refers to the pinned version.
+  void check_version(size_t file_index) const;
+
+  // Calls `read` with the file's reader, and then checks the version.
+  void read_file(size_t file_index, const std::function<void(const FileReader&)>& read);
+
+  // Opens the file if needed. Returns null if the descriptor limit does not allow its reader to stay open.
+  std::shared_ptr<const FileReader> find_retained_reader(size_t file_index);
+
+ private:
+  struct ReaderSlot {
+    std::mutex mutex;
+    std::shared_ptr<const FileReader> reader;
+  };
+
+  [[nodiscard]] FileStatus fetch_checked_status(const InputFile& file) const;
+  std::shared_ptr<const FileReader> get_reader(size_t file_index);
+
+  const Inventory& inventory_;
+  std::filesystem::path data_directory_;
+  std::vector<ReaderSlot> slots_;
+  std::once_flag first_open_;
+};
+
+}  // namespace exactsplit

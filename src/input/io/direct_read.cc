@@ -1,0 +1,66 @@
+#include "input/io/direct_read.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <string>
+#include <utility>
+
+namespace exactsplit {
+namespace {
+
+constexpr size_t kPageSize = 4096;
+// Smaller reads gain more from the kernel's readahead.
+constexpr size_t kMinDirectReadSize = size_t{32} << 10;
+
+struct alignas(kPageSize) AlignedBuffer {
+  std::array<char, size_t{1} << 20> bytes;
+};
+
+bool read_aligned_blocks(int direct_descriptor, uint64_t offset, std::span<char> destination) {
+  if ((offset | reinterpret_cast<uintptr_t>(destination.data()) | destination.size()) % kPageSize == 0) {
+    return std::cmp_equal(pread(direct_descriptor, destination.data(), destination.size(), offset), destination.size());
+  }
+  thread_local const auto buffer = std::make_unique<AlignedBuffer>();
+  while (!destination.empty()) {
+    const size_t padding = offset % kPageSize;
+    const size_t size = std::min(destination.size(), buffer->bytes.size() - padding);
+    const size_t aligned_size = (padding + size + kPageSize - 1) / kPageSize * kPageSize;
+    if (std::cmp_less(pread(direct_descriptor, buffer->bytes.data(), aligned_size, offset - padding), padding + size)) {
+      return false;
+    }
+    std::copy_n(buffer->bytes.begin() + padding, size, destination.begin());
+    offset += size;
+    destination = destination.subspan(size);
+  }
+  return true;
+}
+
+}  // namespace
+
+// Uses cachestat(2), which the build's kernel headers lack.
+bool is_mostly_uncached(int descriptor, uint64_t offset, uint64_t size) {
+  constexpr long kCachestatSystemCall = 451;
+  const std::array<uint64_t, 2> range{offset, size};
+  std::array<uint64_t, 5> page_counts{};  // The first is nr_cache.
+  return syscall(kCachestatSystemCall, descriptor, range.data(), page_counts.data(), 0) == 0 &&
+         2 * page_counts[0] * kPageSize < size;
+}
+
+bool read_if_uncached(int descriptor, uint64_t offset, std::span<char> destination) {
+  if (destination.size() < kMinDirectReadSize || !is_mostly_uncached(descriptor, offset, destination.size())) {
+    return false;
+  }
+  // This path opens the same file, even if its name now refers to another.
+  const std::string path = "/proc/self/fd/" + std::to_string(descriptor);
+  const int direct_descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT);
+  if (direct_descriptor < 0) return false;
+  const bool is_complete = read_aligned_blocks(direct_descriptor, offset, destination);
+  close(direct_descriptor);
+  return is_complete;
+}
+
+}  // namespace exactsplit

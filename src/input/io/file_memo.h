@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <unordered_map>
+
+#include "input/io/file_reader.h"
+
+namespace exactsplit {
+
+// Remembers a value that is computed from a file, for the file's latest version. Thread-safe.
+template <typename Value>
+class FileMemo {
+ public:
+  // Returns the value for the version in `status`. Concurrent callers wait for one call of `compute`, whose result may
+  // depend only on the file and on `options_key`.
+  Value find_or_compute(const std::string& uri, const FileStatus& status, const std::filesystem::path& data_directory,
+                        std::string_view options_key, const std::function<Value(const FileReader&)>& compute) {
+    const std::shared_ptr<Entry> entry =
+        get_entry(fmt::format("{}\n{}\n{}", options_key, data_directory.string(), uri));
+    const std::lock_guard lock(entry->mutex);
+    if (entry->version != status.version) {
+      entry->version.reset();
+      wait_for_next_timestamp(status.change_time);
+      const std::unique_ptr<FileReader> reader = open_file(uri, status, data_directory);
+      reader->run_with_version_check([&] { entry->value = compute(*reader); });
+      entry->version = status.version;
+    }
+    return entry->value;
+  }
+
+ private:
+  static constexpr size_t kMaxEntryCount = 100'000;
+
+  struct Entry {
+    std::mutex mutex;
+    std::optional<std::string> version;
+    Value value;
+  };
+
+  // Two writes within one tick of the file system's clock have the same ctime, so a version identifies the content only
+  // after that tick. A whole number of seconds indicates a file system with a resolution of 1 or 2 seconds.
+  static void wait_for_next_timestamp(std::chrono::system_clock::time_point change_time) {
+    using namespace std::chrono_literals;
+    const auto resolution = change_time.time_since_epoch() % 1s == 0s ? 2020ms : 20ms;
+    const auto age = std::chrono::system_clock::now() - change_time;
+    if (std::chrono::abs(age) < resolution) std::this_thread::sleep_for(resolution - age);
+  }
+
+  std::shared_ptr<Entry> get_entry(const std::string& key) {
+    const std::lock_guard lock(mutex_);
+    if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
+    if (entries_.size() == kMaxEntryCount) entries_.erase(entries_.begin());
+    return entries_[key] = std::make_shared<Entry>();
+  }
+
+  std::mutex mutex_;
+  std::unordered_map<std::string, std::shared_ptr<Entry>> entries_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "cache/cache.h"
+#include "input/inventory/pinned_files.h"
+
+namespace exactsplit {
+
+// One object for each pinned file, such as its parsed footer, in the worker's cache. `Object` has the method
+// estimate_memory_bytes(). Thread-safe.
+template <typename Object>
+class FileObjectCache {
+ public:
+  using Loader = std::function<Object(const InputFile&, const FileReader&)>;
+
+  // `files` and `cache` must outlive the object.
+  FileObjectCache(std::string_view type_name, PinnedFiles& files, JobCache& cache, Loader load)
+      : key_prefix_(fmt::format("{}/{}/", type_name, files.get_inventory().digest)),
+        files_(files),
+        cache_(cache),
+        load_(std::move(load)),
+        slots_(files.get_inventory().files.size()) {}
+
+  std::shared_ptr<const Object> get_object(size_t file_index) {
+    Slot& slot = slots_[file_index];
+    const std::lock_guard lock(slot.mutex);
+    std::shared_ptr<const Object> object = slot.object.lock();
+    if (object) return object;
+    object = cache_.find_or_create_object<const Object>({key_prefix_ + std::to_string(file_index)},
+                                                        [&] { return load_object(file_index); });
+    slot.object = object;
+    return object;
+  }
+
+ private:
+  // Avoids the cache's lock, which would be taken for every column of every file, without preventing eviction.
+  struct Slot {
+    std::mutex mutex;
+    std::weak_ptr<const Object> object;
+  };
+
+  SizedObject<const Object> load_object(size_t file_index) {
+    std::shared_ptr<const Object> object;
+    files_.read_file(file_index, [&](const FileReader& reader) {
+      object = std::make_shared<Object>(load_(files_.get_inventory().files[file_index], reader));
+    });
+    return {object, object->estimate_memory_bytes()};
+  }
+
+  std::string key_prefix_;
+  PinnedFiles& files_;
+  JobCache& cache_;
+  Loader load_;
+  std::vector<Slot> slots_;
+};
+
+}  // namespace exactsplit

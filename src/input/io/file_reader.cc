@@ -1,0 +1,145 @@
+#include "input/io/file_reader.h"
+
+#include <fcntl.h>
+#include <fmt/compile.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+
+#include "common/canonical_json.h"
+#include "input/io/direct_read.h"
+#include "input/io/file_uri.h"
+#include "store/s3_client.h"
+
+namespace exactsplit {
+namespace {
+
+[[noreturn]] void throw_unreachable(const std::string& uri, int error_number) {
+  throw_unavailable("cannot read file {}: {}", quote_text(uri), std::generic_category().message(error_number));
+}
+
+// A program cannot set ctime, so it reveals a rewrite that restores mtime. The device number is omitted because it
+// differs between the clients of a shared file system.
+FileStatus convert_status(const struct stat& status) {
+  return {
+      fmt::format(FMT_COMPILE("size={},inode={},mtime={}.{:09},ctime={}.{:09}"), status.st_size, status.st_ino,
+                  status.st_mtim.tv_sec, status.st_mtim.tv_nsec, status.st_ctim.tv_sec, status.st_ctim.tv_nsec),
+      static_cast<uint64_t>(status.st_size),
+      std::chrono::system_clock::from_time_t(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec)};
+}
+
+class PosixFileReader final : public FileReader {
+ public:
+  // O_NONBLOCK prevents a hang if the file was replaced by a FIFO.
+  PosixFileReader(const std::string& uri, const FileStatus& status, const std::filesystem::path& path)
+      : FileReader(uri, status), descriptor_(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)) {
+    if (descriptor_ < 0) throw_unreachable(uri, errno);
+  }
+  ~PosixFileReader() override { ::close(descriptor_); }
+
+  [[nodiscard]] size_t get_efficient_read_size() const override { return has_read_directly_ ? size_t{1} << 20 : 0; }
+  [[nodiscard]] bool is_uncached(Range bytes) const override {
+    return is_mostly_uncached(descriptor_, bytes.begin, bytes.size());
+  }
+
+ private:
+  void read_range(uint64_t offset, std::span<char> destination) const override {
+    // Smaller files are left to the page cache, which then serves the next job.
+    constexpr uint64_t kMinDirectFileSize = uint64_t{256} << 20;
+    if (get_size() >= kMinDirectFileSize && read_if_uncached(descriptor_, offset, destination)) {
+      has_read_directly_ = true;
+      return;
+    }
+    while (!destination.empty()) {
+      const ssize_t size = ::pread(descriptor_, destination.data(), destination.size(), static_cast<off_t>(offset));
+      if (size < 0 && errno == EINTR) continue;
+      if (size <= 0) throw_unreachable(get_uri(), size < 0 ? errno : ENODATA);
+      offset += size;
+      destination = destination.subspan(size);
+    }
+  }
+
+  void check_version() const override {
+    struct stat status{};
+    if (::fstat(descriptor_, &status) != 0) throw_unreachable(get_uri(), errno);
+    check_same_version(get_uri(), convert_status(status).version, get_version());
+  }
+
+  int descriptor_;
+  mutable std::atomic<bool> has_read_directly_ = false;
+};
+
+class S3ObjectReader final : public FileReader {
+ public:
+  S3ObjectReader(const std::string& uri, const FileStatus& status)
+      : FileReader(uri, status), location_(parse_s3_uri(uri)) {}
+
+  [[nodiscard]] size_t get_efficient_read_size() const override { return size_t{4} << 20; }
+
+ private:
+  void read_range(uint64_t offset, std::span<char> destination) const override {
+    if (get_s3_client().read_range(location_, get_version(), offset, destination)) return;
+    check_same_version(get_uri(), fetch_file_status(get_uri(), {}).version, get_version());
+    throw_unreachable(get_uri(), EAGAIN);
+  }
+
+  S3Location location_;
+};
+
+}  // namespace
+
+void FileReader::read_into(uint64_t offset, std::span<char> destination) const {
+  if (offset > get_size() || destination.size() > get_size() - offset) {
+    throw_invalid(fmt::format("it is truncated: expected {} bytes at offset={}, but size_bytes={}", destination.size(),
+                              offset, get_size()));
+  }
+  if (!destination.empty()) read_range(offset, destination);
+}
+
+Bytes FileReader::read_bytes(uint64_t offset, size_t size) const {
+  Bytes bytes(size, '\0');
+  read_into(offset, bytes);
+  return bytes;
+}
+
+void FileReader::run_with_version_check(const std::function<void()>& read) const {
+  try {
+    read();
+  } catch (const Error&) {
+    check_version();
+    throw;
+  }
+  check_version();
+}
+
+void FileReader::throw_invalid(std::string_view reason) const {
+  throw_refused("cannot read file {}: {}", quote_text(uri_), reason);
+}
+
+void check_same_version(const std::string& uri, const std::string& version, const std::string& expected_version) {
+  if (version == expected_version) return;
+  throw Error(is_local_uri(uri) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
+              fmt::format("cannot read file {}: it changed after it was pinned: version {}, expected {}",
+                          quote_text(uri), quote_text(version), quote_text(expected_version)));
+}
+
+FileStatus fetch_file_status(const std::string& uri, const std::filesystem::path& data_directory) {
+  if (uri.starts_with(kS3Scheme)) {
+    const std::optional<S3ObjectInfo> object = get_s3_client().head_object(parse_s3_uri(uri));
+    if (!object) throw_unreachable(uri, ENOENT);
+    return {object->etag, object->size};
+  }
+  struct stat status{};
+  const std::filesystem::path path = resolve_file_path(uri, data_directory);
+  if (::stat(path.c_str(), &status) != 0) throw_unreachable(uri, errno);
+  return convert_status(status);
+}
+
+std::unique_ptr<FileReader> open_file(const std::string& uri, const FileStatus& status,
+                                      const std::filesystem::path& data_directory) {
+  if (uri.starts_with(kS3Scheme)) return std::make_unique<S3ObjectReader>(uri, status);
+  return std::make_unique<PosixFileReader>(uri, status, resolve_file_path(uri, data_directory));
+}
+
+}  // namespace exactsplit

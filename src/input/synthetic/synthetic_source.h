@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "input/column_names.h"
+#include "input/column_source.h"
+#include "input/inventory/inventory.h"
+#include "input/synthetic/synthetic_loans.h"
+
+namespace exactsplit {
+
+// Generates the columns of an inventory's synthetic:// files.
+class SyntheticSource final : public ColumnSource {
+ public:
+  explicit SyntheticSource(const Inventory& inventory);
+
+  bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
+
+  // As Dataset::create_gatherer. Returns an empty function if the file has no such numeric column.
+  [[nodiscard]] NumberGatherer create_gatherer(size_t file_index, const std::string& column_name,
+                                               uint64_t base_row) const;
+
+ private:
+  struct Generator {
+    explicit Generator(const std::string& uri) : loans(parse_synthetic_uri(uri)), names(loans.get_column_names()) {}
+
+    SyntheticLoans loans;
+    ColumnNames names;
+  };
+
+  std::map<size_t, Generator> generators_by_file_index_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,186 @@
+#include "jobs/apply/apply_program.h"
+
+#include <atomic>
+
+#include "common/canonical_json.h"
+#include "common/hash.h"
+#include "input/io/file_uri.h"
+#include "jobs/apply/decision_file.h"
+#include "jobs/apply/output_directory.h"
+#include "model/json_field.h"
+#include "model/settings_fields.h"
+#include "shard/row_classes.h"
+#include "step/counter_step.h"
+#include "step/range_selection.h"
+#include "step/staged_program.h"
+#include "store/s3_client.h"
+
+namespace exactsplit {
+namespace {
+
+// A failure repeats one pass, and each pass ends with idle threads. A full shard has one part in each of 8 passes.
+constexpr size_t kMaxPassCount = kMaxShardRows / kRoutingChunkRows;
+constexpr size_t kMinPartsPerThreadAndPass = 8;
+
+struct ApplyParameters {
+  Policy policy;
+  std::vector<std::string> keys;
+  std::string output;
+};
+
+std::string parse_output(const JsonField& field) {
+  const std::string& output = field.get_string();
+  if (output.starts_with(kS3Scheme)) {
+    parse_s3_uri(output);
+  } else if (!output.starts_with('/') || output.find('\0') != std::string::npos) {
+    field.throw_unexpected("an absolute path or an s3:// URI");
+  }
+  return output;
+}
+
+ApplyParameters parse_parameters(const nlohmann::json& document) {
+  const JsonField field(document, "parameters");
+  field.check_keys({"policy", "keys", "output"});
+  const JsonField keys = field.get_member("keys");
+  ApplyParameters parameters{parse_policy(field.get_member("policy").get_json().dump()),
+                             parse_distinct_strings(keys, 1), parse_output(field.get_member("output"))};
+  for (const std::string& name : list_decision_columns(parameters.policy.settings)) {
+    if (std::ranges::count(parameters.keys, name) > 0)
+      keys.throw_invalid(quote_text(name) + " is the name of a decision column");
+  }
+  return parameters;
+}
+
+// Jobs of different stores may have one id, so the identity also covers everything that determines the output.
+Bytes encode_identity(const JobContext& context) {
+  const std::string digest = compute_sha256(compute_row_class_digest(context) + context.parameters.dump());
+  return encode_canonical_json({{"format", 1}, {"job_id", context.job_id}, {"request_digest", digest}}) + "\n";
+}
+
+std::string get_part_name(size_t part_index) { return fmt::format("part-{:08}.parquet", part_index); }
+
+// Returns the rows of each output file, which are the same in all epochs. Workers hold different local:// files, so a
+// part does not span those.
+std::vector<RowRange> list_parts(const JobContext& context) {
+  const Dataset& dataset = *context.dataset;
+  const RowRange all_rows{0, dataset.get_row_count()};
+  const bool has_local_files = std::ranges::any_of(dataset.list_files(all_rows), is_local_uri);
+  return split_into_chunks(has_local_files ? dataset.list_file_rows() : std::vector{all_rows},
+                           std::min(kRoutingChunkRows, context.cluster.shard_rows));
+}
+
+// The shard that has a part's first row writes the whole part.
+class ApplyProgram final : public StagedProgram {
+ public:
+  explicit ApplyProgram(const JobContext& context)
+      : context_(context),
+        parameters_(parse_parameters(context.parameters)),
+        router_(parameters_.policy),
+        output_(parameters_.output, encode_identity(context)),
+        parts_(list_parts(context)),
+        pass_count_(std::clamp<size_t>(
+            parts_.size() / context.cluster.worker_count / context.cluster.thread_count / kMinPartsPerThreadAndPass, 1,
+            kMaxPassCount)) {
+    add_stage([this] { return create_schema_step(context_); },
+              [this](const ResultEntries& decision) { select_key_types(read_schema_decision(decision)); });
+    add_stage([this] { return create_claim_step(); }, [](const ResultEntries&) {});
+    for (size_t pass_index = 0; pass_index < pass_count_; ++pass_index) {
+      add_stage([this, pass_index] { return create_write_step(pass_index); },
+                [this](const ResultEntries& decision) {
+                  const Counters counters = CounterStep::read_decision(decision);
+                  row_count_ += counters.at(0);
+                  filtered_row_count_ += counters.at(1);
+                });
+    }
+  }
+
+  JobOutput build_output() override {
+    if (row_count_ + filtered_row_count_ != context_.dataset->get_row_count()) {
+      throw_internal("cannot complete the output: row_count={} and filtered_row_count={}, expected a sum of {}",
+                     row_count_, filtered_row_count_, context_.dataset->get_row_count());
+    }
+    const nlohmann::json details = {{"row_count", row_count_},
+                                    {"filtered_row_count", filtered_row_count_},
+                                    {"file_count", parts_.size()},
+                                    {"policy", compute_sha256(encode_policy(parameters_.policy))}};
+    nlohmann::json summary = {{"format", 1}, {"inventory", context_.dataset->get_inventory_digest()}};
+    summary.update(details);
+    const Bytes result = encode_canonical_json(summary) + "\n";
+    std::set<std::string> names;
+    for (size_t index = 0; index < parts_.size(); ++index) names.insert(get_part_name(index));
+    output_.commit_directory(names, result);
+    return {result, details};
+  }
+
+ private:
+  void select_key_types(InputSchema schema) {
+    const size_t file_count = context_.dataset->list_file_rows().size();
+    for (const std::string& name : parameters_.keys) {
+      const SchemaColumn& column = schema[name];
+      if (column.file_count != file_count) {
+        throw_refused("cannot copy key column {}: it is missing or duplicated in {} of {} files", quote_text(name),
+                      file_count - column.file_count, file_count);
+      }
+      keys_.emplace_back(name, column);
+    }
+  }
+
+  [[nodiscard]] DecisionFile encode_rows(RowRange rows) const {
+    return encode_decision_file(context_, parameters_.policy, router_, keys_, rows);
+  }
+
+  std::unique_ptr<Step> create_claim_step() {
+    return std::make_unique<CounterStep>("claim", ProgressRange{}, [this](RowRange shard) -> Counters {
+      if (shard.begin != 0) return {0};
+      std::ignore = encode_rows({0, 1});  // Refuses input without the policy's columns before anything is written.
+      output_.claim_directory();
+      return {1};
+    });
+  }
+
+  std::unique_ptr<Step> create_write_step(size_t pass_index) {
+    const double pass_fraction = 1.0 / pass_count_;
+    return std::make_unique<CounterStep>("apply",
+                                         ProgressRange{pass_index * pass_fraction, (pass_index + 1) * pass_fraction},
+                                         [this, pass_index](RowRange shard) { return write_parts(pass_index, shard); });
+  }
+
+  // Returns the numbers of written and of filtered rows.
+  [[nodiscard]] Counters write_parts(size_t pass_index, RowRange shard) const {
+    std::vector<size_t> part_indices;
+    for (const RowRange& part : select_ranges_beginning_in(parts_, shard)) {
+      const size_t part_index = &part - parts_.data();
+      if (part_index % pass_count_ == pass_index) part_indices.push_back(part_index);
+    }
+    std::atomic<uint64_t> row_count = 0;
+    std::atomic<uint64_t> filtered_row_count = 0;
+    context_.task_runner->run_parallel(part_indices.size(), [&](size_t index) {
+      const RowRange rows = parts_[part_indices[index]];
+      const DecisionFile file = encode_rows(rows);
+      output_.write_file(get_part_name(part_indices[index]), file.bytes);
+      row_count += file.row_count;
+      filtered_row_count += rows.size() - file.row_count;
+    });
+    return {row_count, filtered_row_count};
+  }
+
+  JobContext context_;
+  ApplyParameters parameters_;
+  PolicyRouter router_;
+  OutputDirectory output_;
+  std::vector<RowRange> parts_;
+  size_t pass_count_;
+  std::vector<KeyColumn> keys_;
+  uint64_t row_count_ = 0;
+  uint64_t filtered_row_count_ = 0;
+};
+
+}  // namespace
+
+void validate_apply_request(const nlohmann::json& parameters, const Job& /*job*/) { parse_parameters(parameters); }
+
+std::unique_ptr<JobProgram> create_apply_program(const JobContext& context) {
+  return std::make_unique<ApplyProgram>(context);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "step/job_context.h"
+
+// The job kind "apply": writes a saved policy's decisions for each row as Parquet. See docs/analysis.md.
+namespace exactsplit {
+
+// Throws kRefused for invalid `parameters`.
+void validate_apply_request(const nlohmann::json& parameters, const Job& job);
+
+std::unique_ptr<JobProgram> create_apply_program(const JobContext& context);
+
+}  // namespace exactsplit

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "jobs/apply/key_column.h"
+#include "jobs/policy_router.h"
+#include "step/job_context.h"
+
+namespace exactsplit {
+
+struct DecisionFile {
+  Bytes bytes;
+  uint64_t row_count = 0;
+};
+
+// Returns the names of the output columns that follow the keys.
+std::vector<std::string> list_decision_columns(const Settings& settings);
+
+// Returns a Parquet file with the keys and decisions of those `rows` that pass input.filter, in input order. Its bytes
+// depend only on the arguments. `router` is that of `policy`. Throws as Dataset's reads do. Thread-safe.
+DecisionFile encode_decision_file(const JobContext& context, const Policy& policy, const PolicyRouter& router,
+                                  std::span<const KeyColumn> keys, RowRange rows);
+
+}  // namespace exactsplit

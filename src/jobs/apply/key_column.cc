@@ -1,0 +1,173 @@
+#include "jobs/apply/key_column.h"
+
+#include <arrow/array/builder_binary.h>
+#include <arrow/array/builder_primitive.h>
+#include <parquet/exception.h>
+
+#include <bit>
+#include <charconv>
+#include <cmath>
+#include <map>
+
+#include "common/canonical_json.h"
+#include "input/column_sink.h"
+#include "input/value_text.h"
+#include "model/json_field.h"
+#include "shard/row_classes.h"
+
+namespace exactsplit {
+namespace {
+
+std::shared_ptr<arrow::DataType> convert_temporal_type(ValueType type) {
+  using enum ValueType;
+  using Unit = arrow::TimeUnit;
+  const std::map<ValueType, std::shared_ptr<arrow::DataType>> types = {
+      {kDate, arrow::date32()},
+      {kTimeMillis, arrow::time32(Unit::MILLI)},
+      {kTimeMicros, arrow::time64(Unit::MICRO)},
+      {kTimeNanos, arrow::time64(Unit::NANO)},
+      {kLocalTimestampMillis, arrow::timestamp(Unit::MILLI)},
+      {kLocalTimestampMicros, arrow::timestamp(Unit::MICRO)},
+      {kLocalTimestampNanos, arrow::timestamp(Unit::NANO)},
+      {kUtcTimestampMillis, arrow::timestamp(Unit::MILLI, "UTC")},
+      {kUtcTimestampMicros, arrow::timestamp(Unit::MICRO, "UTC")},
+      {kUtcTimestampNanos, arrow::timestamp(Unit::NANO, "UTC")}};
+  return types.at(type);
+}
+
+std::shared_ptr<arrow::DataType> select_output_type(const std::string& name, const SchemaColumn& stored) {
+  if (stored.has_type(ValueType::kUnsupported) || stored.has_type(ValueType::kDecimal)) {
+    throw_refused(
+        "cannot copy key column {}: its type is unsupported; expected an integer, float, boolean, string, date, time, "
+        "timestamp or decimal of scale 0",
+        quote_text(name));
+  }
+  if (stored.has_temporal_type()) {
+    if (!std::has_single_bit(stored.type_mask)) {
+      throw_refused(
+          "cannot copy key column {}: its files have {} different types; a date, time or timestamp key needs one "
+          "type, unit and time zone flag in all files",
+          quote_text(name), std::popcount(stored.type_mask));
+    }
+    return convert_temporal_type(static_cast<ValueType>(std::countr_zero(stored.type_mask)));
+  }
+  const auto has_only = [&](auto... types) {
+    return (stored.type_mask & ~(SchemaColumn::get_type_bit(types) | ...)) == 0;
+  };
+  if (has_only(ValueType::kSigned, ValueType::kWholeDecimal)) return arrow::int64();
+  if (has_only(ValueType::kUnsigned)) return arrow::uint64();
+  if (has_only(ValueType::kFloat)) return arrow::float64();
+  return has_only(ValueType::kBoolean) ? arrow::boolean() : arrow::utf8();
+}
+
+// Receives booleans and large integers as text, and converts them back to `Value`.
+template <typename Builder, typename Value>
+class KeySink final : public ColumnSink {
+ public:
+  KeySink(std::span<const uint8_t> classes, bool is_decimal) : classes_(classes), is_decimal_(is_decimal) {
+    PARQUET_THROW_NOT_OK(builder_.Reserve(classes.size()));
+  }
+
+  // `type` must have the memory layout of the builder's type.
+  std::shared_ptr<arrow::Array> take_array(const std::shared_ptr<arrow::DataType>& type) {
+    PARQUET_ASSIGN_OR_THROW(auto array, builder_.Finish());
+    PARQUET_ASSIGN_OR_THROW(array, array->View(type));
+    return array;
+  }
+
+  [[nodiscard]] bool is_numeric() const override { return false; }
+  [[nodiscard]] bool accepts_temporal_values() const override { return true; }
+
+  void append_numbers(NumericBatch values) override {
+    const auto append_batch = [this](auto numbers) {
+      for (const double number : numbers) {
+        if (advance_row()) PARQUET_THROW_NOT_OK(append_number(number));
+      }
+    };
+    std::visit(append_batch, values);
+  }
+
+  void set_dictionary(std::span<const std::string_view> texts, char /*decimal_separator*/) override {
+    dictionary_ = texts;
+  }
+
+  void append_indices(std::span<const uint32_t> indices) override {
+    for (const uint32_t index : indices) {
+      if (advance_row()) PARQUET_THROW_NOT_OK(append_text(dictionary_[index]));
+    }
+  }
+
+ private:
+  // Returns whether the next row passes the filter.
+  bool advance_row() { return classes_[row_count_++] != kFilteredRowClass; }
+
+  arrow::Status append_number(double number) {
+    if (std::isnan(number)) return builder_.AppendNull();
+    // The reader has rounded a decimal to float64.
+    if (is_decimal_ && std::abs(number) > kMaxJsonInteger) {
+      throw InvalidValueError(row_count_ - 1, "a decimal key must be less than 2^53; store it as int64 or as a string");
+    }
+    if constexpr (std::is_arithmetic_v<Value>) {
+      return builder_.Append(static_cast<Value>(number));
+    } else {
+      return builder_.Append(format_number(number));
+    }
+  }
+
+  arrow::Status append_text(std::string_view text) {
+    if (text.empty()) return builder_.AppendNull();
+    if constexpr (std::is_same_v<Value, bool>) {
+      return builder_.Append(text == "true");
+    } else if constexpr (std::is_arithmetic_v<Value>) {
+      Value value{};
+      if (std::from_chars(text.data(), text.data() + text.size(), value).ec != std::errc()) {
+        throw InvalidValueError(row_count_ - 1,
+                                "an INT96 key must be in the years 1678 to 2261; store it as TIMESTAMP_MICROS");
+      }
+      return builder_.Append(value);
+    } else {
+      if (!is_valid_utf8(text))
+        throw InvalidValueError(row_count_ - 1, "key " + quote_excerpt(text) + " is not valid UTF-8");
+      return builder_.Append(text);
+    }
+  }
+
+  std::span<const uint8_t> classes_;
+  bool is_decimal_;
+  uint64_t row_count_ = 0;
+  std::span<const std::string_view> dictionary_;
+  Builder builder_;
+};
+
+}  // namespace
+
+KeyColumn::KeyColumn(const std::string& name, const SchemaColumn& stored)
+    : field_(arrow::field(name, select_output_type(name, stored))),
+      is_decimal_(stored.has_type(ValueType::kWholeDecimal)) {}
+
+std::shared_ptr<arrow::Array> KeyColumn::read_array(const Dataset& dataset, RowRange rows,
+                                                    std::span<const uint8_t> classes) const {
+  const auto read_into = [&](auto sink) {
+    dataset.read_cells(field_->name(), rows, sink);
+    return sink.take_array(field_->type());
+  };
+  switch (field_->type()->id()) {
+    case arrow::Type::DATE32:
+    case arrow::Type::TIME32:
+      return read_into(KeySink<arrow::Int32Builder, int32_t>(classes, is_decimal_));
+    case arrow::Type::INT64:
+    case arrow::Type::TIME64:
+    case arrow::Type::TIMESTAMP:
+      return read_into(KeySink<arrow::Int64Builder, int64_t>(classes, is_decimal_));
+    case arrow::Type::UINT64:
+      return read_into(KeySink<arrow::UInt64Builder, uint64_t>(classes, is_decimal_));
+    case arrow::Type::DOUBLE:
+      return read_into(KeySink<arrow::DoubleBuilder, double>(classes, is_decimal_));
+    case arrow::Type::BOOL:
+      return read_into(KeySink<arrow::BooleanBuilder, bool>(classes, is_decimal_));
+    default:
+      return read_into(KeySink<arrow::StringBuilder, std::string_view>(classes, is_decimal_));
+  }
+}
+
+}  // namespace exactsplit

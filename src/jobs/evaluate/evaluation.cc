@@ -1,0 +1,209 @@
+#include "jobs/evaluate/evaluation.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/canonical_json.h"
+#include "jobs/evaluate/interval_estimate.h"
+#include "scoring/cutoff_objective.h"
+#include "scoring/payoff_table.h"
+
+namespace exactsplit {
+namespace {
+
+using Json = nlohmann::json;
+
+void accumulate_counts(CountSpan counts, ClassCounts& sums) {
+  sums.resize(counts.size());
+  std::ranges::transform(sums, counts, sums.begin(), std::plus());
+}
+
+Json convert_to_pairs(CountSpan counts) {
+  Json pairs;
+  for (size_t index = 0; index < counts.size(); index += 2) pairs.push_back(counts.subspan(index, 2));
+  return pairs;
+}
+
+// Estimates the mean payoff of all rows under an assignment of treatments. Each stratum pools the leaves to which the
+// policy assigns one treatment: a single leaf of a holdout often has no row of some treatment.
+class ValueEstimator {
+ public:
+  explicit ValueEstimator(const Settings& settings) : settings_(settings) {}
+
+  void add_leaf(uint32_t assigned_treatment, CountSpan counts) {
+    accumulate_counts(counts, total_counts_);
+    if (count_rows(counts) > 0) accumulate_counts(counts, strata_[assigned_treatment]);
+  }
+
+  [[nodiscard]] const ClassCounts& get_total_counts() const { return total_counts_; }
+
+  [[nodiscard]] Json describe_values() const {
+    const uint32_t best_treatment = find_best_treatment();
+    return {{"policy", estimate_value(std::nullopt).convert_to_json()},
+            {"control", estimate_value(0).convert_to_json()},
+            {"best_single", estimate_value(best_treatment).convert_to_json()},
+            {"best_single_treatment", settings_.treatment.values[best_treatment]},
+            {"policy_minus_control", estimate_gain(0).convert_to_json()},
+            {"policy_minus_best_single", estimate_gain(best_treatment).convert_to_json()}};
+  }
+
+ private:
+  [[nodiscard]] Rational get_weight(CountSpan counts) const {
+    return divide_counts(count_rows(counts), count_rows(total_counts_));
+  }
+
+  // Without a `treatment` for all rows, each row gets the policy's.
+  [[nodiscard]] IntervalEstimate estimate_value(std::optional<uint32_t> treatment) const {
+    IntervalEstimate value(settings_);
+    for (const auto& [assigned, counts] : strata_)
+      value.add_mean_payoff(get_weight(counts), counts, treatment.value_or(assigned));
+    return value;
+  }
+
+  [[nodiscard]] IntervalEstimate estimate_gain(uint32_t baseline) const {
+    IntervalEstimate gain(settings_);
+    for (const auto& [assigned, counts] : strata_) gain.add_difference(get_weight(counts), counts, assigned, baseline);
+    return gain;
+  }
+
+  // A treatment that is absent from a stratum competes with its mean over all rows.
+  [[nodiscard]] uint32_t find_best_treatment() const {
+    std::map<Rational, uint32_t> treatments_by_value;
+    for (uint32_t treatment = 0; treatment < settings_.get_treatment_count(); ++treatment) {
+      if (count_treatment_rows(total_counts_, treatment) == 0) continue;
+      const Rational pooled_value = compute_mean_payoff(settings_.payoffs, total_counts_, treatment);
+      treatments_by_value.try_emplace(estimate_value(treatment).get_sum().value_or(pooled_value), treatment);
+    }
+    return treatments_by_value.rbegin()->second;
+  }
+
+  const Settings& settings_;
+  ClassCounts total_counts_;
+  std::map<uint32_t, ClassCounts> strata_;
+};
+
+Json describe_leaf(const Settings& settings, const PolicyNode& node, CountSpan counts) {
+  Json leaf = {{"id", node.id},
+               {"treatment", settings.treatment.values[node.treatment]},
+               {"row_count", count_rows(counts)},
+               {"positive_count", count_positives(counts)},
+               {"counts", convert_to_pairs(counts)}};
+  for (uint32_t treatment = 0; treatment < settings.get_treatment_count(); ++treatment) {
+    IntervalEstimate uplift(settings);
+    uplift.add_difference(1, counts, treatment, 0);
+    leaf["uplift"].push_back(uplift.convert_to_json());
+  }
+  return leaf;
+}
+
+// Describes the selections of one rule of policy.cutoffs.
+struct RuleEvaluator {
+  const Settings& settings;
+  const PolicyCutoff& rule;
+  CountSpan scope_counts;
+  const std::vector<double>& edges;
+  std::vector<CountSpan> bins;
+  CutoffSettings cutoff = *std::ranges::find(settings.cutoffs, rule.name, &CutoffSettings::name);
+
+  [[nodiscard]] ClassCounts count_selected_rows() const {
+    ClassCounts counts(scope_counts.size());
+    for (size_t bin = 0; bin < bins.size(); ++bin) {
+      const double greatest_score = bin < edges.size() ? edges[bin] : INFINITY;
+      if (selects_score(cutoff.select, rule, greatest_score)) accumulate_counts(bins[bin], counts);
+    }
+    return counts;
+  }
+
+  [[nodiscard]] std::vector<std::string> list_violations(CountSpan counts, bool is_selection) const {
+    const uint64_t row_count = count_rows(counts);
+    std::vector<std::string> violations;
+    const auto check_range = [&](const std::string& name, const Rational& minimum, const Rational& maximum,
+                                 uint64_t numerator, uint64_t denominator) {
+      if (numerator < minimum * denominator) violations.push_back("min_" + name);
+      if (numerator > maximum * denominator) violations.push_back("max_" + name);
+    };
+    if (is_selection && row_count < cutoff.min_selected_rows) violations.emplace_back("min_selected_rows");
+    check_range("selected_fraction", cutoff.min_selected_fraction, cutoff.max_selected_fraction, row_count,
+                count_rows(scope_counts));
+    check_range("positive_rate", cutoff.min_positive_rate, cutoff.max_positive_rate, count_positives(counts),
+                row_count);
+    return violations;
+  }
+
+  // `threshold` is null for a rule that selects no row.
+  [[nodiscard]] Json describe_selection(const Json& threshold, CountSpan counts) const {
+    const std::optional<ObjectiveValue> objective = compute_objective(settings, cutoff, scope_counts, counts);
+    return {{"threshold", threshold},
+            {"row_count", count_rows(counts)},
+            {"positive_count", count_positives(counts)},
+            {"value", objective ? Json(round_to_double(objective->value)) : Json()},
+            {"violations", list_violations(counts, !threshold.is_null())}};
+  }
+
+  // Returns the selections in ascending order of their row counts.
+  [[nodiscard]] Json describe_curve() const {
+    const bool is_above = cutoff.select == Selection::kAbove;
+    Json curve = Json::array();
+    ClassCounts counts;
+    for (size_t index = 0; index < bins.size(); ++index) {
+      const size_t bin = is_above ? edges.size() - index : index;
+      if (count_rows(bins[bin]) == 0) continue;
+      accumulate_counts(bins[bin], counts);
+      const std::string threshold =
+          index == edges.size() ? "unbounded" : format_number(edges[is_above ? bin - 1 : bin]);
+      curve.push_back(describe_selection(threshold, counts));
+    }
+    return curve;
+  }
+
+  [[nodiscard]] Json describe_rule() const {
+    Json threshold;
+    if (rule.status == CutoffStatus::kSelected)
+      threshold = rule.threshold ? format_number(*rule.threshold) : "unbounded";
+    const ClassCounts counts = count_selected_rows();
+    Json result = describe_selection(threshold, counts);
+    result.update({{"name", rule.name},
+                   {"node", rule.node},
+                   {"scope_row_count", count_rows(scope_counts)},
+                   {"counts", convert_to_pairs(counts)}});
+    return result;
+  }
+};
+
+}  // namespace
+
+Json build_evaluation(const Policy& policy, const PolicyCounter& counter, const Counters& counters,
+                      const ClassCounts& total_counts, bool has_curves) {
+  Json evaluation = {
+      {"row_count", count_rows(total_counts)}, {"counts", convert_to_pairs(total_counts)}, {"cutoffs", Json::array()}};
+  ValueEstimator estimator(policy.settings);
+  std::map<uint32_t, CountSpan> counts_by_scope = {{1, total_counts}};
+  for (size_t index = 0; index < policy.nodes.size(); ++index) {
+    const PolicyNode& node = policy.nodes[index];
+    if (node.split) continue;
+    const CountSpan counts = counts_by_scope[node.id] = counter.get_leaf_counts(counters, index);
+    estimator.add_leaf(node.treatment, counts);
+    evaluation["leaves"].push_back(describe_leaf(policy.settings, node, counts));
+  }
+  if (estimator.get_total_counts() != total_counts) {
+    throw_internal("cannot evaluate the policy: the leaves have the counts {}, expected {}",
+                   estimator.get_total_counts(), total_counts);
+  }
+  evaluation["value"] = estimator.describe_values();
+
+  for (size_t index = 0; index < policy.cutoffs.size(); ++index) {
+    const PolicyCutoff& rule = policy.cutoffs[index];
+    RuleEvaluator evaluator{policy.settings, rule, counts_by_scope.at(rule.node), counter.get_edges(index)};
+    // The treatment is part of the saved rule, so it is not selected again on these rows.
+    if (rule.treatment) evaluator.cutoff.treatment = rule.treatment;
+    for (size_t bin = 0; bin <= evaluator.edges.size(); ++bin)
+      evaluator.bins.push_back(counter.get_bin_counts(counters, index, bin));
+    evaluation["cutoffs"].push_back(evaluator.describe_rule());
+    if (has_curves) evaluation["cutoffs"].back()["curve"] = evaluator.describe_curve();
+  }
+  return evaluation;
+}
+
+}  // namespace exactsplit

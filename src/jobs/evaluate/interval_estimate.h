@@ -1,0 +1,36 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+
+#include "scoring/class_counts.h"
+
+namespace exactsplit {
+
+inline constexpr double kConfidenceLevel = 0.95;
+
+// A weighted sum of the mean payoffs of disjoint sets of rows, with its confidence interval. Each rate has a Wilson
+// interval, and the distances to their bounds add in quadrature. For a difference of two rates, that is Newcombe's
+// hybrid score interval. Not thread-safe.
+class IntervalEstimate {
+ public:
+  // `settings` must outlive the estimate.
+  explicit IntervalEstimate(const Settings& settings) : settings_(settings) {}
+
+  // Adds `weight` times the mean payoff of the rows of `treatment`. Without such rows the sum becomes undefined.
+  void add_mean_payoff(const Rational& weight, CountSpan counts, uint32_t treatment);
+  // Adds `weight` times the mean payoff of `treatment` minus that of `baseline`, which is exactly 0 if they are equal.
+  void add_difference(const Rational& weight, CountSpan counts, uint32_t treatment, uint32_t baseline);
+
+  [[nodiscard]] const std::optional<Rational>& get_sum() const { return sum_; }
+  // Returns {"estimate", "lower", "upper"}, or null if the sum is undefined.
+  [[nodiscard]] nlohmann::json convert_to_json() const;
+
+ private:
+  const Settings& settings_;
+  std::optional<Rational> sum_ = 0;
+  double lower_margin_ = 0;
+  double upper_margin_ = 0;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "jobs/policy_router.h"
+#include "model/manifest.h"
+#include "scoring/class_counts.h"
+#include "step/counter_step.h"
+#include "step/job_context.h"
+
+namespace exactsplit {
+
+// Counts rows by class in each leaf of a policy, and in each bin of the score of each rule in policy.cutoffs. A rule's
+// edges are the `curve_edges` of its score, if any, and its own threshold. Missing scores are in no bin. Thread-safe.
+class PolicyCounter {
+ public:
+  // `policy` must outlive the counter.
+  PolicyCounter(const Policy& policy, const Manifest& curve_edges);
+
+  // Returns an upper bound on the size of count_shard's result if each score has at most `bin_count` bins.
+  static uint64_t compute_max_counter_count(const Policy& policy, uint32_t bin_count);
+
+  // Returns counters that may be summed over shards. Call it after the validation step.
+  [[nodiscard]] Counters count_shard(const JobContext& context, RowRange shard) const;
+
+  [[nodiscard]] const std::vector<double>& get_edges(size_t rule_index) const { return rules_[rule_index].edges; }
+  // These two select from a sum of count_shard's results. A node with a split has zero counts.
+  [[nodiscard]] CountSpan get_leaf_counts(const Counters& counters, size_t node_index) const;
+  [[nodiscard]] CountSpan get_bin_counts(const Counters& counters, size_t rule_index, size_t bin) const;
+
+ private:
+  // The counters form cells of one counter for each class: first a cell for each node, then for each rule's bins.
+  struct RuleBins {
+    std::vector<double> edges;
+    size_t first_cell = 0;
+  };
+
+  void count_chunk(const Dataset& dataset, RowRange rows, std::span<const uint8_t> classes, Counters& counters) const;
+
+  const Policy& policy_;
+  PolicyRouter router_;
+  size_t class_count_;
+  size_t cell_count_;
+  std::vector<RuleBins> rules_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,52 @@
+#include "jobs/freeze/freeze_program.h"
+
+#include "jobs/memory_demand.h"
+#include "model/job.h"
+#include "model/manifest_encoding.h"
+#include "store/store.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr double kValidationProgress = 0.01;
+
+std::optional<Reservation> reserve_manifest_memory(const JobContext& context, const Manifest& manifest) {
+  MemoryDemand demand;
+  for (const ManifestColumn* column : manifest.select_columns(context.job->columns)) demand.add_column(*column);
+  return reserve_job_memory(context, demand);
+}
+
+}  // namespace
+
+FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColumnCallback on_frozen_column)
+    : context_(std::move(context)), manifest_(context_.manifest) {
+  add_stage([this] { return create_validation_step(context_, kValidationProgress); },
+            [this](const ResultEntries& decision) {
+              totals_ = read_validation_decision(context_, decision);
+              check_treatment_rows(context_.job->settings, totals_.class_counts);
+            });
+  if (manifest_) {
+    manifest_reservation_ = reserve_manifest_memory(context_, *manifest_);
+    return;
+  }
+  freezer_.emplace(context_, std::move(on_frozen_column));
+  add_repeated_stage([this, progress_end] { return create_freeze_step(progress_end); },
+                     [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
+}
+
+std::unique_ptr<Step> FreezeProgram::create_freeze_step(double progress_end) {
+  if (std::unique_ptr<Step> step = freezer_->create_step(kValidationProgress, progress_end)) return step;
+  manifest_ = std::make_shared<const Manifest>(freezer_->take_manifest());
+  freezer_.reset();
+  manifest_reservation_ = reserve_manifest_memory(context_, *manifest_);
+  return nullptr;
+}
+
+JobOutput FreezeProgram::build_output() {
+  const std::string digest = manifest_->compute_digest();
+  if (!context_.manifest) context_.store->put_if_absent(get_manifest_key(digest), encode_manifest(*manifest_));
+  return {digest + "\n",
+          {{"row_count", totals_.row_count}, {"filtered_row_count", totals_.filtered_row_count}, {"manifest", digest}}};
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "cache/cache.h"
+#include "jobs/freeze/freezer.h"
+#include "jobs/validation/validation_step.h"
+#include "step/job_context.h"
+#include "step/staged_program.h"
+
+namespace exactsplit {
+
+// Validates the input, and freezes a manifest unless the job cites one. Its result is the digest of the stored
+// manifest and a newline. The train program continues from here.
+class FreezeProgram : public StagedProgram {
+ public:
+  // `progress_end` is the fraction of the job that these stages take.
+  FreezeProgram(JobContext context, double progress_end, FrozenColumnCallback on_frozen_column);
+
+  JobOutput build_output() override;
+
+ protected:
+  [[nodiscard]] const JobContext& get_context() const { return context_; }
+  // These two are available to later stages.
+  [[nodiscard]] const RowTotals& get_totals() const { return totals_; }
+  [[nodiscard]] const Manifest& get_manifest() const { return *manifest_; }
+
+ private:
+  std::unique_ptr<Step> create_freeze_step(double progress_end);
+
+  JobContext context_;
+  RowTotals totals_;
+  std::optional<Freezer> freezer_;
+  std::shared_ptr<const Manifest> manifest_;
+  std::optional<Reservation> manifest_reservation_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,89 @@
+#include "jobs/inspect/profile_program.h"
+
+#include "input/dataset.h"
+#include "jobs/inspect/column_profile.h"
+#include "model/job.h"
+#include "model/json_field.h"
+#include "step/staged_program.h"
+
+namespace exactsplit {
+namespace {
+
+ColumnProfile merge_profiles(std::span<const ByteView> partials) {
+  ColumnProfile profile;
+  for (const ByteView partial : partials) profile.add_encoded_profile(partial);
+  return profile;
+}
+
+// One tile for each of the job's columns. A decision entry is the JSON of that column's statistics.
+class ProfileStep final : public Step {
+ public:
+  explicit ProfileStep(const JobContext& context) : context_(context) {}
+
+  [[nodiscard]] StepLayout get_layout() const override {
+    constexpr uint64_t kBytesPerSampleEntry = 10;
+    StepLayout layout{.phase = "profile", .progress_end = 1};
+    for (uint32_t index = 0; index < context_.job->columns.size(); ++index) {
+      layout.tiles.push_back({.group_index = index, .partial_bytes = kBytesPerSampleEntry * DistinctSample::kCapacity});
+    }
+    return layout;
+  }
+
+  Bytes compute_partial(const TileTask& task, RowRange shard) override {
+    ColumnProfile profile;
+    context_.dataset->read_cells(get_column_name(task), shard, profile);
+    return profile.encode_profile();
+  }
+
+  Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
+    return merge_profiles(partials).encode_profile();
+  }
+
+  TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
+    nlohmann::json statistics = merge_profiles(partials).convert_to_json();
+    statistics["name"] = get_column_name(task);
+    return {.entries = {{task.tile_index, statistics.dump()}}};
+  }
+
+ private:
+  [[nodiscard]] const std::string& get_column_name(const TileTask& task) const {
+    return context_.job->columns[task.tile_index].name;
+  }
+
+  const JobContext& context_;
+};
+
+class ProfileProgram final : public StagedProgram {
+ public:
+  explicit ProfileProgram(JobContext context) : context_(std::move(context)) {
+    add_stage([this] { return std::make_unique<ProfileStep>(context_); },
+              [this](const ResultEntries& decision) {
+                for (const auto& [index, entry] : decision) columns_.push_back(nlohmann::json::parse(entry));
+              });
+  }
+
+  JobOutput build_output() override {
+    const uint64_t row_count = context_.dataset->get_row_count();
+    const nlohmann::json result = {{"format", 1}, {"row_count", row_count}, {"columns", columns_}};
+    return {result.dump() + "\n", {{"row_count", row_count}}};
+  }
+
+ private:
+  JobContext context_;
+  std::vector<nlohmann::json> columns_;
+};
+
+}  // namespace
+
+void validate_profile_request(const nlohmann::json& parameters, const Job& job) {
+  JsonField(parameters, "parameters").check_keys({});
+  if (job.columns.empty()) throw_refused("cannot profile the input: $.features lists no column");
+  if (!job.settings.filter.empty())
+    throw_refused("cannot profile the input: a profile covers all rows; remove $.input.filter");
+}
+
+std::unique_ptr<JobProgram> create_profile_program(const JobContext& context) {
+  return std::make_unique<ProfileProgram>(context);
+}
+
+}  // namespace exactsplit

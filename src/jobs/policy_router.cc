@@ -1,0 +1,107 @@
+#include "jobs/policy_router.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+namespace exactsplit {
+namespace {
+
+// The ascending offsets of a node's rows.
+using RowOffsets = std::vector<uint32_t>;
+
+uint32_t get_node_index(const Policy& policy, uint32_t node_id) {
+  return policy.find_node(node_id) - policy.nodes.data();
+}
+
+// Divides a node's rows between its children while the feature's values arrive in row order.
+struct NodePartition {
+  const PolicyNode* node;
+  RowOffsets rows;  // The left child's rows overwrite the consumed prefix.
+  RowOffsets right_rows = RowOffsets(rows.size());
+  size_t left_count = 0;
+  size_t right_count = 0;
+
+  template <typename Predicate>
+  void consume_rows(uint64_t end_offset, Predicate goes_left) {
+    for (size_t index = left_count + right_count; index < rows.size() && rows[index] < end_offset; ++index) {
+      const uint32_t offset = rows[index];
+      const bool is_left = goes_left(offset);
+      rows[left_count] = right_rows[right_count] = offset;
+      left_count += is_left;
+      right_count += !is_left;
+    }
+  }
+};
+
+void partition_by_threshold(const Dataset& dataset, const std::string& feature, RowRange rows,
+                            std::span<NodePartition> partitions) {
+  dataset.read_numbers(feature, rows, [&](uint64_t first_offset, NumericBatch batch) {
+    const auto consume_batch = [&](auto values) {
+      for (NodePartition& partition : partitions) {
+        const double threshold = partition.node->split->threshold;
+        const bool missing_goes_left = partition.node->split->missing_goes_left;
+        partition.consume_rows(first_offset + values.size(), [=](uint32_t offset) {
+          const double value = values[offset - first_offset];
+          return missing_goes_left ? !(value > threshold) : value <= threshold;  // NaN fails both comparisons.
+        });
+      }
+    };
+    std::visit(consume_batch, batch);
+  });
+}
+
+void partition_by_category(const Dataset& dataset, const std::string& feature, RowRange rows,
+                           std::span<NodePartition> partitions) {
+  const TextColumn column = dataset.read_texts(feature, rows);
+  for (NodePartition& partition : partitions) {
+    const PolicySplit& split = *partition.node->split;
+    partition.consume_rows(rows.size(), [&](uint32_t offset) {
+      const std::string& text = column.texts[column.codes[offset]];
+      return text.empty() ? split.missing_goes_left : text == *split.category;
+    });
+  }
+}
+
+}  // namespace
+
+PolicyRouter::PolicyRouter(const Policy& policy) : policy_(policy) {
+  for (uint32_t index = 0; index < policy.nodes.size(); ++index) {
+    const PolicyNode& node = policy.nodes[index];
+    if (!node.split) continue;
+    nodes_by_pass_[{std::bit_width(node.id), node.split->feature, node.split->category.has_value()}].push_back(index);
+  }
+  for (uint32_t index = 0; index < policy.cutoffs.size(); ++index) {
+    const PolicyCutoff& rule = policy.cutoffs[index];
+    if (index == 0 || rule.name != policy.cutoffs[index - 1].name)
+      rule_indices_.emplace_back(policy.nodes.size(), index);
+    rule_indices_.back()[get_node_index(policy, rule.node)] = index;
+  }
+}
+
+std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange rows) const {
+  std::vector<RowOffsets> rows_by_node(policy_.nodes.size());
+  rows_by_node[0].resize(rows.size());
+  std::iota(rows_by_node[0].begin(), rows_by_node[0].end(), 0);
+  for (const auto& [pass, node_indices] : nodes_by_pass_) {
+    const auto& [depth, feature, is_categorical] = pass;
+    std::vector<NodePartition> partitions;
+    for (const uint32_t index : node_indices) {
+      partitions.push_back({&policy_.nodes[index], std::exchange(rows_by_node[index], {})});
+    }
+    (is_categorical ? partition_by_category : partition_by_threshold)(dataset, feature, rows, partitions);
+    for (const NodePartition& partition : partitions) {
+      const uint32_t left_index = get_node_index(policy_, 2 * partition.node->id);
+      rows_by_node[left_index].assign(partition.rows.begin(), partition.rows.begin() + partition.left_count);
+      rows_by_node[left_index + 1].assign(partition.right_rows.begin(),
+                                          partition.right_rows.begin() + partition.right_count);
+    }
+  }
+  std::vector<uint32_t> leaves(rows.size());
+  for (uint32_t index = 0; index < rows_by_node.size(); ++index) {
+    for (const uint32_t offset : rows_by_node[index]) leaves[offset] = index;
+  }
+  return leaves;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,68 @@
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+
+#include "common/canonical_json.h"
+#include "jobs/apply/apply_program.h"
+#include "jobs/evaluate/evaluate_program.h"
+#include "jobs/freeze/freeze_program.h"
+#include "jobs/inspect/describe_program.h"
+#include "jobs/inspect/profile_program.h"
+#include "jobs/train/train_program.h"
+#include "model/job.h"
+#include "model/json_field.h"
+#include "model/manifest.h"
+#include "step/job_context.h"
+
+namespace exactsplit {
+namespace {
+
+struct ProgramKind {
+  std::string_view name;
+  void (*validate)(const nlohmann::json& parameters, const Job& job);
+  std::unique_ptr<JobProgram> (*create)(const JobContext& context);
+};
+
+void validate_freeze_request(const nlohmann::json& parameters, const Job& job) {
+  if (!parameters.is_null()) JsonField(parameters, "parameters").check_keys({});
+  if (job.manifest) throw_refused("cannot freeze a manifest: the job already cites one; remove $.manifest");
+}
+
+std::unique_ptr<JobProgram> create_freeze_program(const JobContext& context) {
+  return std::make_unique<FreezeProgram>(context, 1, nullptr);
+}
+
+constexpr std::array kProgramKinds = {
+    ProgramKind{"train", validate_train_request, create_train_program},
+    ProgramKind{"freeze", validate_freeze_request, create_freeze_program},
+    ProgramKind{"describe", validate_describe_request, create_describe_program},
+    ProgramKind{"profile", validate_profile_request, create_profile_program},
+    ProgramKind{"evaluate", validate_evaluate_request, create_evaluate_program},
+    ProgramKind{"apply", validate_apply_request, create_apply_program},
+};
+
+const ProgramKind& get_program_kind(const std::string& name) {
+  const auto* kind = std::ranges::find(kProgramKinds, name, &ProgramKind::name);
+  if (kind == kProgramKinds.end()) {
+    throw_refused("unknown job kind {}; expected one of {}", quote_text(name),
+                  kProgramKinds | std::views::transform(&ProgramKind::name));
+  }
+  return *kind;
+}
+
+}  // namespace
+
+void validate_request(const std::string& kind, const nlohmann::json& parameters, const Job& job,
+                      const Manifest* manifest) {
+  get_program_kind(kind).validate(parameters, job);
+  if (manifest != nullptr) std::ignore = manifest->select_columns(job.columns);
+}
+
+std::unique_ptr<JobProgram> create_program(const JobContext& context) {
+  validate_request(context.kind, context.parameters, *context.job, context.manifest.get());
+  return get_program_kind(context.kind).create(context);
+}
+
+}  // namespace exactsplit

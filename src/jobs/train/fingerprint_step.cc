@@ -1,0 +1,49 @@
+#include "jobs/train/fingerprint_step.h"
+
+namespace exactsplit {
+namespace {
+
+Bytes encode_fingerprint(const Fingerprint& fingerprint) {
+  ByteWriter writer;
+  writer.write_fixed(fingerprint.low);
+  writer.write_fixed(fingerprint.high);
+  return writer.take_bytes();
+}
+
+Fingerprint decode_fingerprint(ByteView encoded) {
+  ByteReader reader(encoded);
+  return {.low = reader.read_fixed<uint64_t>(), .high = reader.read_fixed<uint64_t>()};
+}
+
+class FingerprintStep final : public SummaryStep {
+ public:
+  FingerprintStep(const ShardFingerprints& fingerprints, ColumnSpan columns, ProgressRange progress)
+      : SummaryStep("fingerprint", progress), fingerprints_(fingerprints), columns_(columns) {}
+
+  Bytes compute_partial(const TileTask& /*task*/, RowRange shard) override {
+    return encode_fingerprint(fingerprints_.compute_fingerprint(shard, columns_));
+  }
+
+  Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
+    Fingerprint sum;
+    for (const ByteView partial : partials) sum += decode_fingerprint(partial);
+    return encode_fingerprint(sum);
+  }
+
+ private:
+  const ShardFingerprints& fingerprints_;
+  ColumnSpan columns_;
+};
+
+}  // namespace
+
+std::unique_ptr<SummaryStep> create_fingerprint_step(const ShardFingerprints& fingerprints, ColumnSpan columns,
+                                                     ProgressRange progress) {
+  return std::make_unique<FingerprintStep>(fingerprints, columns, progress);
+}
+
+std::string read_fingerprint_decision(const ResultEntries& decision) {
+  return decode_fingerprint(SummaryStep::get_sum(decision)).to_string();
+}
+
+}  // namespace exactsplit

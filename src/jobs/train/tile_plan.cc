@@ -1,0 +1,138 @@
+#include "jobs/train/tile_plan.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "encoding/histogram_encoding.h"
+#include "input/dataset.h"
+#include "model/job.h"
+#include "scoring/class_counts.h"
+
+namespace exactsplit {
+namespace {
+
+// Row classes, class order, partition, row lists and fingerprint sums.
+constexpr uint64_t kShardStateBytesPerRow = 24;
+// Scoring time follows the node count, so small batches spread it over the owner's threads. With too few columns and
+// shards for the threads, batches are smaller still.
+constexpr uint64_t kMinNodeSetLimit = 64;
+// With this many tiles for each thread of an owner, batches grow instead: a larger batch reads a column more densely.
+constexpr uint64_t kTilesPerThread = 4;
+// Each batch of nodes takes another pass over a column, so a worker with many rows gets larger tiles.
+constexpr uint64_t kRowsPerPartialByte = 16;
+
+// Counting this many cells takes much longer than sending and acknowledging a tile.
+constexpr uint64_t kCellsPerMessage = uint64_t{1} << 21;
+
+struct TileLimits {
+  uint64_t group_column_count = 0;
+  uint64_t partial_bytes = 0;  // Of a tile with several columns.
+  uint64_t batch_bytes = 0;    // Of one column in one batch of nodes. At least partial_bytes.
+  uint64_t min_node_set_limit = kMinNodeSetLimit;
+};
+
+struct NodeSetBatch {
+  Range node_sets;
+  NodeSetSize size;
+};
+
+TileLimits choose_limits(const TilePlanInput& input, uint64_t column_count) {
+  const ClusterShape& cluster = input.cluster;
+  const uint64_t worker_row_count = input.input_row_count / cluster.worker_count;
+  if (worker_row_count * kShardStateBytesPerRow > cluster.cache_bytes) {
+    // Each tile recomputes the shard state that does not fit in the cache, so tiles are few and large.
+    return {.group_column_count = 64, .partial_bytes = cluster.credit_bytes, .batch_bytes = cluster.credit_bytes};
+  }
+  const uint64_t task_count = column_count * (1 + worker_row_count / cluster.shard_rows);
+  const uint64_t min_partial_bytes = std::min(uint64_t{2} << 20, cluster.credit_bytes / 32);
+  const uint64_t max_partial_bytes = cluster.credit_bytes / 2;
+  const uint64_t partial_bytes =
+      std::clamp(worker_row_count / kRowsPerPartialByte, min_partial_bytes, max_partial_bytes);
+  // Then each batch of nodes may read a column from disk again.
+  const bool bins_exceed_cache = worker_row_count * column_count * sizeof(uint16_t) > cluster.cache_bytes;
+  const uint64_t max_group_column_count = std::clamp<uint64_t>(
+      std::min(kCellsPerMessage / (1 + worker_row_count), 1 + column_count / (2 * cluster.worker_count)), 4, 16);
+  const uint64_t parallel_task_count = std::min<uint64_t>(cluster.thread_count * cluster.worker_count, 16);
+  return {.group_column_count = std::bit_floor(
+              std::clamp<uint64_t>(task_count / (kTilesPerThread * cluster.thread_count), 1, max_group_column_count)),
+          .partial_bytes = partial_bytes,
+          .batch_bytes = bins_exceed_cache ? std::max(partial_bytes, std::min(max_partial_bytes, uint64_t{8} << 20))
+                                           : partial_bytes,
+          .min_node_set_limit = kMinNodeSetLimit * std::min(task_count, parallel_task_count) / parallel_task_count};
+}
+
+uint64_t estimate_partial_bytes(const TilePlanInput& input, const CountedColumn& column, NodeSetSize size) {
+  const uint64_t mean_row_count = 1 + size.row_count / (size.node_count * input.cluster.worker_count);
+  return size.node_count * estimate_encoded_size({input.class_count, column.get_bin_count()}, mean_row_count);
+}
+
+std::vector<NodeSetBatch> batch_node_sets(const TilePlanInput& input, CountedColumnSpan columns,
+                                          std::span<const NodeSetSize> node_sets, TileLimits limits) {
+  const CountedColumn largest_column = std::ranges::max(columns, {}, &CountedColumn::get_bin_count);
+  const uint64_t tile_count = kTilesPerThread * input.cluster.thread_count * input.cluster.worker_count;
+  const uint64_t node_set_limit =
+      std::max(limits.min_node_set_limit, node_sets.size() * columns.size() / limits.group_column_count / tile_count);
+  std::vector<NodeSetBatch> batches;
+  uint64_t batch_bytes = 0;
+  for (uint64_t index = 0; index < node_sets.size(); ++index) {
+    const uint64_t set_bytes = estimate_partial_bytes(input, largest_column, node_sets[index]);
+    if (index == 0 || batches.back().node_sets.size() == node_set_limit ||
+        batch_bytes + set_bytes > limits.batch_bytes) {
+      batches.push_back({.node_sets = {index, index}});
+      batch_bytes = 0;
+    }
+    NodeSetBatch& batch = batches.back();
+    ++batch.node_sets.end;
+    batch.size.node_count += node_sets[index].node_count;
+    batch.size.row_count += node_sets[index].row_count;
+    batch_bytes += set_bytes;
+  }
+  return batches;
+}
+
+// The tiles of a group go to one merger. Alternating between groups makes a credit window use many peers' links at
+// once.
+void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_count) {
+  constexpr uint32_t kInterleavedGroupCount = 32;
+  std::ranges::stable_sort(tiles, {}, [group_column_count](const HistogramTile& tile) {
+    return std::pair(tile.layout.group_index / kInterleavedGroupCount, tile.columns.begin % group_column_count);
+  });
+}
+
+}  // namespace
+
+TilePlanInput create_tile_plan_input(const JobContext& context) {
+  return {context.cluster, context.dataset->get_row_count(), context.job->settings.get_class_count()};
+}
+
+std::vector<NodeSetSize> list_node_sizes(std::span<const PolicyNode* const> nodes) {
+  std::vector<NodeSetSize> sizes;
+  sizes.reserve(nodes.size());
+  for (const PolicyNode* node : nodes) sizes.push_back({1, count_rows(node->counts)});
+  return sizes;
+}
+
+std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, CountedColumnSpan columns,
+                                      std::span<const NodeSetSize> node_sets) {
+  const TileLimits limits = choose_limits(input, columns.size());
+  const std::vector<NodeSetBatch> batches = batch_node_sets(input, columns, node_sets, limits);
+  std::vector<HistogramTile> tiles;
+  for (uint64_t group_begin = 0; group_begin < columns.size(); group_begin += limits.group_column_count) {
+    const uint64_t group_end = std::min(group_begin + limits.group_column_count, columns.size());
+    const auto group_index = static_cast<uint32_t>(group_begin / limits.group_column_count);
+    for (const NodeSetBatch& batch : batches) {
+      for (uint64_t index = group_begin; index < group_end; ++index) {
+        const uint64_t column_bytes = estimate_partial_bytes(input, columns[index], batch.size);
+        if (index == group_begin || tiles.back().layout.partial_bytes + column_bytes > limits.partial_bytes) {
+          tiles.push_back({{index, index}, batch.node_sets, {.group_index = group_index}});
+        }
+        ++tiles.back().columns.end;
+        tiles.back().layout.partial_bytes += column_bytes;
+      }
+    }
+  }
+  interleave_groups(tiles, limits.group_column_count);
+  return tiles;
+}
+
+}  // namespace exactsplit

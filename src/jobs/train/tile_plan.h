@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/range_set.h"
+#include "model/policy.h"
+#include "shard/node_counter.h"
+#include "step/job_context.h"
+
+namespace exactsplit {
+
+// Nodes that must be in the same tile, such as two siblings.
+struct NodeSetSize {
+  uint64_t node_count = 0;
+  uint64_t row_count = 0;
+};
+
+struct HistogramTile {
+  Range columns;    // Indices of the step's columns.
+  Range node_sets;  // Indices of the step's node sets.
+  TileLayout layout;
+};
+
+struct TilePlanInput {
+  ClusterShape cluster;
+  uint64_t input_row_count = 0;
+  uint32_t class_count = 0;
+};
+
+TilePlanInput create_tile_plan_input(const JobContext& context);
+
+// Returns one set for each of `nodes`.
+std::vector<NodeSetSize> list_node_sizes(std::span<const PolicyNode* const> nodes);
+
+// Cuts `columns` x `node_sets` into tiles (journal/tile-shape.md). All columns share the same batches of node sets, and
+// a column's group_index does not depend on `node_sets`. A tile exceeds the size limit only if it has one column and
+// one node set.
+std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, CountedColumnSpan columns,
+                                      std::span<const NodeSetSize> node_sets);
+
+}  // namespace exactsplit

@@ -1,0 +1,103 @@
+#include "protocol/membership/load.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace exactsplit {
+namespace {
+
+constexpr size_t kMaxBucketsPerStep = 256;
+constexpr int kMaxReportedBucketCount = 384;
+constexpr double kMinSlowBucketCount = 3;
+// A member's relative load is at most this many times that of its median bucket.
+constexpr double kMaxMeanToMedianRatio = 1.5;
+
+// Returns the lower median of the positive values, or 0. Members without rows report 0.
+double compute_median(std::vector<double> values) {
+  std::erase(values, 0.0);
+  if (values.empty()) return 0;
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
+// Returns about the maximum of `member_count` log-normal loads with the median deviation of `relative_loads`.
+double estimate_chance_maximum(std::span<const double> relative_loads, size_t member_count) {
+  constexpr double kStandardDeviationPerMedianDeviation = 1.48;
+  std::vector<double> deviation_factors;
+  for (const double load : relative_loads) {
+    if (load > 0) deviation_factors.push_back(std::max(load, 1 / load));
+  }
+  return std::pow(compute_median(deviation_factors),
+                  kStandardDeviationPerMedianDeviation * std::sqrt(2 * std::log(member_count)));
+}
+
+struct MemberTimes {
+  Seconds total = 0;
+  Seconds lag = 0;
+  std::vector<double> bucket_ratios;
+};
+
+}  // namespace
+
+void LoadMeter::begin_step(size_t tile_count) {
+  bucket_size_ = tile_count / kMaxBucketsPerStep + 1;
+  buckets_.assign((tile_count + bucket_size_ - 1) / bucket_size_, {});
+  finished_bucket_count_ = 0;
+  for (size_t position = 0; position < tile_count; ++position) ++buckets_[position / bucket_size_].pending_tile_count;
+}
+
+void LoadMeter::record_tile(size_t position, Seconds seconds) {
+  Bucket& bucket = buckets_[position / bucket_size_];
+  --bucket.pending_tile_count;
+  bucket.seconds += seconds;
+  while (finished_bucket_count_ < buckets_.size() && buckets_[finished_bucket_count_].pending_tile_count == 0) {
+    load_.add_bucket_seconds(static_cast<float>(buckets_[finished_bucket_count_++].seconds));
+    if (load_.bucket_seconds_size() <= kMaxReportedBucketCount) continue;
+    load_.mutable_bucket_seconds()->erase(load_.bucket_seconds().begin());
+    load_.set_first_bucket_index(load_.first_bucket_index() + 1);
+  }
+}
+
+std::vector<double> compute_relative_loads(std::span<const wire::Load* const> loads, Seconds min_lag) {
+  Range common{0, loads.empty() ? 0 : std::numeric_limits<uint64_t>::max()};
+  for (const wire::Load* load : loads) {
+    if (load->epoch() != loads.front()->epoch()) return {};
+    const uint64_t begin = load->first_bucket_index();
+    common = {std::max(common.begin, begin), std::min(common.end, begin + load->bucket_seconds_size())};
+  }
+  std::vector<MemberTimes> members(loads.size());
+  std::vector<double> values(loads.size());
+  Seconds median_total = 0;
+  do {
+    if (common.empty()) return {};
+    --common.end;
+    std::ranges::transform(loads, values.begin(), [&common](const wire::Load* load) {
+      return load->bucket_seconds(static_cast<int>(common.end - load->first_bucket_index()));
+    });
+    const Seconds median = compute_median(values);
+    median_total += median;
+    for (size_t index = 0; median > 0 && index < loads.size(); ++index) {
+      members[index].total += values[index];
+      members[index].lag += std::min(values[index] - median, min_lag / (kMinSlowBucketCount - 0.5));
+      members[index].bucket_ratios.push_back(values[index] / median);
+    }
+  } while (std::ranges::max_element(members, {}, &MemberTimes::lag)->lag < min_lag);
+  std::ranges::transform(members, values.begin(), [median_total](const MemberTimes& member) {
+    return std::min(member.total / median_total, kMaxMeanToMedianRatio * compute_median(member.bucket_ratios));
+  });
+  return values;
+}
+
+double compute_rebalance_load(const Plan& plan, std::span<const double> relative_loads) {
+  // Workers on one host share its cores, so moving rows between them gains nothing.
+  if (plan.get_colocated_count() == plan.get_member_count()) return kEvictionLoad;
+  const uint32_t rebalance_count = plan.get_content().rebalance_count();
+  // A member that reads moved rows from files looks slow for a step. A rising threshold keeps them from moving on.
+  double load = plan.get_content().job().has_random_access() ? 1.1 : 1.15 + 0.5 * rebalance_count;
+  if (rebalance_count > 0) load = std::max(load, estimate_chance_maximum(relative_loads, plan.get_member_count()));
+  return std::min(kEvictionLoad, load);
+}
+
+}  // namespace exactsplit

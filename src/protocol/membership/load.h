@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "protocol/membership/plan.h"
+#include "protocol/timeouts.h"
+
+namespace exactsplit {
+
+// Sums a member's compute time over groups of consecutive tiles, through all steps of one epoch. All members compute
+// the same tiles, so equal buckets compare their speeds even though tiles differ in cost. Not thread-safe.
+class LoadMeter {
+ public:
+  explicit LoadMeter(uint64_t epoch) { load_.set_epoch(epoch); }
+
+  // Every tile of the previous step must have been recorded.
+  void begin_step(size_t tile_count);
+  // Records the time of the tile at `position` among those that the step computes. Call it once for each position.
+  void record_tile(size_t position, Seconds seconds);
+  // Returns the latest finished buckets.
+  [[nodiscard]] const wire::Load& get_load() const { return load_; }
+
+ private:
+  struct Bucket {
+    size_t pending_tile_count = 0;
+    Seconds seconds = 0;
+  };
+
+  wire::Load load_;
+  size_t bucket_size_ = 1;
+  std::vector<Bucket> buckets_;  // Of the current step.
+  size_t finished_bucket_count_ = 0;
+};
+
+// Finds the shortest run of the latest buckets that all members have finished in which one of them took `min_lag`
+// longer than the median member. Returns each member's time in that run relative to the median's. Returns nothing if
+// there is no such run, or if `loads` are of different epochs. A single stall is no evidence of a member's rate.
+std::vector<double> compute_relative_loads(std::span<const wire::Load* const> loads, Seconds min_lag);
+
+// A member with this relative load is evicted, because even its share of the merging would delay the job.
+inline constexpr double kEvictionLoad = 4;
+
+// Returns the relative load from which moving rows is worth the loss of their cached bins. After the first
+// rebalancing, it also exceeds what the spread of `relative_loads` would give some member by chance.
+double compute_rebalance_load(const Plan& plan, std::span<const double> relative_loads);
+
+}  // namespace exactsplit

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/actions.h"
+#include "protocol/timeouts.h"
+
+namespace exactsplit {
+
+// One member's links to its tree neighbors in one epoch. Sends messages and heartbeats, and detects failed links.
+// Not thread-safe.
+class PeerLinks {
+ public:
+  // `actions` must outlive the links. `previous` is null, or the links of the previous epoch.
+  PeerLinks(PlanPointer plan, Slot slot, Timeouts timeouts, Seconds now, const PeerLinks* previous,
+            ActionQueue& actions);
+
+  [[nodiscard]] const Plan& get_plan() const { return *plan_; }
+  [[nodiscard]] Slot get_slot() const { return slot_; }
+  [[nodiscard]] const TreeLinks& get_reduction_links(uint32_t group_index) const;
+  [[nodiscard]] const TreeLinks& get_decision_links() const;
+  [[nodiscard]] size_t get_peer_count() const { return links_.size(); }
+
+  // Sends a message that must arrive. If it does not, the link fails at one of its ends.
+  void send_message(Slot peer, uint32_t step_index, wire::Message message, Bytes payload = {});
+  void send_heartbeats(const wire::Load& load, Seconds now);
+
+  void record_message(Incarnation sender, const wire::Message& message, Seconds now);
+  // Returns whether `peer` is a neighbor whose link had not been reset before.
+  bool record_connection_failure(Incarnation peer);
+
+  // Returns the peers whose link was reset, or has waited for `timeout_fraction` of its timeout, in order.
+  [[nodiscard]] std::vector<Incarnation> list_suspects(Seconds now, double timeout_fraction = 1) const;
+  // Returns the load in each peer's last heartbeat.
+  [[nodiscard]] std::vector<const wire::Load*> list_loads() const;
+
+  // The activity count is a logical clock. A member increments it after completing tasks, and adopts any greater count
+  // from a heartbeat. So it grows on all members for as long as one of them completes tasks.
+  void record_activity() { ++activity_count_; }
+  [[nodiscard]] uint64_t get_activity_count() const { return activity_count_; }
+
+ private:
+  struct Link {
+    Slot slot = 0;
+    bool has_received_message = false;
+    bool was_reset = false;
+    bool is_suspected_by_peer = false;
+    Seconds heard_time = 0;
+    Seconds delivery_time = 0;  // When a sequenced message last arrived, or none was outstanding.
+    uint64_t sent_count = 0;
+    uint64_t announced_count = 0;
+    RangeSet received_sequence_numbers;
+    wire::Load load;
+
+    [[nodiscard]] bool has_outstanding_message() const { return received_sequence_numbers.size() < announced_count; }
+  };
+
+  [[nodiscard]] Seconds get_silence_timeout(const Link& link) const;
+  void enqueue_message(Slot peer, wire::Message message, Bytes payload);
+
+  PlanPointer plan_;
+  Slot slot_;
+  Timeouts timeouts_;
+  ActionQueue& actions_;
+  std::vector<TreeLinks> reduction_links_;  // By owner slot.
+  std::map<Incarnation, Link> links_;
+  uint64_t activity_count_ = 0;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,183 @@
+#include "protocol/membership/plan_builder.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "protocol/membership/member_assessment.h"
+#include "protocol/membership/row_assignment.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kMinRowsPerWorker = 65'536;
+constexpr uint64_t kMinCellsPerWorker = 4'000'000;
+constexpr uint32_t kMaxBackoffExponent = 16;
+// A straggler is probably still slow at the next steps, whereas a restarted worker is probably healthy.
+constexpr uint32_t kStragglerBackoffIncrement = 4;
+
+using Grid = std::vector<const PlanCandidate*>;  // By slot. Null is a vacancy.
+
+// Survivors keep their slots and new members fill vacancies, unless the grid would overflow or be half empty.
+Grid arrange_grid(const Plan* previous, Grid members) {
+  std::ranges::sort(members, {}, [](const PlanCandidate* member) -> auto& { return member->identity.api_address; });
+  Grid grid(previous != nullptr ? previous->get_content().slots_size() : 0);
+  if (previous == nullptr || members.size() > grid.size() || 2 * members.size() <= grid.size()) return members;
+  Grid new_members;
+  for (const PlanCandidate* member : members) {
+    if (const auto slot = previous->find_slot(member->identity.incarnation)) {
+      grid[*slot] = member;
+    } else {
+      new_members.push_back(member);
+    }
+  }
+  for (const PlanCandidate* member : new_members) *std::ranges::find(grid, nullptr) = member;
+  return grid;
+}
+
+wire::Plan create_first_plan(const PlanRequest& request) {
+  wire::Plan plan;
+  plan.set_job_id(request.job_id);
+  *plan.mutable_job() = request.job;
+  plan.set_radix(request.radix);
+  plan.set_initial_worker_count(request.candidates.size());
+  wire::Capacity& minimum = *plan.mutable_initial_capacity() = request.candidates.front().reply.capacity();
+  for (const PlanCandidate& candidate : request.candidates) {
+    const wire::Capacity& capacity = candidate.reply.capacity();
+    minimum.set_thread_count(std::min(minimum.thread_count(), capacity.thread_count()));
+    minimum.set_shard_rows(std::min(minimum.shard_rows(), capacity.shard_rows()));
+    minimum.set_cache_bytes(std::min(minimum.cache_bytes(), capacity.cache_bytes()));
+    minimum.set_credit_bytes(std::min(minimum.credit_bytes(), capacity.credit_bytes()));
+  }
+  return plan;
+}
+
+// Builds a plan for one choice of members.
+class PlanBuilder {
+ public:
+  PlanBuilder(const PlanRequest& request, const MemberAssessment& assessment, Grid members)
+      : request_(request),
+        assessment_(assessment),
+        previous_(request.previous.get()),
+        grid_(arrange_grid(previous_, std::move(members))) {}
+
+  PlanProposal build_proposal() {
+    std::vector<RowHolder> holders;
+    for (const PlanCandidate* member : grid_) {
+      if (member != nullptr) holders.push_back(create_holder(*member));
+    }
+    // Rows that may have crashed their reader go to one survivor, so that they cannot crash all of them.
+    const bool is_quarantined = request_.has_crashed_reader && previous_ != nullptr;
+    const bool is_rebalanced = !assessment_.measured_weights.empty();
+    RangeSet unreachable_rows = assign_rows(
+        request_.job.row_count(), holders,
+        {.may_move_rows = !is_quarantined && (is_rebalanced || joined_count_ > 0), .may_spread_rows = !is_quarantined});
+    if (!unreachable_rows.empty()) return {.unreachable_rows = std::move(unreachable_rows)};
+
+    plan_ = previous_ != nullptr ? previous_->get_content() : create_first_plan(request_);
+    plan_.set_epoch(plan_.epoch() + 1);
+    plan_.mutable_failed_link_ends()->Assign(assessment_.failed_link_ends.begin(), assessment_.failed_link_ends.end());
+    write_slots(holders);
+    if (previous_ != nullptr) record_evictions();
+    if (joined_count_ > 0) reasons_.push_back(fmt::format("{} joined", joined_count_));
+    const bool changes_assignment = has_moved_rows_ || !reasons_.empty();
+    if (is_rebalanced && has_moved_rows_) {
+      plan_.set_rebalance_count(plan_.rebalance_count() + 1);
+      reasons_.emplace_back("rows balanced by measured rate");
+    }
+    if (reasons_.empty()) reasons_.emplace_back("a connection or a task failed");
+    plan_.set_reason(fmt::format("{}", fmt::join(reasons_, "; ")));
+    return {.plan = std::make_shared<const Plan>(plan_.SerializeAsString()), .changes_assignment = changes_assignment};
+  }
+
+ private:
+  [[nodiscard]] std::optional<Slot> find_previous_slot(const PlanCandidate& member) const {
+    return previous_ != nullptr ? previous_->find_slot(member.identity.incarnation) : std::nullopt;
+  }
+
+  RowHolder create_holder(const PlanCandidate& member) {
+    RowHolder holder{.weight = std::max<double>(1, member.reply.capacity().thread_count()),
+                     .readable_rows = decode_range_set(member.reply.readable_rows())};
+    const std::optional<Slot> slot = find_previous_slot(member);
+    if (!slot) {
+      ++joined_count_;
+      return holder;
+    }
+    const auto measured = assessment_.measured_weights.find(member.identity.incarnation);
+    holder.weight =
+        measured != assessment_.measured_weights.end() ? measured->second : previous_->get_member(*slot).weight();
+    holder.rows = previous_->list_rows(*slot);
+    return holder;
+  }
+
+  void write_slots(const std::vector<RowHolder>& holders) {
+    plan_.clear_slots();
+    auto holder = holders.begin();
+    for (const PlanCandidate* candidate : grid_) {
+      wire::Member& member = *plan_.add_slots();
+      if (candidate == nullptr) continue;
+      member.set_incarnation(candidate->identity.incarnation);
+      member.set_api_address(candidate->identity.api_address);
+      member.set_peer_address(candidate->identity.peer_address);
+      member.set_weight(holder->weight);
+      for (const RowRange& range : holder->rows) *member.add_rows() = encode_range(range);
+      if (const auto slot = find_previous_slot(*candidate))
+        has_moved_rows_ |= holder->rows != previous_->list_rows(*slot);
+      ++holder;
+    }
+  }
+
+  void record_evictions() {
+    std::set<Incarnation> members;
+    for (const wire::Member& member : plan_.slots()) members.insert(member.incarnation());
+    for (const WorkerIdentity& worker : previous_->list_members()) {
+      if (members.contains(worker.incarnation)) continue;
+      const bool is_straggler = assessment_.stragglers.contains(worker.incarnation);
+      reasons_.push_back(fmt::format("{} {}", worker.api_address, is_straggler ? "is too slow" : "left"));
+      const auto known =
+          std::ranges::find(*plan_.mutable_evictions(), worker.api_address, &wire::Eviction::api_address);
+      wire::Eviction& eviction = known != plan_.mutable_evictions()->end() ? *known : *plan_.add_evictions();
+      const uint32_t exponent =
+          std::min(kMaxBackoffExponent, eviction.backoff_exponent() + (is_straggler ? kStragglerBackoffIncrement : 1));
+      eviction.set_api_address(worker.api_address);
+      eviction.set_backoff_exponent(exponent);
+      eviction.set_rejoin_step_index(request_.step_index + (1U << (exponent - 1)));
+    }
+  }
+
+  const PlanRequest& request_;
+  const MemberAssessment& assessment_;
+  const Plan* previous_;
+  Grid grid_;
+  wire::Plan plan_;
+  size_t joined_count_ = 0;
+  bool has_moved_rows_ = false;
+  std::vector<std::string> reasons_;
+};
+
+}  // namespace
+
+size_t compute_useful_worker_count(const wire::JobSummary& job) {
+  if (job.has_local_input()) return Plan::kMaxSlotCount;
+  const uint64_t min_rows = std::max(kMinRowsPerWorker, kMinCellsPerWorker / (uint64_t{job.column_count()} + 2));
+  const uint64_t worker_count =
+      job.requested_worker_count() != 0 ? job.requested_worker_count() : job.row_count() / min_rows + 1;
+  return std::min<uint64_t>(worker_count, Plan::kMaxSlotCount);
+}
+
+PlanProposal build_plan(const PlanRequest& request) {
+  const MemberAssessment assessment = assess_members(request);
+  Grid all_candidates;
+  Grid healthy_candidates;
+  for (const PlanCandidate& candidate : request.candidates) {
+    const Incarnation incarnation = candidate.identity.incarnation;
+    all_candidates.push_back(&candidate);
+    if (!assessment.stragglers.contains(incarnation) && !assessment.disconnected.contains(incarnation)) {
+      healthy_candidates.push_back(&candidate);
+    }
+  }
+  PlanProposal proposal = PlanBuilder(request, assessment, healthy_candidates).build_proposal();
+  return proposal.plan ? proposal : PlanBuilder(request, assessment, all_candidates).build_proposal();
+}
+
+}  // namespace exactsplit

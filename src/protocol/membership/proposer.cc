@@ -1,0 +1,181 @@
+#include "protocol/membership/proposer.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/hash.h"
+
+namespace exactsplit {
+
+void Proposer::schedule_proposal(Seconds delay, ProposalPurpose purpose) {
+  purpose_ = is_idle() ? purpose : std::max(purpose_, purpose);
+  if (phase_ == Phase::kIdle || (phase_ == Phase::kScheduled && delay < delay_)) {
+    phase_ = Phase::kScheduled;
+    delay_ = delay;
+    start_time_ = state_.now + delay;
+  }
+  advance_time();
+}
+
+void Proposer::defer_proposal() {
+  if (phase_ != Phase::kScheduled || !state_.plan || std::exchange(was_deferred_, true)) return;
+  start_time_ += state_.get_timeouts().get_poll_timeout(state_.plan->get_member_count());
+}
+
+void Proposer::advance_time() {
+  if (phase_ == Phase::kScheduled && state_.now >= start_time_) {
+    phase_ = Phase::kLoadingSnapshot;
+    state_.actions.emplace_back(LoadStoreSnapshot{.needs_checkpoints = !state_.is_member()});
+  } else if (phase_ == Phase::kPolling && poll_->advance_time(state_.now)) {
+    finish_poll();
+    if (phase_ != Phase::kStoring) poll_->send_cancellations();
+    poll_.reset();
+  }
+}
+
+std::vector<WorkerIdentity> Proposer::list_leased_members(const StoreSnapshot& snapshot) const {
+  if (!state_.plan) return {};
+  std::set<Incarnation> leased;
+  for (const WorkerIdentity& worker : snapshot.leased_workers) leased.insert(worker.incarnation);
+  leased.insert(state_.options.identity.incarnation);
+  std::vector<WorkerIdentity> members = state_.plan->list_members();
+  std::erase_if(members, [&](const WorkerIdentity& member) {
+    return !leased.contains(member.incarnation) || state_.terminated_workers.contains(member.incarnation);
+  });
+  return members;
+}
+
+// Prefers the same workers for the same input (rendezvous hashing), because they may have its bins cached.
+std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) const {
+  std::set<std::string_view> backed_off_addresses;
+  if (state_.plan && blocker_.kind != PlanBlocker::Kind::kRowsUnreachable) {
+    for (const wire::Eviction& eviction : state_.plan->get_content().evictions()) {
+      if (eviction.rejoin_step_index() > state_.history.get_step_index()) {
+        backed_off_addresses.insert(eviction.api_address());
+      }
+    }
+  }
+  std::vector<WorkerIdentity> workers = snapshot_.leased_workers;
+  std::erase_if(workers, [&](const WorkerIdentity& worker) {
+    return (state_.plan && state_.plan->find_slot(worker.incarnation)) ||
+           state_.terminated_workers.contains(worker.incarnation) || backed_off_addresses.contains(worker.api_address);
+  });
+  const uint64_t seed = compute_checksum(snapshot_.job.inventory_digest());
+  std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
+    // A worker that resumes a job must be a member, because it holds the checkpoints.
+    const bool holds_decisions = worker == state_.options.identity && state_.history.get_step_index() > 0;
+    return std::tuple(unavailable_workers_.contains(worker.incarnation), !holds_decisions,
+                      compute_checksum(worker.api_address, seed));
+  });
+  const size_t useful_count = compute_useful_worker_count(snapshot_.job);
+  workers.resize(std::min(workers.size(), useful_count - std::min(useful_count, member_count)));
+  return workers;
+}
+
+void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
+  snapshot_ = snapshot;
+  // A member whose lease has expired may only be cut off from the store, so it is polled too.
+  std::vector<WorkerIdentity> targets =
+      state_.is_member() ? state_.plan->list_members() : std::vector<WorkerIdentity>();
+  std::erase_if(targets, [this](const auto& member) { return state_.terminated_workers.contains(member.incarnation); });
+  // Adding workers moves rows, so a recovery in the middle of a step adds them only if it cannot do without.
+  if (!is_required() || targets.empty() || blocker_.kind == PlanBlocker::Kind::kRowsUnreachable) {
+    const size_t available_count = std::ranges::count_if(
+        targets, [this](const WorkerIdentity& member) { return !unavailable_workers_.contains(member.incarnation); });
+    const std::vector<WorkerIdentity> new_workers = select_new_workers(available_count);
+    if (new_workers.empty() && purpose_ == ProposalPurpose::kAddWorkers) {
+      phase_ = Phase::kIdle;
+      return;
+    }
+    std::ranges::copy(new_workers, std::back_inserter(targets));
+  }
+  wire::Poll request;
+  request.set_poll_id(mix_bits(std::bit_cast<uint64_t>(state_.now)) + state_.get_epoch());
+  *request.mutable_job() = snapshot.job;
+  poll_.emplace(std::move(request), targets, state_.get_timeouts(), state_.now, state_.actions);
+  phase_ = Phase::kPolling;
+  advance_time();
+}
+
+void Proposer::handle_store_failure() {
+  if (phase_ == Phase::kLoadingSnapshot || phase_ == Phase::kStoring)
+    fail_attempt({PlanBlocker::Kind::kStoreUnavailable});
+}
+
+void Proposer::handle_poll_reply(Incarnation sender, const wire::PollReply& reply) {
+  if (poll_) poll_->record_reply(sender, reply);
+  advance_time();
+}
+
+void Proposer::handle_termination(Incarnation worker) {
+  if (poll_) poll_->remove_target(worker);
+  advance_time();
+}
+
+// A majority of the leased members may write at once. Without one, the side that has the first leased member waits
+// until a majority elsewhere would have written. Any other side waits longer still, in case that member is stuck.
+bool Proposer::check_majority() {
+  const std::vector<WorkerIdentity> members = list_leased_members(snapshot_);
+  if (members.empty()) return true;
+  const auto has_replied = [this](const WorkerIdentity& member) {
+    return poll_->get_replies().contains(member.incarnation);
+  };
+  const bool has_first_member = has_replied(members.front());
+  const size_t reply_count = std::ranges::count_if(members, has_replied);
+  if (2 * reply_count + (has_first_member ? 1 : 0) > members.size()) return true;
+  if (!is_required()) return false;
+
+  if (!first_minority_time_) first_minority_time_ = state_.now;
+  const Timeouts timeouts = state_.get_timeouts();
+  const Seconds delay = timeouts.get_first_contact_timeout() + timeouts.get_proposal_delay(members.size()) +
+                        2 * timeouts.get_poll_timeout(members.size());
+  return state_.now - *first_minority_time_ >= (has_first_member ? delay : 3 * delay);
+}
+
+void Proposer::finish_poll() {
+  PlanRequest request{.job_id = state_.options.job_id,
+                      .job = snapshot_.job,
+                      .previous = state_.plan,
+                      .radix = state_.options.radix,
+                      .step_index = state_.history.get_step_index(),
+                      .tolerated_lag = state_.get_timeouts().get_tolerated_lag(poll_->get_replies().size()),
+                      .has_crashed_reader = snapshot_.has_crashed_reader};
+  bool has_busy_worker = false;
+  for (const auto& [incarnation, worker] : poll_->get_pending_targets()) unavailable_workers_.insert(incarnation);
+  for (const auto& [incarnation, candidate] : poll_->get_replies()) {
+    if (candidate.reply.status() == wire::PollReply::READY) request.candidates.push_back(candidate);
+    has_busy_worker |= candidate.reply.status() == wire::PollReply::BUSY;
+    if (candidate.reply.status() != wire::PollReply::BUSY &&
+        decode_range_set(candidate.reply.readable_rows()).size() < snapshot_.job.row_count()) {
+      unavailable_workers_.insert(incarnation);
+    }
+  }
+  // A job waits for its busy workers, because it would keep a smaller plan long after they are free.
+  if (has_busy_worker && !state_.is_member()) return fail_attempt({PlanBlocker::Kind::kWorkersBusy});
+  if (!check_majority()) return fail_attempt({PlanBlocker::Kind::kNoMajority});
+  PlanProposal proposal = build_plan(request);
+  if (!proposal.plan) return fail_attempt({PlanBlocker::Kind::kRowsUnreachable, std::move(proposal.unreachable_rows)});
+  if (is_required() || proposal.changes_assignment) {
+    phase_ = Phase::kStoring;
+    state_.actions.emplace_back(StorePlan{std::move(proposal.plan)});
+  } else {
+    phase_ = Phase::kIdle;
+  }
+}
+
+void Proposer::fail_attempt(PlanBlocker blocker) {
+  phase_ = is_required() ? Phase::kScheduled : Phase::kIdle;
+  if (!is_required()) return;
+  blocker_ = std::move(blocker);
+  // Every worker has failed a poll, so the order of preference starts again.
+  if (std::ranges::all_of(snapshot_.leased_workers,
+                          [this](const auto& worker) { return unavailable_workers_.contains(worker.incarnation); })) {
+    unavailable_workers_.clear();
+  }
+  // Exponential backoff with jitter, so that queued jobs do not keep taking each other's admissions.
+  const double jitter = static_cast<double>(compute_checksum(state_.options.job_id, ++failure_count_) % 1024) / 1024;
+  const Seconds backoff = state_.options.timeouts.failure / 64 * (1U << std::min(failure_count_, 5U));
+  start_time_ = state_.now + delay_ + backoff * (0.5 + 0.5 * jitter);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/membership/worker_poll.h"
+#include "protocol/participant_state.h"
+
+namespace exactsplit {
+
+// Why the last attempt to write a required plan failed.
+struct PlanBlocker {
+  enum class Kind { kNone, kStoreUnavailable, kWorkersBusy, kNoMajority, kRowsUnreachable };
+  Kind kind = Kind::kNone;
+  RangeSet unreachable_rows;
+};
+
+// In increasing urgency.
+enum class ProposalPurpose {
+  kAddWorkers,   // One attempt, which ends without a poll if the store lists no new worker.
+  kBalanceLoad,  // One attempt, which writes a plan only if it changes the members or their rows.
+  kRequired,     // Retried until there is a newer plan.
+};
+
+// Tries to write the plan that follows the latest known one: read the store, poll the workers, put the plan.
+// Any number of workers may propose at once, because the store keeps one plan for each epoch. Not thread-safe.
+class Proposer {
+ public:
+  // `state` must outlive the proposer.
+  explicit Proposer(ParticipantState& state) : state_(state) {}
+
+  // Starts an attempt within `delay`, unless one is in progress.
+  void schedule_proposal(Seconds delay, ProposalPurpose purpose);
+  // Gives another proposer time to finish. Only the first call has an effect, so a faulty one cannot block the job.
+  void defer_proposal();
+  void advance_time();
+
+  [[nodiscard]] bool is_loading_snapshot() const { return phase_ == Phase::kLoadingSnapshot; }
+  [[nodiscard]] bool is_idle() const { return phase_ == Phase::kIdle; }
+  [[nodiscard]] const PlanBlocker& get_blocker() const { return blocker_; }
+
+  // Requires is_loading_snapshot(), and a snapshot with no outcome and no newer plan.
+  void handle_snapshot(const StoreSnapshot& snapshot);
+  void handle_store_failure();
+  void handle_poll_reply(Incarnation sender, const wire::PollReply& reply);
+  void handle_termination(Incarnation worker);
+
+  // Returns the members of the latest plan that hold a lease and are not known to be terminated, in rank order.
+  [[nodiscard]] std::vector<WorkerIdentity> list_leased_members(const StoreSnapshot& snapshot) const;
+
+ private:
+  enum class Phase { kIdle, kScheduled, kLoadingSnapshot, kPolling, kStoring };
+
+  [[nodiscard]] std::vector<WorkerIdentity> select_new_workers(size_t member_count) const;
+  [[nodiscard]] bool is_required() const { return purpose_ == ProposalPurpose::kRequired; }
+  void finish_poll();
+  bool check_majority();
+  void fail_attempt(PlanBlocker blocker);
+
+  ParticipantState& state_;
+  Phase phase_ = Phase::kIdle;
+  ProposalPurpose purpose_ = ProposalPurpose::kAddWorkers;
+  bool was_deferred_ = false;
+  Seconds delay_ = 0;
+  Seconds start_time_ = 0;
+  uint32_t failure_count_ = 0;
+  std::optional<Seconds> first_minority_time_;
+  std::set<Incarnation> unavailable_workers_;  // Did not offer to read all rows in an earlier poll.
+  PlanBlocker blocker_;
+  StoreSnapshot snapshot_;
+  std::optional<WorkerPoll> poll_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,161 @@
+#include "protocol/membership/row_assignment.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+#include <utility>
+
+namespace exactsplit {
+namespace {
+
+// One holder's share is spread over at most this many others, because each extra range has a fixed cost for each tile.
+constexpr uint64_t kMaxPiecesPerShare = 64;
+constexpr double kShareTolerance = 1.02;
+// Repeated water filling converges to the best split of rows whose replicas overlap.
+constexpr int kBalancingPassCount = 16;
+
+// Unassigned rows that the same holders can read.
+struct RowClass {
+  std::vector<size_t> readers;
+  RangeSet rows;
+  std::vector<uint64_t> quotas;  // Rows for each reader.
+};
+
+uint64_t count_rows(const RowHolder& holder) {
+  uint64_t row_count = 0;
+  for (const RowRange& range : holder.rows) row_count += range.size();
+  return row_count;
+}
+
+void remove_unreadable_rows(RowHolder& holder) {
+  std::vector<RowRange> rows;
+  for (const RowRange& range : holder.rows) {
+    const RangeSet readable = RangeSet(range).compute_intersection(holder.readable_rows);
+    std::ranges::copy(readable.get_ranges(), std::back_inserter(rows));
+  }
+  holder.rows = std::move(rows);
+}
+
+void remove_excess_rows(uint64_t row_count, std::span<RowHolder> holders) {
+  double total_weight = 0;
+  RangeSet readable;
+  RangeSet replicated;
+  for (const RowHolder& holder : holders) {
+    total_weight += holder.weight;
+    replicated.insert(holder.readable_rows.compute_intersection(readable));
+    readable.insert(holder.readable_rows);
+  }
+  for (RowHolder& holder : holders) {
+    const double share = std::ceil(static_cast<double>(row_count) * holder.weight / total_weight);
+    if (static_cast<double>(count_rows(holder)) <= share * kShareTolerance) continue;
+    for (uint64_t excess = count_rows(holder) - static_cast<uint64_t>(share); excess > 0;) {
+      RowRange& last = holder.rows.back();
+      const RowRange removed{last.end - std::min(excess, last.size()), last.end};
+      if (!RangeSet(removed).compute_difference(replicated).empty()) break;
+      excess -= removed.size();
+      last.end = removed.begin;
+      if (last.empty()) holder.rows.pop_back();
+    }
+  }
+}
+
+std::vector<RowClass> classify_rows(const RangeSet& rows, std::span<const RowHolder> holders) {
+  std::vector<uint64_t> bounds{0};
+  for (const RowHolder& holder : holders) {
+    for (const Range& range : holder.readable_rows.get_ranges()) bounds.insert(bounds.end(), {range.begin, range.end});
+  }
+  std::ranges::sort(bounds);
+  std::map<std::vector<size_t>, RangeSet> rows_by_readers;
+  for (size_t index = 1; index < bounds.size(); ++index) {
+    const RangeSet segment = RangeSet({bounds[index - 1], bounds[index]}).compute_intersection(rows);
+    if (segment.empty()) continue;
+    std::vector<size_t> readers;
+    for (size_t reader = 0; reader < holders.size(); ++reader) {
+      if (holders[reader].readable_rows.contains(bounds[index - 1])) readers.push_back(reader);
+    }
+    if (!readers.empty()) rows_by_readers[readers].insert(segment);
+  }
+  std::vector<RowClass> classes;
+  classes.reserve(rows_by_readers.size());
+  for (const auto& [readers, class_rows] : rows_by_readers) {
+    classes.push_back({readers, class_rows, std::vector<uint64_t>(readers.size())});
+  }
+  return classes;
+}
+
+// Recomputes the quotas by water filling: the least loaded readers rise to one common number of rows per weight.
+void fill_quotas(RowClass& row_class, size_t max_recipient_count, std::span<const RowHolder> holders,
+                 std::vector<uint64_t>& row_counts) {
+  const std::vector<size_t>& readers = row_class.readers;
+  for (size_t index = 0; index < readers.size(); ++index) {
+    row_counts[readers[index]] -= std::exchange(row_class.quotas[index], 0);
+  }
+  const auto get_rows = [&](size_t index) { return static_cast<double>(row_counts[readers[index]]); };
+  const auto get_weight = [&](size_t index) { return holders[readers[index]].weight; };
+  const auto get_level = [&](size_t index) { return get_rows(index) / get_weight(index); };
+  std::vector<size_t> order(readers.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, get_level);
+
+  uint64_t remaining = row_class.rows.size();
+  auto total_rows = static_cast<double>(remaining);
+  double total_weight = 0;
+  size_t recipient_count = 0;
+  do {
+    total_rows += get_rows(order[recipient_count]);
+    total_weight += get_weight(order[recipient_count]);
+    ++recipient_count;
+  } while (recipient_count < std::min(order.size(), max_recipient_count) &&
+           get_level(order[recipient_count]) < total_rows / total_weight);
+  order.resize(recipient_count);
+  for (const size_t index : order) {
+    const double deficit = std::max(0.0, std::ceil(total_rows / total_weight * get_weight(index) - get_rows(index)));
+    const uint64_t quota = index == order.back() ? remaining : std::min(remaining, static_cast<uint64_t>(deficit));
+    row_class.quotas[index] = quota;
+    row_counts[readers[index]] += quota;
+    remaining -= quota;
+  }
+}
+
+void distribute_rows(const RowClass& row_class, std::span<RowHolder> holders) {
+  auto next_range = row_class.rows.get_ranges().begin();
+  RowRange available;
+  for (size_t index = 0; index < row_class.readers.size(); ++index) {
+    for (uint64_t quota = row_class.quotas[index]; quota > 0;) {
+      if (available.empty()) available = *next_range++;
+      const RowRange piece{available.begin, available.begin + std::min(quota, available.size())};
+      holders[row_class.readers[index]].rows.push_back(piece);
+      available.begin = piece.end;
+      quota -= piece.size();
+    }
+  }
+}
+
+}  // namespace
+
+RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, AssignmentOptions options) {
+  for (RowHolder& holder : holders) remove_unreadable_rows(holder);
+  if (options.may_move_rows) remove_excess_rows(row_count, holders);
+  RangeSet assigned;
+  std::vector<uint64_t> row_counts;
+  for (const RowHolder& holder : holders) {
+    for (const RowRange& range : holder.rows) assigned.insert(range);
+    row_counts.push_back(count_rows(holder));
+  }
+  const RangeSet all_rows({0, row_count});
+  std::vector<RowClass> classes = classify_rows(all_rows.compute_difference(assigned), holders);
+  for (int pass = 0; pass < kBalancingPassCount; ++pass) {
+    for (RowClass& row_class : classes) {
+      const uint64_t min_piece_rows = std::max<uint64_t>(1, row_count / holders.size() / kMaxPiecesPerShare);
+      fill_quotas(row_class, options.may_spread_rows ? row_class.rows.size() / min_piece_rows : 1, holders, row_counts);
+    }
+  }
+  for (const RowClass& row_class : classes) {
+    distribute_rows(row_class, holders);
+    assigned.insert(row_class.rows);
+  }
+  return all_rows.compute_difference(assigned);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,211 @@
+#include "protocol/reduction/step_sequencer.h"
+
+#include <algorithm>
+
+#include "protocol/reduction/coverage.h"
+
+namespace exactsplit {
+
+StepSequencer::StepSequencer(PeerLinks& links, JobHistory& history, ActionQueue& actions,
+                             const std::function<wire::MemberStatistics()>& collect_statistics)
+    : links_(links), history_(history), actions_(actions), collect_statistics_(collect_statistics) {
+  wire::Message message;
+  message.mutable_sync()->set_decision_count(history_.get_step_index());
+  for (const Slot child : links_.get_decision_links().children) {
+    links_.send_message(child, history_.get_step_index(), message, links_.get_plan().get_bytes());
+  }
+  prepare_step();  // All members load the job at once, instead of one level of the tree after another.
+  advance_state();
+}
+
+void StepSequencer::handle_message(ReceivedMessage received) {
+  const std::optional<Slot> sender = links_.get_plan().find_slot(received.sender.incarnation);
+  if (!sender) return;
+  wire::Message& message = received.message;
+  if (message.has_sync()) {
+    decision_counts_.try_emplace(*sender, message.sync().decision_count());
+  } else if (message.has_report()) {
+    handle_report(*sender, std::move(message));
+  } else if (message.has_start()) {
+    // The first Start of an epoch may repeat the current step. Each later one begins a new step.
+    if (state_ != State::kAwaitingStart || message.step_index() < history_.get_step_index() + (reducer_ ? 1 : 0))
+      return;
+    history_.add_decisions(message.start().decisions());
+    start_step(std::move(*message.mutable_start()));
+  } else {
+    handle_tile_message(std::move(received));
+  }
+  advance_state();
+}
+
+void StepSequencer::handle_report(Slot child, wire::Message message) {
+  const bool is_expected = message.report().is_sync_reply()
+                               ? state_ == State::kSynchronizing
+                               : state_ == State::kRunning && message.step_index() == history_.get_step_index();
+  if (!is_expected || std::ranges::count(links_.get_decision_links().children, child) == 0) return;
+  history_.add_decisions(message.report().decisions());
+  decision_counts_[child] = message.step_index();
+  child_reports_[child] = std::move(message);
+}
+
+void StepSequencer::handle_tile_message(ReceivedMessage received) {
+  const wire::Message& message = received.message;
+  if (message.step_index() < history_.get_step_index()) return;
+  if (!reducer_ || message.step_index() > history_.get_step_index()) {
+    early_messages_.push_back(std::move(received));
+  } else if (message.has_partial()) {
+    reducer_->handle_partial(message.partial(), std::move(received.payload));
+  } else if (message.has_credit()) {
+    reducer_->handle_credit(message.credit().tile_index());
+  }
+}
+
+void StepSequencer::handle_step_prepared(StepToken token, PreparedStep step) {
+  if (token != requested_step_) return;
+  step_ = std::move(step);
+  advance_state();
+}
+
+void StepSequencer::handle_tile_computed(StepToken token, uint32_t tile_index, std::vector<Bytes> partials,
+                                         Seconds seconds) {
+  if (token != get_token()) return;
+  reducer_->handle_computed(tile_index, std::move(partials), seconds);
+  advance_state();
+}
+
+void StepSequencer::handle_tile_merged(StepToken token, uint32_t tile_index, Bytes partial) {
+  if (token != get_token()) return;
+  reducer_->handle_merged(tile_index, std::move(partial));
+  advance_state();
+}
+
+void StepSequencer::handle_tile_finalized(StepToken token, uint32_t tile_index, const TileResult& result) {
+  if (token != get_token()) return;
+  history_.add_own_result(*step_, tile_index, result);
+  reducer_->handle_finalized(tile_index);
+  advance_state();
+}
+
+bool StepSequencer::has_pending_task() const { return !step_ || (reducer_ && reducer_->has_pending_task()); }
+
+void StepSequencer::advance_state() {
+  const TreeLinks& tree = links_.get_decision_links();
+  if (state_ == State::kSynchronizing) {
+    if (tree.parent && !decision_counts_.contains(*tree.parent)) return;
+    if (child_reports_.size() == tree.children.size() && prepare_step()) finish_round();
+  }
+  if (state_ != State::kRunning || !prepare_step()) return;
+  if (step_->layout.tiles.empty()) {
+    state_ = State::kComplete;
+
+    return;
+  }
+  if (!reducer_) start_reduction();
+  merge_child_results();
+  if (child_reports_.size() == tree.children.size() && reducer_->has_sent_all_tiles() &&
+      covers_all_tiles(history_.get_finished_tiles(), required_tiles_)) {
+    finish_round();
+  }
+}
+
+bool StepSequencer::prepare_step() {
+  if (requested_step_ != get_token()) {
+    requested_step_ = get_token();
+    step_.reset();
+    actions_.emplace_back(PrepareStep{get_token(), history_.get_decisions()});
+  }
+  return step_.has_value();
+}
+
+void StepSequencer::start_step(wire::Start start) {
+  state_ = State::kRunning;
+  reducer_.reset();
+  start_ = std::move(start);
+  start_.clear_decisions();
+  for (const Slot child : links_.get_decision_links().children) {
+    wire::Message message;
+    *message.mutable_start() = start_;
+    *message.mutable_start()->mutable_decisions() = history_.encode_decisions(decision_counts_.at(child));
+    links_.send_message(child, history_.get_step_index(), std::move(message));
+  }
+  prepare_step();
+}
+
+void StepSequencer::start_reduction() {
+  const Topology& topology = links_.get_plan().get_topology();
+  required_tiles_ = {};
+  for (size_t tile_index = 0; tile_index < step_->layout.tiles.size(); ++tile_index) {
+    const Slot owner = topology.find_owner(step_->layout.tiles[tile_index].group_index);
+    if (topology.is_in_decision_subtree(owner, links_.get_slot())) required_tiles_.insert(tile_index);
+  }
+  if (links_.get_decision_links().parent) {
+    // The root holds the results of the tiles that earlier epochs finished.
+    required_tiles_ = required_tiles_.compute_difference(decode_range_set(start_.finished_tiles()));
+  }
+  reducer_.emplace(get_token(), step_->layout, start_, links_, load_meter_, actions_);
+  for (ReceivedMessage& received : std::exchange(early_messages_, {})) handle_tile_message(std::move(received));
+}
+
+// Moves the children's results to the history.
+void StepSequencer::merge_child_results() {
+  for (auto& [child, message] : child_reports_) {
+    if (message.step_index() != history_.get_step_index()) continue;
+    history_.add_reported_results(*step_, message.report());
+    message.mutable_report()->clear_entries();
+    message.mutable_report()->clear_finished_tiles();
+  }
+}
+
+// Returns the subtree's retained groups and statistics.
+wire::Report StepSequencer::merge_child_reports() {
+  wire::Report merged;
+  wire::MemberStatistics& statistics = *merged.add_statistics() = collect_statistics_();
+  statistics.set_slot(links_.get_slot());
+  statistics.set_peer_count(links_.get_peer_count());
+
+  std::map<uint32_t, RangeSet> retained_groups;
+  for (const auto& [step_index, groups] : history_.get_retained_groups()) {
+    for (const Range& range : groups.get_ranges()) {
+      for (uint64_t group_index = range.begin; group_index < range.end; ++group_index) {
+        const bool is_owner = !links_.get_reduction_links(group_index).parent;
+        if (is_owner) retained_groups[step_index].insert(group_index);
+      }
+    }
+  }
+  for (const auto& [child, message] : std::exchange(child_reports_, {})) {
+    merged.mutable_statistics()->MergeFrom(message.report().statistics());
+    for (const auto& [step_index, groups] : message.report().retained_groups()) {
+      retained_groups[step_index].insert(decode_range_set(groups));
+    }
+  }
+  for (const auto& [step_index, groups] : retained_groups) {
+    (*merged.mutable_retained_groups())[step_index] = encode_range_set(groups);
+  }
+  return merged;
+}
+
+void StepSequencer::finish_round() {
+  const bool is_sync = state_ == State::kSynchronizing;
+  merge_child_results();
+  wire::Message message;
+  wire::Report& report = *message.mutable_report() = merge_child_reports();
+  if (const std::optional<Slot> parent = links_.get_decision_links().parent) {
+    report.set_is_sync_reply(is_sync);
+    if (is_sync) *report.mutable_decisions() = history_.encode_decisions(decision_counts_.at(*parent));
+    *report.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
+    *report.mutable_entries() = encode_entries(history_.get_entries());
+    links_.send_message(*parent, history_.get_step_index(), std::move(message));
+    state_ = State::kAwaitingStart;
+    return;
+  }
+  if (!is_sync) {
+    history_.add_decision(history_.get_step_index(), encode_entries(history_.get_entries()).SerializeAsString());
+    actions_.emplace_back(RecordStatistics{{report.statistics().begin(), report.statistics().end()}});
+  }
+  wire::Start start;
+  *start.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
+  *start.mutable_retained_groups() = report.retained_groups();
+  start_step(std::move(start));
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/reduction/job_history.h"
+#include "protocol/reduction/tile_reducer.h"
+
+namespace exactsplit {
+
+struct ReceivedMessage {
+  WorkerIdentity sender;
+  wire::Message message;
+  Bytes payload;
+};
+
+// Runs a job's steps on one member for one epoch, in rounds over the decision tree:
+//   1. Sync goes down, and Reports bring every decision and finished tile that any member holds to the root.
+//   2. Start goes down with the decisions that each child lacks, and the members reduce the unfinished tiles.
+//   3. Reports bring the winners up. The root decides when they cover every tile, and continues at 2.
+// Not thread-safe.
+class StepSequencer {
+ public:
+  // The arguments must outlive the sequencer.
+  StepSequencer(PeerLinks& links, JobHistory& history, ActionQueue& actions,
+                const std::function<wire::MemberStatistics()>& collect_statistics);
+
+  // Takes a Sync, Report, Start, Partial or Credit of this epoch, in any order and any number of times.
+  void handle_message(ReceivedMessage received);
+  void handle_step_prepared(StepToken token, PreparedStep step);
+  void handle_tile_computed(StepToken token, uint32_t tile_index, std::vector<Bytes> partials, Seconds seconds);
+  void handle_tile_merged(StepToken token, uint32_t tile_index, Bytes partial);
+  void handle_tile_finalized(StepToken token, uint32_t tile_index, const TileResult& result);
+
+  // Returns null between steps.
+  [[nodiscard]] const TileReducer* get_reducer() const { return reducer_ ? &*reducer_ : nullptr; }
+  [[nodiscard]] bool has_pending_task() const;
+  [[nodiscard]] bool is_complete() const { return state_ == State::kComplete; }
+  [[nodiscard]] const wire::Load& get_load() const { return load_meter_.get_load(); }
+
+ private:
+  enum class State { kSynchronizing, kAwaitingStart, kRunning, kComplete };
+
+  [[nodiscard]] StepToken get_token() const { return {links_.get_plan().get_epoch(), history_.get_step_index()}; }
+  void handle_report(Slot child, wire::Message message);
+  void handle_tile_message(ReceivedMessage received);
+  void advance_state();
+  // Returns whether step_ is the first undecided step, and requests that step otherwise.
+  bool prepare_step();
+  void start_step(wire::Start start);
+  void start_reduction();
+  void finish_round();
+  void merge_child_results();
+  wire::Report merge_child_reports();
+
+  PeerLinks& links_;
+  JobHistory& history_;
+  ActionQueue& actions_;
+  const std::function<wire::MemberStatistics()>& collect_statistics_;
+  State state_ = State::kSynchronizing;
+  std::map<Slot, uint32_t> decision_counts_;  // How many decisions each neighbor is known to hold.
+  std::map<Slot, wire::Message> child_reports_;
+  std::optional<StepToken> requested_step_;
+  std::optional<PreparedStep> step_;
+  wire::Start start_;
+  RangeSet required_tiles_;
+  LoadMeter load_meter_{links_.get_plan().get_epoch()};
+  std::optional<TileReducer> reducer_;
+  std::vector<ReceivedMessage> early_messages_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "model/settings.h"
+#include "scoring/class_counts.h"
+
+namespace exactsplit {
+
+// Throws kRefused if the treatment shares differ between `side_counts` and the rest of `node_counts`, unless
+// treatment.check_balance is false. The side is the left child of a winning split, or the selection of a winning uplift
+// cutoff, on the column `column_name`. Thread-safe.
+void check_balance(const Settings& settings, std::string_view column_name, uint32_t node_id, CountSpan node_counts,
+                   CountSpan side_counts);
+
+}  // namespace exactsplit

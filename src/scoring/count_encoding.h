@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "scoring/class_counts.h"
+
+// The parts that the encodings of splits and cutoff results share. Readers throw kInternal for malformed bytes.
+namespace exactsplit {
+
+inline uint64_t read_bounded_varint(ByteReader& reader, std::string_view name, uint64_t maximum) {
+  const uint64_t value = reader.read_varint();
+  if (value > maximum) throw_internal("cannot decode search result: {}={}, expected at most {}", name, value, maximum);
+  return value;
+}
+
+inline void write_counts(ByteWriter& writer, CountSpan counts) {
+  writer.write_varint(count_treatments(counts));
+  for (const uint64_t count : counts) writer.write_varint(count);
+}
+
+inline ClassCounts read_counts(ByteReader& reader) {
+  ClassCounts counts(2 * read_bounded_varint(reader, "treatment_count", kMaxTreatmentCount));
+  for (uint64_t& count : counts) count = read_bounded_varint(reader, "count", uint64_t{1} << 53);
+  return counts;
+}
+
+}  // namespace exactsplit

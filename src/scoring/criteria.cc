@@ -1,0 +1,109 @@
+#include "scoring/criteria.h"
+
+#include <mpfr.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "scoring/payoff_table.h"
+#include "scoring/treatment_assignment.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr int kLogFractionBits = 64;
+
+// Returns the floor of a lower (MPFR_RNDD) or upper (MPFR_RNDU) bound on 2^64 ln(value).
+mpz_class bound_scaled_log(const Rational& value, mpfr_prec_t precision, mpfr_rnd_t direction) {
+  mpz_class result;
+  mpfr_t bound;
+  mpfr_init2(bound, precision);
+  mpfr_set_q(bound, value.get_mpq_t(), direction);
+  mpfr_log(bound, bound, direction);
+  mpfr_mul_2ui(bound, bound, kLogFractionBits, direction);
+  mpfr_get_z(result.get_mpz_t(), bound, MPFR_RNDD);
+  mpfr_clear(bound);
+  return result;
+}
+
+// MPFR caches constants in thread-local memory that it does not release when the thread exits.
+struct MpfrCacheGuard {
+  ~MpfrCacheGuard() { mpfr_free_cache2(MPFR_FREE_LOCAL_CACHE); }
+};
+
+// Returns floor(2^64 ln(value)) / 2^64. The loop ends because the logarithm of a rational other than 1 is irrational.
+Rational compute_fixed_point_log(const Rational& value) {
+  thread_local const MpfrCacheGuard cache_guard;
+  for (mpfr_prec_t precision = 2 * kLogFractionBits;; precision *= 2) {
+    const mpz_class lower = bound_scaled_log(value, precision, MPFR_RNDD);
+    if (lower == bound_scaled_log(value, precision, MPFR_RNDU)) return Rational(lower) >> kLogFractionBits;
+  }
+}
+
+Rational compute_kl_term(const Rational& rate, const Rational& control_rate) {
+  if (rate == 0) return 0;
+  return rate * compute_fixed_point_log(rate / control_rate);
+}
+
+// Returns one treatment's term of the euclidean, chi_squared or kl measure.
+Rational compute_divergence(Criterion criterion, const Rational& rate, const Rational& control_rate) {
+  const Rational epsilon(1, kInverseEpsilon);
+  if (criterion == Criterion::kKl) {
+    if (control_rate == 0) return 0;
+    const Rational clamped = std::clamp<Rational>(control_rate, epsilon, 1 - epsilon);
+    return compute_kl_term(rate, clamped) + compute_kl_term(1 - rate, 1 - clamped);
+  }
+  const Rational uplift = rate - control_rate;
+  if (criterion == Criterion::kEuclidean) return uplift * uplift * 2;
+  return uplift * uplift * (1 / std::max(control_rate, epsilon) + 1 / std::max<Rational>(1 - control_rate, epsilon));
+}
+
+// Returns the row count times the measure M. `baseline` is the best treatment of the node being split.
+Rational compute_weighted_measure(const Settings& settings, CountSpan counts, uint32_t baseline) {
+  const Criterion criterion = settings.tree->criterion;
+  Rational measure = 0;
+  if (criterion == Criterion::kGini) {
+    const Rational rate = divide_counts(count_positives(counts), count_rows(counts));
+    measure = -2 * rate * (1 - rate);
+  } else if (criterion == Criterion::kPayoff) {
+    measure = compute_mean_payoff(settings.payoffs, counts, find_best_treatment(settings, counts)) -
+              compute_mean_payoff(settings.payoffs, counts, baseline);
+  } else {
+    const Rational control_rate = compute_positive_rate(counts, 0);
+    for (uint32_t treatment = 1; treatment < count_treatments(counts); ++treatment) {
+      measure += compute_divergence(criterion, compute_positive_rate(counts, treatment), control_rate);
+    }
+  }
+  return measure * count_rows(counts);
+}
+
+Rational compute_delta_delta_p(CountSpan left_counts, CountSpan right_counts) {
+  const auto compute_difference = [&](uint32_t treatment) -> Rational {
+    return compute_positive_rate(left_counts, treatment) - compute_positive_rate(right_counts, treatment);
+  };
+  const Rational control_difference = compute_difference(0);
+  Rational gain = 0;
+  for (uint32_t treatment = 1; treatment < count_treatments(left_counts); ++treatment) {
+    gain = std::max<Rational>(gain, abs(compute_difference(treatment) - control_difference));
+  }
+  return gain;
+}
+
+}  // namespace
+
+uint32_t find_baseline(const Settings& settings, CountSpan node_counts) {
+  return settings.tree->criterion == Criterion::kPayoff ? find_best_treatment(settings, node_counts) : 0;
+}
+
+Rational compute_gain(const Settings& settings, CountSpan left_counts, CountSpan right_counts) {
+  if (settings.tree->criterion == Criterion::kDeltaDeltaP) return compute_delta_delta_p(left_counts, right_counts);
+  ClassCounts node_counts(left_counts.size());
+  std::ranges::transform(left_counts, right_counts, node_counts.begin(), std::plus());
+  const uint32_t baseline = find_baseline(settings, node_counts);
+  return (compute_weighted_measure(settings, left_counts, baseline) +
+          compute_weighted_measure(settings, right_counts, baseline) -
+          compute_weighted_measure(settings, node_counts, baseline)) /
+         count_rows(node_counts);
+}
+
+}  // namespace exactsplit

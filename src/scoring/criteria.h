@@ -1,0 +1,30 @@
+#pragma once
+
+#include "common/rational.h"
+#include "model/settings.h"
+#include "scoring/class_counts.h"
+
+namespace exactsplit {
+
+// chi_squared and kl keep the control's rate at least 1 / kInverseEpsilon from 0 and 1.
+inline constexpr int kInverseEpsilon = 1'000'000;
+
+// Returns the fewest rows of each treatment in a child. Requires settings.tree.
+inline uint64_t get_min_child_treatment_rows(const Settings& settings) {
+  return settings.tree->criterion == Criterion::kGini ? 0 : settings.min_treatment_rows;
+}
+
+// A candidate is valid if both of its children are. Requires settings.tree.
+inline bool is_valid_child(const Settings& settings, CountSpan counts) {
+  return count_rows(counts) >= settings.tree->min_leaf_rows &&
+         has_treatment_rows(counts, get_min_child_treatment_rows(settings));
+}
+
+// Returns the node's best treatment under `payoff`, whose measure is relative to it, and 0 under other criteria.
+uint32_t find_baseline(const Settings& settings, CountSpan node_counts);
+
+// Returns the exact gain of a valid candidate under the criterion of settings.tree. Takes tens of microseconds.
+// Thread-safe.
+Rational compute_gain(const Settings& settings, CountSpan left_counts, CountSpan right_counts);
+
+}  // namespace exactsplit

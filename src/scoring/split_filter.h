@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <optional>
+
+#include "encoding/histogram_view.h"
+#include "model/column.h"
+#include "scoring/node_constants.h"
+#include "scoring/split.h"
+
+namespace exactsplit {
+
+// A valid candidate that the filter could not discard.
+struct FilteredCandidate {
+  uint32_t bin = 0;
+  std::optional<bool> missing_goes_left;  // Absent if the node has no missing value in the feature.
+  CountSpan left_counts;                  // Valid during the call.
+  bool may_have_zero_gain = true;         // False if the filter proved that the gain is positive.
+};
+
+// With this threshold, a scan only checks conservation.
+inline constexpr double kRejectAllThreshold = std::numeric_limits<double>::infinity();
+
+struct ScanRequest {
+  ColumnKind kind = ColumnKind::kNumeric;
+  double threshold = 0;  // A lower bound on the node's best gain, in the unit of GainBounds.
+  std::function<double(const FilteredCandidate&)> add_candidate;  // Returns the new threshold.
+};
+
+// Discards candidates of one node with SIMD floating-point bounds (docs/scoring-filter.md). Thread-safe.
+class SplitFilter {
+ public:
+  // `baseline` is the result of find_baseline.
+  SplitFilter(const Settings& settings, CountSpan node_counts, uint32_t baseline);
+
+  // Reports at least the valid candidates whose gain is positive, the greatest of the feature, and not below the
+  // threshold. `histogram` has the node's classes. Throws kInternal unless the bins of each class sum to the node's
+  // count.
+  void scan_feature(HistogramView<const uint32_t> histogram, const ScanRequest& request) const;
+  void scan_feature(HistogramView<const uint64_t> histogram, const ScanRequest& request) const;
+
+  // Returns bounds on the greatest gain of a numeric feature's valid candidates, or on 0 if that is greater. Bin i of
+  // `histogram` is the sum of run_lengths[i] consecutive bins of the feature. The bounds are identical on every
+  // instruction set. Throws as scan_feature does.
+  [[nodiscard]] GainBounds bound_feature(HistogramView<const uint32_t> histogram,
+                                         std::span<const uint16_t> run_lengths) const;
+  [[nodiscard]] GainBounds bound_feature(HistogramView<const uint64_t> histogram,
+                                         std::span<const uint16_t> run_lengths) const;
+
+  // Returns float64 bounds for a valid candidate, which are identical on every instruction set.
+  [[nodiscard]] GainBounds bound_gain(CountSpan left_counts) const;
+
+ private:
+  SplitFilter(const Settings& settings, CountSpan node_counts, uint32_t baseline, const PayoffTable<Estimate>& payoffs);
+
+  NodeConstants<double> double_constants_;
+  std::optional<NodeConstants<float>> float_constants_;  // Absent if float32 lacks the precision or the range.
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+#include "model/settings.h"
+#include "scoring/class_counts.h"
+
+// The choice of a node's treatment. All functions are thread-safe.
+namespace exactsplit {
+
+// Returns the first treatment with the greatest mean payoff among those with rows. This is the root's treatment.
+uint32_t find_best_treatment(const Settings& settings, CountSpan counts);
+
+// Returns the treatment of a node other than the root: its best one if that beats `parent_treatment` by more than
+// min_z_score standard errors, else `parent_treatment`. Requires settings.tree.
+uint32_t assign_treatment(const Settings& settings, CountSpan counts, uint32_t parent_treatment);
+
+}  // namespace exactsplit

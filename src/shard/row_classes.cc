@@ -1,0 +1,175 @@
+#include "shard/row_classes.h"
+
+#include <algorithm>
+#include <span>
+
+#include "cache/cache.h"
+#include "common/hash.h"
+#include "input/dataset.h"
+#include "model/job.h"
+#include "model/text.h"
+#include "shard/class_summary.h"
+
+namespace exactsplit {
+namespace {
+
+// Bounds the texts in memory when every row has a distinct label, and lets idle threads share a shard.
+constexpr uint64_t kChunkRows = uint64_t{1} << 18;
+constexpr uint8_t kUnknownIndex = 255;
+
+struct ClassifiedShard {
+  RowClasses classes;
+  ClassSummary summary;
+};
+
+// The label or treatment column of a chunk, matched against the declared values.
+class ClassColumn {
+ public:
+  ClassColumn(TextColumn column, std::span<const std::string> declared_values)
+      : column_(std::move(column)), unknown_occurrences_(column_.texts.size()) {
+    for (const std::string& text : column_.texts) {
+      const auto match = std::ranges::find(declared_values, normalize_class_text(text));
+      value_indices_.push_back(match == declared_values.end() ? kUnknownIndex : match - declared_values.begin());
+    }
+  }
+
+  // Returns the index of the row's value among the declared values, or kUnknownIndex.
+  [[nodiscard]] uint8_t get_value_index(size_t offset) const { return value_indices_[column_.codes[offset]]; }
+
+  void record_if_unknown(size_t offset, uint64_t row) {
+    if (get_value_index(offset) != kUnknownIndex) return;
+    UnknownValues::Occurrences& occurrences = unknown_occurrences_[column_.codes[offset]];
+    ++occurrences.row_count;
+    occurrences.first_row = std::min(occurrences.first_row, row);
+  }
+
+  [[nodiscard]] UnknownValues collect_unknown_values() const {
+    UnknownValues values;
+    for (size_t code = 0; code < column_.texts.size(); ++code) {
+      if (unknown_occurrences_[code].row_count > 0) values.add_value(column_.texts[code], unknown_occurrences_[code]);
+    }
+    return values;
+  }
+
+ private:
+  TextColumn column_;
+  std::vector<uint8_t> value_indices_;                           // By code.
+  std::vector<UnknownValues::Occurrences> unknown_occurrences_;  // By code.
+};
+
+void apply_numeric_condition(const Dataset& dataset, const FilterCondition& condition, RowRange rows,
+                             std::span<uint8_t> classes) {
+  dataset.read_numbers(condition.column, rows, [&](uint64_t offset, NumericBatch batch) {
+    const auto filter_values = [&](auto values) {
+      for (size_t index = 0; index < values.size(); ++index) {
+        if (!condition.accepts_number(values[index])) classes[offset + index] = kFilteredRowClass;
+      }
+    };
+    std::visit(filter_values, batch);
+  });
+}
+
+void apply_text_condition(const Dataset& dataset, const FilterCondition& condition, RowRange rows,
+                          std::span<uint8_t> classes) {
+  const TextColumn column = dataset.read_texts(condition.column, rows);
+  std::vector<uint8_t> masks;
+  masks.reserve(column.texts.size());
+  for (const std::string& text : column.texts) masks.push_back(condition.accepts_text(text) ? 0 : kFilteredRowClass);
+  for (size_t offset = 0; offset < classes.size(); ++offset) classes[offset] |= masks[column.codes[offset]];
+}
+
+TextColumn read_treatments(const Dataset& dataset, const TreatmentSettings& treatment, RowRange rows) {
+  if (treatment.column) return dataset.read_texts(*treatment.column, rows);
+  return {.codes = std::vector<uint32_t>(rows.size()), .texts = treatment.values};
+}
+
+// Fills `classes`, which starts as zeros, for the chunk `rows`.
+ClassSummary classify_chunk(const JobContext& context, RowRange rows, std::span<uint8_t> classes) {
+  const Settings& settings = context.job->settings;
+  const Dataset& dataset = *context.dataset;
+  mark_filtered_rows(context, rows, classes);
+  ClassColumn labels(dataset.read_texts(settings.label.column, rows), settings.label.values);
+  ClassColumn treatments(read_treatments(dataset, settings.treatment, rows), settings.treatment.values);
+
+  ClassSummary summary(settings.get_class_count());
+  for (size_t offset = 0; offset < classes.size(); ++offset) {
+    const uint8_t label = labels.get_value_index(offset);
+    const uint8_t treatment = treatments.get_value_index(offset);
+    if (classes[offset] == kFilteredRowClass) {
+      ++summary.filtered_row_count;
+    } else if (label == kUnknownIndex || treatment == kUnknownIndex) {
+      ++summary.invalid_row_count;
+      labels.record_if_unknown(offset, rows.begin + offset);
+      treatments.record_if_unknown(offset, rows.begin + offset);
+    } else {
+      classes[offset] = 2 * treatment + label;
+      ++summary.class_counts[2 * treatment + label];
+    }
+  }
+  summary.unknown_labels = labels.collect_unknown_values();
+  summary.unknown_treatments = treatments.collect_unknown_values();
+  return summary;
+}
+
+SizedObject<const ClassifiedShard> classify_shard(const JobContext& context, RowRange shard) {
+  RowClasses classes(shard.size());
+  std::vector<Bytes> chunk_summaries((shard.size() + kChunkRows - 1) / kChunkRows);
+  context.task_runner->run_parallel(chunk_summaries.size(), [&](size_t index) {
+    const uint64_t offset = index * kChunkRows;
+    const RowRange rows{shard.begin + offset, std::min(shard.end, shard.begin + offset + kChunkRows)};
+    chunk_summaries[index] =
+        classify_chunk(context, rows, std::span(classes).subspan(offset, rows.size())).encode_summary();
+  });
+  ClassSummary summary(context.job->settings.get_class_count());
+  for (const Bytes& encoded : chunk_summaries) summary.add_encoded_summary(encoded);
+  const uint64_t size_bytes = classes.size() + summary.encode_summary().size();
+  return {std::make_shared<ClassifiedShard>(std::move(classes), std::move(summary)), size_bytes};
+}
+
+std::shared_ptr<const ClassifiedShard> get_classified_shard(const JobContext& context, RowRange shard) {
+  const CacheKey key{fmt::format("classes/{}/{}-{}", compute_row_class_digest(context), shard.begin, shard.end)};
+  return context.cache->find_or_create_object<const ClassifiedShard>(key,
+                                                                     [&] { return classify_shard(context, shard); });
+}
+
+}  // namespace
+
+void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint8_t> classes) {
+  for (const FilterCondition& condition : context.job->settings.filter) {
+    (condition.is_numeric ? apply_numeric_condition : apply_text_condition)(*context.dataset, condition, rows, classes);
+  }
+}
+
+std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, RowRange shard) {
+  const auto classified = get_classified_shard(context, shard);
+  if (classified->summary.invalid_row_count > 0) {
+    throw_refused("cannot classify rows {} to {}: {} rows have an unknown label or treatment", shard.begin,
+                  shard.end - 1, classified->summary.invalid_row_count);
+  }
+  return {classified, &classified->classes};
+}
+
+Bytes summarize_row_classes(const JobContext& context, RowRange shard) {
+  return get_classified_shard(context, shard)->summary.encode_summary();
+}
+
+std::string compute_row_class_digest(const JobContext& context) {
+  const Settings& settings = context.job->settings;
+  ByteWriter writer;
+  writer.write_string(context.dataset->get_inventory_digest());
+  writer.write_string(settings.label.column);
+  for (const std::string& value : settings.label.values) writer.write_string(value);
+  writer.write_string(settings.treatment.column.value_or(""));
+  writer.write_varint(settings.treatment.values.size());
+  for (const std::string& value : settings.treatment.values) writer.write_string(value);
+  for (const FilterCondition& condition : settings.filter) {
+    writer.write_string(condition.column);
+    writer.write_string(get_name(condition.comparison));
+    writer.write_fixed(condition.is_numeric);
+    writer.write_fixed(condition.number);
+    writer.write_string(condition.text);
+  }
+  return compute_sha256(writer.take_bytes());
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/range_set.h"
+#include "step/job_context.h"
+
+namespace exactsplit {
+
+// The class of a row that input.filter removes.
+inline constexpr uint8_t kFilteredRowClass = 255;
+
+// One element for each row of a shard, in input order: 2 * treatment + label, or kFilteredRowClass.
+using RowClasses = std::vector<uint8_t>;
+
+// Sets the element of `classes` to kFilteredRowClass for each of `rows` that input.filter removes. Thread-safe.
+void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint8_t> classes);
+
+// Returns the classes of the rows of `shard`, which the cache keeps across jobs. Call it after the validation step: an
+// unknown label or treatment throws kRefused without the totals of the other shards. Thread-safe.
+std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, RowRange shard);
+
+// Returns the encoded ClassSummary of `shard`, and leaves its row classes in the cache. Thread-safe.
+Bytes summarize_row_classes(const JobContext& context, RowRange shard);
+
+// Returns a digest, for cache keys, of everything that determines row classes: inventory, label, treatment and filter.
+std::string compute_row_class_digest(const JobContext& context);
+
+}  // namespace exactsplit

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "common/task_runner.h"
+#include "step/step.h"
+
+namespace exactsplit {
+
+class Dataset;
+class JobCache;
+class Store;
+struct Job;
+struct Manifest;
+
+// The cluster as the job's first plan found it. Constant for the whole job, so step layouts may depend on it.
+struct ClusterShape {
+  uint32_t worker_count = 1;
+  uint32_t thread_count = 1;                  // Minimum over the members.
+  uint64_t cache_bytes = uint64_t{1} << 30;   // Minimum capacity of the members' memory caches.
+  uint64_t credit_bytes = uint64_t{1} << 26;  // Sum of partial_bytes that a member may have in flight.
+  uint64_t shard_rows = kMaxShardRows;        // Minimum of the members' shard sizes.
+};
+
+// Everything that a program may use. The referenced objects outlive the program.
+struct JobContext {
+  std::string job_id;
+  std::string kind;           // Selects the program: "train", "freeze", ...
+  nlohmann::json parameters;  // Arguments that are specific to `kind`.
+  std::shared_ptr<const Job> job;
+  std::shared_ptr<const Manifest> manifest;  // The stored manifest that the job cites, or null.
+  ClusterShape cluster;
+  Dataset* dataset = nullptr;
+  JobCache* cache = nullptr;
+  Store* store = nullptr;
+  TaskRunner* task_runner = nullptr;
+};
+
+// Throws kRefused if `kind` is unknown, or if `parameters` or `manifest` (null unless the job cites one) do not fit the
+// job. Reads no row.
+void validate_request(const std::string& kind, const nlohmann::json& parameters, const Job& job,
+                      const Manifest* manifest);
+
+// Returns the program for context.kind. Throws kRefused if the kind, its parameters or the manifest do not fit the job.
+std::unique_ptr<JobProgram> create_program(const JobContext& context);
+
+}  // namespace exactsplit

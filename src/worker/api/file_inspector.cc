@@ -1,0 +1,174 @@
+#include "worker/api/file_inspector.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <future>
+
+#include "input/inventory/file_inspection.h"
+#include "input/inventory/file_listing.h"
+#include "input/io/file_uri.h"
+#include "model/json_field.h"
+#include "worker/engine/io_task_runner.h"
+#include "worker/membership/worker_directory.h"
+#include "worker/process/log.h"
+
+namespace exactsplit {
+namespace {
+
+using std::chrono::milliseconds;
+
+const std::string kRoute = "/internal/inspections";
+// An inspection that is less than half done after this delay is shared. So cached and small files involve no peer.
+constexpr milliseconds kSharingDelay{150};
+constexpr milliseconds kMaxListingAge{5000};
+constexpr size_t kMaxPeerCount = 128;
+constexpr size_t kMaxBatchSize = 1024;
+// An inspection can take minutes, so its response starts with a space at this interval to show that the peer is alive.
+constexpr milliseconds kKeepAliveInterval{250};
+
+std::vector<std::string> select_paths(const Job& job, bool is_local) {
+  std::vector<std::string> paths = job.input.paths;
+  std::erase_if(paths, [&](const std::string& path) { return is_local_uri(path) != is_local; });
+  return paths;
+}
+
+}  // namespace
+
+// A queue of files from which this worker's threads and the peers take work.
+struct FileInspector::Inspection {
+  const nlohmann::json& job_document;
+  const CsvOptions& csv_options;
+  const std::vector<std::string> uris;
+  std::vector<InputFile> files = std::vector<InputFile>(uris.size());  // An empty `uri` marks a missing result.
+  std::atomic<size_t> next_index = 0;
+};
+
+FileInspector::FileInspector(WorkerDirectory& worker_directory, PeerClient peer_client,
+                             std::filesystem::path data_directory)
+    : worker_directory_(worker_directory),
+      peer_client_(std::move(peer_client)),
+      data_directory_(std::move(data_directory)) {}
+
+Inventory FileInspector::build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const {
+  const Job job = parse_job(job_document);
+  Inspection inspection{job_document, job.input.csv, list_input_files(select_paths(job, /*is_local=*/false), {})};
+  std::vector<InputFile> files = inspect_shared_files(inspection, task_runner);
+  std::vector<std::string> unreachable_addresses;
+  if (std::ranges::any_of(job.input.paths, is_local_uri))
+    unreachable_addresses = collect_local_files(job_document, files);
+  try {
+    return assemble_inventory(std::move(files), job.input.expected_row_count);
+  } catch (const Error& error) {
+    if (unreachable_addresses.empty()) throw;
+    throw_unavailable("{}; cannot get the local:// files of workers [{}]", error.what(),
+                      fmt::join(unreachable_addresses, ", "));
+  }
+}
+
+std::vector<InputFile> FileInspector::inspect_shared_files(Inspection& inspection, TaskRunner& task_runner) const {
+  const size_t file_count = inspection.uris.size();
+  const auto inspect_missing_file = [&](size_t index) {
+    if (index >= file_count || !inspection.files[index].uri.empty()) return;
+    inspection.files[index] = inspect_file(inspection.uris[index], inspection.csv_options, {}, task_runner);
+  };
+  std::packaged_task<void()> own_share(
+      [&] { task_runner.run_parallel(file_count, [&](size_t) { inspect_missing_file(inspection.next_index++); }); });
+  const std::shared_future<void> own_result = own_share.get_future();
+  auto peer_result = std::async(std::launch::async, [&, own_result] {
+    if (own_result.wait_for(kSharingDelay) == std::future_status::timeout && 2 * inspection.next_index < file_count) {
+      share_inspection(inspection);
+    }
+  });
+  own_share();
+  inspection.next_index = file_count;  // Stops the peers after an error.
+  peer_result.wait();
+  own_result.get();
+  task_runner.run_parallel(file_count, inspect_missing_file);
+  return std::move(inspection.files);
+}
+
+void FileInspector::share_inspection(Inspection& inspection) const {
+  std::vector<WorkerIdentity> peers = worker_directory_.list_workers(kMaxListingAge);
+  std::erase(peers, worker_directory_.get_identity());
+  peers.resize(std::min(peers.size(), kMaxPeerCount));
+  const size_t batch_size = std::clamp<size_t>(inspection.uris.size() / (4 * peers.size() + 4), 1, kMaxBatchSize);
+  IoTaskRunner(peers.size()).run_parallel(peers.size(), [&](size_t index) {
+    delegate_batches(inspection, peers[index], batch_size);
+  });
+}
+
+void FileInspector::delegate_batches(Inspection& inspection, const WorkerIdentity& peer, size_t batch_size) const {
+  const std::span<const std::string> uris = inspection.uris;
+  try {
+    for (size_t begin = inspection.next_index.fetch_add(batch_size); begin < uris.size();
+         begin = inspection.next_index.fetch_add(batch_size)) {
+      const auto batch = uris.subspan(begin, std::min(batch_size, uris.size() - begin));
+      std::vector<InputFile> files = request_inspection(peer, {{"job", inspection.job_document}, {"uris", batch}});
+      if (!std::ranges::equal(files, batch, {}, &InputFile::uri)) throw_internal("the response names other files");
+      std::ranges::move(files, inspection.files.begin() + begin);
+      log_debug({}, "worker={} inspected file_count={}", peer.api_address, batch.size());
+    }
+  } catch (const std::exception& error) {
+    log_info({}, "cannot inspect files on worker={}, inspecting them here: {}", peer.api_address, error.what());
+  }
+}
+
+std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json& job_document,
+                                                            std::vector<InputFile>& files) const {
+  const std::vector<WorkerIdentity> workers = worker_directory_.list_workers(milliseconds(0));
+  std::vector<std::string> unreachable_addresses;
+  std::mutex mutex;
+  IoTaskRunner(workers.size()).run_parallel(workers.size(), [&](size_t index) {
+    const std::string& address = workers[index].api_address;
+    try {
+      std::vector<InputFile> worker_files = request_inspection(workers[index], {{"job", job_document}});
+      const std::scoped_lock lock(mutex);
+      std::ranges::move(worker_files, std::back_inserter(files));
+    } catch (const Error& error) {
+      if (error.get_kind() == ErrorKind::kRefused) throw_refused("worker={}: {}", address, error.what());
+      log_warning({}, "cannot get the local:// files of worker={}: {}", address, error.what());
+      const std::scoped_lock lock(mutex);
+      unreachable_addresses.push_back(address);
+    }
+  });
+  return unreachable_addresses;
+}
+
+std::vector<InputFile> FileInspector::request_inspection(const WorkerIdentity& peer,
+                                                         const nlohmann::json& request) const {
+  const auto response = nlohmann::json::parse(
+      peer_client_.send_request(peer, {.method = "POST", .path = kRoute, .body = request.dump()}, kKeepAliveInterval));
+  if (response.contains("error")) throw Error(response.at("kind").get<ErrorKind>(), response.at("error"));
+  return response.at("files").get<std::vector<InputFile>>();
+}
+
+// Inspects request.uris, or else this worker's files under the local:// paths of request.job.
+Bytes FileInspector::serve_inspection(const nlohmann::json& request) const {
+  nlohmann::json response;
+  try {
+    const Job job = parse_job(request.at("job"));
+    const std::vector<std::string> uris = request.contains("uris")
+                                              ? request.at("uris").get<std::vector<std::string>>()
+                                              : list_input_files(select_paths(job, /*is_local=*/true), data_directory_);
+    IoTaskRunner task_runner;
+    response["files"] = inspect_files(uris, job.input.csv, data_directory_, task_runner);
+  } catch (const Error& error) {
+    response = {{"error", error.what()}, {"kind", error.get_kind()}};
+  }
+  return response.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+void FileInspector::add_routes(HttpServer& server) const {
+  const auto handler = [this](const HttpRequest& request) {
+    const auto body = std::make_shared<std::future<Bytes>>(std::async(
+        std::launch::async, &FileInspector::serve_inspection, this, parse_strict_json(request.body, "inspection")));
+    return HttpResponse{.read_chunk = [body]() -> std::optional<Bytes> {
+      if (!body->valid()) return std::nullopt;
+      return body->wait_for(kKeepAliveInterval) == std::future_status::ready ? body->get() : " ";
+    }};
+  };
+  server.add_route({"POST", kRoute, handler});
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "common/task_runner.h"
+#include "input/inventory/inventory.h"
+#include "net/http_server.h"
+#include "worker/relay/peer_client.h"
+
+namespace exactsplit {
+
+class WorkerDirectory;
+
+// Builds inventories with the help of the pool's other workers. Thread-safe. Methods throw kRefused for invalid input,
+// and kUnavailable if a retry may succeed.
+class FileInspector {
+ public:
+  // `worker_directory` must outlive the inspector.
+  FileInspector(WorkerDirectory& worker_directory, PeerClient peer_client, std::filesystem::path data_directory);
+
+  // Adds the route on which this worker inspects files for others. The inspector must outlive the serving of requests.
+  void add_routes(HttpServer& server) const;
+
+  // Lists and inspects input.paths of `job_document`, and asks every worker for its files under the local:// paths.
+  // Shares a slow inspection with other workers, and repeats the share of any that fails.
+  [[nodiscard]] Inventory build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const;
+
+ private:
+  struct Inspection;
+
+  [[nodiscard]] std::vector<InputFile> inspect_shared_files(Inspection& inspection, TaskRunner& task_runner) const;
+  void share_inspection(Inspection& inspection) const;
+  void delegate_batches(Inspection& inspection, const WorkerIdentity& peer, size_t batch_size) const;
+  // Appends every reachable worker's local:// files to `files`, and returns the addresses of the other workers.
+  std::vector<std::string> collect_local_files(const nlohmann::json& job_document, std::vector<InputFile>& files) const;
+  [[nodiscard]] std::vector<InputFile> request_inspection(const WorkerIdentity& peer,
+                                                          const nlohmann::json& request) const;
+  [[nodiscard]] Bytes serve_inspection(const nlohmann::json& request) const;
+
+  WorkerDirectory& worker_directory_;
+  const PeerClient peer_client_;
+  const std::filesystem::path data_directory_;
+};
+
+}  // namespace exactsplit

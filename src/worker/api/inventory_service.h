@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+
+#include "common/task_runner.h"
+#include "common/worker_identity.h"
+#include "input/inventory/inventory.h"
+#include "worker/lru_cache.h"
+
+namespace exactsplit {
+
+class FileInspector;
+class ObjectRelay;
+class Store;
+struct Job;
+struct JobRecord;
+
+// Builds, stores and loads inventories. Thread-safe. Methods block on files, peers and the store. They throw kRefused
+// for invalid input, and kUnavailable if a retry may succeed.
+class InventoryService {
+ public:
+  // The referenced objects must outlive the service. `cache_bytes` bounds the decoded inventories.
+  InventoryService(Store& store, ObjectRelay& object_relay, const FileInspector& file_inspector, uint64_t cache_bytes);
+
+  // Checks job.input without reading a file: its paths are absolute, and input.inventory fits them and is given if a
+  // path is local://.
+  void validate_input(const Job& job);
+
+  // Returns the digest of the job's pinned inventory, which is durable: input.inventory, or else the first inventory of
+  // input.paths that any worker has built for the job.
+  std::string pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner);
+
+  // Builds and stores an inventory of input.paths, ignoring input.inventory.
+  std::shared_ptr<const Inventory> create_inventory(const nlohmann::json& job_document, TaskRunner& task_runner);
+
+  // Returns a stored inventory, relayed from `upstream` if it is given. Throws kRefused if the store lacks it.
+  std::shared_ptr<const Inventory> load_inventory(const std::string& digest,
+                                                  const std::optional<WorkerIdentity>& upstream);
+
+ private:
+  Store& store_;
+  ObjectRelay& object_relay_;
+  const FileInspector& file_inspector_;
+  LruCache<Inventory> inventories_;  // All are in the store.
+};
+
+}  // namespace exactsplit

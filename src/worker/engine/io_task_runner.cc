@@ -1,0 +1,34 @@
+#include "worker/engine/io_task_runner.h"
+
+#include <algorithm>
+#include <atomic>
+#include <exception>
+#include <thread>
+#include <vector>
+
+namespace exactsplit {
+
+void IoTaskRunner::run_parallel(size_t count, const std::function<void(size_t)>& function) {
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::exception_ptr> errors(count);
+  const auto run_tasks = [&] {
+    for (size_t index = next_index++; index < count; index = next_index++) {
+      try {
+        function(index);
+      } catch (...) {
+        errors[index] = std::current_exception();
+        next_index = count;
+      }
+    }
+  };
+  {
+    std::vector<std::jthread> threads;
+    while (threads.size() + 1 < std::min(count, thread_count_)) threads.emplace_back(run_tasks);
+    run_tasks();
+  }
+  for (const std::exception_ptr& error : errors) {
+    if (error) std::rethrow_exception(error);
+  }
+}
+
+}  // namespace exactsplit

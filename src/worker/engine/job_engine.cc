@@ -1,0 +1,228 @@
+#include "worker/engine/job_engine.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "common/release.h"
+#include "net/transport.h"
+#include "worker/engine/crash_reporter.h"
+#include "worker/engine/job_host.h"
+#include "worker/engine/job_scanner.h"
+#include "worker/membership/worker_directory.h"
+#include "worker/process/log.h"
+
+namespace exactsplit {
+
+// Routes events to the job hosts on the event loop, and publishes their progress to other threads.
+class JobEngine::Implementation {
+ public:
+  Implementation(EngineOptions options, EngineServices services)
+      : resources{std::move(options), services},
+        crash_reporter_([this](const ReadingScope& scope) { report_crash(scope); }),
+        scanner_(services, resources.options.identity, [this](const std::string& job_id) { adopt_job(job_id); }) {
+    resources.event_loop.start([this](double elapsed) {
+      update_all_jobs([elapsed](Participant& participant) { participant.handle_tick(elapsed); });
+    });
+  }
+
+  ~Implementation() {
+    resources.event_loop.post_event([this] { hosts_.clear(); });
+    resources.event_loop.stop();
+  }
+
+  void adopt_job(const std::string& job_id) {
+    resources.event_loop.post_event([this, job_id] { update_job(job_id, &Participant::adopt_job); });
+  }
+
+  void stop_job(const std::string& job_id) {
+    resources.event_loop.post_event([this, job_id] { update_job(job_id, &Participant::finish_job); });
+  }
+
+  void drain_jobs() {
+    resources.event_loop.post_event([this] {
+      is_draining_ = true;
+      update_all_jobs(&Participant::drain_worker);
+    });
+  }
+
+  // The remaining methods run on the event loop.
+
+  void update_all_jobs(const std::function<void(Participant&)>& event) {
+    for (auto entry = hosts_.begin(); entry != hosts_.end();) (entry++)->second->update_participant(event);
+  }
+
+  void dispatch_message(ReceivedMessage& received) {
+    const std::string job_id = received.message.job_id();
+    if (!hosts_.contains(job_id) && is_finished(job_id)) {
+      if (received.message.has_heartbeat() || received.message.has_poll()) send_job_finished(received.sender, job_id);
+    } else if (hosts_.contains(job_id) || can_create_participant(received.message)) {
+      update_job(job_id, [&received](Participant& participant) { participant.handle_message(std::move(received)); });
+    }
+  }
+
+  // Thread-safe.
+  void send_job_finished(const WorkerIdentity& peer, const std::string& job_id) const {
+    wire::Message message;
+    message.mutable_job_finished();
+    send_message(peer, job_id, std::move(message));
+  }
+
+  // Keeps workers of different releases out of one plan: each declines the other's polls as a draining worker does.
+  // Returns whether to dispatch `received`. Thread-safe.
+  bool filter_by_release(ReceivedMessage& received) const {
+    wire::Message& message = received.message;
+    if (message.release() == get_release() || message.has_job_finished()) return true;
+    if (message.has_poll())
+      send_message(received.sender, message.job_id(), create_declining_reply(message.poll().poll_id()));
+    if (!message.has_poll_reply()) return false;
+    *message.mutable_poll_reply() = create_declining_reply(message.poll_reply().poll_id()).poll_reply();
+    return true;
+  }
+
+  EngineResources resources;
+  std::mutex progress_mutex;
+  std::condition_variable job_ended;
+  std::map<std::string, JobProgress> progress_by_job;
+  uint64_t adopted_plan_count = 0;
+
+ private:
+  static constexpr size_t kMaxFinishedJobCount = 1024;
+
+  static wire::Message create_declining_reply(uint64_t poll_id) {
+    wire::Message message;
+    message.mutable_poll_reply()->set_poll_id(poll_id);
+    message.mutable_poll_reply()->set_status(wire::PollReply::DRAINING);
+    return message;
+  }
+
+  void send_message(const WorkerIdentity& peer, const std::string& job_id, wire::Message message) const {
+    message.set_job_id(job_id);
+    message.set_release(get_release());
+    resources.services.transport.send_frame(peer, Channel::kControl, message.SerializeAsString(), {});
+  }
+
+  [[nodiscard]] bool is_finished(const std::string& job_id) const {
+    return std::ranges::find(finished_job_ids_, job_id) != finished_job_ids_.end();
+  }
+
+  // Creates the job's host if it has none.
+  void update_job(const std::string& job_id, const std::function<void(Participant&)>& event) {
+    if (const auto entry = hosts_.find(job_id); entry != hosts_.end()) return entry->second->update_participant(event);
+    if (is_finished(job_id)) return publish_progress(job_id, std::nullopt);
+    hosts_[job_id] = std::make_shared<JobHost>(resources, job_id, [this](const JobHost& host) { handle_update(host); });
+    hosts_[job_id]->update_participant([&](Participant& participant) {
+      event(participant);
+      if (is_draining_) participant.drain_worker();
+    });
+  }
+
+  void handle_update(const JobHost& host) {
+    const bool is_active = host.get_status() == Participant::Status::kActive;
+    publish_progress(host.get_job_id(), is_active ? host.get_progress() : std::nullopt);
+    if (is_active || hosts_.erase(host.get_job_id()) == 0 || host.get_status() != Participant::Status::kFinished)
+      return;
+    finished_job_ids_.push_front(host.get_job_id());
+    if (finished_job_ids_.size() > kMaxFinishedJobCount) finished_job_ids_.pop_back();
+  }
+
+  void publish_progress(const std::string& job_id, std::optional<JobProgress> progress) {
+    const std::lock_guard lock(progress_mutex);
+    if (progress) {
+      JobProgress& published = progress_by_job[job_id];
+      if (progress->epoch != published.epoch) ++adopted_plan_count;
+      published = std::move(*progress);
+    } else if (progress_by_job.erase(job_id) != 0) {
+      job_ended.notify_all();
+    }
+  }
+
+  void report_crash(const ReadingScope& scope) const {
+    log_error(scope.get_job_id(), "crashed while reading rows {}", RangeSet(scope.get_rows()).to_string());
+    try {
+      RecoveryStore(resources.services.store, scope.get_job_id())
+          .store_crash(resources.options.identity.incarnation, scope.get_rows());
+    } catch (const Error& error) {
+      log_error(scope.get_job_id(), "cannot record the crash: {}", error.what());
+    }
+  }
+
+  std::map<std::string, std::shared_ptr<JobHost>> hosts_;
+  std::deque<std::string> finished_job_ids_;  // The latest first. Late messages must not revive these jobs.
+  bool is_draining_ = false;
+  CrashReporter crash_reporter_;
+  JobScanner scanner_;
+};
+
+JobEngine::JobEngine(EngineOptions options, EngineServices services)
+    : implementation_(std::make_unique<Implementation>(std::move(options), services)) {}
+
+JobEngine::~JobEngine() = default;
+
+void JobEngine::start_job(const std::string& job_id) {
+  {
+    const std::lock_guard lock(implementation_->progress_mutex);
+    implementation_->progress_by_job.try_emplace(job_id, JobProgress{.state = "running", .phase = "inventory"});
+  }
+  implementation_->adopt_job(job_id);
+}
+
+void JobEngine::stop_job(const std::string& job_id) {
+  implementation_->stop_job(job_id);
+  for (const WorkerIdentity& member : load_members(job_id)) implementation_->send_job_finished(member, job_id);
+}
+
+std::optional<JobProgress> JobEngine::get_progress(const std::string& job_id) const {
+  const std::lock_guard lock(implementation_->progress_mutex);
+  const auto entry = implementation_->progress_by_job.find(job_id);
+  return entry == implementation_->progress_by_job.end() ? std::nullopt : std::optional(entry->second);
+}
+
+std::vector<WorkerIdentity> JobEngine::load_members(const std::string& job_id) const {
+  const PlanPointer plan = RecoveryStore(implementation_->resources.services.store, job_id).load_latest_plan();
+  return plan ? plan->list_members() : std::vector<WorkerIdentity>();
+}
+
+void JobEngine::wait_for_job(const std::string& job_id, std::chrono::milliseconds timeout) const {
+  std::unique_lock lock(implementation_->progress_mutex);
+  implementation_->job_ended.wait_for(lock, timeout,
+                                      [&] { return !implementation_->progress_by_job.contains(job_id); });
+}
+
+void JobEngine::drain_jobs(std::chrono::milliseconds timeout) {
+  implementation_->drain_jobs();
+  std::unique_lock lock(implementation_->progress_mutex);
+  implementation_->job_ended.wait_for(lock, timeout, [&] { return implementation_->progress_by_job.empty(); });
+}
+
+EngineStatistics JobEngine::get_statistics() const {
+  const CacheStatistics cache = implementation_->resources.cache.get_statistics();
+  const std::lock_guard lock(implementation_->progress_mutex);
+  return {.active_job_count = implementation_->progress_by_job.size(),
+          .adopted_plan_count = implementation_->adopted_plan_count,
+          .cache_memory_bytes = cache.memory_bytes,
+          .cache_disk_bytes = cache.disk_bytes,
+          .task_seconds = implementation_->resources.task_pool.get_task_seconds()};
+}
+
+void JobEngine::handle_frame(const WorkerIdentity& sender, ByteView header, Bytes payload) {
+  ReceivedMessage received{.sender = sender, .payload = std::move(payload)};
+  if (!received.message.ParseFromString(header)) {
+    throw_internal("cannot decode a message of {} bytes from {}", header.size(), sender.api_address);
+  }
+  if (!implementation_->filter_by_release(received)) return;
+  implementation_->resources.event_loop.post_event(
+      [engine = implementation_.get(), received = std::move(received)]() mutable {
+        engine->dispatch_message(received);
+      });
+}
+
+void JobEngine::handle_connection_failure(const WorkerIdentity& peer, bool is_terminated) {
+  if (is_terminated) implementation_->resources.services.worker_directory.remove_lease(peer);
+  implementation_->resources.event_loop.post_event([engine = implementation_.get(), peer, is_terminated] {
+    engine->update_all_jobs(
+        [&](Participant& participant) { participant.handle_connection_failure(peer.incarnation, is_terminated); });
+  });
+}
+
+}  // namespace exactsplit

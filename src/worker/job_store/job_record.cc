@@ -1,0 +1,112 @@
+#include "worker/job_store/job_record.h"
+
+#include <array>
+#include <chrono>
+
+#include "common/hash.h"
+#include "model/json_field.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kFormatVersion = 1;
+constexpr size_t kJobIdSize = 24;
+constexpr auto kStateNames = std::to_array<std::string_view>({"succeeded", "refused", "cancelled", "failed"});
+
+// Calls `read_members` with the JSON object in `text`, and reports any malformed member as kInternal.
+template <typename Function>
+auto decode_document(ByteView text, std::string_view document_name, Function read_members) {
+  try {
+    const nlohmann::json document = parse_strict_json(text, document_name);
+    JsonField(document, document_name).check_format(kFormatVersion);
+    return read_members(document);
+  } catch (const std::exception& error) {
+    throw_internal("cannot decode the stored {}: {}", document_name, error.what());
+  }
+}
+
+}  // namespace
+
+std::string create_job_id(const std::string& request_id) {
+  if (request_id.empty()) return encode_hex(generate_random_bytes(kJobIdSize / 2));
+  return compute_sha256(request_id).substr(0, kJobIdSize);
+}
+
+bool is_job_id(std::string_view text) {
+  return text.size() == kJobIdSize && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+int64_t get_unix_time_ms() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
+std::string get_state_name(OutcomeState state) { return std::string(kStateNames[static_cast<size_t>(state)]); }
+
+nlohmann::json describe_outcome(const Outcome& outcome) {
+  return {{"format", kFormatVersion},
+          {"state", get_state_name(outcome.state)},
+          {"result_digest", outcome.result_digest},
+          {"error", outcome.error},
+          {"details", outcome.details},
+          {"job", outcome.job_document},
+          {"inventory", outcome.inventory_digest},
+          {"release", outcome.release},
+          {"report", outcome.run_report},
+          {"completion_time_ms", outcome.completion_time_ms}};
+}
+
+Bytes encode_job_record(const JobRecord& record) {
+  const nlohmann::json document{{"format", kFormatVersion},
+                                {"id", record.id},
+                                {"request_id", record.request_id},
+                                {"kind", record.kind},
+                                {"job", record.job_document},
+                                {"parameters", record.parameters},
+                                {"worker_count", record.worker_count},
+                                {"acceptor", record.acceptor},
+                                {"submission_time_ms", record.submission_time_ms}};
+  return document.dump();
+}
+
+JobRecord decode_job_record(ByteView bytes) {
+  return decode_document(bytes, "job record", [](const nlohmann::json& document) {
+    JobRecord record;
+    document.at("id").get_to(record.id);
+    document.at("request_id").get_to(record.request_id);
+    document.at("kind").get_to(record.kind);
+    record.job_document = document.at("job");
+    record.parameters = document.at("parameters");
+    document.at("worker_count").get_to(record.worker_count);
+    document.at("acceptor").get_to(record.acceptor);
+    document.at("submission_time_ms").get_to(record.submission_time_ms);
+    return record;
+  });
+}
+
+Bytes encode_outcome(const Outcome& outcome) {
+  // An error message may quote input that is not UTF-8.
+  return describe_outcome(outcome).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n" +
+         outcome.result;
+}
+
+Outcome decode_outcome(ByteView bytes) {
+  const size_t header_size = bytes.find('\n');
+  if (header_size == ByteView::npos) throw_internal("cannot decode the stored outcome: it has no header line");
+  return decode_document(bytes.substr(0, header_size), "outcome", [&](const nlohmann::json& document) {
+    Outcome outcome;
+    const size_t state_index = JsonField(document, "outcome").get_member("state").get_name_index(kStateNames);
+    outcome.state = static_cast<OutcomeState>(state_index);
+    outcome.result = bytes.substr(header_size + 1);
+    document.at("result_digest").get_to(outcome.result_digest);
+    document.at("error").get_to(outcome.error);
+    outcome.details = document.at("details");
+    outcome.job_document = document.at("job");
+    document.at("inventory").get_to(outcome.inventory_digest);
+    document.at("release").get_to(outcome.release);
+    outcome.run_report = document.at("report");
+    document.at("completion_time_ms").get_to(outcome.completion_time_ms);
+    return outcome;
+  });
+}
+
+}  // namespace exactsplit

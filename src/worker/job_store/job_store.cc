@@ -1,0 +1,164 @@
+#include "worker/job_store/job_store.h"
+
+#include <algorithm>
+#include <future>
+
+#include "common/canonical_json.h"
+#include "common/hash.h"
+#include "common/release.h"
+#include "store/store.h"
+#include "worker/process/log.h"
+#include "worker/relay/object_relay.h"
+
+namespace exactsplit {
+namespace {
+
+// Counts encoded bytes. Parsed JSON is several times larger.
+constexpr uint64_t kCacheBytes = uint64_t{2} << 20;
+constexpr std::chrono::hours kIdleCleanupInterval{1};
+const std::string kRecordPrefix = "records/";
+const std::string kOutcomePrefix = "outcomes/";
+
+// Returns the job ids that follow `prefix` in the store's keys, the oldest object first.
+std::vector<std::string> list_job_ids(Store& store, const std::string& prefix) {
+  std::vector<StoreEntry> entries = store.list(prefix);
+  std::ranges::stable_sort(entries, {}, &StoreEntry::modification_time);
+  std::vector<std::string> job_ids;
+  for (const StoreEntry& entry : entries) {
+    if (std::string job_id = entry.key.substr(prefix.size()); is_job_id(job_id)) job_ids.push_back(std::move(job_id));
+  }
+  return job_ids;
+}
+
+void check_same_request(const JobRecord& record, const JobRecord& stored) {
+  if (record.kind == stored.kind && record.job_document == stored.job_document &&
+      record.parameters == stored.parameters && record.worker_count == stored.worker_count) {
+    return;
+  }
+  throw_refused(
+      "cannot submit the job: request_id={} belongs to job_id={}, which has another kind, job, parameters or "
+      "worker_count; use a new request id",
+      quote_text(record.request_id), record.id);
+}
+
+}  // namespace
+
+std::string get_job_prefix(const std::string& job_id) { return "jobs/" + job_id + "/"; }
+
+JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& pool_id)
+    : store_(store),
+      object_relay_(object_relay),
+      index_prefix_("active/" + pool_id + ","),
+      records_(kCacheBytes),
+      outcomes_(kCacheBytes),
+      cleanup_task_("clean up finished jobs", [this] {
+        clean_up_jobs();
+        return kIdleCleanupInterval;
+      }) {
+  cleanup_task_.start(kIdleCleanupInterval);
+}
+
+bool JobStore::submit_job(const JobRecord& record) {
+  const size_t unfinished_count = store_.list(index_prefix_).size();
+  if (unfinished_count >= kMaxUnfinishedJobCount && !load_record(record.id)) {
+    throw_unavailable("cannot submit the job: unfinished_job_count={}, limit={}; retry later or cancel jobs",
+                      unfinished_count, kMaxUnfinishedJobCount);
+  }
+  // The index entry is a copy of the record, so the two puts need no order: restore_record completes a lone entry.
+  const Bytes bytes = encode_job_record(record);
+  auto index_put = std::async(std::launch::async, [&] { store_.put_if_absent(index_prefix_ + record.id, bytes); });
+  const bool is_new = store_.put_if_absent(kRecordPrefix + record.id, bytes);
+  index_put.get();
+  if (is_new) {
+    object_relay_.cache_object(kRecordPrefix + record.id, bytes);
+    return true;
+  }
+  if (has_outcome(record.id)) schedule_cleanup(record.id);
+  const auto stored = load_record(record.id);
+  if (!stored) throw_unavailable("cannot read the record of job_id={}, which the store reports as present", record.id);
+  check_same_request(record, *stored);
+  return false;
+}
+
+std::shared_ptr<const JobRecord> JobStore::load_record(const std::string& job_id,
+                                                       const std::optional<WorkerIdentity>& upstream) {
+  if (auto record = records_.find(job_id)) return record;
+  if (!is_job_id(job_id)) return nullptr;
+  const auto bytes = object_relay_.fetch_object(kRecordPrefix + job_id, upstream);
+  if (!bytes) return nullptr;
+  return records_.insert(job_id, std::make_shared<JobRecord>(decode_job_record(*bytes)), bytes->size());
+}
+
+std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, Outcome outcome) {
+  if (outcome.state == OutcomeState::kSucceeded) outcome.result_digest = compute_sha256(outcome.result);
+  outcome.job_document = record.job_document;
+  outcome.release = get_release();
+  outcome.completion_time_ms = get_unix_time_ms();
+  const Bytes bytes = encode_outcome(outcome);
+  if (store_.put_if_absent(kOutcomePrefix + record.id, bytes)) {
+    ++saved_counts_[static_cast<size_t>(outcome.state)];
+    log_info(record.id, "saved the outcome: state={} {}", get_state_name(outcome.state),
+             outcome.error.empty() ? "result_digest=" + outcome.result_digest : "error=" + outcome.error);
+    outcomes_.insert(record.id, std::make_shared<Outcome>(std::move(outcome)), bytes.size());
+  }
+  auto stored = load_outcome(record.id);
+  if (!stored) throw_unavailable("cannot read the outcome of job_id={}, which the store reports as present", record.id);
+  schedule_cleanup(record.id);
+  return stored;
+}
+
+std::shared_ptr<const Outcome> JobStore::load_outcome(const std::string& job_id) {
+  if (auto outcome = outcomes_.find(job_id)) return outcome;
+  const std::optional<Bytes> bytes = store_.get(kOutcomePrefix + job_id);
+  if (!bytes) return nullptr;
+  return outcomes_.insert(job_id, std::make_shared<Outcome>(decode_outcome(*bytes)), bytes->size());
+}
+
+bool JobStore::has_outcome(const std::string& job_id) {
+  return outcomes_.find(job_id) || store_.contains(kOutcomePrefix + job_id);
+}
+
+std::vector<std::string> JobStore::list_jobs(size_t limit) {
+  std::vector<std::string> job_ids = list_job_ids(store_, kRecordPrefix);
+  std::ranges::reverse(job_ids);
+  job_ids.resize(std::min(limit, job_ids.size()));
+  return job_ids;
+}
+
+std::vector<std::string> JobStore::list_unfinished_jobs() {
+  std::vector<std::string> job_ids;
+  for (const std::string& job_id : list_job_ids(store_, index_prefix_)) {
+    if (has_outcome(job_id)) {
+      schedule_cleanup(job_id);
+    } else if (load_record(job_id) || restore_record(job_id)) {
+      job_ids.push_back(job_id);
+    }
+  }
+  return job_ids;
+}
+
+bool JobStore::restore_record(const std::string& job_id) {
+  const std::optional<Bytes> bytes = store_.get(index_prefix_ + job_id);
+  if (bytes) store_.put_if_absent(kRecordPrefix + job_id, *bytes);
+  return bytes.has_value();
+}
+
+void JobStore::schedule_cleanup(const std::string& job_id) {
+  const std::scoped_lock lock(cleanup_mutex_);
+  cleanup_job_ids_.insert(job_id);
+  cleanup_task_.wake();
+}
+
+void JobStore::clean_up_jobs() {
+  std::unique_lock lock(cleanup_mutex_);
+  const std::set<std::string> job_ids = std::exchange(cleanup_job_ids_, {});
+  lock.unlock();
+  // After a failure the index entries remain, so list_unfinished_jobs schedules these jobs again.
+  for (const std::string& job_id : job_ids) {
+    if (!load_outcome(job_id)) continue;  // Also the barrier: the outcome must be durable before the entry goes.
+    for (const StoreEntry& entry : store_.list(get_job_prefix(job_id) + "steps/")) store_.remove(entry.key);
+    store_.remove(index_prefix_ + job_id);
+  }
+}
+
+}  // namespace exactsplit

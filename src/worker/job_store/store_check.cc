@@ -1,0 +1,43 @@
+#include "worker/job_store/store_check.h"
+
+#include <algorithm>
+#include <cctype>
+
+#include "common/canonical_json.h"
+#include "common/error.h"
+#include "store/store.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr size_t kMaxPoolNameSize = 64;
+
+std::string get_cluster_key(const std::string& cluster_id) { return "clusters/" + cluster_id; }
+
+}  // namespace
+
+void register_cluster(Store& store, const std::string& cluster_id) {
+  const std::string key = get_cluster_key(cluster_id);
+  if (!store.contains(key)) store.put_if_absent(key, "");
+}
+
+void check_store(Store& store, const std::string& cluster_id) {
+  if (!store.contains(get_cluster_key(cluster_id))) {
+    throw_refused(
+        "cannot use the store: it lacks cluster_id={} of the credentials; give every worker the same shared --store, "
+        "and register the credentials there with `exactsplit cluster credentials`",
+        cluster_id);
+  }
+  store.check_put_if_absent();
+}
+
+std::string get_pool_id(const std::string& cluster_id, const std::string& pool_name) {
+  const auto is_allowed = [](unsigned char byte) { return std::isalnum(byte) != 0 || byte == '-' || byte == '_'; };
+  if (pool_name.empty() || pool_name.size() > kMaxPoolNameSize || !std::ranges::all_of(pool_name, is_allowed)) {
+    throw_refused("cannot use --pool={}: expected 1 to {} letters, digits, '-' or '_'", quote_text(pool_name),
+                  kMaxPoolNameSize);
+  }
+  return cluster_id + "." + pool_name;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,216 @@
+#include "worker/membership/worker_directory.h"
+
+#include <algorithm>
+#include <random>
+
+#include "worker/process/log.h"
+
+namespace exactsplit {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr milliseconds kMinIdleListingInterval{4000};
+// A pool of any size lists about twice a second in total.
+constexpr milliseconds kIdleListingIntervalPerWorker{500};
+constexpr milliseconds kOverdueWriteCheckInterval{250};
+constexpr seconds kTerminationRetention{30};
+// After a restart of the whole cluster every worker sees the same obsolete leases, so each removes a random sample.
+constexpr size_t kMaxRemovalsPerListing = 4;
+// An idle worker lists only a sample of a large pool, because 1,000 complete listings at start-up overload the store
+// (journal/one-machine-scale.md).
+constexpr size_t kWorkersPerSampledLease = 16;
+constexpr size_t kMinSampleSize = 6;
+
+}  // namespace
+
+WorkerDirectory::WorkerDirectory(Store& store, const std::string& pool_id, WorkerIdentity identity)
+    : store_(store),
+      key_prefix_("leases/" + pool_id + ","),
+      identity_(std::move(identity)),
+      renewal_task_("renew the lease", [this] { return renew_lease(); }),
+      maintenance_task_("list and remove leases", [this] { return maintain_leases(); }) {}
+
+WorkerDirectory::~WorkerDirectory() { release_lease(); }
+
+void WorkerDirectory::acquire_lease() {
+  const milliseconds renewal_delay = renew_lease();
+  holds_lease_ = true;
+  renewal_task_.start(renewal_delay);
+  const milliseconds listing_delay = draw_delay(kMinIdleListingInterval / 16, kMinIdleListingInterval / 4);
+  next_idle_listing_time_ = Clock::now() + listing_delay;
+  maintenance_task_.start(listing_delay);
+}
+
+void WorkerDirectory::release_lease() {
+  holds_lease_ = false;
+  renewal_task_.stop();
+  maintenance_task_.stop();
+  try {
+    for (const std::string& key : std::exchange(own_keys_, {})) store_.remove(key);
+  } catch (const Error& error) {
+    log_warning({}, "cannot remove the lease, which will expire: {}", error.what());
+  }
+}
+
+std::shared_ptr<const void> WorkerDirectory::register_pending_write(milliseconds timeout) {
+  auto deadline = std::make_shared<const Clock::time_point>(Clock::now() + timeout);
+  const std::scoped_lock lock(mutex_);
+  write_deadlines_.push_back(deadline);
+  return deadline;
+}
+
+bool WorkerDirectory::has_overdue_write() {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(write_deadlines_, [](const auto& deadline) { return deadline.expired(); });
+  return std::ranges::any_of(write_deadlines_, [](const auto& weak_deadline) {
+    const auto deadline = weak_deadline.lock();
+    return deadline && *deadline <= Clock::now();
+  });
+}
+
+milliseconds WorkerDirectory::renew_lease() {
+  if (has_overdue_write()) return kOverdueWriteCheckInterval;
+  const Lease lease{identity_, compute_renewal_interval(worker_count_, put_latency_)};
+  const std::string key = key_prefix_ + encode_lease_name(lease);
+  const bool is_new_key = own_keys_.insert(key).second;
+  const Clock::time_point start_time = Clock::now();
+  store_.overwrite(key, "");
+  put_latency_ = std::chrono::duration_cast<milliseconds>(Clock::now() - start_time);
+  record_renewal(lease);
+  // A listing is not atomic, so the key of an earlier interval stays until the second renewal of its successor.
+  if (!is_new_key) {
+    for (const std::string& own_key : own_keys_) {
+      if (own_key != key) store_.remove(own_key);
+    }
+    own_keys_ = {key};
+  }
+  const milliseconds interval = lease.renewal_interval;
+  return draw_delay(interval * 3 / 4, interval);
+}
+
+// A late renewal may mean a store outage, in which no worker could renew. The delay is not counted against the other
+// leases until they have had one expiry period to renew.
+void WorkerDirectory::record_renewal(const Lease& lease) {
+  const std::scoped_lock lock(mutex_);
+  const Clock::time_point now = Clock::now();
+  if (now >= outage_allowance_end_) outage_duration_ = {};
+  if (renewal_deadline_ && now > *renewal_deadline_ + lease.renewal_interval) {
+    outage_duration_ += now - *renewal_deadline_;
+    outage_allowance_end_ = now + lease.get_expiry_age();
+  }
+  renewal_deadline_ = now + lease.renewal_interval;
+}
+
+milliseconds WorkerDirectory::get_outage_allowance() const {
+  const std::scoped_lock lock(mutex_);
+  // A listing can show a late renewal before record_renewal has counted it.
+  const Clock::time_point now = Clock::now();
+  const Clock::duration overdue = std::max(Clock::duration(0), now - renewal_deadline_.value_or(now));
+  return std::chrono::duration_cast<milliseconds>(outage_duration_ + overdue);
+}
+
+std::vector<WorkerIdentity> WorkerDirectory::list_workers(milliseconds max_age) {
+  const Clock::time_point call_time = Clock::now();
+  if (!has_listing(call_time, max_age)) {
+    const std::scoped_lock listing_lock(listing_mutex_);
+    if (!has_listing(call_time, max_age)) refresh_listing();
+  }
+  const std::scoped_lock lock(mutex_);
+  std::vector<WorkerIdentity> workers;
+  if (holds_lease_) workers.push_back(identity_);
+  for (const Lease& lease : fresh_leases_) {
+    if (lease.identity != identity_) workers.push_back(lease.identity);
+  }
+  std::ranges::sort(workers, {}, &WorkerIdentity::api_address);
+  return workers;
+}
+
+bool WorkerDirectory::has_listing(Clock::time_point call_time, milliseconds max_age) const {
+  const std::scoped_lock lock(mutex_);
+  return listing_time_ && std::chrono::ceil<milliseconds>(call_time - *listing_time_) <= max_age;
+}
+
+std::vector<Lease> WorkerDirectory::list_fresh_leases(const std::string& name_prefix) {
+  std::vector<StoreEntry> entries = store_.list(key_prefix_ + name_prefix);
+  for (StoreEntry& entry : entries) entry.key.erase(0, key_prefix_.size());
+  LeaseListing listing = classify_leases(std::move(entries), identity_, get_outage_allowance());
+  const std::scoped_lock lock(mutex_);
+  std::ranges::sample(listing.obsolete_names, std::back_inserter(obsolete_names_), kMaxRemovalsPerListing,
+                      std::minstd_rand(std::random_device()()));
+  return std::move(listing.fresh_leases);
+}
+
+// Incarnations are random, so the leases that share this worker's first hexadecimal digit are a uniform sample.
+bool WorkerDirectory::estimate_pool_size() {
+  const size_t sample_size = list_fresh_leases(format_incarnation(identity_.incarnation).substr(0, 1)).size();
+  if (sample_size < kMinSampleSize) return false;
+  const size_t worker_count = (sample_size - 1) * kWorkersPerSampledLease + 1;
+  const std::scoped_lock lock(mutex_);
+  worker_count_ = worker_count;
+  rank_ = identity_.incarnation % worker_count;
+  return true;
+}
+
+void WorkerDirectory::refresh_listing() {
+  const Clock::time_point start_time = Clock::now();
+  std::vector<Lease> leases = list_fresh_leases("");
+  const std::scoped_lock lock(mutex_);
+  worker_count_ = std::max<size_t>(1, leases.size());
+  rank_ = std::ranges::count_if(
+      leases, [this](const Lease& lease) { return lease.identity.api_address < identity_.api_address; });
+  fresh_leases_ = std::move(leases);
+  listing_time_ = start_time;
+  std::erase_if(termination_times_,
+                [&](const auto& entry) { return start_time - entry.second > kTerminationRetention; });
+  schedule_removals();
+}
+
+size_t WorkerDirectory::get_worker_count() const { return worker_count_; }
+
+std::optional<size_t> WorkerDirectory::get_rank() const {
+  const std::scoped_lock lock(mutex_);
+  return rank_;
+}
+
+void WorkerDirectory::remove_lease(const WorkerIdentity& identity) {
+  const std::scoped_lock lock(mutex_);
+  termination_times_.emplace(identity.incarnation, Clock::now());
+  schedule_removals();
+}
+
+void WorkerDirectory::schedule_removals() {
+  std::erase_if(fresh_leases_, [this](const Lease& lease) {
+    if (!termination_times_.contains(lease.identity.incarnation)) return false;
+    obsolete_names_.push_back(encode_lease_name(lease));
+    return true;
+  });
+  if (!obsolete_names_.empty()) maintenance_task_.wake();
+}
+
+milliseconds WorkerDirectory::maintain_leases() {
+  const auto get_listing_interval = [this] {
+    return std::max(kMinIdleListingInterval, kIdleListingIntervalPerWorker * static_cast<int64_t>(worker_count_));
+  };
+  if (Clock::now() >= next_idle_listing_time_) {
+    const Clock::time_point start_time = Clock::now();
+    try {
+      const milliseconds max_age = get_listing_interval() / 2;
+      if (!has_listing(start_time, max_age) && !estimate_pool_size()) list_workers(max_age);
+    } catch (const Error&) {
+      // An overloaded store fails slowly, and prompt retries would keep it overloaded.
+      const auto duration = std::chrono::ceil<milliseconds>(Clock::now() - start_time);
+      next_idle_listing_time_ = Clock::now() + draw_delay(duration / 4, 4 * duration);
+      throw;
+    }
+    next_idle_listing_time_ = Clock::now() + draw_delay(get_listing_interval() / 2, get_listing_interval() * 3 / 2);
+  }
+  std::unique_lock lock(mutex_);
+  const std::vector<std::string> names = std::exchange(obsolete_names_, {});
+  lock.unlock();
+  for (const std::string& name : names) store_.remove(key_prefix_ + name);
+  return std::chrono::ceil<milliseconds>(next_idle_listing_time_ - Clock::now());
+}
+
+}  // namespace exactsplit

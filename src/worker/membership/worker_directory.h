@@ -1,0 +1,105 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/worker_identity.h"
+#include "worker/membership/lease.h"
+#include "worker/process/periodic_task.h"
+
+namespace exactsplit {
+
+class Store;
+
+// Keeps this worker's lease in the store and lists the workers of its pool whose leases are fresh. A background thread
+// renews the lease, through store outages too, and removes expired leases. Thread-safe.
+class WorkerDirectory {
+ public:
+  // `store` must outlive the directory.
+  WorkerDirectory(Store& store, const std::string& pool_id, WorkerIdentity identity);
+  // Calls release_lease.
+  ~WorkerDirectory();
+
+  // Writes the lease and starts renewing it. Throws kUnavailable.
+  void acquire_lease();
+
+  // Stops renewing the lease and removes it, so that no new plan includes this worker.
+  void release_lease();
+
+  // Registers a durable write, which is pending until the result is destroyed. While one has been pending for longer
+  // than `timeout`, the lease is not renewed, so that other workers resume this worker's jobs. Does not block.
+  [[nodiscard]] std::shared_ptr<const void> register_pending_write(std::chrono::milliseconds timeout);
+
+  // Returns the live workers in order of api_address, from a listing that began at most `max_age` before the call.
+  // Includes this worker while it holds its lease. Concurrent calls share a listing, which is expensive in a large
+  // cluster: idle callers should scale `max_age` with get_worker_count(). Throws kUnavailable.
+  std::vector<WorkerIdentity> list_workers(std::chrono::milliseconds max_age);
+
+  [[nodiscard]] const WorkerIdentity& get_identity() const { return identity_; }
+
+  // Returns the number of live workers, at least 1. In a large pool it may be estimated from a sample. Does not block.
+  [[nodiscard]] size_t get_worker_count() const;
+
+  // Returns this worker's index among them, for staggering background work, or nothing before the first listing.
+  // Estimated ranks are uniformly distributed but not unique. Does not block.
+  [[nodiscard]] std::optional<size_t> get_rank() const;
+
+  // Excludes a terminated incarnation from later results and removes its lease in the background. Does not block.
+  // If the worker is alive after all (a firewall can refuse connections), it reappears after 30 s.
+  void remove_lease(const WorkerIdentity& identity);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  // These return the delay until their next call.
+  std::chrono::milliseconds renew_lease();
+  std::chrono::milliseconds maintain_leases();
+
+  bool has_overdue_write();
+  void record_renewal(const Lease& lease);
+  [[nodiscard]] std::chrono::milliseconds get_outage_allowance() const;
+  [[nodiscard]] bool has_listing(Clock::time_point call_time, std::chrono::milliseconds max_age) const;
+  // Lists the leases whose names start with `name_prefix`, and queues some obsolete ones for removal.
+  std::vector<Lease> list_fresh_leases(const std::string& name_prefix);
+  void refresh_listing();
+  // Updates worker_count_ and rank_ from a sample of the leases. Returns false if the pool is too small for that.
+  bool estimate_pool_size();
+  // Moves the leases of terminated workers to obsolete_names_. Requires mutex_.
+  void schedule_removals();
+
+  Store& store_;
+  const std::string key_prefix_;
+  const WorkerIdentity identity_;
+  std::atomic<size_t> worker_count_ = 1;
+  std::atomic<bool> holds_lease_ = false;
+
+  // Used by one thread at a time: the renewal thread while it runs.
+  std::chrono::milliseconds put_latency_{0};
+  std::set<std::string> own_keys_;
+
+  std::mutex listing_mutex_;                  // Held during a listing. Acquired before mutex_.
+  Clock::time_point next_idle_listing_time_;  // Used by the maintenance thread.
+
+  mutable std::mutex mutex_;         // Guards the members below. Never held during I/O.
+  std::vector<Lease> fresh_leases_;  // Of the last complete listing.
+  std::vector<std::string> obsolete_names_;
+  std::optional<size_t> rank_;
+  std::vector<std::weak_ptr<const Clock::time_point>> write_deadlines_;
+  std::optional<Clock::time_point> listing_time_;
+  std::map<Incarnation, Clock::time_point> termination_times_;
+  std::optional<Clock::time_point> renewal_deadline_;
+  Clock::duration outage_duration_{0};
+  Clock::time_point outage_allowance_end_;
+
+  PeriodicTask renewal_task_;
+  PeriodicTask maintenance_task_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,159 @@
+#include "worker/process/worker.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+#include <future>
+
+#include "common/release.h"
+#include "net/address.h"
+#include "net/transport.h"
+#include "store/store.h"
+#include "worker/api/file_inspector.h"
+#include "worker/api/inventory_service.h"
+#include "worker/api/routes.h"
+#include "worker/job_store/job_store.h"
+#include "worker/job_store/store_check.h"
+#include "worker/membership/worker_directory.h"
+#include "worker/process/exit_deadline.h"
+#include "worker/process/log.h"
+#include "worker/process/worker_options.h"
+#include "worker/relay/object_relay.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr std::chrono::seconds kDrainTimeout{17};
+constexpr std::chrono::seconds kLeaseReleaseTimeout{1};
+constexpr std::chrono::seconds kStopTimeout{2};
+constexpr std::chrono::milliseconds kStartCheckInterval{250};
+constexpr timespec kParentCheckInterval{.tv_sec = 0, .tv_nsec = 250'000'000};
+// Each cache of the services gets this fraction of --memory-limit.
+constexpr uint64_t kServiceCacheDivisor = 64;
+
+// All components of a running worker, in order of dependency.
+class Worker {
+ public:
+  explicit Worker(const WorkerOptions& options)
+      : credentials_(load_credentials(options.credentials_path)),
+        pool_id_(get_pool_id(credentials_.cluster_id, options.pool_name)),
+        store_(open_store(options.store_uri)),
+        server_(options.listen_address, credentials_),
+        transport_(format_address({parse_address(options.listen_address).host, options.peer_port}), credentials_),
+        options_(resolve_options(options, server_.get_port(), transport_.get_port())),
+        peer_client_(credentials_, options_.failure_timeout),
+        object_relay_(*store_, peer_client_, options_.memory_limit / kServiceCacheDivisor),
+        job_store_(*store_, object_relay_, pool_id_),
+        worker_directory_(*store_, pool_id_, options_.identity),
+        file_inspector_(worker_directory_, peer_client_, options_.data_directory),
+        inventory_service_(*store_, object_relay_, file_inspector_, options_.memory_limit / kServiceCacheDivisor) {
+    configure_logging(options.log_level, options_.identity.api_address);
+    // The engine may adopt jobs as soon as it exists, so the store is checked first.
+    check_store(*store_, credentials_.cluster_id);
+    worker_directory_.acquire_lease();
+    const EngineServices services{*store_,       job_store_,         worker_directory_,
+                                  object_relay_, inventory_service_, transport_};
+    engine_ = std::make_unique<JobEngine>(options_, services);
+    api_ = std::make_unique<ApiContext>(options_, options.pool_name, services, *engine_, peer_client_);
+  }
+
+  ~Worker() {
+    stop_deadline_.emplace(kStopTimeout);
+    api_->state = WorkerState::kStopping;
+    transport_.stop();
+    server_.stop();
+  }
+
+  [[nodiscard]] const WorkerIdentity& get_identity() const { return options_.identity; }
+
+  void start_serving() {
+    transport_.start(options_.identity, {std::bind_front(&JobEngine::handle_frame, engine_.get()),
+                                         std::bind_front(&JobEngine::handle_connection_failure, engine_.get())});
+    for (const auto add_routes :
+         {add_job_routes, add_manifest_routes, add_inventory_routes, add_worker_routes, add_metrics_route}) {
+      add_routes(server_, *api_);
+    }
+    object_relay_.add_routes(server_);
+    file_inspector_.add_routes(server_);
+    server_.start();
+    log_info({}, "started: release={} incarnation={} thread_count={} memory_limit={} disk_limit={}", get_release(),
+             format_incarnation(options_.identity.incarnation), options_.thread_count, options_.memory_limit,
+             options_.disk_limit);
+  }
+
+  void drain_jobs() {
+    log_info({}, "draining");
+    api_->state = WorkerState::kDraining;
+    lease_release_ = std::async(std::launch::async, [this] { worker_directory_.release_lease(); });
+    lease_release_.wait_for(kLeaseReleaseTimeout);
+    engine_->drain_jobs(kDrainTimeout);
+  }
+
+  void cancel_unfinished_jobs() {
+    for (const std::string& job_id : job_store_.list_unfinished_jobs()) {
+      cancel_job(*api_, job_id, "the command that started the job's temporary workers has exited");
+    }
+  }
+
+ private:
+  std::optional<ExitDeadline> stop_deadline_;  // Destroyed last.
+  const Credentials credentials_;
+  const std::string pool_id_;
+  const std::unique_ptr<Store> store_;
+  HttpServer server_;
+  Transport transport_;
+  const EngineOptions options_;
+  const PeerClient peer_client_;
+  ObjectRelay object_relay_;
+  JobStore job_store_;
+  WorkerDirectory worker_directory_;
+  const FileInspector file_inspector_;
+  InventoryService inventory_service_;
+  std::unique_ptr<JobEngine> engine_;
+  std::unique_ptr<ApiContext> api_;
+  std::future<void> lease_release_;
+};
+
+// Ends the process if one of the blocked `signals` arrives while the constructor waits for the store.
+std::unique_ptr<Worker> create_worker(const WorkerOptions& options, const sigset_t& signals) {
+  constexpr timespec kNoDelay{};
+  auto worker = std::async(std::launch::async, [&options] { return std::make_unique<Worker>(options); });
+  while (worker.wait_for(kStartCheckInterval) != std::future_status::ready) {
+    if (sigtimedwait(&signals, nullptr, &kNoDelay) > 0) std::_Exit(0);
+  }
+  return worker.get();
+}
+
+// Returns true after one of the blocked `signals`, or false once `parent_pid` (if not 0) has exited.
+bool wait_for_signal(const sigset_t& signals, pid_t parent_pid) {
+  while (sigtimedwait(&signals, nullptr, parent_pid != 0 ? &kParentCheckInterval : nullptr) < 0) {
+    if (parent_pid != 0 && getppid() != parent_pid) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+void run_worker(const WorkerOptions& options, const std::function<void(const WorkerIdentity&)>& on_ready) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+
+  const std::unique_ptr<Worker> worker = create_worker(options, signals);
+  worker->start_serving();
+  on_ready(worker->get_identity());
+  const bool is_signalled = wait_for_signal(signals, options.parent_pid);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A second signal ends the process at once.
+  const ExitDeadline deadline(kLeaseReleaseTimeout + kDrainTimeout + kStopTimeout);
+  if (!is_signalled) {
+    worker->cancel_unfinished_jobs();
+  } else if (options.parent_pid == 0) {
+    worker->drain_jobs();
+  }
+}
+
+}  // namespace exactsplit

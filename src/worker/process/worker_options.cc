@@ -1,0 +1,78 @@
+#include "worker/process/worker_options.h"
+
+#include <cstdlib>
+
+#include "common/hash.h"
+#include "net/address.h"
+#include "worker/process/machine_resources.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kMaxThreadCount = 4096;
+constexpr uint64_t kMinFailureTimeoutMs = 100;
+
+void check_minimum(const char* option, uint64_t value, uint64_t minimum, const char* unit = "") {
+  if (value < minimum) {
+    throw_refused("cannot start the worker: {}={}{}, expected at least {}{}", option, value, unit, minimum, unit);
+  }
+}
+
+NetworkAddress get_advertised_address(const WorkerOptions& options, uint16_t api_port) {
+  const std::string& text = options.advertise_address.empty() ? options.listen_address : options.advertise_address;
+  const bool has_port = text.find(':') != std::string::npos && !text.ends_with(']');
+  NetworkAddress address = parse_address(has_port ? text : text + ":0");
+  if (is_wildcard_host(address.host)) {
+    throw_refused("cannot advertise the address {}: pass --advertise with a host that other workers can reach", text);
+  }
+  if (address.port == 0) address.port = api_port;
+  return address;
+}
+
+WorkerIdentity create_identity(const NetworkAddress& api_address, uint16_t peer_port) {
+  const Incarnation incarnation = ByteReader(generate_random_bytes(sizeof(Incarnation))).read_fixed<Incarnation>() | 1;
+  return {incarnation, format_address(api_address), format_address({api_address.host, peer_port})};
+}
+
+std::filesystem::path get_default_cache_directory() {
+  // /tmp is often in memory, where spilling would defeat --memory-limit.
+  const char* directory = std::getenv("TMPDIR");
+  return directory != nullptr && *directory != '\0' ? directory : "/var/tmp";
+}
+
+uint64_t get_default_disk_limit(const std::filesystem::path& cache_directory) {
+  std::error_code error;
+  std::filesystem::path directory = std::filesystem::absolute(cache_directory);
+  while (!std::filesystem::exists(directory, error) && directory.has_relative_path())
+    directory = directory.parent_path();
+  const std::filesystem::space_info space = std::filesystem::space(directory, error);
+  return error ? 0 : space.available / 2;
+}
+
+}  // namespace
+
+EngineOptions resolve_options(const WorkerOptions& options, uint16_t api_port, uint16_t peer_port) {
+  EngineOptions resolved{
+      .identity = create_identity(get_advertised_address(options, api_port), peer_port),
+      .thread_count = options.thread_count != 0 ? options.thread_count : get_default_thread_count(),
+      .memory_limit = options.memory_limit != 0 ? options.memory_limit : get_default_memory_limit(),
+      .cache_directory = options.cache_directory.empty() ? get_default_cache_directory() : options.cache_directory,
+      .reduction_radix = options.reduction_radix,
+      .failure_timeout = options.failure_timeout};
+  resolved.disk_limit = options.disk_limit.value_or(get_default_disk_limit(resolved.cache_directory));
+  check_minimum("--reduction-radix", resolved.reduction_radix, 2);
+  check_minimum("--failure-timeout", std::max<int64_t>(0, resolved.failure_timeout.count()), kMinFailureTimeoutMs,
+                " ms");
+  if (resolved.thread_count > kMaxThreadCount) {
+    throw_refused("cannot start the worker: --threads={}, expected at most {}", resolved.thread_count, kMaxThreadCount);
+  }
+  if (!options.data_directory.empty()) {
+    if (std::error_code error; !std::filesystem::is_directory(options.data_directory, error)) {
+      throw_refused("cannot start the worker: --data-directory={} is not a directory", options.data_directory.string());
+    }
+    resolved.data_directory = std::filesystem::absolute(options.data_directory);
+  }
+  return resolved;
+}
+
+}  // namespace exactsplit

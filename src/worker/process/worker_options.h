@@ -1,0 +1,12 @@
+#pragma once
+
+#include "worker/engine/job_engine.h"
+#include "worker/process/worker.h"
+
+namespace exactsplit {
+
+// Fills in the defaults of `options`, and creates a new incarnation's identity from the bound ports.
+// Throws kRefused for an invalid option.
+EngineOptions resolve_options(const WorkerOptions& options, uint16_t api_port, uint16_t peer_port);
+
+}  // namespace exactsplit

@@ -1,0 +1,140 @@
+#include "worker/relay/object_relay.h"
+
+#include "model/manifest_encoding.h"
+#include "store/store.h"
+#include "worker/not_found_error.h"
+#include "worker/process/log.h"
+#include "worker/relay/object_transfer.h"
+
+namespace exactsplit {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+const std::string kRoutePrefix = "/internal/objects/";
+// A downstream worker can learn of a job just before this worker starts its own fetch.
+constexpr std::chrono::milliseconds kOwnFetchTimeout{250};
+constexpr std::chrono::seconds kUpstreamRetryDelay{10};
+
+}  // namespace
+
+ObjectRelay::ObjectRelay(Store& store, PeerClient peer_client, uint64_t cache_bytes)
+    : store_(store), peer_client_(std::move(peer_client)), objects_(cache_bytes), manifests_(cache_bytes) {}
+
+void ObjectRelay::add_routes(HttpServer& server) {
+  for (const std::string directory : {"records/", "inventories/", "manifests/"}) {
+    server.add_route({"GET", kRoutePrefix + directory + ":name", [this, directory](const HttpRequest& request) {
+                        return serve_object(directory + request.path_parameters.at("name"));
+                      }});
+  }
+}
+
+std::shared_ptr<const Bytes> ObjectRelay::fetch_object(const std::string& key,
+                                                       const std::optional<WorkerIdentity>& upstream) {
+  std::unique_lock lock(mutex_);
+  if (auto object = objects_.find(key)) return object;
+  const auto [position, is_first_caller] = transfers_.try_emplace(key, std::make_shared<ObjectTransfer>());
+  const std::shared_ptr<ObjectTransfer> transfer = position->second;
+  lock.unlock();
+  if (is_first_caller) {
+    transfer_started_.notify_all();
+    return run_transfer(key, upstream, *transfer);
+  }
+  if (auto object = transfer->wait_for_object()) return object;
+  // The shared read began before this call, so it does not prove that the object is absent now.
+  return read_from_store(key);
+}
+
+std::shared_ptr<const Bytes> ObjectRelay::read_from_store(const std::string& key) {
+  std::optional<Bytes> bytes = store_.get_without_barrier(key);
+  return bytes ? std::make_shared<const Bytes>(std::move(*bytes)) : nullptr;
+}
+
+std::shared_ptr<const Bytes> ObjectRelay::run_transfer(const std::string& key,
+                                                       const std::optional<WorkerIdentity>& upstream,
+                                                       ObjectTransfer& transfer) {
+  try {
+    auto object = upstream ? download_object(key, *upstream, transfer) : nullptr;
+    if (!object) {
+      object = read_from_store(key);
+      transfer.set_object(object);
+    }
+    if (object) objects_.insert(key, object, object->size());
+  } catch (...) {
+    transfer.set_error(std::current_exception());
+  }
+  const std::scoped_lock lock(mutex_);
+  transfers_.erase(key);
+  return transfer.wait_for_object();
+}
+
+std::shared_ptr<const Bytes> ObjectRelay::download_object(const std::string& key, const WorkerIdentity& upstream,
+                                                          ObjectTransfer& transfer) {
+  if (const std::scoped_lock lock(mutex_);
+      upstream.incarnation == failed_upstream_ && Clock::now() < upstream_retry_time_) {
+    return nullptr;
+  }
+  try {
+    peer_client_.download_response(upstream, {.path = kRoutePrefix + key},
+                                   [&](ByteView chunk) { transfer.append_chunk(chunk); });
+    return transfer.finish_stream();
+  } catch (const Error& error) {
+    log_info({}, "cannot fetch key={} from worker={}, reading the store: {}", key, upstream.api_address, error.what());
+    const std::scoped_lock lock(mutex_);
+    failed_upstream_ = upstream.incarnation;
+    upstream_retry_time_ = Clock::now() + kUpstreamRetryDelay;
+    return nullptr;
+  }
+}
+
+void ObjectRelay::cache_object(const std::string& key, Bytes bytes) {
+  const auto object = std::make_shared<const Bytes>(std::move(bytes));
+  objects_.insert(key, object, object->size());
+}
+
+std::shared_ptr<ObjectTransfer> ObjectRelay::wait_for_transfer(const std::string& key) {
+  std::unique_lock lock(mutex_);
+  // A worker that has the decoded manifest will not fetch its bytes.
+  transfer_started_.wait_for(lock, kOwnFetchTimeout,
+                             [&] { return transfers_.contains(key) || objects_.find(key) || manifests_.find(key); });
+  const auto position = transfers_.find(key);
+  return position == transfers_.end() ? nullptr : position->second;
+}
+
+HttpResponse ObjectRelay::serve_object(const std::string& key) {
+  std::shared_ptr<ObjectTransfer> transfer = wait_for_transfer(key);
+  if (!transfer) {
+    transfer = std::make_shared<ObjectTransfer>();
+    transfer->set_object(fetch_object(key, std::nullopt));
+  }
+  return {.content_type = "application/octet-stream", .read_chunk = [transfer, offset = size_t{0}]() mutable {
+            std::optional<Bytes> chunk = transfer->read_chunk(offset);
+            if (chunk) offset += chunk->size();
+            return chunk;
+          }};
+}
+
+std::shared_ptr<const Manifest> ObjectRelay::load_manifest(const std::string& digest,
+                                                           const std::optional<WorkerIdentity>& upstream) {
+  const std::string key = get_manifest_key(digest);
+  if (auto manifest = manifests_.find(key)) return manifest;
+  const auto bytes = fetch_object(key, upstream);
+  if (!bytes) {
+    throw NotFoundError(fmt::format(
+        "cannot find manifest={} in the store; create it with `exactsplit manifest freeze` or `manifest import`",
+        digest));
+  }
+  const std::scoped_lock lock(decode_mutex_);
+  if (auto manifest = manifests_.find(key)) return manifest;
+  const auto manifest = std::make_shared<const Manifest>(decode_manifest(*bytes));
+  if (manifest->compute_digest() != digest) {
+    throw_internal("cannot load key={}: its content has digest={}", key, manifest->compute_digest());
+  }
+  uint64_t size_bytes = 0;
+  for (const ManifestColumn& column : manifest->columns) {
+    size_bytes += column.edges.size() * sizeof(double) + column.categories.size() * sizeof(std::string);
+  }
+  return manifests_.insert(key, manifest, std::max<uint64_t>(size_bytes, bytes->size()));
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "common/bytes.h"
+#include "common/worker_identity.h"
+#include "model/manifest.h"
+#include "net/http_server.h"
+#include "worker/lru_cache.h"
+#include "worker/relay/peer_client.h"
+
+namespace exactsplit {
+
+class ObjectTransfer;
+class Store;
+
+// Distributes immutable store objects down a tree of workers, so that a cluster reads each from the store about once.
+// A worker streams an object to its downstream workers while it still receives it. Thread-safe.
+class ObjectRelay {
+ public:
+  // `store` must outlive the relay. `cache_bytes` bounds the cached objects, and separately the decoded manifests.
+  ObjectRelay(Store& store, PeerClient peer_client, uint64_t cache_bytes);
+
+  // Adds the route from which downstream workers fetch. The relay must outlive the serving of requests.
+  void add_routes(HttpServer& server);
+
+  // Returns the object from the cache, else from `upstream`, else from the store, or null if the store lacks it.
+  // Concurrent calls for one key share a transfer. Throws kUnavailable only if the store fails.
+  std::shared_ptr<const Bytes> fetch_object(const std::string& key, const std::optional<WorkerIdentity>& upstream);
+
+  // Caches an object that is durable in the store, for this worker and its downstream workers.
+  void cache_object(const std::string& key, Bytes bytes);
+
+  // Returns the stored manifest, decoded once for all jobs. Throws kRefused if the store lacks it.
+  std::shared_ptr<const Manifest> load_manifest(const std::string& digest,
+                                                const std::optional<WorkerIdentity>& upstream);
+
+ private:
+  std::shared_ptr<const Bytes> read_from_store(const std::string& key);
+  // Returns null if the upstream worker fails.
+  std::shared_ptr<const Bytes> download_object(const std::string& key, const WorkerIdentity& upstream,
+                                               ObjectTransfer& transfer);
+  std::shared_ptr<const Bytes> run_transfer(const std::string& key, const std::optional<WorkerIdentity>& upstream,
+                                            ObjectTransfer& transfer);
+  // Returns this worker's running transfer of `key`, or null if the object is cached or no transfer starts shortly.
+  std::shared_ptr<ObjectTransfer> wait_for_transfer(const std::string& key);
+  HttpResponse serve_object(const std::string& key);
+
+  Store& store_;
+  const PeerClient peer_client_;
+  LruCache<Bytes> objects_;
+  LruCache<Manifest> manifests_;
+  std::mutex decode_mutex_;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable transfer_started_;
+  std::map<std::string, std::shared_ptr<ObjectTransfer>> transfers_;
+  // The upstream that failed last is skipped for a while, so that a job's three objects cost one timeout.
+  Incarnation failed_upstream_ = 0;
+  std::chrono::steady_clock::time_point upstream_retry_time_;
+};
+
+}  // namespace exactsplit

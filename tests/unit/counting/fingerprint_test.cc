@@ -1,0 +1,73 @@
+#include "counting/fingerprint.h"
+
+#include <array>
+
+#include "unit/counting/random_shard.h"
+#include "unit/simd_target_test.h"
+
+namespace exactsplit {
+namespace {
+
+EXACTSPLIT_SIMD_TEST_SUITE(FingerprintTest);
+
+struct Row {
+  uint8_t class_index = 0;
+  uint16_t fico_bin = 0;
+  uint16_t income_bin = 0;
+};
+
+Fingerprint compute_fingerprint(const std::vector<Row>& rows) {
+  std::vector<uint8_t> classes;
+  std::vector<uint16_t> fico_bins;
+  std::vector<uint16_t> income_bins;
+  for (const Row& row : rows) {
+    classes.push_back(row.class_index);
+    fico_bins.push_back(row.fico_bin);
+    income_bins.push_back(row.income_bin);
+  }
+  const RowOrder order(classes, 4);
+  const PackedColumn fico(fico_bins, order, 65536);
+  const PackedColumn income(income_bins, order, 4097);
+  std::vector<uint64_t> row_sums(order.get_position_count());
+  add_fingerprint_columns(std::array{FingerprintColumn{compute_fingerprint_key("income"), income.view},
+                                     FingerprintColumn{compute_fingerprint_key("fico"), fico.view}},
+                          0, row_sums);
+  return finish_fingerprint(row_sums, order);
+}
+
+std::vector<Row> create_rows() {
+  std::vector<Row> rows(10001);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    rows[index] = {static_cast<uint8_t>(index % 4), static_cast<uint16_t>(index * 7),
+                   static_cast<uint16_t>(index % 4097)};
+  }
+  return rows;
+}
+
+// The expected values come from a Python implementation of docs/fingerprint.md. They must never change.
+TEST_P(FingerprintTest, MatchesGoldenValues) {
+  EXPECT_EQ(compute_fingerprint({{0, 0, 7}, {3, 65535, 1}, {3, 65535, 1}}).to_string(),
+            "a40ae5f3258ea26b6318222e4701ea22");
+  EXPECT_EQ(compute_fingerprint(create_rows()).to_string(), "6b600345ae88c203f9d5b11e961234af");
+}
+
+TEST_P(FingerprintTest, IsIndependentOfRowOrderShardsAndFilteredRows) {
+  std::vector<Row> rows = create_rows();
+  const Fingerprint expected = compute_fingerprint(rows);
+  rows.push_back({255, 1, 2});
+  std::ranges::shuffle(rows, random_);
+  Fingerprint sum = compute_fingerprint({rows.begin(), rows.begin() + 777});
+  sum += compute_fingerprint({rows.begin() + 777, rows.end()});
+  EXPECT_EQ(sum, expected);
+}
+
+TEST_P(FingerprintTest, ChangesWhenValuesAreSwappedOrRowsAreDuplicated) {
+  const Fingerprint original = compute_fingerprint({{0, 1, 2}, {1, 3, 4}});
+  EXPECT_NE(compute_fingerprint({{0, 1, 4}, {1, 3, 2}}), original);
+  EXPECT_NE(compute_fingerprint({{1, 1, 2}, {0, 3, 4}}), original);
+  EXPECT_NE(compute_fingerprint({{0, 2, 1}, {1, 4, 3}}), original);
+  EXPECT_NE(compute_fingerprint({{0, 1, 2}, {1, 3, 4}, {1, 3, 4}, {1, 3, 4}}), original);
+}
+
+}  // namespace
+}  // namespace exactsplit

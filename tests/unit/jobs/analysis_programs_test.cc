@@ -1,0 +1,80 @@
+#include <gtest/gtest.h>
+
+#include "common/file.h"
+#include "jobs/apply/output_directory.h"
+#include "unit/error_matcher.h"
+#include "unit/jobs/simulated_cluster.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr DriverOptions kFaultyDriver = {.worker_count = 3,
+                                         .shard_count = 7,
+                                         .thread_count = 2,
+                                         .reshard_probability = 1,
+                                         .restart_probability = 0.5,
+                                         .repeat_probability = 1};
+
+class AnalysisProgramsTest : public testing::Test {
+ protected:
+  [[nodiscard]] Bytes compute_result(const std::string& kind, const nlohmann::json& parameters,
+                                     DriverOptions driver = {}) const {
+    return SimulatedCluster({.driver = driver}).start_job(job_, kind, parameters).run_to_completion().result;
+  }
+
+  nlohmann::json job_ = create_synthetic_job(300000, 6);
+  nlohmann::json policy_ = nlohmann::json::parse(SimulatedCluster().run_job(create_synthetic_job(5000, 6)).result);
+  TemporaryDirectory directory_;
+};
+
+TEST_F(AnalysisProgramsTest, ReturnIdenticalBytesUnderReshardingAndRestarts) {
+  const nlohmann::json parameters_by_kind = {{"describe", {{"treatment_column", "offer"}}},
+                                             {"profile", nlohmann::json::object()},
+                                             {"evaluate", {{"policy", policy_}, {"curves", true}}}};
+  for (const auto& [kind, parameters] : parameters_by_kind.items()) {
+    EXPECT_EQ(compute_result(kind, parameters, kFaultyDriver), compute_result(kind, parameters)) << kind;
+  }
+}
+
+TEST_F(AnalysisProgramsTest, ApplyWritesIdenticalFilesUnderReshardingAndRepeatedTiles) {
+  const auto write_output = [this](const std::string& name, DriverOptions driver) {
+    const fs::path output = directory_.get_path() / name;
+    const Bytes result =
+        compute_result("apply", {{"policy", policy_}, {"keys", {"f0000"}}, {"output", output}}, driver);
+    EXPECT_EQ(read_file(output / "_SUCCESS"), result);
+    std::map<fs::path, Bytes> files;
+    for (const fs::path& path : fs::directory_iterator(output)) files[path.filename()] = read_file(path).value();
+    files.erase("_JOB");
+    return files;
+  };
+  // The size of a part follows the cluster's shard size, so both jobs have one shard count, with other bounds.
+  EXPECT_TRUE(write_output("faulty", kFaultyDriver) ==
+              write_output("expected", {.shard_count = kFaultyDriver.shard_count, .seed = 2}));
+}
+
+TEST(OutputDirectoryTest, RefusesLateWriteAfterAnotherJobReusedThePath) {
+  const TemporaryDirectory directory;
+  const OutputDirectory first(directory.get_path(), "first");
+  first.claim_directory();
+  fs::remove_all(directory.get_path());
+  OutputDirectory(directory.get_path(), "second").claim_directory();
+  EXPECT_THAT([&] { first.write_file("part", "1"); }, throws_error(ErrorKind::kRefused, "_JOB"));
+  EXPECT_FALSE(fs::exists(directory.get_path() / "part"));
+}
+
+TEST(OutputDirectoryTest, CommitsOnlyTheExpectedFilesWithTheirFirstContent) {
+  const TemporaryDirectory directory;
+  const OutputDirectory output(directory.get_path(), "job");
+  output.claim_directory();
+  output.write_file("a", "1");
+  EXPECT_THAT([&] { output.write_file("a", "2"); }, throws_error(ErrorKind::kRefused, "other content"));
+  EXPECT_THAT([&] { output.commit_directory({"a", "b"}, ""); }, throws_error(ErrorKind::kRefused, R"("b" is missing)"));
+  EXPECT_THAT([&] { output.commit_directory({}, ""); }, throws_error(ErrorKind::kRefused, "not from this job"));
+  EXPECT_FALSE(fs::exists(directory.get_path() / "_SUCCESS"));
+  EXPECT_EQ(read_file(directory.get_path() / "a"), "1");
+}
+
+}  // namespace
+}  // namespace exactsplit

@@ -1,0 +1,125 @@
+#include "unit/jobs/program_driver.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+
+namespace exactsplit {
+
+ProgramDriver::ProgramDriver(ProgramFactory create_program, uint64_t row_count, DriverOptions options)
+    : create_program_(std::move(create_program)), row_count_(row_count), options_(options), random_(options.seed) {
+  for (uint32_t index = 0; index < options_.worker_count; ++index) programs_.push_back(create_program_(index));
+  assign_shards();
+}
+
+bool ProgramDriver::draw_event(double probability) { return std::bernoulli_distribution(probability)(random_); }
+
+void ProgramDriver::assign_shards() {
+  std::set<uint64_t> bounds{row_count_};
+  for (uint32_t index = 1; index < options_.shard_count; ++index) bounds.insert(random_() % (row_count_ + 1));
+  shards_.assign(options_.worker_count, {});
+  uint64_t begin = 0;
+  for (const uint64_t bound : bounds) {
+    while (begin < bound) {
+      const uint64_t end = std::min(bound, begin + kMaxShardRows);
+      shards_[random_() % options_.worker_count].push_back({begin, end});
+      begin = end;
+    }
+  }
+}
+
+void ProgramDriver::restart_worker(uint32_t worker_index) {
+  programs_[worker_index].reset();
+  programs_[worker_index] = create_program_(worker_index);
+  for (const ResultEntries& decision : decisions_) {
+    programs_[worker_index]->create_step();
+    programs_[worker_index]->apply_decision(decision);
+  }
+  for (std::set<uint32_t>& groups : stateful_groups_) {
+    std::erase_if(groups, [&](uint32_t group) { return group % options_.worker_count == worker_index; });
+  }
+}
+
+TileResult ProgramDriver::run_tile(const Steps& steps, const TileTask& task, uint32_t group_index) const {
+  std::vector<Bytes> worker_partials;
+  for (uint32_t index = 0; index < options_.worker_count; ++index) {
+    std::vector<Bytes> partials;
+    for (const RowRange shard : shards_[index]) partials.push_back(steps[index]->compute_partial(task, shard));
+    if (partials.empty()) continue;
+    const std::vector<ByteView> views(partials.begin(), partials.end());
+    Bytes sum = views.size() == 1 ? partials[0] : steps[index]->merge_partials(task, views);
+    for (uint32_t doubling = 0; doubling < options_.doubling_count; ++doubling) {
+      sum = steps[index]->merge_partials(task, std::vector<ByteView>{sum, sum});
+    }
+    worker_partials.push_back(std::move(sum));
+  }
+  const std::vector<ByteView> views(worker_partials.begin(), worker_partials.end());
+  return steps[group_index % options_.worker_count]->finalize_tile(task, views);
+}
+
+std::vector<TileResult> ProgramDriver::run_tiles(const Steps& steps, const StepLayout& layout) {
+  std::vector<TileTask> tasks;
+  std::vector<bool> is_repeated;
+  const std::set<uint32_t> stateful_groups =
+      stateful_groups_.empty() ? std::set<uint32_t>()
+                               : stateful_groups_.at(stateful_groups_.size() - layout.state_step_distance);
+  for (uint32_t index = 0; index < layout.tiles.size(); ++index) {
+    tasks.push_back({index, stateful_groups.contains(layout.tiles[index].group_index)});
+    stateful_tile_count_ += tasks.back().owner_has_state ? 1 : 0;
+    is_repeated.push_back(draw_event(options_.repeat_probability));
+  }
+  std::vector<TileResult> results(tasks.size());
+  std::atomic<uint32_t> next_index = 0;
+  const auto run_remaining_tiles = [&] {
+    for (uint32_t index = next_index++; index < tasks.size(); index = next_index++) {
+      const uint32_t group_index = layout.tiles[index].group_index;
+      results[index] = run_tile(steps, tasks[index], group_index);
+      if (!is_repeated[index]) continue;
+      const TileResult repeated = run_tile(steps, {index, false}, group_index);
+      EXPECT_EQ(repeated.entries, results[index].entries) << layout.phase << ", tile_index=" << index;
+      results[index] = repeated;
+    }
+  };
+  std::vector<std::future<void>> threads(options_.thread_count);
+  for (auto& thread : threads) thread = std::async(std::launch::async, run_remaining_tiles);
+  for (auto& thread : threads) thread.get();
+  return results;
+}
+
+bool ProgramDriver::run_step() {
+  if (draw_event(options_.reshard_probability)) assign_shards();
+  Steps steps;
+  for (uint32_t index = 0; index < options_.worker_count; ++index) {
+    if (draw_event(options_.restart_probability)) restart_worker(index);
+    steps.push_back(programs_[index]->create_step());
+  }
+  if (!steps[0]) return false;
+
+  const StepLayout& layout = layouts_.emplace_back(steps[0]->get_layout());
+  EXPECT_FALSE(layout.tiles.empty()) << layout.phase;
+  const std::vector<TileResult> results = run_tiles(steps, layout);
+
+  ResultEntries& decision = decisions_.emplace_back();
+  std::set<uint32_t>& stateful_groups = stateful_groups_.emplace_back();
+  for (const TileLayout& tile : layout.tiles) stateful_groups.insert(tile.group_index);
+  for (size_t index = results.size(); index-- > 0;) {
+    if (!results[index].retained_state) stateful_groups.erase(layout.tiles[index].group_index);
+    for (const auto& [key, entry] : results[index].entries) {
+      Bytes& merged = decision.try_emplace(key, entry).first->second;
+      if (merged != entry) steps[0]->merge_entry(key, entry, merged);
+    }
+  }
+  steps.clear();
+  for (const auto& program : programs_) program->apply_decision(decision);
+  return true;
+}
+
+JobOutput ProgramDriver::run_to_completion() {
+  while (run_step()) {
+  }
+  return programs_[0]->build_output();
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,55 @@
+#include "jobs/train/tile_plan.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+namespace exactsplit {
+namespace {
+
+class TilePlanTest : public testing::Test {
+ protected:
+  static ManifestColumn create_column() {
+    std::vector<double> edges(4095);
+    std::iota(edges.begin(), edges.end(), 1);
+    return create_numeric_column("x", edges);
+  }
+
+  [[nodiscard]] std::vector<HistogramTile> plan_level(size_t column_count, uint64_t node_set_count) const {
+    return plan_tiles(input_, std::vector<CountedColumn>(column_count, {&column_}),
+                      std::vector(node_set_count, NodeSetSize{2, input_.input_row_count / node_set_count}));
+  }
+
+  ManifestColumn column_ = create_column();
+  TilePlanInput input_{.input_row_count = 7'000'000, .class_count = 16};
+};
+
+TEST_F(TilePlanTest, CoversEachHistogramOnceWithStableGroupsAndBoundedPartials) {
+  constexpr size_t kColumnCount = 50;
+  for (const uint64_t node_set_count : {1, 16, 4096}) {
+    std::vector<int> tile_counts(kColumnCount * node_set_count);
+    for (const HistogramTile& tile : plan_level(kColumnCount, node_set_count)) {
+      EXPECT_LE(tile.layout.partial_bytes, input_.cluster.credit_bytes / 32);
+      for (uint64_t column = tile.columns.begin; column < tile.columns.end; ++column) {
+        EXPECT_EQ(tile.layout.group_index, column / 4);
+        for (uint64_t set = tile.node_sets.begin; set < tile.node_sets.end; ++set) {
+          ++tile_counts[column * node_set_count + set];
+        }
+      }
+    }
+    EXPECT_THAT(tile_counts, testing::Each(1));
+  }
+}
+
+TEST_F(TilePlanTest, ReadsEachColumnOnceWhenBinsExceedCache) {
+  input_.cluster.credit_bytes = 8 << 20;
+  EXPECT_EQ(plan_level(1000, 16).size(), 1000U);
+}
+
+TEST_F(TilePlanTest, UsesOneTileWhenShardStateExceedsCache) {
+  input_.input_row_count = 5'000'000'000;
+  EXPECT_EQ(plan_level(3, 4).size(), 1U);
+}
+
+}  // namespace
+}  // namespace exactsplit

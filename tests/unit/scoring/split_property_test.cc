@@ -1,0 +1,178 @@
+// Compares the filtered search with exhaustive exact search. --gtest_random_seed=N selects other nodes.
+#include <fmt/ranges.h>
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include "scoring/criteria.h"
+#include "scoring/split_filter.h"
+#include "scoring/split_searcher.h"
+#include "scoring/tie_detector.h"
+#include "unit/scoring/random_node.h"
+
+namespace exactsplit {
+namespace {
+
+struct Feature {
+  ColumnKind kind;
+  BinCounts bins;
+};
+
+struct ScoredSplit {
+  Split split;
+  Rational gain;
+};
+
+std::string format_split(const std::optional<Split>& split) {
+  if (!split) return "no split";
+  return fmt::format("feature_index={} bin={} missing_goes_left={} left={} right={} bounds=[{}, {}]",
+                     split->feature_index, split->bin, split->missing_goes_left, split->left_counts,
+                     split->right_counts, split->gain_bounds.lower, split->gain_bounds.upper);
+}
+
+class SplitPropertyTest : public testing::TestWithParam<Criterion> {
+ protected:
+  void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
+
+  void generate_node(uint64_t seed) {
+    RandomNode node(seed, GetParam());
+    settings_ = node.get_settings();
+    node_counts_ = sum_bins(node.get_bins());
+    features_.clear();
+    candidates_.clear();
+    for (uint32_t index = 0; index < 3; ++index) {
+      features_.push_back(
+          {node.draw_below(5) == 0 ? ColumnKind::kCategorical : ColumnKind::kNumeric, node.generate_variant()});
+      list_candidates(index);
+    }
+    std::ranges::stable_sort(candidates_, std::greater(), &ScoredSplit::gain);
+  }
+
+  // Appends the valid candidates of one feature, in the order that breaks ties.
+  void list_candidates(uint32_t feature_index) {
+    const auto& [kind, bins] = features_[feature_index];
+    const bool has_missing_values = count_rows(bins.back()) > 0;
+    ClassCounts left(node_counts_.size());
+    for (uint32_t bin = 0; bin < bins.size() - (kind == ColumnKind::kNumeric ? 1 : 2); ++bin) {
+      if (count_rows(bins[bin]) == 0) continue;
+      left = kind == ColumnKind::kNumeric ? add_counts(left, bins[bin]) : bins[bin];
+      add_candidate({feature_index, bin, !has_missing_values && 2 * count_rows(left) > count_rows(node_counts_), left});
+      if (has_missing_values) add_candidate({feature_index, bin, true, add_counts(left, bins.back())});
+    }
+  }
+
+  void add_candidate(Split split) {
+    split.right_counts = subtract_counts(node_counts_, split.left_counts);
+    if (!is_valid_child(settings_, split.left_counts) || !is_valid_child(settings_, split.right_counts)) return;
+    split.gain_bounds = create_filter().bound_gain(split.left_counts);
+    candidates_.push_back({split, compute_gain(settings_, split.left_counts, split.right_counts)});
+  }
+
+  [[nodiscard]] SplitFilter create_filter() const {
+    return {settings_, node_counts_, find_baseline(settings_, node_counts_)};
+  }
+
+  // Checks the float64 bounds and the tie detector on every candidate, and the order of consecutive candidates.
+  void check_candidates() {
+    TieDetector tie_detector(settings_, node_counts_, find_baseline(settings_, node_counts_));
+    for (size_t index = 0; index < candidates_.size(); ++index) {
+      const auto& [split, gain] = candidates_[index];
+      const Rational scaled_gain = gain * count_rows(node_counts_);
+      ASSERT_TRUE(split.gain_bounds.lower <= scaled_gain && scaled_gain <= split.gain_bounds.upper);
+      ASSERT_TRUE(gain == 0 || !tie_detector.proves_zero_gain(split.left_counts, split.right_counts));
+      if (index == 0 || index > 10) continue;
+      const ScoredSplit& previous = candidates_[index - 1];
+      ASSERT_TRUE(gain == previous.gain || !tie_detector.proves_equal_gains(split, previous.split));
+      ASSERT_TRUE(is_better_split(settings_, encode_split(previous.split), encode_split(split)));
+      ASSERT_FALSE(is_better_split(settings_, encode_split(split), encode_split(previous.split)));
+    }
+  }
+
+  void check_winner(std::initializer_list<uint32_t> feature_order) {
+    SplitSearcher searcher(settings_, node_counts_);
+    for (const uint32_t index : feature_order) {
+      visit_histogram(features_[index].bins,
+                      [&](auto view) { searcher.add_feature(index, features_[index].kind, view); });
+    }
+    ASSERT_EQ(format_split(searcher.find_winner()),
+              format_split(has_winner() ? std::optional(candidates_[0].split) : std::nullopt));
+  }
+
+  // The winner's own gain is the greatest threshold that a scan can receive.
+  void check_tightest_threshold() {
+    if (!has_winner()) return;
+    const Split& winner = candidates_[0].split;
+    const double threshold = Rational(candidates_[0].gain * count_rows(node_counts_)).get_d();
+    bool is_reported = false;
+    const ScanRequest request{features_[winner.feature_index].kind, threshold, [&](const FilteredCandidate& candidate) {
+                                is_reported |= std::ranges::equal(candidate.left_counts, winner.left_counts);
+                                return threshold;
+                              }};
+    visit_histogram(features_[winner.feature_index].bins,
+                    [&](auto view) { create_filter().scan_feature(view, request); });
+    ASSERT_TRUE(is_reported);
+  }
+
+  // Sums random runs of a numeric feature's bins, and returns the bounds of that coarse histogram.
+  GainBounds bound_coarse_feature(uint32_t feature_index, uint64_t seed) {
+    const BinCounts& bins = features_[feature_index].bins;
+    std::mt19937_64 random(seed);
+    BinCounts coarse_bins;
+    std::vector<uint16_t> run_lengths;
+    for (auto bin = bins.begin(); bin != bins.end(); bin += run_lengths.back()) {
+      const size_t value_bin_count = bins.end() - bin - 1;
+      run_lengths.push_back(value_bin_count == 0 ? 1 : std::min(random() % (2 + seed % 5), value_bin_count));
+      coarse_bins.push_back(
+          std::accumulate(bin, bin + run_lengths.back(), ClassCounts(node_counts_.size()), add_counts));
+    }
+    return visit_histogram(coarse_bins, [&](auto view) { return create_filter().bound_feature(view, run_lengths); });
+  }
+
+  std::vector<GainBounds> check_coarse_bounds(uint64_t seed) {
+    std::vector<GainBounds> feature_bounds;
+    for (uint32_t index = 0; index < features_.size(); ++index) {
+      if (features_[index].kind != ColumnKind::kNumeric) continue;
+      const auto best =
+          std::ranges::find(candidates_, index, [](const ScoredSplit& scored) { return scored.split.feature_index; });
+      Rational gain = 0;
+      if (best != candidates_.end() && best->gain > 0) gain = best->gain * count_rows(node_counts_);
+      const GainBounds bounds = feature_bounds.emplace_back(bound_coarse_feature(index, seed));
+      EXPECT_TRUE(bounds.lower <= gain && gain <= bounds.upper) << "feature_index=" << index;
+    }
+    return feature_bounds;
+  }
+
+  [[nodiscard]] bool has_winner() const { return !candidates_.empty() && candidates_[0].gain > 0; }
+
+  Settings settings_;
+  ClassCounts node_counts_;
+  std::vector<Feature> features_;
+  std::vector<ScoredSplit> candidates_;  // In the total order.
+};
+
+TEST_P(SplitPropertyTest, EqualsExhaustiveSearchOnEveryTarget) {
+  const uint64_t node_count = GetParam() == Criterion::kKl ? 100 : 300;
+  const uint64_t first_seed = GTEST_FLAG_GET(random_seed) * node_count;
+  for (uint64_t seed = first_seed; seed < first_seed + node_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    generate_node(seed);
+    check_candidates();
+    hwy::SetSupportedTargetsForTest(0);
+    std::optional<std::vector<GainBounds>> first_coarse_bounds;
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      SCOPED_TRACE(hwy::TargetName(target));
+      hwy::SetSupportedTargetsForTest(target);
+      check_winner({0, 1, 2});
+      check_winner({2, 1, 0});
+      check_tightest_threshold();
+      const std::vector<GainBounds> coarse_bounds = check_coarse_bounds(seed);
+      if (!first_coarse_bounds) first_coarse_bounds = coarse_bounds;
+      EXPECT_EQ(coarse_bounds, *first_coarse_bounds);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, SplitPropertyTest, testing::ValuesIn(kAllCriteria),
+                         [](const auto& parameter) { return std::string(get_name(parameter.param)); });
+
+}  // namespace
+}  // namespace exactsplit
