@@ -5,6 +5,7 @@ import pyarrow as pa
 import pytest
 from pyarrow.compute import field
 from support.jobs import create_job, create_table, replace_values, write_job
+from support.reference import run_reference
 
 ROW_COUNT = 6000
 
@@ -40,9 +41,10 @@ def test_filter_equals_removing_rows_from_input(cluster, tmp_path, conditions, e
     expected = json.loads(
         cluster.compute_policy(write_job(tmp_path / "subset", create_job(max_bins=100), [table.filter(expression)]))
     )
-    policy = json.loads(
-        cluster.compute_policy(write_job(tmp_path, create_filtered_job(*conditions), [table[:4000]], [table[4000:]]))
-    )
+    job_path = write_job(tmp_path, create_filtered_job(*conditions), [table[:4000]], [table[4000:]])
+    policy_text = cluster.compute_policy(job_path)
+    assert policy_text == run_reference(job_path)
+    policy = json.loads(policy_text)
     assert policy.pop("filtered_row_count") == ROW_COUNT - expected["row_count"]
     assert len(policy["settings"].pop("filter")) == len(conditions)
     assert policy == expected

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from support.jobs import create_job, create_table, write_job
 from support.program import read_json, read_line, run_command
-from support.reference import requires_reference, run_reference
+from support.reference import run_reference
 
 
 @pytest.fixture
@@ -20,7 +20,6 @@ def test_stored_manifest_gives_same_policy_as_freezing(cluster, tmp_path, digest
     assert cluster.compute_policy(write_job(tmp_path, create_job(manifest=digest))) == expected
 
 
-@requires_reference
 @pytest.mark.parametrize("members", [{}, {"features": ["x"], "categorical": None}], ids=["all columns", "subset"])
 def test_stored_manifest_bins_new_values_and_categories(cluster, tmp_path, digest, members):
     values = create_table(seed=1)["x"].to_numpy()

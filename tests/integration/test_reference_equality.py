@@ -7,9 +7,7 @@ import pytest
 from random_jobs import LAYOUTS, create_random_job, create_random_table, select_value
 from support.jobs import CRITERIA, create_job, create_table, generate_job, write_job
 from support.program import run_command
-from support.reference import SHARED_DIRECTORY, requires_reference, run_reference
-
-pytestmark = requires_reference
+from support.reference import PUBLIC_DATA_DIRECTORY, requires_public_data, run_reference
 
 
 def compare_with_reference(cluster, job_path):
@@ -20,13 +18,14 @@ def compare_with_reference(cluster, job_path):
     return json.loads(expected)
 
 
+@requires_public_data
 @pytest.mark.parametrize("worker_count", [1, 2, 7, 37])
 @pytest.mark.parametrize("name", ["loan_offer_rct", "taiwan_credit_default"])
 def test_public_data_gives_expected_bytes(tmp_path, name, worker_count):
     output_path, report_path = tmp_path / "policy.json", tmp_path / "report.json"
-    job_path = SHARED_DIRECTORY / f"data/{name}.job.json"
+    job_path = PUBLIC_DATA_DIRECTORY / f"{name}.job.json"
     run_command("run", job_path, "--workers", worker_count, "--output", output_path, "--report", report_path)
-    assert output_path.read_bytes() == (SHARED_DIRECTORY / f"data/{name}.policy.json").read_bytes()
+    assert output_path.read_bytes() == (PUBLIC_DATA_DIRECTORY / f"{name}.policy.json").read_bytes()
     assert json.loads(report_path.read_text())["worker_count"] == worker_count
 
 

@@ -8,10 +8,8 @@ import pytest
 from random_jobs import select_value, split_table
 from support.jobs import CRITERIA, write_job
 from support.program import count_phase_steps, read_line, run_command
-from support.reference import requires_reference, run_reference
+from support.reference import run_reference
 from wide_jobs import FEATURE_GENERATORS, create_wide_job, create_wide_table
-
-pytestmark = requires_reference
 
 
 def compare_screened_job(job_path, *reference_options):

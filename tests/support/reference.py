@@ -1,4 +1,4 @@
-"""Runs the single-process reference implementation, which is kept beside the repository."""
+"""Runs the single-process reference implementation in tests/reference."""
 
 import subprocess
 import sys
@@ -7,10 +7,10 @@ import pytest
 
 from support.program import REPOSITORY
 
-SHARED_DIRECTORY = REPOSITORY.parent / "shared"
-REFERENCE = SHARED_DIRECTORY / "reference/reference.py"
+PUBLIC_DATA_DIRECTORY = REPOSITORY.parent / "shared/data"
+REFERENCE = REPOSITORY / "tests/reference/reference.py"
 
-requires_reference = pytest.mark.skipif(not REFERENCE.exists(), reason=f"{REFERENCE} is absent")
+requires_public_data = pytest.mark.skipif(not PUBLIC_DATA_DIRECTORY.exists(), reason="../shared/data is absent")
 
 
 def run_reference(job_path, *options):

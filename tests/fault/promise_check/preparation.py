@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 from support.jobs import generate_job, replace_values, write_job
 from support.program import run_command
-from support.reference import REFERENCE, run_reference
+from support.reference import run_reference
 from wide_jobs import create_features_with_missing_values, create_wide_job, create_wide_table
 
 from promise_check.near_tie import JOB, ROW_COUNT, create_near_tie_table
@@ -34,10 +34,6 @@ def run_on_one_worker(job_path):
         return run_command("run", job_path, "--workers", 1, "--store", Path(directory) / "store").stdout
 
 
-def compute_expected_policy(job_path):
-    return run_reference(job_path) if REFERENCE.exists() else run_on_one_worker(job_path)
-
-
 def write_layout(directory, name, job=JOB, row_count=ROW_COUNT, **files):
     """Returns a job whose input path is relative to `directory`."""
     write_job(directory / name, job, **files)
@@ -54,7 +50,7 @@ def write_valid_cases(directory, table):
         "shuffled_with_csv": {"tables": shuffled_parts[:3], "csv_tables": shuffled_parts[3:]},
     }
     jobs = {name: write_layout(directory, name, **files) for name, files in layouts.items()}
-    policy = compute_expected_policy(directory / "one_file/job.json")
+    policy = run_reference(directory / "one_file/job.json")
     return {name: {"job": job, "policy": policy} for name, job in jobs.items()}
 
 
@@ -75,7 +71,7 @@ def write_wide_case(directory, name, copy_count):
     table = create_wide_table(random, matrix, treatment_count=2, effect_count=12)
     job = create_wide_job(table, "euclidean", max_depth=4, min_leaf_rows=200, max_bins=800)
     job = write_layout(directory, name, job, len(table), tables=split_evenly(table, 6))
-    return {name: {"job": job, "policy": compute_expected_policy(directory / name / "job.json")}}
+    return {name: {"job": job, "policy": run_reference(directory / name / "job.json")}}
 
 
 def create_synthetic_case(row_count, feature_count, uses_reference):
@@ -87,7 +83,7 @@ def create_synthetic_case(row_count, feature_count, uses_reference):
         job["tree"]["max_depth"] = 2
         job_path = generate_job(Path(directory) / "files", row_count, feature_count)
         job_path.write_text(json.dumps(job | {"input": {"paths": ["data"]}}))
-        return {"job": job, "policy": compute_expected_policy(job_path)}
+        return {"job": job, "policy": run_reference(job_path)}
 
 
 def prepare_workload(directory, long_row_count):

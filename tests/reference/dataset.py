@@ -1,0 +1,176 @@
+"""Input values, validation and bin edges."""
+
+import re
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+from canonical import compute_digest, encode_json, format_number
+
+MISSING_PATTERN = re.compile(r"|na|n/a|<na>|nan|null|none|\\n|\?|\.[a-z_]?|#(n/a|name\?|(div/0|null|num|ref|value)!)")
+BOOLEAN_TOKENS = {"false": 0.0, "true": 1.0}
+NUMBER_PATTERN = re.compile(r"[+-]?(([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?|inf|infinity)")
+MAX_CATEGORY_COUNT = 65_534
+
+
+class InputError(Exception):
+    """The job is refused."""
+
+
+@dataclass
+class Column:
+    name: str
+    is_categorical: bool
+    edges: list[Any]
+    bins: np.ndarray
+
+    @property
+    def missing_bin(self) -> int:
+        return len(self.edges) + 1
+
+    def build_manifest_entry(self) -> dict[str, Any]:
+        content = encode_json(self.edges) if self.is_categorical else np.array(self.edges, "<f8").tobytes()
+        kind = "categorical" if self.is_categorical else "numeric"
+        return {"name": self.name, "kind": kind, "edge_count": len(self.edges), "sha256": compute_digest(content)}
+
+
+def list_files(path: Path) -> list[Path]:
+    if not path.is_dir():
+        return [path]
+    return [file for child in sorted(path.iterdir()) if child.name[0] not in "._" for file in list_files(child)]
+
+
+def read_tables(paths: list[Path], column_names: list[str]) -> list[pa.Table]:
+    options = pyarrow.csv.ConvertOptions(
+        column_types=dict.fromkeys(column_names, pa.string()), include_columns=column_names
+    )
+    parse_options = pyarrow.csv.ParseOptions(newlines_in_values=True)
+    files = [file for path in paths for file in list_files(path)]
+    for file, count in Counter(file.resolve() for file in files).items():
+        if count > 1:
+            raise InputError(f"file {file} is reached {count} times")
+    return [
+        pyarrow.csv.read_csv(file, parse_options=parse_options, convert_options=options)
+        if file.name.lower().endswith((".csv", ".csv.gz"))
+        else pyarrow.parquet.ParquetFile(file).read(column_names)
+        for file in files
+    ]
+
+
+def parse_number(value: Any, column_name: str, missing_values: list[str]) -> float:
+    text = format_text(value).lower()
+    if MISSING_PATTERN.fullmatch(text) or normalize_class(format_text(value)) in missing_values:
+        return float("nan")
+    if text in BOOLEAN_TOKENS:
+        return BOOLEAN_TOKENS[text]
+    if not NUMBER_PATTERN.fullmatch(text):
+        raise InputError(f"column {column_name!r}: value {value!r} is not a number")
+    return float(text)
+
+
+def read_numbers(tables: list[pa.Table], name: str, missing_values: list[str]) -> np.ndarray:
+    parts = []
+    for table in tables:
+        column = table[name]
+        if pa.types.is_integer(column.type) or pa.types.is_floating(column.type):
+            parts.append(column.cast(pa.float64(), safe=False).to_numpy())
+        else:
+            parts.append(np.array([parse_number(value, name, missing_values) for value in column.to_pylist()], float))
+    values = np.concatenate(parts) + 0.0  # Adding 0.0 maps -0.0 to 0.0.
+    missing_numbers = [float(text) for text in missing_values if NUMBER_PATTERN.fullmatch(text.lower())]
+    with np.errstate(over="ignore"):
+        singles = np.array(missing_numbers, float).astype(np.float32)
+    return np.where(np.isin(values, [*missing_numbers, *singles[np.isfinite(singles)].tolist()]), np.nan, values)
+
+
+def format_text(value: Any) -> str:
+    if value is None or (isinstance(value, float) and np.isnan(value)):
+        return ""
+    if isinstance(value, bytes):
+        value = value.decode()
+    if isinstance(value, bool):
+        return str(value).lower()
+    return str(value).strip(" \t") if isinstance(value, (str, int)) else format_number(value)
+
+
+def read_texts(tables: list[pa.Table], name: str) -> list[str]:
+    return [format_text(value) for table in tables for value in table[name].to_pylist()]
+
+
+def normalize_class(text: str) -> str:
+    return text.lower() if text.lower() in BOOLEAN_TOKENS else re.sub(r"^(-?[0-9]+)\.0+$", r"\1", text)
+
+
+def encode_classes(tables: list[pa.Table], name: str, declared: list[str]) -> np.ndarray:
+    indices = {text: index for index, text in enumerate(declared)}
+    texts = read_texts(tables, name)
+    row_counts = Counter(texts)
+    codes = {text: indices.get(normalize_class(text)) for text in row_counts}
+    unknown = {text: row_counts[text] for text in sorted(codes) if codes[text] is None}
+    if unknown:
+        raise InputError(f"column {name!r}: unknown values with row counts {unknown}; expected one of {declared}")
+    return np.array([codes[text] for text in texts], np.int64)
+
+
+def widen_edge(edge: float) -> float:
+    """If edge is a float32 or the shortest decimal of one, return the greater of these two values."""
+    if not abs(edge) < 2**18:
+        return edge
+    single = np.float32(edge)
+    spellings = (float(single), float(np.format_float_scientific(single, unique=True)))
+    return max(spellings) if edge in spellings else edge
+
+
+@dataclass
+class CellReader:
+    format_version: int
+    missing_values: dict[str, list[str]]  # By column name, with "*" expanded.
+
+    def read_numbers(self, tables: list[pa.Table], name: str) -> np.ndarray:
+        return read_numbers(tables, name, self.missing_values.get(name, []))
+
+    def normalize_category(self, text: str) -> str:
+        return text if self.format_version == 1 else normalize_class(text)
+
+    def read_categories(self, tables: list[pa.Table], name: str) -> list[str]:
+        texts = read_texts(tables, name)
+        categories = {text: self.normalize_category(text) for text in set(texts)}
+        missing_values = self.missing_values.get(name, [])
+        return ["" if categories[text] in missing_values else categories[text] for text in texts]
+
+
+@dataclass
+class Binner:
+    tables: list[pa.Table]
+    manifest_tables: list[pa.Table]
+    max_bins: int
+    reader: CellReader
+
+    def compute_edges(self, values: np.ndarray) -> list[float]:
+        ordered = np.sort(values[~np.isnan(values)])
+        edges = np.unique(ordered)
+        if len(edges) > self.max_bins:
+            ranks = -(-np.arange(1, self.max_bins) * len(ordered) // self.max_bins)
+            edges = np.unique(ordered[ranks - 1])
+        if self.reader.format_version >= 2:
+            edges = np.unique([widen_edge(float(edge)) for edge in edges])
+        return [float(edge) for edge in edges if edge < ordered[-1]]
+
+    def bin_numeric_column(self, name: str) -> Column:
+        edges = self.compute_edges(self.reader.read_numbers(self.manifest_tables, name))
+        values = self.reader.read_numbers(self.tables, name)
+        bins = np.where(np.isnan(values), len(edges) + 1, np.searchsorted(edges, values, "left"))
+        return Column(name, False, edges, bins.astype(np.uint16))
+
+    def bin_categorical_column(self, name: str) -> Column:
+        categories = sorted(set(self.reader.read_categories(self.manifest_tables, name)) - {""})
+        if len(categories) > MAX_CATEGORY_COUNT:
+            raise InputError(f"column {name!r}: more than {MAX_CATEGORY_COUNT} categories")
+        indices = {text: index for index, text in enumerate(categories)} | {"": len(categories) + 1}
+        bins = [indices.get(text, len(categories)) for text in self.reader.read_categories(self.tables, name)]
+        return Column(name, True, categories, np.array(bins, np.uint16))

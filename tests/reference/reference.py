@@ -1,0 +1,159 @@
+#!/usr/bin/env python3
+"""Print the policy that the specification requires for a valid job file. Exit with 2 if its rows are refused."""
+
+import argparse
+import json
+import sys
+from fractions import Fraction
+from pathlib import Path
+
+import dataset
+import numpy as np
+from canonical import compute_digest, encode_json
+from filters import filter_tables, normalize_condition
+from search import Document, Search
+from strata import Stratum, create_strata
+
+DEFAULT_FORMAT = 1
+CONSTRAINT_DEFAULTS = {
+    "min_selected_fraction": 0,
+    "max_selected_fraction": 1,
+    "min_positive_rate": 0,
+    "max_positive_rate": 1,
+}
+
+
+def format_fraction(value: object) -> str:
+    return str(Fraction(str(value)))
+
+
+def format_class(value: object) -> str:
+    return dataset.normalize_class(dataset.format_text(value))
+
+
+def normalize_cutoff(cutoff: Document, format_version: int) -> Document:
+    fractions = dict(CONSTRAINT_DEFAULTS)
+    if format_version >= 2:
+        fractions |= {"min_z_score": 4 if cutoff["objective"] == "uplift" else 0, "rate_z_score": 0}
+    constraints = {key: format_fraction(cutoff.get(key, default)) for key, default in fractions.items()}
+    defaults = {"scope": "global", "min_selected_rows": 100}
+    return defaults | cutoff | constraints | {"treatment": format_class(cutoff.get("treatment")) or None}
+
+
+def normalize_settings(job: Document, format_version: int) -> Document:
+    treatment = job.get("treatment", {"column": None, "values": ["all"]})
+    treatment_names = [format_class(value) for value in treatment["values"]]
+    payoffs = {format_class(name): payoff for name, payoff in job.get("payoffs", {}).items()}
+    payoffs = payoffs or {name: {"negative": 0, "positive": 1} for name in treatment_names}
+    criterion = "gini" if "treatment" not in job else "payoff" if "payoffs" in job else "euclidean"
+    if format_version >= 2 and "treatment" in job:
+        criterion = "auto"
+    tree = {"criterion": criterion, "max_depth": 6, "min_leaf_rows": 100} | job.get("tree", {})
+    tree.setdefault("min_z_score", 2 if tree["criterion"] in ("auto", "interaction") else 6)
+    label = {"negative": 0, "positive": 1} | job["label"]
+    labels = ("negative", "positive")
+    missing_values = {
+        name: sorted({format_class(value) for value in values})
+        for name, values in job.get("missing_values", {}).items()
+    }
+    conditions = [normalize_condition(condition) for condition in job["input"].get("filter", [])]
+    optional_settings = {"missing_values": missing_values, "filter": conditions}
+    return {key: value for key, value in optional_settings.items() if value} | {
+        "label": label | {key: format_class(label[key]) for key in labels},
+        "treatment": {"check_balance": True} | treatment | {"values": treatment_names},
+        "payoffs": [[format_fraction(payoffs[name][key]) for key in labels] for name in treatment_names],
+        "features": sorted(job.get("features", [])),
+        "min_treatment_rows": job.get("min_treatment_rows", 10),
+        "tree": tree | {"min_z_score": format_fraction(tree["min_z_score"])} if "tree" in job else None,
+        "cutoffs": [normalize_cutoff(cutoff, format_version) for cutoff in job.get("cutoffs", [])],
+    }
+
+
+def create_reader(settings: Document, format_version: int, binned_names: list[str]) -> dataset.CellReader:
+    missing_values = settings.get("missing_values", {})
+    defaults = dict.fromkeys([*binned_names, settings["treatment"].get("strata")], missing_values.get("*", []))
+    return dataset.CellReader(format_version, defaults | missing_values)
+
+
+def compute_policy(job: Document, job_directory: Path, manifest_paths: list[Path], exhaustive: bool) -> Document:
+    format_version = job.get("format", DEFAULT_FORMAT)
+    settings = normalize_settings(job, format_version)
+    label, treatment = settings["label"], settings["treatment"]
+    names = sorted({*settings["features"], *(cutoff["score"] for cutoff in settings["cutoffs"])})
+    conditions = settings.get("filter", [])
+    filter_names = [condition["column"] for condition in conditions]
+    input_names = sorted(
+        {*names, *filter_names, label["column"], treatment["column"], treatment.get("strata")} - {None}
+    )
+    tables = dataset.read_tables([job_directory / path for path in job["input"]["paths"]], input_names)
+    input_row_count = sum(map(len, tables))
+    expected_row_count = job["input"].get("expected_row_count", input_row_count)
+    if input_row_count != expected_row_count:
+        raise dataset.InputError(f"input has {input_row_count} rows; expected_row_count is {expected_row_count}")
+    reader = create_reader(settings, format_version, names)
+    tables = filter_tables(conditions, tables, reader)
+    manifest_tables = dataset.read_tables(manifest_paths, names) if manifest_paths else tables
+    if manifest_paths and not manifest_tables:
+        raise dataset.InputError("--manifest-input contains no files")
+    if "manifest" in job and not manifest_paths:
+        raise dataset.InputError("the job key 'manifest' requires --manifest-input")
+
+    classes = dataset.encode_classes(tables, label["column"], [label["negative"], label["positive"]])
+    if treatment["column"] is not None:
+        classes += 2 * dataset.encode_classes(tables, treatment["column"], treatment["values"])
+    for index, name in enumerate(treatment["values"]):
+        row_count = int((classes // 2 == index).sum())
+        if row_count < (settings["min_treatment_rows"] if "treatment" in job else 1):
+            raise dataset.InputError(f"treatment {name!r} has {row_count} rows, fewer than min_treatment_rows")
+
+    binner = dataset.Binner(tables, manifest_tables, job.get("max_bins", 4096), reader)
+    categorical = job.get("categorical", [])
+    columns = {
+        name: binner.bin_categorical_column(name) if name in categorical else binner.bin_numeric_column(name)
+        for name in names
+    }
+    payoffs = np.array([[Fraction(value) for value in pair] for pair in settings["payoffs"]])
+    tolerance = 1e-7 * float(max(1, abs(payoffs).max()))
+    if settings["tree"] and settings["tree"]["criterion"] in ("auto", "chi_squared", "interaction"):
+        tolerance = max(tolerance, 1e-3)  # Their weights amplify rounding errors.
+    search = Search(format_version, settings, columns, classes, payoffs, float("inf") if exhaustive else tolerance)
+
+    all_rows = np.arange(len(classes))
+    strata = [Stratum(search, all_rows, None)]
+    if "strata" in treatment:
+        strata = create_strata(search, binner.read_categories(tables, treatment["strata"]))
+    nodes = [node for stratum in strata for node in stratum.grow_tree()]
+    cutoffs = []
+    for cutoff in settings["cutoffs"]:
+        is_by_stratum = cutoff["scope"] == "leaf" or cutoff["objective"] == "uplift"
+        for stratum in strata if is_by_stratum else [Stratum(search, all_rows, None)]:
+            cutoffs += stratum.find_cutoffs(cutoff)
+    manifest = {"format": 1, "columns": [column.build_manifest_entry() for column in columns.values()]}
+    return ({"filtered_row_count": input_row_count - len(classes)} if conditions else {}) | {
+        "format": format_version,
+        "manifest": compute_digest(encode_json(manifest)),
+        "row_count": len(classes),
+        "settings": settings,
+        "nodes": nodes,
+        "cutoffs": cutoffs,
+    }
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("job", type=Path)
+    parser.add_argument("--manifest-input", type=Path, nargs="+", default=[], help="freeze the edges from these files")
+    parser.add_argument("--exhaustive", action="store_true", help="compare every candidate exactly (slow)")
+    arguments = parser.parse_args()
+    job = json.loads(arguments.job.read_bytes())
+    try:
+        policy = compute_policy(job, arguments.job.parent, arguments.manifest_input, arguments.exhaustive)
+    except dataset.InputError as error:
+        print(error, file=sys.stderr)
+        return 2
+    sys.stdout.buffer.write(encode_json(policy) + b"\n")
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
