@@ -91,8 +91,7 @@ nlohmann::json parse_job_document(std::string_view text) {
 Job parse_job(const nlohmann::json& document) {
   const JsonField root(document, kDocumentName);
   root.check_keys({"format", "input", "label", "treatment", "features", "categorical", "max_bins", "manifest",
-                   "payoffs", "min_treatment_rows", "tree", "cutoffs"});
-  if (const auto format = root.find_member("format")) std::ignore = format->get_integer(1, 1);
+                   "payoffs", "min_treatment_rows", "tree", "cutoffs", "missing_values"});
   Job job{.input = parse_input(root.get_member("input")), .settings = parse_job_settings(root)};
   job.columns = parse_columns(root, job.settings);
   if (const auto max_bins = root.find_member("max_bins")) {

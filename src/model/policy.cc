@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <tuple>
 
 #include "common/canonical_json.h"
 #include "model/enum_names.h"
@@ -23,29 +24,35 @@ Json convert_counts_to_json(const ClassCounts& counts, const Settings& settings)
 }
 
 Json convert_split_to_json(const PolicySplit& split) {
-  return {
+  Json document = {
       {"feature", split.feature},
       {split.category ? "category" : "threshold", split.category ? *split.category : format_number(split.threshold)},
       {"missing", split.missing_goes_left ? "left" : "right"},
       {"gain", format_number(split.gain)}};
+  if (split.criterion) document["criterion"] = get_name(*split.criterion);
+  return document;
 }
 
 Json convert_to_json(const PolicyNode& node, const Settings& settings) {
-  return {{"id", node.id},
-          {"counts", convert_counts_to_json(node.counts, settings)},
-          {"treatment", settings.treatment.values.at(node.treatment)},
-          {"split", node.split ? convert_split_to_json(*node.split) : Json()}};
+  Json document = {{"id", node.id},
+                   {"counts", convert_counts_to_json(node.counts, settings)},
+                   {"treatment", settings.treatment.values.at(node.treatment)},
+                   {"split", node.split ? convert_split_to_json(*node.split) : Json()}};
+  if (node.stratum) document["stratum"] = *node.stratum;
+  return document;
 }
 
 Json convert_to_json(const PolicyCutoff& cutoff, const Settings& settings) {
   const std::string threshold = cutoff.threshold ? format_number(*cutoff.threshold) : "unbounded";
-  return {{"name", cutoff.name},
-          {"node", cutoff.node},
-          {"status", get_name(cutoff.status)},
-          {"threshold", cutoff.status == CutoffStatus::kSelected ? Json(threshold) : Json()},
-          {"treatment", cutoff.treatment ? Json(settings.treatment.values.at(*cutoff.treatment)) : Json()},
-          {"counts", convert_counts_to_json(cutoff.counts, settings)},
-          {"value", cutoff.status == CutoffStatus::kInfeasible ? Json() : Json(format_number(cutoff.value))}};
+  Json document = {{"name", cutoff.name},
+                   {"node", cutoff.node},
+                   {"status", get_name(cutoff.status)},
+                   {"threshold", cutoff.status == CutoffStatus::kSelected ? Json(threshold) : Json()},
+                   {"treatment", cutoff.treatment ? Json(settings.treatment.values.at(*cutoff.treatment)) : Json()},
+                   {"counts", convert_counts_to_json(cutoff.counts, settings)},
+                   {"value", cutoff.status == CutoffStatus::kInfeasible ? Json() : Json(format_number(cutoff.value))}};
+  if (cutoff.stratum) document["stratum"] = *cutoff.stratum;
+  return document;
 }
 
 // Encodes one element at a time, because a document of a deep tree is many times larger than its text.
@@ -63,19 +70,20 @@ std::string encode_elements(const std::vector<Element>& elements, const Settings
 
 std::string_view get_name(CutoffStatus status) { return kCutoffStatusNames.at(static_cast<size_t>(status)); }
 
-const PolicyNode* Policy::find_node(uint32_t id) const {
-  const auto node = std::ranges::lower_bound(nodes, id, {}, &PolicyNode::id);
-  return node != nodes.end() && node->id == id ? &*node : nullptr;
+const PolicyNode* Policy::find_node(uint32_t id, const std::optional<std::string>& stratum) const {
+  const auto node = std::ranges::partition_point(
+      nodes, [&](const PolicyNode& other) { return std::tie(other.stratum, other.id) < std::tie(stratum, id); });
+  return node != nodes.end() && node->id == id && node->stratum == stratum ? &*node : nullptr;
 }
 
 Bytes encode_policy(const Policy& policy) {
   const Settings& settings = policy.settings;
   const std::string filtered_row_count =
       settings.filter.empty() ? "" : fmt::format(R"("filtered_row_count":{},)", policy.filtered_row_count);
-  return fmt::format(R"({{"cutoffs":[{}],{}"format":1,"manifest":{},"nodes":[{}],"row_count":{},"settings":{}}})"
+  return fmt::format(R"({{"cutoffs":[{}],{}"format":{},"manifest":{},"nodes":[{}],"row_count":{},"settings":{}}})"
                      "\n",
-                     encode_elements(policy.cutoffs, settings), filtered_row_count, quote_text(policy.manifest),
-                     encode_elements(policy.nodes, settings), policy.row_count,
+                     encode_elements(policy.cutoffs, settings), filtered_row_count, settings.format,
+                     quote_text(policy.manifest), encode_elements(policy.nodes, settings), policy.row_count,
                      encode_canonical_json(convert_settings_to_json(settings)));
 }
 

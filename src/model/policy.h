@@ -19,7 +19,8 @@ struct PolicySplit {
   std::optional<std::string> category;  // Present: left is x == category.
   double threshold = 0;                 // Otherwise: left is x <= threshold, which may be infinite.
   bool missing_goes_left = false;
-  double gain = 0;  // round_to_double of the exact gain.
+  double gain = 0;                     // round_to_double of the exact gain.
+  std::optional<Criterion> criterion;  // Only under `auto`: the criterion that `gain` belongs to.
 };
 
 struct PolicyNode {
@@ -27,6 +28,7 @@ struct PolicyNode {
   ClassCounts counts;
   uint32_t treatment = 0;  // Index in settings.treatment.values.
   std::optional<PolicySplit> split;
+  std::optional<std::string> stratum;  // Present exactly if the job has strata. Ids start at 1 in each stratum.
 };
 
 enum class CutoffStatus { kSelected, kEmpty, kInfeasible };
@@ -37,10 +39,11 @@ struct PolicyCutoff {
   std::string name;
   uint32_t node = 1;
   CutoffStatus status = CutoffStatus::kInfeasible;
-  std::optional<double> threshold;    // Absent: "unbounded" if kSelected, else null.
-  std::optional<uint32_t> treatment;  // Only in a selected uplift cutoff.
-  ClassCounts counts;                 // Of the selected rows; zeros unless kSelected.
-  double value = 0;                   // round_to_double of the exact value; printed as null if kInfeasible.
+  std::optional<double> threshold;     // Absent: "unbounded" if kSelected, else null.
+  std::optional<uint32_t> treatment;   // Only in a selected uplift cutoff.
+  ClassCounts counts;                  // Of the selected rows; zeros unless kSelected.
+  double value = 0;                    // round_to_double of the exact value; printed as null if kInfeasible.
+  std::optional<std::string> stratum;  // Absent if the cutoff was searched over all rows.
 };
 
 struct Policy {
@@ -48,11 +51,12 @@ struct Policy {
   uint64_t row_count = 0;
   uint64_t filtered_row_count = 0;  // Printed only if settings.filter is not empty.
   Settings settings;
-  std::vector<PolicyNode> nodes;      // By id.
-  std::vector<PolicyCutoff> cutoffs;  // In job order, then by node.
+  std::vector<PolicyNode> nodes;      // By stratum and id.
+  std::vector<PolicyCutoff> cutoffs;  // In job order, then by stratum and node.
 
   // Returns null if there is no such node. Takes O(log nodes) time.
-  [[nodiscard]] const PolicyNode* find_node(uint32_t id) const;
+  [[nodiscard]] const PolicyNode* find_node(uint32_t id,
+                                            const std::optional<std::string>& stratum = std::nullopt) const;
 };
 
 // Returns the policy bytes: canonical JSON and one newline. Their SHA-256 is the policy's digest.

@@ -18,10 +18,20 @@ ClassCounts parse_counts(const JsonField& field, const Settings& settings) {
   return counts;
 }
 
+std::optional<Criterion> parse_split_criterion(const JsonField& split, const Settings& settings) {
+  if (settings.tree->criterion != Criterion::kAuto) {
+    if (const auto field = split.find_member("criterion"))
+      field->throw_invalid(R"(applies only to the criterion "auto")");
+    return std::nullopt;
+  }
+  const std::array names = {get_name(Criterion::kPayoff), get_name(Criterion::kInteraction)};
+  return split.get_member("criterion").get_name_index(names) == 0 ? Criterion::kPayoff : Criterion::kInteraction;
+}
+
 PolicySplit parse_split(const JsonField& field, const Settings& settings) {
   static constexpr auto kSideNames = std::to_array<std::string_view>({"left", "right"});
   const auto category = field.find_member("category");
-  field.check_keys({"feature", category ? "category" : "threshold", "missing", "gain"});
+  field.check_keys({"feature", category ? "category" : "threshold", "missing", "gain", "criterion"});
   const JsonField feature = field.get_member("feature");
   if (!std::ranges::binary_search(settings.features, feature.get_string())) {
     feature.throw_unexpected("one of $.settings.features");
@@ -30,7 +40,8 @@ PolicySplit parse_split(const JsonField& field, const Settings& settings) {
           .category = category ? std::optional(category->get_string()) : std::nullopt,
           .threshold = category ? 0 : field.get_member("threshold").get_number(),
           .missing_goes_left = field.get_member("missing").get_name_index(kSideNames) == 0,
-          .gain = field.get_member("gain").get_number()};
+          .gain = field.get_member("gain").get_number(),
+          .criterion = parse_split_criterion(field, settings)};
 }
 
 PolicyNode parse_node(const JsonField& field, uint32_t expected_id, const Settings& settings) {
@@ -99,11 +110,11 @@ std::vector<PolicyCutoff> parse_policy_cutoffs(const JsonField& field, const Pol
 Policy parse_policy(ByteView bytes) {
   const nlohmann::json document = parse_strict_json(bytes, "policy");
   const JsonField root(document, "policy");
-  root.check_format(1);
+  const auto format = static_cast<uint32_t>(root.get_member("format").get_integer(1, kLatestResultFormat));
   root.check_keys({"format", "manifest", "row_count", "filtered_row_count", "settings", "nodes", "cutoffs"});
   Policy policy{.manifest = root.get_member("manifest").get_string(),
                 .row_count = root.get_member("row_count").get_integer(0),
-                .settings = parse_policy_settings(root.get_member("settings"))};
+                .settings = parse_policy_settings(root.get_member("settings"), format)};
   if (!policy.settings.filter.empty()) policy.filtered_row_count = root.get_member("filtered_row_count").get_integer(0);
   policy.nodes = parse_nodes(root.get_member("nodes"), policy.settings);
   policy.cutoffs = parse_policy_cutoffs(root.get_member("cutoffs"), policy);

@@ -1,5 +1,6 @@
 #include "model/settings.h"
 
+#include <algorithm>
 #include <cmath>
 #include <compare>
 
@@ -40,6 +41,18 @@ bool FilterCondition::accepts_number(double value) const {
 
 bool FilterCondition::accepts_text(std::string_view value) const {
   return !value.empty() && satisfies_comparison(comparison, value <=> std::string_view(text));
+}
+
+bool Settings::is_value_column(std::string_view column) const {
+  return std::ranges::binary_search(features, column) || treatment.strata == column ||
+         std::ranges::find(cutoffs, column, &CutoffSettings::score) != cutoffs.end();
+}
+
+std::span<const std::string> Settings::get_missing_values(std::string_view column) const {
+  auto entry = missing_values.find(column);
+  if (entry == missing_values.end() && is_value_column(column)) entry = missing_values.find("*");
+  if (entry == missing_values.end()) return {};
+  return entry->second;
 }
 
 }  // namespace exactsplit

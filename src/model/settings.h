@@ -2,7 +2,9 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,12 +15,18 @@ namespace exactsplit {
 
 inline constexpr uint32_t kMaxTreatmentCount = 64;
 inline constexpr uint32_t kMaxTreeDepth = 20;
+inline constexpr uint32_t kMaxStratumCount = 256;
+inline constexpr uint32_t kLatestResultFormat = 2;
 
-enum class Criterion { kEuclidean, kChiSquared, kKl, kPayoff, kGini, kDeltaDeltaP };
+enum class Criterion { kEuclidean, kChiSquared, kKl, kPayoff, kGini, kDeltaDeltaP, kInteraction, kAuto };
 enum class Selection { kAtOrBelow, kAbove };
 enum class Objective { kVolume, kProfit, kUplift, kKs, kF1 };
 enum class Scope { kGlobal, kLeaf };
 enum class Comparison { kEqual, kNotEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };
+
+constexpr bool uses_interaction(Criterion criterion) {
+  return criterion == Criterion::kInteraction || criterion == Criterion::kAuto;
+}
 
 // Return the names used in job files and policies.
 std::string_view get_name(Criterion criterion);
@@ -36,6 +44,7 @@ struct TreatmentSettings {
   std::optional<std::string> column;          // Absent if the job has no treatment.
   std::vector<std::string> values = {"all"};  // Normalized text, control first.
   bool check_balance = true;
+  std::optional<std::string> strata;  // The column within whose values the treatments were randomized.
 };
 
 struct TreeSettings {
@@ -57,6 +66,8 @@ struct CutoffSettings {
   Rational max_selected_fraction = 1;
   Rational min_positive_rate = 0;
   Rational max_positive_rate = 1;
+  Rational min_z_score = 0;  // 0 in format 1, like rate_z_score.
+  Rational rate_z_score = 0;
 };
 
 // One comparison of input.filter. A row is counted if it passes all of them. A missing value passes none.
@@ -75,6 +86,7 @@ struct FilterCondition {
 
 // The part of a job that the policy repeats, with defaults filled in.
 struct Settings {
+  uint32_t format = 1;  // The result format.
   LabelSettings label;
   TreatmentSettings treatment;
   std::vector<std::array<Rational, 2>> payoffs = {{0, 1}};  // [treatment][label].
@@ -83,7 +95,13 @@ struct Settings {
   std::optional<TreeSettings> tree;
   std::vector<CutoffSettings> cutoffs;
   std::vector<FilterCondition> filter;
+  // By column name or "*". Each list holds distinct normalized texts in byte order.
+  std::map<std::string, std::vector<std::string>, std::less<>> missing_values;
 
+  // Returns whether `column` is a feature, a score or the strata column.
+  [[nodiscard]] bool is_value_column(std::string_view column) const;
+  // Returns the column's entry of missing_values, or else, if is_value_column, the entry "*".
+  [[nodiscard]] std::span<const std::string> get_missing_values(std::string_view column) const;
   [[nodiscard]] uint32_t get_treatment_count() const { return static_cast<uint32_t>(treatment.values.size()); }
   // A row's class index is 2 * treatment + label.
   [[nodiscard]] uint32_t get_class_count() const { return 2 * get_treatment_count(); }

@@ -34,6 +34,30 @@ void require_treatment(const JsonField& field, const Settings& settings) {
   if (!settings.treatment.column) field.throw_invalid(quote_text(field.get_string()) + " requires $.treatment");
 }
 
+void require_format_2(const JsonField& field, const Settings& settings) {
+  if (settings.format < 2) field.throw_invalid("requires $.format 2, found 1");
+}
+
+Rational parse_z_score(const JsonField& field) {
+  Rational z_score = parse_rational_field(field);
+  if (z_score < 0) field.throw_unexpected("a value of at least 0");
+  return z_score;
+}
+
+void read_cutoff_z_scores(const JsonField& field, const Settings& settings, CutoffSettings& cutoff) {
+  const bool is_uplift = cutoff.objective == Objective::kUplift;
+  if (settings.format >= 2 && is_uplift) cutoff.min_z_score = 4;
+  if (const auto z_score = field.find_member("min_z_score")) {
+    require_format_2(*z_score, settings);
+    cutoff.min_z_score = parse_z_score(*z_score);
+    if (cutoff.min_z_score > 0 && !is_uplift) z_score->throw_unexpected(R"(0 unless the objective is "uplift")");
+  }
+  if (const auto z_score = field.find_member("rate_z_score")) {
+    require_format_2(*z_score, settings);
+    cutoff.rate_z_score = parse_z_score(*z_score);
+  }
+}
+
 void read_constraint(const JsonField& cutoff, std::string_view key, Rational& value) {
   const auto field = cutoff.find_member(key);
   if (!field) return;
@@ -53,7 +77,8 @@ Objective parse_objective(const JsonField& field, const Settings& settings, bool
 
 CutoffSettings parse_cutoff(const JsonField& field, const Settings& settings, bool has_payoffs) {
   field.check_keys({"name", "score", "select", "objective", "scope", "treatment", "min_selected_rows",
-                    "min_selected_fraction", "max_selected_fraction", "min_positive_rate", "max_positive_rate"});
+                    "min_selected_fraction", "max_selected_fraction", "min_positive_rate", "max_positive_rate",
+                    "min_z_score", "rate_z_score"});
   CutoffSettings cutoff;
   cutoff.name = field.get_member("name").get_string();
   cutoff.score = field.get_member("score").get_string();
@@ -72,6 +97,7 @@ CutoffSettings parse_cutoff(const JsonField& field, const Settings& settings, bo
   read_constraint(field, "max_selected_fraction", cutoff.max_selected_fraction);
   read_constraint(field, "min_positive_rate", cutoff.min_positive_rate);
   read_constraint(field, "max_positive_rate", cutoff.max_positive_rate);
+  read_cutoff_z_scores(field, settings, cutoff);
   return cutoff;
 }
 
@@ -139,10 +165,10 @@ LabelSettings parse_label(const JsonField& field) {
   return label;
 }
 
-TreatmentSettings parse_treatment(const JsonField& field, const LabelSettings& label) {
-  field.check_keys({"column", "values", "check_balance"});
+TreatmentSettings parse_treatment(const JsonField& field, const Settings& settings) {
+  field.check_keys({"column", "values", "check_balance", "strata"});
   const JsonField column = field.get_member("column");
-  if (column.get_string() == label.column) column.throw_unexpected("a column other than the label column");
+  if (column.get_string() == settings.label.column) column.throw_unexpected("a column other than the label column");
   TreatmentSettings treatment{.column = column.get_string(), .values = {}};
   std::set<std::string> distinct_values;
   for (const JsonField& element : field.get_member("values").list_elements(2, kMaxTreatmentCount)) {
@@ -150,7 +176,33 @@ TreatmentSettings parse_treatment(const JsonField& field, const LabelSettings& l
   }
   if (const auto check_balance = field.find_member("check_balance"))
     treatment.check_balance = check_balance->get_boolean();
+  if (const auto strata = field.find_member("strata")) {
+    require_format_2(*strata, settings);
+    treatment.strata = strata->get_string();
+    if (treatment.strata == settings.label.column || treatment.strata == treatment.column) {
+      strata->throw_unexpected("a column other than the label and treatment columns");
+    }
+    strata->throw_invalid("strata are not implemented");
+  }
   return treatment;
+}
+
+void read_missing_values(const JsonField& field, Settings& settings) {
+  require_format_2(field, settings);
+  for (const std::string& column : field.list_keys()) {
+    const JsonField member = field.get_member(column);
+    if (column != "*" && !settings.is_value_column(column) &&
+        std::ranges::find(settings.filter, column, &FilterCondition::column) == settings.filter.end()) {
+      member.throw_invalid(R"(unknown key; expected "*", or a feature, score, strata or filter column)");
+    }
+    std::set<std::string> texts;
+    for (const JsonField& element : member.list_elements()) {
+      const nlohmann::json& value = element.get_json();
+      if (value.is_null() || value.is_structured()) element.throw_unexpected("a string, a number or a boolean");
+      texts.insert(normalize_class_text(convert_scalar_to_text(value)));
+    }
+    settings.missing_values[column].assign(texts.begin(), texts.end());
+  }
 }
 
 std::vector<FilterCondition> parse_filter(const JsonField& field) {
@@ -175,16 +227,16 @@ TreeSettings parse_tree(const JsonField& field, const Settings& settings, bool h
   field.check_keys({"criterion", "max_depth", "min_leaf_rows", "min_z_score"});
   TreeSettings tree;
   if (settings.treatment.column) tree.criterion = has_payoffs ? Criterion::kPayoff : Criterion::kEuclidean;
+  if (settings.treatment.column && settings.format >= 2) tree.criterion = Criterion::kAuto;
   if (const auto criterion = field.find_member("criterion")) {
     tree.criterion = static_cast<Criterion>(criterion->get_name_index(kCriterionNames));
     if (tree.criterion != Criterion::kGini) require_treatment(*criterion, settings);
+    if (uses_interaction(tree.criterion)) require_format_2(*criterion, settings);
   }
+  if (uses_interaction(tree.criterion)) tree.min_z_score = 2;
   if (const auto depth = field.find_member("max_depth")) tree.max_depth = depth->get_integer(0, kMaxTreeDepth);
   if (const auto row_count = field.find_member("min_leaf_rows")) tree.min_leaf_rows = row_count->get_integer(1);
-  if (const auto z_score = field.find_member("min_z_score")) {
-    tree.min_z_score = parse_rational_field(*z_score);
-    if (tree.min_z_score < 0) z_score->throw_unexpected("a value of at least 0");
-  }
+  if (const auto z_score = field.find_member("min_z_score")) tree.min_z_score = parse_z_score(*z_score);
   if (settings.features.empty()) field.throw_invalid("a tree needs at least one feature in $.features");
   return tree;
 }

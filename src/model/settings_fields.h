@@ -19,10 +19,15 @@ std::vector<std::string> parse_distinct_strings(const JsonField& field, size_t m
 uint32_t parse_treatment_index(const JsonField& field, const TreatmentSettings& treatment);
 
 LabelSettings parse_label(const JsonField& field);
-TreatmentSettings parse_treatment(const JsonField& field, const LabelSettings& label);
 std::vector<FilterCondition> parse_filter(const JsonField& field);
 
-// These need the label and treatment of `settings`. parse_tree also needs its features.
+// Needs the format and label of `settings`.
+TreatmentSettings parse_treatment(const JsonField& field, const Settings& settings);
+
+// Sets settings.missing_values. Needs all other settings.
+void read_missing_values(const JsonField& field, Settings& settings);
+
+// These need the format, label and treatment of `settings`. parse_tree also needs its features.
 std::vector<std::string> parse_features(const JsonField& field, const Settings& settings);
 TreeSettings parse_tree(const JsonField& field, const Settings& settings, bool has_payoffs);
 std::vector<CutoffSettings> parse_cutoffs(const JsonField& field, const Settings& settings, bool has_payoffs);

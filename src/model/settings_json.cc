@@ -72,26 +72,32 @@ Json convert_tree_to_json(const TreeSettings& tree) {
           {"min_z_score", format_rational(tree.min_z_score)}};
 }
 
-Json convert_cutoff_to_json(const CutoffSettings& cutoff, const TreatmentSettings& treatment) {
-  return {{"name", cutoff.name},
-          {"score", cutoff.score},
-          {"select", get_name(cutoff.select)},
-          {"objective", get_name(cutoff.objective)},
-          {"scope", get_name(cutoff.scope)},
-          {"treatment", cutoff.treatment ? Json(treatment.values.at(*cutoff.treatment)) : Json()},
-          {"min_selected_rows", cutoff.min_selected_rows},
-          {"min_selected_fraction", format_rational(cutoff.min_selected_fraction)},
-          {"max_selected_fraction", format_rational(cutoff.max_selected_fraction)},
-          {"min_positive_rate", format_rational(cutoff.min_positive_rate)},
-          {"max_positive_rate", format_rational(cutoff.max_positive_rate)}};
+Json convert_cutoff_to_json(const CutoffSettings& cutoff, const Settings& settings) {
+  Json document = {{"name", cutoff.name},
+                   {"score", cutoff.score},
+                   {"select", get_name(cutoff.select)},
+                   {"objective", get_name(cutoff.objective)},
+                   {"scope", get_name(cutoff.scope)},
+                   {"treatment", cutoff.treatment ? Json(settings.treatment.values.at(*cutoff.treatment)) : Json()},
+                   {"min_selected_rows", cutoff.min_selected_rows},
+                   {"min_selected_fraction", format_rational(cutoff.min_selected_fraction)},
+                   {"max_selected_fraction", format_rational(cutoff.max_selected_fraction)},
+                   {"min_positive_rate", format_rational(cutoff.min_positive_rate)},
+                   {"max_positive_rate", format_rational(cutoff.max_positive_rate)}};
+  if (settings.format >= 2) {
+    document["min_z_score"] = format_rational(cutoff.min_z_score);
+    document["rate_z_score"] = format_rational(cutoff.rate_z_score);
+  }
+  return document;
 }
 
 }  // namespace
 
 Settings parse_job_settings(const JsonField& job) {
   Settings settings;
+  if (const auto field = job.find_member("format")) settings.format = field->get_integer(1, kLatestResultFormat);
   settings.label = parse_label(job.get_member("label"));
-  if (const auto field = job.find_member("treatment")) settings.treatment = parse_treatment(*field, settings.label);
+  if (const auto field = job.find_member("treatment")) settings.treatment = parse_treatment(*field, settings);
   settings.payoffs.assign(settings.get_treatment_count(), {0, 1});
   const auto payoffs = job.find_member("payoffs");
   if (payoffs) settings.payoffs = parse_job_payoffs(*payoffs, settings.treatment.values);
@@ -101,6 +107,7 @@ Settings parse_job_settings(const JsonField& job) {
   if (const auto field = job.find_member("cutoffs"))
     settings.cutoffs = parse_cutoffs(*field, settings, payoffs.has_value());
   if (const auto field = job.get_member("input").find_member("filter")) settings.filter = parse_filter(*field);
+  if (const auto field = job.find_member("missing_values")) read_missing_values(*field, settings);
   return settings;
 }
 
@@ -119,17 +126,20 @@ nlohmann::json convert_settings_to_json(const Settings& settings) {
   for (const auto& [negative, positive] : settings.payoffs) {
     document["payoffs"].push_back(Json::array({format_rational(negative), format_rational(positive)}));
   }
-  for (const auto& cutoff : settings.cutoffs) document["cutoffs"].push_back(convert_cutoff_to_json(cutoff, treatment));
+  for (const auto& cutoff : settings.cutoffs) document["cutoffs"].push_back(convert_cutoff_to_json(cutoff, settings));
+  if (treatment.strata) document["treatment"]["strata"] = *treatment.strata;
+  if (!settings.missing_values.empty()) document["missing_values"] = settings.missing_values;
   for (const auto& condition : settings.filter) document["filter"].push_back(convert_condition_to_json(condition));
   return document;
 }
 
-Settings parse_policy_settings(const JsonField& field) {
-  field.check_keys({"label", "treatment", "payoffs", "features", "min_treatment_rows", "tree", "cutoffs", "filter"});
-  Settings settings;
+Settings parse_policy_settings(const JsonField& field, uint32_t format) {
+  field.check_keys({"label", "treatment", "payoffs", "features", "min_treatment_rows", "tree", "cutoffs", "filter",
+                    "missing_values"});
+  Settings settings{.format = format};
   settings.label = parse_label(field.get_member("label"));
   const JsonField treatment = field.get_member("treatment");
-  if (treatment.get_nullable_member("column")) settings.treatment = parse_treatment(treatment, settings.label);
+  if (treatment.get_nullable_member("column")) settings.treatment = parse_treatment(treatment, settings);
   settings.payoffs = parse_policy_payoffs(field.get_member("payoffs"), settings.get_treatment_count());
   settings.features = parse_features(field.get_member("features"), settings);
   settings.min_treatment_rows = field.get_member("min_treatment_rows").get_integer(1);
@@ -139,6 +149,7 @@ Settings parse_policy_settings(const JsonField& field) {
     for (const JsonField& element : filter->list_elements(1))
       settings.filter.push_back(parse_policy_condition(element));
   }
+  if (const auto missing_values = field.find_member("missing_values")) read_missing_values(*missing_values, settings);
   return settings;
 }
 

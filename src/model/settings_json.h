@@ -10,10 +10,10 @@ namespace exactsplit {
 // Reads and validates the settings in a job document. Throws kRefused with the JSON path.
 Settings parse_job_settings(const JsonField& job);
 
-// Returns the `settings` object of a policy. It has the key `filter` only if the job has a filter.
+// Returns the `settings` object of a policy. It has the keys `filter` and `missing_values` only if they are not empty.
 nlohmann::json convert_settings_to_json(const Settings& settings);
 
 // The inverse of convert_settings_to_json. Throws kRefused with the JSON path.
-Settings parse_policy_settings(const JsonField& field);
+Settings parse_policy_settings(const JsonField& field, uint32_t format);
 
 }  // namespace exactsplit

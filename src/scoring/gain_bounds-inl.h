@@ -60,8 +60,7 @@ class GainFormulas {
         return bound_gini();
       case Criterion::kDeltaDeltaP:
         return bound_delta_delta_p();
-      case Criterion::kChiSquared:
-      case Criterion::kKl:
+      default:
         break;
     }
     return add_intervals(bound_measure_term(Side::kLeft), bound_measure_term(Side::kRight));

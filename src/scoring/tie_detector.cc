@@ -141,8 +141,9 @@ bool TieDetector::proves_zero_gain(CountSpan left_counts, CountSpan right_counts
     case Criterion::kPayoff:
       return compute_payoff_term(left_counts) == SmallFraction(0) &&
              compute_payoff_term(right_counts) == SmallFraction(0);
+    default:
+      return false;
   }
-  return false;
 }
 
 bool TieDetector::proves_equal_gains(const Split& first, const Split& second) {
