@@ -16,16 +16,26 @@ enum class ErrorKind {
   kMismatch,     // `verify` found a difference. Exit code 4.
 };
 
+// Why an error occurred, where a caller acts on more than its kind.
+enum class ErrorCause {
+  kUnspecified,
+  kInputContent,  // kRefused: the input's files, columns or rows are invalid for the job.
+  kAccessDenied,  // kUnavailable: a server rejected the credentials or their permissions.
+  kNewerFormat,   // kRefused: a stored object needs a later release.
+};
+
 // The exception type of all expected failures. `what()` is shown to the user.
 class Error : public std::exception {
  public:
-  Error(ErrorKind kind, const std::string& message)
-      : kind_(kind), message_(std::make_shared<const std::string>(message)) {}
+  Error(ErrorKind kind, const std::string& message, ErrorCause cause = ErrorCause::kUnspecified)
+      : kind_(kind), cause_(cause), message_(std::make_shared<const std::string>(message)) {}
   [[nodiscard]] const char* what() const noexcept override { return message_->c_str(); }
   [[nodiscard]] ErrorKind get_kind() const { return kind_; }
+  [[nodiscard]] ErrorCause get_cause() const { return cause_; }
 
  private:
   ErrorKind kind_;
+  ErrorCause cause_;
   // Copies pass between threads. ThreadSanitizer sees this reference count, unlike that of std::runtime_error.
   std::shared_ptr<const std::string> message_;
 };
@@ -33,7 +43,8 @@ class Error : public std::exception {
 // Returns a copy of `exception` that shares no state with it. The kind is kInternal unless it is an Error.
 inline Error convert_to_error(const std::exception& exception) {
   const auto* error = dynamic_cast<const Error*>(&exception);
-  return {error != nullptr ? error->get_kind() : ErrorKind::kInternal, exception.what()};
+  if (error == nullptr) return {ErrorKind::kInternal, exception.what()};
+  return {error->get_kind(), error->what(), error->get_cause()};
 }
 
 template <typename... Arguments>
@@ -44,6 +55,13 @@ template <typename... Arguments>
 template <typename... Arguments>
 [[noreturn]] void throw_refused(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   throw Error(ErrorKind::kRefused, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// Refuses a job for the content of its input. `verify` reports such a refusal of a rerun as a difference in the data.
+template <typename... Arguments>
+[[noreturn]] void throw_invalid_input(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw Error(ErrorKind::kRefused, fmt::format(format, std::forward<Arguments>(arguments)...),
+              ErrorCause::kInputContent);
 }
 
 template <typename... Arguments>
