@@ -8,6 +8,9 @@
 
 namespace exactsplit {
 
+// Returns the sum of (O - E)^2 / max(O, E) over the treatments of `side_counts`, a subset of `node_counts`.
+Rational compute_imbalance(CountSpan node_counts, CountSpan side_counts);
+
 // Throws kRefused if the treatment shares differ between `side_counts` and the rest of `node_counts`, unless
 // treatment.check_balance is false. The side is the left child of a winning split, or the selection of a winning uplift
 // cutoff, on the column `column_name`. Thread-safe.

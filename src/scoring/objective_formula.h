@@ -6,6 +6,7 @@
 
 #include "model/settings.h"
 #include "scoring/class_counts.h"
+#include "scoring/evidence.h"
 #include "scoring/payoff_table.h"
 
 namespace exactsplit {
@@ -21,6 +22,7 @@ struct SelectedRows {
 template <typename Number>
 class ObjectiveFormula {
  public:
+  // `settings` must outlive the formula.
   ObjectiveFormula(const Settings& settings, const CutoffSettings& cutoff, CountSpan scope_counts,
                    PayoffTable<Number> payoffs)
       : objective_(cutoff.objective),
@@ -29,7 +31,9 @@ class ObjectiveFormula {
         min_treatment_rows_(settings.min_treatment_rows),
         scope_positive_count_(count_positives(scope_counts)),
         scope_negative_count_(count_rows(scope_counts) - scope_positive_count_),
-        payoffs_(std::move(payoffs)) {}
+        payoffs_(std::move(payoffs)) {
+    if (cutoff.min_z_score > 0) evidence_.emplace(settings, cutoff.min_z_score * cutoff.min_z_score);
+  }
 
   // Calls visit_value(value, optional treatment) for each value whose maximum is the objective of a non-empty
   // selection, in the order that breaks ties. Makes no call if the objective is undefined.
@@ -65,6 +69,7 @@ class ObjectiveFormula {
     const Number control_payoff = compute_mean_payoff(payoffs_, counts, 0);
     for (uint32_t treatment = first_treatment_; treatment <= last_treatment_; ++treatment) {
       if (count_treatment_rows(counts, treatment) < min_treatment_rows_) continue;
+      if (evidence_ && !evidence_->beats_treatment(counts, treatment, 0)) continue;
       visit_value((compute_mean_payoff(payoffs_, counts, treatment) - control_payoff) * row_count, treatment);
     }
   }
@@ -85,6 +90,7 @@ class ObjectiveFormula {
   uint64_t scope_positive_count_;
   uint64_t scope_negative_count_;
   PayoffTable<Number> payoffs_;
+  std::optional<EvidenceRule> evidence_;
 };
 
 }  // namespace exactsplit

@@ -23,6 +23,14 @@ PayoffTable<Estimate> estimate_payoffs(const PayoffTable<Rational>& payoffs, con
   });
 }
 
+std::vector<double> estimate_payoff_spreads(const PayoffTable<Rational>& payoffs) {
+  std::vector<double> spreads(payoffs.size());
+  for (uint32_t treatment = 0; treatment < payoffs.size(); ++treatment) {
+    spreads[treatment] = compute_payoff_spread(payoffs, treatment).get_d();
+  }
+  return spreads;
+}
+
 PayoffTable<SmallFraction> scale_payoffs_to_integers(const PayoffTable<Rational>& payoffs, const Rational& offset) {
   Rational divisor = 0;
   for (const auto& treatment_payoffs : payoffs) {

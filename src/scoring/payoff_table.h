@@ -24,6 +24,14 @@ PayoffTable<Estimate> estimate_payoffs(const PayoffTable<Rational>& payoffs, con
 // bits are undefined.
 PayoffTable<SmallFraction> scale_payoffs_to_integers(const PayoffTable<Rational>& payoffs, const Rational& offset);
 
+// Returns the positive payoff of `treatment` minus its negative payoff.
+inline Rational compute_payoff_spread(const PayoffTable<Rational>& payoffs, uint32_t treatment) {
+  return payoffs[treatment][1] - payoffs[treatment][0];
+}
+
+// Returns each treatment's spread, truncated to float64.
+std::vector<double> estimate_payoff_spreads(const PayoffTable<Rational>& payoffs);
+
 // Returns the sum of the payoffs of the rows of `treatment`.
 template <typename Number>
 Number compute_total_payoff(const PayoffTable<Number>& payoffs, CountSpan counts, uint32_t treatment) {

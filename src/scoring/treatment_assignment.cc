@@ -1,8 +1,9 @@
 #include "scoring/treatment_assignment.h"
 
-#include <algorithm>
+#include <bit>
 #include <optional>
 
+#include "scoring/evidence.h"
 #include "scoring/payoff_table.h"
 
 namespace exactsplit {
@@ -25,24 +26,25 @@ uint32_t find_best_treatment(const Settings& settings, CountSpan counts) {
   return best_treatment.value_or(0);
 }
 
+uint32_t assign_root_treatment(const Settings& settings, CountSpan counts) {
+  if (settings.format == 1 || (settings.tree && settings.tree->min_z_score == 0)) {
+    return find_best_treatment(settings, counts);
+  }
+  const EvidenceRule evidence(settings, 3 + std::bit_width(settings.get_treatment_count() - 1));
+  ClassCounts eligible_counts(counts.begin(), counts.end());
+  for (uint32_t treatment = 1; treatment < count_treatments(counts); ++treatment) {
+    if (evidence.beats_treatment(counts, treatment, 0)) continue;
+    eligible_counts[2 * treatment] = eligible_counts[2 * treatment + 1] = 0;
+  }
+  return find_best_treatment(settings, eligible_counts);
+}
+
 uint32_t assign_treatment(const Settings& settings, CountSpan counts, uint32_t parent_treatment) {
   if (!has_treatment_rows(counts, settings.min_treatment_rows)) return parent_treatment;
   const uint32_t best_treatment = find_best_treatment(settings, counts);
   if (best_treatment == parent_treatment) return parent_treatment;
-  const Rational pooled_rate =
-      divide_counts(counts[2 * best_treatment + 1] + counts[2 * parent_treatment + 1],
-                    count_treatment_rows(counts, best_treatment) + count_treatment_rows(counts, parent_treatment));
-  Rational variance = 0;
-  for (const uint32_t treatment : {best_treatment, parent_treatment}) {
-    const Rational rate = compute_positive_rate(counts, treatment);
-    const Rational payoff_range = settings.payoffs[treatment][1] - settings.payoffs[treatment][0];
-    const Rational label_variance = std::max<Rational>(rate * (1 - rate), pooled_rate * (1 - pooled_rate));
-    variance += payoff_range * payoff_range * label_variance / count_treatment_rows(counts, treatment);
-  }
-  const Rational difference = compute_mean_payoff(settings.payoffs, counts, best_treatment) -
-                              compute_mean_payoff(settings.payoffs, counts, parent_treatment);
-  const Rational& min_z_score = settings.tree->min_z_score;
-  return difference * difference > min_z_score * min_z_score * variance ? best_treatment : parent_treatment;
+  const EvidenceRule evidence(settings, settings.tree->min_z_score * settings.tree->min_z_score);
+  return evidence.beats_treatment(counts, best_treatment, parent_treatment) ? best_treatment : parent_treatment;
 }
 
 }  // namespace exactsplit

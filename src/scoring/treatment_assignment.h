@@ -8,8 +8,12 @@
 // The choice of a node's treatment. All functions are thread-safe.
 namespace exactsplit {
 
-// Returns the first treatment with the greatest mean payoff among those with rows. This is the root's treatment.
+// Returns the first treatment with the greatest mean payoff among those with rows.
 uint32_t find_best_treatment(const Settings& settings, CountSpan counts);
+
+// Returns the best treatment among the control and those that beat it. Format 1 and a min_z_score of 0 need no
+// evidence. Every treatment must have rows.
+uint32_t assign_root_treatment(const Settings& settings, CountSpan counts);
 
 // Returns the treatment of a node other than the root: its best one if that beats `parent_treatment` by more than
 // min_z_score standard errors, else `parent_treatment`. Requires settings.tree.

@@ -29,6 +29,11 @@ CutoffResult search_exhaustively(const Settings& settings, const CutoffSettings&
     const Rational rate = divide_counts(count_positives(counts), count_rows(counts));
     if (fraction < cutoff.min_selected_fraction || fraction > cutoff.max_selected_fraction) continue;
     if (rate < cutoff.min_positive_rate || rate > cutoff.max_positive_rate) continue;
+    const auto lacks_margin = [&](const Rational& limit) {
+      return count_rows(counts) * (rate - limit) * (rate - limit) <
+             cutoff.rate_z_score * cutoff.rate_z_score * limit * (1 - limit);
+    };
+    if (lacks_margin(cutoff.min_positive_rate) || lacks_margin(cutoff.max_positive_rate)) continue;
     const auto objective = compute_objective(settings, cutoff, scope_counts, counts);
     if (!objective || (result.status != CutoffStatus::kInfeasible && objective->value <= best_value)) continue;
     best_value = objective->value;
@@ -44,6 +49,8 @@ CutoffSettings generate_cutoff(RandomNode& node) {
                         .objective = static_cast<Objective>(node.draw_below(5)),
                         .min_selected_rows = node.draw_from<uint64_t>({1, 1, 100})};
   if (cutoff.objective == Objective::kUplift && node.draw_below(3) == 0) cutoff.treatment = 1;
+  if (cutoff.objective == Objective::kUplift) cutoff.min_z_score = node.draw_from({0, 0, 1, 4});
+  cutoff.rate_z_score = node.draw_from({0, 0, 0, 1, 3});
   BinCounts bins(node.get_bins().begin(), node.get_bins().end() - 1);
   if (cutoff.select == Selection::kAbove) std::ranges::reverse(bins);
   bins.resize(1 + node.draw_below(bins.size()));

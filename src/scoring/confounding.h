@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "common/bytes.h"
+#include "encoding/histogram_view.h"
+#include "model/column.h"
+#include "scoring/class_counts.h"
+
+// The check for a column that predicts both the treatment and the label. All functions are thread-safe.
+namespace exactsplit {
+
+inline bool needs_confounding_check(const Settings& settings) {
+  return settings.format >= 2 && settings.treatment.check_balance && settings.get_treatment_count() > 1;
+}
+
+// Returns the counts of those groups of a column's bins that have rows.
+std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint32_t> histogram);
+std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_t> histogram);
+
+// Returns the excess of `groups` if it is positive and the imbalance moves an uplift by more than its standard error.
+// Groups and treatments without rows are ignored. Returns nothing if the control has no rows.
+std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> groups);
+
+// Returns a step result with the column's name and excess, or nothing if the column passes the check.
+std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups);
+
+// Keeps the entry with the greater excess, or on a tie the first name. Throws kInternal for malformed bytes.
+void merge_confounding_entry(ByteView entry, Bytes& merged);
+
+// Throws kRefused, naming the entry's column.
+[[noreturn]] void throw_confounding_error(ByteView entry);
+
+}  // namespace exactsplit
