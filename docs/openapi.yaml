@@ -217,7 +217,7 @@ paths:
   /healthz:
     get:
       operationId: check_health
-      summary: Respond with 200, or with 503 while the worker drains
+      summary: Respond with 200, or with 503 while the worker drains or cannot use its store
       security: []
       responses:
         "200": {$ref: "#/components/responses/Document"}
@@ -296,12 +296,17 @@ components:
         result_digest: {$ref: "#/components/schemas/Digest"}
         details: {type: object}
         error: {type: string}
+        cause: {$ref: "#/components/schemas/Cause"}
+    Cause:
+      type: string
+      description: input_content, access_denied, newer_format, or empty for any other cause
     Progress:
       type: object
       required: [phase, detail, fraction, step_index, finished_tile_count, tile_count, activity_count, epoch, worker_count, row_count]
       properties:
         phase: {type: string}
         detail: {type: string}
+        cause: {$ref: "#/components/schemas/Cause"}
         fraction: {type: number}
         step_index: {type: integer}
         finished_tile_count: {type: integer}
@@ -318,6 +323,7 @@ components:
         state: {enum: [succeeded, refused, cancelled, failed]}
         result_digest: {type: string}
         error: {type: string}
+        cause: {$ref: "#/components/schemas/Cause"}
         details: {type: object}
         job: {$ref: "#/components/schemas/Job"}
         inventory: {type: string}

@@ -2,6 +2,7 @@
 
 #include "cli/files.h"
 #include "cli/job_display.h"
+#include "common/error_json.h"
 #include "common/hash.h"
 #include "model/manifest.h"
 
@@ -15,7 +16,9 @@ constexpr std::chrono::milliseconds kLongPollDuration{500};
 // Returns whether the job has succeeded, and throws if it has any other outcome.
 bool check_outcome(const nlohmann::json& status) {
   const std::string state = status.at("state");
-  if (state == "refused") throw_refused("{}", status.value("error", ""));
+  if (state == "refused") {
+    throw Error(ErrorKind::kRefused, status.value("error", ""), status.value("cause", ErrorCause::kUnspecified));
+  }
   if (state == "failed" || state == "cancelled") {
     throw_internal("job {} has state {}: {}", status.value("id", ""), state, status.value("error", ""));
   }

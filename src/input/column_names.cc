@@ -28,8 +28,8 @@ std::optional<size_t> ColumnNames::find_index(std::string_view name, std::string
   const auto matches = find_all_indices(name);
   if (matches.empty()) return std::nullopt;
   if (matches.size() > 1) {
-    throw_refused("cannot read file {}: duplicate column {} occurs {} times, expected once", quote_text(uri),
-                  quote_text(name), matches.size());
+    throw_invalid_input("cannot read file {}: duplicate column {} occurs {} times, expected once", quote_text(uri),
+                        quote_text(name), matches.size());
   }
   return matches.front();
 }

@@ -114,7 +114,7 @@ void FileReader::run_with_version_check(const std::function<void()>& read) const
 }
 
 void FileReader::throw_invalid(std::string_view reason) const {
-  throw_refused("cannot read file {}: {}", quote_text(uri_), reason);
+  throw_invalid_input("cannot read file {}: {}", quote_text(uri_), reason);
 }
 
 void check_same_version(const std::string& uri, const std::string& version, const std::string& expected_version) {

@@ -63,7 +63,7 @@ class CategoricalFreezer : public ColumnFreezer {
  private:
   void check_category_count(size_t category_count) const {
     if (category_count <= kMaxEdgeCount) return;
-    throw_refused(
+    throw_invalid_input(
         "cannot freeze categorical column {:?}: it has more than {} distinct values; group its values, or remove it "
         "from `categorical` or `features`",
         column_name_, kMaxEdgeCount);

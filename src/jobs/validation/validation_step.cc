@@ -62,7 +62,7 @@ std::string describe_unknown_values(const Dataset& dataset, std::string_view rol
 
 [[noreturn]] void throw_unknown_values(const JobContext& context, const ClassSummary& summary) {
   const Settings& settings = context.job->settings;
-  throw_refused(
+  throw_invalid_input(
       "cannot validate the input: unknown label or treatment in {} of {} rows; correct the rows, declare the values in "
       "label or treatment.values, or exclude the rows with input.filter{}{}",
       summary.invalid_row_count, context.dataset->get_row_count(),
@@ -89,7 +89,7 @@ RowTotals read_validation_decision(const JobContext& context, const ResultEntrie
                    summary.filtered_row_count, context.dataset->get_row_count());
   }
   if (row_count == 0) {
-    throw_refused("cannot validate the input: input.filter removes all {} rows", summary.filtered_row_count);
+    throw_invalid_input("cannot validate the input: input.filter removes all {} rows", summary.filtered_row_count);
   }
   return {std::move(summary.class_counts), row_count, summary.filtered_row_count};
 }
@@ -104,7 +104,7 @@ void check_treatment_rows(const Settings& settings, const ClassCounts& class_cou
         fmt::format("treatment {} has {} rows", quote_value(settings.treatment.values[treatment]), row_count));
   }
   if (violations.empty()) return;
-  throw_refused(
+  throw_invalid_input(
       "cannot validate the input: {}; expected at least min_treatment_rows={}; remove the value from treatment.values "
       "or lower min_treatment_rows",
       fmt::join(violations, ", "), settings.min_treatment_rows);

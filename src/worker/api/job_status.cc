@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "common/error_json.h"
 #include "worker/api/handler.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -117,6 +118,7 @@ nlohmann::json describe_job(const JobRecord& record, const Outcome* outcome) {
     status["details"] = outcome->details;
   } else {
     status["error"] = outcome->error;
+    status["cause"] = outcome->cause;
   }
   return status;
 }

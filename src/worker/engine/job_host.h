@@ -5,7 +5,9 @@
 #include <string>
 
 #include "protocol/participant.h"
-#include "worker/engine/run_report.h"
+#include "worker/engine/admission_ticket.h"
+#include "worker/engine/error_policy.h"
+#include "worker/engine/progress_tracker.h"
 #include "worker/engine/step_executor.h"
 
 namespace exactsplit {
@@ -23,7 +25,9 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   [[nodiscard]] const std::string& get_job_id() const { return loader_->get_job_id(); }
   [[nodiscard]] Participant::Status get_status() const { return participant_.get_status(); }
   // Returns nothing if this worker neither plans the job nor is a member.
-  [[nodiscard]] std::optional<JobProgress> get_progress() const;
+  [[nodiscard]] std::optional<JobProgress> get_progress() const {
+    return progress_.get_progress(error_policy_.get_last_error());
+  }
 
  private:
   using Reply = std::function<void(Participant&)>;
@@ -47,7 +51,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
 
   void handle_prepared_step(StepToken token, PreparedStep step);
   void handle_task_error(StepToken token, const Error& error, RowRange shard);
-  // Logs `error`, and fails the job if it is a refusal or a repeated internal error. Returns whether a retry follows.
+  // Fails the job unless the error policy retries `error`. Returns whether a retry follows.
   bool record_error(const Error& error);
   [[nodiscard]] bool is_current(StepToken token) const;
   [[nodiscard]] wire::MemberStatistics collect_statistics() const;
@@ -57,18 +61,10 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   std::shared_ptr<JobLoader> loader_;
   std::shared_ptr<StepExecutor> executor_;
   Participant participant_;
-  std::optional<JobAdmission> admission_;
+  AdmissionTicket admission_;
+  ErrorPolicy error_policy_;
+  ProgressTracker progress_;
 
-  RangeSet unreadable_rows_;
-  Stopwatch since_read_failure_;
-  uint32_t internal_error_count_ = 0;
-  uint64_t failed_epoch_ = 0;
-  std::string last_error_;
-
-  RunReport report_;
-  StepLayout layout_;
-  uint64_t finished_tile_count_ = 0;
-  uint64_t initial_activity_count_ = 0;  // When the step began in this epoch.
   uint64_t bytes_sent_ = 0;
   uint64_t messages_sent_ = 0;
   double initial_cpu_seconds_ = measure_process().process_cpu_seconds();

@@ -3,6 +3,7 @@
 #include <array>
 #include <chrono>
 
+#include "common/error_json.h"
 #include "common/hash.h"
 #include "model/json_field.h"
 
@@ -47,6 +48,7 @@ nlohmann::json describe_outcome(const Outcome& outcome) {
           {"state", get_state_name(outcome.state)},
           {"result_digest", outcome.result_digest},
           {"error", outcome.error},
+          {"cause", outcome.cause},
           {"details", outcome.details},
           {"job", outcome.job_document},
           {"inventory", outcome.inventory_digest},
@@ -99,6 +101,7 @@ Outcome decode_outcome(ByteView bytes) {
     outcome.result = bytes.substr(header_size + 1);
     document.at("result_digest").get_to(outcome.result_digest);
     document.at("error").get_to(outcome.error);
+    outcome.cause = document.value("cause", ErrorCause::kUnspecified);
     outcome.details = document.at("details");
     outcome.job_document = document.at("job");
     document.at("inventory").get_to(outcome.inventory_digest);

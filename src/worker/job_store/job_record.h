@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "common/error.h"
 #include "common/worker_identity.h"
 
 namespace exactsplit {
@@ -28,6 +29,7 @@ struct Outcome {
   OutcomeState state = OutcomeState::kFailed;
   Bytes result;       // Empty unless the job succeeded.
   std::string error;  // Empty if the job succeeded.
+  ErrorCause cause = ErrorCause::kUnspecified;
   nlohmann::json details = nlohmann::json::object();
   std::string inventory_digest;  // Empty if the job ended before pinning its inventory.
   nlohmann::json run_report = nlohmann::json::object();

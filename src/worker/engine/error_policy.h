@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/error.h"
+#include "common/range_set.h"
+#include "common/stopwatch.h"
+
+namespace exactsplit {
+
+// Decides which of one worker's errors in one job are retried, and which become the job's outcome. Not thread-safe.
+class ErrorPolicy {
+ public:
+  explicit ErrorPolicy(std::string job_id) : job_id_(std::move(job_id)) {}
+
+  // Logs `error` and returns whether to retry: not after a refusal or a repeated internal error.
+  bool record_error(const Error& error);
+  // Returns whether this is the first failure in `epoch`. All of an epoch's tasks may fail for one cause.
+  bool record_failed_epoch(uint64_t epoch);
+  void record_unreadable_rows(RowRange rows);
+
+  // Returns the rows that this worker failed to read, unless the last failure is several seconds old.
+  const RangeSet& get_unreadable_rows();
+  [[nodiscard]] const std::optional<Error>& get_last_error() const { return last_error_; }
+
+ private:
+  std::string job_id_;
+  RangeSet unreadable_rows_;
+  Stopwatch since_read_failure_;
+  uint32_t internal_error_count_ = 0;
+  uint64_t failed_epoch_ = 0;
+  std::optional<Error> last_error_;
+};
+
+}  // namespace exactsplit

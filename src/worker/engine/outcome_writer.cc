@@ -1,0 +1,52 @@
+#include "worker/engine/outcome_writer.h"
+
+#include "worker/job_store/job_store.h"
+#include "worker/process/log.h"
+
+namespace exactsplit {
+namespace {
+
+Outcome create_outcome(StepExecutor& executor, const std::optional<Error>& error) {
+  if (error) {
+    return {.state = error->get_kind() == ErrorKind::kRefused ? OutcomeState::kRefused : OutcomeState::kFailed,
+            .error = error->what(),
+            .cause = error->get_cause()};
+  }
+  JobOutput output = executor.build_output();
+  return {.state = OutcomeState::kSucceeded, .result = std::move(output.result), .details = std::move(output.details)};
+}
+
+// Converts a refusal by the store, such as HTTP status 403, to kUnavailable. It is no property of the job, so it must
+// not replace the job's outcome.
+auto call_retriable(const auto& store_call) {
+  try {
+    return store_call();
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kRefused) throw;
+    throw_unavailable("cannot save the outcome: {}", error.what());
+  }
+}
+
+}  // namespace
+
+void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store) {
+  const auto record = call_retriable([&] { return loader.load_record(); });
+  loader.set_write_pending(true);
+  Outcome outcome;
+  try {
+    outcome = create_outcome(*completion.executor, completion.error);
+  } catch (const Error&) {
+    // If the store accepts the plan again, the job's own output failed, which must not cost the worker its lease.
+    if (completion.plan) std::ignore = loader.get_recovery_store().store_plan(completion.plan);
+    loader.set_write_pending(false);
+    throw;
+  }
+  if (completion.plan) outcome.inventory_digest = completion.plan->get_content().job().inventory_digest();
+  outcome.run_report =
+      completion.report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000);
+  const OutcomeState state = call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome)); })->state;
+  loader.set_write_pending(false);
+  log_info(record->id, "outcome is durable: {}", get_state_name(state));
+}
+
+}  // namespace exactsplit

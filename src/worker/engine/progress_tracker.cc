@@ -1,0 +1,72 @@
+#include "worker/engine/progress_tracker.h"
+
+#include "worker/process/log.h"
+
+namespace exactsplit {
+
+void ProgressTracker::begin_planning() {
+  if (!participant_.get_state().is_member()) report_.begin_phase("planning");
+}
+
+void ProgressTracker::begin_epoch(const BeginEpoch& action) {
+  const wire::Plan& plan = action.plan->get_content();
+  log_info(loader_.get_job_id(), "epoch={} begins with worker_count={}, slot={}: {}", plan.epoch(),
+           action.plan->get_member_count(), action.slot, plan.reason());
+  if (layout_.tiles.empty()) report_.begin_phase("load");
+  report_.record_plan(action.plan);
+  initial_activity_count_ = 0;
+}
+
+void ProgressTracker::begin_step(StepToken token, const StepLayout& layout) {
+  layout_ = layout;
+  finished_tile_count_ = 0;
+  initial_activity_count_ = participant_.get_activity_count();
+  log_debug(loader_.get_job_id(), "step_index={} begins: phase={}, tile_count={}", token.step_index, layout_.phase,
+            layout_.tiles.size());
+  report_.begin_phase(layout_.phase);
+}
+
+void ProgressTracker::count_finished_tiles() {
+  if (const TileReducer* reducer = participant_.get_reducer()) {
+    finished_tile_count_ = layout_.tiles.size() - reducer->get_unacknowledged_count();
+  }
+}
+
+std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Error>& last_error) const {
+  const ParticipantState& state = participant_.get_state();
+  if (!state.is_member() && participant_.get_proposer().is_idle()) return std::nullopt;
+  const double step_fraction =
+      static_cast<double>(finished_tile_count_) / static_cast<double>(std::max<size_t>(1, layout_.tiles.size()));
+  JobProgress progress{.state = "running",
+                       .phase = report_.get_phase(),
+                       .fraction = std::lerp(layout_.progress_begin, layout_.progress_end, step_fraction),
+                       .step_index = state.history.get_step_index(),
+                       .finished_tile_count = finished_tile_count_,
+                       .tile_count = layout_.tiles.size(),
+                       .activity_count = participant_.get_activity_count() - initial_activity_count_,
+                       .epoch = state.get_epoch(),
+                       .worker_count = state.plan ? state.plan->get_member_count() : 0,
+                       .row_count = state.plan ? state.plan->get_content().job().row_count() : 0};
+  const PlanBlocker& blocker = participant_.get_proposer().get_blocker();
+  switch (blocker.kind) {
+    case PlanBlocker::Kind::kNone:
+      return progress;
+    case PlanBlocker::Kind::kWorkersBusy:
+      progress.detail = "other jobs use the workers' memory";
+      break;
+    case PlanBlocker::Kind::kStoreUnavailable:
+      if (last_error) progress.detail = last_error->what();
+      break;
+    case PlanBlocker::Kind::kNoMajority:
+      progress.detail =
+          fmt::format("worker {} reaches no majority of the job's workers", state.options.identity.api_address);
+      break;
+    case PlanBlocker::Kind::kRowsUnreachable:
+      progress.detail = "no reachable worker can read " + loader_.describe_rows(blocker.unreachable_rows);
+      break;
+  }
+  progress.state = blocker.kind == PlanBlocker::Kind::kWorkersBusy ? "queued" : "waiting";
+  return progress;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/participant.h"
+#include "worker/engine/job_loader.h"
+#include "worker/engine/run_report.h"
+
+namespace exactsplit {
+
+// Derives one job's status and run report from what its participant does. Not thread-safe.
+class ProgressTracker {
+ public:
+  // `participant` and `loader` must outlive the tracker.
+  ProgressTracker(const Participant& participant, const JobLoader& loader)
+      : participant_(participant), loader_(loader) {}
+
+  void begin_planning();
+  void begin_epoch(const BeginEpoch& action);
+  void begin_step(StepToken token, const StepLayout& layout);
+  void count_finished_tiles();
+  void record_statistics(const RecordStatistics& action) { report_.record_statistics(action.members); }
+
+  // Returns nothing if this worker neither plans the job nor is a member.
+  [[nodiscard]] std::optional<JobProgress> get_progress(const std::optional<Error>& last_error) const;
+  [[nodiscard]] const RunReport& get_report() const { return report_; }
+
+ private:
+  const Participant& participant_;
+  const JobLoader& loader_;
+  RunReport report_;
+  StepLayout layout_;
+  uint64_t finished_tile_count_ = 0;
+  uint64_t initial_activity_count_ = 0;  // When the step began in this epoch.
+};
+
+}  // namespace exactsplit
