@@ -13,7 +13,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/file.h"
-#include "input/inventory/file_listing.h"
+#include "input/inventory/path_pattern.h"
 #include "model/job.h"
 
 namespace exactsplit {
@@ -82,7 +82,10 @@ void check_output_outside_inputs(const std::string& output, const std::vector<st
   for (const std::string& input_path : input_paths) {
     const fs::path relative_path = resolved_output.lexically_relative(resolve_location(input_path));
     if (relative_path == ".") throw_refused("cannot write {}: it is also an input; name another output", output);
-    if (relative_path.empty() || has_hidden_component(relative_path.native())) continue;
+    const bool is_listed = !relative_path.empty() && !has_hidden_component(relative_path.native() + '/');
+    const bool is_matched = has_wildcard(input_path) &&
+                            PathPattern(resolve_location(input_path).native()).selects(resolved_output.native());
+    if (!is_listed && !is_matched) continue;
     throw_refused("cannot write {}: it is inside the input {:?}, where jobs read it as data", output, input_path);
   }
 }

@@ -6,6 +6,7 @@
 #include "cli/files.h"
 #include "cli/job_client.h"
 #include "common/hash.h"
+#include "input/inventory/inventory.h"
 #include "input/io/file_uri.h"
 #include "model/job.h"
 #include "model/json_field.h"
@@ -91,6 +92,7 @@ void verify_bundle(const VerifyOptions& options) {
   const Bundle bundle = decode_bundle(bytes);
   const OutcomeSummary original = parse_outcome_summary(bundle.outcome);
   nlohmann::json job = create_rerun_job(original, options);
+  job["input"]["reader_version"] = decode_inventory(bundle.inventory).reader_version;
 
   ClusterClient client(options.cluster);
   client.discover_workers();

@@ -10,6 +10,7 @@
 #include "input/io/column_predictor.h"
 #include "input/io/file_uri.h"
 #include "input/parquet/parquet_source.h"
+#include "input/partition_columns.h"
 #include "input/synthetic/synthetic_source.h"
 
 namespace exactsplit {
@@ -24,20 +25,6 @@ namespace {
   }
   throw_refused("cannot read file {}: column {} is missing{}; names are case-sensitive", quote_text(file.uri),
                 quote_text(column_name), detail);
-}
-
-// Returns the text that a partition directory supplies for a column that `file` lacks.
-std::string get_partition_text(const InputFile& file, const std::string& column_name) {
-  std::optional<std::string> text;
-  for (const PartitionColumn& partition : parse_partition_columns(file.uri)) {
-    if (partition.name != column_name) continue;
-    if (text)
-      throw_refused("cannot read file {}: two directories supply the column {}", quote_text(file.uri),
-                    quote_text(column_name));
-    text = partition.text;
-  }
-  if (!text) throw_missing_column(file, column_name);
-  return *text;
 }
 
 void append_repeated_text(std::string_view text, uint64_t row_count, ColumnSink& sink) {
@@ -68,6 +55,7 @@ class Dataset::Implementation {
         parquet_source_(files_, cache, task_runner),
         csv_source_(files_, job, cache, task_runner),
         synthetic_source_(*inventory_),
+        partition_values_(*inventory_),
         predictor_(list_column_names(job)) {
     std::set<std::vector<std::string>> empty_schemas;
     for (const InputFile& file : inventory_->files) {
@@ -108,6 +96,13 @@ class Dataset::Implementation {
     return {inventory_->files[slice.file_index].uri, slice.rows.begin};
   }
 
+  // Returns the text that a partition directory supplies for a column that `file` lacks.
+  [[nodiscard]] std::string get_partition_text(const InputFile& file, const std::string& column_name) const {
+    std::optional<std::string> text = partition_values_.find_text(file.uri, column_name);
+    if (!text) throw_missing_column(file, column_name);
+    return std::move(*text);
+  }
+
   void read_column(const std::string& column_name, RowRange rows, ColumnSink& sink) {
     for (const auto& [file, names] : empty_files_) {
       if (!names.find_index(column_name, file->uri)) std::ignore = get_partition_text(*file, column_name);
@@ -139,6 +134,7 @@ class Dataset::Implementation {
   ParquetSource parquet_source_;
   CsvSource csv_source_;
   SyntheticSource synthetic_source_;
+  PartitionValues partition_values_;
   ColumnPredictor predictor_;
   std::vector<uint64_t> first_rows_ = {0};  // For each file, and then the row count.
   std::vector<ColumnSource*> sources_;      // For each file.
@@ -156,6 +152,8 @@ Dataset::~Dataset() = default;
 uint64_t Dataset::get_row_count() const { return implementation_->inventory_->row_count; }
 
 const std::string& Dataset::get_inventory_digest() const { return implementation_->inventory_->digest; }
+
+uint32_t Dataset::get_reader_version() const { return implementation_->inventory_->reader_version; }
 
 RangeSet Dataset::find_readable_rows() const {
   const std::vector<InputFile>& files = implementation_->inventory_->files;

@@ -36,6 +36,7 @@ class Dataset {
   [[nodiscard]] uint64_t get_row_count() const;
   // The digest determines every value, so with a row range and a column name it is a sufficient cache key.
   [[nodiscard]] const std::string& get_inventory_digest() const;
+  [[nodiscard]] uint32_t get_reader_version() const;
 
   // Returns all rows except those of local:// files of which this worker has no replica. A process hashes each version
   // of a file once, so the first call after a restart can take seconds. Later calls cost one stat for each file.

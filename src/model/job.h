@@ -22,11 +22,16 @@ struct CsvOptions {
   std::optional<uint32_t> header_line;    // 1-based number of the line with the column names.
 };
 
+// Selects the rules by which files are listed and their cells are read (docs/input.md#reader-versions). A change that
+// alters the values of input that a release accepted, or refuses it, needs a new version, so that bundles still replay.
+inline constexpr uint32_t kLatestReaderVersion = 2;
+
 struct JobInput {
   std::vector<std::string> paths;  // At least one. URIs, or paths as the document gives them.
   std::optional<uint64_t> expected_row_count;
   std::optional<std::string> inventory;  // Digest of a stored file list. The parser does not require it for local://.
   CsvOptions csv;
+  uint32_t reader_version = kLatestReaderVersion;  // For a new inventory. A stored inventory keeps its own.
 };
 
 // A validated job. input.filter is in settings.filter.

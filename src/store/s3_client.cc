@@ -24,6 +24,7 @@ using Aws::S3::S3Error;
 
 constexpr std::chrono::milliseconds kInitialBackoff{20};
 constexpr std::chrono::milliseconds kMaxBackoff{1000};
+constexpr int kMaxDenialCount = 3;  // A further attempt may have refreshed credentials.
 constexpr const char* kWriterMetadataName = "exactsplit-writer";
 
 bool is_transient(const S3Error& error) {
@@ -32,6 +33,14 @@ bool is_transient(const S3Error& error) {
   // Below 300, the connection failed. 409 reports a concurrent conditional write.
   return status < 300 || status >= 500 || status == 408 || status == 409 || status == 429 ||
          error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT;
+}
+
+bool is_denial(const S3Error& error) {
+  const int status = static_cast<int>(error.GetResponseCode());
+  const std::string& name = error.GetExceptionName();  // Empty for HEAD, whose response has no body.
+  return status == 401 || status == 403 ||
+         (status == 400 && (name.empty() || name.starts_with("KMS.") || name.find("Token") != std::string::npos ||
+                            name.find("Expired") != std::string::npos));
 }
 
 template <typename Outcome>
@@ -50,12 +59,14 @@ void check_outcome(const Outcome& outcome, std::string_view operation, const S3L
   if (outcome.IsSuccess()) return;
   const S3Error& error = outcome.GetError();
   const int status = static_cast<int>(error.GetResponseCode());
-  throw Error(is_transient(error) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
+  const bool is_denied = is_denial(error);
+  throw Error(is_denied || is_transient(error) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
               fmt::format("cannot {} \"s3://{}/{}\": {}{}{}", operation, location.bucket, location.key,
                           status >= 300 ? fmt::format("HTTP status {}: ", status) : "", error.GetMessage(),
-                          status == 403 ? "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set "
-                                          "EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance credentials"
-                                        : ""));
+                          is_denied ? "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set "
+                                      "EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance credentials"
+                                    : ""),
+              is_denied ? ErrorCause::kAccessDenied : ErrorCause::kUnspecified);
 }
 
 template <typename Request>
@@ -73,6 +84,18 @@ void read_body(std::istream& body, std::span<char> destination, const S3Location
                     body.gcount(), destination.size());
 }
 
+void append_objects(const s3::ListObjectsV2Result& page, std::vector<S3ObjectInfo>& objects) {
+  for (const s3::Object& object : page.GetContents()) {
+    objects.push_back({object.GetKey(), static_cast<uint64_t>(object.GetSize()), object.GetETag(),
+                       object.GetLastModified().UnderlyingTimestamp()});
+  }
+}
+
+S3ObjectInfo convert_head_result(const std::string& key, const s3::HeadObjectResult& result) {
+  return {key, static_cast<uint64_t>(result.GetContentLength()), result.GetETag(),
+          result.GetLastModified().UnderlyingTimestamp()};
+}
+
 }  // namespace
 
 class S3Client::Implementation {
@@ -84,12 +107,13 @@ class S3Client::Implementation {
   auto send_with_retries(const Function& send_attempt) {
     std::call_once(initialization_flag_, [this] { sdk_client_ = create_sdk_client(options_); });
     const auto deadline = std::chrono::steady_clock::now() + options_.timeout;
+    int denial_count = 0;
     for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
       auto outcome = send_attempt(*sdk_client_);
-      if (outcome.IsSuccess() || !is_transient(outcome.GetError()) ||
-          std::chrono::steady_clock::now() + backoff > deadline) {
-        return outcome;
-      }
+      if (outcome.IsSuccess()) return outcome;
+      const S3Error& error = outcome.GetError();
+      const bool may_retry = is_denial(error) ? ++denial_count < kMaxDenialCount : is_transient(error);
+      if (!may_retry || std::chrono::steady_clock::now() + backoff > deadline) return outcome;
       std::random_device random_device;
       std::this_thread::sleep_for(backoff * std::uniform_real_distribution(0.5, 1.0)(random_device));
     }
@@ -137,10 +161,7 @@ std::vector<S3ObjectInfo> S3Client::list_objects(const S3Location& prefix) {
     const auto outcome =
         implementation_->send_with_retries([&](auto& client) { return client.ListObjectsV2(request); });
     check_outcome(outcome, "list", prefix);
-    for (const s3::Object& object : outcome.GetResult().GetContents()) {
-      objects.push_back({object.GetKey(), static_cast<uint64_t>(object.GetSize()), object.GetETag(),
-                         object.GetLastModified().UnderlyingTimestamp()});
-    }
+    append_objects(outcome.GetResult(), objects);
     is_truncated = outcome.GetResult().GetIsTruncated();
     request.SetContinuationToken(outcome.GetResult().GetNextContinuationToken());
   }
@@ -151,8 +172,25 @@ std::vector<S3ObjectInfo> S3Client::list_objects(const S3Location& prefix) {
 std::optional<S3ObjectInfo> S3Client::head_object(const S3Location& location) {
   const auto result = implementation_->send_head(location);
   if (!result) return std::nullopt;
-  return S3ObjectInfo{location.key, static_cast<uint64_t>(result->GetContentLength()), result->GetETag(),
-                      result->GetLastModified().UnderlyingTimestamp()};
+  return convert_head_result(location.key, *result);
+}
+
+std::vector<S3ObjectInfo> S3Client::probe_prefix(const S3Location& prefix) {
+  const auto request = s3::ListObjectsV2Request().WithBucket(prefix.bucket).WithPrefix(prefix.key);
+  const auto outcome = implementation_->send_with_retries([&](auto& client) { return client.ListObjectsV2(request); });
+  if (!outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::ACCESS_DENIED) return {};
+  check_outcome(outcome, "list", prefix);
+  std::vector<S3ObjectInfo> objects;
+  append_objects(outcome.GetResult(), objects);
+  return objects;
+}
+
+std::optional<S3ObjectInfo> S3Client::probe_object(const S3Location& location) {
+  const auto request = create_request<s3::HeadObjectRequest>(location);
+  const auto outcome = implementation_->send_with_retries([&](auto& client) { return client.HeadObject(request); });
+  if (is_object_absent(outcome) || has_error_status(outcome, HttpResponseCode::FORBIDDEN)) return std::nullopt;
+  check_outcome(outcome, "stat", location);
+  return convert_head_result(location.key, outcome.GetResult());
 }
 
 std::optional<Bytes> S3Client::get_object(const S3Location& location) {
@@ -175,7 +213,8 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
   request.SetRange(fmt::format("bytes={}-{}", offset, offset + destination.size() - 1));
   const auto outcome = implementation_->send_get(request);
   // A server may check the range of a shorter replacement before its ETag.
-  if (is_object_absent(outcome) || has_error_status(outcome, HttpResponseCode::PRECONDITION_FAILED) ||
+  if (has_error_status(outcome, HttpResponseCode::NOT_FOUND) ||
+      has_error_status(outcome, HttpResponseCode::PRECONDITION_FAILED) ||
       has_error_status(outcome, HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE)) {
     return false;
   }

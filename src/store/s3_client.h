@@ -35,8 +35,8 @@ struct S3Options {
 // An S3 client configured by the standard AWS_* variables and profile files. It contacts the instance or container
 // metadata service only if EXACTSPLIT_INSTANCE_CREDENTIALS=1. Construction is free: the first request starts the SDK.
 //
-// Transient failures are retried until `timeout`, and then throw kUnavailable. A denied request or a missing bucket
-// throws kRefused. Thread-safe.
+// Transient failures are retried until `timeout`, and then throw kUnavailable. So does a request that is denied
+// three times, with the cause kAccessDenied. A missing bucket throws kRefused. Thread-safe.
 class S3Client {
  public:
   explicit S3Client(S3Options options = {});
@@ -46,6 +46,11 @@ class S3Client {
   [[nodiscard]] std::vector<S3ObjectInfo> list_objects(const S3Location& prefix);
 
   [[nodiscard]] std::optional<S3ObjectInfo> head_object(const S3Location& location);
+
+  // For locations that the caller's access policy need not cover: a denied request returns nothing. probe_prefix
+  // returns at most the first 1,000 objects.
+  [[nodiscard]] std::vector<S3ObjectInfo> probe_prefix(const S3Location& prefix);
+  [[nodiscard]] std::optional<S3ObjectInfo> probe_object(const S3Location& location);
 
   [[nodiscard]] std::optional<Bytes> get_object(const S3Location& location);
 

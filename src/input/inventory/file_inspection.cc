@@ -12,6 +12,7 @@
 #include "input/io/file_memo.h"
 #include "input/io/file_uri.h"
 #include "input/parquet/parquet_footer.h"
+#include "input/partition_columns.h"
 #include "input/synthetic/synthetic_loans.h"
 #include "input/value_text.h"
 
@@ -122,8 +123,8 @@ std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const
 }
 
 Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner) {
-  const std::vector<std::string> uris = list_input_files(input.paths, data_directory);
-  return assemble_inventory(inspect_files(uris, input.csv, data_directory, task_runner), input.expected_row_count);
+  const std::vector<std::string> uris = list_input_files(input.paths, data_directory, input.reader_version);
+  return assemble_inventory(inspect_files(uris, input.csv, data_directory, task_runner), input);
 }
 
 std::vector<ColumnDescription> describe_columns(const std::string& uri, const CsvOptions& csv_options,

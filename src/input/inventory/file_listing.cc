@@ -1,16 +1,17 @@
 #include "input/inventory/file_listing.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
+#include <future>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "input/inventory/directory_markers.h"
+#include "input/inventory/path_pattern.h"
 #include "input/io/file_uri.h"
 #include "input/synthetic/synthetic_loans.h"
 #include "input/value_text.h"
-#include "model/job.h"
 #include "store/s3_client.h"
 
 namespace exactsplit {
@@ -24,33 +25,53 @@ std::string append_slash(const std::string& prefix) {
   return prefix.empty() || prefix.ends_with('/') ? prefix : prefix + '/';
 }
 
-[[noreturn]] void throw_listing_error(const fs::filesystem_error& error) {
+bool is_permanent(const fs::filesystem_error& error) {
   const int code = error.code().value();
-  const bool is_permanent =
-      code == ENOENT || code == ENOTDIR || code == EACCES || code == ELOOP || code == ENAMETOOLONG;
-  throw Error(is_permanent ? ErrorKind::kRefused : ErrorKind::kUnavailable,
-              fmt::format("cannot list input path {}: {}", quote_text(error.path1().string()), error.code().message()));
+  return code == ENOENT || code == ENOTDIR || code == EACCES || code == ELOOP || code == ENAMETOOLONG;
+}
+
+// Keeps the names of links, which select the format and the partition columns, unless ".." follows a link.
+fs::path normalize_path(const fs::path& path, const fs::path& canonical_path) {
+  const fs::path normalized = fs::absolute(path).lexically_normal();
+  std::error_code error;
+  return fs::equivalent(normalized, canonical_path, error) ? normalized : fs::absolute(path);
+}
+
+// Tools represent a directory by a key that ends in "/" or "_$folder$", or by an empty object with its name.
+bool is_directory_placeholder(const S3ObjectInfo& object, const std::vector<S3ObjectInfo>& sorted_objects) {
+  if (object.key.ends_with('/') || object.key.ends_with("_$folder$")) return true;
+  if (object.size > 0) return false;
+  const auto child = std::ranges::lower_bound(sorted_objects, object.key + '/', {}, &S3ObjectInfo::key);
+  return child != sorted_objects.end() && child->key.starts_with(object.key + '/');
 }
 
 class FileLister {
  public:
-  void add_path(const std::string& path, const fs::path& data_directory) {
+  FileLister(fs::path data_directory, uint32_t reader_version)
+      : data_directory_(std::move(data_directory)), is_version_1_(reader_version == 1) {}
+
+  void add_path(const std::string& path) {
+    const size_t previous_file_count = uris_by_identity_.size();
     if (path.starts_with(kSyntheticScheme)) {
       const std::string uri = format_synthetic_uri(parse_synthetic_uri(path));
       add_file(uri, uri);
     } else if (path.starts_with(kS3Scheme)) {
-      add_s3_objects(path);
+      add_s3_path(path);
     } else if (is_local_uri(path)) {
       const std::string uri = normalize_local_uri(path);
-      if (data_directory.empty()) return;
-      const fs::path resolved_path = resolve_file_path(uri, data_directory);
-      if (fs::exists(resolved_path)) add_entry(uri, fs::directory_entry(fs::canonical(resolved_path)));
+      if (!data_directory_.empty() && fs::exists(data_directory_)) add_file_system_path(uri);
     } else if (is_uri(path)) {
       throw_refused("cannot list input path {}: unknown scheme; expected s3://, local:// or synthetic://",
                     quote_text(path));
     } else {
-      const fs::path canonical_path = fs::canonical(resolve_file_path(path, data_directory));
-      add_entry(normalize_path(path, canonical_path), fs::directory_entry(canonical_path));
+      add_file_system_path(fs::absolute(path));
+    }
+    if (is_version_1_) return;
+    for (const std::string& directory : std::exchange(used_directories_, {})) markers_.check_ancestors(directory, path);
+    if (uris_by_identity_.size() == previous_file_count && !is_local_uri(path)) {
+      throw_refused(
+          "cannot list input path {}: it has no data files; check that it is mounted and written, or remove it",
+          quote_text(path));
     }
   }
 
@@ -63,11 +84,17 @@ class FileLister {
   }
 
  private:
-  // Keeps the names of links, which select the format and the partition columns, unless ".." follows a link.
-  static fs::path normalize_path(const fs::path& path, const fs::path& canonical_path) {
-    const fs::path normalized = fs::absolute(path).lexically_normal();
-    std::error_code error;
-    return fs::equivalent(normalized, canonical_path, error) ? normalized : fs::absolute(path);
+  // The files below the directory `root_uri` whose relative paths `pattern` selects.
+  struct Selection {
+    std::string root_uri;  // Ends in "/".
+    PathPattern pattern;
+  };
+
+  // The path of a directory ends in "/".
+  [[nodiscard]] bool is_selected(const PathPattern& pattern, const std::string& relative_path) const {
+    const auto has_hidden_prefix = [](std::string_view name) { return name.starts_with('.') || name.starts_with('_'); };
+    if (is_version_1_ && std::ranges::any_of(split_path(relative_path), has_hidden_prefix)) return false;
+    return relative_path.ends_with('/') ? pattern.selects_descendant(relative_path) : pattern.selects(relative_path);
   }
 
   void add_file(const std::string& uri, const std::string& identity) {
@@ -79,63 +106,160 @@ class FileLister {
     }
   }
 
-  // The path of `entry` is canonical.
-  void add_entry(const std::string& uri, const fs::directory_entry& entry) {
-    if (++entry_count_ > kMaxListedEntryCount) {
-      throw_refused("cannot list input.paths: more than {} files and directories", kMaxListedEntryCount);
+  // Returns the directories that would mark an ancestor of `root` + `directory`, except those that an earlier call
+  // returned. Both arguments end in "/". The results are relative to `root`.
+  std::vector<std::string> list_marker_candidates(const std::string& root, std::string_view directory) {
+    std::vector<std::string> candidates;
+    if (is_version_1_) return candidates;
+    const std::vector<std::string_view> names = split_path(directory);
+    for (auto name = names.begin(); name != names.end(); ++name) {
+      const std::string ancestor(directory.begin(), name->begin());
+      for (const auto marker : DirectoryMarkers::kTableDirectories)
+        candidates.push_back(ancestor + std::string(marker));
+      if (std::all_of(name, names.end(), is_partition_name)) {
+        candidates.push_back(ancestor + std::string(DirectoryMarkers::kStagingDirectory));
+      }
     }
-    if (entry.is_directory()) {
-      add_directory(uri, entry.path());
-    } else if (entry.is_regular_file()) {
-      add_file(uri, entry.path());
-    } else {
-      throw_refused("cannot list input path {}: not a regular file or a directory", quote_text(uri));
+    std::erase_if(candidates,
+                  [&](const std::string& candidate) { return !probed_uris_.insert(root + candidate).second; });
+    return candidates;
+  }
+
+  // `uri` is an absolute path or a normalized local:// URI.
+  void add_file_system_path(const std::string& uri) {
+    std::string root = uri;
+    while (has_wildcard(root) && !fs::exists(resolve_file_path(root, data_directory_))) {
+      root.resize(root.rfind('/', root.find_last_of(kWildcardCharacters)) + 1);
+    }
+    const fs::path root_path = resolve_file_path(root, data_directory_);
+    if (is_local_uri(uri) && !fs::exists(root_path)) return;
+    const fs::directory_entry entry(fs::canonical(root_path));
+    const std::string root_uri = is_local_uri(uri) ? root : normalize_path(root, entry).string();
+    if (!entry.is_directory()) return add_regular_file(root_uri, entry);
+    probe_ancestors(entry);
+    used_directories_.insert(append_slash(entry.path()));
+    add_directory({append_slash(root_uri), PathPattern(uri.substr(root.size()))}, "", entry);
+  }
+
+  void probe_ancestors(const fs::path& canonical_path) {
+    for (const std::string& candidate : list_marker_candidates("", append_slash(canonical_path))) {
+      try {
+        if (!fs::is_directory(candidate)) continue;
+        markers_.add_entry(candidate);
+        if (candidate.ends_with(DirectoryMarkers::kIcebergDirectory)) add_marker_entries(candidate);
+      } catch (const fs::filesystem_error& error) {
+        if (!is_permanent(error)) throw;
+      }
     }
   }
 
-  void add_directory(const std::string& uri, const fs::path& canonical_path) {
+  void add_marker_entries(const fs::path& directory) {
+    for (const auto& child : fs::directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
+      markers_.add_entry(child.path().native());
+    }
+  }
+
+  // The path of `entry` is canonical.
+  void add_regular_file(const std::string& uri, const fs::directory_entry& entry) {
+    if (!entry.is_regular_file()) {
+      throw_refused("cannot list input path {}: not a regular file or a directory", quote_text(uri));
+    }
+    add_file(uri, entry.path());
+  }
+
+  void add_directory(const Selection& selection, const std::string& relative_path, const fs::path& canonical_path) {
     if (std::ranges::find(ancestors_, canonical_path) != ancestors_.end()) {
-      throw_refused("cannot list input path {}: it is part of a link cycle", quote_text(uri));
+      throw_refused("cannot list input path {}: it is part of a link cycle",
+                    quote_text(selection.root_uri + relative_path));
     }
     ancestors_.push_back(canonical_path);
     for (const fs::directory_entry& child : fs::directory_iterator(canonical_path)) {
+      std::error_code error;  // A broken link is reported below, if it is selected.
+      const bool is_directory = child.is_directory(error);
       const std::string name = child.path().filename();
-      if (has_hidden_component(name)) continue;
-      add_entry(append_slash(uri) + name, child.is_symlink() ? fs::directory_entry(fs::canonical(child)) : child);
+      markers_.add_entry(child.path().native());
+      if (is_directory && name == DirectoryMarkers::kIcebergDirectory) add_marker_entries(child);
+      const std::string child_path = relative_path + name + (is_directory ? "/" : "");
+      if (!is_selected(selection.pattern, child_path) && !(error && is_selected(selection.pattern, child_path + '/'))) {
+        continue;
+      }
+      if (++entry_count_ > kMaxListedEntryCount) {
+        throw_refused("cannot list input.paths: more than {} files and directories", kMaxListedEntryCount);
+      }
+      const fs::directory_entry target = child.is_symlink() ? fs::directory_entry(fs::canonical(child)) : child;
+      if (is_directory) {
+        if (child.is_symlink()) probe_ancestors(target);
+        add_directory(selection, child_path, target);
+      } else {
+        used_directories_.insert(append_slash(canonical_path));
+        add_regular_file(selection.root_uri + child_path, target);
+      }
     }
     ancestors_.pop_back();
   }
 
-  void add_s3_objects(const std::string& path) {
+  void add_s3_path(const std::string& path) {
+    S3Client& client = get_s3_client();
     const S3Location location = parse_s3_uri(path);
-    const std::string prefix = append_slash(location.key);
-    if (prefix != location.key && get_s3_client().head_object(location)) {
-      add_file(path, path);
-      return;
+    std::string root = append_slash(location.key);
+    const bool may_be_object = root != location.key;
+    // A policy that covers only KEY/* denies this request.
+    if (may_be_object && client.probe_object(location).value_or(S3ObjectInfo()).size > 0) return add_file(path, path);
+    std::vector<S3ObjectInfo> objects = client.list_objects({location.bucket, root});
+    std::string pattern;
+    if (objects.empty() && has_wildcard(root)) {
+      root.resize(root.rfind('/', root.find_first_of(kWildcardCharacters)) + 1);
+      pattern = location.key.substr(root.size());
+      objects = client.list_objects({location.bucket, root});
     }
-    const std::vector<S3ObjectInfo> objects = get_s3_client().list_objects({location.bucket, prefix});
-    if (objects.empty()) throw_refused("cannot list input path {}: no such object or prefix", quote_text(path));
+    if (!objects.empty()) return add_s3_objects({location.bucket, root}, PathPattern(pattern), objects);
+    if (may_be_object && client.head_object(location)) return add_file(path, path);
+    throw_refused("cannot list input path {}: no such object or prefix", quote_text(path));
+  }
+
+  // `objects` are all objects under `root`.
+  void add_s3_objects(const S3Location& root, const PathPattern& pattern, const std::vector<S3ObjectInfo>& objects) {
+    const std::string bucket_uri = fmt::format("{}{}/", kS3Scheme, root.bucket);
+    std::vector<std::future<std::vector<S3ObjectInfo>>> probes;
+    for (const std::string& candidate : list_marker_candidates(bucket_uri, root.key)) {
+      probes.push_back(std::async(std::launch::async, &S3Client::probe_prefix, &get_s3_client(),
+                                  S3Location{root.bucket, candidate + '/'}));
+    }
+    for (auto& probe : probes) {
+      for (const S3ObjectInfo& object : probe.get()) markers_.add_entry(bucket_uri + object.key);
+    }
+    used_directories_.insert(bucket_uri + root.key);
     for (const S3ObjectInfo& object : objects) {
-      if (object.key.ends_with('/') || has_hidden_component(std::string_view(object.key).substr(prefix.size())))
+      const std::string uri = bucket_uri + object.key;
+      markers_.add_entry(uri);
+      if (is_directory_placeholder(object, objects) || !is_selected(pattern, object.key.substr(root.key.size())))
         continue;
-      const std::string uri = fmt::format("{}{}/{}", kS3Scheme, location.bucket, object.key);
+      used_directories_.insert(uri.substr(0, uri.rfind('/') + 1));
       add_file(uri, uri);
     }
   }
 
+  fs::path data_directory_;
+  bool is_version_1_;
   std::unordered_map<std::string, std::string> uris_by_identity_;
   std::vector<fs::path> ancestors_;
   size_t entry_count_ = 0;
+  DirectoryMarkers markers_;
+  std::unordered_set<std::string> probed_uris_;
+  std::set<std::string> used_directories_;  // The current path's root, and its directories with selected files.
 };
 
 }  // namespace
 
-std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const fs::path& data_directory) {
-  FileLister lister;
+std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const fs::path& data_directory,
+                                          uint32_t reader_version) {
+  FileLister lister(data_directory, reader_version);
   try {
-    for (const std::string& path : paths) lister.add_path(path, data_directory);
+    for (const std::string& path : paths) lister.add_path(path);
   } catch (const fs::filesystem_error& error) {
-    throw_listing_error(error);
+    throw Error(
+        is_permanent(error) ? ErrorKind::kRefused : ErrorKind::kUnavailable,
+        fmt::format("cannot list input path {}: {}", quote_text(error.path1().string()), error.code().message()));
   }
   return lister.list_uris();
 }

@@ -2,24 +2,20 @@
 
 #include <filesystem>
 #include <string>
-#include <string_view>
 #include <vector>
+
+#include "model/job.h"
 
 namespace exactsplit {
 
-// Returns whether a component of `relative_path` begins with "." or "_", so that a listing does not reach it.
-inline bool has_hidden_component(std::string_view relative_path) {
-  return relative_path.starts_with('.') || relative_path.starts_with('_') ||
-         relative_path.find("/.") != std::string_view::npos || relative_path.find("/_") != std::string_view::npos;
-}
-
 // Returns the sorted URIs of the files that `paths` (input.paths) reach, without reading them. Directories and S3
-// prefixes are listed recursively, following links and skipping names that begin with "." or "_". A local:// path
-// yields this worker's files under `data_directory`, and none if the path is absent or `data_directory` is empty.
-// Errors:
-//   kRefused: an unknown scheme, a path that does not exist, a link cycle, or a file that is reached twice.
+// prefixes are listed recursively, following links and skipping hidden names. A path that has wildcards and does not
+// exist is a PathPattern. A local:// path yields this worker's files under `data_directory`, which may be none. Errors:
+//   kRefused: an unknown scheme, another path without files, a link cycle, a file that is reached twice, or a directory
+//     that DirectoryMarkers recognizes.
 //   kUnavailable: an I/O error or an S3 outage.
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
-                                          const std::filesystem::path& data_directory);
+                                          const std::filesystem::path& data_directory,
+                                          uint32_t reader_version = kLatestReaderVersion);
 
 }  // namespace exactsplit

@@ -12,8 +12,6 @@
 namespace exactsplit {
 namespace {
 
-constexpr uint64_t kInventoryFormat = 1;
-
 // `files` is sorted by URI.
 void remove_replicas(std::vector<InputFile>& files) {
   const auto is_replica = [](const InputFile& first, const InputFile& second) {
@@ -45,11 +43,11 @@ void check_distinct_contents(const std::vector<InputFile>& files) {
 
 }  // namespace
 
-Inventory assemble_inventory(std::vector<InputFile> files, std::optional<uint64_t> expected_row_count) {
+Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input) {
   std::ranges::sort(files, {}, [](const InputFile& file) { return std::tie(file.uri, file.version); });
   remove_replicas(files);
   check_distinct_contents(files);
-  Inventory inventory{.files = std::move(files)};
+  Inventory inventory{.files = std::move(files), .reader_version = input.reader_version};
   for (const InputFile& file : inventory.files) {
     if (file.row_count > kMaxJsonInteger - inventory.row_count) {
       throw_refused("cannot build inventory: with file {}, row_count exceeds {}", quote_text(file.uri),
@@ -57,7 +55,7 @@ Inventory assemble_inventory(std::vector<InputFile> files, std::optional<uint64_
     }
     inventory.row_count += file.row_count;
   }
-  check_expected_row_count(inventory, expected_row_count);
+  check_expected_row_count(inventory, input.expected_row_count);
   if (inventory.row_count == 0) {
     throw_refused("cannot build inventory: the input is empty: input.paths has {} files and no rows",
                   inventory.files.size());
@@ -78,16 +76,17 @@ void check_expected_row_count(const Inventory& inventory, std::optional<uint64_t
 
 Bytes encode_inventory(const Inventory& inventory) {
   return encode_canonical_json(
-      {{"format", kInventoryFormat}, {"row_count", inventory.row_count}, {"files", inventory.files}});
+      {{"format", inventory.reader_version}, {"row_count", inventory.row_count}, {"files", inventory.files}});
 }
 
 Inventory decode_inventory(ByteView bytes) {
   const nlohmann::json document = parse_strict_json(bytes, "inventory");
   const JsonField root(document, "inventory");
-  root.check_format(kInventoryFormat);
+  const uint64_t format = root.get_member("format").get_integer(1);
+  if (format > kLatestReaderVersion) root.check_format(kLatestReaderVersion);
   std::vector<InputFile> files;
   for (const JsonField& file : root.get_member("files").list_elements()) files.push_back(file.get_json());
-  Inventory inventory = assemble_inventory(std::move(files), std::nullopt);
+  Inventory inventory = assemble_inventory(std::move(files), {.reader_version = static_cast<uint32_t>(format)});
   if (inventory.digest != compute_sha256(bytes)) root.throw_invalid("the document is not in canonical form");
   return inventory;
 }

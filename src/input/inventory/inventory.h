@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "input/inventory/input_file.h"
+#include "model/job.h"
 
 namespace exactsplit {
 
@@ -15,17 +16,19 @@ namespace exactsplit {
 struct Inventory {
   std::vector<InputFile> files;  // In byte order of their distinct URIs.
   uint64_t row_count = 0;
-  std::string digest;  // The SHA-256 of encode_inventory().
+  std::string digest;                              // The SHA-256 of encode_inventory().
+  uint32_t reader_version = kLatestReaderVersion;  // Encoded as the format.
 };
 
 // Sorts `files` and counts equal local:// entries, which are replicas, once. Throws kRefused for a URI that is repeated
-// otherwise, one non-empty local:// content under two paths, no rows, or a row count other than `expected_row_count`.
-Inventory assemble_inventory(std::vector<InputFile> files, std::optional<uint64_t> expected_row_count);
+// otherwise, one non-empty local:// content under two paths, no rows, or a row count other than
+// input.expected_row_count.
+Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input);
 
 // Throws kRefused if `expected_row_count` is given and differs from the inventory's row count.
 void check_expected_row_count(const Inventory& inventory, std::optional<uint64_t> expected_row_count);
 
-// Returns canonical JSON in the permanent format 1.
+// Returns canonical JSON in a permanent format.
 Bytes encode_inventory(const Inventory& inventory);
 
 // Throws kRefused unless `bytes` is a result of encode_inventory.

@@ -1,9 +1,7 @@
 #include "input/io/file_uri.h"
 
-#include <arrow/util/string.h>
-#include <arrow/util/uri.h>
-
 #include <algorithm>
+#include <cctype>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
@@ -13,7 +11,8 @@ namespace exactsplit {
 
 FileFormat get_file_format(std::string_view uri) {
   if (uri.starts_with(kSyntheticScheme)) return FileFormat::kSynthetic;
-  const std::string name = arrow::internal::AsciiToLower(uri);
+  std::string name(uri);
+  for (char& character : name) character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
   if (name.ends_with(".csv") || name.ends_with(".tsv")) return FileFormat::kCsv;
   if (name.ends_with(".csv.gz") || name.ends_with(".tsv.gz")) return FileFormat::kGzipCsv;
   return FileFormat::kParquet;
@@ -35,20 +34,6 @@ std::filesystem::path resolve_file_path(const std::string& uri, const std::files
   if (!is_local_uri(uri)) return uri;
   if (data_directory.empty()) throw_unavailable("cannot read {}: this worker has no --data-directory", quote_text(uri));
   return data_directory / normalize_local_uri(uri).substr(kLocalScheme.size());
-}
-
-std::vector<PartitionColumn> parse_partition_columns(std::string_view uri) {
-  std::vector<PartitionColumn> columns;
-  std::vector<std::string_view> directories = arrow::internal::SplitString(uri, '/');
-  directories.pop_back();
-  for (const std::string_view directory : directories) {
-    const size_t separator = directory.find('=');
-    if (separator == 0 || separator == std::string_view::npos) continue;
-    const std::string_view value = directory.substr(separator + 1);
-    columns.push_back({arrow::util::UriUnescape(directory.substr(0, separator)),
-                       value == "__HIVE_DEFAULT_PARTITION__" ? "" : arrow::util::UriUnescape(value)});
-  }
-  return columns;
 }
 
 }  // namespace exactsplit

@@ -3,7 +3,6 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
-#include <vector>
 
 namespace exactsplit {
 
@@ -23,13 +22,5 @@ std::string normalize_local_uri(const std::string& uri);
 // Returns the path of a local:// URI under `data_directory`, or else `uri` itself. Throws kUnavailable for a local://
 // URI if `data_directory` is empty.
 std::filesystem::path resolve_file_path(const std::string& uri, const std::filesystem::path& data_directory);
-
-// A column that a Hive-style directory NAME=VALUE supplies to the files below it.
-struct PartitionColumn {
-  std::string name;
-  std::string text;  // Percent-decoded. Empty for __HIVE_DEFAULT_PARTITION__.
-};
-
-std::vector<PartitionColumn> parse_partition_columns(std::string_view uri);
 
 }  // namespace exactsplit

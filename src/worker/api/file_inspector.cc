@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <future>
 
+#include "common/canonical_json.h"
 #include "input/inventory/file_inspection.h"
 #include "input/inventory/file_listing.h"
+#include "input/inventory/path_pattern.h"
 #include "input/io/file_uri.h"
 #include "model/json_field.h"
 #include "worker/engine/io_task_runner.h"
@@ -33,6 +35,18 @@ std::vector<std::string> select_paths(const Job& job, bool is_local) {
   return paths;
 }
 
+// One worker may lack a local:// path, but not all of them.
+void check_local_paths_have_files(const JobInput& input, const std::vector<InputFile>& files) {
+  if (input.reader_version == 1) return;
+  for (const std::string& path : input.paths) {
+    if (!is_local_uri(path)) continue;
+    const PathPattern pattern(path);
+    if (std::ranges::none_of(files, [&](const InputFile& file) { return pattern.contains(file.uri); })) {
+      throw_refused("cannot list input path {}: no worker has data files there", quote_text(path));
+    }
+  }
+}
+
 }  // namespace
 
 // A queue of files from which this worker's threads and the peers take work.
@@ -52,13 +66,15 @@ FileInspector::FileInspector(WorkerDirectory& worker_directory, PeerClient peer_
 
 Inventory FileInspector::build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const {
   const Job job = parse_job(job_document);
-  Inspection inspection{job_document, job.input.csv, list_input_files(select_paths(job, /*is_local=*/false), {})};
+  Inspection inspection{job_document, job.input.csv,
+                        list_input_files(select_paths(job, /*is_local=*/false), {}, job.input.reader_version)};
   std::vector<InputFile> files = inspect_shared_files(inspection, task_runner);
   std::vector<std::string> unreachable_addresses;
   if (std::ranges::any_of(job.input.paths, is_local_uri))
     unreachable_addresses = collect_local_files(job_document, files);
   try {
-    return assemble_inventory(std::move(files), job.input.expected_row_count);
+    check_local_paths_have_files(job.input, files);
+    return assemble_inventory(std::move(files), job.input);
   } catch (const Error& error) {
     if (unreachable_addresses.empty()) throw;
     throw_unavailable("{}; cannot get the local:// files of workers [{}]", error.what(),
@@ -148,9 +164,10 @@ Bytes FileInspector::serve_inspection(const nlohmann::json& request) const {
   nlohmann::json response;
   try {
     const Job job = parse_job(request.at("job"));
-    const std::vector<std::string> uris = request.contains("uris")
-                                              ? request.at("uris").get<std::vector<std::string>>()
-                                              : list_input_files(select_paths(job, /*is_local=*/true), data_directory_);
+    const std::vector<std::string> uris =
+        request.contains("uris")
+            ? request.at("uris").get<std::vector<std::string>>()
+            : list_input_files(select_paths(job, /*is_local=*/true), data_directory_, job.input.reader_version);
     IoTaskRunner task_runner;
     response["files"] = inspect_files(uris, job.input.csv, data_directory_, task_runner);
   } catch (const Error& error) {

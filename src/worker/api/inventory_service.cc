@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/canonical_json.h"
+#include "input/inventory/path_pattern.h"
 #include "input/io/file_uri.h"
 #include "model/job.h"
 #include "store/store.h"
@@ -37,12 +38,17 @@ std::string normalize_uri(const std::string& uri) { return std::filesystem::path
 // Without this check, a job that cites yesterday's inventory beside today's paths would count yesterday's rows.
 void check_files_under_paths(const Inventory& inventory, const std::vector<std::string>& paths) {
   std::set<std::string, std::less<>> roots;
-  for (const std::string& path : paths) roots.insert(normalize_uri(path));
+  std::vector<PathPattern> patterns;
+  for (const std::string& path : paths) {
+    roots.insert(normalize_uri(path));
+    if (has_wildcard(path)) patterns.emplace_back(normalize_uri(path));
+  }
   for (const InputFile& file : inventory.files) {
     const std::string uri = normalize_uri(file.uri);
     size_t end = uri.find('/');
     while (end != std::string::npos && !roots.contains(ByteView(uri).substr(0, end + 1))) end = uri.find('/', end + 1);
-    if (end == std::string::npos) {
+    if (end == std::string::npos &&
+        std::ranges::none_of(patterns, [&](const PathPattern& pattern) { return pattern.contains(uri); })) {
       throw_refused(
           "invalid job at $.input.inventory: it lists {}, which is outside input.paths; run `exactsplit inventory` "
           "again",

@@ -13,38 +13,10 @@ namespace fs = std::filesystem;
 
 Bytes encode_x(std::string_view json) { return encode_parquet({{"x", parse_array(arrow::int32(), json)}}); }
 
-using FileListingTest = InputTest;
-
-TEST_F(FileListingTest, RecursesThroughLinksAndSkipsHiddenNames) {
-  for (const char* name : {"b.csv", "a/c.csv", "a/.c.crc", "_SUCCESS", "_other/d.csv"}) write_file(name, "");
-  fs::create_directory_symlink("_other", get_path("link"));
-  EXPECT_EQ(list_input_files({get_path("a/../")}, {}),
-            (Texts{get_path("a/c.csv"), get_path("b.csv"), get_path("link/d.csv")}));
-  EXPECT_EQ(list_input_files({"local://./a//", "local://absent"}, directory_.get_path()), Texts{"local://a/c.csv"});
-}
-
-TEST_F(FileListingTest, RefusesInvalidPaths) {
-  write_file("a/b.csv", "");
-  fs::create_symlink("a/b.csv", get_path("link.csv"));
-  fs::create_directories(get_path("cycle"));
-  fs::create_directory_symlink(".", get_path("cycle/self"));
-  fs::create_directories(get_path("broken"));
-  fs::create_symlink("absent", get_path("broken/c.csv"));
-  const std::vector<std::pair<Texts, std::string>> cases = {
-      {{get_path("a"), get_path("link.csv")}, "reached twice"},
-      {{"synthetic://loans?rows=1&features=9", "synthetic://loans?features=9&rows=1"}, "reached twice"},
-      {{get_path("cycle")}, "link cycle"},
-      {{get_path("broken")}, "c.csv\": No such file"},
-      {{get_path("absent")}, "absent\": No such file"},
-      {{"local://a/../../b"}, "\"..\" component"},
-      {{"unknown://a.csv"}, "unknown scheme"}};
-  for (const auto& [paths, message] : cases)
-    EXPECT_THAT([&] { list_input_files(paths, directory_.get_path()); }, is_refused(message));
-}
-
 TEST(InventoryTest, EncodesPermanentFormat1InUriOrder) {
   const Inventory inventory = assemble_inventory(
-      {{"/b.csv", "v1", 12, 2, CsvLayout{{';', ','}, 0, 4, {{8, 2}}}}, {"/a", "v2", 50, 0, {}, {"x"}}}, 2);
+      {{"/b.csv", "v1", 12, 2, CsvLayout{{';', ','}, 0, 4, {{8, 2}}}}, {"/a", "v2", 50, 0, {}, {"x"}}},
+      {.reader_version = 1});
   const Bytes expected =
       R"({"files":[{"column_names":["x"],"row_count":0,"size_bytes":50,"uri":"/a","version":"v2"},)"
       R"({"csv":{"blocks":[[8,2]],"decimal_separator":",","delimiter":";","header_offset":0,"header_size":4},)"
@@ -61,8 +33,10 @@ TEST(InventoryTest, EncodesPermanentFormat1InUriOrder) {
 
 TEST(InventoryTest, CountsReplicasOnceAndAllowsEqualEmptyFiles) {
   const InputFile replica{"local://a", "sha256:1", 9, 5};
-  EXPECT_EQ(
-      assemble_inventory({replica, {"local://b", "sha256:0"}, replica, {"local://c", "sha256:0"}}, 5).files.size(), 3);
+  EXPECT_EQ(assemble_inventory({replica, {"local://b", "sha256:0"}, replica, {"local://c", "sha256:0"}},
+                               {.expected_row_count = 5})
+                .files.size(),
+            3);
 }
 
 TEST(InventoryTest, RefusesConflictsAndUnexpectedRowCounts) {
@@ -72,8 +46,8 @@ TEST(InventoryTest, RefusesConflictsAndUnexpectedRowCounts) {
       {{"local://b", "sha256:1", 9, 5}, "the same content"},
       {{"local://b", "sha256:2", 9, 4}, "row_count=9 in 2 files, but input.expected_row_count=10"}};
   for (const auto& [other, message] : cases)
-    EXPECT_THAT([&] { assemble_inventory({file, other}, 10); }, is_refused(message));
-  EXPECT_THAT([] { assemble_inventory({}, std::nullopt); }, is_refused("the input is empty"));
+    EXPECT_THAT([&] { assemble_inventory({file, other}, {.expected_row_count = 10}); }, is_refused(message));
+  EXPECT_THAT([] { assemble_inventory({}, {}); }, is_refused("the input is empty"));
 }
 
 using DatasetTest = InputTest;
@@ -137,7 +111,7 @@ TEST_F(DatasetTest, ReadsS3ObjectsAndRefusesAReplacedOne) {
   };
   put_object("loans/day=1/a.parquet", encode_x("[1, 2]"));
   put_object("loans/day=2/b.csv", "x,y\n3,a\n");
-  put_object("loans/_temporary/c.csv", "skipped");
+  put_object("loans/_logs/c.csv", "skipped");
   put_object("loans-old/d.csv", "skipped");
   job_.input.paths = {"s3://test-bucket/loans"};
   const Dataset dataset = open_dataset();

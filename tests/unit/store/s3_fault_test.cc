@@ -98,9 +98,10 @@ TEST_F(S3FaultTest, RefusesServerThatIgnoresIfNoneMatch) {
   EXPECT_THAT([&] { store_->check_put_if_absent(); }, throws_error(ErrorKind::kRefused, "If-None-Match"));
 }
 
-TEST_F(S3FaultTest, RefusesDeniedRequestWithoutRetry) {
-  start_server({{403}});
-  EXPECT_THAT([&] { return store_->get("key"); }, throws_error(ErrorKind::kRefused, "AWS_ACCESS_KEY_ID"));
+TEST_F(S3FaultTest, ReportsRepeatedDenialAsUnavailable) {
+  start_server({{400, "<Error><Code>ExpiredToken</Code></Error>"}, {401}, {403}});
+  EXPECT_THAT([&] { return store_->get("key"); }, throws_error(ErrorKind::kUnavailable, "AWS_ACCESS_KEY_ID"));
+  EXPECT_EQ(take_requests().size(), 3);
 }
 
 TEST_F(S3FaultTest, FollowsContinuationToken) {

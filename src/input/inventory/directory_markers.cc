@@ -1,0 +1,77 @@
+#include "input/inventory/directory_markers.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+
+#include "common/canonical_json.h"
+#include "common/error.h"
+#include "input/inventory/path_pattern.h"
+
+namespace exactsplit {
+namespace {
+
+// Databricks writes _started_ID before a transaction's files, and _committed_ID after them.
+constexpr std::string_view kStartPrefix = "_started_";
+constexpr std::string_view kCommitPrefix = "_committed_";
+
+bool is_iceberg_metadata_name(const std::string& name) {
+  return std::ranges::any_of(
+      std::array{"v[0-9]*.metadata.json*", "[0-9][0-9][0-9][0-9][0-9]*.metadata.json*", "*-*-m[0-9]*.avro"},
+      [&](const char* pattern) { return ::fnmatch(pattern, name.c_str(), 0) == 0; });
+}
+
+bool is_staging_name(std::string_view name) {
+  return name == DirectoryMarkers::kStagingDirectory || name.starts_with(".spark-staging-") ||
+         name.starts_with("__magic") || name.starts_with(kStartPrefix);
+}
+
+}  // namespace
+
+void DirectoryMarkers::add_entry(std::string_view uri) {
+  const std::vector<std::string_view> names = split_path(uri);
+  for (size_t index = 0; index < names.size(); ++index) {
+    const std::string_view name = names[index];
+    const std::string_view directory(uri.begin(), name.begin());
+    if (is_partition_name(name)) continue;
+    if (name == "_delta_log") {
+      table_formats_by_directory_.emplace(directory, "a Delta Lake");
+    } else if (name == ".hoodie") {
+      table_formats_by_directory_.emplace(directory, "a Hudi");
+    } else if (name == kIcebergDirectory && index + 2 == names.size() &&
+               is_iceberg_metadata_name(std::string(names.back()))) {
+      table_formats_by_directory_.emplace(directory, "an Iceberg");
+    } else if (is_staging_name(name)) {
+      staging_names_by_directory_[std::string(directory)].emplace(name);
+    } else if (name.starts_with(kCommitPrefix)) {
+      commit_uris_.emplace(uri);
+    }
+  }
+}
+
+void DirectoryMarkers::check_ancestors(std::string_view uri, std::string_view input_path) const {
+  for (size_t end = uri.find('/'); end != std::string_view::npos; end = uri.find('/', end + 1)) {
+    const std::string_view directory = uri.substr(0, end + 1);
+    if (const auto table = table_formats_by_directory_.find(directory); table != table_formats_by_directory_.end()) {
+      throw_refused(
+          "cannot list input path {}: {} is {} table, whose directories also hold removed files; list the files of one "
+          "snapshot in input.paths, or export the table to plain Parquet",
+          quote_text(input_path), quote_text(directory), table->second);
+    }
+    const auto staging = staging_names_by_directory_.find(directory);
+    if (staging == staging_names_by_directory_.end()) continue;
+    for (const std::string& name : staging->second) {
+      if (name.starts_with(kStartPrefix) &&
+          commit_uris_.contains(fmt::format("{}{}{}", directory, kCommitPrefix, name.substr(kStartPrefix.size())))) {
+        continue;
+      }
+      throw_refused(
+          "cannot list input path {}: {} shows that a write to its directory is running or was interrupted, so rows "
+          "may "
+          "be missing; repeat the write, or delete that entry if the data is complete",
+          quote_text(input_path), quote_text(std::string(directory) + name));
+    }
+  }
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+
+namespace exactsplit {
+
+// Recognizes the directories whose files are not their rows: tables that keep removed files, and the outputs of
+// unfinished writes. Performs no I/O. Not thread-safe.
+class DirectoryMarkers {
+ public:
+  // The entries to look for in each ancestor of an input path. kIcebergDirectory counts only through its own entries.
+  static constexpr std::string_view kIcebergDirectory = "metadata";
+  static constexpr std::array<std::string_view, 3> kTableDirectories = {"_delta_log", ".hoodie", kIcebergDirectory};
+  // The entry to look for in each ancestor from which only partition directories lead to an input path.
+  static constexpr std::string_view kStagingDirectory = "_temporary";
+
+  // Records that the file or directory `uri` exists.
+  void add_entry(std::string_view uri);
+
+  // Throws kRefused if a recorded entry marks an ancestor of `uri`, which was reached from `input_path`.
+  void check_ancestors(std::string_view uri, std::string_view input_path) const;
+
+ private:
+  std::map<std::string, std::string_view, std::less<>> table_formats_by_directory_;
+  std::map<std::string, std::set<std::string>, std::less<>> staging_names_by_directory_;
+  std::set<std::string> commit_uris_;
+};
+
+}  // namespace exactsplit

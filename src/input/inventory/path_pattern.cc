@@ -1,0 +1,79 @@
+#include "input/inventory/path_pattern.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace exactsplit {
+namespace {
+
+constexpr std::string_view kAnyDirectories = "**";
+
+// `name` is a component of `path`.
+bool is_hidden(std::string_view name, std::string_view path) {
+  const bool is_directory = name.end() != path.end();
+  return (name.starts_with('.') || name.starts_with('_')) && !(is_directory && is_partition_name(name));
+}
+
+}  // namespace
+
+std::vector<std::string_view> split_path(std::string_view path) {
+  std::vector<std::string_view> components;
+  while (!path.empty()) {
+    const std::string_view name = path.substr(0, path.find('/'));
+    if (!name.empty() && name != ".") components.push_back(name);
+    path.remove_prefix(std::min(name.size() + 1, path.size()));
+  }
+  return components;
+}
+
+bool is_partition_name(std::string_view name) {
+  return !name.starts_with('=') && name.find('=') != std::string_view::npos;
+}
+
+bool has_hidden_component(std::string_view relative_path) {
+  return std::ranges::any_of(split_path(relative_path),
+                             [&](std::string_view name) { return is_hidden(name, relative_path); });
+}
+
+PathPattern::PathPattern(std::string_view pattern) {
+  for (const std::string_view component : split_path(pattern)) components_.emplace_back(component);
+  components_.emplace_back(kAnyDirectories);
+}
+
+bool PathPattern::contains(std::string_view path) const {
+  return match_prefixes(path, /*skips_hidden_names=*/false).back();
+}
+
+bool PathPattern::selects(std::string_view path) const {
+  return match_prefixes(path, /*skips_hidden_names=*/true).back();
+}
+
+bool PathPattern::selects_descendant(std::string_view directory) const {
+  return std::ranges::count(match_prefixes(directory, /*skips_hidden_names=*/true), true) > 0;
+}
+
+std::vector<bool> PathPattern::match_prefixes(std::string_view path, bool skips_hidden_names) const {
+  std::vector<bool> states(components_.size() + 1);
+  const auto enter_state = [&](size_t index) {
+    states[index] = true;
+    while (index < components_.size() && components_[index] == kAnyDirectories) states[++index] = true;
+  };
+  enter_state(0);
+  for (const std::string_view name : split_path(path)) {
+    const std::vector<bool> previous_states = std::exchange(states, std::vector<bool>(states.size()));
+    for (size_t index = 0; index < components_.size(); ++index) {
+      const std::string& component = components_[index];
+      if (!previous_states[index] || (skips_hidden_names && is_hidden(name, path) && component[0] != name[0])) continue;
+      if (component == kAnyDirectories) {
+        enter_state(index);
+      } else if (component == name || ::fnmatch(component.c_str(), std::string(name).c_str(), FNM_NOESCAPE) == 0) {
+        enter_state(index + 1);
+      }
+    }
+  }
+  return states;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace exactsplit {
+
+inline constexpr std::string_view kWildcardCharacters = "*?[";
+
+inline bool has_wildcard(std::string_view path) {
+  return path.find_first_of(kWildcardCharacters) != std::string_view::npos;
+}
+
+// Returns the components of a path or URI, except empty ones and ".".
+std::vector<std::string_view> split_path(std::string_view path);
+
+// Returns whether a directory's name has the form NAME=VALUE.
+bool is_partition_name(std::string_view name);
+
+// Returns whether a listing skips `relative_path`, because a component begins with "." or "_" and is no partition
+// directory. The path of a directory must end in "/".
+bool has_hidden_component(std::string_view relative_path);
+
+// A path whose components may have the wildcards of fnmatch(3). "**" stands for any number of directories. A component
+// also matches its own text. Performs no I/O.
+class PathPattern {
+ public:
+  explicit PathPattern(std::string_view pattern);
+
+  // Returns whether `path` or one of its ancestors matches.
+  [[nodiscard]] bool contains(std::string_view path) const;
+
+  // Like contains, but a hidden name counts only if the pattern spells out its first character, as in a listing.
+  [[nodiscard]] bool selects(std::string_view path) const;
+
+  // Returns whether the pattern selects some path below `directory`, which must end in "/".
+  [[nodiscard]] bool selects_descendant(std::string_view directory) const;
+
+ private:
+  // Element i of the result says whether the first i components can consume `path`.
+  [[nodiscard]] std::vector<bool> match_prefixes(std::string_view path, bool skips_hidden_names) const;
+
+  std::vector<std::string> components_;  // The last one is "**".
+};
+
+}  // namespace exactsplit

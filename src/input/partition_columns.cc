@@ -1,0 +1,95 @@
+#include "input/partition_columns.h"
+
+#include <arrow/util/uri.h>
+
+#include <cmath>
+#include <regex>
+#include <set>
+
+#include "common/canonical_json.h"
+#include "common/error.h"
+#include "input/inventory/path_pattern.h"
+#include "input/value_text.h"
+
+namespace exactsplit {
+namespace {
+
+// DuckDB writes a null as NULL before release 1.5.
+bool is_null(std::string_view text) { return text.empty() || text == "NULL"; }
+
+bool is_boolean(std::string_view text) {
+  return text == "true" || text == "false" || text == "True" || text == "False";
+}
+
+bool is_number_matching(const std::string& text, const std::regex& expression) {
+  constexpr size_t kMaxNumberLength = 80;
+  return text.size() <= kMaxNumberLength && parse_number(text) && std::regex_match(text, expression);
+}
+
+// Matches the shortest forms that C++, Java, Python and Rust print. Codes such as 02134, 1.10 and 12e3 do not match.
+bool is_float(const std::string& text) {
+  static const std::regex expression(
+      R"(-?((0|[1-9]\d*)(\.(0|\d*[1-9]))?|[1-9](\.\d+)?[eE][+-]?\d+|inf|Infinity|nan|NaN))");
+  return is_number_matching(text, expression);
+}
+
+std::optional<size_t> find_decimal_scale(const std::string& text) {
+  static const std::regex expression(R"(-?(0|[1-9]\d*)\.\d+)");
+  return is_number_matching(text, expression) ? std::optional(text.size() - text.find('.') - 1) : std::nullopt;
+}
+
+std::string normalize_number(const std::string& text) {
+  const double number = parse_number(text).value_or(0);
+  // An integer may have more digits than a float64.
+  if (number != 0 && text.find_first_not_of("-0123456789") == std::string::npos) return text;
+  return std::isnan(number) ? "" : format_number(number);
+}
+
+}  // namespace
+
+std::vector<PartitionColumn> parse_partition_columns(std::string_view uri) {
+  std::vector<PartitionColumn> columns;
+  for (const std::string_view directory : split_path(uri.substr(0, uri.rfind('/') + 1))) {
+    if (!is_partition_name(directory)) continue;
+    const size_t separator = directory.find('=');
+    const std::string_view value = directory.substr(separator + 1);
+    columns.push_back({arrow::util::UriUnescape(directory.substr(0, separator)),
+                       value == "__HIVE_DEFAULT_PARTITION__" ? "" : arrow::util::UriUnescape(value)});
+  }
+  return columns;
+}
+
+PartitionValues::PartitionValues(const Inventory& inventory) : has_raw_texts_(inventory.reader_version == 1) {
+  std::set<std::pair<std::string, std::string>> values;
+  for (const InputFile& file : inventory.files) {
+    for (auto& [name, text] : parse_partition_columns(file.uri)) {
+      if (!is_null(text)) values.emplace(std::move(name), std::move(text));
+    }
+  }
+  for (const auto& [name, text] : values) {
+    const std::optional<size_t> scale = find_decimal_scale(text);
+    PossibleTypes& types = types_by_name_.try_emplace(name, PossibleTypes{.decimal_scale = scale}).first->second;
+    types.is_boolean = types.is_boolean && is_boolean(text);
+    types.is_float = types.is_float && is_float(text);
+    if (scale != types.decimal_scale) types.decimal_scale.reset();
+  }
+}
+
+std::optional<std::string> PartitionValues::find_text(const std::string& uri, const std::string& column_name) const {
+  std::optional<std::string> text;
+  for (PartitionColumn& partition : parse_partition_columns(uri)) {
+    if (partition.name != column_name) continue;
+    if (text) {
+      throw_invalid_input("cannot read file {}: two directories supply the column {}", quote_text(uri),
+                          quote_text(column_name));
+    }
+    text = std::move(partition.text);
+  }
+  if (!text || has_raw_texts_) return text;
+  if (is_null(*text)) return "";
+  const PossibleTypes& types = types_by_name_.at(column_name);
+  if (types.is_boolean) return parse_number(*text) == 1 ? "true" : "false";
+  return types.is_float || types.decimal_scale ? normalize_number(*text) : *text;
+}
+
+}  // namespace exactsplit

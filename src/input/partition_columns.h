@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "input/inventory/inventory.h"
+
+namespace exactsplit {
+
+// A column that a Hive-style directory NAME=VALUE supplies to the files below it.
+struct PartitionColumn {
+  std::string name;
+  std::string text;  // Percent-decoded. Empty for __HIVE_DEFAULT_PARTITION__.
+};
+
+std::vector<PartitionColumn> parse_partition_columns(std::string_view uri);
+
+// Directory names have no types. This class infers each partition column's type from all of its values in an inventory,
+// so that a value has the text that it would have inside a Parquet file. Immutable.
+class PartitionValues {
+ public:
+  explicit PartitionValues(const Inventory& inventory);
+
+  // Returns nullopt unless a directory of the inventory's file `uri` supplies the column. Throws kRefused if two do.
+  [[nodiscard]] std::optional<std::string> find_text(const std::string& uri, const std::string& column_name) const;
+
+ private:
+  // The types of which all values of a column are valid spellings.
+  struct PossibleTypes {
+    bool is_boolean = true;
+    bool is_float = true;
+    std::optional<size_t> decimal_scale;
+  };
+
+  bool has_raw_texts_;
+  std::unordered_map<std::string, PossibleTypes> types_by_name_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,153 @@
+#include "input/inventory/file_listing.h"
+
+#include "unit/input/input_fixture.h"
+#include "unit/store/minio_server.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+using FileListingTest = InputTest;
+
+TEST_F(FileListingTest, RecursesThroughLinksAndSkipsHiddenNames) {
+  for (const char* name : {"b.csv", "a/c.csv", "a/.c.crc", "_SUCCESS", "_other/d.csv"}) write_file(name, "");
+  fs::create_directory_symlink("_other", get_path("link"));
+  EXPECT_EQ(list_input_files({get_path("a/../")}, {}),
+            (Texts{get_path("a/c.csv"), get_path("b.csv"), get_path("link/d.csv")}));
+  EXPECT_EQ(list_input_files({"local://./a//", "local://absent"}, directory_.get_path()), Texts{"local://a/c.csv"});
+}
+
+TEST_F(FileListingTest, RefusesInvalidPaths) {
+  write_file("a/b.csv", "");
+  fs::create_symlink("a/b.csv", get_path("link.csv"));
+  fs::create_directories(get_path("cycle"));
+  fs::create_directory_symlink(".", get_path("cycle/self"));
+  fs::create_directories(get_path("broken"));
+  fs::create_symlink("absent", get_path("broken/c.csv"));
+  const std::vector<std::pair<Texts, std::string>> cases = {
+      {{get_path("a"), get_path("link.csv")}, "reached twice"},
+      {{"synthetic://loans?rows=1&features=9", "synthetic://loans?features=9&rows=1"}, "reached twice"},
+      {{get_path("cycle")}, "link cycle"},
+      {{get_path("broken")}, "c.csv\": No such file"},
+      {{get_path("absent")}, "absent\": No such file"},
+      {{"local://a/../../b"}, "\"..\" component"},
+      {{"unknown://a.csv"}, "unknown scheme"}};
+  for (const auto& [paths, message] : cases)
+    EXPECT_THAT([&] { list_input_files(paths, directory_.get_path()); }, is_refused(message));
+}
+
+TEST_F(FileListingTest, RefusesLinkToDirectoryInsideTableButAllowsLinksToItsFiles) {
+  for (const char* name : {"table/_delta_log/0.json", "table/day=1/a", "links/.keep", "snapshot/.keep"})
+    write_file(name, "");
+  fs::create_directory_symlink("../table/day=1", get_path("links/day=1"));
+  fs::create_symlink("../table/day=1/a", get_path("snapshot/a"));
+  EXPECT_THAT([&] { list_input_files({get_path("links")}, {}); }, is_refused("Delta Lake"));
+  EXPECT_THAT([&] { list_input_files({get_path("links/day=1")}, {}); }, is_refused("Delta Lake"));
+  EXPECT_EQ(list_input_files({get_path("snapshot")}, {}), Texts{get_path("snapshot/a")});
+}
+
+// The parameter is the scheme. Names are relative to a root that is new for each test.
+class SchemeListingTest : public InputTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void create_files(const Texts& names, ByteView content = "content") const {
+    if (GetParam() == "s3") start_minio_server();
+    for (const std::string& name : names) {
+      if (GetParam() == "s3") {
+        get_s3_client().put_object(parse_s3_uri(get_root() + name), content);
+      } else {
+        write_file(name, content);
+      }
+    }
+  }
+
+  Texts list_names(Texts paths, uint32_t reader_version = kLatestReaderVersion) const {
+    for (std::string& path : paths) path.insert(0, get_root());
+    Texts names = list_input_files(paths, directory_.get_path(), reader_version);
+    for (std::string& name : names) name.erase(0, get_root().size());
+    return names;
+  }
+
+  [[nodiscard]] std::string get_root() const {
+    if (GetParam() == "s3") return fmt::format("s3://{}/{}/", kTestBucket, directory_.get_path().filename().string());
+    return GetParam() == "local" ? "local://" : get_path("").string();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, SchemeListingTest, testing::Values("path", "local", "s3"),
+                         [](const auto& info) { return info.param; });
+
+TEST_P(SchemeListingTest, RefusesDirectoriesOfTablesButNotTheirFiles) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"delta", "_delta_log/00000000000000000000.json", "Delta Lake"},
+      {"hudi", ".hoodie/hoodie.properties", "Hudi"},
+      {"hadoop", "metadata/v2.metadata.json", "Iceberg"},
+      {"catalog", "metadata/00001-9c12d441-03fe-4693-9a96-a0705ddf69c1.gz.metadata.json", "Iceberg"}};
+  for (const auto& [parent, marker, format] : cases) {
+    const std::string table = parent + "/table/";
+    const std::string file = table + "data/day=1/a.parquet";
+    create_files({table + marker, file, parent + "/table2/b.csv"});
+    for (const std::string& path :
+         {parent, table, table + "data", table + "data/day=1/", table + "data/*/*.parquet", parent + "/*/data"}) {
+      EXPECT_THAT([&] { list_names({path}); }, is_refused(format + " table")) << path;
+    }
+    EXPECT_EQ(list_names({file}), Texts{file});
+    EXPECT_EQ(list_names({table + "data"}, 1), Texts{file});
+    EXPECT_EQ(list_names({parent + "/table2"}), Texts{parent + "/table2/b.csv"});
+    EXPECT_EQ(list_names({parent + "/**/*.csv"}), Texts{parent + "/table2/b.csv"});
+  }
+}
+
+TEST_P(SchemeListingTest, AcceptsUnrelatedMetadataAndStagingDirectories) {
+  create_files({"metadata/loans.metadata.json", "_temporary/0/a", "loans/a", "loans/_started_7", "loans/_committed_7"});
+  EXPECT_EQ(list_names({"loans"}), Texts{"loans/a"});
+}
+
+TEST_P(SchemeListingTest, RefusesUnfinishedWrites) {
+  create_files({"a/day=1/part", "a/_temporary/0/part", "append/part", "append/_SUCCESS", "append/_temporary/0/part",
+                "b/part", "b/.spark-staging-1/part", "c/part", "c/_started_8", "c/_committed_7"});
+  for (const char* path : {"a", "a/day=1", "a/*/part", "append", "b", "c"}) {
+    EXPECT_THAT([&] { list_names({path}); }, is_refused("was interrupted")) << path;
+  }
+  EXPECT_EQ(list_names({"a"}, 1), Texts{"a/day=1/part"});
+}
+
+TEST_P(SchemeListingTest, RefusesPathWithoutFilesUnlessAnotherWorkerMayHaveThem) {
+  create_files({"full/a.csv", "empty/_SUCCESS"});
+  EXPECT_EQ(list_names({"full", "empty"}, 1), Texts{"full/a.csv"});
+  for (const char* path : {"empty", "full/*.parquet"}) {
+    if (GetParam() == "local") {
+      EXPECT_EQ(list_names({"full", path}), Texts{"full/a.csv"});
+    } else {
+      EXPECT_THAT([&] { list_names({"full", path}); }, is_refused("no data files"));
+    }
+  }
+}
+
+TEST_P(SchemeListingTest, ListsPartitionDirectoriesWithHiddenPrefixes) {
+  create_files({"t/.id=2/a", "t/_batch=1/a", "t/_batch=1/_SUCCESS", "t/_started_at=1/a", "t/b", "t/._day=1"});
+  EXPECT_EQ(list_names({"t"}), (Texts{"t/.id=2/a", "t/_batch=1/a", "t/_started_at=1/a", "t/b"}));
+  EXPECT_EQ(list_names({"t"}, 1), Texts{"t/b"});
+}
+
+TEST_P(SchemeListingTest, ExpandsWildcardsUnlessThePathExists) {
+  create_files({"t/a1.csv", "t/a[1].csv", "t/_b.csv", "t/notes", "t/m=1/c.csv", "t/m=2/d/e.csv", "u [x]/f.csv"});
+  EXPECT_EQ(list_names({"t/*.csv"}), (Texts{"t/a1.csv", "t/a[1].csv"}));
+  EXPECT_EQ(list_names({"t/a[1].csv"}), Texts{"t/a[1].csv"});
+  EXPECT_EQ(list_names({"t/a[0-9].csv"}), Texts{"t/a1.csv"});
+  EXPECT_EQ(list_names({"t/m=?/"}), (Texts{"t/m=1/c.csv", "t/m=2/d/e.csv"}));
+  EXPECT_EQ(list_names({"t/**/[a-d]?csv"}), Texts{"t/m=1/c.csv"});
+  EXPECT_EQ(list_names({"*/_*.csv"}), Texts{"t/_b.csv"});
+  EXPECT_EQ(list_names({"u [x]/*.csv"}), Texts{"u [x]/f.csv"});
+  EXPECT_THAT([&] { list_names({"t/*.csv", "t/a1.*"}); }, is_refused("reached twice"));
+}
+
+TEST(S3ListingTest, SkipsDirectoryPlaceholders) {
+  start_minio_server();
+  for (const char* key : {"emr/day=1_$folder$", "emr/day=2/", "emr/day=1/a"})
+    get_s3_client().put_object({kTestBucket, key}, "");
+  EXPECT_EQ(list_input_files({"s3://test-bucket/emr"}, {}), Texts{"s3://test-bucket/emr/day=1/a"});
+}
+
+}  // namespace
+}  // namespace exactsplit
