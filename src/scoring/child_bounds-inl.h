@@ -51,12 +51,14 @@ class ChildBounds {
 
   EXACTSPLIT_INLINE ChildBounds(const NodeConstants<Real>& node, const Real* left_counts, size_t stride)
       : node_(node), left_counts_(left_counts), stride_(stride) {
-    left_rows_ = {hn::Zero(Tag()), hn::Zero(Tag())};
+    left_rows_ = left_positives_ = {hn::Zero(Tag()), hn::Zero(Tag())};
     min_treatment_rows_ = hn::Set(Tag(), node.row_count);
     for (size_t treatment = 0; treatment < node.treatments.size(); ++treatment) {
-      const Interval<Vector> rows = bound_row_count(get_counts(Side::kLeft, treatment));
+      const LabelBounds<Vector> counts = get_counts(Side::kLeft, treatment);
+      const Interval<Vector> rows = bound_row_count(counts);
       const Vector right_rows = select_side(Side::kRight, rows, node.treatments[treatment].row_count).upper;
       left_rows_ = add_intervals(left_rows_, rows);
+      left_positives_ = add_intervals(left_positives_, counts.positive);
       min_treatment_rows_ = hn::Min(min_treatment_rows_, hn::Min(rows.upper, right_rows));
     }
   }
@@ -71,13 +73,15 @@ class ChildBounds {
     return select_side(side, left_rows_, node_.row_count);
   }
 
+  [[nodiscard]] EXACTSPLIT_INLINE LabelBounds<Vector> get_pooled_counts(Side side) const {
+    const Interval<Vector> left_negatives{left_rows_.lower - left_positives_.lower,
+                                          left_rows_.upper - left_positives_.upper};
+    return {select_side(side, left_negatives, node_.row_count - node_.positive_count),
+            select_side(side, left_positives_, node_.positive_count)};
+  }
+
   [[nodiscard]] EXACTSPLIT_INLINE Interval<Vector> get_pooled_rate(Side side) const {
-    LabelBounds<Vector> sums = get_counts(side, 0);
-    for (size_t treatment = 1; treatment < node_.treatments.size(); ++treatment) {
-      const LabelBounds<Vector> counts = get_counts(side, treatment);
-      sums = {add_intervals(sums.negative, counts.negative), add_intervals(sums.positive, counts.positive)};
-    }
-    return bound_rates(sums).positive;
+    return bound_rates(get_pooled_counts(side)).positive;
   }
 
   [[nodiscard]] EXACTSPLIT_INLINE Interval<Vector> get_positive_rate(Side side, size_t treatment) const {
@@ -105,6 +109,7 @@ class ChildBounds {
   }
 
   Interval<Vector> left_rows_;
+  Interval<Vector> left_positives_;
   Vector min_treatment_rows_;  // An upper bound on the fewest rows of any treatment in either child.
   const NodeConstants<Real>& node_;
   const Real* left_counts_;

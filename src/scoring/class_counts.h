@@ -45,6 +45,11 @@ inline bool has_treatment_rows(CountSpan counts, uint64_t min_row_count) {
   return true;
 }
 
+inline ClassCounts add_counts(ClassCounts first, CountSpan second) {
+  for (size_t index = 0; index < first.size(); ++index) first[index] += second[index];
+  return first;
+}
+
 // Returns the counts of the rows of `total` that are not in its subset `part`.
 inline ClassCounts subtract_counts(CountSpan total, CountSpan part) {
   ClassCounts difference(total.size());

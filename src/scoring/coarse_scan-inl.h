@@ -72,7 +72,8 @@ class CoarseScan {
   template <BoundKind kKind>
   [[nodiscard]] std::array<Real, kBlockBins> bound_last_candidates(size_t first_bin) const {
     std::array<Real, kBlockBins> bounds{};
-    bound_columns<kKind>(node_, boundaries_ + first_bin + 1, stride_, get_block(first_bin).size(), bounds.data());
+    bound_columns<kKind>(node_, node_.criterion, boundaries_ + first_bin + 1, stride_, get_block(first_bin).size(),
+                         bounds.data());
     return bounds;
   }
 
@@ -81,7 +82,8 @@ class CoarseScan {
   }
 
   void bound_coarse_bins() {
-    bound_columns<BoundKind::kBlockUpper>(node_, boundaries_, stride_, run_lengths_.size(), upper_bounds_);
+    bound_columns<BoundKind::kBlockUpper>(node_, node_.criterion, boundaries_, stride_, run_lengths_.size(),
+                                          upper_bounds_);
     // A run of one bin has one candidate, whose own bound is much tighter at the ends of the column.
     for (size_t first_bin = 0; first_bin < run_lengths_.size(); first_bin += kBlockBins) {
       const std::span<const uint16_t> lengths = get_block(first_bin);

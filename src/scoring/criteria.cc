@@ -3,7 +3,7 @@
 #include <mpfr.h>
 
 #include <algorithm>
-#include <functional>
+#include <array>
 
 #include "scoring/payoff_table.h"
 #include "scoring/treatment_assignment.h"
@@ -59,8 +59,7 @@ Rational compute_divergence(Criterion criterion, const Rational& rate, const Rat
 }
 
 // Returns the row count times the measure M. `baseline` is the best treatment of the node being split.
-Rational compute_weighted_measure(const Settings& settings, CountSpan counts, uint32_t baseline) {
-  const Criterion criterion = settings.tree->criterion;
+Rational compute_weighted_measure(const Settings& settings, Criterion criterion, CountSpan counts, uint32_t baseline) {
   Rational measure = 0;
   if (criterion == Criterion::kGini) {
     const Rational rate = divide_counts(count_positives(counts), count_rows(counts));
@@ -89,20 +88,57 @@ Rational compute_delta_delta_p(CountSpan left_counts, CountSpan right_counts) {
   return gain;
 }
 
-}  // namespace
-
-uint32_t find_baseline(const Settings& settings, CountSpan node_counts) {
-  return settings.tree->criterion == Criterion::kPayoff ? find_best_treatment(settings, node_counts) : 0;
+// Returns the variance of the positive rate of `treatment` in one child.
+Rational compute_rate_variance(CountSpan counts, uint32_t treatment) {
+  const Rational rate = compute_positive_rate(counts, treatment);
+  const Rational pooled_rate = divide_counts(count_positives(counts) + 1, count_rows(counts) + 2);
+  return std::max<Rational>(rate * (1 - rate), pooled_rate * (1 - pooled_rate)) /
+         count_treatment_rows(counts, treatment);
 }
 
-Rational compute_gain(const Settings& settings, CountSpan left_counts, CountSpan right_counts) {
-  if (settings.tree->criterion == Criterion::kDeltaDeltaP) return compute_delta_delta_p(left_counts, right_counts);
-  ClassCounts node_counts(left_counts.size());
-  std::ranges::transform(left_counts, right_counts, node_counts.begin(), std::plus());
+Rational compute_interaction(const Settings& settings, CountSpan left_counts, CountSpan right_counts) {
+  Rational weight_sum = 0;
+  Rational difference_sum = 0;
+  Rational square_sum = 0;
+  bool has_zero_spread = false;
+  for (uint32_t treatment = 0; treatment < count_treatments(left_counts); ++treatment) {
+    const Rational spread = compute_payoff_spread(settings.payoffs, treatment);
+    has_zero_spread |= spread == 0;
+    if (spread == 0) continue;
+    const Rational difference =
+        spread * (compute_positive_rate(left_counts, treatment) - compute_positive_rate(right_counts, treatment));
+    const Rational variance =
+        compute_rate_variance(left_counts, treatment) + compute_rate_variance(right_counts, treatment);
+    const Rational weight = 1 / (spread * spread * variance);
+    weight_sum += weight;
+    difference_sum += weight * difference;
+    square_sum += weight * difference * difference;
+  }
+  if (has_zero_spread) return square_sum;
+  return square_sum - difference_sum * difference_sum / weight_sum;
+}
+
+}  // namespace
+
+std::span<const Criterion> list_searched_criteria(const Settings& settings) {
+  static constexpr std::array kAutoCriteria = {Criterion::kPayoff, Criterion::kInteraction};
+  static_assert(std::ranges::is_sorted(kAutoCriteria), "merge_split_entry sorts by criterion");
+  if (settings.tree->criterion == Criterion::kAuto) return kAutoCriteria;
+  return {&settings.tree->criterion, 1};
+}
+
+uint32_t find_baseline(const Settings& settings, CountSpan node_counts) {
+  return uses_payoff(settings.tree->criterion) ? find_best_treatment(settings, node_counts) : 0;
+}
+
+Rational compute_gain(const Settings& settings, Criterion criterion, CountSpan left_counts, CountSpan right_counts) {
+  if (criterion == Criterion::kDeltaDeltaP) return compute_delta_delta_p(left_counts, right_counts);
+  if (criterion == Criterion::kInteraction) return compute_interaction(settings, left_counts, right_counts);
+  const ClassCounts node_counts = add_counts({left_counts.begin(), left_counts.end()}, right_counts);
   const uint32_t baseline = find_baseline(settings, node_counts);
-  return (compute_weighted_measure(settings, left_counts, baseline) +
-          compute_weighted_measure(settings, right_counts, baseline) -
-          compute_weighted_measure(settings, node_counts, baseline)) /
+  return (compute_weighted_measure(settings, criterion, left_counts, baseline) +
+          compute_weighted_measure(settings, criterion, right_counts, baseline) -
+          compute_weighted_measure(settings, criterion, node_counts, baseline)) /
          count_rows(node_counts);
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <bit>
+#include <span>
+
 #include "common/rational.h"
 #include "model/settings.h"
 #include "scoring/class_counts.h"
@@ -20,11 +23,23 @@ inline bool is_valid_child(const Settings& settings, CountSpan counts) {
          has_treatment_rows(counts, get_min_child_treatment_rows(settings));
 }
 
-// Returns the node's best treatment under `payoff`, whose measure is relative to it, and 0 under other criteria.
+// Returns the tree's criterion or, for `auto`, payoff and interaction. The result refers to `settings`.
+std::span<const Criterion> list_searched_criteria(const Settings& settings);
+
+// Returns the gain that an interaction split must exceed.
+inline uint32_t get_min_interaction_gain(const Settings& settings) {
+  return 2 * (std::bit_width(settings.features.size()) + settings.get_treatment_count() + 2);
+}
+
+inline bool uses_payoff(Criterion criterion) {
+  return criterion == Criterion::kPayoff || criterion == Criterion::kAuto;
+}
+
+// Returns the node's best treatment, to which the payoff measure is relative, or 0 if the tree does not use that.
 uint32_t find_baseline(const Settings& settings, CountSpan node_counts);
 
-// Returns the exact gain of a valid candidate under the criterion of settings.tree. Takes tens of microseconds.
+// Returns the exact gain of a valid candidate under one of list_searched_criteria. Takes tens of microseconds.
 // Thread-safe.
-Rational compute_gain(const Settings& settings, CountSpan left_counts, CountSpan right_counts);
+Rational compute_gain(const Settings& settings, Criterion criterion, CountSpan left_counts, CountSpan right_counts);
 
 }  // namespace exactsplit

@@ -27,13 +27,13 @@ enum class BoundKind { kLower, kUpper, kBlockUpper };
 // Writes one bound for each of the first `column_count` columns of left_counts[class_index * stride + column], and
 // returns their maximum, or 0 if that is greater. Both arrays are accessed in whole vectors.
 template <BoundKind kKind, typename Real>
-HWY_NOINLINE Real bound_columns(const NodeConstants<Real>& node, const Real* left_counts, size_t stride,
-                                size_t column_count, Real* bounds) {
+HWY_NOINLINE Real bound_columns(const NodeConstants<Real>& node, Criterion criterion, const Real* left_counts,
+                                size_t stride, size_t column_count, Real* bounds) {
   const RealTag<Real> tag;
   auto maximum = hn::Zero(tag);
   for (size_t column = 0; column < column_count; column += hn::Lanes(tag)) {
-    const auto gain =
-        GainFormulas<RealTag<Real>, kKind == BoundKind::kBlockUpper>(node, left_counts + column, stride).bound_gain();
+    const auto gain = GainFormulas<RealTag<Real>, kKind == BoundKind::kBlockUpper>(node, left_counts + column, stride)
+                          .bound_gain(criterion);
     const auto bound = hn::IfThenElseZero(hn::FirstN(tag, column_count - column),
                                           kKind == BoundKind::kLower ? gain.lower : gain.upper);
     hn::StoreU(bound, tag, bounds + column);
@@ -46,11 +46,10 @@ HWY_NOINLINE Real bound_columns(const NodeConstants<Real>& node, const Real* lef
 template <typename Real, typename Count>
 class FeatureScan {
  public:
-  FeatureScan(const NodeConstants<Real>& node, HistogramView<const Count> histogram, const ScanRequest& request)
+  FeatureScan(const NodeConstants<Real>& node, ColumnKind kind, HistogramView<const Count> histogram)
       : node_(node),
         histogram_(histogram),
-        request_(request),
-        is_numeric_(request.kind == ColumnKind::kNumeric),
+        is_numeric_(kind == ColumnKind::kNumeric),
         class_count_(histogram.shape.class_count),
         candidate_bin_count_(histogram.shape.get_missing_bin() - (is_numeric_ ? 0 : 1)),
         block_count_(hwy::DivCeil(candidate_bin_count_, kBlockBins)),
@@ -59,20 +58,19 @@ class FeatureScan {
     left_counts_ = scratch.get_span(class_count_ * kBlockBins + (class_count_ + 1) * boundary_stride_).data();
     block_bounds_ = left_counts_ + class_count_ * kBlockBins;
     boundaries_ = block_bounds_ + boundary_stride_;
-    raise_threshold(request.threshold);
   }
 
-  void scan_candidates() {
+  void scan_candidates(std::span<ScanRequest> requests) {
     bool has_missing_values = false;
     for (uint32_t class_index = 0; class_index < class_count_; ++class_index) {
       compute_boundaries(class_index);
       has_missing_values |= get_missing_count(class_index) > 0;
     }
-    if (request_.threshold == kRejectAllThreshold) return;
-    if (!has_missing_values) return scan_blocks(std::nullopt);
-    scan_blocks(false);
+    for (ScanRequest& request : requests)
+      scan_blocks(request, has_missing_values ? std::optional(false) : std::nullopt);
+    if (!has_missing_values) return;
     move_missing_values_left();
-    scan_blocks(true);
+    for (ScanRequest& request : requests) scan_blocks(request, true);
   }
 
  private:
@@ -111,17 +109,36 @@ class FeatureScan {
     }
   }
 
-  void scan_blocks(std::optional<bool> missing_goes_left) {
+  template <BoundKind kKind>
+  Real bound_blocks(size_t begin, size_t end, Real* bounds) const {
+    return bound_columns<kKind>(node_, request_->criterion, boundaries_ + begin, boundary_stride_, end - begin, bounds);
+  }
+
+  // Raises the threshold to the lower bounds at the boundaries near those blocks that reach it.
+  void apply_boundary_bounds() {
+    const RealTag<Real> tag;
+    std::array<Real, kLaneCount> bounds;
+    for (size_t block = 0; block < block_count_; block += kLaneCount) {
+      if (hn::ReduceMax(tag, hn::LoadU(tag, block_bounds_ + block)) < threshold_) continue;
+      raise_threshold(
+          bound_blocks<BoundKind::kLower>(block, std::min(block + kLaneCount, block_count_), bounds.data()));
+    }
+  }
+
+  void scan_blocks(ScanRequest& request, std::optional<bool> missing_goes_left) {
+    request_ = &request;
     missing_goes_left_ = missing_goes_left;
+    threshold_ = kMinThreshold;
+    raise_threshold(request.threshold);
     const bool uses_block_bounds = is_numeric_ && block_count_ > 1;
     if (uses_block_bounds) {
-      raise_threshold(
-          bound_columns<BoundKind::kLower>(node_, boundaries_, boundary_stride_, block_count_, block_bounds_));
-      bound_columns<BoundKind::kBlockUpper>(node_, boundaries_, boundary_stride_, block_count_, block_bounds_);
+      if (bound_blocks<BoundKind::kBlockUpper>(0, block_count_, block_bounds_) < threshold_) return;
+      apply_boundary_bounds();
     }
     for (size_t block = 0; block < block_count_; ++block) {
       if (!uses_block_bounds || block_bounds_[block] >= threshold_) scan_block(block);
     }
+    request.threshold = threshold_;
   }
 
   void scan_block(size_t block) {
@@ -134,10 +151,11 @@ class FeatureScan {
     }
     std::array<Real, kBlockBins> upper_bounds;
     std::array<Real, kBlockBins> lower_bounds;
-    const Real maximum =
-        bound_columns<BoundKind::kUpper>(node_, left_counts_, kBlockBins, bin_count, upper_bounds.data());
+    const Real maximum = bound_columns<BoundKind::kUpper>(node_, request_->criterion, left_counts_, kBlockBins,
+                                                          bin_count, upper_bounds.data());
     if (maximum < threshold_) return;
-    bound_columns<BoundKind::kLower>(node_, left_counts_, kBlockBins, bin_count, lower_bounds.data());
+    bound_columns<BoundKind::kLower>(node_, request_->criterion, left_counts_, kBlockBins, bin_count,
+                                     lower_bounds.data());
     for (size_t column = 0; column < bin_count; ++column) {
       // An empty category with the missing values on its side may be valid, but it is no candidate.
       if (lower_bounds[column] > threshold_ && !is_bin_empty(first_bin + column)) threshold_ = lower_bounds[column];
@@ -161,12 +179,11 @@ class FeatureScan {
       counts[class_index] = static_cast<int64_t>(left_counts_[class_index * kBlockBins + bin % kBlockBins]);
     }
     raise_threshold(
-        request_.add_candidate({bin, missing_goes_left_, {counts.data(), class_count_}, may_have_zero_gain}));
+        request_->add_candidate({bin, missing_goes_left_, {counts.data(), class_count_}, may_have_zero_gain}));
   }
 
   const NodeConstants<Real>& node_;
   HistogramView<const Count> histogram_;
-  const ScanRequest& request_;
   bool is_numeric_;
   uint32_t class_count_;
   size_t candidate_bin_count_;
@@ -175,6 +192,7 @@ class FeatureScan {
   Real* left_counts_;   // [class_index * kBlockBins + column], for the candidates of the current block.
   Real* block_bounds_;  // By block.
   Real* boundaries_;    // [class_index * boundary_stride_ + block]: the left count before the block's first bin.
+  const ScanRequest* request_ = nullptr;
   Real threshold_ = kMinThreshold;
   std::optional<bool> missing_goes_left_;
 };

@@ -12,6 +12,7 @@
 #include "scoring/child_bounds-inl.h"
 #include "scoring/criteria.h"
 #include "scoring/euclidean_bounds-inl.h"
+#include "scoring/interaction_bounds-inl.h"
 #include "scoring/logarithm-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -30,10 +31,10 @@ class GainFormulas {
       : children_(node, left_counts, stride), node_(node) {}
 
   // Returns [0, 0] for an invalid lane. For a block, only the upper bound is meaningful.
-  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_gain() const {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_gain(Criterion criterion) const {
     const auto is_valid = children_.get_validity();
     if (hn::AllFalse(Tag(), is_valid)) return broadcast_value(0);
-    const Bounds gain = bound_criterion();
+    const Bounds gain = bound_criterion(criterion);
     return {hn::IfThenElseZero(is_valid, gain.lower), hn::IfThenElseZero(is_valid, gain.upper)};
   }
 
@@ -50,8 +51,8 @@ class GainFormulas {
   }
   static EXACTSPLIT_INLINE Bounds broadcast_value(Real value) { return broadcast_interval({value, value}); }
 
-  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_criterion() const {
-    switch (node_.criterion) {
+  [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_criterion(Criterion criterion) const {
+    switch (criterion) {
       case Criterion::kEuclidean:
         return bound_euclidean(node_, children_);
       case Criterion::kPayoff:
@@ -60,10 +61,11 @@ class GainFormulas {
         return bound_gini();
       case Criterion::kDeltaDeltaP:
         return bound_delta_delta_p();
+      case Criterion::kInteraction:
+        return bound_interaction(node_, children_);
       default:
-        break;
+        return add_intervals(bound_measure_term(Side::kLeft), bound_measure_term(Side::kRight));
     }
-    return add_intervals(bound_measure_term(Side::kLeft), bound_measure_term(Side::kRight));
   }
 
   [[nodiscard]] EXACTSPLIT_INLINE Bounds bound_gini() const {

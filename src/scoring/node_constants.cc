@@ -1,5 +1,6 @@
 #include "scoring/node_constants.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "scoring/criteria.h"
@@ -34,6 +35,16 @@ void set_euclidean_constants(NodeConstants<Real>& node, CountSpan counts) {
   node.norm_error = 8 * kUnitRoundoff<Real> * std::sqrt(node.row_count * static_cast<Real>(count_treatments(counts)));
 }
 
+template <typename Real>
+void set_interaction_constants(NodeConstants<Real>& node, const std::vector<double>& spreads) {
+  const double min_spread = std::abs(std::ranges::min(spreads, {}, [](double spread) { return std::abs(spread); }));
+  for (size_t treatment = 0; treatment < spreads.size(); ++treatment) {
+    TreatmentConstants<Real>& constants = node.treatments[treatment];
+    constants.has_spread = spreads[treatment] != 0;
+    if (constants.has_spread) constants.inverse_spread = static_cast<Real>(min_spread / spreads[treatment]);
+  }
+}
+
 }  // namespace
 
 template <typename Real>
@@ -42,6 +53,7 @@ NodeConstants<Real>::NodeConstants(const Settings& settings, CountSpan counts, u
     : criterion(settings.tree->criterion),
       baseline(baseline),
       row_count(count_rows(counts)),
+      positive_count(count_positives(counts)),
       min_leaf_rows(settings.tree->min_leaf_rows),
       min_treatment_rows(get_min_child_treatment_rows(settings)),
       sum_margin(4 * (count_treatments(counts) + 16) * kUnitRoundoff<Real>),
@@ -54,6 +66,7 @@ NodeConstants<Real>::NodeConstants(const Settings& settings, CountSpan counts, u
     }
   }
   if (criterion == Criterion::kEuclidean && has_treatment_rows(counts, 1)) set_euclidean_constants(*this, counts);
+  if (uses_interaction(criterion)) set_interaction_constants(*this, estimate_payoff_spreads(settings.payoffs));
 }
 
 template struct NodeConstants<float>;

@@ -31,6 +31,10 @@ struct TreatmentConstants {
   std::array<Real, 2> payoffs;  // By label. Only for `payoff`.
   Real row_count;
 
+  // Only for `interaction`.
+  bool has_spread;      // Whether the two payoffs differ.
+  Real inverse_spread;  // The least absolute spread of all treatments, over this treatment's spread.
+
   // Only for `euclidean`.
   Real rate;
   Real inverse_share;       // The node's rows over the treatment's.
@@ -41,12 +45,13 @@ struct TreatmentConstants {
 // Real is float or double, and represents the node's row count exactly.
 template <typename Real>
 struct NodeConstants {
-  // `payoffs` is empty unless the criterion is `payoff`.
+  // `payoffs` is empty unless uses_payoff.
   NodeConstants(const Settings& settings, CountSpan counts, uint32_t baseline, const PayoffTable<Estimate>& payoffs);
 
   Criterion criterion;
   uint32_t baseline;
   Real row_count;
+  Real positive_count;
   Real min_leaf_rows;
   Real min_treatment_rows;
   Real sum_margin;  // The relative margin of a sum over the treatments.

@@ -2,10 +2,9 @@
 
 #include <cstdint>
 
-#include "common/bytes.h"
 #include "model/policy.h"
 
-// A node's winning split, and its encoding as a step result. All functions are thread-safe.
+// A node's winning split. All functions are thread-safe.
 namespace exactsplit {
 
 // A closed interval that contains an exact gain times the node's row count.
@@ -16,13 +15,16 @@ struct GainBounds {
   bool operator==(const GainBounds&) const = default;
 };
 
+GainBounds bound_integer_gain(uint32_t gain, uint64_t row_count);
+
 struct Split {
   uint32_t feature_index = 0;  // Index in Settings::features, which is in name order.
   uint32_t bin = 0;
   bool missing_goes_left = false;  // If the node has no missing value: whether the left child has more rows.
   ClassCounts left_counts;
   ClassCounts right_counts;
-  GainBounds gain_bounds;  // compute_gain (criteria.h) derives the exact gain from the counts.
+  GainBounds gain_bounds;                  // compute_split_gain derives the exact gain from the counts.
+  Criterion criterion = Criterion::kGini;  // Never kAuto.
 
   bool operator==(const Split&) const = default;
 };
@@ -33,13 +35,11 @@ bool have_same_children(const Split& first, const Split& second);
 // The total order between splits with equal gains.
 bool precedes_on_tie(const Split& first, const Split& second);
 
-Bytes encode_split(const Split& split);
+// Throws kInternal unless `split` is a valid candidate under `settings`.
+Rational compute_split_gain(const Settings& settings, const Split& split);
 
-// Throws kInternal for malformed bytes.
-Split decode_split(ByteView bytes);
-
-// Returns whether `candidate` precedes `incumbent` in the total order. Both are encoded splits of one node. Uses exact
-// arithmetic only if the gain bounds overlap and the counts differ. Throws as decode_split does.
-bool is_better_split(const Settings& settings, ByteView candidate, ByteView incumbent);
+// Returns whether `candidate` precedes `incumbent` in the total order. Both belong to one node and criterion. Uses
+// exact arithmetic only if the gain bounds overlap and the counts differ. Throws as compute_split_gain does.
+bool is_better_split(const Settings& settings, const Split& candidate, const Split& incumbent);
 
 }  // namespace exactsplit

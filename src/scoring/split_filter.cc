@@ -40,26 +40,26 @@ void set_node_measures(NodeConstants<double>& double_node, std::optional<NodeCon
   if (float_node) set_node_measure(*float_node, node_counts);
 }
 
-GainBounds bound_single_gain(const NodeConstants<double>& node, CountSpan left_counts) {
+GainBounds bound_single_gain(const NodeConstants<double>& node, Criterion criterion, CountSpan left_counts) {
   const auto counts = convert_counts<double>(left_counts);
-  const auto gain = SingleFormulas<double>(node, counts.data(), 1).bound_gain();
+  const auto gain = SingleFormulas<double>(node, counts.data(), 1).bound_gain(criterion);
   // Adding 0 removes the sign of a zero, on which the targets' Min and Max differ.
   return {hn::GetLane(gain.lower) + 0.0, hn::GetLane(gain.upper) + 0.0};
 }
 
-void scan_small_node(const NodeConstants<float>& node, HistogramView<const uint32_t> histogram,
-                     const ScanRequest& request) {
-  FeatureScan(node, histogram, request).scan_candidates();
+void scan_small_node(const NodeConstants<float>& node, ColumnKind kind, HistogramView<const uint32_t> histogram,
+                     std::span<ScanRequest> requests) {
+  FeatureScan(node, kind, histogram).scan_candidates(requests);
 }
 
-void scan_narrow_counts(const NodeConstants<double>& node, HistogramView<const uint32_t> histogram,
-                        const ScanRequest& request) {
-  FeatureScan(node, histogram, request).scan_candidates();
+void scan_narrow_counts(const NodeConstants<double>& node, ColumnKind kind, HistogramView<const uint32_t> histogram,
+                        std::span<ScanRequest> requests) {
+  FeatureScan(node, kind, histogram).scan_candidates(requests);
 }
 
-void scan_wide_counts(const NodeConstants<double>& node, HistogramView<const uint64_t> histogram,
-                      const ScanRequest& request) {
-  FeatureScan(node, histogram, request).scan_candidates();
+void scan_wide_counts(const NodeConstants<double>& node, ColumnKind kind, HistogramView<const uint64_t> histogram,
+                      std::span<ScanRequest> requests) {
+  FeatureScan(node, kind, histogram).scan_candidates(requests);
 }
 
 GainBounds bound_small_node(const NodeConstants<float>& node, HistogramView<const uint32_t> histogram,
@@ -90,7 +90,7 @@ constexpr uint64_t kMaxFloatRowCount = uint64_t{1} << 21;
 
 // Returns the payoffs relative to that of the baseline's more frequent label, or none if the criterion uses none.
 PayoffTable<Estimate> estimate_relative_payoffs(const Settings& settings, CountSpan counts, uint32_t baseline) {
-  if (settings.tree->criterion != Criterion::kPayoff) return {};
+  if (!uses_payoff(settings.tree->criterion)) return {};
   const int label = counts[2 * baseline + 1] > counts[2 * baseline] ? 1 : 0;
   return estimate_payoffs(settings.payoffs, settings.payoffs[baseline][label]);
 }
@@ -126,13 +126,15 @@ SplitFilter::SplitFilter(const Settings& settings, CountSpan node_counts, uint32
   }
 }
 
-void SplitFilter::scan_feature(HistogramView<const uint32_t> histogram, const ScanRequest& request) const {
-  if (float_constants_) return HWY_DYNAMIC_DISPATCH(scan_small_node)(*float_constants_, histogram, request);
-  HWY_DYNAMIC_DISPATCH(scan_narrow_counts)(double_constants_, histogram, request);
+void SplitFilter::scan_feature(ColumnKind kind, HistogramView<const uint32_t> histogram,
+                               std::span<ScanRequest> requests) const {
+  if (float_constants_) return HWY_DYNAMIC_DISPATCH(scan_small_node)(*float_constants_, kind, histogram, requests);
+  HWY_DYNAMIC_DISPATCH(scan_narrow_counts)(double_constants_, kind, histogram, requests);
 }
 
-void SplitFilter::scan_feature(HistogramView<const uint64_t> histogram, const ScanRequest& request) const {
-  HWY_DYNAMIC_DISPATCH(scan_wide_counts)(double_constants_, histogram, request);
+void SplitFilter::scan_feature(ColumnKind kind, HistogramView<const uint64_t> histogram,
+                               std::span<ScanRequest> requests) const {
+  HWY_DYNAMIC_DISPATCH(scan_wide_counts)(double_constants_, kind, histogram, requests);
 }
 
 GainBounds SplitFilter::bound_feature(HistogramView<const uint32_t> histogram,
@@ -146,8 +148,8 @@ GainBounds SplitFilter::bound_feature(HistogramView<const uint64_t> histogram,
   return HWY_DYNAMIC_DISPATCH(bound_wide_counts)(double_constants_, histogram, run_lengths);
 }
 
-GainBounds SplitFilter::bound_gain(CountSpan left_counts) const {
-  return HWY_DYNAMIC_DISPATCH(bound_single_gain)(double_constants_, left_counts);
+GainBounds SplitFilter::bound_gain(Criterion criterion, CountSpan left_counts) const {
+  return HWY_DYNAMIC_DISPATCH(bound_single_gain)(double_constants_, criterion, left_counts);
 }
 
 }  // namespace exactsplit

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <limits>
 #include <optional>
 
 #include "encoding/histogram_view.h"
@@ -20,12 +19,9 @@ struct FilteredCandidate {
   bool may_have_zero_gain = true;         // False if the filter proved that the gain is positive.
 };
 
-// With this threshold, a scan only checks conservation.
-inline constexpr double kRejectAllThreshold = std::numeric_limits<double>::infinity();
-
 struct ScanRequest {
-  ColumnKind kind = ColumnKind::kNumeric;
-  double threshold = 0;  // A lower bound on the node's best gain, in the unit of GainBounds.
+  Criterion criterion = Criterion::kGini;  // One of list_searched_criteria.
+  double threshold = 0;  // A lower bound on the node's best gain, in the unit of GainBounds. A scan overwrites it.
   std::function<double(const FilteredCandidate&)> add_candidate;  // Returns the new threshold.
 };
 
@@ -35,11 +31,11 @@ class SplitFilter {
   // `baseline` is the result of find_baseline.
   SplitFilter(const Settings& settings, CountSpan node_counts, uint32_t baseline);
 
-  // Reports at least the valid candidates whose gain is positive, the greatest of the feature, and not below the
-  // threshold. `histogram` has the node's classes. Throws kInternal unless the bins of each class sum to the node's
-  // count.
-  void scan_feature(HistogramView<const uint32_t> histogram, const ScanRequest& request) const;
-  void scan_feature(HistogramView<const uint64_t> histogram, const ScanRequest& request) const;
+  // Reports to each request at least the valid candidates whose gain is positive, the greatest of the feature, and not
+  // below the threshold. `histogram` has the node's classes. Throws kInternal unless the bins of each class sum to the
+  // node's count.
+  void scan_feature(ColumnKind kind, HistogramView<const uint32_t> histogram, std::span<ScanRequest> requests) const;
+  void scan_feature(ColumnKind kind, HistogramView<const uint64_t> histogram, std::span<ScanRequest> requests) const;
 
   // Returns bounds on the greatest gain of a numeric feature's valid candidates, or on 0 if that is greater. Bin i of
   // `histogram` is the sum of run_lengths[i] consecutive bins of the feature. The bounds are identical on every
@@ -50,7 +46,9 @@ class SplitFilter {
                                          std::span<const uint16_t> run_lengths) const;
 
   // Returns float64 bounds for a valid candidate, which are identical on every instruction set.
-  [[nodiscard]] GainBounds bound_gain(CountSpan left_counts) const;
+  [[nodiscard]] GainBounds bound_gain(Criterion criterion, CountSpan left_counts) const;
+
+  [[nodiscard]] uint32_t get_baseline() const { return double_constants_.baseline; }
 
  private:
   SplitFilter(const Settings& settings, CountSpan node_counts, uint32_t baseline, const PayoffTable<Estimate>& payoffs);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "encoding/histogram_view.h"
 #include "model/column.h"
@@ -12,16 +13,19 @@
 namespace exactsplit {
 
 // Returns false if the counts alone show that the node has no valid candidate with a positive gain: it has too few
-// rows, the label is constant within each treatment, or under `kl` the control has no positives. Such a node needs no
-// histograms. Requires settings.tree.
+// rows or treatments, the label is constant within each treatment, or under `kl` the control has no positives. Such a
+// node needs no histograms. Requires settings.tree.
 bool can_split_node(const Settings& settings, CountSpan node_counts);
 
-// Finds one node's best split among the features that it is given. The result is exact, and independent of the order
-// of the calls and of the instruction set. Construction takes about a microsecond. Not thread-safe.
+// Finds one node's best split under each searched criterion, among the features that it is given. The result is exact,
+// and independent of the order of the calls and of the instruction set. Construction takes about a microsecond. Not
+// thread-safe.
 class SplitSearcher {
  public:
-  // `settings` has a tree and outlives the searcher. The node has fewer than 2^53 rows.
-  SplitSearcher(const Settings& settings, CountSpan node_counts);
+  // `settings` has a tree and outlives the searcher. The node has fewer than 2^53 rows. `min_interaction_gain`
+  // overrides get_min_interaction_gain.
+  SplitSearcher(const Settings& settings, CountSpan node_counts,
+                std::optional<uint32_t> min_interaction_gain = std::nullopt);
   SplitSearcher(SplitSearcher&&) noexcept;
   SplitSearcher& operator=(SplitSearcher&&) noexcept;
   ~SplitSearcher();
@@ -37,8 +41,9 @@ class SplitSearcher {
   [[nodiscard]] GainBounds bound_feature(HistogramView<const uint64_t> histogram,
                                          std::span<const uint16_t> run_lengths) const;
 
-  // Returns the best valid candidate so far, or nothing if none has a positive gain.
-  [[nodiscard]] std::optional<Split> find_winner();
+  // Returns each criterion's best valid candidate so far, if its gain exceeds 0, or the minimum under interaction.
+  // select_split (split_entry.h) chooses among them.
+  [[nodiscard]] std::vector<Split> list_winners() const;
 
  private:
   class State;

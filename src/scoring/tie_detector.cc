@@ -78,16 +78,21 @@ bool may_clamp_control(HistogramView<const Count> histogram, CountSpan node_coun
              [](Count negative_count, Count positive_count) { return negative_count > 0 || positive_count == 0; });
 }
 
+bool have_equal_spreads(const PayoffTable<Rational>& payoffs) {
+  const Rational spread = compute_payoff_spread(payoffs, 0);
+  return std::ranges::all_of(std::views::iota(size_t{1}, payoffs.size()),
+                             [&](size_t treatment) { return compute_payoff_spread(payoffs, treatment) == spread; });
+}
+
 }  // namespace
 
 template <typename Count>
 bool TieDetector::proves_zero_gains(HistogramView<const Count> histogram) const {
-  const Criterion criterion = settings_.tree->criterion;
   const auto treatments = std::views::iota(0U, count_treatments(node_counts_));
   const auto has_constant_rate = [&](uint32_t treatment) {
     return are_proportional(histogram, node_counts_, 2 * treatment, 2 * treatment + 1);
   };
-  if (criterion == Criterion::kGini) {
+  if (criterion_ == Criterion::kGini) {
     // Only gini allows a control without rows, whose rate compares equal to every rate.
     return count_treatment_rows(node_counts_, 0) > 0 && has_zero_uplifts(node_counts_) &&
            std::ranges::all_of(treatments, has_constant_rate);
@@ -100,8 +105,9 @@ bool TieDetector::proves_zero_gains(HistogramView<const Count> histogram) const 
   };
   if (!has_zero_uplifts(node_counts_) || !std::ranges::all_of(treatments, matches_control)) return false;
   // All treatments have the same rate in each child.
-  if (criterion == Criterion::kKl) return !may_clamp_control(histogram, node_counts_);
-  return criterion != Criterion::kPayoff || std::ranges::all_of(settings_.payoffs, [&](const auto& payoffs) {
+  if (criterion_ == Criterion::kKl) return !may_clamp_control(histogram, node_counts_);
+  if (criterion_ == Criterion::kInteraction) return have_equal_spreads(settings_.payoffs);
+  return criterion_ != Criterion::kPayoff || std::ranges::all_of(settings_.payoffs, [&](const auto& payoffs) {
            return payoffs[0] <= settings_.payoffs[baseline_][0] && payoffs[1] <= settings_.payoffs[baseline_][1];
          });
 }
@@ -122,10 +128,9 @@ template bool TieDetector::proves_zero_gains(HistogramView<const uint64_t>) cons
 }
 
 bool TieDetector::proves_zero_gain(CountSpan left_counts, CountSpan right_counts) {
-  const Criterion criterion = settings_.tree->criterion;
-  if (criterion != Criterion::kGini && have_equal_treatment_rates(left_counts, right_counts)) return true;
+  if (criterion_ != Criterion::kGini && have_equal_treatment_rates(left_counts, right_counts)) return true;
   const auto count_sets = {left_counts, right_counts, node_counts_};
-  switch (criterion) {
+  switch (criterion_) {
     case Criterion::kGini:
       return multiply_counts(count_positives(left_counts), count_rows(right_counts)) ==
              multiply_counts(count_positives(right_counts), count_rows(left_counts));
@@ -133,7 +138,7 @@ bool TieDetector::proves_zero_gain(CountSpan left_counts, CountSpan right_counts
     case Criterion::kDeltaDeltaP:
       return std::ranges::all_of(count_sets, has_zero_uplifts) ||
              (have_equal_uplifts(left_counts, right_counts) &&
-              (criterion == Criterion::kDeltaDeltaP || have_equal_uplifts(left_counts, node_counts_)));
+              (criterion_ == Criterion::kDeltaDeltaP || have_equal_uplifts(left_counts, node_counts_)));
     case Criterion::kChiSquared:
       return std::ranges::all_of(count_sets, has_zero_uplifts);
     case Criterion::kKl:
@@ -141,6 +146,10 @@ bool TieDetector::proves_zero_gain(CountSpan left_counts, CountSpan right_counts
     case Criterion::kPayoff:
       return compute_payoff_term(left_counts) == SmallFraction(0) &&
              compute_payoff_term(right_counts) == SmallFraction(0);
+    case Criterion::kInteraction:
+      return ((has_zero_uplifts(left_counts) && has_zero_uplifts(right_counts)) ||
+              have_equal_uplifts(left_counts, right_counts)) &&
+             have_equal_spreads(settings_.payoffs);
     default:
       return false;
   }
@@ -148,7 +157,7 @@ bool TieDetector::proves_zero_gain(CountSpan left_counts, CountSpan right_counts
 
 bool TieDetector::proves_equal_gains(const Split& first, const Split& second) {
   if (have_same_children(first, second)) return true;
-  return settings_.tree->criterion == Criterion::kPayoff &&
+  return criterion_ == Criterion::kPayoff &&
          compute_payoff_term(first.left_counts) == compute_payoff_term(second.left_counts) &&
          compute_payoff_term(first.right_counts) == compute_payoff_term(second.right_counts);
 }

@@ -13,8 +13,8 @@ namespace exactsplit {
 class TieDetector {
  public:
   // `settings` and `node_counts` must outlive the detector. `baseline` is the result of find_baseline.
-  TieDetector(const Settings& settings, CountSpan node_counts, uint32_t baseline)
-      : settings_(settings), node_counts_(node_counts), baseline_(baseline) {}
+  TieDetector(const Settings& settings, Criterion criterion, CountSpan node_counts, uint32_t baseline)
+      : settings_(settings), criterion_(criterion), node_counts_(node_counts), baseline_(baseline) {}
 
   // Returns true only if no candidate of the feature has a positive gain. Usually returns after a few bins.
   template <typename Count>
@@ -29,6 +29,7 @@ class TieDetector {
   SmallFraction compute_payoff_term(CountSpan counts);
 
   const Settings& settings_;
+  Criterion criterion_;
   CountSpan node_counts_;
   uint32_t baseline_;
   PayoffTable<SmallFraction> integer_payoffs_;  // Computed on first use.

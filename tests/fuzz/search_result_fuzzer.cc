@@ -1,23 +1,27 @@
+#include "scoring/confounding.h"
 #include "scoring/cutoff_search.h"
 #include "scoring/feature_bounds.h"
-#include "scoring/split.h"
+#include "scoring/split_entry.h"
 #include "unit/scoring/search_fixture.h"
 
-// The first byte selects a criterion, under which two splits are compared, or else another decoder.
+// The first byte selects a criterion, under which two entries are merged, or else another decoder.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace exactsplit;
   const Bytes bytes(data, data + size);
   ByteReader reader(bytes);
   try {
-    const int selector = reader.read_fixed<uint8_t>() % 8;
+    const int selector = reader.read_fixed<uint8_t>() % 11;
     const auto criterion = static_cast<Criterion>(selector);
-    if (selector == 7) {
+    if (selector == 10) {
+      Bytes merged(reader.read_string());
+      merge_confounding_entry(reader.get_remaining(), merged);
+    } else if (selector == 9) {
       FeatureBounds(16).add_encoded_bounds(reader.get_remaining());
-    } else if (criterion > Criterion::kDeltaDeltaP) {
+    } else if (criterion > Criterion::kAuto) {
       decode_cutoff_result(reader.get_remaining());
     } else {
-      const ByteView candidate = reader.read_string();
-      is_better_split(create_search_settings(criterion, 2), candidate, reader.get_remaining());
+      Bytes merged(reader.read_string());
+      merge_split_entry(create_search_settings(criterion, 2), reader.get_remaining(), merged);
     }
   } catch (const Error&) {
     return 0;

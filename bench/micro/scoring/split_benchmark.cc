@@ -91,6 +91,7 @@ void time_tiles(benchmark::State& state, const Workload& workload,
 
 Settings create_settings(Criterion criterion) {
   Settings settings = create_search_settings(criterion, kTreatmentCount);
+  settings.features.resize(2000);
   settings.min_treatment_rows = 10;
   settings.tree->min_leaf_rows = 100;
   return settings;
@@ -103,13 +104,13 @@ void time_split_search(benchmark::State& state, Criterion criterion, const Workl
     for (uint32_t index = 0; index < kTileFeatureCount; ++index) {
       searcher.add_feature(index, ColumnKind::kNumeric, tile.histograms[index].get_view());
     }
-    benchmark::DoNotOptimize(searcher.find_winner());
+    benchmark::DoNotOptimize(searcher.list_winners());
   });
 }
 
 void time_cutoff_search(benchmark::State& state, Objective objective, const Workload& workload) {
   const Settings settings = create_settings(Criterion::kPayoff);
-  const CutoffSettings cutoff{.objective = objective};
+  const CutoffSettings cutoff{.objective = objective, .min_z_score = objective == Objective::kUplift ? 4 : 0};
   time_tiles(state, workload, [&](const Tile& tile) {
     for (const auto& histogram : tile.histograms) {
       benchmark::DoNotOptimize(search_cutoff(settings, cutoff, tile.node_counts, histogram.get_view()));
@@ -121,7 +122,7 @@ void time_exact_gain(benchmark::State& state, Criterion criterion) {
   const Settings settings = create_settings(criterion);
   std::mt19937_64 random(1);
   const BinCounts bins = generate_random_bins(4'000'000'000, random);
-  while (state.KeepRunning()) benchmark::DoNotOptimize(compute_gain(settings, bins[0], bins[1]));
+  while (state.KeepRunning()) benchmark::DoNotOptimize(compute_gain(settings, criterion, bins[0], bins[1]));
 }
 
 bool register_benchmarks() {
@@ -133,11 +134,14 @@ bool register_benchmarks() {
                                            {"equal_rates", Pattern::kEqualRates},
                                            {"equal_treatments", Pattern::kEqualTreatments},
                                            {"plateau", Pattern::kPlateau}};
-  for (const Criterion criterion : kAllCriteria) {
+  for (size_t index = 0; index < kCriterionNames.size(); ++index) {
+    const auto criterion = static_cast<Criterion>(index);
     for (const Workload& workload : workloads) {
       register_for_targets(fmt::format("split/{}/{}", get_name(criterion), workload.name),
                            [=](benchmark::State& state) { time_split_search(state, criterion, workload); });
     }
+  }
+  for (const Criterion criterion : kAllCriteria) {
     benchmark::RegisterBenchmark(fmt::format("exact_gain/{}", get_name(criterion)), time_exact_gain, criterion);
   }
   for (size_t index = 0; index < kObjectiveNames.size(); ++index) {

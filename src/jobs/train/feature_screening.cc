@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "scoring/class_counts.h"
+#include "scoring/split_entry.h"
 
 namespace exactsplit {
 namespace {
@@ -76,11 +77,13 @@ FeatureBounds create_feature_bounds(uint32_t node_id) {
   return FeatureBounds(std::clamp<size_t>(kMaxFeaturesPerLevel / std::bit_floor(node_id), 16, 256));
 }
 
-FeatureScreening::FeatureScreening(ColumnSpan features, uint64_t row_count, uint64_t cache_bytes)
+FeatureScreening::FeatureScreening(const Settings& settings, ColumnSpan features, uint64_t row_count,
+                                   uint64_t cache_bytes)
     : features_(features),
       max_coarse_bin_count_(choose_max_coarse_bin_count(row_count)),
       max_pair_count_(cache_bytes / kCacheBytesPerPair),
       is_enabled_(
+          settings.tree && !uses_interaction(settings.tree->criterion) &&
           std::cmp_greater_equal(std::ranges::count_if(features, std::bind_front(has_many_bins, max_coarse_bin_count_)),
                                  kMinScreenedFeatureCount)),
       coarse_maps_(features.size()),
@@ -135,7 +138,7 @@ RefinementPlan FeatureScreening::plan_refinement(const ResultEntries& decision,
     FeatureBounds bounds = create_feature_bounds(node.id);
     bounds.add_encoded_bounds(*encoded_bounds);
     if (const Bytes* split = find_entry(decision, {LevelEntryKind::kSplit, node.id})) {
-      bounds.raise_lower_bound(decode_split(*split).gain_bounds.lower);
+      bounds.raise_lower_bound(decode_split_entry(*split).at(0).gain_bounds.lower);
     }
     for (const uint32_t index : bounds.list_features().value_or(screened_features)) plan[index].push_back(&node);
   }

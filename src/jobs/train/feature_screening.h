@@ -31,7 +31,7 @@ FeatureBounds create_feature_bounds(uint32_t node_id);
 class FeatureScreening {
  public:
   // `features` must outlive this object. `row_count` is that of the root.
-  FeatureScreening(ColumnSpan features, uint64_t row_count, uint64_t cache_bytes);
+  FeatureScreening(const Settings& settings, ColumnSpan features, uint64_t row_count, uint64_t cache_bytes);
 
   // Returns whether the root level must report the feature's frequent bins.
   [[nodiscard]] bool can_screen_feature(uint32_t feature_index) const;

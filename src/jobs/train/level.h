@@ -47,6 +47,7 @@ enum class LevelEntryKind : uint32_t {
   kSplit,          // By node id: the encoded best split of the features that were counted in all their bins.
   kFeatureBounds,  // By node id: the encoded FeatureBounds of the features that were counted in coarse bins.
   kFrequentBins,   // By feature index, at the root: the result of encode_frequent_bins, unless that is empty.
+  kConfounding,    // Index 0, at the root: the result of create_confounding_entry for the worst column, if any.
 };
 
 struct LevelKey {

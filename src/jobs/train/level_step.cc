@@ -6,6 +6,7 @@
 #include "jobs/train/histogram_step.h"
 #include "jobs/train/tile_search.h"
 #include "model/job.h"
+#include "scoring/confounding.h"
 
 namespace exactsplit {
 namespace {
@@ -73,6 +74,10 @@ class TileFinalizer {
                    std::span<const ByteView> summands) {
     const PolicyNode& node = *level_node.node;
     search_.add_histogram(feature_index, input_.screening.get_coarse_maps()[feature_index], node, histogram);
+    if (node.id == kRootNodeId && needs_confounding_check(input_.level.context.job->settings)) {
+      const ManifestColumn& column = *input_.level.features[feature_index];
+      add_confounding_entry(column.name, group_bins(column.kind, histogram), entries_);
+    }
     std::optional<CoarseBinMap> child_map;
     if (node.id == kRootNodeId && input_.screening.can_screen_feature(feature_index)) {
       const std::vector<uint16_t> bins = find_frequent_bins<Count>(histogram, level_node.row_count);

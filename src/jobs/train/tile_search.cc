@@ -2,6 +2,8 @@
 
 #include "jobs/train/feature_screening.h"
 #include "model/job.h"
+#include "scoring/confounding.h"
+#include "scoring/split_entry.h"
 
 namespace exactsplit {
 
@@ -20,12 +22,19 @@ template void TileSearch::add_histogram(uint32_t, const CoarseBinMap*, const Pol
 
 void TileSearch::add_entries(ResultEntries& entries) {
   for (auto& [node_id, search] : searches_) {
-    const std::optional<Split> winner = search.searcher.find_winner();
-    if (winner) entries[LevelKey{LevelEntryKind::kSplit, node_id}.encode_key()] = encode_split(*winner);
+    const std::vector<Split> winners = search.searcher.list_winners();
+    if (!winners.empty()) entries[LevelKey{LevelEntryKind::kSplit, node_id}.encode_key()] = encode_split_entry(winners);
     if (!search.bounds) continue;
-    if (winner) search.bounds->raise_lower_bound(winner->gain_bounds.lower);
+    for (const Split& winner : winners) search.bounds->raise_lower_bound(winner.gain_bounds.lower);
     entries[LevelKey{LevelEntryKind::kFeatureBounds, node_id}.encode_key()] = search.bounds->encode_bounds();
   }
+}
+
+void add_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups, ResultEntries& entries) {
+  const std::optional<Bytes> entry = create_confounding_entry(column_name, groups);
+  if (!entry) return;
+  const auto [merged, is_new] = entries.try_emplace(LevelKey{LevelEntryKind::kConfounding}.encode_key(), *entry);
+  if (!is_new) merge_confounding_entry(*entry, merged->second);
 }
 
 void merge_search_entry(const Settings& settings, uint64_t key, ByteView entry, Bytes& merged) {
@@ -35,8 +44,10 @@ void merge_search_entry(const Settings& settings, uint64_t key, ByteView entry, 
     bounds.add_encoded_bounds(merged);
     bounds.add_encoded_bounds(entry);
     merged = bounds.encode_bounds();
-  } else if (is_better_split(settings, entry, merged)) {
-    merged = entry;
+  } else if (kind == LevelEntryKind::kConfounding) {
+    merge_confounding_entry(entry, merged);
+  } else {
+    merge_split_entry(settings, entry, merged);
   }
 }
 

@@ -37,6 +37,9 @@ class TileSearch {
   std::map<uint32_t, NodeSearch> searches_;  // By node id.
 };
 
+// Merges the kConfounding entry of a column with the root counts `groups`, if it has one, into `entries`.
+void add_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups, ResultEntries& entries);
+
 // Implements Step::merge_entry for those entries.
 void merge_search_entry(const Settings& settings, uint64_t key, ByteView entry, Bytes& merged);
 

@@ -44,6 +44,8 @@ class TrainProgram final : public FreezeProgram {
         bin_source_(get_context(), parse_overflow_policy(context.parameters)),
         counter_(*context.cache, bin_source_, context.job->settings.tree ? context.job->settings.tree->max_depth : 0),
         fingerprints_(get_context(), bin_source_) {
+    add_stage([this] { return create_confounding_step(); },
+              [this](const ResultEntries& decision) { tree_->apply_confounding_decision(decision); });
     add_stage([this] { return create_root_step(); },
               [this](const ResultEntries& decision) {
                 if (fingerprints_.is_incremental()) apply_fingerprint(decision);
@@ -72,9 +74,13 @@ class TrainProgram final : public FreezeProgram {
   }
 
  private:
-  std::unique_ptr<Step> create_root_step() {
+  std::unique_ptr<Step> create_confounding_step() {
     columns_ = get_manifest().select_columns(get_context().job->columns);
     tree_.emplace(get_context(), get_manifest(), counter_, fingerprints_, get_totals().class_counts);
+    return tree_->create_confounding_step(columns_, {get_progress(0), get_progress(0)});
+  }
+
+  std::unique_ptr<Step> create_root_step() {
     std::unique_ptr<Step> step = create_level_step();
     if (!step || !fingerprints_.is_incremental()) return step;
     // Rows may move to another worker after any step, and their row sums do not move with them.

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "jobs/train/confounding_step.h"
 #include "jobs/train/refinement_step.h"
 #include "jobs/train/tile_search.h"
 #include "model/job.h"
 #include "scoring/balance.h"
+#include "scoring/confounding.h"
 #include "scoring/criteria.h"
+#include "scoring/split_entry.h"
 #include "scoring/split_searcher.h"
 #include "scoring/treatment_assignment.h"
 
@@ -46,8 +49,8 @@ TreeBuilder::TreeBuilder(const JobContext& context, const Manifest& manifest, No
       counter_(counter),
       fingerprints_(fingerprints),
       features_(list_features(settings_, manifest)),
-      screening_(features_, count_rows(root_counts), context.cluster.cache_bytes),
-      nodes_{{.id = kRootNodeId, .counts = root_counts, .treatment = find_best_treatment(settings_, root_counts)}} {}
+      screening_(settings_, features_, count_rows(root_counts), context.cluster.cache_bytes),
+      nodes_{{.id = kRootNodeId, .counts = root_counts, .treatment = assign_root_treatment(settings_, root_counts)}} {}
 
 uint64_t TreeBuilder::compute_min_retained_rows() const {
   uint64_t bin_count = 0;
@@ -55,6 +58,29 @@ uint64_t TreeBuilder::compute_min_retained_rows() const {
     bin_count += CountedColumn{features_[index], screening_.get_coarse_maps()[index]}.get_bin_count();
   }
   return bin_count * settings_.get_class_count() / features_.size() / kMaxRetainedCellsPerRow;
+}
+
+bool TreeBuilder::has_root_level() const {
+  return settings_.tree && settings_.tree->max_depth > 0 && can_split_node(settings_, nodes_.front().counts);
+}
+
+std::unique_ptr<Step> TreeBuilder::create_confounding_step(ColumnSpan columns, ProgressRange progress) const {
+  if (!needs_confounding_check(settings_)) return nullptr;
+  std::vector<const ManifestColumn*> uncounted_columns;
+  std::ranges::set_difference(columns, has_root_level() ? ColumnSpan(features_) : ColumnSpan(),
+                              std::back_inserter(uncounted_columns), {}, &ManifestColumn::name, &ManifestColumn::name);
+  return exactsplit::create_confounding_step(context_, counter_, uncounted_columns, count_rows(nodes_.front().counts),
+                                             progress);
+}
+
+void TreeBuilder::apply_confounding_decision(const ResultEntries& decision) {
+  winners_ = decision;
+  if (!has_root_level()) check_confounding();
+}
+
+void TreeBuilder::check_confounding() const {
+  const auto entry = winners_.find(LevelKey{LevelEntryKind::kConfounding}.encode_key());
+  if (entry != winners_.end()) throw_confounding_error(entry->second);
 }
 
 std::unique_ptr<Step> TreeBuilder::create_step(ProgressRange progress) {
@@ -75,10 +101,13 @@ std::unique_ptr<Step> TreeBuilder::create_step(ProgressRange progress) {
 
 bool TreeBuilder::apply_decision(const ResultEntries& decision) {
   for (const auto& [key, entry] : decision) {
-    if (key == SummaryStep::kSumKey || LevelKey::decode_key(key).kind != LevelEntryKind::kSplit) continue;
+    const LevelEntryKind kind = LevelKey::decode_key(key).kind;
+    if (key == SummaryStep::kSumKey || (kind != LevelEntryKind::kSplit && kind != LevelEntryKind::kConfounding))
+      continue;
     const auto [winner, is_new] = winners_.try_emplace(key, entry);
     if (!is_new) merge_search_entry(settings_, key, entry, winner->second);
   }
+  check_confounding();
   const bool is_refined = !refinement_plan_.empty();
   level_step_count_ = is_refined ? 2 : 1;
   refinement_plan_ =
@@ -95,7 +124,8 @@ void TreeBuilder::split_level() {
   std::vector<NodeSplit> splits;
   splits.reserve(winners_.size());
   for (const auto& [key, entry] : std::exchange(winners_, {})) {
-    splits.push_back(split_node(LevelKey::decode_key(key).index, decode_split(entry)));
+    std::optional<Split> split = select_split(settings_, decode_split_entry(entry));
+    if (split) splits.push_back(split_node(LevelKey::decode_key(key).index, *std::move(split)));
   }
   counter_.add_level(splits);
 }
@@ -104,8 +134,9 @@ std::vector<PolicyNode> TreeBuilder::build_policy_nodes() const {
   std::vector<PolicyNode> nodes = nodes_;
   for (PolicyNode& node : nodes) {
     if (!node.split) continue;
-    node.split->gain =
-        round_to_double(compute_gain(settings_, get_node(2 * node.id).counts, get_node(2 * node.id + 1).counts));
+    const Criterion criterion = node.split->criterion.value_or(settings_.tree->criterion);
+    node.split->gain = round_to_double(
+        compute_gain(settings_, criterion, get_node(2 * node.id).counts, get_node(2 * node.id + 1).counts));
   }
   return nodes;
 }
@@ -145,6 +176,7 @@ NodeSplit TreeBuilder::split_node(uint32_t node_id, Split split) {
   PolicyNode& node = nodes_[find_node_index(node_id)];
   check_balance(settings_, column.name, node_id, node.counts, split.left_counts);
   node.split = convert_to_policy_split(column, split);
+  if (settings_.tree->criterion == Criterion::kAuto) node.split->criterion = split.criterion;
 
   const uint32_t left_treatment = assign_treatment(settings_, split.left_counts, node.treatment);
   const uint32_t right_treatment = assign_treatment(settings_, split.right_counts, node.treatment);

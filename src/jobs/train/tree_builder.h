@@ -17,11 +17,17 @@ class TreeBuilder {
   TreeBuilder(const JobContext& context, const Manifest& manifest, NodeCounter& counter,
               const ShardFingerprints& fingerprints, const ClassCounts& root_counts);
 
+  // Returns the step that checks for confounding those columns that the root level does not count, or null. It must
+  // precede all other steps.
+  std::unique_ptr<Step> create_confounding_step(ColumnSpan columns, ProgressRange progress) const;
+  // Throws kRefused for a confounding column, unless the root level has further columns to check.
+  void apply_confounding_decision(const ResultEntries& decision);
+
   // Returns the next step, or null if no leaf can be split.
   std::unique_ptr<Step> create_step(ProgressRange progress);
 
-  // Returns whether `decision` completes a level, whose nodes are then split. Throws kRefused if a split fails the
-  // balance check.
+  // Returns whether `decision` completes a level, whose nodes are then split. Throws kRefused for a confounding
+  // column, or if a split fails the balance check.
   bool apply_decision(const ResultEntries& decision);
 
   // Returns a copy of the nodes with the gain of each split, which takes exact arithmetic.
@@ -40,6 +46,8 @@ class TreeBuilder {
   [[nodiscard]] size_t find_node_index(uint64_t node_id) const;
   [[nodiscard]] LevelNode describe_node(const PolicyNode& node) const;
   [[nodiscard]] std::vector<SiblingSet> list_sibling_sets() const;
+  [[nodiscard]] bool has_root_level() const;
+  void check_confounding() const;
   void split_level();
   NodeSplit split_node(uint32_t node_id, Split split);
 
@@ -50,7 +58,7 @@ class TreeBuilder {
   std::vector<const ManifestColumn*> features_;
   FeatureScreening screening_;
   RefinementPlan refinement_plan_;  // Not empty if the next step is a refinement step.
-  ResultEntries winners_;           // The best kSplit entries of the current level so far.
+  ResultEntries winners_;           // The best kSplit and kConfounding entries of the current level so far.
   uint32_t level_step_count_ = 1;   // Of the latest level.
   uint64_t min_retained_rows_ = 0;  // For the nodes at depth_.
   uint64_t parent_min_retained_rows_ = 0;

@@ -11,7 +11,8 @@ namespace exactsplit {
 namespace {
 
 std::string format_gain(Criterion criterion, const ClassCounts& left_counts) {
-  return format_rational(compute_gain(create_search_settings(criterion, 2), left_counts, ClassCounts{2, 2, 5, 1}));
+  return format_rational(
+      compute_gain(create_search_settings(criterion, 2), criterion, left_counts, ClassCounts{2, 2, 5, 1}));
 }
 
 // The expected gains come from the reference implementation.

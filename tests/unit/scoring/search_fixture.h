@@ -14,11 +14,12 @@
 // Settings and histograms for the tests and benchmarks of the split and cutoff search.
 namespace exactsplit {
 
-inline constexpr std::array kAllCriteria = {Criterion::kEuclidean, Criterion::kChiSquared, Criterion::kKl,
-                                            Criterion::kPayoff,    Criterion::kGini,       Criterion::kDeltaDeltaP};
+inline constexpr std::array kAllCriteria = {Criterion::kEuclidean,  Criterion::kChiSquared, Criterion::kKl,
+                                            Criterion::kPayoff,     Criterion::kGini,       Criterion::kDeltaDeltaP,
+                                            Criterion::kInteraction};
 
 inline Settings create_search_settings(Criterion criterion, uint32_t treatment_count) {
-  Settings settings;
+  Settings settings{.format = uses_interaction(criterion) ? 2U : 1U};
   settings.treatment.values.clear();
   for (uint32_t index = 0; index < treatment_count; ++index)
     settings.treatment.values.push_back("offer_" + std::to_string(index));
@@ -30,11 +31,6 @@ inline Settings create_search_settings(Criterion criterion, uint32_t treatment_c
 
 // The counts of each bin of a column. The last bin holds missing values.
 using BinCounts = std::vector<ClassCounts>;
-
-inline ClassCounts add_counts(ClassCounts first, CountSpan second) {
-  for (size_t index = 0; index < first.size(); ++index) first[index] += second[index];
-  return first;
-}
 
 inline ClassCounts sum_bins(const BinCounts& bins) {
   return std::accumulate(bins.begin(), bins.end(), ClassCounts(bins[0].size()), add_counts);

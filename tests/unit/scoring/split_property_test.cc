@@ -22,11 +22,10 @@ struct ScoredSplit {
   Rational gain;
 };
 
-std::string format_split(const std::optional<Split>& split) {
-  if (!split) return "no split";
+std::string format_split(const Split& split) {
   return fmt::format("feature_index={} bin={} missing_goes_left={} left={} right={} bounds=[{}, {}]",
-                     split->feature_index, split->bin, split->missing_goes_left, split->left_counts,
-                     split->right_counts, split->gain_bounds.lower, split->gain_bounds.upper);
+                     split.feature_index, split.bin, split.missing_goes_left, split.left_counts, split.right_counts,
+                     split.gain_bounds.lower, split.gain_bounds.upper);
 }
 
 class SplitPropertyTest : public testing::TestWithParam<Criterion> {
@@ -63,8 +62,9 @@ class SplitPropertyTest : public testing::TestWithParam<Criterion> {
   void add_candidate(Split split) {
     split.right_counts = subtract_counts(node_counts_, split.left_counts);
     if (!is_valid_child(settings_, split.left_counts) || !is_valid_child(settings_, split.right_counts)) return;
-    split.gain_bounds = create_filter().bound_gain(split.left_counts);
-    candidates_.push_back({split, compute_gain(settings_, split.left_counts, split.right_counts)});
+    split.criterion = GetParam();
+    split.gain_bounds = create_filter().bound_gain(GetParam(), split.left_counts);
+    candidates_.push_back({split, compute_split_gain(settings_, split)});
   }
 
   [[nodiscard]] SplitFilter create_filter() const {
@@ -73,7 +73,7 @@ class SplitPropertyTest : public testing::TestWithParam<Criterion> {
 
   // Checks the float64 bounds and the tie detector on every candidate, and the order of consecutive candidates.
   void check_candidates() {
-    TieDetector tie_detector(settings_, node_counts_, find_baseline(settings_, node_counts_));
+    TieDetector tie_detector(settings_, GetParam(), node_counts_, find_baseline(settings_, node_counts_));
     for (size_t index = 0; index < candidates_.size(); ++index) {
       const auto& [split, gain] = candidates_[index];
       const Rational scaled_gain = gain * count_rows(node_counts_);
@@ -82,19 +82,20 @@ class SplitPropertyTest : public testing::TestWithParam<Criterion> {
       if (index == 0 || index > 10) continue;
       const ScoredSplit& previous = candidates_[index - 1];
       ASSERT_TRUE(gain == previous.gain || !tie_detector.proves_equal_gains(split, previous.split));
-      ASSERT_TRUE(is_better_split(settings_, encode_split(previous.split), encode_split(split)));
-      ASSERT_FALSE(is_better_split(settings_, encode_split(split), encode_split(previous.split)));
+      ASSERT_TRUE(is_better_split(settings_, previous.split, split));
+      ASSERT_FALSE(is_better_split(settings_, split, previous.split));
     }
   }
 
-  void check_winner(std::initializer_list<uint32_t> feature_order) {
-    SplitSearcher searcher(settings_, node_counts_);
+  void check_winner(std::initializer_list<uint32_t> feature_order, uint32_t min_gain) {
+    SplitSearcher searcher(settings_, node_counts_, min_gain);
     for (const uint32_t index : feature_order) {
       visit_histogram(features_[index].bins,
                       [&](auto view) { searcher.add_feature(index, features_[index].kind, view); });
     }
-    ASSERT_EQ(format_split(searcher.find_winner()),
-              format_split(has_winner() ? std::optional(candidates_[0].split) : std::nullopt));
+    const std::vector<Split> winners = searcher.list_winners();
+    ASSERT_EQ(winners.size(), has_winner() && candidates_[0].gain > min_gain ? 1 : 0);
+    for (const Split& winner : winners) ASSERT_EQ(format_split(winner), format_split(candidates_[0].split));
   }
 
   // The winner's own gain is the greatest threshold that a scan can receive.
@@ -103,12 +104,13 @@ class SplitPropertyTest : public testing::TestWithParam<Criterion> {
     const Split& winner = candidates_[0].split;
     const double threshold = Rational(candidates_[0].gain * count_rows(node_counts_)).get_d();
     bool is_reported = false;
-    const ScanRequest request{features_[winner.feature_index].kind, threshold, [&](const FilteredCandidate& candidate) {
-                                is_reported |= std::ranges::equal(candidate.left_counts, winner.left_counts);
-                                return threshold;
-                              }};
-    visit_histogram(features_[winner.feature_index].bins,
-                    [&](auto view) { create_filter().scan_feature(view, request); });
+    ScanRequest request{GetParam(), threshold, [&](const FilteredCandidate& candidate) {
+                          is_reported |= std::ranges::equal(candidate.left_counts, winner.left_counts);
+                          return threshold;
+                        }};
+    visit_histogram(features_[winner.feature_index].bins, [&](auto view) {
+      create_filter().scan_feature(features_[winner.feature_index].kind, view, {&request, 1});
+    });
     ASSERT_TRUE(is_reported);
   }
 
@@ -161,8 +163,8 @@ TEST_P(SplitPropertyTest, EqualsExhaustiveSearchOnEveryTarget) {
     for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
       SCOPED_TRACE(hwy::TargetName(target));
       hwy::SetSupportedTargetsForTest(target);
-      check_winner({0, 1, 2});
-      check_winner({2, 1, 0});
+      check_winner({0, 1, 2}, 0);
+      check_winner({2, 1, 0}, GetParam() == Criterion::kInteraction ? get_min_interaction_gain(settings_) : 0);
       check_tightest_threshold();
       const std::vector<GainBounds> coarse_bounds = check_coarse_bounds(seed);
       if (!first_coarse_bounds) first_coarse_bounds = coarse_bounds;

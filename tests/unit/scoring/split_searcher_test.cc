@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "scoring/criteria.h"
+#include "scoring/split_entry.h"
 #include "scoring/split_filter.h"
 #include "scoring/tie_detector.h"
 #include "unit/error_matcher.h"
@@ -21,7 +22,7 @@ std::optional<Split> search_bins(const BinCounts& bins, ColumnKind kind = Column
   for (const uint32_t feature_index : {7, 3, 5}) {
     visit_histogram(bins, [&](auto view) { searcher.add_feature(feature_index, kind, view); });
   }
-  return searcher.find_winner();
+  return select_split(settings, searcher.list_winners());
 }
 
 TEST_P(SplitSearcherTest, SelectsFirstFeatureAndLowestBinWhenGainsAreEqual) {
@@ -29,7 +30,6 @@ TEST_P(SplitSearcherTest, SelectsFirstFeatureAndLowestBinWhenGainsAreEqual) {
   EXPECT_EQ(split.feature_index, 3);
   EXPECT_EQ(split.bin, 1);
   EXPECT_EQ(split.right_counts, (ClassCounts{4, 4}));
-  EXPECT_EQ(decode_split(encode_split(split)), split);
 }
 
 TEST_P(SplitSearcherTest, SendsMissingValuesRightWhenGainsAreEqual) {
@@ -89,12 +89,12 @@ TEST_P(SplitSearcherTest, DiscardsAlmostAllCandidatesOfRandomFeature) {
     for (const Criterion criterion : kAllCriteria) {
       const Settings settings = create_search_settings(criterion, 8);
       int reported_count = 0;
-      const ScanRequest request{.add_candidate = [&](const FilteredCandidate& /*candidate*/) {
-        ++reported_count;
-        return 0.0;
-      }};
+      ScanRequest request{.criterion = criterion, .add_candidate = [&](const FilteredCandidate& /*candidate*/) {
+                            ++reported_count;
+                            return 0.0;
+                          }};
       SplitFilter(settings, node_counts, find_baseline(settings, node_counts))
-          .scan_feature(histogram.get_view(), request);
+          .scan_feature(ColumnKind::kNumeric, histogram.get_view(), {&request, 1});
       EXPECT_THAT(reported_count, testing::AllOf(testing::Gt(0), testing::Lt(20))) << get_name(criterion);
     }
   }
@@ -107,8 +107,8 @@ TEST(TieDetectorTest, ProvesZeroGainsOfConstantRatesAndOfEqualTreatments) {
     for (const ClassCounts& right : {ClassCounts{6, 2, 9, 3}, ClassCounts{kScale, kScale, 2 * kScale, 2 * kScale}}) {
       const Settings settings = create_search_settings(criterion, 2);
       const ClassCounts node_counts = add_counts(left, right);
-      TieDetector detector(settings, node_counts, 0);
-      const bool is_zero = compute_gain(settings, left, right) == 0;
+      TieDetector detector(settings, criterion, node_counts, 0);
+      const bool is_zero = compute_gain(settings, criterion, left, right) == 0;
       EXPECT_EQ(detector.proves_zero_gain(left, right), is_zero) << get_name(criterion);
       if (criterion == Criterion::kKl) continue;  // Some subset of so many control rows may have a clamped rate.
       EXPECT_EQ(detector.proves_zero_gains(TestHistogram<uint64_t>({left, right}).get_view()), is_zero);
@@ -119,7 +119,7 @@ TEST(TieDetectorTest, ProvesZeroGainsOfConstantRatesAndOfEqualTreatments) {
 TEST(TieDetectorTest, ProvesEqualPayoffGainsWhenMovedRowsHaveNoUplift) {
   const Settings settings = create_search_settings(Criterion::kPayoff, 2);
   const ClassCounts node_counts = {7, 5, 7, 5};
-  EXPECT_TRUE(TieDetector(settings, node_counts, 0)
+  EXPECT_TRUE(TieDetector(settings, Criterion::kPayoff, node_counts, 0)
                   .proves_equal_gains({.left_counts = {3, 1, 1, 3}, .right_counts = {4, 4, 6, 2}},
                                       {.left_counts = {6, 2, 4, 4}, .right_counts = {1, 3, 3, 1}}));
 }
@@ -131,15 +131,6 @@ TEST(SmallFractionTest, IsUnorderedAfterOverflow) {
        {large * 4, large + large + large, find_maximum(large * 4, large), large * 4 * 0}) {
     EXPECT_EQ(overflowed <=> SmallFraction(0), std::partial_ordering::unordered);
   }
-}
-
-TEST(SplitEncodingTest, RejectsTruncatedBytesAndInvalidCandidates) {
-  const Bytes bytes = encode_split({.left_counts = {1, 2}, .right_counts = {3, 4}});
-  EXPECT_THAT([&] { decode_split(bytes.substr(0, bytes.size() - 1)); },
-              throws_error(ErrorKind::kInternal, "cannot decode"));
-  const Bytes invalid = encode_split({.left_counts = {0, 0}, .right_counts = {4, 6}});
-  EXPECT_THAT([&] { is_better_split(create_search_settings(Criterion::kGini, 1), bytes, invalid); },
-              throws_error(ErrorKind::kInternal, "not a valid candidate"));
 }
 
 }  // namespace
