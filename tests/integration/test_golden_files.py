@@ -17,6 +17,23 @@ def test_golden_bundle_verifies_in_empty_store(tmp_path, name):
     assert process.stdout.startswith("verified")
 
 
+def write_version_1_layout(directory):
+    """Spreads offers.csv over directories that only reader version 1 accepts, and returns the input paths."""
+    header, *rows = (GOLDEN_DIRECTORY / "offers.csv").read_bytes().splitlines(keepends=True)
+    for index, name in enumerate(["rate=1.0", "rate=2.5", "rate=NULL", "_batch=1/rate=3.0"]):
+        (directory / "table" / name).mkdir(parents=True)
+        (directory / "table" / name / "part.csv").write_bytes(b"".join([header, *rows[index::4]]))
+    for name in ["table/_delta_log", "table/_temporary", "unmounted"]:
+        (directory / name).mkdir()
+    return [str(directory / "table"), str(directory / "unmounted")]
+
+
+def test_golden_bundle_replays_by_its_own_listing_and_partition_rules(tmp_path):
+    inputs = [f"--input={path}" for path in write_version_1_layout(tmp_path)]
+    process = run_command("verify", GOLDEN_DIRECTORY / "partitions.bundle", "--store", tmp_path / "store", *inputs)
+    assert "the same 450 rows" in process.stdout
+
+
 def test_golden_store_serves_its_outcomes_and_manifest(tmp_path):
     store = ["--store", shutil.copytree(GOLDEN_DIRECTORY / "store", tmp_path / "store")]
     bundle_lines = (GOLDEN_DIRECTORY / "numeric.bundle").read_bytes().split(b"\n")

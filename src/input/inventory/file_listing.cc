@@ -70,7 +70,7 @@ class FileLister {
     for (const std::string& directory : std::exchange(used_directories_, {})) markers_.check_ancestors(directory, path);
     if (uris_by_identity_.size() == previous_file_count && !is_local_uri(path)) {
       throw_refused(
-          "cannot list input path {}: it has no data files; check that it is mounted and written, or remove it",
+          "cannot list input path {}: it has no files to read; check that it is mounted and written, or remove it",
           quote_text(path));
     }
   }

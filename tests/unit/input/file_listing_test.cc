@@ -119,7 +119,7 @@ TEST_P(SchemeListingTest, RefusesPathWithoutFilesUnlessAnotherWorkerMayHaveThem)
     if (GetParam() == "local") {
       EXPECT_EQ(list_names({"full", path}), Texts{"full/a.csv"});
     } else {
-      EXPECT_THAT([&] { list_names({"full", path}); }, is_refused("no data files"));
+      EXPECT_THAT([&] { list_names({"full", path}); }, is_refused("no files to read"));
     }
   }
 }

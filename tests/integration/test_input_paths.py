@@ -1,0 +1,68 @@
+"""Which files a job's paths reach, and what partition directories supply."""
+
+import json
+
+import duckdb
+import numpy as np
+import pyarrow.parquet
+import pytest
+from support.jobs import create_job, create_table, write_job
+from support.program import Cluster, read_line, run_command
+
+
+@pytest.fixture(scope="module")
+def data_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("data")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, data_directory):
+    options = ("--threads", 2, "--memory-limit", "1GiB", "--data-directory", data_directory)
+    with Cluster(tmp_path_factory.mktemp("cluster"), 1, options) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("values", [[1.0, 2.5, 1e-7, None], ["north", "NA", None], [True, False]])
+def test_partitioning_keeps_the_policy(cluster, tmp_path, values):
+    table = create_table(_batch=[values[index] for index in np.random.default_rng(1).integers(len(values), size=1200)])
+    job = create_job(features=["x", "_batch"], categorical=["_batch"])
+    expected = cluster.compute_policy(write_job(tmp_path / "whole", job, [table]))
+
+    job_path = write_job(tmp_path, job)
+    duckdb.from_arrow(table).write_parquet(str(tmp_path / "data"), partition_by=["_batch"])
+    for directory in tmp_path.glob("data/*=__HIVE_DEFAULT_PARTITION__"):
+        directory.rename(directory.with_name("_batch=NULL"))  # As DuckDB 1.4 does.
+    assert cluster.compute_policy(job_path) == expected
+
+
+def test_pattern_equals_its_files_also_with_a_stored_inventory(cluster, tmp_path):
+    expected = cluster.compute_policy(write_job(tmp_path, create_job(), [create_table(), create_table(seed=1)]))
+    (tmp_path / "data/notes.txt").write_text("not data")
+    job_input = {"paths": ["./data/part*.parquet"]}
+    job_path = write_job(tmp_path, create_job(input=job_input))
+    assert cluster.compute_policy(job_path) == expected
+    output = ["--output", tmp_path / "data/part9.parquet"]
+    assert "inside the input" in run_command("run", job_path, *output, *cluster.arguments, exit_code=2).stderr
+
+    job_input["inventory"] = read_line("inventory", job_path, *cluster.arguments)
+    assert cluster.compute_policy(write_job(tmp_path, create_job(input=job_input))) == expected
+
+
+def test_delta_table_is_refused_but_its_file_list_runs(cluster, tmp_path):
+    job_path = write_job(tmp_path, create_job(), [create_table(), create_table(seed=1)])
+    (tmp_path / "data/_delta_log").mkdir()
+    assert "Delta Lake table" in cluster.read_refusal(job_path)
+    assert "Delta Lake table" in run_command("init", tmp_path / "data", "--label", "accepted", exit_code=2).stderr
+    policy = cluster.compute_policy(write_job(tmp_path, create_job(input={"paths": ["data/part1.parquet"]})))
+    assert json.loads(policy)["row_count"] == 1200
+
+
+def test_local_path_that_no_worker_has_is_refused(cluster, data_directory, tmp_path):
+    pyarrow.parquet.write_table(create_table(), data_directory / "loans.parquet")
+    job_input = {"paths": ["local://*.parquet"], "expected_row_count": 1200}
+    run_command("inventory", write_job(tmp_path, create_job(input=job_input)), *cluster.arguments)
+    job_input["paths"].append("local://unmounted")
+    process = run_command(
+        "inventory", write_job(tmp_path, create_job(input=job_input)), *cluster.arguments, exit_code=2
+    )
+    assert '"local://unmounted": no worker has data files' in process.stderr
