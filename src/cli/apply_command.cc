@@ -18,6 +18,7 @@ void apply_policy(const ApplyOptions& options) {
   if (options.keys.empty()) throw_refused("--key is required: name a column that identifies the rows");
   if (options.output.empty()) throw_refused("--output is empty: name a new directory");
   PolicyJob job = options.load_job("apply", options.keys);
+  options.training_filter.check_choice(job.training_conditions);
   const std::string output =
       is_uri(options.output) ? options.output : fs::weakly_canonical(fs::absolute(options.output)).string();
   check_output_outside_inputs(output, job.request.job.at("input").at("paths"));

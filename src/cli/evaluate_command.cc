@@ -1,18 +1,18 @@
 #include "cli/commands.h"
+#include "cli/evaluation_options.h"
 #include "cli/files.h"
-#include "cli/policy_job.h"
 #include "render/evaluation_text.h"
 
 namespace exactsplit {
 namespace {
 
-struct EvaluateOptions : PolicyJobOptions {
+struct EvaluateOptions : EvaluationOptions {
   bool prints_json = false;
 };
 
 void evaluate_policy(const EvaluateOptions& options) {
-  const PolicyJob job = options.load_job("evaluate");
-  const nlohmann::json evaluation = options.compute_result(job);
+  const PolicyJob job = options.load_job();
+  const nlohmann::json evaluation = options.compute_evaluation(job);
   if (options.prints_json) return print_json(evaluation);
   write_output({}, render_evaluation_text({job.policy, evaluation, job.filter}));
 }

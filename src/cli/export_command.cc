@@ -4,6 +4,8 @@
 #include "cli/commands.h"
 #include "cli/files.h"
 #include "cli/job_client.h"
+#include "cli/training_filter_options.h"
+#include "cli/training_job.h"
 #include "common/hash.h"
 #include "render/policy_sql.h"
 #include "worker/job_store/job_record.h"
@@ -11,14 +13,13 @@
 namespace exactsplit {
 namespace {
 
-constexpr int kRecentJobCount = 100;
 constexpr int kMaxListedJobCount = 10000;
 
 struct ExportOptions {
   std::string source;  // A policy file or a job id.
   bool exports_sql = false;
   bool exports_bundle = false;
-  bool omits_filter = false;
+  TrainingFilterOptions training_filter;
   std::string table = "input";
   std::filesystem::path output_path;
   ClusterOptions cluster;
@@ -26,15 +27,8 @@ struct ExportOptions {
   [[nodiscard]] bool has_job_id() const { return is_job_id(source) && !std::filesystem::exists(source); }
 };
 
-// Returns the status of the newest job whose result has `policy_digest`.
-nlohmann::json find_job_of_policy(ClusterClient& client, const std::string& policy_digest) {
-  for (const int limit : {kRecentJobCount, kMaxListedJobCount}) {
-    const auto response = nlohmann::json::parse(
-        client.send_long_request({.path = "/v1/jobs", .query = {{"limit", std::to_string(limit)}}}));
-    for (const nlohmann::json& status : response.at("jobs")) {
-      if (status.value("result_digest", "") == policy_digest) return status;
-    }
-  }
+nlohmann::json get_job_of_policy(ClusterClient& client, const std::string& policy_digest) {
+  if (const auto status = find_job_of_policy(client, policy_digest, kMaxListedJobCount)) return *status;
   throw_refused(
       "cannot find a job with policy digest={} among the store's newest {} jobs; give the --store or --cluster that "
       "ran it, or its job id",
@@ -58,7 +52,7 @@ Bytes load_policy_bytes(const ExportOptions& options) {
 void export_sql(const ExportOptions& options) {
   const Bytes bytes = load_policy_bytes(options);
   Policy policy = parse_policy(bytes);
-  if (options.omits_filter) policy.settings.filter.clear();
+  if (options.training_filter.omits_filter) policy.settings.filter.clear();
   write_output(options.output_path, fmt::format("-- The decisions of the exactsplit policy {}\n{}",
                                                 compute_sha256(bytes), render_policy_sql(policy, options.table)));
 }
@@ -71,7 +65,7 @@ void export_bundle(const ExportOptions& options) {
       options.has_job_id() ? "" : compute_sha256(encode_policy(parse_policy(read_user_file(options.source))));
   ClusterClient client(options.cluster);
   const nlohmann::json status =
-      policy_digest.empty() ? wait_for_train_job(client, options.source) : find_job_of_policy(client, policy_digest);
+      policy_digest.empty() ? wait_for_train_job(client, options.source) : get_job_of_policy(client, policy_digest);
   Bundle bundle{.outcome = fetch_job_outcome(client, status), .policy = fetch_job_result(client, status)};
   const OutcomeSummary outcome = parse_outcome_summary(bundle.outcome);
   bundle.inventory = client.send_long_request({.path = "/v1/inventories/" + outcome.inventory_digest});
@@ -101,8 +95,7 @@ void add_export_command(CommandLine parent) {
   command.add_flag("--bundle", options->exports_bundle,
                    "Write the job, manifest, inventory, policy and run report from the store as one file");
   command.add_option("--table", options->table, "With --sql: the table or view that the query reads, as [SCHEMA.]NAME");
-  command.add_flag("--no-filter", options->omits_filter,
-                   "With --sql: also yield the rows that the job's filter removes");
+  options->training_filter.add_options(command);
   command.add_option("--output", options->output_path, "Write to this file instead of standard output");
   options->cluster.add_connection_options(command);
   command.set_action(export_policy, options);

@@ -1,6 +1,8 @@
 #include "cli/policy_job.h"
 
+#include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "cli/files.h"
@@ -22,7 +24,7 @@ nlohmann::json create_job_document(const nlohmann::json& input, const Policy& po
     if (node.split) is_text_by_column[node.split->feature] = node.split->category.has_value();
   }
   is_text_by_column.erase(settings.label.column);
-  nlohmann::json job = {{"input", input}, {"label", {{"column", settings.label.column}}}};
+  nlohmann::json job = {{"format", settings.format}, {"input", input}, {"label", {{"column", settings.label.column}}}};
   for (const auto& [name, is_text] : is_text_by_column) {
     job["features"].push_back(name);
     if (is_text) job["categorical"].push_back(name);
@@ -30,20 +32,17 @@ nlohmann::json create_job_document(const nlohmann::json& input, const Policy& po
   return job;
 }
 
-// Appends those of `conditions` whose column the filter of `input` does not use, and returns them.
-std::vector<FilterCondition> inherit_conditions(const std::vector<FilterCondition>& conditions, nlohmann::json& input) {
+// Appends those of `conditions` whose column the filter of `input` does not use.
+void inherit_conditions(const std::vector<FilterCondition>& conditions, nlohmann::json& input) {
   std::set<std::string> overridden_columns;
   for (const nlohmann::json& condition : input.value("filter", nlohmann::json::array())) {
     overridden_columns.insert(condition.at("column").get<std::string>());
   }
-  std::vector<FilterCondition> inherited;
   for (const FilterCondition& condition : conditions) {
     if (overridden_columns.contains(condition.column)) continue;
     const auto value = condition.is_numeric ? nlohmann::json(condition.number) : nlohmann::json(condition.text);
     input["filter"].push_back({{"column", condition.column}, {"op", get_name(condition.comparison)}, {"value", value}});
-    inherited.push_back(condition);
   }
-  return inherited;
 }
 
 }  // namespace
@@ -51,25 +50,33 @@ std::vector<FilterCondition> inherit_conditions(const std::vector<FilterConditio
 void PolicyJobOptions::add_options(CommandLine command) {
   command.add_option("POLICY", policy_path, "Policy file", Presence::kRequired);
   input.add_options(command);
-  command.add_flag("--no-filter", omits_filter,
-                   "Ignore the filters of the policy and of --job. --filter still applies");
+  training_filter.add_options(command);
+  command.add_flag("--distinct-spellings", has_distinct_spellings,
+                   "Accept values that differ from a policy's category only in case or number notation");
   cluster.add_job_options(command);
 }
 
 PolicyJob PolicyJobOptions::load_job(const std::string& kind, const std::vector<std::string>& text_columns) const {
+  training_filter.check_choice({});
   PolicyJob job{.policy = parse_policy(read_user_file(policy_path, kMaxJobBytes))};
   nlohmann::json input_document = input.build_input();
-  if (omits_filter) {
-    if (input.conditions.empty()) input_document.erase("filter");
-  } else if (const auto inherited = inherit_conditions(job.policy.settings.filter, input_document);
-             !inherited.empty()) {
-    fmt::println(stderr, "note: the policy's filter keeps only rows with {}; override it with --filter or --no-filter",
-                 describe_filter(inherited));
+  if (!training_filter.omits_filter) {
+    inherit_conditions(job.policy.settings.filter, input_document);
+  } else if (input.conditions.empty()) {
+    input_document.erase("filter");
   }
   job.request = {.kind = kind,
                  .job = create_job_document(input_document, job.policy, text_columns),
                  .parameters = {{"policy", nlohmann::json::parse(encode_policy(job.policy))}}};
+  if (has_distinct_spellings) job.request.parameters["distinct_spellings"] = true;
   job.filter = parse_job(job.request.job).settings.filter;
+  // The file of --job is usually the training job, so its conditions are no more deliberate than the policy's.
+  for (const FilterCondition& condition : job.filter | std::views::drop(input.conditions.size())) {
+    const auto describe_condition = [](const FilterCondition& other) { return describe_filter({other}); };
+    if (std::ranges::count(job.policy.settings.filter, describe_condition(condition), describe_condition) > 0) {
+      job.training_conditions.push_back(condition);
+    }
+  }
   return job;
 }
 

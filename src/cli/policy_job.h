@@ -2,6 +2,7 @@
 
 #include "cli/input_options.h"
 #include "cli/job_client.h"
+#include "cli/training_filter_options.h"
 #include "model/policy.h"
 
 namespace exactsplit {
@@ -9,15 +10,17 @@ namespace exactsplit {
 // A job that runs a saved policy on rows.
 struct PolicyJob {
   Policy policy;
-  std::vector<FilterCondition> filter;  // The arguments' conditions, then the policy's on other columns.
-  JobRequest request;                   // Its parameters hold the policy.
+  std::vector<FilterCondition> filter;               // The arguments' conditions, then the policy's on other columns.
+  std::vector<FilterCondition> training_conditions;  // Those of `filter` that are the policy's and not from --filter.
+  JobRequest request;                                // Its parameters hold the policy.
 };
 
 // The arguments that the commands of such jobs share.
 struct PolicyJobOptions {
   std::filesystem::path policy_path;
   InputOptions input;
-  bool omits_filter = false;
+  TrainingFilterOptions training_filter;
+  bool has_distinct_spellings = false;
   ClusterOptions cluster;
 
   void add_options(CommandLine command);

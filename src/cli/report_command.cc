@@ -1,20 +1,20 @@
 #include "cli/commands.h"
+#include "cli/evaluation_options.h"
 #include "cli/files.h"
-#include "cli/policy_job.h"
 #include "render/html/report_page.h"
 
 namespace exactsplit {
 namespace {
 
-struct ReportOptions : PolicyJobOptions {
+struct ReportOptions : EvaluationOptions {
   std::filesystem::path output_path;
 };
 
 void write_report(const ReportOptions& options) {
-  PolicyJob job = options.load_job("evaluate");
+  PolicyJob job = options.load_job();
   job.request.parameters["curves"] = true;
-  check_output_path(options.output_path, list_input_paths(job.request.job, options.policy_path));
-  write_output(options.output_path, render_report_page({job.policy, options.compute_result(job), job.filter}));
+  check_output_path(options.output_path, list_input_paths(job.request.job, options.policy_job.policy_path));
+  write_output(options.output_path, render_report_page({job.policy, options.compute_evaluation(job), job.filter}));
 }
 
 }  // namespace

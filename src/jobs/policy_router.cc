@@ -2,7 +2,12 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
+#include <locale>
+#include <ranges>
+
+#include "common/canonical_json.h"
+#include "input/value_text.h"
+#include "shard/row_classes.h"
 
 namespace exactsplit {
 namespace {
@@ -51,12 +56,44 @@ void partition_by_threshold(const Dataset& dataset, const std::string& feature, 
   });
 }
 
-void partition_by_category(const Dataset& dataset, const std::string& feature, RowRange rows,
-                           std::span<NodePartition> partitions) {
-  const TextColumn column = dataset.read_texts(feature, rows);
+// Returns one text for all spellings that a conversion between file formats or tools may produce: 02134 and 2134.0,
+// North and NORTH.
+std::string fold_spelling(std::string text) {
+  constexpr double kMaxExactNumber = 1e15;
+  const std::optional<double> number = parse_number(text);
+  if (number && std::abs(*number) < kMaxExactNumber) return format_number(*number);
+  for (char& character : text) character = std::tolower(character, std::locale::classic());
+  return number ? text.erase(0, text.find_first_not_of('0')) : text;
+}
+
+// Throws kRefused if a row goes right only because of the spelling of its category.
+void check_spellings(const Dataset& dataset, RowRange rows, const TextColumn& column,
+                     std::span<const NodePartition> partitions) {
+  std::multimap<std::string, const NodePartition*> partitions_by_spelling;
+  for (const NodePartition& partition : partitions) {
+    partitions_by_spelling.emplace(fold_spelling(*partition.node->split->category), &partition);
+  }
+  for (uint32_t code = 0; code < column.texts.size(); ++code) {
+    const auto [first, last] = partitions_by_spelling.equal_range(fold_spelling(column.texts[code]));
+    for (const auto& [spelling, partition] : std::ranges::subrange(first, last)) {
+      const PolicySplit& split = *partition->node->split;
+      if (column.texts[code] == split.category) continue;
+      const auto offset = std::ranges::find(partition->rows, code, [&](uint32_t row) { return column.codes[row]; });
+      if (offset == partition->rows.end()) continue;
+      const RowLocation location = dataset.locate_row(rows.begin + *offset);
+      throw_refused(
+          "cannot route {}, row_index={}: column {} has the value {}, but the policy spells its category {}; spell the "
+          "values as in training, or pass --distinct-spellings if these are different categories",
+          location.uri, location.row_index, quote_text(split.feature), quote_excerpt(column.texts[code]),
+          quote_excerpt(*split.category));
+    }
+  }
+}
+
+void partition_by_category(const TextColumn& column, std::span<NodePartition> partitions) {
   for (NodePartition& partition : partitions) {
     const PolicySplit& split = *partition.node->split;
-    partition.consume_rows(rows.size(), [&](uint32_t offset) {
+    partition.consume_rows(column.codes.size(), [&](uint32_t offset) {
       const std::string& text = column.texts[column.codes[offset]];
       return text.empty() ? split.missing_goes_left : text == *split.category;
     });
@@ -65,7 +102,24 @@ void partition_by_category(const Dataset& dataset, const std::string& feature, R
 
 }  // namespace
 
-PolicyRouter::PolicyRouter(const Policy& policy) : policy_(policy) {
+std::vector<uint32_t> list_unfiltered_offsets(std::span<const uint8_t> classes) {
+  RowOffsets offsets(classes.size());
+  size_t row_count = 0;
+  for (uint32_t offset = 0; offset < classes.size(); ++offset) {
+    offsets[row_count] = offset;
+    row_count += classes[offset] != kFilteredRowClass;
+  }
+  offsets.resize(row_count);
+  return offsets;
+}
+
+SpellingVariants parse_spelling_variants(const JsonField& parameters) {
+  const std::optional<JsonField> field = parameters.find_member("distinct_spellings");
+  return field && field->get_boolean() ? SpellingVariants::kDistinct : SpellingVariants::kRefuse;
+}
+
+PolicyRouter::PolicyRouter(const Policy& policy, SpellingVariants spelling_variants)
+    : policy_(policy), spelling_variants_(spelling_variants) {
   for (uint32_t index = 0; index < policy.nodes.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];
     if (!node.split) continue;
@@ -79,17 +133,23 @@ PolicyRouter::PolicyRouter(const Policy& policy) : policy_(policy) {
   }
 }
 
-std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange rows) const {
+std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange rows,
+                                               std::span<const uint8_t> classes) const {
   std::vector<RowOffsets> rows_by_node(policy_.nodes.size());
-  rows_by_node[0].resize(rows.size());
-  std::iota(rows_by_node[0].begin(), rows_by_node[0].end(), 0);
+  rows_by_node[0] = list_unfiltered_offsets(classes);
   for (const auto& [pass, node_indices] : nodes_by_pass_) {
     const auto& [depth, feature, is_categorical] = pass;
     std::vector<NodePartition> partitions;
     for (const uint32_t index : node_indices) {
       partitions.push_back({&policy_.nodes[index], std::exchange(rows_by_node[index], {})});
     }
-    (is_categorical ? partition_by_category : partition_by_threshold)(dataset, feature, rows, partitions);
+    if (is_categorical) {
+      const TextColumn column = dataset.read_texts(feature, rows);
+      if (spelling_variants_ == SpellingVariants::kRefuse) check_spellings(dataset, rows, column, partitions);
+      partition_by_category(column, partitions);
+    } else {
+      partition_by_threshold(dataset, feature, rows, partitions);
+    }
     for (const NodePartition& partition : partitions) {
       const uint32_t left_index = get_node_index(policy_, 2 * partition.node->id);
       rows_by_node[left_index].assign(partition.rows.begin(), partition.rows.begin() + partition.left_count);

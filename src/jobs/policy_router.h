@@ -9,23 +9,32 @@
 #include <vector>
 
 #include "input/dataset.h"
+#include "model/json_field.h"
 #include "model/policy.h"
 
 namespace exactsplit {
 
-// The rows that one call of route_rows should get: it needs about 12 bytes a row.
-inline constexpr uint64_t kRoutingChunkRows = uint64_t{1} << 18;
+// How to read a text that differs from a split's category only in case or in the notation of a number.
+enum class SpellingVariants { kRefuse, kDistinct };
+
+// Reads the optional member "distinct_spellings" of a job's parameters. Throws kRefused.
+SpellingVariants parse_spelling_variants(const JsonField& parameters);
+
+// Returns the indices of the elements that are not kFilteredRowClass.
+std::vector<uint32_t> list_unfiltered_offsets(std::span<const uint8_t> classes);
 
 // Applies a policy's rules to raw values, without a manifest. Nodes are identified by their index in policy.nodes.
 // Thread-safe.
 class PolicyRouter {
  public:
   // `policy` comes from parse_policy, and must outlive the router.
-  explicit PolicyRouter(const Policy& policy);
+  PolicyRouter(const Policy& policy, SpellingVariants spelling_variants);
 
   // Returns the node index of the leaf of each of `rows`. Reads each feature once for each level that splits on it, and
-  // throws as those reads do.
-  [[nodiscard]] std::vector<uint32_t> route_rows(const Dataset& dataset, RowRange rows) const;
+  // throws as those reads do, or kRefused for a spelling variant. A row whose element of `classes` is
+  // kFilteredRowClass gets the index 0.
+  [[nodiscard]] std::vector<uint32_t> route_rows(const Dataset& dataset, RowRange rows,
+                                                 std::span<const uint8_t> classes) const;
 
   // Returns the index in policy.cutoffs of the rule of settings.cutoffs[cutoff_index] for the rows of a leaf.
   [[nodiscard]] uint32_t get_rule_index(size_t cutoff_index, uint32_t leaf_node_index) const {
@@ -37,6 +46,7 @@ class PolicyRouter {
   using PassKey = std::tuple<int, std::string, bool>;
 
   const Policy& policy_;
+  SpellingVariants spelling_variants_;
   std::map<PassKey, std::vector<uint32_t>> nodes_by_pass_;
   std::vector<std::vector<uint32_t>> rule_indices_;
 };

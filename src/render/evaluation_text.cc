@@ -82,10 +82,12 @@ std::string describe_evaluated_rows(const EvaluationView& evaluation) {
     text += fmt::format(" with {} ({} filtered out)", describe_filter(evaluation.filter),
                         evaluation.result.at("filtered_row_count").dump());
   }
-  ClassCounts counts;
-  for (const Json& pair : evaluation.result.at("counts")) counts.insert(counts.end(), pair.begin(), pair.end());
-  if (counts != evaluation.policy.nodes.front().counts) return text;
-  return text + "; they match the training counts, so the estimates are optimistic";
+  if (evaluation.result.at("check_balance") == false) text += ", not checked for confounding";
+  const std::string overlap = evaluation.result.at("training_overlap");
+  if (overlap == "none") return text + "; they are a holdout, because that filter excludes the training rows";
+  if (overlap == "identical_counts") return text + "; they match the training counts, so the estimates are optimistic";
+  if (overlap == "shared_files") return text + "; they include training files, so the estimates are optimistic";
+  return text + "; they are not verified as a holdout, and the estimates are optimistic if they include training rows";
 }
 
 std::string describe_value_unit(const Settings& settings) {

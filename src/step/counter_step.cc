@@ -1,7 +1,6 @@
 #include "step/counter_step.h"
 
 namespace exactsplit {
-namespace {
 
 Bytes encode_counters(const Counters& counters) {
   ByteWriter writer;
@@ -9,27 +8,27 @@ Bytes encode_counters(const Counters& counters) {
   return writer.take_bytes();
 }
 
-Counters decode_counters(ByteView bytes) {
-  Counters counters;
-  for (ByteReader reader(bytes); !reader.is_at_end();) counters.push_back(reader.read_varint());
-  return counters;
+Counters sum_encoded_counters(std::span<const ByteView> partials) {
+  Counters sums;
+  for (ByteReader reader(partials.front()); !reader.is_at_end();) sums.push_back(reader.read_varint());
+  for (const ByteView partial : partials.subspan(1)) {
+    ByteReader reader(partial);
+    for (uint64_t& sum : sums) sum += reader.read_varint();
+  }
+  return sums;
 }
 
-}  // namespace
-
-Counters CounterStep::read_decision(const ResultEntries& decision) { return decode_counters(get_sum(decision)); }
+Counters CounterStep::read_decision(const ResultEntries& decision) {
+  const ByteView sum = get_sum(decision);
+  return sum_encoded_counters({&sum, 1});
+}
 
 Bytes CounterStep::compute_partial(const TileTask& /*task*/, RowRange shard) {
   return encode_counters(count_shard_(shard));
 }
 
 Bytes CounterStep::merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) {
-  Counters sums = decode_counters(partials.front());
-  for (const ByteView partial : partials.subspan(1)) {
-    ByteReader reader(partial);
-    for (uint64_t& sum : sums) sum += reader.read_varint();
-  }
-  return encode_counters(sums);
+  return encode_counters(sum_encoded_counters(partials));
 }
 
 }  // namespace exactsplit

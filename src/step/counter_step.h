@@ -10,6 +10,10 @@ namespace exactsplit {
 
 using Counters = std::vector<uint64_t>;
 
+Bytes encode_counters(const Counters& counters);
+// Returns the sums of one or more results of encode_counters, all of one size.
+Counters sum_encoded_counters(std::span<const ByteView> partials);
+
 // A step that sums a fixed number of counters over all shards.
 class CounterStep final : public SummaryStep {
  public:

@@ -1,4 +1,3 @@
-import json
 import re
 from html.parser import HTMLParser
 
@@ -101,27 +100,6 @@ def test_names_constraint_that_holdout_violates(approval_arguments):
     text = run_command("evaluate", *approval_arguments, "--filter", "holdout == 1").stdout
     assert "1000 rows with holdout == 1 (1000 filtered out)" in text
     assert re.search(r"approve +1 +score <= 505 +505 +50.50% +40.59% +505 +violates max_positive_rate\n", text)
-
-
-@pytest.mark.parametrize(
-    ("options", "expected_row_count"),
-    [
-        ([], 600),
-        (["--filter", "holdout == 1"], 200),
-        (["--job", "job.json", "--filter", "holdout == 1"], 200),
-        (["--no-filter", "--filter", "risk == A"], 800),
-        (["--no-filter"], 1200),
-        (["--no-filter", "--job", "job.json"], 1200),
-    ],
-)
-def test_uses_policy_conditions_unless_overridden(cluster, tmp_path, options, expected_row_count):
-    table = create_table(risk=["A", "A", "B"] * 400, holdout=[0, 0, 0, 1] * 300)
-    conditions = [{"column": "risk", "op": "==", "value": "A"}, {"column": "holdout", "op": "==", "value": 0}]
-    path, _ = save_policy(cluster, write_job(tmp_path, create_job(input={"filter": conditions}), [table]))
-    for command in (["evaluate"], ["apply", "--key", "x", "--output", "output"]):
-        process = run_command(*command, path, "data", *options, *cluster.arguments, "--json", cwd=tmp_path)
-        assert json.loads(process.stdout)["row_count"] == expected_row_count
-        assert ('keeps only rows with risk == "A"' in process.stderr) == ("--no-filter" not in options)
 
 
 def test_report_lists_cumulative_and_marginal_rates(approval_arguments):

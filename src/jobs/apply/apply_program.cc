@@ -7,6 +7,7 @@
 #include "input/io/file_uri.h"
 #include "jobs/apply/decision_file.h"
 #include "jobs/apply/output_directory.h"
+#include "jobs/row_chunks.h"
 #include "model/json_field.h"
 #include "model/settings_fields.h"
 #include "shard/row_classes.h"
@@ -26,6 +27,7 @@ struct ApplyParameters {
   Policy policy;
   std::vector<std::string> keys;
   std::string output;
+  SpellingVariants spelling_variants;
 };
 
 std::string parse_output(const JsonField& field) {
@@ -40,10 +42,11 @@ std::string parse_output(const JsonField& field) {
 
 ApplyParameters parse_parameters(const nlohmann::json& document) {
   const JsonField field(document, "parameters");
-  field.check_keys({"policy", "keys", "output"});
+  field.check_keys({"policy", "keys", "output", "distinct_spellings"});
   const JsonField keys = field.get_member("keys");
   ApplyParameters parameters{parse_policy(field.get_member("policy").get_json().dump()),
-                             parse_distinct_strings(keys, 1), parse_output(field.get_member("output"))};
+                             parse_distinct_strings(keys, 1), parse_output(field.get_member("output")),
+                             parse_spelling_variants(field)};
   for (const std::string& name : list_decision_columns(parameters.policy.settings)) {
     if (std::ranges::count(parameters.keys, name) > 0)
       keys.throw_invalid(quote_text(name) + " is the name of a decision column");
@@ -75,7 +78,7 @@ class ApplyProgram final : public StagedProgram {
   explicit ApplyProgram(const JobContext& context)
       : context_(context),
         parameters_(parse_parameters(context.parameters)),
-        router_(parameters_.policy),
+        router_(parameters_.policy, parameters_.spelling_variants),
         output_(parameters_.output, encode_identity(context)),
         parts_(list_parts(context)),
         pass_count_(std::clamp<size_t>(

@@ -13,11 +13,8 @@ namespace {
 // Collects the columns of the rows that pass the filter.
 class DecisionTable {
  public:
-  DecisionTable(const Settings& settings, std::span<const uint8_t> classes) {
-    offsets_.reserve(classes.size());
-    for (uint32_t offset = 0; offset < classes.size(); ++offset) {
-      if (classes[offset] != kFilteredRowClass) offsets_.push_back(offset);
-    }
+  DecisionTable(const Settings& settings, std::span<const uint8_t> classes)
+      : offsets_(list_unfiltered_offsets(classes)) {
     arrow::StringBuilder builder;
     PARQUET_THROW_NOT_OK(builder.AppendValues(settings.treatment.values));
     PARQUET_THROW_NOT_OK(builder.Finish(&treatment_names_));
@@ -90,7 +87,7 @@ DecisionFile encode_decision_file(const JobContext& context, const Policy& polic
   DecisionTable table(policy.settings, classes);
   for (const KeyColumn& key : keys) table.add_key_column(key, key.read_array(dataset, rows, classes));
 
-  const std::vector<uint32_t> leaves = router.route_rows(dataset, rows);
+  const std::vector<uint32_t> leaves = router.route_rows(dataset, rows, classes);
   table.add_column(kLeafColumn, table.build_array<arrow::Int64Builder>(
                                     [&](size_t offset) { return policy.nodes[leaves[offset]].id; }));
   table.add_treatment_column(kTreatmentColumn, [&](size_t offset) { return policy.nodes[leaves[offset]].treatment; });

@@ -1,10 +1,15 @@
 #include "jobs/evaluate/evaluate_program.h"
 
+#include <fmt/ranges.h>
+
 #include <set>
 
 #include "common/hash.h"
+#include "jobs/evaluate/disjoint_filters.h"
 #include "jobs/evaluate/evaluation.h"
+#include "jobs/evaluate/evaluation_balance.h"
 #include "jobs/evaluate/interval_estimate.h"
+#include "jobs/evaluate/text_sample_step.h"
 #include "jobs/freeze/freezer.h"
 #include "jobs/validation/validation_step.h"
 #include "model/job.h"
@@ -19,71 +24,140 @@ constexpr uint32_t kCurveBinCount = 100;
 constexpr uint64_t kMaxCounterCount = uint64_t{1} << 22;
 constexpr size_t kMaxCurveCount = 2048;
 constexpr double kValidationProgress = 0.1;
-constexpr double kFreezeProgress = 0.3;
+constexpr ProgressRange kSamplingProgress = {kValidationProgress, kValidationProgress};
+constexpr double kFreezeProgress = 0.5;
+constexpr double kBalanceProgress = 0.8;
 
 struct EvaluateParameters {
   Policy policy;
   bool has_curves = false;
+  bool checks_balance = true;
+  SpellingVariants spelling_variants;
 };
 
 EvaluateParameters parse_parameters(const nlohmann::json& parameters) {
   const JsonField field(parameters, "parameters");
-  field.check_keys({"policy", "curves"});
+  field.check_keys({"policy", "curves", "check_balance", "distinct_spellings"});
   const std::optional<JsonField> curves = field.find_member("curves");
-  return {parse_policy(field.get_member("policy").get_json().dump()), curves && curves->get_boolean()};
+  const std::optional<JsonField> check_balance = field.find_member("check_balance");
+  return {parse_policy(field.get_member("policy").get_json().dump()), curves && curves->get_boolean(),
+          !check_balance || check_balance->get_boolean(), parse_spelling_variants(field)};
 }
 
-// Returns `context` with a job that has the policy's label and treatment, and the scores of the curves as its columns.
-JobContext adopt_policy_settings(JobContext context, const EvaluateParameters& parameters) {
-  Job job{.input = context.job->input, .settings = parameters.policy.settings, .max_bins = kCurveBinCount};
+// Replaces the job of `context` with one that has the policy's label and treatment, and these numeric columns.
+void adopt_policy_settings(const Policy& policy, const std::set<std::string>& numeric_columns, JobContext& context) {
+  Job job{.input = context.job->input, .settings = policy.settings, .max_bins = kCurveBinCount};
   job.settings.filter = context.job->settings.filter;
-  if (parameters.has_curves) {
-    std::set<std::string> scores;
-    for (const CutoffSettings& cutoff : job.settings.cutoffs) scores.insert(cutoff.score);
-    for (const std::string& score : scores) job.columns.push_back({.name = score});
-  }
+  for (const std::string& name : numeric_columns) job.columns.push_back({.name = name});
   context.job = std::make_shared<const Job>(std::move(job));
-  return context;
 }
 
 class EvaluateProgram final : public StagedProgram {
  public:
   explicit EvaluateProgram(const JobContext& context)
-      : parameters_(parse_parameters(context.parameters)),
-        context_(adopt_policy_settings(context, parameters_)),
-        freezer_(context_, {}) {
+      : parameters_(parse_parameters(context.parameters)), context_(context) {
+    adopt_policy_settings(parameters_.policy, {}, context_);
     add_stage([this] { return create_validation_step(context_, kValidationProgress); },
               [this](const ResultEntries& decision) { totals_ = read_validation_decision(context_, decision); });
-    add_repeated_stage([this] { return freezer_.create_step(kValidationProgress, kFreezeProgress); },
-                       [this](const ResultEntries& decision) { freezer_.apply_decision(decision); });
+    add_stage([this] { return needs_balance_check() ? create_schema_step(context_) : nullptr; },
+              [this](const ResultEntries& decision) {
+                balance_columns_ = list_balance_columns(context_, parameters_.policy, read_schema_decision(decision));
+              });
+    add_stage([this] { return create_column_kind_step(context_, balance_columns_, kSamplingProgress); },
+              [this](const ResultEntries& decision) { apply_column_kind_decision(decision, balance_columns_); });
+    add_stage([this] { return create_sampling_step(); },
+              [this](const ResultEntries& decision) { text_samples_ = read_text_sample_decision(decision); });
+    add_repeated_stage([this] { return create_freezing_step(); },
+                       [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
+    add_stage([this] { return create_balance_step(); }, check_column_balance_decision);
     add_stage([this] { return create_counting_step(); },
-              [this](const ResultEntries& decision) { counters_ = CounterStep::read_decision(decision); });
+              [this](const ResultEntries& decision) {
+                counters_ = CounterStep::read_decision(decision);
+                if (needs_balance_check())
+                  check_decision_balance(parameters_.policy, counter_->get_decision_counts(counters_));
+              });
   }
 
   JobOutput build_output() override {
     const Policy& policy = parameters_.policy;
+    const DecisionCounts counts = counter_->get_decision_counts(counters_);
+    if (counts.total != totals_.class_counts) {
+      throw_internal("cannot evaluate the policy: the leaves have the counts {}, expected {}", counts.total,
+                     totals_.class_counts);
+    }
     const nlohmann::json details = {{"row_count", totals_.row_count},
                                     {"filtered_row_count", totals_.filtered_row_count},
                                     {"policy", compute_sha256(encode_policy(policy))}};
-    nlohmann::json result =
-        build_evaluation(policy, *counter_, counters_, totals_.class_counts, parameters_.has_curves);
+    nlohmann::json result = build_evaluation(policy, *counter_, counters_, parameters_.has_curves);
     result.update(details);
-    result.update(
-        {{"format", 1}, {"confidence_level", kConfidenceLevel}, {"treatments", policy.settings.treatment.values}});
+    result.update({{"format", 1},
+                   {"confidence_level", kConfidenceLevel},
+                   {"treatments", policy.settings.treatment.values},
+                   {"check_balance", parameters_.checks_balance},
+                   {"training_overlap", classify_training_overlap(counts)}});
     return {result.dump() + "\n", details};
   }
 
  private:
+  [[nodiscard]] bool needs_balance_check() const {
+    return parameters_.checks_balance && parameters_.policy.settings.treatment.column;
+  }
+
+  [[nodiscard]] const char* classify_training_overlap(const DecisionCounts& counts) const {
+    if (counts == get_training_counts(parameters_.policy, counter_->get_router())) return "identical_counts";
+    return are_filters_disjoint(parameters_.policy.settings.filter, context_.job->settings.filter) ? "none" : "unknown";
+  }
+
+  [[nodiscard]] std::set<std::string> list_balance_names(ColumnKind expected_kind) const {
+    std::set<std::string> names;
+    for (const auto& [name, kind] : balance_columns_) {
+      if (kind == expected_kind) names.insert(name);
+    }
+    return names;
+  }
+
+  std::unique_ptr<Step> create_sampling_step() {
+    return create_text_sample_step(context_, list_balance_names(ColumnKind::kCategorical), kSamplingProgress);
+  }
+
+  std::unique_ptr<Step> create_freezing_step() {
+    if (!freezer_) {
+      std::set<std::string> names = list_balance_names(ColumnKind::kNumeric);
+      for (const CutoffSettings& cutoff : parameters_.policy.settings.cutoffs) {
+        if (parameters_.has_curves) names.insert(cutoff.score);
+      }
+      adopt_policy_settings(parameters_.policy, names, context_);
+      freezer_.emplace(context_, nullptr);
+    }
+    std::unique_ptr<Step> step = freezer_->create_step(kValidationProgress, kFreezeProgress);
+    if (!step) percentiles_ = freezer_->take_manifest();
+    return step;
+  }
+
+  std::unique_ptr<Step> create_balance_step() {
+    std::vector<ColumnBinner> binners;
+    binners.reserve(balance_columns_.size());
+    for (const auto& [name, kind] : balance_columns_) {
+      binners.push_back(kind == ColumnKind::kNumeric ? ColumnBinner(name, percentiles_.find_column(name)->edges)
+                                                     : ColumnBinner(name, text_samples_.at(name)));
+    }
+    return create_column_balance_step(context_, std::move(binners), {kFreezeProgress, kBalanceProgress});
+  }
+
   std::unique_ptr<Step> create_counting_step() {
-    counter_.emplace(parameters_.policy, freezer_.take_manifest());
-    return std::make_unique<CounterStep>("evaluate", ProgressRange{kFreezeProgress, 1},
+    counter_.emplace(parameters_.policy, parameters_.spelling_variants,
+                     parameters_.has_curves ? percentiles_ : Manifest());
+    return std::make_unique<CounterStep>("evaluate", ProgressRange{kBalanceProgress, 1},
                                          [this](RowRange shard) { return counter_->count_shard(context_, shard); });
   }
 
   EvaluateParameters parameters_;
   JobContext context_;
-  Freezer freezer_;
   RowTotals totals_;
+  BalanceColumns balance_columns_;
+  TextSamples text_samples_;
+  std::optional<Freezer> freezer_;
+  Manifest percentiles_;
   std::optional<PolicyCounter> counter_;
   Counters counters_;
 };
@@ -91,7 +165,7 @@ class EvaluateProgram final : public StagedProgram {
 }  // namespace
 
 void validate_evaluate_request(const nlohmann::json& parameters, const Job& /*job*/) {
-  const auto [policy, has_curves] = parse_parameters(parameters);
+  const auto [policy, has_curves, checks_balance, spelling_variants] = parse_parameters(parameters);
   const uint64_t counter_count = PolicyCounter::compute_max_counter_count(policy, has_curves ? kCurveBinCount : 1);
   const size_t curve_count = has_curves ? policy.cutoffs.size() : 0;
   if (counter_count > kMaxCounterCount || curve_count > kMaxCurveCount) {

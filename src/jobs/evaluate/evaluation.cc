@@ -1,7 +1,5 @@
 #include "jobs/evaluate/evaluation.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <map>
 
@@ -14,11 +12,6 @@ namespace exactsplit {
 namespace {
 
 using Json = nlohmann::json;
-
-void accumulate_counts(CountSpan counts, ClassCounts& sums) {
-  sums.resize(counts.size());
-  std::ranges::transform(sums, counts, sums.begin(), std::plus());
-}
 
 Json convert_to_pairs(CountSpan counts) {
   Json pairs;
@@ -36,8 +29,6 @@ class ValueEstimator {
     accumulate_counts(counts, total_counts_);
     if (count_rows(counts) > 0) accumulate_counts(counts, strata_[assigned_treatment]);
   }
-
-  [[nodiscard]] const ClassCounts& get_total_counts() const { return total_counts_; }
 
   [[nodiscard]] Json describe_values() const {
     const uint32_t best_treatment = find_best_treatment();
@@ -107,15 +98,6 @@ struct RuleEvaluator {
   std::vector<CountSpan> bins;
   CutoffSettings cutoff = *std::ranges::find(settings.cutoffs, rule.name, &CutoffSettings::name);
 
-  [[nodiscard]] ClassCounts count_selected_rows() const {
-    ClassCounts counts(scope_counts.size());
-    for (size_t bin = 0; bin < bins.size(); ++bin) {
-      const double greatest_score = bin < edges.size() ? edges[bin] : INFINITY;
-      if (selects_score(cutoff.select, rule, greatest_score)) accumulate_counts(bins[bin], counts);
-    }
-    return counts;
-  }
-
   [[nodiscard]] std::vector<std::string> list_violations(CountSpan counts, bool is_selection) const {
     const uint64_t row_count = count_rows(counts);
     std::vector<std::string> violations;
@@ -158,11 +140,10 @@ struct RuleEvaluator {
     return curve;
   }
 
-  [[nodiscard]] Json describe_rule() const {
+  [[nodiscard]] Json describe_rule(CountSpan counts) const {
     Json threshold;
     if (rule.status == CutoffStatus::kSelected)
       threshold = rule.threshold ? format_number(*rule.threshold) : "unbounded";
-    const ClassCounts counts = count_selected_rows();
     Json result = describe_selection(threshold, counts);
     result.update({{"name", rule.name},
                    {"node", rule.node},
@@ -174,33 +155,27 @@ struct RuleEvaluator {
 
 }  // namespace
 
-Json build_evaluation(const Policy& policy, const PolicyCounter& counter, const Counters& counters,
-                      const ClassCounts& total_counts, bool has_curves) {
-  Json evaluation = {
-      {"row_count", count_rows(total_counts)}, {"counts", convert_to_pairs(total_counts)}, {"cutoffs", Json::array()}};
+Json build_evaluation(const Policy& policy, const PolicyCounter& counter, const Counters& counters, bool has_curves) {
+  const DecisionCounts counts = counter.get_decision_counts(counters);
+  Json evaluation = {{"counts", convert_to_pairs(counts.total)}, {"cutoffs", Json::array()}};
   ValueEstimator estimator(policy.settings);
-  std::map<uint32_t, CountSpan> counts_by_scope = {{1, total_counts}};
   for (size_t index = 0; index < policy.nodes.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];
     if (node.split) continue;
-    const CountSpan counts = counts_by_scope[node.id] = counter.get_leaf_counts(counters, index);
-    estimator.add_leaf(node.treatment, counts);
-    evaluation["leaves"].push_back(describe_leaf(policy.settings, node, counts));
-  }
-  if (estimator.get_total_counts() != total_counts) {
-    throw_internal("cannot evaluate the policy: the leaves have the counts {}, expected {}",
-                   estimator.get_total_counts(), total_counts);
+    estimator.add_leaf(node.treatment, counts.leaves[index]);
+    evaluation["leaves"].push_back(describe_leaf(policy.settings, node, counts.leaves[index]));
   }
   evaluation["value"] = estimator.describe_values();
 
   for (size_t index = 0; index < policy.cutoffs.size(); ++index) {
     const PolicyCutoff& rule = policy.cutoffs[index];
-    RuleEvaluator evaluator{policy.settings, rule, counts_by_scope.at(rule.node), counter.get_edges(index)};
+    RuleEvaluator evaluator{policy.settings, rule, counts.scopes[index], counter.get_edges(index)};
     // The treatment is part of the saved rule, so it is not selected again on these rows.
     if (rule.treatment) evaluator.cutoff.treatment = rule.treatment;
+    evaluator.cutoff.min_z_score = 0;  // A selection has a value even without evidence.
     for (size_t bin = 0; bin <= evaluator.edges.size(); ++bin)
       evaluator.bins.push_back(counter.get_bin_counts(counters, index, bin));
-    evaluation["cutoffs"].push_back(evaluator.describe_rule());
+    evaluation["cutoffs"].push_back(evaluator.describe_rule(counts.selections[index]));
     if (has_curves) evaluation["cutoffs"].back()["curve"] = evaluator.describe_curve();
   }
   return evaluation;

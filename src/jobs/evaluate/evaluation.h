@@ -6,9 +6,9 @@
 
 namespace exactsplit {
 
-// Returns the members "row_count", "counts", "value", "leaves" and "cutoffs" of an evaluation (docs/analysis.md) from
-// the sum of the `counters` of all shards. Throws kInternal unless the leaves' counts sum to `total_counts`.
+// Returns the members "counts", "value", "leaves" and "cutoffs" of an evaluation (docs/analysis.md) from the sum of the
+// `counters` of all shards.
 nlohmann::json build_evaluation(const Policy& policy, const PolicyCounter& counter, const Counters& counters,
-                                const ClassCounts& total_counts, bool has_curves);
+                                bool has_curves);
 
 }  // namespace exactsplit

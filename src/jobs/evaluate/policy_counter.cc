@@ -1,10 +1,9 @@
 #include "jobs/evaluate/policy_counter.h"
 
 #include <algorithm>
-#include <mutex>
 
+#include "jobs/row_chunks.h"
 #include "shard/row_classes.h"
-#include "step/range_selection.h"
 
 namespace exactsplit {
 namespace {
@@ -20,11 +19,11 @@ size_t find_bin(std::span<const double> edges, double value) {
 
 }  // namespace
 
-PolicyCounter::PolicyCounter(const Policy& policy, const Manifest& curve_edges)
+PolicyCounter::PolicyCounter(const Policy& policy, SpellingVariants spelling_variants, const Manifest& curve_edges)
     : policy_(policy),
-      router_(policy),
+      router_(policy, spelling_variants),
       class_count_(policy.settings.get_class_count()),
-      cell_count_(policy.nodes.size()) {
+      counter_count_(policy.nodes.size() * class_count_) {
   for (const PolicyCutoff& rule : policy.cutoffs) {
     const auto cutoff = std::ranges::find(policy.settings.cutoffs, rule.name, &CutoffSettings::name);
     std::vector<double> edges;
@@ -32,8 +31,8 @@ PolicyCounter::PolicyCounter(const Policy& policy, const Manifest& curve_edges)
     if (rule.threshold && !std::ranges::binary_search(edges, *rule.threshold)) {
       edges.insert(std::ranges::lower_bound(edges, *rule.threshold), *rule.threshold);
     }
-    rules_.push_back({edges, cell_count_});
-    cell_count_ += edges.size() + 1;
+    rules_.push_back({cutoff->select, edges, counter_count_});
+    counter_count_ += (edges.size() + 1) * class_count_;
   }
 }
 
@@ -43,22 +42,14 @@ uint64_t PolicyCounter::compute_max_counter_count(const Policy& policy, uint32_t
 
 Counters PolicyCounter::count_shard(const JobContext& context, RowRange shard) const {
   const auto classes = get_row_classes(context, shard);
-  const std::vector<RowRange> chunks = split_into_chunks({&shard, 1}, kRoutingChunkRows);
-  std::mutex mutex;
-  Counters sums(cell_count_ * class_count_);
-  context.task_runner->run_parallel(chunks.size(), [&](size_t index) {
-    Counters counters(sums.size());
-    count_chunk(*context.dataset, chunks[index], std::span(*classes).subspan(chunks[index].begin - shard.begin),
-                counters);
-    const std::lock_guard lock(mutex);
-    std::ranges::transform(sums, counters, sums.begin(), std::plus());
+  return sum_chunk_counters(context, shard, counter_count_, [&](RowRange rows, Counters& counters) {
+    count_chunk(*context.dataset, rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()), counters);
   });
-  return sums;
 }
 
 void PolicyCounter::count_chunk(const Dataset& dataset, RowRange rows, std::span<const uint8_t> classes,
                                 Counters& counters) const {
-  const std::vector<uint32_t> leaves = router_.route_rows(dataset, rows);
+  const std::vector<uint32_t> leaves = router_.route_rows(dataset, rows, classes);
   for (size_t offset = 0; offset < leaves.size(); ++offset) {
     if (classes[offset] != kFilteredRowClass) ++counters[leaves[offset] * class_count_ + classes[offset]];
   }
@@ -66,17 +57,30 @@ void PolicyCounter::count_chunk(const Dataset& dataset, RowRange rows, std::span
     visit_numbers(dataset, policy_.settings.cutoffs[cutoff_index].score, rows, [&](size_t offset, double score) {
       if (classes[offset] == kFilteredRowClass || std::isnan(score)) return;
       const RuleBins& rule = rules_[router_.get_rule_index(cutoff_index, leaves[offset])];
-      ++counters[(rule.first_cell + find_bin(rule.edges, score)) * class_count_ + classes[offset]];
+      ++counters[rule.first_counter + find_bin(rule.edges, score) * class_count_ + classes[offset]];
     });
   }
 }
 
-CountSpan PolicyCounter::get_leaf_counts(const Counters& counters, size_t node_index) const {
-  return std::span(counters).subspan(node_index * class_count_, class_count_);
+DecisionCounts PolicyCounter::get_decision_counts(const Counters& counters) const {
+  std::vector<ClassCounts> leaves(policy_.nodes.size());
+  for (size_t index = 0; index < leaves.size(); ++index) {
+    accumulate_counts(std::span(counters).subspan(index * class_count_, class_count_), leaves[index]);
+  }
+  std::vector<ClassCounts> selections(rules_.size(), ClassCounts(class_count_));
+  for (size_t index = 0; index < rules_.size(); ++index) {
+    const std::vector<double>& edges = rules_[index].edges;
+    for (size_t bin = 0; bin <= edges.size(); ++bin) {
+      const double greatest_score = bin < edges.size() ? edges[bin] : INFINITY;
+      if (!selects_score(rules_[index].selection, policy_.cutoffs[index], greatest_score)) continue;
+      accumulate_counts(get_bin_counts(counters, index, bin), selections[index]);
+    }
+  }
+  return {policy_, router_, std::move(leaves), std::move(selections)};
 }
 
 CountSpan PolicyCounter::get_bin_counts(const Counters& counters, size_t rule_index, size_t bin) const {
-  return std::span(counters).subspan((rules_[rule_index].first_cell + bin) * class_count_, class_count_);
+  return std::span(counters).subspan(rules_[rule_index].first_counter + bin * class_count_, class_count_);
 }
 
 }  // namespace exactsplit

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "jobs/policy_router.h"
+#include "jobs/decision_counts.h"
 #include "model/manifest.h"
 #include "scoring/class_counts.h"
 #include "step/counter_step.h"
@@ -16,7 +16,7 @@ namespace exactsplit {
 class PolicyCounter {
  public:
   // `policy` must outlive the counter.
-  PolicyCounter(const Policy& policy, const Manifest& curve_edges);
+  PolicyCounter(const Policy& policy, SpellingVariants spelling_variants, const Manifest& curve_edges);
 
   // Returns an upper bound on the size of count_shard's result if each score has at most `bin_count` bins.
   static uint64_t compute_max_counter_count(const Policy& policy, uint32_t bin_count);
@@ -25,15 +25,17 @@ class PolicyCounter {
   [[nodiscard]] Counters count_shard(const JobContext& context, RowRange shard) const;
 
   [[nodiscard]] const std::vector<double>& get_edges(size_t rule_index) const { return rules_[rule_index].edges; }
-  // These two select from a sum of count_shard's results. A node with a split has zero counts.
-  [[nodiscard]] CountSpan get_leaf_counts(const Counters& counters, size_t node_index) const;
+  // These two select from a sum of count_shard's results.
+  [[nodiscard]] DecisionCounts get_decision_counts(const Counters& counters) const;
   [[nodiscard]] CountSpan get_bin_counts(const Counters& counters, size_t rule_index, size_t bin) const;
+  [[nodiscard]] const PolicyRouter& get_router() const { return router_; }
 
  private:
-  // The counters form cells of one counter for each class: first a cell for each node, then for each rule's bins.
+  // There is one counter for each class: first of each node, then of each bin.
   struct RuleBins {
+    Selection selection;
     std::vector<double> edges;
-    size_t first_cell = 0;
+    size_t first_counter = 0;
   };
 
   void count_chunk(const Dataset& dataset, RowRange rows, std::span<const uint8_t> classes, Counters& counters) const;
@@ -41,7 +43,7 @@ class PolicyCounter {
   const Policy& policy_;
   PolicyRouter router_;
   size_t class_count_;
-  size_t cell_count_;
+  size_t counter_count_;
   std::vector<RuleBins> rules_;
 };
 

@@ -1,0 +1,34 @@
+#include "cli/evaluation_options.h"
+
+#include "cli/training_job.h"
+#include "render/rule_text.h"
+
+namespace exactsplit {
+
+void EvaluationOptions::add_options(CommandLine command) {
+  policy_job.add_options(command);
+  command.add_flag("--no-balance-check", omits_balance_check,
+                   "Accept rows whose treatment depends on a column. Their uplift estimates are biased");
+}
+
+PolicyJob EvaluationOptions::load_job() const {
+  PolicyJob job = policy_job.load_job("evaluate");
+  if (!job.training_conditions.empty() && !policy_job.training_filter.reuses_filter) {
+    fmt::println(stderr, "note: the policy's filter keeps only rows with {}; override it with --filter or --no-filter",
+                 describe_filter(job.training_conditions));
+  }
+  if (omits_balance_check) job.request.parameters["check_balance"] = false;
+  return job;
+}
+
+nlohmann::json EvaluationOptions::compute_evaluation(const PolicyJob& job) const {
+  ClusterClient client(policy_job.cluster);
+  const nlohmann::json status = run_job(client, job.request);
+  nlohmann::json evaluation = nlohmann::json::parse(fetch_job_result(client, status));
+  if (evaluation.at("training_overlap") == "unknown" && shares_training_file(client, status, evaluation.at("policy"))) {
+    evaluation["training_overlap"] = "shared_files";
+  }
+  return evaluation;
+}
+
+}  // namespace exactsplit

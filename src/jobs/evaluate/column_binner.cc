@@ -1,0 +1,42 @@
+#include "jobs/evaluate/column_binner.h"
+
+#include <algorithm>
+
+#include "jobs/row_chunks.h"
+#include "step/range_selection.h"
+
+namespace exactsplit {
+
+ColumnBinner::ColumnBinner(std::string name, std::span<const double> edges)
+    : name_(std::move(name)), numeric_binner_(edges), bin_count_(edges.size() + 2) {}
+
+ColumnBinner::ColumnBinner(std::string name, std::span<const std::string> edges)
+    : name_(std::move(name)), text_edges_(edges), bin_count_(edges.size() + 2) {}
+
+uint16_t ColumnBinner::find_text_bin(const std::string& text) const {
+  return text.empty() ? bin_count_ - 1 : std::ranges::lower_bound(text_edges_, text) - text_edges_.begin();
+}
+
+void ColumnBinner::read_bins(const Dataset& dataset, RowRange rows, const BinConsumer& consume) const {
+  std::vector<uint16_t> bins;
+  if (numeric_binner_) {
+    const auto bin_batch = [&](auto values) {
+      bins.resize(values.size());
+      numeric_binner_->bin_values(values, bins);
+    };
+    return dataset.read_numbers(name_, rows, [&](uint64_t offset, NumericBatch batch) {
+      std::visit(bin_batch, batch);
+      consume(offset, bins);
+    });
+  }
+  for (const RowRange chunk : split_into_chunks({&rows, 1}, kRoutingChunkRows)) {
+    const TextColumn column = dataset.read_texts(name_, chunk);
+    std::vector<uint16_t> bins_by_code(column.texts.size());
+    std::ranges::transform(column.texts, bins_by_code.begin(), std::bind_front(&ColumnBinner::find_text_bin, this));
+    bins.resize(chunk.size());
+    std::ranges::transform(column.codes, bins.begin(), [&](uint32_t code) { return bins_by_code[code]; });
+    consume(chunk.begin - rows.begin, bins);
+  }
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,162 @@
+#include "jobs/evaluate/evaluation_balance.h"
+
+#include "common/canonical_json.h"
+#include "jobs/inspect/column_profile.h"
+#include "model/job.h"
+#include "scoring/confounding.h"
+#include "shard/row_classes.h"
+#include "step/counter_step.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr size_t kCoarseGroupCount = 16;
+constexpr uint64_t kConfoundingKey = 0;
+
+// One tile for each column. Its partial sums are Counters by bin and class.
+class ColumnBalanceStep final : public Step {
+ public:
+  ColumnBalanceStep(const JobContext& context, std::vector<ColumnBinner> binners, ProgressRange progress)
+      : context_(context),
+        class_count_(context.job->settings.get_class_count()),
+        binners_(std::move(binners)),
+        progress_(progress) {}
+
+  [[nodiscard]] StepLayout get_layout() const override {
+    StepLayout layout{.phase = "confounding", .progress_begin = progress_.begin, .progress_end = progress_.end};
+    for (uint32_t index = 0; index < binners_.size(); ++index) {
+      const uint64_t counter_count = binners_[index].get_bin_count() * class_count_;
+      layout.tiles.push_back({.group_index = index, .partial_bytes = counter_count * sizeof(uint32_t)});
+    }
+    return layout;
+  }
+
+  Bytes compute_partial(const TileTask& task, RowRange shard) override {
+    const ColumnBinner& binner = binners_[task.tile_index];
+    const auto classes = get_row_classes(context_, shard);
+    Counters counters(binner.get_bin_count() * class_count_);
+    binner.read_bins(*context_.dataset, shard, [&](uint64_t offset, std::span<const uint16_t> bins) {
+      const size_t class_count = class_count_;
+      for (const uint16_t bin : bins) {
+        const uint8_t row_class = (*classes)[offset++];
+        if (row_class != kFilteredRowClass) ++counters[bin * class_count + row_class];
+      }
+    });
+    return encode_counters(counters);
+  }
+
+  Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
+    return encode_counters(sum_encoded_counters(partials));
+  }
+
+  // Single bins reveal an imbalance in a few values, and few groups of adjacent bins a gradual one.
+  TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
+    const ColumnBinner& binner = binners_[task.tile_index];
+    const Counters counters = sum_encoded_counters(partials);
+    const size_t missing_bin = binner.get_bin_count() - 1;
+    for (const size_t group_count : {kCoarseGroupCount, missing_bin}) {
+      std::vector<ClassCounts> groups(group_count + 1);
+      for (size_t bin = 0; bin <= missing_bin; ++bin) {
+        accumulate_counts(std::span(counters).subspan(bin * class_count_, class_count_),
+                          groups[bin * group_count / missing_bin]);
+      }
+      if (auto entry = create_confounding_entry(binner.get_name(), groups))
+        return {.entries = {{kConfoundingKey, *entry}}};
+    }
+    return {};
+  }
+
+  void merge_entry(uint64_t /*key*/, ByteView entry, Bytes& merged) const override {
+    merge_confounding_entry(entry, merged);
+  }
+
+ private:
+  const JobContext& context_;
+  size_t class_count_;
+  std::vector<ColumnBinner> binners_;
+  ProgressRange progress_;
+};
+
+void check_groups(const std::vector<ClassCounts>& groups, std::string_view grouping) {
+  if (!compute_confounding_excess(groups)) return;
+  throw_refused(
+      "cannot estimate uplift: treatment assignment depends on {}, which also predicts the label; use only rows whose "
+      "treatment was randomized with the same probabilities",
+      grouping);
+}
+
+}  // namespace
+
+BalanceColumns list_balance_columns(const JobContext& context, const Policy& policy, const InputSchema& schema) {
+  const size_t file_count = context.dataset->list_file_rows().size();
+  const auto is_present = [&](const std::string& name) {
+    return schema.contains(name) && schema.at(name).file_count == file_count &&
+           !schema.at(name).has_type(ValueType::kUnsupported);
+  };
+  BalanceColumns columns;
+  const auto add_optional_column = [&](const std::string& name) {
+    if (!is_present(name) || schema.at(name).has_temporal_type()) return;
+    const bool is_text =
+        schema.at(name).has_type(ValueType::kText) || schema.at(name).has_type(ValueType::kNumericText);
+    columns[name] = is_text ? std::nullopt : std::optional(ColumnKind::kNumeric);
+  };
+  const auto get_kind = [](bool is_numeric) { return is_numeric ? ColumnKind::kNumeric : ColumnKind::kCategorical; };
+  std::ranges::for_each(policy.settings.features, add_optional_column);
+  std::ranges::for_each(policy.settings.filter, add_optional_column, &FilterCondition::column);
+  for (const FilterCondition& condition : context.job->settings.filter)
+    columns[condition.column] = get_kind(condition.is_numeric);
+  for (const CutoffSettings& cutoff : policy.settings.cutoffs) columns[cutoff.score] = ColumnKind::kNumeric;
+  for (const PolicyNode& node : policy.nodes) {
+    if (node.split) columns[node.split->feature] = get_kind(!node.split->category);
+  }
+  // A filter may use these two, and a treatment that works always depends on both.
+  columns.erase(policy.settings.label.column);
+  columns.erase(policy.settings.treatment.column.value());
+  return columns;
+}
+
+std::unique_ptr<Step> create_column_kind_step(const JobContext& context, const BalanceColumns& columns,
+                                              ProgressRange progress) {
+  std::vector<std::string> names;
+  for (const auto& [name, kind] : columns) {
+    if (!kind) names.push_back(name);
+  }
+  if (names.empty()) return nullptr;
+  return std::make_unique<CounterStep>("profile", progress, [&context, names](RowRange shard) {
+    Counters text_counts(names.size());
+    context.task_runner->run_parallel(names.size(), [&](size_t index) {
+      ColumnProfile profile;
+      context.dataset->read_cells(names[index], shard, profile);
+      text_counts[index] = profile.convert_to_json().at("text_count");
+    });
+    return text_counts;
+  });
+}
+
+void apply_column_kind_decision(const ResultEntries& decision, BalanceColumns& columns) {
+  const Counters text_counts = CounterStep::read_decision(decision);
+  size_t index = 0;
+  for (auto& [name, kind] : columns) {
+    if (!kind) kind = text_counts.at(index++) == 0 ? ColumnKind::kNumeric : ColumnKind::kCategorical;
+  }
+}
+
+std::unique_ptr<Step> create_column_balance_step(const JobContext& context, std::vector<ColumnBinner> binners,
+                                                 ProgressRange progress) {
+  return binners.empty() ? nullptr : std::make_unique<ColumnBalanceStep>(context, std::move(binners), progress);
+}
+
+void check_column_balance_decision(const ResultEntries& decision) {
+  if (decision.contains(kConfoundingKey)) throw_confounding_error(decision.at(kConfoundingKey));
+}
+
+void check_decision_balance(const Policy& policy, const DecisionCounts& counts) {
+  check_groups(counts.leaves, "the policy's leaf");
+  for (size_t index = 0; index < policy.cutoffs.size(); ++index) {
+    const PolicyCutoff& rule = policy.cutoffs[index];
+    check_groups({counts.selections[index], subtract_counts(counts.scopes[index], counts.selections[index])},
+                 fmt::format("the selection of cutoff {} in node {}", quote_text(rule.name), rule.node));
+  }
+}
+
+}  // namespace exactsplit
