@@ -17,6 +17,7 @@ constexpr uint32_t kMaxFileCount = 999'999;
 
 struct GenerateOptions {
   SyntheticParameters parameters;
+  std::string model_name = "loans";
   fs::path output_directory;
   std::string format = "parquet";
   uint32_t total_file_count = 1;
@@ -25,26 +26,40 @@ struct GenerateOptions {
   bool writes_only_job = false;
 };
 
-std::string format_main_job(const SyntheticLoans& loans, const std::string& input_path) {
-  const std::vector<std::string>& names = loans.get_column_names();
-  const nlohmann::ordered_json job = {
-      {"input", {{"paths", {input_path}}, {"expected_row_count", loans.get_parameters().row_count}}},
-      {"label", {{"column", names[loans.get_label_column()]}}},
-      {"treatment", {{"column", names[loans.get_treatment_column()]}, {"values", loans.get_treatment_names()}}},
-      {"tree", {{"criterion", "euclidean"}, {"max_depth", 6}}},
-      {"cutoffs",
-       {{{"name", "mail"},
-         {"score", names[loans.get_uplift_score_column()]},
-         {"select", "above"},
-         {"objective", "uplift"},
-         {"scope", "leaf"},
-         {"max_selected_fraction", 0.3}},
-        {{"name", "approve"},
-         {"score", names[loans.get_risk_score_column()]},
-         {"select", "at_or_below"},
-         {"objective", "volume"},
-         {"max_positive_rate", 0.09}}}},
-      {"features", std::span(names).first(loans.get_parameters().feature_count)}};
+// Each offer of the model `realistic` about breaks even at its mean effect, so the best treatment depends on the
+// features.
+nlohmann::ordered_json create_realistic_payoffs(const std::vector<std::string>& treatment_names) {
+  constexpr std::array kPositivePayoffs = {271, 267, 264, 260, 257, 254, 251};  // From the first offer to the last.
+  nlohmann::ordered_json payoffs = {{treatment_names[0], {{"negative", 0}, {"positive", 300}}}};
+  const size_t offer_count = treatment_names.size() - 1;
+  for (size_t offer = 0; offer < offer_count; ++offer) {
+    const size_t index = offer * (kPositivePayoffs.size() - 1) / std::max<size_t>(offer_count - 1, 1);
+    payoffs[treatment_names[offer + 1]] = {{"negative", -0.05}, {"positive", kPositivePayoffs[index]}};
+  }
+  return payoffs;
+}
+
+std::string format_main_job(const SyntheticTable& table, const std::string& input_path) {
+  const std::vector<std::string>& names = table.get_column_names();
+  const nlohmann::ordered_json mail_cutoff = {{"name", "mail"},    {"score", names[table.get_uplift_score_column()]},
+                                              {"select", "above"}, {"objective", "uplift"},
+                                              {"scope", "leaf"},   {"max_selected_fraction", 0.3}};
+  nlohmann::ordered_json approve_cutoff = {
+      {"name", "approve"}, {"score", names[table.get_risk_score_column()]}, {"select", "at_or_below"}};
+  nlohmann::ordered_json job = {
+      {"input", {{"paths", {input_path}}, {"expected_row_count", table.get_parameters().row_count}}},
+      {"label", {{"column", names[table.get_label_column()]}}},
+      {"treatment", {{"column", names[table.get_treatment_column()]}, {"values", table.get_treatment_names()}}},
+      {"tree", {{"criterion", "euclidean"}, {"max_depth", 6}}}};
+  if (table.get_parameters().model == SyntheticModel::kRealistic) {
+    approve_cutoff["objective"] = "ks";
+    job["payoffs"] = create_realistic_payoffs(table.get_treatment_names());
+    job["cutoffs"] = {approve_cutoff, mail_cutoff};
+  } else {
+    approve_cutoff.update({{"objective", "volume"}, {"max_positive_rate", 0.09}});
+    job["cutoffs"] = {mail_cutoff, approve_cutoff};
+  }
+  job["features"] = std::span(names).first(table.get_parameters().feature_count);
   return job.dump(2) + "\n";
 }
 
@@ -83,7 +98,7 @@ void check_data_directory(const fs::path& directory, const std::vector<std::stri
   }
 }
 
-void write_data_files(const GenerateOptions& options, const SyntheticLoans& loans, Range indices) {
+void write_data_files(const GenerateOptions& options, const SyntheticTable& table, Range indices) {
   const fs::path directory = options.output_directory / "data";
   const std::vector<std::string> names = list_file_names(options);
   fs::create_directories(directory);
@@ -96,7 +111,7 @@ void write_data_files(const GenerateOptions& options, const SyntheticLoans& loan
   const auto write_files = [&] {
     for (uint64_t index = next_index++; index < indices.end; index = next_index++) {
       const fs::path temporary_path = directory / ("." + names[index]);
-      write_file(loans, {get_first_row(index), get_first_row(index + 1)}, temporary_path);
+      write_file(table, {get_first_row(index), get_first_row(index + 1)}, temporary_path);
       fs::rename(temporary_path, directory / names[index]);
     }
   };
@@ -106,17 +121,18 @@ void write_data_files(const GenerateOptions& options, const SyntheticLoans& loan
 }
 
 void generate_data(const GenerateOptions& options) {
-  const SyntheticLoans loans(options.parameters);
+  SyntheticParameters parameters = options.parameters;
+  parameters.model = parse_synthetic_model(options.model_name);
+  const std::unique_ptr<const SyntheticTable> table = create_synthetic_table(parameters);
   const Range file_indices = select_files(options);
-  const std::string job =
-      format_main_job(loans, options.writes_only_job ? format_synthetic_uri(options.parameters) : "data");
+  const std::string job = format_main_job(*table, options.writes_only_job ? format_synthetic_uri(parameters) : "data");
   const fs::path job_path = options.output_directory / "job.json";
   if (fs::exists(job_path) && read_file(job_path) != job) {
     throw_refused("cannot generate data: {} holds another job; remove it or select another --output",
                   job_path.string());
   }
   fs::create_directories(options.output_directory);
-  if (!options.writes_only_job) write_data_files(options, loans, file_indices);
+  if (!options.writes_only_job) write_data_files(options, *table, file_indices);
   replace_file(job_path, job, {.is_durable = false});
   print_line(job_path.string());
 }
@@ -130,6 +146,7 @@ void add_generate_command(CommandLine parent) {
   command.add_option("--rows", options->parameters.row_count, "Number of rows", Presence::kRequired);
   command.add_option("--features", options->parameters.feature_count, "Number of features", Presence::kRequired);
   command.add_option("--output", options->output_directory, "Directory for data/ and job.json", Presence::kRequired);
+  command.add_option("--model", options->model_name, "loans (large effects) or realistic (weak effects, mixed types)");
   command.add_count_option("--files", options->total_file_count, "Number of files, which are written in parallel");
   command.add_option("--treatments", options->parameters.treatment_count, "Number of treatments, control included");
   command.add_option("--seed", options->parameters.seed, "Seed of all values");

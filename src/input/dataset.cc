@@ -220,7 +220,7 @@ void Dataset::read_cells(const std::string& column_name, RowRange rows, ColumnSi
 
 bool Dataset::is_random_access() const {
   return implementation_->sources_.size() == 1 &&
-         implementation_->sources_.front() == &implementation_->synthetic_source_;
+         implementation_->inventory_->files.front().uri.starts_with("synthetic://loans?");
 }
 
 NumberGatherer Dataset::create_gatherer(const std::string& column_name, uint64_t base_row) const {

@@ -1,18 +1,40 @@
 import json
 
+import pyarrow.parquet
 import pytest
 from support.jobs import generate_job
 from support.program import run_command
 
 
 @pytest.mark.smoke
-def test_synthetic_uri_equals_generated_files(cluster, tmp_path):
+@pytest.mark.parametrize("model", ["loans", "realistic"])
+def test_synthetic_uri_equals_generated_files(cluster, tmp_path, model):
+    model_options = ["--model", model, "--treatments", 3, "--seed", 9]
     variants = {"uri": ["--job-only"], "parquet": ["--files", 3], "csv": ["--files", 2, "--format", "csv"]}
     policies = {
-        cluster.compute_policy(generate_job(tmp_path / name, 10_001, 7, "--treatments", 3, "--seed", 9, *options))
+        cluster.compute_policy(generate_job(tmp_path / name, 10_001, 7, *model_options, *options))
         for name, options in variants.items()
     }
     assert [json.loads(policy)["row_count"] for policy in policies] == [10_001]
+
+
+def test_synthetic_flags_and_counts_have_categories_of_generated_files(cluster, tmp_path):
+    jobs = [
+        generate_job(tmp_path / name, 5000, 40, "--model", "realistic", *options)
+        for name, options in [("files", []), ("uri", ["--job-only"])]
+    ]
+    schema = pyarrow.parquet.read_table(tmp_path / "files/data").schema
+    names = [next(field.name for field in schema if field.type == type_name) for type_name in ("bool", "int32")]
+    for job in jobs:
+        job.write_text(json.dumps(json.loads(job.read_text()) | {"features": names, "categorical": names}))
+    assert cluster.compute_policy(jobs[0]) == cluster.compute_policy(jobs[1])
+
+
+def test_refuses_unknown_model(tmp_path):
+    process = run_command(
+        "generate", "--rows", 1, "--features", 1, "--model", "cars", "--output", tmp_path, exit_code=2
+    )
+    assert 'unknown model "cars"' in process.stderr
 
 
 @pytest.mark.parametrize(("feature_count", "seed"), [(6, 1), (20, 2), (50, 3)])

@@ -6,10 +6,12 @@
 
 #include "common/error.h"
 #include "common/hash.h"
+#include "input/synthetic/random_streams.h"
 
 namespace exactsplit {
 namespace {
 
+using synthetic::derive_hash_key;
 using synthetic::Distribution;
 using synthetic::kPlantedDepth;
 using synthetic::kPlantedLeafCount;
@@ -26,10 +28,6 @@ constexpr int64_t kMaxEffect = int64_t{kProbabilityScale} * 85 / 100;
 
 // The effect of each treatment in one node. The control's is 0.
 using NodeEffects = std::vector<int64_t>;
-
-uint64_t derive_hash_key(uint64_t seed, uint64_t stream) {
-  return mix_bits(mix_bits(seed) + (stream + 1) * 0x9E3779B97F4A7C15ULL);
-}
 
 Distribution create_feature(uint64_t seed, uint32_t feature_index) {
   const uint64_t key = derive_hash_key(seed, feature_index);
@@ -116,16 +114,10 @@ synthetic::OutcomeModel create_outcome_model(const SyntheticParameters& paramete
 
 }  // namespace
 
-SyntheticLoans::SyntheticLoans(const SyntheticParameters& parameters) : parameters_(parameters) {
-  validate_synthetic_parameters(parameters);
+SyntheticLoans::SyntheticLoans(const SyntheticParameters& parameters) : SyntheticTable(parameters) {
   for (uint32_t index = 0; index < parameters.feature_count; ++index) {
-    column_names_.push_back(fmt::format("f{:04}", index));
     features_.push_back(create_feature(parameters.seed, index));
   }
-  column_names_.insert(column_names_.end(), {"risk_score", "uplift_score", "accepted", "offer"});
-  treatment_names_.emplace_back("control");
-  for (uint32_t index = 1; index < parameters.treatment_count; ++index)
-    treatment_names_.push_back(fmt::format("offer_{}", index));
   outcome_model_ = create_outcome_model(parameters);
 }
 

@@ -5,7 +5,7 @@
 #include "input/column_names.h"
 #include "input/column_source.h"
 #include "input/inventory/inventory.h"
-#include "input/synthetic/synthetic_loans.h"
+#include "input/synthetic/synthetic_table.h"
 
 namespace exactsplit {
 
@@ -22,9 +22,10 @@ class SyntheticSource final : public ColumnSource {
 
  private:
   struct Generator {
-    explicit Generator(const std::string& uri) : loans(parse_synthetic_uri(uri)), names(loans.get_column_names()) {}
+    explicit Generator(const std::string& uri)
+        : table(create_synthetic_table(parse_synthetic_uri(uri))), names(table->get_column_names()) {}
 
-    SyntheticLoans loans;
+    std::unique_ptr<const SyntheticTable> table;
     ColumnNames names;
   };
 
