@@ -159,6 +159,15 @@ parquet::schema::NodePtr create_schema_node(const ParquetColumnType& type) {
                                               parquet::ConvertedType::NONE, type.fixed_length);
 }
 
+// DuckDB computes the deltas of 32-bit integers in 64 bits, and libparquet's INT32 decoder rejects those that need 33.
+// Modulo 2^32, the sums of such deltas equal those of wrapped ones. `values` has at most kMaxBatchRows elements.
+size_t decode_int32_deltas(parquet::Int64Decoder& decoder, std::span<int32_t> values) {
+  std::array<int64_t, kMaxBatchRows> sums;
+  const size_t value_count = decoder.Decode(sums.data(), static_cast<int>(values.size()));
+  for (size_t index = 0; index < value_count; ++index) values[index] = static_cast<int32_t>(sums[index]);
+  return value_count;
+}
+
 template <typename PhysicalType>
 class TypedValueDecoder final : public ValueDecoder {
  public:
@@ -205,6 +214,11 @@ class TypedValueDecoder final : public ValueDecoder {
 
   // Plain numbers are copied, which avoids the cost of creating libparquet's decoder for each small chunk.
   void start_values(parquet::Encoding::type encoding, int value_count, std::span<const uint8_t> values) {
+    delta_decoder_.reset();
+    if (encoding == parquet::Encoding::DELTA_BINARY_PACKED && std::is_same_v<Value, int32_t>) {
+      delta_decoder_ = parquet::MakeTypedDecoder<parquet::Int64Type>(encoding);
+      return delta_decoder_->SetData(value_count, values.data(), static_cast<int>(values.size()));
+    }
     if (encoding == parquet::Encoding::PLAIN && std::is_signed_v<Value>) {
       plain_numbers_ = values;
       decoder_.reset();
@@ -224,9 +238,17 @@ class TypedValueDecoder final : public ValueDecoder {
     return size / sizeof(Value);
   }
 
+  // Returns the number of values that it has set.
+  size_t decode_available_values(std::span<Value> values) {
+    if constexpr (std::is_same_v<Value, int32_t>) {
+      if (delta_decoder_) return decode_int32_deltas(*delta_decoder_, values);
+    }
+    return decoder_ ? decoder_->Decode(values.data(), values.size()) : copy_plain_numbers(values);
+  }
+
   void decode_values(std::span<Value> values) {
     if (values.empty()) return;
-    const size_t value_count = decoder_ ? decoder_->Decode(values.data(), values.size()) : copy_plain_numbers(values);
+    const size_t value_count = decode_available_values(values);
     if (value_count != values.size()) {
       throw parquet::ParquetException("a page yields ", value_count, " values, expected ", values.size());
     }
@@ -258,6 +280,7 @@ class TypedValueDecoder final : public ValueDecoder {
   std::span<const uint8_t> plain_numbers_;  // The page's remaining values, if decoder_ is null.
   std::optional<parquet::ColumnDescriptor> descriptor_;
   std::unique_ptr<parquet::TypedDecoder<PhysicalType>> decoder_;
+  std::unique_ptr<parquet::Int64Decoder> delta_decoder_;  // Replaces decoder_ in a page of INT32 deltas.
   IndexDecoder index_decoder_;
   BatchConverter converter_;
   BatchArray<Value> values_;
