@@ -60,10 +60,26 @@ def _find_program(program: PathArgument | None) -> str:
     raise RefusedError(f"cannot find program={name!r}; put exactsplit on the PATH or set EXACTSPLIT_PROGRAM")
 
 
+def _has_mixed_text(column: pd.Series) -> bool:
+    return pd.api.types.infer_dtype(column).startswith("mixed") and any(isinstance(cell, str) for cell in column)
+
+
+def _format_cell(cell: Any) -> str:
+    return str(float(cell) if pd.api.types.is_float(cell) else cell)
+
+
 def _replace_input(document: dict[str, Any], data: pd.DataFrame, path: Path) -> None:
     """Writes the columns that `document` names to `path`, and makes that file its input."""
     data = data.rename(columns=str)
     used_data = data.loc[:, data.columns.isin(set(iterate_strings(document)))]
+    # A Parquet column has one type, so numbers that are mixed with texts such as "?" are written as text.
+    used_data = used_data.assign(
+        **{
+            name: column.map(_format_cell, na_action="ignore")
+            for name, column in used_data.items()
+            if _has_mixed_text(column)
+        }
+    )
     try:
         used_data.to_parquet(
             path, engine="pyarrow", compression=None, index=False, use_dictionary=False, write_statistics=False

@@ -1,9 +1,11 @@
 #include "input/column_sink.h"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 
 #include "common/canonical_json.h"
+#include "input/missing_numbers.h"
 #include "input/value_text.h"
 #include "model/text.h"
 
@@ -20,14 +22,31 @@ std::string_view suggest_remedy(std::string_view text, char decimal_separator) {
   return "correct the value, or list the column in categorical";
 }
 
+// Returns whether `text` is "true", "false" or a number with a decimal comma.
+bool is_convertible_to_number(std::string_view text) { return !std::isnan(parse_number(text, ',').value_or(NAN)); }
+
+template <typename Value>
+void consume_masked(const NumericConsumer& consume, uint64_t offset, std::span<const Value> values,
+                    std::span<const double> missing_numbers) {
+  if (missing_numbers.empty()) return consume(offset, values);
+  alignas(64) std::array<Value, kMaxBatchRows> masked_values;
+  mask_missing_numbers(values, missing_numbers, masked_values.data());
+  consume(offset, std::span<const Value>(masked_values.data(), values.size()));
+}
+
 }  // namespace
+
+NumberSink::NumberSink(const NumericConsumer& consume, CellRules rules)
+    : consume_(consume),
+      rules_(std::move(rules)),
+      needs_texts_(std::ranges::any_of(rules_.non_numeric_missing_texts, is_convertible_to_number)) {}
 
 void NumberSink::append_numbers(NumericBatch values) {
   std::visit(
       [this](auto remaining) {
         while (!remaining.empty()) {
           const size_t size = std::min(remaining.size(), kMaxBatchRows);
-          consume_(row_count_, remaining.first(size));
+          consume_masked(consume_, row_count_, remaining.first(size), rules_.missing_numbers);
           row_count_ += size;
           remaining = remaining.subspan(size);
         }
@@ -54,12 +73,14 @@ void NumberSink::append_indices(std::span<const uint32_t> indices) {
 }
 
 double NumberSink::convert_text(std::string_view text, uint64_t row_offset) const {
-  if (const std::optional<double> number = parse_number(text, decimal_separator_)) return *number;
+  const std::optional<double> number = parse_number(text, decimal_separator_);
+  if ((!number || needs_texts_) && rules_.is_missing_text(text)) return NAN;
+  if (number) return *number;
   throw InvalidValueError(row_offset, fmt::format("value {} is not a number; {}", quote_excerpt(text),
                                                   suggest_remedy(text, decimal_separator_)));
 }
 
-TextSink::TextSink(size_t expected_row_count) {
+TextSink::TextSink(size_t expected_row_count, CellRules rules) : rules_(std::move(rules)) {
   codes_.reserve(expected_row_count);
   recent_numbers_.fill({std::bit_cast<uint64_t>(-0.0), kNoCode});  // No value is -0.
 }
@@ -103,14 +124,15 @@ void TextSink::append_indices(std::span<const uint32_t> indices) {
             code - codes_.begin(),
             fmt::format("value {} is not valid UTF-8; save the file as UTF-8", quote_excerpt(text)));
       }
-      dictionary_codes_[index] = intern_text(std::string(text));
+      dictionary_codes_[index] = intern_text(text);
     }
     *code++ = dictionary_codes_[index];
   }
 }
 
-uint32_t TextSink::intern_text(std::string text) {
-  return codes_by_text_.try_emplace(std::move(text), codes_by_text_.size()).first->second;
+uint32_t TextSink::intern_text(std::string_view text) {
+  std::string category = rules_.is_missing_text(text) ? "" : rules_.normalize_category(text);
+  return codes_by_text_.try_emplace(std::move(category), codes_by_text_.size()).first->second;
 }
 
 uint32_t TextSink::intern_number(double value) {

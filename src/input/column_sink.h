@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "input/column_values.h"
+#include "model/cell_rules.h"
 
 namespace exactsplit {
 
@@ -29,7 +30,8 @@ class ColumnSink {
  public:
   virtual ~ColumnSink() = default;
 
-  // Returns whether the cells become numbers. If not, a boolean or an integer beyond 2^53 must be appended as text.
+  // Returns whether only each cell's number matters. If not, a text, a boolean or an integer beyond 2^53 must be
+  // appended as text.
   [[nodiscard]] virtual bool is_numeric() const = 0;
 
   // Returns whether dates, times and timestamps may be appended, as integers in the unit of their ValueType.
@@ -49,9 +51,9 @@ class ColumnSink {
 class NumberSink final : public ColumnSink {
  public:
   // `consume` must outlive the sink.
-  explicit NumberSink(const NumericConsumer& consume) : consume_(consume) {}
+  explicit NumberSink(const NumericConsumer& consume, CellRules rules = {});
 
-  [[nodiscard]] bool is_numeric() const override { return true; }
+  [[nodiscard]] bool is_numeric() const override { return !needs_texts_; }
   void append_numbers(NumericBatch values) override;
   void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override;
   void append_indices(std::span<const uint32_t> indices) override;
@@ -60,6 +62,8 @@ class NumberSink final : public ColumnSink {
   [[nodiscard]] double convert_text(std::string_view text, uint64_t row_offset) const;
 
   const NumericConsumer& consume_;
+  CellRules rules_;
+  bool needs_texts_;  // Whether a source could convert a missing text to a number that is not missing.
   uint64_t row_count_ = 0;
   std::span<const std::string_view> dictionary_;
   char decimal_separator_ = '.';
@@ -69,7 +73,7 @@ class NumberSink final : public ColumnSink {
 
 class TextSink final : public ColumnSink {
  public:
-  explicit TextSink(size_t expected_row_count);
+  explicit TextSink(size_t expected_row_count, CellRules rules = {});
 
   [[nodiscard]] TextColumn take_column();
 
@@ -81,9 +85,10 @@ class TextSink final : public ColumnSink {
  private:
   static constexpr uint32_t kNoCode = UINT32_MAX;
 
-  uint32_t intern_text(std::string text);
+  uint32_t intern_text(std::string_view text);
   uint32_t intern_number(double value);
 
+  CellRules rules_;
   std::vector<uint32_t> codes_;
   std::unordered_map<std::string, uint32_t> codes_by_text_;
   std::unordered_map<uint64_t, uint32_t> codes_by_number_bits_;

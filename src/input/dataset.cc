@@ -9,6 +9,7 @@
 #include "input/inventory/pinned_files.h"
 #include "input/io/column_predictor.h"
 #include "input/io/file_uri.h"
+#include "input/missing_numbers.h"
 #include "input/parquet/parquet_source.h"
 #include "input/partition_columns.h"
 #include "input/synthetic/synthetic_source.h"
@@ -46,8 +47,10 @@ std::vector<std::string> list_column_names(const Job& job) {
 class Dataset::Implementation {
  public:
   Implementation(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
-                 JobCache& cache, TaskRunner& task_runner)
+                 JobCache& cache, TaskRunner& task_runner, const Settings& settings)
       : inventory_(std::move(inventory)),
+        settings_(settings),
+        cell_rules_digest_(compute_cell_rules_digest(settings)),
         task_runner_(task_runner),
         csv_options_(job.input.csv),
         data_directory_(std::move(data_directory)),
@@ -127,6 +130,8 @@ class Dataset::Implementation {
   }
 
   std::shared_ptr<const Inventory> inventory_;
+  Settings settings_;  // The source of the CellRules.
+  std::string cell_rules_digest_;
   TaskRunner& task_runner_;
   CsvOptions csv_options_;
   std::filesystem::path data_directory_;
@@ -143,9 +148,10 @@ class Dataset::Implementation {
 };
 
 Dataset::Dataset(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
-                 JobCache& cache, TaskRunner& task_runner)
-    : implementation_(
-          std::make_unique<Implementation>(std::move(inventory), job, std::move(data_directory), cache, task_runner)) {}
+                 JobCache& cache, TaskRunner& task_runner, const Settings* policy_settings)
+    : implementation_(std::make_unique<Implementation>(std::move(inventory), job, std::move(data_directory), cache,
+                                                       task_runner,
+                                                       policy_settings != nullptr ? *policy_settings : job.settings)) {}
 
 Dataset::~Dataset() = default;
 
@@ -154,6 +160,12 @@ uint64_t Dataset::get_row_count() const { return implementation_->inventory_->ro
 const std::string& Dataset::get_inventory_digest() const { return implementation_->inventory_->digest; }
 
 uint32_t Dataset::get_reader_version() const { return implementation_->inventory_->reader_version; }
+
+const std::string& Dataset::get_cell_rules_digest() const { return implementation_->cell_rules_digest_; }
+
+CellRules Dataset::get_cell_rules(const std::string& column_name) const {
+  return create_cell_rules(implementation_->settings_, column_name);
+}
 
 RangeSet Dataset::find_readable_rows() const {
   const std::vector<InputFile>& files = implementation_->inventory_->files;
@@ -204,12 +216,12 @@ void Dataset::check_versions(RowRange rows) const {
 }
 
 void Dataset::read_numbers(const std::string& column_name, RowRange rows, const NumericConsumer& consume) const {
-  NumberSink sink(consume);
+  NumberSink sink(consume, get_cell_rules(column_name));
   implementation_->read_column(column_name, rows, sink);
 }
 
 TextColumn Dataset::read_texts(const std::string& column_name, RowRange rows) const {
-  TextSink sink(rows.size());
+  TextSink sink(rows.size(), get_cell_rules(column_name));
   implementation_->read_column(column_name, rows, sink);
   return sink.take_column();
 }
@@ -231,7 +243,12 @@ NumberGatherer Dataset::create_gatherer(const std::string& column_name, uint64_t
     throw_refused("cannot read {}: column {} is missing or not numeric", quote_text(locate_row(0).uri),
                   quote_text(column_name));
   }
-  return gatherer;
+  const std::vector<double> missing_numbers = get_cell_rules(column_name).missing_numbers;
+  if (missing_numbers.empty()) return gatherer;
+  return [gatherer, missing_numbers](std::span<const uint32_t> row_offsets, std::span<float> values) {
+    gatherer(row_offsets, values);
+    mask_missing_numbers(values.first(row_offsets.size()), missing_numbers, values.data());
+  };
 }
 
 }  // namespace exactsplit

@@ -9,12 +9,14 @@
 #include "common/task_runner.h"
 #include "input/column_values.h"
 #include "input/inventory/inventory.h"
+#include "model/cell_rules.h"
 
 namespace exactsplit {
 
 class ColumnSink;
 class JobCache;
 struct Job;
+struct Settings;
 
 struct RowLocation {
   std::string uri;
@@ -29,14 +31,19 @@ struct RowLocation {
 class Dataset {
  public:
   // Performs no I/O and keeps no reference to `job`. `cache` and `task_runner` must outlive the dataset.
+  // A job that uses a policy reads cells by the CellRules of `policy_settings`, which are copied, instead of its own.
   Dataset(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
-          JobCache& cache, TaskRunner& task_runner);
+          JobCache& cache, TaskRunner& task_runner, const Settings* policy_settings = nullptr);
   ~Dataset();
 
   [[nodiscard]] uint64_t get_row_count() const;
-  // The digest determines every value, so with a row range and a column name it is a sufficient cache key.
+  // The two digests determine every value, so with a row range and a column name they are a sufficient cache key.
   [[nodiscard]] const std::string& get_inventory_digest() const;
+  [[nodiscard]] const std::string& get_cell_rules_digest() const;
   [[nodiscard]] uint32_t get_reader_version() const;
+
+  // Returns the rules that read_numbers and read_texts apply to the column.
+  [[nodiscard]] CellRules get_cell_rules(const std::string& column_name) const;
 
   // Returns all rows except those of local:// files of which this worker has no replica. A process hashes each version
   // of a file once, so the first call after a restart can take seconds. Later calls cost one stat for each file.

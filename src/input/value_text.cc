@@ -2,10 +2,12 @@
 
 #include <fast_float/fast_float.h>
 
+#include <algorithm>
 #include <cctype>
 #include <limits>
 
 #include "common/canonical_json.h"
+#include "model/cell_rules.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -18,8 +20,8 @@ constexpr double kMissing = std::numeric_limits<double>::quiet_NaN();
   for (char& character : keyword) character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
   const bool is_boolean = keyword == "true" || keyword == "false";
   number = is_boolean ? static_cast<double>(keyword == "true") : kMissing;
-  return is_boolean || keyword == "na" || keyword == "n/a" || keyword == "#n/a" || keyword == "nan" ||
-         keyword == "null";
+  const bool is_letter_code = keyword.size() == 2 && keyword[0] == '.' && keyword[1] >= 'a' && keyword[1] <= 'z';
+  return is_boolean || is_letter_code || std::ranges::find(kMissingNumberTexts, keyword) != kMissingNumberTexts.end();
 }
 
 }  // namespace

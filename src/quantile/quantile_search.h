@@ -51,6 +51,9 @@ class QuantileSearch {
   [[nodiscard]] int get_round_index() const { return round_index_; }
   [[nodiscard]] bool is_finished() const { return intervals_.empty(); }
 
+  // Returns the greatest value of a finished search before take_edges, or 0 if the column has no values.
+  [[nodiscard]] double get_max_value() const { return found_values_.empty() ? 0 : found_values_.back(); }
+
   // Returns the ascending edges of a finished search. Call it once.
   [[nodiscard]] std::vector<double> take_edges();
 

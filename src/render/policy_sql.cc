@@ -100,7 +100,8 @@ class QueryBuilder {
     std::string alias = quote_sql_identifier(column + (kind == ColumnKind::kNumeric ? " as number" : " as text"));
     if (!conversions_.contains(alias)) {
       check_name_is_distinct(column, policy_.settings);
-      conversions_[alias] = format_sql_conversion("source." + quote_sql_identifier(column), kind);
+      conversions_[alias] = format_sql_conversion("source." + quote_sql_identifier(column), kind,
+                                                  create_cell_rules(policy_.settings, column));
     }
     return alias;
   }
@@ -193,8 +194,9 @@ class QueryBuilder {
     const std::string_view comparison =
         condition.comparison == Comparison::kEqual ? "=" : get_name(condition.comparison);
     if (!filter_.empty()) filter_ += " AND ";
+    const std::string text = create_cell_rules(policy_.settings, condition.column).normalize_category(condition.text);
     filter_ += condition.is_numeric ? format_number_comparison(condition.column, comparison, condition.number)
-                                    : format_text_comparison(condition.column, comparison, condition.text);
+                                    : format_text_comparison(condition.column, comparison, text);
   }
 
   const Policy& policy_;

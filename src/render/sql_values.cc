@@ -1,6 +1,9 @@
 #include "render/sql_values.h"
 
+#include <fmt/ranges.h>
+
 #include <locale>
+#include <ranges>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
@@ -14,7 +17,8 @@ namespace {
 constexpr std::string_view kNumberFormat = R"(CASE
       WHEN typeof({cell}) SIMILAR TO 'FLOAT|DOUBLE|U?(TINYINT|SMALLINT|INTEGER|BIGINT)'
         THEN if(isnan(TRY_CAST({cell} AS DOUBLE)), NULL, TRY_CAST({cell} AS DOUBLE))
-      WHEN lower({text}) IN ('', 'na', 'n/a', '#n/a', 'nan', 'null') THEN NULL
+      WHEN lower({text}) IN ({missing_texts})
+        OR {text} SIMILAR TO '\.[A-Za-z]' THEN NULL{declared_missing_case}
       WHEN lower({text}) IN ('true', 'false') THEN CAST(CAST({text} AS BOOLEAN) AS DOUBLE)
       ELSE CAST({text} AS DOUBLE) END)";
 
@@ -26,6 +30,30 @@ constexpr std::string_view kCategoryFormat = R"(CASE
 
 constexpr std::string_view kTextFormat =
     "trim(if(typeof({0}) = 'BLOB', decode(TRY_CAST({0} AS BLOB)), CAST({0} AS VARCHAR)), ' ' || chr(9))";
+
+constexpr std::string_view kNormalizedTextFormat =
+    R"(if(lower({0}) IN ('true', 'false'), lower({0}), regexp_replace({0}, '^(-?[0-9]+)\.0+$', '\1')))";
+
+std::string format_list(const auto& values, auto format_value) {
+  return fmt::to_string(fmt::join(values | std::views::transform(format_value), ", "));
+}
+
+// Returns `expression`, with NULL instead of each value in `missing_list`.
+std::string mask_values(const std::string& expression, std::string_view missing_list) {
+  return missing_list.empty() ? expression : fmt::format("if({0} IN ({1}), NULL, {0})", expression, missing_list);
+}
+
+std::string format_number_conversion(std::string_view cell, std::string_view text, const CellRules& rules) {
+  std::string declared_missing_case;
+  if (!rules.non_numeric_missing_texts.empty()) {
+    declared_missing_case = fmt::format("\n      WHEN {} IN ({}) THEN NULL", fmt::format(kNormalizedTextFormat, text),
+                                        format_list(rules.non_numeric_missing_texts, format_sql_text));
+  }
+  const std::string number = fmt::format(kNumberFormat, fmt::arg("cell", cell), fmt::arg("text", text),
+                                         fmt::arg("missing_texts", format_list(kMissingNumberTexts, format_sql_text)),
+                                         fmt::arg("declared_missing_case", declared_missing_case));
+  return mask_values(number, format_list(rules.missing_numbers, format_sql_number));
+}
 
 }  // namespace
 
@@ -52,11 +80,14 @@ std::string format_sql_text(std::string_view text) {
 
 std::string format_sql_number(double value) { return fmt::format("DOUBLE '{}'", format_number(value)); }
 
-std::string format_sql_conversion(std::string_view cell, ColumnKind kind) {
+std::string format_sql_conversion(std::string_view cell, ColumnKind kind, const CellRules& rules) {
   const std::string text = fmt::format(kTextFormat, cell);
-  std::string number = fmt::format(kNumberFormat, fmt::arg("cell", cell), fmt::arg("text", text));
-  if (kind == ColumnKind::kNumeric) return number;
-  return fmt::format(kCategoryFormat, fmt::arg("cell", cell), fmt::arg("text", text), fmt::arg("number", number));
+  if (kind == ColumnKind::kNumeric) return format_number_conversion(cell, text, rules);
+  const std::string category =
+      fmt::format(kCategoryFormat, fmt::arg("cell", cell),
+                  fmt::arg("text", rules.normalizes_categories ? fmt::format(kNormalizedTextFormat, text) : text),
+                  fmt::arg("number", format_number_conversion(cell, text, {})));
+  return mask_values(category, format_list(rules.missing_texts, format_sql_text));
 }
 
 }  // namespace exactsplit

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "model/cell_rules.h"
 #include "model/column.h"
 
 // Names, literals and value conversions in DuckDB's SQL dialect. Thread-safe.
@@ -16,7 +17,7 @@ std::string format_sql_text(std::string_view text);
 std::string format_sql_number(double value);
 
 // Returns an expression that reads the expression `cell` of any supported type as a job does: as a DOUBLE for kNumeric,
-// and as trimmed text for kCategorical. A missing value is NULL.
-std::string format_sql_conversion(std::string_view cell, ColumnKind kind);
+// and as its category's text for kCategorical. A missing value is NULL.
+std::string format_sql_conversion(std::string_view cell, ColumnKind kind, const CellRules& rules);
 
 }  // namespace exactsplit

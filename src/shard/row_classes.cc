@@ -5,6 +5,7 @@
 
 #include "cache/cache.h"
 #include "common/hash.h"
+#include "input/column_sink.h"
 #include "input/dataset.h"
 #include "model/job.h"
 #include "model/text.h"
@@ -71,15 +72,24 @@ void apply_numeric_condition(const Dataset& dataset, const FilterCondition& cond
 
 void apply_text_condition(const Dataset& dataset, const FilterCondition& condition, RowRange rows,
                           std::span<uint8_t> classes) {
+  FilterCondition normalized = condition;
+  normalized.text = dataset.get_cell_rules(condition.column).normalize_category(condition.text);
   const TextColumn column = dataset.read_texts(condition.column, rows);
   std::vector<uint8_t> masks;
   masks.reserve(column.texts.size());
-  for (const std::string& text : column.texts) masks.push_back(condition.accepts_text(text) ? 0 : kFilteredRowClass);
+  for (const std::string& text : column.texts) masks.push_back(normalized.accepts_text(text) ? 0 : kFilteredRowClass);
   for (size_t offset = 0; offset < classes.size(); ++offset) classes[offset] |= masks[column.codes[offset]];
 }
 
+// Applies no CellRules, so that an error names unknown values as the files spell them.
+TextColumn read_class_texts(const Dataset& dataset, const std::string& column_name, RowRange rows) {
+  TextSink sink(rows.size());
+  dataset.read_cells(column_name, rows, sink);
+  return sink.take_column();
+}
+
 TextColumn read_treatments(const Dataset& dataset, const TreatmentSettings& treatment, RowRange rows) {
-  if (treatment.column) return dataset.read_texts(*treatment.column, rows);
+  if (treatment.column) return read_class_texts(dataset, *treatment.column, rows);
   return {.codes = std::vector<uint32_t>(rows.size()), .texts = treatment.values};
 }
 
@@ -88,7 +98,7 @@ ClassSummary classify_chunk(const JobContext& context, RowRange rows, std::span<
   const Settings& settings = context.job->settings;
   const Dataset& dataset = *context.dataset;
   mark_filtered_rows(context, rows, classes);
-  ClassColumn labels(dataset.read_texts(settings.label.column, rows), settings.label.values);
+  ClassColumn labels(read_class_texts(dataset, settings.label.column, rows), settings.label.values);
   ClassColumn treatments(read_treatments(dataset, settings.treatment, rows), settings.treatment.values);
 
   ClassSummary summary(settings.get_class_count());
@@ -143,8 +153,8 @@ void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint
 std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, RowRange shard) {
   const auto classified = get_classified_shard(context, shard);
   if (classified->summary.invalid_row_count > 0) {
-    throw_refused("cannot classify rows {} to {}: {} rows have an unknown label or treatment", shard.begin,
-                  shard.end - 1, classified->summary.invalid_row_count);
+    throw_invalid_input("cannot classify rows {} to {}: {} rows have an unknown label or treatment", shard.begin,
+                        shard.end - 1, classified->summary.invalid_row_count);
   }
   return {classified, &classified->classes};
 }
@@ -156,7 +166,7 @@ Bytes summarize_row_classes(const JobContext& context, RowRange shard) {
 std::string compute_row_class_digest(const JobContext& context) {
   const Settings& settings = context.job->settings;
   ByteWriter writer;
-  writer.write_string(context.dataset->get_inventory_digest());
+  writer.write_string(context.dataset->get_inventory_digest() + context.dataset->get_cell_rules_digest());
   writer.write_string(settings.label.column);
   for (const std::string& value : settings.label.values) writer.write_string(value);
   writer.write_string(settings.treatment.column.value_or(""));

@@ -27,7 +27,8 @@ std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, Row
 // Returns the encoded ClassSummary of `shard`, and leaves its row classes in the cache. Thread-safe.
 Bytes summarize_row_classes(const JobContext& context, RowRange shard);
 
-// Returns a digest, for cache keys, of everything that determines row classes: inventory, label, treatment and filter.
+// Returns a digest, for cache keys, of everything that determines values and row classes: inventory, cell rules, label,
+// treatment and filter.
 std::string compute_row_class_digest(const JobContext& context);
 
 }  // namespace exactsplit

@@ -50,6 +50,15 @@ def test_tables_agree_with_rows():
     assert cutoff.row_count == (data[cutoff.score] > cutoff.threshold).sum()
 
 
+def test_data_frame_may_mix_numbers_with_missing_texts():
+    data, job = create_table().to_pandas(), create_job(format=2, missing_values={"x": ["unknown", np.int64(-999)]})
+    policies = [
+        run_local_job(job, data.assign(x=[*cells, *data.x[4:]]), program=PROGRAM).policy.content
+        for cells in (["?", "unknown", -999, None], [np.nan] * 4)
+    ]
+    assert policies[0] == policies[1]
+
+
 def test_local_run_of_data_frame_equals_run_of_files(cluster, job_path, tmp_path):
     data = create_table().to_pandas().astype({"channel": "category", "accepted": "Int8"}).sample(frac=1, random_state=1)
     data["unused"] = object()

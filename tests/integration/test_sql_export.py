@@ -21,6 +21,7 @@ CELLS_BY_TYPE = {
     "decimal": pa.array([Decimal("0.5"), Decimal(2), Decimal("1234567.1234567890123456789"), Decimal("-0.07"), None]),
     "boolean": pa.array([True, False, None]),
     "text": pa.array(["", " ", "NA", "n/a", "#N/A", "NaN", "Null", " 1\t", "TRUE", "false", "+.5e1", "-INF", "1e999"]),
+    "codes": pa.array([".", ".q", "._", "\\N", "None", "<NA>", "?", "#NAME?", "2.0", "2", "False", "false", ".5"]),
     "binary": pa.array([b" 7", b"\t8.", b"na", None]),
 }
 
@@ -79,10 +80,15 @@ def test_sql_reproduces_counts_of_random_job(cluster, tmp_path, seed):
 
 @pytest.mark.parametrize("categorical", [[], ["x"]], ids=["numeric", "categorical"])
 @pytest.mark.parametrize("type_name", CELLS_BY_TYPE)
-def test_sql_reads_each_cell_as_job_does(cluster, tmp_path, type_name, categorical):
+@pytest.mark.parametrize(
+    "members",
+    [{"format": 1}, {"format": 2, "missing_values": {"*": [0.3, -3, -0.07, 7, "-inf", True, "it's"]}}],
+    ids=["format 1", "format 2"],
+)
+def test_sql_reads_each_cell_as_job_does(cluster, tmp_path, type_name, categorical, members):
     cells = CELLS_BY_TYPE[type_name]
     for index in range(len(cells)):
-        job_path = write_single_column_job(tmp_path / str(index), cells, index, categorical=categorical)
+        job_path = write_single_column_job(tmp_path / str(index), cells, index, categorical=categorical, **members)
         assert len(assert_counts_reproduced(cluster, job_path)["nodes"]) > 1
 
 
@@ -100,6 +106,15 @@ def test_sql_filter_removes_missing_values(cluster, tmp_path, operator, value):
     conditions = [{"column": "x", "op": operator, "value": value}, {"column": "x", "op": ">", "value": "-a"}]
     job_path = write_single_column_job(tmp_path, CELLS_BY_TYPE["float64"], 6, input={"filter": conditions})
     assert assert_counts_reproduced(cluster, job_path)["filtered_row_count"] >= 5
+
+
+def test_sql_follows_missing_texts_and_normalized_filter(cluster, tmp_path):
+    members = {"format": 2, "missing_values": {"x": ["won't say", 9]}}
+    cells = ["won't say", "1", "2.0", "2", "3", "9.0"]
+    assert_counts_reproduced(cluster, write_single_column_job(tmp_path, cells, 0, **members))
+    members["input"] = {"filter": [{"column": "x", "op": "!=", "value": "2.00"}]}
+    policy = assert_counts_reproduced(cluster, write_single_column_job(tmp_path, cells, 1, **members))
+    assert policy["row_count"] == 2
 
 
 def test_sql_reproduces_counts_of_csv_with_missing_value_texts(cluster, tmp_path):

@@ -103,7 +103,7 @@ def read_texts(tables: list[pa.Table], name: str) -> list[str]:
 
 
 def normalize_class(text: str) -> str:
-    return text.lower() if text.lower() in BOOLEAN_TOKENS else re.sub(r"^(-?[0-9]+)\.0+$", r"\1", text)
+    return text.lower() if text.lower() in BOOLEAN_TOKENS else re.sub(r"^(-?[0-9]+)\.0+\Z", r"\1", text)
 
 
 def encode_classes(tables: list[pa.Table], name: str, declared: list[str]) -> np.ndarray:

@@ -7,6 +7,7 @@
 #include "jobs/freeze/column_freezer.h"
 #include "jobs/freeze/shard_values.h"
 #include "model/job.h"
+#include "quantile/edge_widening.h"
 #include "quantile/quantile_search.h"
 
 namespace exactsplit {
@@ -74,7 +75,7 @@ class NumericFreezer : public ColumnFreezer {
   std::optional<ManifestColumn> apply_decision(ByteView decision) override {
     search_.apply_decision(decision);
     if (!search_.is_finished()) return std::nullopt;
-    ManifestColumn column = create_numeric_column(column_name_, search_.take_edges());
+    ManifestColumn column = take_column(search_);
     if (keeps_values_) report_cached_values(column);
     context_.cache->erase_entries_with_prefix({make_key_prefix(), CacheScope::kJob});
     return column;
@@ -89,6 +90,13 @@ class NumericFreezer : public ColumnFreezer {
     std::vector<ByteView> contents;
     for (const ByteView partial : partials) contents.push_back(partial.substr(0, partial.size() - 1));
     return contents;
+  }
+
+  [[nodiscard]] ManifestColumn take_column(QuantileSearch& finished_search) const {
+    const double max_value = finished_search.get_max_value();
+    std::vector<double> edges = finished_search.take_edges();
+    if (context_.job->settings.format >= 2) widen_edges(edges, max_value);
+    return create_numeric_column(column_name_, std::move(edges));
   }
 
   [[nodiscard]] std::string make_key_prefix() const { return fmt::format("freeze/{:?}/", column_name_); }
@@ -172,8 +180,7 @@ class NumericFreezer : public ColumnFreezer {
     if (on_frozen_column_) {
       QuantileSearch finished_search = search_;
       finished_search.apply_decision(decision);
-      on_frozen_column_(shard, create_numeric_column(column_name_, finished_search.take_edges()),
-                        view_values(all_values));
+      on_frozen_column_(shard, take_column(finished_search), view_values(all_values));
     }
     return decision;
   }

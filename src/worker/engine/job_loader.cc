@@ -8,6 +8,7 @@
 
 #include "input/dataset.h"
 #include "input/inventory/inventory.h"
+#include "model/policy.h"
 #include "worker/api/inventory_service.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -39,10 +40,14 @@ std::shared_ptr<const Job> JobLoader::load_job(const Upstream& upstream) {
 
 Dataset& JobLoader::load_dataset(const std::string& inventory_digest, const Upstream& upstream) {
   const auto job = load_job(upstream);
+  const auto record = load_record(upstream);
   const auto inventory = resources_.services.inventory_service.load_inventory(inventory_digest, upstream);
   const std::lock_guard lock(mutex_);
   if (!dataset_) {
-    dataset_ = std::make_unique<Dataset>(inventory, *job, resources_.options.data_directory, cache_, task_queue_);
+    std::optional<Policy> policy;
+    if (record->parameters.contains("policy")) policy = parse_policy(record->parameters["policy"].dump());
+    dataset_ = std::make_unique<Dataset>(inventory, *job, resources_.options.data_directory, cache_, task_queue_,
+                                         policy ? &policy->settings : nullptr);
   }
   return *dataset_;
 }

@@ -33,13 +33,15 @@ TEST(ValueTextTest, ParsesNegativeZeroAndUnderflowAsZero) {
 }
 
 TEST(ValueTextTest, ParsesMissingValuesAsNan) {
-  for (const char* text : {"", " ", "NA", "n/a", "#N/A", "NaN", "NULL"})
+  for (const char* text :
+       {"",   " ",   "NA",   "n/a",  "#N/A", "NaN",     "NULL",   ".",      ".a",    ".E",    ".Z",
+        "._", "\\N", "None", "<NA>", " ?",   "#DIV/0!", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"})
     EXPECT_TRUE(std::isnan(parse_number(text).value())) << text;
 }
 
 TEST(ValueTextTest, RejectsOtherText) {
-  for (const char* text : {"-", "+", ".", "e5", "1e", "1e+", "+-1", "--1", "0x10", "1_000", "1,5", "1 2", "-nan",
-                           "nan(1)", "infinit", "1\n", "1d5", "yes"}) {
+  for (const char* text : {"-",    "+",     "..",  ".ab", "-.",   "#",      "e5",      "1e",  "1e+", "+-1", "--1",
+                           "0x10", "1_000", "1,5", "1 2", "-nan", "nan(1)", "infinit", "1\n", "1d5", "yes"}) {
     EXPECT_EQ(parse_number(text), std::nullopt) << text;
   }
 }

@@ -1,0 +1,69 @@
+#include "model/cell_rules.h"
+
+#include <fast_float/fast_float.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "common/bytes.h"
+#include "common/hash.h"
+#include "model/settings.h"
+#include "model/text.h"
+
+namespace exactsplit {
+namespace {
+
+std::optional<double> parse_spelled_number(std::string_view text) {
+  constexpr auto kFormat = fast_float::chars_format::general | fast_float::chars_format::allow_leading_plus;
+  double number = NAN;
+  const char* end = text.data() + text.size();
+  // An overflow or underflow sets an error code, but also the nearest value.
+  if (fast_float::from_chars(text.data(), end, number, kFormat).ptr != end || std::isnan(number)) return std::nullopt;
+  return number;
+}
+
+}  // namespace
+
+std::string CellRules::normalize_category(std::string_view text) const {
+  return normalizes_categories ? normalize_class_text(text) : std::string(text);
+}
+
+bool CellRules::is_missing_text(std::string_view text) const {
+  return !missing_texts.empty() && std::ranges::binary_search(missing_texts, normalize_class_text(text));
+}
+
+CellRules create_cell_rules(const Settings& settings, std::string_view column_name) {
+  CellRules rules{.normalizes_categories = settings.format >= 2};
+  std::set<double> numbers;
+  for (const std::string& text : settings.get_missing_values(column_name)) {
+    rules.missing_texts.push_back(text);
+    if (const std::optional<double> number = parse_spelled_number(text)) {
+      numbers.insert(*number);
+      if (const auto float32 = static_cast<float>(*number); std::isfinite(float32)) numbers.insert(float32);
+    } else {
+      rules.non_numeric_missing_texts.push_back(text);
+    }
+  }
+  rules.missing_numbers.assign(numbers.begin(), numbers.end());
+  return rules;
+}
+
+std::string compute_cell_rules_digest(const Settings& settings) {
+  if (settings.format == 1) return "";
+  ByteWriter writer;
+  writer.write_varint(settings.missing_values.size());
+  for (const auto& [column_name, texts] : settings.missing_values) {
+    writer.write_string(column_name);
+    writer.write_varint(texts.size());
+    for (const std::string& text : texts) writer.write_string(text);
+  }
+  if (settings.missing_values.contains("*")) {
+    for (const std::string& feature : settings.features) writer.write_string(feature);
+    for (const CutoffSettings& cutoff : settings.cutoffs) writer.write_string(cutoff.score);
+    if (settings.treatment.strata) writer.write_string(*settings.treatment.strata);
+  }
+  return compute_sha256(writer.take_bytes());
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace exactsplit {
+
+struct Settings;
+
+// The lower-case texts that are missing in any numeric column, besides SAS's and Stata's ".a" to ".z".
+inline constexpr auto kMissingNumberTexts =
+    std::to_array<std::string_view>({"", "na", "nan", "null", "n/a", ".", "\\n", "none", "<na>", "?", "._", "#n/a",
+                                     "#div/0!", "#name?", "#null!", "#num!", "#ref!", "#value!"});
+
+// How the result format and missing_values affect the cells of one column. The defaults are the rules of format 1.
+struct CellRules {
+  bool normalizes_categories = false;
+  std::vector<std::string> missing_texts;  // Normalized, in byte order.
+  // The float64 of each of missing_texts that spells a number, and its nearest float32 if finite. Strictly ascending.
+  std::vector<double> missing_numbers;
+  std::vector<std::string> non_numeric_missing_texts;  // The other missing_texts.
+
+  // Returns the category of the trimmed `text`, without regard to missing_texts.
+  [[nodiscard]] std::string normalize_category(std::string_view text) const;
+  [[nodiscard]] bool is_missing_text(std::string_view text) const;
+};
+
+CellRules create_cell_rules(const Settings& settings, std::string_view column_name);
+
+// Returns a digest of everything that determines the CellRules of all columns, or the empty string in format 1.
+std::string compute_cell_rules_digest(const Settings& settings);
+
+}  // namespace exactsplit
