@@ -92,6 +92,59 @@ def create_random_job(random, criterion, treatments):
     return job
 
 
+def select_members(random, probability, members):
+    return {key: value for key, value in members.items() if random.random() < probability}
+
+
+def convert_to_format_2(random, job):
+    """Returns `job` with random values, or the defaults, for the keys that format 2 adds or changes."""
+    missing_values = {
+        "*": select_value(random, [0], [7, "NA", "-inf"], ["web", 0.25]),
+        "count": [-2, "1.0"],
+        "Énergie": select_value(random, [], [0.1, "-0.3"]),
+        "channel": ["NA", "mail"],
+        "region": ["3.00", 11],
+    }
+    missing_values = {name: values for name, values in missing_values.items() if name in ["*", *job["features"]]}
+    cutoffs = []
+    for cutoff in job["cutoffs"]:
+        z_scores = {"rate_z_score": select_value(random, 0, 1.645, "7/3")}
+        if cutoff["objective"] == "uplift":
+            z_scores["min_z_score"] = select_value(random, 0, "1/2", 2)
+        cutoffs.append(cutoff | select_members(random, 0.6, z_scores))
+    tree = {key: value for key, value in job["tree"].items() if key != "min_z_score" or random.random() < 0.5}
+    return job | {
+        "format": 2,
+        "tree": tree,
+        "cutoffs": cutoffs,
+        "missing_values": select_members(random, 0.5, missing_values),
+    }
+
+
+def create_random_filter(random):
+    conditions = [
+        ("region", "!=", "4.0"),
+        ("count", "<", 4),
+        ("channel", ">", "NA"),
+        ("Énergie", ">=", -1.1),
+        ("flag", "==", False),
+    ]
+    return [
+        dict(zip(["column", "op", "value"], conditions[index], strict=True))
+        for index in random.permutation(len(conditions))[:2]
+    ]
+
+
+def confound_treatments(random, table, treatments, row_fraction):
+    """Where normal > 0, raises the positive rate, and gives the last treatment to `row_fraction` of the rows."""
+    is_high = table["normal"].to_numpy() > 0
+    offers = np.where(is_high & (random.random(len(table)) < row_fraction), treatments[-1], table["offer"])
+    labels = table["accepted"].to_numpy() | (is_high & (random.random(len(table)) < 0.4))
+    return (
+        table.drop_columns(["offer", "accepted"]).append_column("offer", [offers]).append_column("accepted", [labels])
+    )
+
+
 def split_table(random, table, file_count):
     bounds = [0, *sorted(random.integers(0, len(table) + 1, file_count - 1)), len(table)]
     return [table[begin:end] for begin, end in zip(bounds, bounds[1:], strict=False)]

@@ -1,13 +1,30 @@
 """Policies equal the reference implementation's, byte for byte."""
 
 import json
+import os
+import re
 
 import numpy as np
 import pytest
-from random_jobs import LAYOUTS, create_random_job, create_random_table, select_value
+from random_jobs import (
+    LAYOUTS,
+    confound_treatments,
+    convert_to_format_2,
+    create_random_filter,
+    create_random_job,
+    create_random_table,
+    select_value,
+)
 from support.jobs import CRITERIA, create_job, create_table, generate_job, write_job
 from support.program import run_command
-from support.reference import PUBLIC_DATA_DIRECTORY, requires_public_data, run_reference
+from support.reference import PUBLIC_DATA_DIRECTORY, requires_public_data, run_reference, run_reference_process
+
+ALL_CRITERIA = [*CRITERIA, "interaction", "auto"]
+SEED_COUNT = int(os.environ.get("EXACTSPLIT_SEED_COUNT", 4))
+RANDOM_CASES = [
+    *((result_format, name, seed) for result_format in (1, 2) for name in CRITERIA for seed in range(SEED_COUNT)),
+    *((2, name, seed) for name in ("interaction", "auto") for seed in range(3 * SEED_COUNT)),
+]
 
 
 def compare_with_reference(cluster, job_path):
@@ -29,20 +46,47 @@ def test_public_data_gives_expected_bytes(tmp_path, name, worker_count):
     assert json.loads(report_path.read_text())["worker_count"] == worker_count
 
 
-@pytest.mark.parametrize("seed", range(6))
-@pytest.mark.parametrize("criterion", CRITERIA)
-def test_random_job_equals_reference_in_every_layout(cluster, tmp_path, criterion, seed):
-    random = np.random.default_rng([CRITERIA.index(criterion), seed])
+@pytest.mark.parametrize(("result_format", "criterion", "seed"), RANDOM_CASES)
+def test_random_job_equals_reference_in_every_layout(cluster, tmp_path, result_format, criterion, seed):
+    random = np.random.default_rng([ALL_CRITERIA.index(criterion), seed, result_format])
     treatments = [f"offer {index}" for index in range(select_value(random, 2, 3, 8))]
     if criterion == "gini" and seed % 3:
         treatments = ["all"]
-    table = create_random_table(random, int(random.integers(600, 2500)), treatments)
-    job = create_random_job(random, criterion, treatments)
-    expected = run_reference(write_job(tmp_path / "original", job, [table]))
+    row_count = int(random.integers(600, 2500)) * (1 if criterion in CRITERIA else 4)  # The others need evidence.
+    table = create_random_table(random, row_count, treatments)
+    job = create_random_job(random, criterion, treatments) | {"format": 1}
+    if result_format == 2:
+        job = convert_to_format_2(random, job)
+    if seed % 2:
+        job["input"] = {"filter": create_random_filter(random)}
+    expected = run_reference_process(write_job(tmp_path / "original", job, [table]))
     for write_layout in LAYOUTS:
         job_path = write_layout(random, tmp_path / write_layout.__name__, job, table)
         worker_count = random.integers(1, cluster.worker_count + 1)
-        assert cluster.compute_policy(job_path, worker_count) == expected, f"{job_path}, worker_count={worker_count}"
+        process = cluster.run_job(job_path, worker_count, exit_code=expected.returncode)
+        assert process.stdout == expected.stdout, f"{job_path}, worker_count={worker_count}"
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_refuses_confounding_from_same_strength_as_reference(cluster, tmp_path, seed):
+    """Bisects the strength of the confounding, so that the last jobs are close to the limit on both sides."""
+    random = np.random.default_rng(seed)
+    treatments = [f"offer {index}" for index in range(2 + seed % 4)]
+    table = create_random_table(random, 4000, treatments)
+    job = convert_to_format_2(random, create_random_job(random, "auto", treatments))
+    job |= {"tree": {"max_depth": 0}, "cutoffs": job["cutoffs"][:1], "max_bins": [7, 256, 257, 4096][seed % 4]}
+    bounds = [0.0, 1.0]
+    for index in range(7):
+        row_fraction = sum(bounds) / 2
+        rows = confound_treatments(np.random.default_rng([seed, 1]), table, treatments, row_fraction)
+        job_path = write_job(tmp_path / str(index), job, [rows[:1000], rows[1000:]])
+        expected = run_reference_process(job_path)
+        process = cluster.run_job(job_path, 1 + index % cluster.worker_count, exit_code=expected.returncode)
+        assert process.stdout == expected.stdout
+        if expected.returncode:
+            assert '"{}"'.format(*re.findall("column '(.*)' confounds", expected.stderr)) in process.stderr
+        bounds[expected.returncode != 0] = row_fraction
+    assert 0 < bounds[0] < bounds[1] < 1
 
 
 @pytest.mark.parametrize(
@@ -74,7 +118,9 @@ def test_bins_float32_values_against_float64_edges(cluster, tmp_path):
         create_table(x=np.full(1200, 0.1), accepted=np.zeros(1200, int)),
         create_table(x=np.full(1200, 0.1, np.float32), accepted=np.ones(1200, int)),
     ]
-    policy = compare_with_reference(cluster, write_job(tmp_path, create_job(tree={"criterion": "gini"}), tables))
+    policy = compare_with_reference(
+        cluster, write_job(tmp_path, create_job(format=1, tree={"criterion": "gini"}), tables)
+    )
     assert policy["nodes"][0]["split"]["threshold"] == "0.1"
 
 
