@@ -290,7 +290,7 @@ components:
         kind: {type: string}
         request_id: {type: string}
         submission_time_ms: {type: integer}
-        state: {enum: [queued, running, waiting, succeeded, refused, cancelled, failed]}
+        state: {enum: [queued, running, waiting, succeeded, refused, cancelled, failed, unreadable]}
         progress: {$ref: "#/components/schemas/Progress"}
         completion_time_ms: {type: integer}
         result_digest: {$ref: "#/components/schemas/Digest"}

@@ -17,6 +17,8 @@ from .results import JobResult, JobStatus, Policy
 from .transport import Transport
 
 LONG_POLL_MILLISECONDS = 500
+# A job that is denied access from its start most likely has wrong permissions, so the client reports it early.
+ACCESS_DENIED_TIMEOUT = 10
 STATUS_KEYS = [field.name for field in dataclasses.fields(JobStatus)]
 # These members of `progress` increase when a job advances.
 POSITION_KEYS = ["step_index", "finished_tile_count", "fraction", "activity_count"]
@@ -91,9 +93,16 @@ class Client:
     def _wait_for_outcome(self, job_id: str) -> JobStatus:
         path = _get_job_path(job_id, f"?wait_ms={LONG_POLL_MILLISECONDS}")
         max_position: list[float] = []
-        progress_time = time.monotonic()
+        progress_time = access_time = time.monotonic()
         while (status := self._request_status(path)).completion_time_ms is None:
-            position = [(status.progress or {}).get(key, 0) for key in POSITION_KEYS]
+            progress = status.progress or {}
+            if progress.get("cause") != "access_denied" or progress["step_index"] != 0:
+                access_time = time.monotonic()
+            elif time.monotonic() - access_time >= ACCESS_DENIED_TIMEOUT:
+                raise UnavailableError(
+                    f"job {job_id} has been denied access for {ACCESS_DENIED_TIMEOUT} s: {progress['detail']}"
+                )
+            position = [progress.get(key, 0) for key in POSITION_KEYS]
             if position > max_position:
                 max_position, progress_time = position, time.monotonic()
             elif time.monotonic() - progress_time >= self._timeout:

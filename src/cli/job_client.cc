@@ -12,6 +12,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kLongPollDuration{500};
+// A job that is denied access from its start most likely has wrong permissions, so the client reports it early.
+constexpr std::chrono::seconds kAccessDeniedTimeout{10};
 
 // Returns whether the job has succeeded, and throws if it has any other outcome.
 bool check_outcome(const nlohmann::json& status) {
@@ -58,10 +60,19 @@ nlohmann::json wait_for_job(ClusterClient& client, const std::string& job_id) {
   ProgressLine progress_line;
   auto max_position = get_position(nlohmann::json::object());
   Clock::time_point progress_time = Clock::now();
+  Clock::time_point access_time = progress_time;
   while (true) {
     nlohmann::json status = client.request_json(request, kLongPollDuration);
     if (check_outcome(status)) return status;
     progress_line.show_status(status);
+    const nlohmann::json progress = get_progress(status);
+    if (progress.value("cause", ErrorCause::kUnspecified) != ErrorCause::kAccessDenied ||
+        progress.value("step_index", 0) != 0) {
+      access_time = Clock::now();
+    } else if (Clock::now() - access_time >= kAccessDeniedTimeout) {
+      throw_unavailable("job {} has been denied access for {} s: {}", job_id, kAccessDeniedTimeout.count(),
+                        progress.value("detail", ""));
+    }
     if (const auto position = get_position(status); position > max_position) {
       max_position = position;
       progress_time = Clock::now();

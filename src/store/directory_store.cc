@@ -1,5 +1,8 @@
 #include "store/directory_store.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <mutex>
@@ -18,12 +21,19 @@ constexpr size_t kMaxCachedDirectoryCount = 4096;
 
 class DirectoryStore final : public Store {
  public:
-  explicit DirectoryStore(const fs::path& root) : root_(fs::absolute(root)) {}
+  DirectoryStore(const fs::path& root, std::string marker_key)
+      : root_(fs::absolute(root)), marker_key_(std::move(marker_key)) {}
 
   bool put_if_absent(const std::string& key, ByteView bytes) override {
-    if (!contains(key)) return create_file_if_absent(prepare_path(key), encode_object(bytes));
-    sync_parent_directory(get_path(key));
-    return false;
+    const bool exists = contains(key);
+    if (exists) sync_parent_directory(get_path(key));
+    const bool is_created = !exists && create_file_if_absent(prepare_path(key), encode_object(bytes));
+    // The volume may have been unmounted, or unmounted and mounted again, during the write.
+    check_root();
+    if (!contains(key)) {
+      throw_unavailable("cannot write \"{}\" in store \"{}\": the object has disappeared", key, root_.string());
+    }
+    return is_created;
   }
 
   // A writer syncs the content and the ancestors before it links the file, so only the file's entry can be volatile.
@@ -31,18 +41,20 @@ class DirectoryStore final : public Store {
     std::optional<Bytes> object = read_object(key);
     if (!object) return std::nullopt;
     sync_parent_directory(get_path(key));
+    check_root();
     return decode_object(key, std::move(*object));
   }
 
   std::optional<Bytes> get_without_barrier(const std::string& key) override {
     std::optional<Bytes> object = read_object(key);
-    // A power loss can keep the rename of `overwrite` and drop the content.
-    if (!object || object->empty()) return std::nullopt;
+    if (!object) return std::nullopt;
     return decode_object(key, std::move(*object));
   }
 
   bool contains(const std::string& key) override {
     std::error_code error;
+    if (fs::is_regular_file(get_path(key), error)) return true;
+    revalidate_directories(key);
     const bool exists = fs::is_regular_file(get_path(key), error);
     check_error(error, "stat", key);
     return exists;
@@ -50,6 +62,7 @@ class DirectoryStore final : public Store {
 
   std::vector<StoreEntry> list(const std::string& prefix) override {
     validate_key_prefix(prefix);
+    revalidate_directories(prefix);
     std::vector<StoreEntry> entries;
     collect_entries(prefix.substr(0, prefix.rfind('/') + 1), prefix, entries);
     std::ranges::sort(entries, {}, &StoreEntry::key);
@@ -85,7 +98,8 @@ class DirectoryStore final : public Store {
   // Returns the path of `key`, after creating its directories durably.
   fs::path prepare_path(const std::string& key) {
     fs::path path = get_path(key);
-    if (!has_root_) {
+    check_root();
+    if (marker_key_.empty() && !has_root_) {
       create_directories_durably(root_);
       has_root_ = true;
     }
@@ -109,8 +123,20 @@ class DirectoryStore final : public Store {
   [[nodiscard]] std::optional<Bytes> read_object(const std::string& key) const {
     std::optional<Bytes> object = read_file(get_path(key));
     if (object) return object;
+    revalidate_directories(key);
+    return read_file(get_path(key));
+  }
+
+  // Makes a following "no such file" for `key` reliable. An NFS client caches that answer until it fetches the
+  // attributes of the parent directory again, which opening the directory forces (close-to-open consistency).
+  void revalidate_directories(const std::string& key) const {
+    const std::string path = root_.string() + '/' + key;
+    for (size_t end = root_.native().size(); end != std::string::npos; end = path.find('/', end + 1)) {
+      const int descriptor = ::open(path.substr(0, end).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+      if (descriptor < 0) break;
+      ::close(descriptor);
+    }
     check_root();
-    return read_file(get_path(key));  // A lost mount may have returned before the check.
   }
 
   // `directory_key` is empty or ends with '/'.
@@ -142,12 +168,17 @@ class DirectoryStore final : public Store {
 
   void check_root() const {
     std::error_code error;
+    if (!marker_key_.empty() && !fs::is_regular_file(root_ / marker_key_, error)) {
+      throw_unavailable("cannot access store \"{}\": \"{}\": {}; check that the store's volume is mounted",
+                        root_.string(), marker_key_, error.message());
+    }
     if (has_root_ && !fs::is_directory(root_, error)) {
       throw_unavailable("cannot access store \"{}\": the directory no longer exists", root_.string());
     }
   }
 
   const fs::path root_;
+  const std::string marker_key_;
   std::atomic<bool> has_root_ = false;
   std::mutex mutex_;
   std::set<std::string> durable_directories_;  // The store never removes a directory.
@@ -155,6 +186,8 @@ class DirectoryStore final : public Store {
 
 }  // namespace
 
-std::unique_ptr<Store> open_directory_store(const fs::path& root) { return std::make_unique<DirectoryStore>(root); }
+std::unique_ptr<Store> open_directory_store(const fs::path& root, const std::string& marker_key) {
+  return std::make_unique<DirectoryStore>(root, marker_key);
+}
 
 }  // namespace exactsplit

@@ -58,8 +58,10 @@ Bytes decode_object(const std::string& key, Bytes object) {
     throw_internal("cannot read store object \"{}\": its header is corrupt", key);
   }
   if (version != kFormatVersion) {
-    throw_refused("cannot read store object \"{}\": format_version={}, expected {}; upgrade exactsplit", key, version,
-                  kFormatVersion);
+    throw Error(ErrorKind::kRefused,
+                fmt::format("cannot read store object \"{}\": format_version={}, expected {}; upgrade exactsplit", key,
+                            version, kFormatVersion),
+                ErrorCause::kNewerFormat);
   }
   if (!object.starts_with(format_first_line(ByteView(object).substr(line_size)))) {
     throw_internal("cannot read store object \"{}\": its content does not match its checksum", key);

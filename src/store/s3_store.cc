@@ -1,5 +1,7 @@
 #include "store/s3_store.h"
 
+#include <future>
+
 #include "common/hash.h"
 #include "store/object_format.h"
 
@@ -8,13 +10,15 @@ namespace {
 
 class S3Store final : public Store {
  public:
-  S3Store(S3Client& client, S3Location root) : client_(client), root_(std::move(root)) {
+  S3Store(S3Client& client, S3Location root, std::string marker_key)
+      : client_(client), root_(std::move(root)), marker_key_(std::move(marker_key)) {
     if (!root_.key.empty() && !root_.key.ends_with('/')) root_.key += '/';
   }
 
   bool put_if_absent(const std::string& key, ByteView bytes) override {
     // MinIO serializes the conditional puts of one key. The HEAD request keeps late losers out of that queue.
-    const bool is_created = !contains(key) && client_.put_object_if_absent(get_location(key), encode_object(bytes));
+    const bool is_created =
+        !contains(key) && call_client(&S3Client::put_object_if_absent, get_location(key), encode_object(bytes));
     run_barrier();
     return is_created;
   }
@@ -26,17 +30,19 @@ class S3Store final : public Store {
   }
 
   std::optional<Bytes> get_without_barrier(const std::string& key) override {
-    std::optional<Bytes> object = client_.get_object(get_location(key));
+    std::optional<Bytes> object = call_client(&S3Client::get_object, get_location(key));
     if (!object) return std::nullopt;
     return decode_object(key, std::move(*object));
   }
 
-  bool contains(const std::string& key) override { return client_.head_object(get_location(key)).has_value(); }
+  bool contains(const std::string& key) override {
+    return call_client(&S3Client::head_object, get_location(key)).has_value();
+  }
 
   std::vector<StoreEntry> list(const std::string& prefix) override {
     validate_key_prefix(prefix);
     std::vector<StoreEntry> entries;
-    for (const S3ObjectInfo& object : client_.list_objects(append_to_root(prefix))) {
+    for (const S3ObjectInfo& object : call_client(&S3Client::list_objects, append_to_root(prefix))) {
       std::string key = object.key.substr(root_.key.size());
       if (!key.empty() && !key.starts_with('.')) entries.push_back({std::move(key), object.modification_time});
     }
@@ -44,16 +50,17 @@ class S3Store final : public Store {
   }
 
   void overwrite(const std::string& key, ByteView bytes) override {
-    client_.put_object(get_location(key), encode_object(bytes));
+    call_client(&S3Client::put_object, get_location(key), encode_object(bytes));
   }
 
-  void remove(const std::string& key) override { client_.delete_object(get_location(key)); }
+  void remove(const std::string& key) override { call_client(&S3Client::delete_object, get_location(key)); }
 
   void check_put_if_absent() override {
     const S3Location location = append_to_root(".checks/" + encode_hex(generate_random_bytes(8)));
-    const bool is_write_once =
-        client_.put_object_if_absent(location, "1") && !client_.put_object_if_absent(location, "2");
-    client_.delete_object(location);
+    // After a lost response, the first put may not recognize the object as its own, so only the second is evidence.
+    call_client(&S3Client::put_object_if_absent, location, "1");
+    const bool is_write_once = !call_client(&S3Client::put_object_if_absent, location, "2");
+    call_client(&S3Client::delete_object, location);
     if (!is_write_once) {
       throw_refused("cannot use store \"s3://{}/{}\": the server ignores If-None-Match, so put-if-absent does not work",
                     root_.bucket, root_.key);
@@ -61,6 +68,18 @@ class S3Store final : public Store {
   }
 
  private:
+  // A store with a marker has worked before, so a rejection, such as a missing bucket, is an outage.
+  template <typename Method, typename... Arguments>
+  std::invoke_result_t<Method, S3Client&, const Arguments&...> call_client(Method method,
+                                                                           const Arguments&... arguments) {
+    try {
+      return (client_.*method)(arguments...);
+    } catch (const Error& error) {
+      if (marker_key_.empty()) throw;
+      throw_unavailable("{}", error.what());
+    }
+  }
+
   [[nodiscard]] S3Location append_to_root(const std::string& suffix) const {
     return {root_.bucket, root_.key + suffix};
   }
@@ -72,16 +91,23 @@ class S3Store final : public Store {
 
   // MinIO acknowledges a put before its last rename is durable. A later put syncs a new file on the same drives, which
   // commits that rename on a file system with an ordered journal. 256 keys bound both the space and lock contention.
-  void run_barrier() { client_.put_object(append_to_root(".barriers/" + encode_hex(generate_random_bytes(1))), "1"); }
+  void run_barrier() {
+    auto has_marker = std::async(std::launch::async, [this] { return marker_key_.empty() || contains(marker_key_); });
+    call_client(&S3Client::put_object, append_to_root(".barriers/" + encode_hex(generate_random_bytes(1))), "1");
+    if (!has_marker.get()) {
+      throw_unavailable("cannot access store \"s3://{}/{}\": it lacks \"{}\"", root_.bucket, root_.key, marker_key_);
+    }
+  }
 
   S3Client& client_;
   S3Location root_;
+  const std::string marker_key_;
 };
 
 }  // namespace
 
-std::unique_ptr<Store> open_s3_store(S3Client& client, S3Location root) {
-  return std::make_unique<S3Store>(client, std::move(root));
+std::unique_ptr<Store> open_s3_store(S3Client& client, S3Location root, const std::string& marker_key) {
+  return std::make_unique<S3Store>(client, std::move(root), marker_key);
 }
 
 }  // namespace exactsplit

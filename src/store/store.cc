@@ -5,14 +5,19 @@
 
 namespace exactsplit {
 
-std::unique_ptr<Store> open_store(const std::string& uri) {
+std::optional<std::string> parse_store_directory(const std::string& uri) {
   constexpr std::string_view kFileScheme = "file://";
-  if (uri.starts_with("s3://")) return open_s3_store(get_s3_client(), parse_s3_uri(uri));
+  if (uri.starts_with("s3://")) return std::nullopt;
   const std::string path = uri.starts_with(kFileScheme) ? uri.substr(kFileScheme.size()) : uri;
   if (path.empty() || path.find("://") != std::string::npos) {
     throw_refused("cannot open store {:?}: expected a directory, file://PATH or s3://BUCKET[/PREFIX]", uri);
   }
-  return open_directory_store(path);
+  return path;
+}
+
+std::unique_ptr<Store> open_store(const std::string& uri, const std::string& marker_key) {
+  if (const auto directory = parse_store_directory(uri)) return open_directory_store(*directory, marker_key);
+  return open_s3_store(get_s3_client(), parse_s3_uri(uri), marker_key);
 }
 
 }  // namespace exactsplit

@@ -22,7 +22,7 @@ struct StoreEntry {
 // 200 bytes, and no key may be the parent directory of another.
 //
 // Errors: kUnavailable for an outage or a full disk (a failed put may still have taken effect), kRefused for an invalid
-// key or an unknown format version, kInternal for a corrupt object. Thread-safe.
+// key or an unknown format version (kNewerFormat), kInternal for a corrupt object. Thread-safe.
 class Store {
  public:
   virtual ~Store() = default;
@@ -34,7 +34,7 @@ class Store {
   // Returns the object, after making it durable. Costs an fsync, or a put on S3, if the object exists.
   [[nodiscard]] virtual std::optional<Bytes> get(const std::string& key) = 0;
 
-  // Returns the object although a power loss may still remove it. For leases, and for objects known to be durable.
+  // Returns the object although a power loss may still remove it. For objects whose loss is harmless.
   [[nodiscard]] virtual std::optional<Bytes> get_without_barrier(const std::string& key) = 0;
 
   // Costs one stat or HEAD request, and implies no durability.
@@ -54,8 +54,14 @@ class Store {
   virtual void check_put_if_absent() = 0;
 };
 
+// Returns the PATH of "file://PATH" or "PATH", and nothing for "s3://...". Throws kRefused for another scheme.
+std::optional<std::string> parse_store_directory(const std::string& uri);
+
 // Opens "s3://BUCKET[/PREFIX]", "file://PATH" or "PATH", without I/O. The first put creates a missing directory.
 // Throws kRefused for another scheme.
-std::unique_ptr<Store> open_store(const std::string& uri);
+//
+// A `marker_key` names an existing object that identifies the store. While it is absent, as under an unmounted volume,
+// put_if_absent and get throw kUnavailable. So does every request that an S3 server rejects.
+std::unique_ptr<Store> open_store(const std::string& uri, const std::string& marker_key = "");
 
 }  // namespace exactsplit

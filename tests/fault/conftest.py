@@ -4,15 +4,16 @@ from pathlib import Path
 import pytest
 from file_faults import FileFaults
 from promise_check.near_tie import create_near_tie_table
-from promise_check.preparation import compute_expected_policy, prepare_workload, split_evenly, write_layout
+from promise_check.preparation import prepare_workload, split_evenly, write_layout
 from promise_check.workload import Case
+from support.reference import run_reference
 
 
 @pytest.fixture(scope="session")
 def near_tie_case(tmp_path_factory):
     directory = tmp_path_factory.mktemp("input")
     job = write_layout(directory, "near_tie", tables=split_evenly(create_near_tie_table(), 6))
-    case = Case("near_tie", job, compute_expected_policy(directory / "near_tie/job.json"))
+    case = Case("near_tie", job, run_reference(directory / "near_tie/job.json"))
     return case.replace_input(paths=[str(directory / "near_tie/data")])
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import tempfile
 import threading
 import time
 
@@ -54,7 +55,9 @@ def kill_all_nodes(cluster):
 @contextlib.contextmanager
 def unmount_store(cluster):
     moved_store = cluster.store.rename(cluster.directory / "unmounted")
+    cluster.store.mkdir()  # The empty mount point.
     yield
+    cluster.store.rename(tempfile.mkdtemp(dir=cluster.directory))
     moved_store.rename(cluster.store)
 
 

@@ -11,9 +11,10 @@ import pytest
 from fault_cluster import FaultCluster
 from faults import suspend_job
 from promise_check.near_tie import WINNER, create_near_tie_table
-from promise_check.preparation import compute_expected_policy, run_on_one_worker
+from promise_check.preparation import run_on_one_worker
 from promise_check.workload import Case
 from support.jobs import generate_job
+from support.reference import run_reference
 
 
 @pytest.fixture(scope="session")
@@ -65,7 +66,7 @@ def test_cached_bins_are_not_used_for_rewritten_file(tmp_path, rewritable_case):
         cluster.run_job(rewritable_case)
         rewrite_input(rewritable_case)
         (tmp_path / "job.json").write_text(json.dumps(rewritable_case.job))
-        policy = compute_expected_policy(tmp_path / "job.json")
+        policy = run_reference(tmp_path / "job.json")
         assert policy != rewritable_case.policy
         cluster.run_job(replace(rewritable_case, policy=policy))
 

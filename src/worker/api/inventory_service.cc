@@ -78,7 +78,7 @@ void InventoryService::validate_input(const Job& job) {
 
 std::string InventoryService::pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner) {
   if (job.input.inventory) return *job.input.inventory;  // The record pins it, and the submission validated it.
-  const std::string key = get_job_prefix(record.id) + "inventory";
+  const std::string key = fmt::format("{}{:016x}/inventory", get_job_prefix(record.id), record.checksum);
   if (std::optional<Bytes> digest = store_.get(key)) return *digest;
   const auto inventory = create_inventory(record.job_document, task_runner);
   if (store_.put_if_absent(key, inventory->digest)) return inventory->digest;
@@ -96,8 +96,8 @@ std::shared_ptr<const Inventory> InventoryService::create_inventory(const nlohma
         "hides its files");
   }
   const auto inventory = std::make_shared<const Inventory>(file_inspector_.build_inventory(job_document, task_runner));
-  if (auto stored = inventories_.find(inventory->digest)) return stored;
   const std::string key = get_inventory_key(inventory->digest);
+  if (auto cached = inventories_.find(inventory->digest); cached && store_.contains(key)) return cached;
   const Bytes bytes = encode_inventory(*inventory);
   store_.put_if_absent(key, bytes);
   object_relay_.cache_object(key, bytes);

@@ -44,7 +44,7 @@ class InventoryService {
   Store& store_;
   ObjectRelay& object_relay_;
   const FileInspector& file_inspector_;
-  LruCache<Inventory> inventories_;  // All are in the store.
+  LruCache<Inventory> inventories_;
 };
 
 }  // namespace exactsplit

@@ -1,3 +1,4 @@
+#include "common/hash.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "step/job_context.h"
@@ -61,13 +62,26 @@ const std::string& get_job_id(const HttpRequest& request) { return request.path_
 
 std::shared_ptr<const Outcome> find_outcome(ApiContext& context, const HttpRequest& request) {
   const auto record = find_record(context, get_job_id(request));
-  auto outcome = context.services.job_store.load_outcome(record->id);
+  auto outcome = context.services.job_store.load_outcome(*record);
   if (!outcome) throw_unavailable("job_id={} has not finished; wait for its status to be final", record->id);
   return outcome;
 }
 
 nlohmann::json describe_stored_job(ApiContext& context, const std::string& job_id) {
-  return describe_job(*find_record(context, job_id), context.services.job_store.load_outcome(job_id).get());
+  const auto record = find_record(context, job_id);
+  return describe_job(*record, context.services.job_store.load_outcome(*record).get());
+}
+
+// One corrupt or newer object must not hide the other jobs.
+nlohmann::json describe_listed_job(ApiContext& context, const std::string& job_id) {
+  try {
+    return describe_stored_job(context, job_id);
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kUnavailable) throw;
+    nlohmann::json status = describe_job({.id = job_id}, nullptr);
+    status.update({{"state", "unreadable"}, {"error", error.what()}});
+    return status;
+  }
 }
 
 HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
@@ -79,12 +93,13 @@ HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
   if (context.services.job_store.submit_job(record)) {
     ++context.accepted_job_count;
     log_info(record.id, "accepted the job: kind={}", record.kind);
-    context.engine.start_job(record.id);
+    context.engine.start_job(record.id, compute_checksum(encode_job_record(record)));
     return create_json_response(describe_job(record, nullptr), 201);
   }
   // The client repeats a request when it got no response, so the first acceptor may have died before it made a plan.
-  if (!context.services.job_store.has_outcome(record.id) && context.engine.load_members(record.id).empty()) {
-    context.engine.start_job(record.id);
+  const auto stored = find_record(context, record.id);
+  if (!context.services.job_store.has_outcome(record.id) && context.engine.load_members(*stored).empty()) {
+    context.engine.start_job(record.id, stored->checksum);
   }
   return create_json_response(describe_stored_job(context, record.id));
 }
@@ -93,13 +108,20 @@ HttpResponse list_jobs(ApiContext& context, const HttpRequest& request) {
   const auto job_ids = context.services.job_store.list_jobs(get_query_integer(request, kLimitParameter));
   std::vector<nlohmann::json> jobs(job_ids.size());
   IoTaskRunner().run_parallel(jobs.size(),
-                              [&](size_t index) { jobs[index] = describe_stored_job(context, job_ids[index]); });
+                              [&](size_t index) { jobs[index] = describe_listed_job(context, job_ids[index]); });
   return create_json_response({{"jobs", jobs}});
 }
 
 HttpResponse get_status(ApiContext& context, const HttpRequest& request) {
   const std::chrono::milliseconds timeout(get_query_integer(request, kWaitParameter));
-  return create_json_response(wait_for_status(context, *find_record(context, get_job_id(request)), timeout));
+  try {
+    return create_json_response(wait_for_status(context, *find_record(context, get_job_id(request)), timeout));
+  } catch (const Error& error) {
+    const std::optional<JobProgress> progress = context.engine.get_progress(get_job_id(request));
+    if (error.get_kind() != ErrorKind::kUnavailable || !progress) throw;
+    // Other workers may have stored an outcome, so the progress is not a valid status.
+    throw_unavailable("{}; job {} was last seen in phase \"{}\"", error.what(), get_job_id(request), progress->phase);
+  }
 }
 
 HttpResponse get_result(ApiContext& context, const HttpRequest& request) {
@@ -124,9 +146,9 @@ HttpResponse post_cancellation(ApiContext& context, const HttpRequest& request) 
 }  // namespace
 
 void cancel_job(ApiContext& context, const std::string& job_id, const std::string& reason) {
-  context.services.job_store.save_outcome(*find_record(context, job_id),
-                                          {.state = OutcomeState::kCancelled, .error = reason});
-  context.engine.stop_job(job_id);
+  const auto record = find_record(context, job_id);
+  context.services.job_store.save_outcome(*record, {.state = OutcomeState::kCancelled, .error = reason});
+  context.engine.stop_job(*record);
 }
 
 void add_job_routes(HttpServer& server, ApiContext& context) {

@@ -14,7 +14,7 @@
 namespace exactsplit {
 
 // A worker of an earlier release sends fewer members.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobProgress, state, phase, detail, fraction, step_index,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobProgress, state, phase, detail, cause, fraction, step_index,
                                                 finished_tile_count, tile_count, activity_count, epoch, worker_count,
                                                 row_count)
 
@@ -59,7 +59,7 @@ class JobWatcher {
  private:
   // Returns the plan's root and random other members, or the acceptor before the first plan.
   std::vector<WorkerIdentity> find_candidates() {
-    std::vector<WorkerIdentity> workers = context_.engine.load_members(record_.id);
+    std::vector<WorkerIdentity> workers = context_.engine.load_members(record_);
     if (workers.empty()) {
       workers = context_.services.worker_directory.list_workers(kMaxListingAge);
       std::erase_if(workers, [this](const WorkerIdentity& worker) { return worker.incarnation != record_.acceptor; });
@@ -131,15 +131,8 @@ nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, mil
   JobWatcher watcher(context, record);
   for (milliseconds retry_delay = kMinRetryDelay;;) {
     const std::optional<JobProgress> progress = watcher.watch_job(limit_delay(kOutcomeCheckInterval));
-    try {
-      if (const auto outcome = context.services.job_store.load_outcome(record.id)) {
-        return describe_job(record, outcome.get());
-      }
-    } catch (const Error& error) {
-      if (error.get_kind() != ErrorKind::kUnavailable || !progress) throw;
-      // Other workers may have stored an outcome, so the progress is not a valid status.
-      throw_unavailable("{}; job {} was last seen in phase \"{}\"", error.what(), record.id, progress->phase);
-    }
+    if (const auto outcome = context.services.job_store.load_outcome(record))
+      return describe_job(record, outcome.get());
     if (Clock::now() >= deadline || context.state == WorkerState::kStopping) {
       return describe_unfinished_job(record, progress);
     }

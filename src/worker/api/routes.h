@@ -14,6 +14,7 @@ enum class WorkerState { kServing, kDraining, kStopping };
 // What the handlers use. It and the referenced objects must outlive the serving of requests.
 struct ApiContext {
   const EngineOptions& options;
+  std::string cluster_id;
   std::string pool_name;
   EngineServices services;
   JobEngine& engine;

@@ -2,6 +2,7 @@
 
 #include "common/release.h"
 #include "worker/api/handler.h"
+#include "worker/job_store/store_check.h"
 #include "worker/membership/worker_directory.h"
 
 namespace exactsplit {
@@ -32,8 +33,20 @@ HttpResponse describe_self(ApiContext& context, const HttpRequest& /*request*/) 
   return create_json_response(worker);
 }
 
+bool can_use_store(const ApiContext& context) {
+  try {
+    // The lease comes first, because a request to an unresponsive store blocks.
+    return context.services.worker_directory.has_fresh_lease() &&
+           is_cluster_registered(context.services.store, context.cluster_id);
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 HttpResponse check_health(ApiContext& context, const HttpRequest& /*request*/) {
   check_serving(context);
+  // The route needs no token, so the message does not name the store.
+  if (!can_use_store(context)) throw_unavailable("the worker cannot use its store; its log has the cause");
   return create_json_response({{"status", "ok"}});
 }
 

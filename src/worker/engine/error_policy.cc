@@ -13,9 +13,9 @@ constexpr double kReadRetrySeconds = 5;
 
 bool ErrorPolicy::record_error(const Error& error) {
   last_error_ = error;
-  if (error.get_kind() != ErrorKind::kRefused) log_warning(job_id_, "{}", error.what());
+  if (!is_job_refusal(error)) log_warning(job_id_, "{}", error.what());
   if (error.get_kind() == ErrorKind::kInternal) return ++internal_error_count_ < kMaxInternalErrorCount;
-  return error.get_kind() == ErrorKind::kUnavailable;
+  return is_unavailability(error);
 }
 
 bool ErrorPolicy::record_failed_epoch(uint64_t epoch) { return std::exchange(failed_epoch_, epoch) != epoch; }

@@ -9,6 +9,15 @@
 
 namespace exactsplit {
 
+// Returns whether `error` is a property of this worker or of the moment, and not of the job. It is never an outcome.
+inline bool is_unavailability(const Error& error) {
+  return error.get_kind() == ErrorKind::kUnavailable || error.get_cause() == ErrorCause::kNewerFormat;
+}
+
+inline bool is_job_refusal(const Error& error) {
+  return error.get_kind() == ErrorKind::kRefused && !is_unavailability(error);
+}
+
 // Decides which of one worker's errors in one job are retried, and which become the job's outcome. Not thread-safe.
 class ErrorPolicy {
  public:

@@ -9,6 +9,7 @@
 #include "worker/engine/crash_reporter.h"
 #include "worker/engine/job_host.h"
 #include "worker/engine/job_scanner.h"
+#include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
 
@@ -20,7 +21,8 @@ class JobEngine::Implementation {
   Implementation(EngineOptions options, EngineServices services)
       : resources{std::move(options), services},
         crash_reporter_([this](const ReadingScope& scope) { report_crash(scope); }),
-        scanner_(services, resources.options.identity, [this](const std::string& job_id) { adopt_job(job_id); }) {
+        scanner_(services, resources.options.identity,
+                 [this](const JobRecord& record) { adopt_job(record.id, record.checksum); }) {
     resources.event_loop.start([this](double elapsed) {
       update_all_jobs([elapsed](Participant& participant) { participant.handle_tick(elapsed); });
     });
@@ -31,8 +33,13 @@ class JobEngine::Implementation {
     resources.event_loop.stop();
   }
 
-  void adopt_job(const std::string& job_id) {
-    resources.event_loop.post_event([this, job_id] { update_job(job_id, &Participant::adopt_job); });
+  // The caller has found no outcome in the store.
+  void adopt_job(const std::string& job_id, uint64_t record_checksum) {
+    resources.event_loop.post_event([=, this] {
+      std::erase(finished_job_ids_, job_id);
+      discard_host_of_other_record(job_id, record_checksum);
+      update_job(job_id, &Participant::adopt_job);
+    });
   }
 
   void stop_job(const std::string& job_id) {
@@ -55,8 +62,12 @@ class JobEngine::Implementation {
   void dispatch_message(ReceivedMessage& received) {
     const std::string job_id = received.message.job_id();
     if (!hosts_.contains(job_id) && is_finished(job_id)) {
-      if (received.message.has_heartbeat() || received.message.has_poll()) send_job_finished(received.sender, job_id);
+      if (received.message.has_heartbeat() || can_create_participant(received.message)) {
+        answer_for_finished_job(std::move(received));
+      }
     } else if (hosts_.contains(job_id) || can_create_participant(received.message)) {
+      if (received.message.has_poll())
+        discard_host_of_other_record(job_id, received.message.poll().job().record_checksum());
       update_job(job_id, [&received](Participant& participant) { participant.handle_message(std::move(received)); });
     }
   }
@@ -106,6 +117,42 @@ class JobEngine::Implementation {
     return std::ranges::find(finished_job_ids_, job_id) != finished_job_ids_.end();
   }
 
+  // The sender is late, or else the store was restored from a backup that lacks the outcome. Messages that arrive
+  // during the lookup share its result.
+  void answer_for_finished_job(ReceivedMessage received) {
+    const std::string job_id = received.message.job_id();
+    std::vector<ReceivedMessage>& messages = late_messages_[job_id];
+    messages.push_back(std::move(received));
+    if (messages.size() > 1) return;
+    resources.event_loop.run_blocking([this, job_id] {
+      resources.event_loop.post_event([this, job_id, must_resume = is_unfinished_in_store(job_id)] {
+        if (must_resume) std::erase(finished_job_ids_, job_id);
+        const auto entry = late_messages_.extract(job_id);
+        for (ReceivedMessage& message : entry.mapped()) {
+          if (must_resume) {
+            dispatch_message(message);
+          } else {
+            send_job_finished(message.sender, job_id);
+          }
+        }
+      });
+    });
+  }
+
+  // Blocks. Returns false if the store is unavailable.
+  [[nodiscard]] bool is_unfinished_in_store(const std::string& job_id) const {
+    try {
+      return !resources.services.job_store.has_outcome(job_id) && resources.services.job_store.load_record(job_id);
+    } catch (const Error&) {
+      return false;
+    }
+  }
+
+  void discard_host_of_other_record(const std::string& job_id, uint64_t record_checksum) {
+    const auto entry = hosts_.find(job_id);
+    if (entry != hosts_.end() && !entry->second->bind_record(record_checksum)) hosts_.erase(entry);
+  }
+
   // Creates the job's host if it has none.
   void update_job(const std::string& job_id, const std::function<void(Participant&)>& event) {
     if (const auto entry = hosts_.find(job_id); entry != hosts_.end()) return entry->second->update_participant(event);
@@ -149,6 +196,7 @@ class JobEngine::Implementation {
 
   std::map<std::string, std::shared_ptr<JobHost>> hosts_;
   std::deque<std::string> finished_job_ids_;  // The latest first. Late messages must not revive these jobs.
+  std::map<std::string, std::vector<ReceivedMessage>> late_messages_;
   bool is_draining_ = false;
   CrashReporter crash_reporter_;
   JobScanner scanner_;
@@ -159,17 +207,17 @@ JobEngine::JobEngine(EngineOptions options, EngineServices services)
 
 JobEngine::~JobEngine() = default;
 
-void JobEngine::start_job(const std::string& job_id) {
+void JobEngine::start_job(const std::string& job_id, uint64_t record_checksum) {
   {
     const std::lock_guard lock(implementation_->progress_mutex);
     implementation_->progress_by_job.try_emplace(job_id, JobProgress{.state = "running", .phase = "inventory"});
   }
-  implementation_->adopt_job(job_id);
+  implementation_->adopt_job(job_id, record_checksum);
 }
 
-void JobEngine::stop_job(const std::string& job_id) {
-  implementation_->stop_job(job_id);
-  for (const WorkerIdentity& member : load_members(job_id)) implementation_->send_job_finished(member, job_id);
+void JobEngine::stop_job(const JobRecord& record) {
+  implementation_->stop_job(record.id);
+  for (const WorkerIdentity& member : load_members(record)) implementation_->send_job_finished(member, record.id);
 }
 
 std::optional<JobProgress> JobEngine::get_progress(const std::string& job_id) const {
@@ -178,8 +226,9 @@ std::optional<JobProgress> JobEngine::get_progress(const std::string& job_id) co
   return entry == implementation_->progress_by_job.end() ? std::nullopt : std::optional(entry->second);
 }
 
-std::vector<WorkerIdentity> JobEngine::load_members(const std::string& job_id) const {
-  const PlanPointer plan = RecoveryStore(implementation_->resources.services.store, job_id).load_latest_plan();
+std::vector<WorkerIdentity> JobEngine::load_members(const JobRecord& record) const {
+  const PlanPointer plan =
+      RecoveryStore(implementation_->resources.services.store, record.id, record.checksum).load_latest_plan();
   return plan ? plan->list_members() : std::vector<WorkerIdentity>();
 }
 

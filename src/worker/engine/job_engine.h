@@ -18,6 +18,7 @@ class ObjectRelay;
 class Store;
 class Transport;
 class WorkerDirectory;
+struct JobRecord;
 
 struct EngineOptions {
   WorkerIdentity identity;
@@ -41,9 +42,10 @@ struct EngineServices {
 };
 
 struct JobProgress {
-  std::string state;   // "queued", "running" or "waiting".
-  std::string phase;   // "inventory", "planning", a step's phase, or "save".
-  std::string detail;  // Why the job is queued or waiting, with the unreachable rows.
+  std::string state;                            // "queued", "running" or "waiting".
+  std::string phase;                            // "inventory", "planning", a step's phase, or "save".
+  std::string detail;                           // Why the job is queued or waiting, with the unreachable rows.
+  ErrorCause cause = ErrorCause::kUnspecified;  // Of the error in `detail`.
   double fraction = 0;
   uint64_t step_index = 0;
   uint64_t finished_tile_count = 0;
@@ -70,16 +72,16 @@ class JobEngine {
   ~JobEngine();
 
   // Starts a job whose record this worker has made durable. Does nothing if the job already runs here.
-  void start_job(const std::string& job_id);
+  void start_job(const std::string& job_id, uint64_t record_checksum);
 
   // Stops the job on all members. Call it after storing an outcome, such as a cancellation.
-  void stop_job(const std::string& job_id);
+  void stop_job(const JobRecord& record);
 
   // Returns nothing unless this worker plans the job or is a member of its plan.
   [[nodiscard]] std::optional<JobProgress> get_progress(const std::string& job_id) const;
 
   // Reads the job's latest plan from the store and returns its members, the root first.
-  [[nodiscard]] std::vector<WorkerIdentity> load_members(const std::string& job_id) const;
+  [[nodiscard]] std::vector<WorkerIdentity> load_members(const JobRecord& record) const;
 
   // Blocks until get_progress(job_id) would return nothing, or for `timeout`.
   void wait_for_job(const std::string& job_id, std::chrono::milliseconds timeout) const;

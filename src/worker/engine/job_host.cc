@@ -43,6 +43,8 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
   } catch (const std::exception& exception) {
     if (record_error(convert_to_error(exception))) participant_.restart_epoch();
   }
+  is_obsolete_ = is_obsolete_ || !check_plan_lineage();
+  if (is_obsolete_) return handle_update_(*this);
   for (Action& action : participant_.take_actions()) {
     std::visit(
         [this]<typename Type>(Type& alternative) {
@@ -56,6 +58,14 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
   }
   progress_.count_finished_tiles();
   handle_update_(*this);
+}
+
+bool JobHost::check_plan_lineage() {
+  const PlanPointer& plan = participant_.get_state().plan;
+  if (plan == checked_plan_) return true;
+  const PlanPointer previous_plan = std::exchange(checked_plan_, plan);
+  return bind_record(plan->get_content().job().record_checksum()) &&
+         (!previous_plan || format_lineage(*previous_plan) == format_lineage(*plan));
 }
 
 std::function<void(JobHost::Reply)> JobHost::create_reply_poster() {
@@ -73,7 +83,7 @@ void JobHost::call_store(std::function<Reply(JobLoader&)> call, std::function<vo
       post_reply(call(*loader));
     } catch (const std::exception& exception) {
       const Error error = convert_to_error(exception);
-      if (error.get_kind() != ErrorKind::kRefused) std::this_thread::sleep_for(kStoreRetryDelay);
+      if (!is_job_refusal(error)) std::this_thread::sleep_for(kStoreRetryDelay);
       post_reply([handle_error, error](Participant&) { handle_error(error); });
     }
   });
@@ -170,6 +180,7 @@ void JobHost::perform_action(const StoreCheckpoints& action) {
   call_store(
       [action, plan = participant_.get_state().plan,
        &job_store = resources_.services.job_store](JobLoader& loader) -> Reply {
+        if (!loader.is_record_stored()) return &Participant::finish_job;
         loader.get_recovery_store().store_checkpoints(*plan, action.decisions);
         // The job may have ended meanwhile, or been cancelled by a worker that failed before it told the members.
         if (!job_store.load_outcome(loader.get_job_id())) return [](Participant&) {};
@@ -207,13 +218,13 @@ void JobHost::handle_prepared_step(StepToken token, PreparedStep step) {
 }
 
 void JobHost::handle_task_error(StepToken token, const Error& error, RowRange shard) {
-  if (error.get_kind() == ErrorKind::kUnavailable) {
+  if (is_unavailability(error)) {
     // A worker that cannot load the job cannot read any of its rows.
     error_policy_.record_unreadable_rows(
         shard.empty() ? RowRange{0, participant_.get_state().plan->get_content().job().row_count()} : shard);
   }
   const bool is_first_error = is_current(token) && error_policy_.record_failed_epoch(token.epoch);
-  if ((is_first_error || error.get_kind() == ErrorKind::kRefused) && record_error(error)) participant_.restart_epoch();
+  if ((is_first_error || is_job_refusal(error)) && record_error(error)) participant_.restart_epoch();
 }
 
 bool JobHost::record_error(const Error& error) {

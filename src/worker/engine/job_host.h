@@ -22,8 +22,13 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   // Gives the participant an event, and performs the actions that follow from it.
   void update_participant(const std::function<void(Participant&)>& event);
 
+  // See JobLoader::bind_record.
+  bool bind_record(uint64_t record_checksum) { return loader_->bind_record(record_checksum); }
+
   [[nodiscard]] const std::string& get_job_id() const { return loader_->get_job_id(); }
-  [[nodiscard]] Participant::Status get_status() const { return participant_.get_status(); }
+  [[nodiscard]] Participant::Status get_status() const {
+    return is_obsolete_ ? Participant::Status::kDetached : participant_.get_status();
+  }
   // Returns nothing if this worker neither plans the job nor is a member.
   [[nodiscard]] std::optional<JobProgress> get_progress() const {
     return progress_.get_progress(error_policy_.get_last_error());
@@ -38,6 +43,9 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   // `call` must not use the host.
   void call_store(std::function<Reply(JobLoader&)> call, std::function<void(const Error&)> handle_error);
   StepExecutor& get_executor();
+  // Returns whether the participant's plan descends from the same first plan as its earlier ones. If the store has lost
+  // a job's plans, a new first plan may have other rows or step layouts, to which earlier decisions do not apply.
+  bool check_plan_lineage();
 
   void perform_action(SendMessage action);
   void perform_action(const BeginEpoch& action);
@@ -65,6 +73,8 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   ErrorPolicy error_policy_;
   ProgressTracker progress_;
 
+  PlanPointer checked_plan_;
+  bool is_obsolete_ = false;
   uint64_t bytes_sent_ = 0;
   uint64_t messages_sent_ = 0;
   double initial_cpu_seconds_ = measure_process().process_cpu_seconds();

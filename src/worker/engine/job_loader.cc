@@ -17,18 +17,41 @@
 namespace exactsplit {
 
 JobLoader::JobLoader(EngineResources& resources, std::string job_id)
-    : resources_(resources),
-      job_id_(std::move(job_id)),
-      recovery_store_(resources.services.store, job_id_),
-      cache_(resources.cache),
-      task_queue_(resources.task_pool) {}
+    : resources_(resources), job_id_(std::move(job_id)), cache_(resources.cache), task_queue_(resources.task_pool) {}
 
 JobLoader::~JobLoader() = default;
 
+bool JobLoader::bind_record(uint64_t record_checksum) {
+  uint64_t bound_checksum = 0;
+  return record_checksum == 0 || record_checksum_.compare_exchange_strong(bound_checksum, record_checksum) ||
+         bound_checksum == record_checksum;
+}
+
+bool JobLoader::is_record_stored() {
+  std::shared_ptr<const JobRecord> record;
+  try {
+    record = resources_.services.job_store.load_record(job_id_);
+  } catch (const Error& error) {
+    // The job waits for the repair of a corrupt record.
+    throw Error(ErrorKind::kUnavailable, error.what(), error.get_cause());
+  }
+  if (!record || !bind_record(record->checksum)) return false;
+  const std::lock_guard lock(mutex_);
+  if (!record_) record_ = record;
+  return true;
+}
+
 std::shared_ptr<const JobRecord> JobLoader::load_record(const Upstream& upstream) {
-  auto record = resources_.services.job_store.load_record(job_id_, upstream);
-  if (!record) throw_unavailable("cannot load job {}: the store has no record of it", job_id_);
-  return record;
+  if (const std::lock_guard lock(mutex_); record_) return record_;
+  JobStore& job_store = resources_.services.job_store;
+  const auto record = record_checksum_ == 0 ? job_store.load_record(job_id_)
+                                            : job_store.fetch_record(job_id_, record_checksum_, upstream);
+  if (!record || !bind_record(record->checksum)) {
+    throw_unavailable("cannot load job {}: the store has no record of it", job_id_);
+  }
+  const std::lock_guard lock(mutex_);
+  if (!record_) record_ = record;
+  return record_;
 }
 
 std::shared_ptr<const Job> JobLoader::load_job(const Upstream& upstream) {
@@ -49,7 +72,18 @@ Dataset& JobLoader::load_dataset(const std::string& inventory_digest, const Upst
     dataset_ = std::make_unique<Dataset>(inventory, *job, resources_.options.data_directory, cache_, task_queue_,
                                          policy ? &policy->settings : nullptr);
   }
+  inventory_ = inventory;
   return *dataset_;
+}
+
+void JobLoader::restore_inventory() {
+  std::unique_lock lock(mutex_);
+  const auto inventory = inventory_;
+  lock.unlock();
+  if (!inventory) return;
+  Store& store = resources_.services.store;
+  const std::string key = "inventories/" + inventory->digest;
+  if (!store.contains(key)) store.put_if_absent(key, encode_inventory(*inventory));
 }
 
 JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
@@ -81,6 +115,7 @@ wire::JobSummary JobLoader::summarize_job() {
   wire::JobSummary summary;
   summary.set_inventory_digest(inventories.pin_inventory(*record, *job, task_queue_));
   const Dataset& dataset = load_dataset(summary.inventory_digest());
+  summary.set_record_checksum(record->checksum);
   summary.set_row_count(dataset.get_row_count());
   summary.set_has_random_access(dataset.is_random_access());
   summary.set_column_count(job->columns.size());
@@ -91,17 +126,18 @@ wire::JobSummary JobLoader::summarize_job() {
 }
 
 StoreSnapshot JobLoader::load_snapshot(const LoadStoreSnapshot& request) {
-  // The three reads are independent, and each is a round trip to the store.
+  // Each read is a round trip to the store, so independent ones run in parallel.
   auto workers =
       std::async(std::launch::async, [this] { return resources_.services.worker_directory.list_workers({}); });
   auto outcome = std::async(std::launch::async, [this] { return resources_.services.job_store.load_outcome(job_id_); });
-  StoreSnapshot snapshot{.latest_plan = recovery_store_.load_latest_plan()};
+  if (!is_record_stored()) return {.has_outcome = true};
+  StoreSnapshot snapshot{.latest_plan = get_recovery_store().load_latest_plan()};
   if (outcome.get()) return {.has_outcome = true};
   snapshot.job = snapshot.latest_plan ? snapshot.latest_plan->get_content().job() : summarize_job();
   snapshot.leased_workers = workers.get();
   if (!snapshot.latest_plan) return snapshot;
 
-  const CrashHistory crashes = recovery_store_.load_crashes();
+  const CrashHistory crashes = get_recovery_store().load_crashes();
   if (!crashes.repeated_rows.empty()) {
     load_dataset(snapshot.job.inventory_digest());
     throw_refused("cannot read {}: 2 workers crashed while reading them; rewrite or remove the files",
@@ -113,7 +149,7 @@ StoreSnapshot JobLoader::load_snapshot(const LoadStoreSnapshot& request) {
         return snapshot.latest_plan->find_slot(worker.incarnation).has_value();
       });
   if (request.needs_checkpoints && !has_leased_member) {
-    snapshot.checkpoints = recovery_store_.load_checkpoints(*snapshot.latest_plan);
+    snapshot.checkpoints = get_recovery_store().load_checkpoints(*snapshot.latest_plan);
   }
   return snapshot;
 }

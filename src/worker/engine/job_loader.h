@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -14,6 +15,8 @@
 
 namespace exactsplit {
 
+struct Inventory;
+
 // Reads one job's stored objects, and owns what its tasks use. Methods that load block, and throw as the store does.
 // Thread-safe.
 class JobLoader {
@@ -22,15 +25,26 @@ class JobLoader {
   ~JobLoader();
 
   [[nodiscard]] const std::string& get_job_id() const { return job_id_; }
-  [[nodiscard]] const RecoveryStore& get_recovery_store() const { return recovery_store_; }
+  [[nodiscard]] RecoveryStore get_recovery_store() const {
+    return {resources_.services.store, job_id_, record_checksum_};
+  }
   JobCache& get_cache() { return cache_; }
   TaskQueue& get_task_queue() { return task_queue_; }
+
+  // Binds the loader to one record of the job's id. Returns false if it is bound to another. 0 matches any record.
+  // Does not block.
+  bool bind_record(uint64_t record_checksum);
+  // Returns whether the store still has that record. A restore from a backup may have removed or replaced it.
+  bool is_record_stored();
 
   // `upstream` is the worker that relays stored objects to this one.
   using Upstream = std::optional<WorkerIdentity>;
   std::shared_ptr<const JobRecord> load_record(const Upstream& upstream = {});
   Dataset& load_dataset(const std::string& inventory_digest, const Upstream& upstream = {});
   JobContext load_context(const Plan& plan, Slot slot);
+
+  // Stores the inventory again if a restore from a backup has removed it.
+  void restore_inventory();
 
   // Pins the inventory if the job has no plan. Throws kRefused if the same rows have crashed two readers.
   StoreSnapshot load_snapshot(const LoadStoreSnapshot& request);
@@ -48,11 +62,13 @@ class JobLoader {
 
   EngineResources& resources_;
   std::string job_id_;
-  RecoveryStore recovery_store_;
+  std::atomic<uint64_t> record_checksum_ = 0;
   JobCache cache_;
   TaskQueue task_queue_;
   mutable std::mutex mutex_;
+  std::shared_ptr<const JobRecord> record_;
   std::shared_ptr<const Job> job_;
+  std::shared_ptr<const Inventory> inventory_;
   std::unique_ptr<Dataset> dataset_;
   std::shared_ptr<const void> pending_write_;
 };

@@ -4,10 +4,13 @@
 #include <bit>
 #include <condition_variable>
 
+#include "model/job.h"
+#include "step/job_context.h"
 #include "worker/engine/recovery_store.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
+#include "worker/relay/object_relay.h"
 
 namespace exactsplit {
 namespace {
@@ -17,7 +20,7 @@ constexpr size_t kMaxScansWithoutPlan = 8;
 }  // namespace
 
 JobScanner::JobScanner(EngineServices services, WorkerIdentity identity,
-                       std::function<void(const std::string&)> adopt_job)
+                       std::function<void(const JobRecord&)> adopt_job)
     : services_(services),
       identity_(std::move(identity)),
       adopt_job_(std::move(adopt_job)),
@@ -47,20 +50,42 @@ void JobScanner::scan_jobs() {
   for (const std::string& job_id : job_ids) {
     const size_t scan_count = ++scan_counts_[job_id];
     if (scan_count == 1) continue;  // Most jobs end before the next scan.
-    const auto record = services_.job_store.load_record(job_id);
-    if (!record) continue;
-    const auto workers = services_.worker_directory.list_workers(std::chrono::seconds(1 + rank_ * rank_));
-    const PlanPointer plan = RecoveryStore(services_.store, job_id).load_latest_plan();
-    const auto is_responsible = [&](const WorkerIdentity& worker) {
-      return plan ? plan->find_slot(worker.incarnation).has_value() : worker.incarnation == record->acceptor;
-    };
-    // The acceptor may hold a lease and yet be unable to write. Attempts are spaced, because each repeats the
-    // inventory.
-    const bool is_plan_overdue = !plan && scan_count >= kMaxScansWithoutPlan && std::has_single_bit(scan_count);
-    // A responsible worker may not know the job, if a put that seemed to fail took effect.
-    if (is_plan_overdue || is_responsible(identity_) || std::ranges::none_of(workers, is_responsible))
-      adopt_job_(job_id);
+    try {
+      scan_job(job_id, scan_count);
+    } catch (const std::exception& exception) {
+      if (std::has_single_bit(scan_count)) log_warning(job_id, "cannot resume the job: {}", exception.what());
+    }
   }
+}
+
+// The acceptor has validated the job. If this worker cannot, it has another release, and must not refuse the job.
+void JobScanner::check_job_is_supported(const JobRecord& record) const {
+  const Job job = parse_job(record.job_document);
+  std::shared_ptr<const Manifest> manifest;
+  try {
+    if (job.manifest) manifest = services_.object_relay.load_manifest(*job.manifest, std::nullopt);
+  } catch (const Error&) {
+    return;  // The job's error policy handles a missing or corrupt manifest.
+  }
+  validate_request(record.kind, record.parameters, job, manifest.get());
+}
+
+void JobScanner::scan_job(const std::string& job_id, size_t scan_count) {
+  const auto record = services_.job_store.load_record(job_id);
+  if (!record) return;
+  const auto workers = services_.worker_directory.list_workers(std::chrono::seconds(1 + rank_ * rank_));
+  const PlanPointer plan = RecoveryStore(services_.store, job_id, record->checksum).load_latest_plan();
+  const auto is_responsible = [&](const WorkerIdentity& worker) {
+    return plan ? plan->find_slot(worker.incarnation).has_value() : worker.incarnation == record->acceptor;
+  };
+  // The acceptor may hold a lease and yet be unable to write. Attempts are spaced, because each repeats the
+  // inventory.
+  const bool is_plan_overdue = !plan && scan_count >= kMaxScansWithoutPlan && std::has_single_bit(scan_count);
+  // A responsible worker may not know the job, if a put that seemed to fail took effect.
+  if (is_responsible(identity_)) return adopt_job_(*record);
+  if (!is_plan_overdue && std::ranges::any_of(workers, is_responsible)) return;
+  check_job_is_supported(*record);
+  adopt_job_(*record);
 }
 
 }  // namespace exactsplit

@@ -14,15 +14,17 @@ namespace exactsplit {
 class JobScanner {
  public:
   // `adopt_job` is called on the scanner's thread.
-  JobScanner(EngineServices services, WorkerIdentity identity, std::function<void(const std::string&)> adopt_job);
+  JobScanner(EngineServices services, WorkerIdentity identity, std::function<void(const JobRecord&)> adopt_job);
 
  private:
   void run_scans(const std::stop_token& stop_token);
   void scan_jobs();
+  void scan_job(const std::string& job_id, size_t scan_count);
+  void check_job_is_supported(const JobRecord& record) const;
 
   EngineServices services_;
   WorkerIdentity identity_;
-  std::function<void(const std::string&)> adopt_job_;
+  std::function<void(const JobRecord&)> adopt_job_;
   size_t rank_ = 0;
   std::map<std::string, size_t> scan_counts_;  // How many scans have listed each unfinished job.
   std::jthread thread_;

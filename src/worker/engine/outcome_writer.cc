@@ -16,8 +16,8 @@ Outcome create_outcome(StepExecutor& executor, const std::optional<Error>& error
   return {.state = OutcomeState::kSucceeded, .result = std::move(output.result), .details = std::move(output.details)};
 }
 
-// Converts a refusal by the store, such as HTTP status 403, to kUnavailable. It is no property of the job, so it must
-// not replace the job's outcome.
+// Converts a refusal by the store, such as for an outcome in a newer format, to kUnavailable. It is no property of the
+// job, so it must not replace the job's outcome.
 auto call_retriable(const auto& store_call) {
   try {
     return store_call();
@@ -30,8 +30,10 @@ auto call_retriable(const auto& store_call) {
 }  // namespace
 
 void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store) {
-  const auto record = call_retriable([&] { return loader.load_record(); });
+  if (!loader.is_record_stored()) return;
+  const auto record = loader.load_record();
   loader.set_write_pending(true);
+  loader.restore_inventory();
   Outcome outcome;
   try {
     outcome = create_outcome(*completion.executor, completion.error);

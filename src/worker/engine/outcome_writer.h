@@ -15,8 +15,8 @@ struct JobCompletion {
   RunReport report;
 };
 
-// Makes one attempt to store the job's outcome, unless it has one. Blocks. Throws the errors of building the output,
-// and kUnavailable if the store fails.
+// Makes one attempt to store the job's outcome, unless it has one or the store has lost the job. Blocks. Throws the
+// errors of building the output, and kUnavailable if the store fails.
 void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store);
 
 }  // namespace exactsplit

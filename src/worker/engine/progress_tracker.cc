@@ -63,8 +63,12 @@ std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Err
       break;
     case PlanBlocker::Kind::kRowsUnreachable:
       progress.detail = "no reachable worker can read " + loader_.describe_rows(blocker.unreachable_rows);
+      if (last_error) progress.detail += fmt::format("; last error: {}", last_error->what());
       break;
   }
+  const bool follows_error =
+      blocker.kind == PlanBlocker::Kind::kStoreUnavailable || blocker.kind == PlanBlocker::Kind::kRowsUnreachable;
+  if (follows_error && last_error) progress.cause = last_error->get_cause();
   progress.state = blocker.kind == PlanBlocker::Kind::kWorkersBusy ? "queued" : "waiting";
   return progress;
 }

@@ -1,51 +1,79 @@
 #include "worker/engine/recovery_store.h"
 
+#include <ranges>
 #include <set>
 
 #include "common/hash.h"
 #include "common/release.h"
 #include "worker/job_store/job_store.h"
+#include "worker/process/log.h"
 
 namespace exactsplit {
 namespace {
+
+constexpr size_t kMaxKeysPerEpoch = 8;
 
 // Padding makes the order of keys the order of numbers.
 std::string append_number(const std::string& prefix, uint64_t number) {
   return fmt::format("{}{:010}", prefix, number);
 }
 
-Bytes read_object(Store& store, const std::string& key) {
-  std::optional<Bytes> bytes = store.get_without_barrier(key);
-  if (!bytes) throw_unavailable("cannot read {}: the object has disappeared from the store", key);
-  return std::move(*bytes);
+// Returns nothing for a corrupt object too: all recovery state can be recomputed.
+std::optional<Bytes> read_intact_object(Store& store, const std::string& key) {
+  try {
+    return store.get_without_barrier(key);
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kInternal) throw;
+    log_debug({}, "object skipped: {}", error.what());
+    return std::nullopt;
+  }
 }
 
 }  // namespace
 
-RecoveryStore::RecoveryStore(Store& store, const std::string& job_id)
-    : store_(store), prefix_(get_job_prefix(job_id)) {}
+RecoveryStore::RecoveryStore(Store& store, const std::string& job_id, uint64_t record_checksum)
+    : store_(store), prefix_(get_job_prefix(job_id)), record_checksum_(record_checksum) {}
+
+PlanPointer RecoveryStore::read_plan(const std::string& key) const {
+  std::optional<Bytes> bytes = read_intact_object(store_, key);
+  if (!bytes) return nullptr;
+  auto plan = std::make_shared<const Plan>(std::move(*bytes));
+  const uint64_t record_checksum = plan->get_content().job().record_checksum();
+  return record_checksum == 0 || record_checksum == record_checksum_ ? plan : nullptr;
+}
 
 PlanPointer RecoveryStore::load_latest_plan() const {
-  const std::vector<StoreEntry> entries = store_.list(prefix_ + "plans/");
-  return entries.empty() ? nullptr : std::make_shared<const Plan>(read_object(store_, entries.back().key));
+  for (const StoreEntry& entry : store_.list(prefix_ + "plans/") | std::views::reverse) {
+    if (PlanPointer plan = read_plan(entry.key)) return plan;
+  }
+  return nullptr;
 }
 
 PlanPointer RecoveryStore::store_plan(const PlanPointer& plan) const {
-  const std::string key = append_number(prefix_ + "plans/", plan->get_epoch());
-  return store_.put_if_absent(key, plan->get_bytes()) ? plan : std::make_shared<const Plan>(read_object(store_, key));
+  // If a skipped plan has the epoch's key, all proposers continue with the same next key.
+  std::string key = append_number(prefix_ + "plans/", plan->get_epoch());
+  for (size_t key_count = 0; key_count < kMaxKeysPerEpoch; ++key_count, key += '_') {
+    if (store_.put_if_absent(key, plan->get_bytes())) return plan;
+    if (PlanPointer stored_plan = read_plan(key)) return stored_plan;
+  }
+  throw_internal("cannot store the plan of epoch={}: {} keys hold unusable plans", plan->get_epoch(), kMaxKeysPerEpoch);
 }
 
-// A decision's meaning depends on the inventory, on the release and on the cluster shape that step layouts use.
-std::string RecoveryStore::get_checkpoint_prefix(const Plan& plan) const {
+// A decision's meaning depends on the record, the inventory, the release and the cluster shape that step layouts use.
+std::string format_lineage(const Plan& plan) {
   const wire::Plan& content = plan.get_content();
-  const uint64_t shape =
-      compute_checksum(content.initial_capacity().SerializeAsString(), content.initial_worker_count());
-  return fmt::format("{}steps/{}-{}-{:016x}-", prefix_, content.job().inventory_digest(), get_release(), shape);
+  const uint64_t shape = compute_checksum(content.initial_capacity().SerializeAsString(),
+                                          content.initial_worker_count() ^ content.job().record_checksum());
+  return fmt::format("{}-{}-{:016x}", content.job().inventory_digest(), get_release(), shape);
+}
+
+std::string RecoveryStore::get_checkpoint_prefix(const Plan& plan) const {
+  return fmt::format("{}steps/{}-", prefix_, format_lineage(plan));
 }
 
 DecisionLog RecoveryStore::load_checkpoints(const Plan& plan) const {
   DecisionLog decisions;
-  while (auto decision = store_.get_without_barrier(append_number(get_checkpoint_prefix(plan), decisions.size()))) {
+  while (auto decision = read_intact_object(store_, append_number(get_checkpoint_prefix(plan), decisions.size()))) {
     decisions.push_back(std::make_shared<const Bytes>(std::move(*decision)));
   }
   return decisions;
@@ -66,7 +94,8 @@ CrashHistory RecoveryStore::load_crashes() const {
   RangeSet crashed_rows;
   for (const StoreEntry& entry : store_.list(prefix_ + "crashes/")) {
     wire::RangeSet encoded;
-    if (!encoded.ParseFromString(read_object(store_, entry.key))) throw_internal("cannot decode {}", entry.key);
+    const std::optional<Bytes> bytes = read_intact_object(store_, entry.key);
+    if (!bytes || !encoded.ParseFromString(*bytes)) continue;
     history.has_crashed_reader = true;
     history.repeated_rows.insert(decode_range_set(encoded).compute_intersection(crashed_rows));
     crashed_rows.insert(decode_range_set(encoded));

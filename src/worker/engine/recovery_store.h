@@ -13,11 +13,15 @@ struct CrashHistory {
   RangeSet repeated_rows;  // Rows that two or more workers were reading when they crashed.
 };
 
+// Returns text that is equal for two plans if the decisions of one apply to the other.
+std::string format_lineage(const Plan& plan);
+
 // One job's plans, checkpoints and crash records. Methods block and throw as Store does. Thread-safe.
 class RecoveryStore {
  public:
-  // `store` must outlive this object.
-  RecoveryStore(Store& store, const std::string& job_id);
+  // `store` must outlive this object. Plans and checkpoints are skipped if they are corrupt, or belong to a record
+  // whose checksum is not `record_checksum`.
+  RecoveryStore(Store& store, const std::string& job_id, uint64_t record_checksum = 0);
 
   // Returns null if the job has no plan.
   [[nodiscard]] PlanPointer load_latest_plan() const;
@@ -32,10 +36,13 @@ class RecoveryStore {
   void store_crash(Incarnation incarnation, RowRange rows) const;
 
  private:
+  // Returns null if the plan is skipped.
+  [[nodiscard]] PlanPointer read_plan(const std::string& key) const;
   [[nodiscard]] std::string get_checkpoint_prefix(const Plan& plan) const;
 
   Store& store_;
   std::string prefix_;
+  uint64_t record_checksum_;
 };
 
 }  // namespace exactsplit

@@ -71,8 +71,8 @@ Bytes encode_job_record(const JobRecord& record) {
 }
 
 JobRecord decode_job_record(ByteView bytes) {
-  return decode_document(bytes, "job record", [](const nlohmann::json& document) {
-    JobRecord record;
+  return decode_document(bytes, "job record", [bytes](const nlohmann::json& document) {
+    JobRecord record{.checksum = compute_checksum(bytes)};
     document.at("id").get_to(record.id);
     document.at("request_id").get_to(record.request_id);
     document.at("kind").get_to(record.kind);
@@ -86,9 +86,10 @@ JobRecord decode_job_record(ByteView bytes) {
 }
 
 Bytes encode_outcome(const Outcome& outcome) {
+  nlohmann::json document = describe_outcome(outcome);
+  document["record_checksum"] = fmt::format("{:016x}", outcome.record_checksum);
   // An error message may quote input that is not UTF-8.
-  return describe_outcome(outcome).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n" +
-         outcome.result;
+  return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n" + outcome.result;
 }
 
 Outcome decode_outcome(ByteView bytes) {
@@ -108,6 +109,7 @@ Outcome decode_outcome(ByteView bytes) {
     document.at("release").get_to(outcome.release);
     outcome.run_report = document.at("report");
     document.at("completion_time_ms").get_to(outcome.completion_time_ms);
+    outcome.record_checksum = std::stoull(document.value("record_checksum", "0"), nullptr, 16);
     return outcome;
   });
 }

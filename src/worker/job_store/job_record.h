@@ -20,6 +20,9 @@ struct JobRecord {
   uint32_t worker_count = 0;  // Requested number of members. 0 is automatic.
   Incarnation acceptor = 0;
   int64_t submission_time_ms = 0;  // Unix time on the acceptor's clock.
+  // Of the stored bytes; set by decode_job_record. It distinguishes two jobs with one id, of which the first was lost
+  // when the store was restored from a backup.
+  uint64_t checksum = 0;
 };
 
 enum class OutcomeState { kSucceeded, kRefused, kCancelled, kFailed };
@@ -39,6 +42,7 @@ struct Outcome {
   nlohmann::json job_document;
   std::string release;
   int64_t completion_time_ms = 0;
+  uint64_t record_checksum = 0;  // 0 in outcomes of release 0.2.0 and earlier.
 };
 
 // Returns 24 hexadecimal digits: a function of `request_id`, or random if it is empty.
@@ -51,7 +55,7 @@ int64_t get_unix_time_ms();
 // Returns "succeeded", "refused", "cancelled" or "failed".
 std::string get_state_name(OutcomeState state);
 
-// Returns all members of `outcome` except the result bytes.
+// Returns all members of `outcome` except `result` and `record_checksum`.
 nlohmann::json describe_outcome(const Outcome& outcome);
 
 // The stored formats of docs/store.md. The decoders throw kInternal for malformed bytes.

@@ -49,7 +49,6 @@ JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& p
     : store_(store),
       object_relay_(object_relay),
       index_prefix_("active/" + pool_id + ","),
-      records_(kCacheBytes),
       outcomes_(kCacheBytes),
       cleanup_task_("clean up finished jobs", [this] {
         clean_up_jobs();
@@ -58,8 +57,19 @@ JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& p
   cleanup_task_.start(kIdleCleanupInterval);
 }
 
+// A backup that is no snapshot can hold a job's outcome without its record.
+void JobStore::check_no_orphaned_outcome(const JobRecord& record) {
+  if (!has_outcome(record.id) || store_.contains(kRecordPrefix + record.id)) return;
+  throw_refused(
+      "cannot submit the job: request_id={} belongs to job_id={}, which has an outcome but no record in the store; use "
+      "a new request id",
+      quote_text(record.request_id), record.id);
+}
+
 bool JobStore::submit_job(const JobRecord& record) {
+  auto orphan_check = std::async(std::launch::async, [&] { check_no_orphaned_outcome(record); });
   const size_t unfinished_count = store_.list(index_prefix_).size();
+  orphan_check.get();
   if (unfinished_count >= kMaxUnfinishedJobCount && !load_record(record.id)) {
     throw_unavailable("cannot submit the job: unfinished_job_count={}, limit={}; retry later or cancel jobs",
                       unfinished_count, kMaxUnfinishedJobCount);
@@ -70,7 +80,7 @@ bool JobStore::submit_job(const JobRecord& record) {
   const bool is_new = store_.put_if_absent(kRecordPrefix + record.id, bytes);
   index_put.get();
   if (is_new) {
-    object_relay_.cache_object(kRecordPrefix + record.id, bytes);
+    object_relay_.cache_object(append_checksum(kRecordPrefix + record.id, compute_checksum(bytes)), bytes);
     return true;
   }
   if (has_outcome(record.id)) schedule_cleanup(record.id);
@@ -80,18 +90,22 @@ bool JobStore::submit_job(const JobRecord& record) {
   return false;
 }
 
-std::shared_ptr<const JobRecord> JobStore::load_record(const std::string& job_id,
-                                                       const std::optional<WorkerIdentity>& upstream) {
-  if (auto record = records_.find(job_id)) return record;
+std::shared_ptr<const JobRecord> JobStore::load_record(const std::string& job_id) {
   if (!is_job_id(job_id)) return nullptr;
-  const auto bytes = object_relay_.fetch_object(kRecordPrefix + job_id, upstream);
-  if (!bytes) return nullptr;
-  return records_.insert(job_id, std::make_shared<JobRecord>(decode_job_record(*bytes)), bytes->size());
+  const std::optional<Bytes> bytes = store_.get_without_barrier(kRecordPrefix + job_id);
+  return bytes ? std::make_shared<JobRecord>(decode_job_record(*bytes)) : nullptr;
+}
+
+std::shared_ptr<const JobRecord> JobStore::fetch_record(const std::string& job_id, uint64_t checksum,
+                                                        const std::optional<WorkerIdentity>& upstream) {
+  const auto bytes = object_relay_.fetch_object(append_checksum(kRecordPrefix + job_id, checksum), upstream);
+  return bytes ? std::make_shared<JobRecord>(decode_job_record(*bytes)) : nullptr;
 }
 
 std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, Outcome outcome) {
   if (outcome.state == OutcomeState::kSucceeded) outcome.result_digest = compute_sha256(outcome.result);
   outcome.job_document = record.job_document;
+  outcome.record_checksum = record.checksum;
   outcome.release = get_release();
   outcome.completion_time_ms = get_unix_time_ms();
   const Bytes bytes = encode_outcome(outcome);
@@ -99,7 +113,8 @@ std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, O
     ++saved_counts_[static_cast<size_t>(outcome.state)];
     log_info(record.id, "saved the outcome: state={} {}", get_state_name(outcome.state),
              outcome.error.empty() ? "result_digest=" + outcome.result_digest : "error=" + outcome.error);
-    outcomes_.insert(record.id, std::make_shared<Outcome>(std::move(outcome)), bytes.size());
+    schedule_cleanup(record.id);
+    return outcomes_.insert(compute_sha256(bytes), std::make_shared<Outcome>(std::move(outcome)), bytes.size());
   }
   auto stored = load_outcome(record.id);
   if (!stored) throw_unavailable("cannot read the outcome of job_id={}, which the store reports as present", record.id);
@@ -108,15 +123,26 @@ std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, O
 }
 
 std::shared_ptr<const Outcome> JobStore::load_outcome(const std::string& job_id) {
-  if (auto outcome = outcomes_.find(job_id)) return outcome;
-  const std::optional<Bytes> bytes = store_.get(kOutcomePrefix + job_id);
+  std::optional<Bytes> bytes = store_.get_without_barrier(kOutcomePrefix + job_id);
   if (!bytes) return nullptr;
-  return outcomes_.insert(job_id, std::make_shared<Outcome>(decode_outcome(*bytes)), bytes->size());
+  if (auto outcome = outcomes_.find(compute_sha256(*bytes))) return outcome;
+  bytes = store_.get(kOutcomePrefix + job_id);
+  if (!bytes) return nullptr;
+  return outcomes_.insert(compute_sha256(*bytes), std::make_shared<Outcome>(decode_outcome(*bytes)), bytes->size());
 }
 
-bool JobStore::has_outcome(const std::string& job_id) {
-  return outcomes_.find(job_id) || store_.contains(kOutcomePrefix + job_id);
+std::shared_ptr<const Outcome> JobStore::load_outcome(const JobRecord& record) {
+  auto outcome = load_outcome(record.id);
+  if (outcome && outcome->record_checksum != 0 && outcome->record_checksum != record.checksum) {
+    throw_internal(
+        "cannot read the outcome of job_id={}: record_checksum={:016x}, expected {:016x}; submit the job with a new "
+        "request id",
+        record.id, outcome->record_checksum, record.checksum);
+  }
+  return outcome;
 }
+
+bool JobStore::has_outcome(const std::string& job_id) { return store_.contains(kOutcomePrefix + job_id); }
 
 std::vector<std::string> JobStore::list_jobs(size_t limit) {
   std::vector<std::string> job_ids = list_job_ids(store_, kRecordPrefix);
@@ -128,10 +154,14 @@ std::vector<std::string> JobStore::list_jobs(size_t limit) {
 std::vector<std::string> JobStore::list_unfinished_jobs() {
   std::vector<std::string> job_ids;
   for (const std::string& job_id : list_job_ids(store_, index_prefix_)) {
-    if (has_outcome(job_id)) {
-      schedule_cleanup(job_id);
-    } else if (load_record(job_id) || restore_record(job_id)) {
-      job_ids.push_back(job_id);
+    try {
+      if (has_outcome(job_id)) {
+        schedule_cleanup(job_id);
+      } else if (store_.contains(kRecordPrefix + job_id) || restore_record(job_id)) {
+        job_ids.push_back(job_id);
+      }
+    } catch (const Error& error) {
+      log_debug(job_id, "index entry skipped: {}", error.what());
     }
   }
   return job_ids;
@@ -155,9 +185,13 @@ void JobStore::clean_up_jobs() {
   lock.unlock();
   // After a failure the index entries remain, so list_unfinished_jobs schedules these jobs again.
   for (const std::string& job_id : job_ids) {
-    if (!load_outcome(job_id)) continue;  // Also the barrier: the outcome must be durable before the entry goes.
-    for (const StoreEntry& entry : store_.list(get_job_prefix(job_id) + "steps/")) store_.remove(entry.key);
-    store_.remove(index_prefix_ + job_id);
+    try {
+      if (!load_outcome(job_id)) continue;  // Also the barrier: the outcome must be durable before the entry goes.
+      for (const StoreEntry& entry : store_.list(get_job_prefix(job_id) + "steps/")) store_.remove(entry.key);
+      store_.remove(index_prefix_ + job_id);
+    } catch (const Error& error) {
+      log_debug(job_id, "cleanup skipped: {}", error.what());
+    }
   }
 }
 

@@ -24,7 +24,8 @@ inline constexpr size_t kMaxUnfinishedJobCount = 256;
 // Returns "jobs/<job_id>/", under which a job keeps its inventory pin, plans/, steps/ and crashes/.
 std::string get_job_prefix(const std::string& job_id);
 
-// The durable state of jobs: records, outcomes and one pool's index of unfinished jobs.
+// The durable state of jobs: records, outcomes and one pool's index of unfinished jobs. Every answer comes from
+// the store, which may have been restored from a backup since the last call.
 // Thread-safe. Methods block on the store and throw kUnavailable if it is unreachable; all are safe to retry.
 class JobStore {
  public:
@@ -36,9 +37,12 @@ class JobStore {
   // kMaxUnfinishedJobCount other unfinished jobs.
   bool submit_job(const JobRecord& record);
 
-  // Returns null for an unknown job. Records are cached, and relayed from `upstream` if it is given.
-  std::shared_ptr<const JobRecord> load_record(const std::string& job_id,
-                                               const std::optional<WorkerIdentity>& upstream = std::nullopt);
+  // Reads the record from the store. Returns null for an unknown job.
+  std::shared_ptr<const JobRecord> load_record(const std::string& job_id);
+
+  // Returns the record that has `checksum` from a cache, `upstream` or the store, or null if none has it.
+  std::shared_ptr<const JobRecord> fetch_record(const std::string& job_id, uint64_t checksum,
+                                                const std::optional<WorkerIdentity>& upstream);
 
   // Stores `outcome` with one put-if-absent and returns the job's durable outcome, which may be an earlier one.
   // Calls schedule_cleanup.
@@ -46,6 +50,8 @@ class JobStore {
 
   // Returns the durable outcome, or null if the job has none.
   std::shared_ptr<const Outcome> load_outcome(const std::string& job_id);
+  // Also throws kInternal if the outcome belongs to another record with the same id. Use it to answer clients.
+  std::shared_ptr<const Outcome> load_outcome(const JobRecord& record);
 
   // Cheaper than load_outcome because it runs no durability barrier. Never show its answer to a client.
   bool has_outcome(const std::string& job_id);
@@ -53,8 +59,9 @@ class JobStore {
   // Returns the ids of the `limit` most recently submitted jobs of all pools, the newest first.
   std::vector<std::string> list_jobs(size_t limit);
 
-  // Returns the ids of the pool's jobs that have a record and no outcome, the oldest first. Costs one listing and one
-  // read for each entry. Schedules the cleanup of entries whose job has an outcome.
+  // Returns the ids of the pool's jobs that have a record and no outcome, the oldest first. Costs one listing and two
+  // lookups for each entry. Omits entries whose lookups fail. Schedules the cleanup of entries whose job has an
+  // outcome.
   std::vector<std::string> list_unfinished_jobs();
 
   // Removes the steps/ objects and the index entry of a job that has an outcome, in the background. Does not block.
@@ -66,13 +73,13 @@ class JobStore {
  private:
   // Completes a submission that stored only its index entry. Returns false if that entry is gone.
   bool restore_record(const std::string& job_id);
+  void check_no_orphaned_outcome(const JobRecord& record);
   void clean_up_jobs();
 
   Store& store_;
   ObjectRelay& object_relay_;
   const std::string index_prefix_;
-  LruCache<JobRecord> records_;
-  LruCache<Outcome> outcomes_;
+  LruCache<Outcome> outcomes_;  // Known to be durable. The key is the SHA-256 of the stored bytes.
   std::array<std::atomic<uint64_t>, 4> saved_counts_{};
   std::mutex cleanup_mutex_;
   std::set<std::string> cleanup_job_ids_;

@@ -14,21 +14,41 @@ constexpr size_t kMaxPoolNameSize = 64;
 
 std::string get_cluster_key(const std::string& cluster_id) { return "clusters/" + cluster_id; }
 
-}  // namespace
-
-void register_cluster(Store& store, const std::string& cluster_id) {
-  const std::string key = get_cluster_key(cluster_id);
-  if (!store.contains(key)) store.put_if_absent(key, "");
+// At start-up, a denial most likely means wrong credentials.
+void refuse_if_denied(const auto& use_store) {
+  try {
+    use_store();
+  } catch (const Error& error) {
+    if (error.get_cause() != ErrorCause::kAccessDenied) throw;
+    throw_refused("{}", error.what());
+  }
 }
 
-void check_store(Store& store, const std::string& cluster_id) {
-  if (!store.contains(get_cluster_key(cluster_id))) {
-    throw_refused(
-        "cannot use the store: it lacks cluster_id={} of the credentials; give every worker the same shared --store, "
-        "and register the credentials there with `exactsplit cluster credentials`",
-        cluster_id);
-  }
-  store.check_put_if_absent();
+}  // namespace
+
+bool is_cluster_registered(Store& store, const std::string& cluster_id) {
+  return store.contains(get_cluster_key(cluster_id));
+}
+
+void register_cluster(Store& store, const std::string& cluster_id) {
+  refuse_if_denied([&] {
+    if (!is_cluster_registered(store, cluster_id)) store.put_if_absent(get_cluster_key(cluster_id), "");
+  });
+}
+
+std::unique_ptr<Store> open_cluster_store(const std::string& uri, const std::string& cluster_id) {
+  refuse_if_denied([&] {
+    const std::unique_ptr<Store> store = open_store(uri);
+    if (!is_cluster_registered(*store, cluster_id)) {
+      throw_refused(
+          "cannot use the store: it lacks cluster_id={} of the credentials; check that its volume is mounted, give "
+          "every worker the same shared --store, "
+          "and register the credentials there with `exactsplit cluster credentials`",
+          cluster_id);
+    }
+    store->check_put_if_absent();
+  });
+  return open_store(uri, get_cluster_key(cluster_id));
 }
 
 std::string get_pool_id(const std::string& cluster_id, const std::string& pool_name) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 namespace exactsplit {
@@ -7,11 +8,14 @@ namespace exactsplit {
 class Store;
 
 // Records that workers with `cluster_id` may use `store`. Idempotent and safe to call concurrently. A store may have
-// several cluster ids, whose workers do not see each other.
+// several cluster ids, whose workers do not see each other. Throws kRefused if the store denies access.
 void register_cluster(Store& store, const std::string& cluster_id);
 
-// Throws kRefused if `store` lacks `cluster_id`, or if its put-if-absent replaces an existing object.
-void check_store(Store& store, const std::string& cluster_id);
+// Returns the store at `uri`, which is unavailable whenever it lacks `cluster_id`. Throws kRefused if it lacks that
+// now, denies access, or has a put-if-absent that replaces an existing object.
+std::unique_ptr<Store> open_cluster_store(const std::string& uri, const std::string& cluster_id);
+
+bool is_cluster_registered(Store& store, const std::string& cluster_id);
 
 // Returns the name that scopes leases and the index of unfinished jobs. Throws kRefused for an invalid `pool_name`.
 std::string get_pool_id(const std::string& cluster_id, const std::string& pool_name);

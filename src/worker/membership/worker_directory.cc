@@ -101,6 +101,12 @@ void WorkerDirectory::record_renewal(const Lease& lease) {
     outage_allowance_end_ = now + lease.get_expiry_age();
   }
   renewal_deadline_ = now + lease.renewal_interval;
+  lease_expiry_time_ = now + lease.get_expiry_age();
+}
+
+bool WorkerDirectory::has_fresh_lease() const {
+  const std::scoped_lock lock(mutex_);
+  return Clock::now() < lease_expiry_time_;
 }
 
 milliseconds WorkerDirectory::get_outage_allowance() const {

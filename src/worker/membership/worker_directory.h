@@ -33,6 +33,9 @@ class WorkerDirectory {
   // Stops renewing the lease and removes it, so that no new plan includes this worker.
   void release_lease();
 
+  // Returns false if renewals have failed or stalled for the lease's expiry age. Does not block.
+  [[nodiscard]] bool has_fresh_lease() const;
+
   // Registers a durable write, which is pending until the result is destroyed. While one has been pending for longer
   // than `timeout`, the lease is not renewed, so that other workers resume this worker's jobs. Does not block.
   [[nodiscard]] std::shared_ptr<const void> register_pending_write(std::chrono::milliseconds timeout);
@@ -95,6 +98,7 @@ class WorkerDirectory {
   std::optional<Clock::time_point> listing_time_;
   std::map<Incarnation, Clock::time_point> termination_times_;
   std::optional<Clock::time_point> renewal_deadline_;
+  Clock::time_point lease_expiry_time_;
   Clock::duration outage_duration_{0};
   Clock::time_point outage_allowance_end_;
 

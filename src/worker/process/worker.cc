@@ -38,7 +38,7 @@ class Worker {
   explicit Worker(const WorkerOptions& options)
       : credentials_(load_credentials(options.credentials_path)),
         pool_id_(get_pool_id(credentials_.cluster_id, options.pool_name)),
-        store_(open_store(options.store_uri)),
+        store_(open_cluster_store(options.store_uri, credentials_.cluster_id)),
         server_(options.listen_address, credentials_),
         transport_(format_address({parse_address(options.listen_address).host, options.peer_port}), credentials_),
         options_(resolve_options(options, server_.get_port(), transport_.get_port())),
@@ -49,13 +49,12 @@ class Worker {
         file_inspector_(worker_directory_, peer_client_, options_.data_directory),
         inventory_service_(*store_, object_relay_, file_inspector_, options_.memory_limit / kServiceCacheDivisor) {
     configure_logging(options.log_level, options_.identity.api_address);
-    // The engine may adopt jobs as soon as it exists, so the store is checked first.
-    check_store(*store_, credentials_.cluster_id);
     worker_directory_.acquire_lease();
     const EngineServices services{*store_,       job_store_,         worker_directory_,
                                   object_relay_, inventory_service_, transport_};
     engine_ = std::make_unique<JobEngine>(options_, services);
-    api_ = std::make_unique<ApiContext>(options_, options.pool_name, services, *engine_, peer_client_);
+    api_ = std::make_unique<ApiContext>(options_, credentials_.cluster_id, options.pool_name, services, *engine_,
+                                        peer_client_);
   }
 
   ~Worker() {

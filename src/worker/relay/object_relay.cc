@@ -1,5 +1,6 @@
 #include "worker/relay/object_relay.h"
 
+#include "common/hash.h"
 #include "model/manifest_encoding.h"
 #include "store/store.h"
 #include "worker/not_found_error.h"
@@ -17,6 +18,10 @@ constexpr std::chrono::milliseconds kOwnFetchTimeout{250};
 constexpr std::chrono::seconds kUpstreamRetryDelay{10};
 
 }  // namespace
+
+std::string append_checksum(const std::string& store_key, uint64_t checksum) {
+  return fmt::format("{}@{:016x}", store_key, checksum);
+}
 
 ObjectRelay::ObjectRelay(Store& store, PeerClient peer_client, uint64_t cache_bytes)
     : store_(store), peer_client_(std::move(peer_client)), objects_(cache_bytes), manifests_(cache_bytes) {}
@@ -46,7 +51,9 @@ std::shared_ptr<const Bytes> ObjectRelay::fetch_object(const std::string& key,
 }
 
 std::shared_ptr<const Bytes> ObjectRelay::read_from_store(const std::string& key) {
-  std::optional<Bytes> bytes = store_.get_without_barrier(key);
+  const std::string store_key = key.substr(0, key.find('@'));
+  std::optional<Bytes> bytes = store_.get_without_barrier(store_key);
+  if (bytes && key != store_key && key != append_checksum(store_key, compute_checksum(*bytes))) return nullptr;
   return bytes ? std::make_shared<const Bytes>(std::move(*bytes)) : nullptr;
 }
 
@@ -117,8 +124,9 @@ HttpResponse ObjectRelay::serve_object(const std::string& key) {
 std::shared_ptr<const Manifest> ObjectRelay::load_manifest(const std::string& digest,
                                                            const std::optional<WorkerIdentity>& upstream) {
   const std::string key = get_manifest_key(digest);
-  if (auto manifest = manifests_.find(key)) return manifest;
-  const auto bytes = fetch_object(key, upstream);
+  const bool is_stored = upstream || store_.contains(key);  // The caches outlive a restore of the store.
+  if (auto manifest = manifests_.find(key); manifest && is_stored) return manifest;
+  const auto bytes = is_stored ? fetch_object(key, upstream) : nullptr;
   if (!bytes) {
     throw NotFoundError(fmt::format(
         "cannot find manifest={} in the store; create it with `exactsplit manifest freeze` or `manifest import`",

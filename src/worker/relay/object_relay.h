@@ -20,6 +20,10 @@ namespace exactsplit {
 class ObjectTransfer;
 class Store;
 
+// Returns a relay key for the object at `store_key` that only content with `checksum` satisfies. Use it for keys that
+// do not determine their content.
+std::string append_checksum(const std::string& store_key, uint64_t checksum);
+
 // Distributes immutable store objects down a tree of workers, so that a cluster reads each from the store about once.
 // A worker streams an object to its downstream workers while it still receives it. Thread-safe.
 class ObjectRelay {

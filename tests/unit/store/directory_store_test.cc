@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <functional>
 
 #include "common/file.h"
 #include "store/store.h"
@@ -11,10 +12,12 @@
 
 namespace {
 thread_local std::vector<std::string> synced_paths;
-}
+thread_local std::function<void()> before_next_sync;
+}  // namespace
 
 // Replaces the C library's function in this test program, to record which paths are synced.
 extern "C" int fsync(int descriptor) {
+  if (before_next_sync) std::exchange(before_next_sync, nullptr)();
   synced_paths.push_back(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)));
   return static_cast<int>(::syscall(SYS_fsync, descriptor));
 }
@@ -82,6 +85,25 @@ TEST_F(DirectoryStoreTest, ReportsOutageWhileRootIsMissing) {
   EXPECT_THAT([&] { store_->overwrite("leases/1", ""); }, is_unavailable);
   fs::rename(root_ + ".moved", root_);
   EXPECT_EQ(store_->get("jobs/key"), "value");
+}
+
+TEST_F(DirectoryStoreTest, ReportsOutageAndWritesNothingWhileRootIsEmptyMountPoint) {
+  const auto store = open_store(root_, "jobs/key");
+  fs::rename(root_, root_ + ".moved");
+  fs::create_directory(root_);
+  const auto is_unavailable = throws_error(ErrorKind::kUnavailable, "mounted");
+  EXPECT_THAT([&] { return store->get("a/key"); }, is_unavailable);
+  EXPECT_THAT([&] { return store->contains("a/key"); }, is_unavailable);
+  EXPECT_THAT([&] { return store->list(""); }, is_unavailable);
+  EXPECT_THAT([&] { store->put_if_absent("a/key", "value"); }, is_unavailable);
+  EXPECT_THAT([&] { store->overwrite("leases/1", ""); }, is_unavailable);
+  EXPECT_TRUE(fs::is_empty(root_));
+}
+
+TEST_F(DirectoryStoreTest, DoesNotAcknowledgePutWhenMarkerDisappearsDuringIt) {
+  before_next_sync = [this] { fs::remove(root_ + "/jobs/key"); };
+  EXPECT_THAT([&] { open_store(root_, "jobs/key")->put_if_absent("key", "value"); },
+              throws_error(ErrorKind::kUnavailable, "mounted"));
 }
 
 TEST_F(DirectoryStoreTest, LeavesNoFileWhenWriteFailsPartway) {

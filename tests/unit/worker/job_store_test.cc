@@ -110,6 +110,22 @@ TEST_F(JobStoreTest, DeclinesOnlyNewJobsAtUnfinishedJobLimit) {
   EXPECT_FALSE(job_store_.submit_job(record_));
 }
 
+TEST_F(JobStoreTest, WithholdsOutcomeThatLostRecordWithSameIdSavedLate) {
+  job_store_.submit_job(record_);
+  const auto lost_record = job_store_.load_record(record_.id);
+  node_.store->remove("records/" + record_.id);
+  record_.job_document["payoff"] = 1;
+  ASSERT_TRUE(job_store_.submit_job(record_));
+  job_store_.save_outcome(*lost_record, {.state = OutcomeState::kSucceeded});
+  EXPECT_THAT([&] { job_store_.load_outcome(*job_store_.load_record(record_.id)); },
+              throws_error(ErrorKind::kInternal, "record_checksum"));
+}
+
+TEST_F(JobStoreTest, RefusesRequestIdThatHasOutcomeButNoRecord) {
+  job_store_.save_outcome(record_, {.state = OutcomeState::kSucceeded});
+  EXPECT_THAT([&] { job_store_.submit_job(record_); }, throws_error(ErrorKind::kRefused, "no record"));
+}
+
 TEST(JobRecordTest, RejectsMalformedBytes) {
   for (const char* bytes : {"", "\n", "[]\n", "{\"format\":2}\n", "{\"format\":1,\"id\":3,\"state\":\"lost\"}\n"}) {
     EXPECT_THAT([&] { decode_job_record(bytes); }, throws_error(ErrorKind::kInternal, "job record")) << bytes;

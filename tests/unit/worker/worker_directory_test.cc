@@ -139,8 +139,9 @@ TEST_F(WorkerDirectoryTest, RenewsLeaseAfterStoreOutage) {
 
 TEST_F(WorkerDirectoryTest, RefusesStoreWithoutClusterId) {
   register_cluster(*store_, "first");
-  EXPECT_NO_THROW(check_store(*store_, "first"));
-  EXPECT_THAT([&] { check_store(*store_, "second"); }, throws_error(ErrorKind::kRefused, "cluster_id=second"));
+  EXPECT_NO_THROW(open_cluster_store(directory_.get_path(), "first"));
+  EXPECT_THAT([&] { open_cluster_store(directory_.get_path(), "second"); },
+              throws_error(ErrorKind::kRefused, "cluster_id=second"));
 }
 
 }  // namespace

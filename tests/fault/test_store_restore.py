@@ -1,0 +1,102 @@
+"""The store is restored from an older backup under running workers, or some of its objects are unreadable."""
+
+import shutil
+
+import pytest
+from deployment import Deployment
+from fault_cluster import PORTS, PUBLIC_HOST
+from support.program import wait_until
+
+
+def copy_store(deployment):
+    ignore = shutil.ignore_patterns(".tmp-*", "leases")
+    return shutil.copytree(deployment.store, deployment.directory / "backup", ignore=ignore)
+
+
+def restore_store(deployment, backup_directory):
+    deployment.store.rename(deployment.directory / "lost")
+    backup_directory.rename(deployment.store)
+
+
+def get_job_id(job_path):
+    return job_path.rpartition("/")[2]
+
+
+@pytest.mark.parametrize("is_lost_job_running", [False, True])
+def test_job_that_reuses_lost_request_id_gets_its_own_policy(tmp_path, near_tie_case, is_lost_job_running):
+    with Deployment(tmp_path) as deployment:
+        workers = [deployment.start_worker() for _ in range(3)]
+        backup_directory = copy_store(deployment)
+        lost_job = deployment.generate_long_job() if is_lost_job_running else deployment.generate_job()
+        job_path = workers[0].submit_job(lost_job, request_id="nightly", worker_count=3)
+        for worker in workers:
+            if is_lost_job_running:
+                worker.wait_for_worker_count(job_path, 3)
+            else:
+                worker.wait_for_result(job_path)
+        restore_store(deployment, backup_directory)
+        assert [worker.send_request("GET", job_path).status for worker in workers] == [404] * 3
+        # As if the lost job had written its inventory pin and its plan after the restore.
+        shutil.copytree(tmp_path / "lost/jobs", deployment.store / "jobs", dirs_exist_ok=True)
+        assert workers[1].submit_job(near_tie_case.job, request_id="nightly", worker_count=3) == job_path
+        for worker in workers:
+            assert worker.wait_for_result(job_path).decode() == near_tie_case.policy
+
+
+@pytest.mark.parametrize(
+    ("fault", "path_pattern"), [("blocked_read", "*.parquet"), ("sync_error", "*/store/outcomes/*")]
+)
+def test_job_that_is_unfinished_in_backup_finishes_again(tmp_path, near_tie_case, file_faults, fault, path_pattern):
+    with Deployment(tmp_path) as deployment:
+        workers = [deployment.start_worker(launcher=file_faults.launcher) for _ in range(3)]
+        with file_faults.enable_fault(fault, path_pattern):
+            job_path = workers[0].submit_job(near_tie_case.job, worker_count=3)
+            file_faults.wait_for_injection(fault)
+            backup_directory = copy_store(deployment)
+        for worker in workers:
+            worker.wait_for_result(job_path)
+        restore_store(deployment, backup_directory)
+        assert workers[1].wait_for_result(job_path).decode() == near_tie_case.policy
+        outcome = workers[2].request_document(job_path + "/outcome")
+        assert (deployment.store / "outcomes" / get_job_id(job_path)).exists()
+        assert (deployment.store / "inventories" / outcome["inventory"]).exists()
+        assert (deployment.store / "manifests" / outcome["details"]["manifest"]).exists()
+
+
+def truncate_file(path):
+    path.write_bytes(path.read_bytes()[:-1])
+
+
+def test_unreadable_objects_do_not_stop_recovery_of_other_jobs(tmp_path, near_tie_case, file_faults):
+    with Deployment(tmp_path) as deployment:
+        store = deployment.store
+        address = f"{PUBLIC_HOST}:{next(PORTS)}"
+        worker = deployment.start_worker("--listen", address, launcher=file_faults.launcher)
+        small_job = deployment.generate_job()
+        with file_faults.enable_fault("sync_error", "*/store/outcomes/*"):
+            corrupt, empty, newer, index_only, ended = (get_job_id(worker.submit_job(small_job)) for _ in range(5))
+            job_path = worker.submit_job(near_tie_case.job)
+            worker.wait_for_worker_count(job_path, 1)
+            file_faults.wait_for_injection("sync_error")
+            worker.process.kill()
+            worker.process.wait()
+        truncate_file(store / "records" / corrupt)
+        (store / "records" / empty).write_text("")
+        (store / "records" / newer).write_text("exactsplit-object 2 0\n")
+        (store / "records" / index_only).unlink()
+        truncate_file(*store.glob(f"active/*{index_only}"))
+        (store / "outcomes" / ended).write_text("corrupt")
+        truncate_file(store / "jobs" / get_job_id(job_path) / "plans/0000000001")
+
+        worker = deployment.start_worker("--listen", address)
+        assert worker.wait_for_result(job_path).decode() == near_tie_case.policy
+        wait_until(lambda: not any(store.glob(f"active/*{get_job_id(job_path)}")))
+        states = {job["id"]: job["state"] for job in worker.request_document("/v1/jobs")["jobs"]}
+        expected_states = dict.fromkeys([corrupt, empty, newer, ended], "unreadable")
+        assert states == expected_states | {get_job_id(job_path): "succeeded"}
+        assert deployment.read_output("list", "--cluster", address).count("unreadable") == 4
+        assert not (store / "outcomes" / newer).exists()
+
+        (store / "records" / corrupt).unlink()  # The index entry replaces it.
+        wait_until((store / "records" / corrupt).exists)
+        assert worker.wait_for_result(f"/v1/jobs/{corrupt}") == worker.run_job(small_job)
