@@ -1,7 +1,6 @@
 #include "audit/differences.h"
 
 #include <algorithm>
-#include <array>
 #include <nlohmann/json.hpp>
 
 #include "common/canonical_json.h"
@@ -68,14 +67,6 @@ std::string describe_policy_difference(ByteView expected, ByteView actual) {
       return describe_json_difference(expected_document[key], actual_document[key], "$." + key);
   }
   return describe_json_difference(expected_document, actual_document, "$");
-}
-
-bool is_content_refusal(std::string_view message) {
-  constexpr std::array kOperations = {
-      "cannot read file ",          "cannot read column ",   "cannot read \"synthetic://",
-      "cannot validate the input:", "cannot classify rows ", "cannot freeze categorical column ",
-      "cannot estimate uplift "};
-  return std::ranges::any_of(kOperations, [message](const char* operation) { return message.starts_with(operation); });
 }
 
 }  // namespace exactsplit

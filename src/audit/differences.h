@@ -21,8 +21,4 @@ std::string describe_manifest_difference(const Manifest& expected, const Manifes
 // Names the JSON path. The settings precede the nodes, and those the cutoffs. Both arguments must be valid policies.
 std::string describe_policy_difference(ByteView expected, ByteView actual);
 
-// Returns whether the `message` of a refused job is about the content of its input. Any other refusal, such as for
-// crashed workers, a low memory limit or the store, is no evidence about the data.
-bool is_content_refusal(std::string_view message);
-
 }  // namespace exactsplit

@@ -62,7 +62,7 @@ nlohmann::json rerun_job(ClusterClient& client, const nlohmann::json& job) {
   try {
     return wait_for_job(client, job_id);
   } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kRefused || !is_content_refusal(error.what())) throw;
+    if (error.get_cause() != ErrorCause::kInputContent) throw;
     // A file that got a new version during the rerun may still hold the same rows.
     nlohmann::json unpinned_job = job;
     unpinned_job.at("input").erase("inventory");

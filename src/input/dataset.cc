@@ -24,8 +24,8 @@ namespace {
                          quote_text({&file.csv->dialect.delimiter, 1}));
     detail += " (see input.csv.header_line and input.csv.delimiter)";
   }
-  throw_refused("cannot read file {}: column {} is missing{}; names are case-sensitive", quote_text(file.uri),
-                quote_text(column_name), detail);
+  throw_invalid_input("cannot read file {}: column {} is missing{}; names are case-sensitive", quote_text(file.uri),
+                      quote_text(column_name), detail);
 }
 
 void append_repeated_text(std::string_view text, uint64_t row_count, ColumnSink& sink) {
@@ -124,8 +124,8 @@ class Dataset::Implementation {
       }
     } catch (const InvalidValueError& error) {
       const RowLocation location = locate_row(rows.begin + error.get_row_offset());
-      throw_refused("cannot read column {} of file {}, row_index={}: {}", quote_text(column_name),
-                    quote_text(location.uri), location.row_index, error.what());
+      throw_invalid_input("cannot read column {} of file {}, row_index={}: {}", quote_text(column_name),
+                          quote_text(location.uri), location.row_index, error.what());
     }
   }
 
@@ -240,8 +240,8 @@ NumberGatherer Dataset::create_gatherer(const std::string& column_name, uint64_t
     throw_internal("cannot gather column {}: the input is not random-access", quote_text(column_name));
   NumberGatherer gatherer = implementation_->synthetic_source_.create_gatherer(0, column_name, base_row);
   if (!gatherer) {
-    throw_refused("cannot read {}: column {} is missing or not numeric", quote_text(locate_row(0).uri),
-                  quote_text(column_name));
+    throw_invalid_input("cannot read {}: column {} is missing or not numeric", quote_text(locate_row(0).uri),
+                        quote_text(column_name));
   }
   const std::vector<double> missing_numbers = get_cell_rules(column_name).missing_numbers;
   if (missing_numbers.empty()) return gatherer;
