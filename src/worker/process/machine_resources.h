@@ -1,10 +1,20 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 
 namespace exactsplit {
 
-// Returns the number of CPUs in this process's affinity mask.
+// The lowest limits of a process's cgroups and their ancestors. UINT64_MAX means no limit.
+struct CgroupLimits {
+  uint64_t cpu_count = UINT64_MAX;  // The CPU quota, rounded up.
+  uint64_t memory_bytes = UINT64_MAX;
+};
+
+// Reads this process's limits, in cgroup version 1 or 2, from proc/ and sys/fs/cgroup/ in `root_directory`.
+CgroupLimits read_cgroup_limits(const std::filesystem::path& root_directory = "/");
+
+// Returns the number of CPUs in this process's affinity mask or in its cgroup's quota, whichever is lower.
 uint32_t get_default_thread_count();
 
 // Returns 75% of the machine's memory or of this process's cgroup limit, whichever is lower.
