@@ -18,6 +18,7 @@ dependencies:
   - libparquet=25.0
   - aws-sdk-cpp=1.11
   - asio=1.36
+  - libboost-headers=1.90
   - openssl=3.6
   - libhwy=1.4
   - gmp=6.3

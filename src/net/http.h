@@ -3,6 +3,7 @@
 #include <chrono>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -12,6 +13,9 @@ namespace exactsplit {
 
 // The server closes a connection that has no request for this long.
 constexpr std::chrono::seconds kHttpIdleTimeout{30};
+// A request that finds no free memory retries at this interval, and gets status 503 after this timeout.
+constexpr std::chrono::milliseconds kHttpMemoryRetryInterval{10};
+constexpr std::chrono::seconds kHttpMemoryTimeout{5};
 
 struct HttpRequest {
   std::string method = "GET";  // GET, POST, PUT or DELETE.
@@ -29,6 +33,7 @@ struct HttpResponse {
   // If a handler sets this, the server streams its results instead of `body`, until it returns nothing. An exception
   // aborts the connection, so the client cannot mistake a truncated body for a complete one.
   std::function<std::optional<Bytes>()> read_chunk;
+  std::shared_ptr<void> reservation;  // Of the memory of `body`. The server holds it until the response is sent.
 };
 
 // Returns 400 (kRefused), 409 (kMismatch), 503 (kUnavailable) or 500 (kInternal).

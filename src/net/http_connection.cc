@@ -1,18 +1,19 @@
 #include "net/http_connection.h"
 
-#include <httplib.h>
-
-#include <charconv>
+#include "net/http_header.h"
 
 namespace exactsplit {
 namespace {
 
-using Clock = std::chrono::steady_clock;
+using Clock = HttpStream::Clock;
 
-constexpr time_t kFirstByteTimeoutSeconds = 10;
-constexpr time_t kTransferTimeoutSeconds = 30;                // For each read and write.
-constexpr std::chrono::milliseconds kRequestTimeout{120000};  // For reading a whole request.
-constexpr std::chrono::seconds kLingerTimeout{1};
+constexpr std::chrono::seconds kBodyTimeout{120};
+// An upload that sends nothing for this long is closed if another needs its memory.
+constexpr std::chrono::seconds kStalledUploadTimeout{2};
+constexpr size_t kHeaderReadSize = size_t{4} << 10;
+constexpr size_t kBodyReadSize = size_t{64} << 10;
+// A body up to this size is part of a connection's own memory.
+constexpr size_t kSmallBodySize = size_t{16} << 10;
 
 // Removes the first segment and its leading '/' from `path`, and returns the segment.
 std::string_view take_segment(std::string_view& path) {
@@ -38,149 +39,190 @@ bool match_route(const HttpRoute& route, HttpRequest& request) {
   return pattern.empty() && path.empty() && route.method == request.method;
 }
 
-void copy_response(HttpResponse source, httplib::Response& destination) {
-  destination.status = source.status;
-  if (!source.read_chunk) return destination.set_content(std::move(source.body), source.content_type);
-  destination.set_chunked_content_provider(
-      source.content_type, [read_chunk = std::move(source.read_chunk)](size_t /*offset*/, httplib::DataSink& sink) {
-        const std::optional<Bytes> chunk = read_chunk();
-        if (!chunk) sink.done();
-        return !chunk || chunk->empty() || sink.write(chunk->data(), chunk->size());
-      });
-}
-
-// One request and its response. httplib parses the headers and writes the response. This class reads the body, because
-// httplib would read that of a refused request too, and would interpret it by its Content-Type.
-class Exchange final : private httplib::Server {
+// One request and its response.
+class Exchange {
  public:
-  Exchange(const HttpServerState& state, httplib::Stream& stream) : state_(state), stream_(stream) {
-    svr_sock_ = stream.socket();  // httplib streams a response only while this is valid.
-    set_keep_alive_timeout(kHttpIdleTimeout);
-    set_pre_routing_handler([this](const httplib::Request& /*request*/, httplib::Response& response) {
-      copy_response(refusal_ ? std::move(*refusal_) : run_handler(), response);
-      is_success_ = response.status < 400;
-      return HandlerResponse::Handled;
-    });
-  }
+  Exchange(HttpServerState& state, HttpConnection& connection)
+      : state_(state), connection_(connection), stream_(connection.stream) {}
+  Exchange(const Exchange&) = delete;
+  Exchange& operator=(const Exchange&) = delete;
+  ~Exchange() { release_body(); }
 
   // Returns whether the connection can serve another request.
-  bool serve_request() {
-    bool is_closed = false;
-    const auto on_headers = [this](httplib::Request& request) { handle_headers(request); };
-    return process_request(stream_, "", 0, "", 0, false, is_closed, on_headers) && !is_closed && is_success_;
+  asio::awaitable<bool> serve_request() {
+    try {
+      co_await read_header();
+      if (std::optional<HttpResponse> refusal = check_request()) {
+        response_ = std::move(*refusal);
+      } else {
+        co_await read_body();
+        co_await run_handler();
+      }
+    } catch (const Error& error) {
+      response_ = create_error_response(get_error_status(error.get_kind()), error.what());
+    }
+    release_body();
+    const bool is_keep_alive = header_.is_keep_alive && response_.status < 400;
+    co_await write_response(is_keep_alive);
+    co_return is_keep_alive;
   }
 
  private:
-  void handle_headers(httplib::Request& source) {
-    request_ = {.method = source.method, .path = source.path, .query = {source.params.begin(), source.params.end()}};
-    refusal_ = check_request(source);
-    if (refusal_) source.headers.erase("Expect");
-    source.ranges.clear();
-    source.body_consumed_ = true;
+  asio::awaitable<void> read_header() {
+    const Clock::time_point deadline = Clock::now() + kHttpIdleTimeout;
+    HttpHeaderParser parser;
+    std::optional<HttpRequestHeader> header = parser.parse_bytes(connection_.input);
+    while (!header) {
+      co_await stream_.append_input(connection_.input, kHeaderReadSize, deadline);
+      header = parser.parse_bytes(connection_.input);
+    }
+    header_ = std::move(*header);
   }
 
-  std::optional<HttpResponse> check_request(const httplib::Request& source) {
+  std::optional<HttpResponse> check_request() {
+    HttpRequest& request = header_.request;
     const auto route =
-        std::ranges::find_if(state_.routes, [&](const auto& entry) { return match_route(entry, request_); });
+        std::ranges::find_if(state_.routes, [&](const auto& entry) { return match_route(entry, request); });
     route_ = route != state_.routes.end() ? &*route : nullptr;
     if ((route_ == nullptr || route_->requires_token) &&
-        !are_secrets_equal(source.get_header_value("Authorization"), "Bearer " + state_.token)) {
+        !are_secrets_equal(header_.authorization, "Bearer " + state_.token)) {
       return create_error_response(401,
                                    "cannot authenticate request: expected the token of this cluster's credentials");
     }
     if (route_ == nullptr) {
-      return create_error_response(404, fmt::format("cannot serve {} {}: no such route", source.method, source.path));
+      return create_error_response(404, fmt::format("cannot serve {} {}: no such route", request.method, request.path));
     }
-    return check_body_size(source);
-  }
-
-  std::optional<HttpResponse> check_body_size(const httplib::Request& source) {
-    const std::string text = source.get_header_value("Content-Length", "0");
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), body_size_);
-    if (source.has_header("Transfer-Encoding") || source.get_header_value_count("Content-Length") > 1 ||
-        error != std::errc() || end != text.data() + text.size()) {
+    if (!header_.body_size) {
       return create_error_response(411,
                                    "cannot read request: expected one numeric Content-Length and no Transfer-Encoding");
     }
-    if (body_size_ <= route_->max_body_size) return std::nullopt;
+    if (*header_.body_size <= route_->max_body_size) return std::nullopt;
     return create_error_response(413, fmt::format("cannot read request: Content-Length={}, expected at most {}",
-                                                  body_size_, route_->max_body_size));
+                                                  *header_.body_size, route_->max_body_size));
   }
 
-  HttpResponse run_handler() {
+  // A connection that waits for the server is never closed for a new one, so these must not take all connections.
+  void check_active_request_count() const {
+    const size_t limit = state_.limits.max_connection_count / 4 * 3;
+    if (route_->requires_token && state_.handler_pool.get_running_count() >= limit) {
+      throw_unavailable("cannot serve request: {} requests are running, which is the limit; retry later", limit);
+    }
+  }
+
+  asio::awaitable<void> read_body() {
+    const uint64_t size = *header_.body_size;
+    if (size > kSmallBodySize) co_await reserve_body(size);
+    if (header_.expects_continue) co_await stream_.write_bytes("HTTP/1.1 100 Continue\r\n\r\n");
+    Bytes& body = header_.request.body;
+    body.reserve(size);
+    body.append(connection_.input, 0, size);
+    connection_.input.erase(0, size);
+    const Clock::time_point deadline = Clock::now() + kBodyTimeout;
+    while (body.size() < size)
+      co_await stream_.append_input(body, std::min(kBodyReadSize, size - body.size()), deadline);
+  }
+
+  asio::awaitable<void> reserve_body(uint64_t size) {
+    const Clock::time_point deadline = Clock::now() + kHttpMemoryTimeout;
+    while (!try_reserve_body(size)) {
+      close_stalled_uploads();
+      if (Clock::now() >= deadline || !stream_.is_open() ||
+          state_.queued_upload_count >= state_.limits.max_connection_count / 8) {
+        throw_unavailable("cannot read request: no memory is free for Content-Length={}; retry later", size);
+      }
+      ++state_.queued_upload_count;
+      co_await sleep_async(kHttpMemoryRetryInterval);
+      --state_.queued_upload_count;
+    }
+  }
+
+  bool try_reserve_body(uint64_t size) {
+    const HttpServerLimits& limits = state_.limits;
+    if (state_.reserved_body_size != 0 && state_.reserved_body_size + size > limits.max_total_body_size) return false;
+    if (limits.try_reserve_memory) {
+      body_reservation_ = limits.try_reserve_memory(size);
+      if (!body_reservation_) return false;
+    }
+    connection_.reserved_body_size = size;
+    state_.reserved_body_size += size;
+    return true;
+  }
+
+  void release_body() {
+    Bytes().swap(header_.request.body);
+    body_reservation_.reset();
+    state_.reserved_body_size -= std::exchange(connection_.reserved_body_size, 0);
+  }
+
+  void close_stalled_uploads() {
+    const Clock::time_point stall_time = Clock::now() - kStalledUploadTimeout;
+    for (HttpConnection& other : state_.connections) {
+      if (other.reserved_body_size != 0 && other.stream.get_wait_start_time() < stall_time) other.stream.close();
+    }
+  }
+
+  asio::awaitable<void> run_handler() {
+    check_active_request_count();
+    const std::function call_handler = [this] { response_ = route_->handler(header_.request); };
+    co_await state_.handler_pool.run_function(call_handler);
+  }
+
+  asio::awaitable<void> write_response(bool is_keep_alive) {
+    Bytes output = format_response_header(response_, is_keep_alive);
+    if (response_.read_chunk) co_return co_await stream_response(output);
+    if (response_.body.size() <= kSmallBodySize) output += std::exchange(response_.body, {});
+    co_await stream_.write_bytes(output);
+    co_await stream_.write_bytes(response_.body);
+  }
+
+  asio::awaitable<void> stream_response(ByteView header) {
     try {
-      read_body();
-      return route_->handler(request_);
-    } catch (const Error& error) {
-      return create_error_response(get_error_status(error.get_kind()), error.what());
-    } catch (const std::exception& error) {
-      return create_error_response(500, error.what());
+      co_await stream_.write_bytes(header);
+      co_await write_chunks();
+    } catch (const std::exception&) {
+      stream_.close();
     }
+    // The destructor of read_chunk may block too.
+    const std::function destroy_source = [this] { response_.read_chunk = nullptr; };
+    co_await state_.handler_pool.run_function(destroy_source);
   }
 
-  void read_body() {
-    request_.body.resize(body_size_);
-    for (size_t offset = 0; offset < body_size_;) {
-      const ssize_t size = stream_.read(request_.body.data() + offset, body_size_ - offset);
-      if (size <= 0) throw_unavailable("cannot read request: received {} bytes, expected {}", offset, body_size_);
-      offset += size;
-    }
+  asio::awaitable<void> write_chunks() {
+    std::optional<Bytes> chunk;
+    const std::function read_chunk = [&] {
+      chunk = response_.read_chunk();
+      if (chunk && !chunk->empty()) chunk = fmt::format("{:x}\r\n{}\r\n", chunk->size(), *chunk);
+    };
+    do {
+      co_await state_.handler_pool.run_function(read_chunk);
+      const ByteView output = chunk ? ByteView(*chunk) : "0\r\n\r\n";
+      co_await stream_.write_bytes(output);
+    } while (chunk);
   }
 
-  const HttpServerState& state_;
-  httplib::Stream& stream_;
-  HttpRequest request_;
+  HttpServerState& state_;
+  HttpConnection& connection_;
+  HttpStream& stream_;
+  HttpRequestHeader header_;
   const HttpRoute* route_ = nullptr;
-  uint64_t body_size_ = 0;
-  std::optional<HttpResponse> refusal_;
-  bool is_success_ = false;
+  std::shared_ptr<void> body_reservation_;
+  HttpResponse response_;
 };
-
-bool wait_until_readable(int descriptor, time_t timeout_seconds) {
-  return httplib::detail::select_read(descriptor, timeout_seconds, 0) > 0;
-}
-
-TlsSession accept_tls(TlsContext& context, int descriptor) {
-  TlsSession session = context.create_session(TlsRole::kServer);
-  check_openssl(SSL_set_fd(session.get(), descriptor) == 1 && SSL_accept(session.get()) == 1, "accept a TLS session");
-  return session;
-}
-
-std::unique_ptr<httplib::Stream> create_request_stream(int descriptor, SSL* session) {
-  if (session == nullptr) {
-    return std::make_unique<httplib::detail::SocketStream>(
-        descriptor, kTransferTimeoutSeconds, 0, kTransferTimeoutSeconds, 0, kRequestTimeout.count(), Clock::now());
-  }
-  return std::make_unique<httplib::detail::SSLSocketStream>(descriptor, session, kTransferTimeoutSeconds, 0,
-                                                            kTransferTimeoutSeconds, 0, kRequestTimeout.count(),
-                                                            Clock::now());
-}
-
-// Closing a socket with unread input resets the connection, which can discard the response before the client reads it.
-void discard_input(int descriptor) {
-  ::shutdown(descriptor, SHUT_WR);
-  const auto deadline = Clock::now() + kLingerTimeout;
-  std::vector<char> buffer(size_t{64} << 10);
-  while (Clock::now() < deadline && wait_until_readable(descriptor, kLingerTimeout.count())) {
-    if (::recv(descriptor, buffer.data(), buffer.size(), MSG_DONTWAIT) <= 0) return;
-  }
-}
 
 }  // namespace
 
-void serve_http_connection(HttpServerState& state, TcpSocket& socket) {
-  const int descriptor = socket.native_handle();
-  configure_socket(socket, std::chrono::seconds(kTransferTimeoutSeconds));
-  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
-    httplib::detail::set_socket_opt_time(descriptor, SOL_SOCKET, option, kTransferTimeoutSeconds, 0);
+asio::awaitable<void> serve_http_connection(HttpServerState& state, HttpConnection& connection) {
+  co_await connection.stream.accept_client(state.tls_context, state.options.requires_tls);
+  for (bool is_keep_alive = true; is_keep_alive;) {
+    Exchange exchange(state, connection);
+    is_keep_alive = co_await exchange.serve_request();
   }
-  if (!wait_until_readable(descriptor, kFirstByteTimeoutSeconds)) return;
-  const TlsSession session =
-      detect_tls_client(socket, state.options.requires_tls) ? accept_tls(state.tls_context, descriptor) : nullptr;
-  while (Exchange(state, *create_request_stream(descriptor, session.get())).serve_request()) {
-    if (!wait_until_readable(descriptor, kHttpIdleTimeout.count())) return;
-  }
-  discard_input(descriptor);
+  co_await connection.stream.shut_down();
+}
+
+asio::awaitable<void> sleep_async(std::chrono::milliseconds duration) {
+  asio::steady_timer timer(co_await asio::this_coro::executor, duration);
+  co_await timer.async_wait();
 }
 
 }  // namespace exactsplit

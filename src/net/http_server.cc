@@ -2,19 +2,27 @@
 
 #include <spdlog/spdlog.h>
 
-#include <atomic>
+#include <asio/as_tuple.hpp>
+#include <asio/co_spawn.hpp>
+#include <asio/detached.hpp>
+#include <asio/post.hpp>
 #include <csignal>
-#include <list>
 #include <thread>
 
 #include "net/http_connection.h"
 
 namespace exactsplit {
+namespace {
+
+// A connection that has waited less for its client is not closed for a new one, which then stays in the backlog.
+constexpr std::chrono::milliseconds kMinEvictionAge{100};
+
+}  // namespace
 
 class HttpServer::Implementation {
  public:
   Implementation(const std::string& listen_address, const Credentials& credentials, const HttpServerOptions& options)
-      : state_{.options = options, .token = credentials.token, .tls_context = TlsContext(credentials)},
+      : state_(credentials, options),
         acceptor_(open_acceptor(context_, listen_address)),
         port_(acceptor_.local_endpoint().port()) {
     std::signal(SIGPIPE, SIG_IGN);
@@ -24,68 +32,67 @@ class HttpServer::Implementation {
 
   void add_route(HttpRoute route) { state_.routes.push_back(std::move(route)); }
 
-  void start() {
-    accept_thread_ = std::thread([this] { accept_connections(); });
+  void start(HttpServerLimits limits) {
+    state_.limits = std::move(limits);
+    asio::co_spawn(context_, accept_connections(), asio::detached);
+    thread_ = std::thread([this] { context_.run(); });
   }
 
   void stop() {
-    if (is_stopped_.exchange(true)) return;
-    ::shutdown(acceptor_.native_handle(), SHUT_RDWR);
-    if (accept_thread_.joinable()) accept_thread_.join();
-    acceptor_.close();
-    for (ClientConnection& connection : connections_) {
-      const std::lock_guard lock(close_mutex_);
-      if (connection.socket.is_open()) ::shutdown(connection.socket.native_handle(), SHUT_RDWR);
-    }
-    connections_.clear();
+    if (!thread_.joinable()) return acceptor_.close();
+    asio::post(context_, [this] {
+      acceptor_.close();
+      for (HttpConnection& connection : state_.connections) connection.stream.close();
+    });
+    thread_.join();
   }
 
  private:
-  struct ClientConnection {
-    TcpSocket socket;  // Closed when the thread has finished.
-    std::jthread thread;
-  };
-
-  void accept_connections() {
-    while (!is_stopped_) {
-      try {
-        start_connection(acceptor_.accept());
-      } catch (const std::system_error& error) {
-        if (is_stopped_) return;
-        spdlog::debug("cannot accept an HTTP connection: {}", error.what());
-        std::this_thread::sleep_for(kAcceptRetryInterval);
+  asio::awaitable<void> accept_connections() {
+    while (acceptor_.is_open()) {
+      auto [error, socket] = co_await acceptor_.async_accept(asio::as_tuple);
+      if (error) {
+        spdlog::debug("cannot accept an HTTP connection: {}", error.message());
+        if (error == asio::error::no_descriptors) evict_connection();
+        co_await sleep_async(kAcceptRetryInterval);
+        continue;
       }
+      while (state_.connections.size() >= state_.limits.max_connection_count && !evict_connection()) {
+        co_await sleep_async(kAcceptRetryInterval);
+      }
+      if (!acceptor_.is_open()) break;
+      const auto connection = state_.connections.emplace(state_.connections.end(), std::move(socket));
+      asio::co_spawn(context_, serve_connection(connection), asio::detached);
     }
   }
 
-  void start_connection(TcpSocket socket) {
-    connections_.remove_if([this](const ClientConnection& connection) {
-      const std::lock_guard lock(close_mutex_);
-      return !connection.socket.is_open() || !connection.thread.joinable();
-    });
-    if (connections_.size() >= state_.options.max_connection_count) return;
-    ClientConnection& connection = connections_.emplace_back(ClientConnection{.socket = std::move(socket)});
-    connection.thread = std::jthread([this, &connection] { serve_connection(connection.socket); });
+  // Closes the connection that has waited longest for its client, and returns whether there was one.
+  bool evict_connection() {
+    HttpStream* oldest_stream = nullptr;
+    HttpStream::Clock::time_point oldest_time = HttpStream::Clock::now() - kMinEvictionAge;
+    for (HttpConnection& connection : state_.connections) {
+      if (!connection.stream.is_open() || connection.stream.get_wait_start_time() > oldest_time) continue;
+      oldest_stream = &connection.stream;
+      oldest_time = oldest_stream->get_wait_start_time();
+    }
+    if (oldest_stream != nullptr) oldest_stream->close();
+    return oldest_stream != nullptr;
   }
 
-  void serve_connection(TcpSocket& socket) {
+  asio::awaitable<void> serve_connection(std::list<HttpConnection>::iterator connection) {
     try {
-      serve_http_connection(state_, socket);
+      co_await serve_http_connection(state_, *connection);
     } catch (const std::exception& error) {
       spdlog::debug("closed an HTTP connection: {}", error.what());
     }
-    const std::lock_guard lock(close_mutex_);
-    socket = TcpSocket(context_);
+    state_.connections.erase(connection);
   }
 
+  asio::io_context context_;
   HttpServerState state_;
-  asio::io_context context_;  // Never runs: all operations are synchronous.
   TcpAcceptor acceptor_;
   const uint16_t port_;
-  std::atomic<bool> is_stopped_ = false;
-  std::mutex close_mutex_;
-  std::list<ClientConnection> connections_;  // Changed only by the accept thread while it runs.
-  std::thread accept_thread_;
+  std::thread thread_;
 };
 
 HttpServer::HttpServer(const std::string& listen_address, const Credentials& credentials,
@@ -98,7 +105,7 @@ uint16_t HttpServer::get_port() const { return implementation_->get_port(); }
 
 void HttpServer::add_route(HttpRoute route) { implementation_->add_route(std::move(route)); }
 
-void HttpServer::start() { implementation_->start(); }
+void HttpServer::start(HttpServerLimits limits) { implementation_->start(std::move(limits)); }
 
 void HttpServer::stop() { implementation_->stop(); }
 

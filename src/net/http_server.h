@@ -13,18 +13,27 @@ namespace exactsplit {
 struct HttpRoute {
   std::string method;
   std::string pattern;  // A path in which a segment ":name" matches any segment. The first matching route is used.
-  // Runs on the connection's own thread, so it may block. An exception becomes an error response.
+  // Runs on a thread of its own, so it may block. An exception becomes an error response.
   std::function<HttpResponse(const HttpRequest&)> handler;
   uint64_t max_body_size = uint64_t{16} << 20;
   bool requires_token = true;
 };
 
 struct HttpServerOptions {
-  size_t max_connection_count = 2048;  // Further connections are closed at once.
-  bool requires_tls = false;           // Demand TLS from loopback clients too.
+  bool requires_tls = false;  // Demand TLS from loopback clients too.
 };
 
-// An HTTP/1.1 server with one thread for each open connection. One port serves mutual TLS to any client and plain HTTP
+struct HttpServerLimits {
+  // A further connection replaces the one that has waited longest for its client. Three quarters of the connections may
+  // run a handler that requires the token, and an eighth may wait for memory. Further requests get status 503.
+  size_t max_connection_count = 4096;
+  // Of the request bodies over 16 KiB that are in memory at one time. A single body may exceed it.
+  uint64_t max_total_body_size = uint64_t{256} << 20;
+  // If set, such a body is read only once this returns a reservation that is not null. It must not block.
+  std::function<std::shared_ptr<void>(uint64_t size_bytes)> try_reserve_memory;
+};
+
+// An HTTP/1.1 server in which no thread waits for a client. One port serves mutual TLS to any client and plain HTTP
 // to loopback clients. It checks "Authorization: Bearer TOKEN" (401), the route (404) and Content-Length (411, 413)
 // before it reads a body, and answers those with create_error_response. Not thread-safe.
 class HttpServer {
@@ -39,7 +48,7 @@ class HttpServer {
   void add_route(HttpRoute route);
 
   // Starts serving on a background thread. Clients that connected earlier wait for it.
-  void start();
+  void start(HttpServerLimits limits = {});
 
   // Closes the port and all connections, and waits for running handlers, so wake long polls first. Idempotent.
   void stop();

@@ -1,5 +1,6 @@
 #include <future>
 #include <latch>
+#include <list>
 
 #include "common/hash.h"
 #include "net/http_client.h"
@@ -99,6 +100,24 @@ TEST_P(HttpTest, RefusesRequestBeforeItsBodyArrives) {
   EXPECT_THAT(send_raw_request("not HTTP"), StartsWith("HTTP/1.1 400"));
 }
 
+TEST_P(HttpTest, RefusesAmbiguousContentLengthAndOversizedHeader) {
+  const std::string request = "POST /echo/a HTTP/1.1\r\nAuthorization: Bearer " + get_test_credentials().token;
+  EXPECT_THAT(send_raw_request(request + "\r\nContent-Length: x"), StartsWith("HTTP/1.1 411"));
+  EXPECT_THAT(send_raw_request(request + "\r\nContent-Length: 1\r\nContent-Length: 2"), StartsWith("HTTP/1.1 411"));
+  std::string fields;
+  while (fields.size() < 20'000) fields += "\r\nName: value";
+  EXPECT_THAT(send_raw_request(request + fields), StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(send_raw_request("GET /" + std::string(20'000, 'a') + " HTTP/1.1"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_P(HttpTest, ServesExpectationAndPipelinedRequests) {
+  const Bytes responses =
+      send_raw_request("POST /echo/a%20b?q=c HTTP/1.1\r\nauthorization: Bearer " + get_test_credentials().token +
+                       "\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\ndeGET /healthz HTTP/1.0");
+  EXPECT_THAT(responses, StartsWith("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 201"));
+  EXPECT_THAT(responses, testing::HasSubstr("\r\n\r\na bcdeHTTP/1.1 200"));
+}
+
 TEST_P(HttpTest, StreamsResponseAndDetectsTruncation) {
   Bytes body;
   EXPECT_EQ(client_.download_response({.path = "/stream"}, [&](ByteView chunk) { body += chunk; }).body, "");
@@ -137,6 +156,43 @@ TEST(HttpServerTest, RefusesPlaintextAndUntrustedCertificatesWhenTlsIsRequired) 
   EXPECT_THROW(get_status(get_test_credentials(), false), Error);
   EXPECT_THROW(get_status(create_credentials_with_untrusted_certificate(), true), Error);
   EXPECT_THROW(get_status(other_authority, true), Error);
+}
+
+TEST(HttpServerTest, ClosesOldestStalledConnectionForNewOne) {
+  HttpServer server(kAnyLoopbackPort, get_test_credentials());
+  server.start({.max_connection_count = 8});
+  std::list<RawClient> stalled_clients;
+  for (int index = 0; index < 20; ++index) {
+    stalled_clients.emplace_back(server.get_port()).write_bytes(index % 2 == 0 ? "GET /" : "\x16\x03");
+  }
+  HttpClient client(format_loopback_address(server.get_port()), get_test_credentials());
+  EXPECT_EQ(client.send_request({.path = "/"}, std::chrono::seconds(9)).status, 404);
+  EXPECT_EQ(stalled_clients.front().read_until_closed(), "");
+}
+
+TEST(HttpServerTest, ServesPublicRouteWhileLongPollsAreAtLimit) {
+  std::latch started(3);
+  std::latch released(1);
+  HttpServer server(kAnyLoopbackPort, get_test_credentials());
+  server.add_route({"GET", "/poll", [&](const HttpRequest&) {
+                      started.count_down();
+                      released.wait();
+                      return HttpResponse();
+                    }});
+  server.add_route({"GET", "/healthz", [](const HttpRequest&) { return HttpResponse(); }, 0, false});
+  server.start({.max_connection_count = 4});
+  const auto get_status = [&](const char* path) {
+    return HttpClient(format_loopback_address(server.get_port()), get_test_credentials())
+        .send_request({.path = path})
+        .status;
+  };
+  std::vector<std::future<int>> statuses(3);
+  for (auto& status : statuses) status = std::async(std::launch::async, get_status, "/poll");
+  started.wait();
+  EXPECT_EQ(get_status("/poll"), 503);
+  EXPECT_EQ(get_status("/healthz"), 200);
+  released.count_down();
+  for (auto& status : statuses) EXPECT_EQ(status.get(), 200);
 }
 
 TEST(HttpServerTest, RefusesPortInUse) {
