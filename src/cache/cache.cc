@@ -11,6 +11,7 @@
 #include "cache/adaptive_mutex.h"
 #include "cache/disk_tier.h"
 #include "cache/entry_table.h"
+#include "cache/heap.h"
 #include "cache/memory_limit.h"
 #include "cache/page_pool.h"
 #include "cache/scratch_limiter.h"
@@ -101,6 +102,8 @@ JobCache::JobCache(Cache& cache) : cache_(*cache.implementation_), job_number_(+
 
 JobCache::~JobCache() {
   erase_entries_with_prefix({"", CacheScope::kJob});
+  trim_heap(state_bytes_, cache_.memory_bytes);
+  cache_.memory.resize_reservation(job_number_, state_bytes_, 0);
   cache_.memory.finish_job(job_number_);
   cache_.disk.get_table().finish_job(job_number_);
 }
@@ -183,6 +186,14 @@ std::optional<Reservation> JobCache::try_reserve(uint64_t size_bytes) {
 
 std::optional<Reservation> JobCache::try_charge_buffer(const Buffer& buffer) {
   return cache_.reserve_memory(job_number_, buffer.capacity());
+}
+
+void JobCache::resize_state_reservation(uint64_t size_bytes) {
+  const uint64_t previous_bytes = state_bytes_.exchange(size_bytes);
+  cache_.memory.resize_reservation(job_number_, previous_bytes, size_bytes);
+  if (size_bytes <= previous_bytes) return;
+  cache_.spill_evicted_buffers(job_number_);
+  cache_.release_replaced_pages(size_bytes - previous_bytes);
 }
 
 std::shared_ptr<void> JobCache::find_untyped(const CacheKey& key) {

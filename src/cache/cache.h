@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -150,6 +151,10 @@ class JobCache {
   // Like try_reserve, for a buffer that the caller keeps. The evicted entries' pages stay mapped for reuse.
   [[nodiscard]] std::optional<Reservation> try_charge_buffer(const Buffer& buffer);
 
+  // Replaces the charge for memory that the job cannot do without. It evicts any unreferenced entry, and exceeds the
+  // capacity if that is not enough. The charge ends with the JobCache.
+  void resize_state_reservation(uint64_t size_bytes);
+
  private:
   std::shared_ptr<void> find_untyped(const CacheKey& key);
   std::shared_ptr<void> find_or_create_untyped(const CacheKey& key, const std::function<SizedObject<void>()>& create);
@@ -157,6 +162,7 @@ class JobCache {
 
   Cache::Implementation& cache_;
   uint64_t job_number_;
+  std::atomic<uint64_t> state_bytes_ = 0;
 };
 
 }  // namespace exactsplit

@@ -110,6 +110,18 @@ std::shared_ptr<void> EntryTable::reserve_space(const SpaceRequest& request) {
   return make_room(request) ? std::make_shared<Charge>(reserved_bytes_, request.size_bytes, nullptr) : nullptr;
 }
 
+void EntryTable::resize_reservation(uint64_t job_number, uint64_t previous_bytes, uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  if (size_bytes > previous_bytes) {
+    make_room({.job_number = job_number,
+               .size_bytes = size_bytes - previous_bytes,
+               .priority = EntryPriority::kHigh,
+               .is_mandatory = true});
+  }
+  reserved_bytes_ += size_bytes;
+  reserved_bytes_ -= previous_bytes;
+}
+
 std::vector<EvictedEntry> EntryTable::take_evicted_entries(uint64_t job_number) {
   const std::lock_guard lock(mutex_);
   return std::exchange(owners_by_job_number_.at(job_number)->evicted_entries, {});
@@ -151,7 +163,10 @@ std::optional<std::vector<const EntryTable::Entry*>> EntryTable::select_victims(
     select_from_finished_jobs(selection, 0);
     for (const Owner* owner : owners) selection.select_entries(owner->low_priority_entries, owner->size_bytes);
   }
-  if (!selection.is_complete()) return std::nullopt;
+  if (request.is_mandatory) {
+    for (const Owner* owner : owners) selection.select_entries(*owner, owner->size_bytes);
+  }
+  if (!selection.is_complete() && !request.is_mandatory) return std::nullopt;
   return selection.get_victims();
 }
 

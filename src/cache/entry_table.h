@@ -21,6 +21,7 @@ struct SpaceRequest {
   uint64_t size_bytes = 0;
   EntryPriority priority = EntryPriority::kLow;
   bool is_spillable = false;  // Whether take_evicted_entries may return the entry.
+  bool is_mandatory = false;  // Whether any unreferenced entry is evicted, even if that cannot make enough room.
 };
 
 struct EvictedEntry {
@@ -47,6 +48,9 @@ class EntryTable {
 
   // Returns a pointer that holds a charge without an entry, or null if there is no room.
   std::shared_ptr<void> reserve_space(const SpaceRequest& request);
+
+  // Replaces a mandatory charge of `previous_bytes` by one of `size_bytes`.
+  void resize_reservation(uint64_t job_number, uint64_t previous_bytes, uint64_t size_bytes);
 
   // Returns the job's spillable entries that its own requests have evicted since the last call. Only requests of high
   // priority do so. Call it after each of them.

@@ -37,7 +37,8 @@ MemoryDivision divide_memory_limit(uint64_t memory_limit, uint32_t max_thread_co
   return {thread_count, shard_rows, memory_limit - process_bytes - scratch_bytes};
 }
 
-uint64_t compute_sufficient_memory_limit(uint64_t cache_bytes) {
+uint64_t compute_sufficient_memory_limit(uint64_t state_bytes) {
+  const uint64_t cache_bytes = (state_bytes / 3 + 1) * 4;
   // The process and the threads take at most kProcessBytes and 5/16 of the limit.
   return ((cache_bytes + kProcessBytes) * 16 / 11 / kMebibyte + 1) * kMebibyte;
 }

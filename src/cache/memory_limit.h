@@ -19,7 +19,12 @@ struct MemoryDivision {
 // kRefused if it is too low for one thread.
 MemoryDivision divide_memory_limit(uint64_t memory_limit, uint32_t max_thread_count, uint64_t max_shard_rows);
 
-// Returns a memory limit, in whole MiB, that leaves at least `cache_bytes` to the cache for any thread count.
-uint64_t compute_sufficient_memory_limit(uint64_t cache_bytes);
+// Returns the most memory that one job's state or one request may take. The rest of the cache remains for partial sums,
+// shards and small jobs.
+inline uint64_t compute_max_state_bytes(uint64_t cache_bytes) { return cache_bytes / 4 * 3; }
+
+// Returns a memory limit, in whole MiB, under which compute_max_state_bytes is at least `state_bytes` for any thread
+// count.
+uint64_t compute_sufficient_memory_limit(uint64_t state_bytes);
 
 }  // namespace exactsplit

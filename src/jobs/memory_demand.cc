@@ -2,53 +2,78 @@
 
 #include <algorithm>
 
+#include "cache/cache.h"
 #include "cache/memory_limit.h"
 #include "encoding/histogram_view.h"
 #include "input/dataset.h"
 #include "jobs/freeze/column_freezer.h"
+#include "jobs/policy_memory.h"
 #include "model/job.h"
+#include "model/json_memory.h"
 
 namespace exactsplit {
 namespace {
 
 // The edge, the decisions that it came from, and its encoding.
 constexpr uint64_t kBytesPerEdge = 16;
+constexpr uint64_t kBytesPerSingleRoundTarget = 128;
+constexpr uint64_t kBytesPerSearchTarget = 512;
+// The record, the contexts and the parser hold the parameters, which include the policy of an analysis job.
+constexpr uint64_t kParameterCopyCount = 5;
+// An evaluation has several estimates for each pair of counts in the policy.
+constexpr uint64_t kEvaluationCopyCount = 12;
 constexpr uint64_t kNegligibleBytes = kMebibyte;
 
-uint32_t get_max_edge_count(const JobContext& context) {
-  return std::min<uint64_t>(context.job->max_bins, context.dataset->get_row_count());
-}
+// What is known of a job before it has a plan.
+struct JobSize {
+  const std::string& kind;
+  const nlohmann::json& parameters;
+  const Job& job;
+  uint64_t row_count = 0;
+  uint64_t bytes_per_freeze_target = kBytesPerSearchTarget;
+
+  [[nodiscard]] uint32_t get_max_edge_count() const { return std::min<uint64_t>(job.max_bins, row_count); }
+};
 
 // Dense 64-bit counts, and as much for each nonzero count in the encoded partial sums of their tile.
-uint64_t estimate_histogram_bytes(const JobContext& context, const MemoryDemand& demand) {
-  if (context.kind == "freeze") return 0;
+uint64_t estimate_histogram_bytes(const JobSize& size, const MemoryDemand& demand) {
+  if (size.kind == "freeze") return 0;
   const uint64_t cell_count =
-      HistogramShape{context.job->settings.get_class_count(), demand.max_bin_count}.get_cell_count();
-  return (cell_count + std::min(cell_count, context.dataset->get_row_count())) * sizeof(uint64_t);
+      HistogramShape{size.job.settings.get_class_count(), demand.max_bin_count}.get_cell_count();
+  return (cell_count + std::min(cell_count, size.row_count)) * sizeof(uint64_t);
 }
 
-uint64_t estimate_freeze_bytes(const JobContext& context, const MemoryDemand& demand) {
-  const uint64_t size_bytes = get_max_edge_count(context) * get_bytes_per_freeze_target(context);
+uint64_t estimate_freeze_bytes(const JobSize& size, const MemoryDemand& demand) {
+  const uint64_t size_bytes = size.get_max_edge_count() * size.bytes_per_freeze_target;
   return demand.has_quantile_search && size_bytes > kMaxUnchargedScratchBytes ? size_bytes : 0;
 }
 
-uint64_t estimate_reserved_bytes(const JobContext& context, const MemoryDemand& demand) {
-  return demand.edge_count * kBytesPerEdge +
-         std::max(estimate_histogram_bytes(context, demand), estimate_freeze_bytes(context, demand));
+uint64_t estimate_state_bytes(const JobSize& size, const MemoryDemand& demand) {
+  const Settings& settings = size.job.settings;
+  const uint64_t copy_count = size.kind == "evaluate" ? kEvaluationCopyCount : kParameterCopyCount;
+  return copy_count * estimate_json_memory(size.parameters.dump()) + demand.edge_count * kBytesPerEdge +
+         std::max(estimate_histogram_bytes(size, demand), estimate_freeze_bytes(size, demand)) +
+         estimate_tree_memory(settings, size.row_count, demand.node_count) +
+         (demand.has_cutoffs ? estimate_cutoff_memory(settings, size.row_count, demand.node_count) : 0);
 }
 
-// A quarter remains for partial sums and the state of a shard.
-uint64_t estimate_cache_bytes(const JobContext& context, const MemoryDemand& demand) {
-  return estimate_reserved_bytes(context, demand) / 3 * 4;
-}
-
-// Assumes that each unfrozen column gets as many edges as a numeric one can have.
-MemoryDemand project_final_demand(const JobContext& context, MemoryDemand demand) {
+// Assumes that each unfrozen column gets as many edges as a numeric one can have, and that an unfinished tree gets as
+// many nodes as its settings allow.
+MemoryDemand project_final_demand(const JobSize& size, MemoryDemand demand) {
+  if (size.kind == "train" && !demand.has_cutoffs) {
+    demand.node_count = std::max(demand.node_count, compute_max_node_count(size.job.settings, size.row_count));
+    demand.has_cutoffs = true;
+  }
   if (demand.unfrozen_column_count == 0) return demand;
-  demand.edge_count += demand.unfrozen_column_count * get_max_edge_count(context);
-  demand.max_bin_count = std::max(demand.max_bin_count, get_max_edge_count(context) + 2);
+  demand.edge_count += demand.unfrozen_column_count * size.get_max_edge_count();
+  demand.max_bin_count = std::max(demand.max_bin_count, size.get_max_edge_count() + 2);
   demand.has_quantile_search = true;
   return demand;
+}
+
+void reserve_with_manifest(const JobContext& context, const Manifest& manifest, MemoryDemand demand) {
+  for (const ManifestColumn* column : manifest.select_columns(context.job->columns)) demand.add_column(*column);
+  reserve_job_memory(context, demand);
 }
 
 }  // namespace
@@ -58,18 +83,40 @@ void MemoryDemand::add_column(const ManifestColumn& column) {
   max_bin_count = std::max(max_bin_count, column.get_bin_count());
 }
 
-uint64_t get_bytes_per_freeze_target(const JobContext& context) { return is_single_round_freeze(context) ? 128 : 512; }
+MemoryDemand create_initial_demand(const std::string& kind, const Job& job) {
+  return {.unfrozen_column_count = kind == "train" || kind == "freeze" ? job.columns.size() : 0};
+}
 
-std::optional<Reservation> reserve_job_memory(const JobContext& context, const MemoryDemand& demand) {
-  if (estimate_cache_bytes(context, demand) > std::max(context.cluster.cache_bytes, kNegligibleBytes)) {
-    const uint64_t memory_limit =
-        compute_sufficient_memory_limit(estimate_cache_bytes(context, project_final_demand(context, demand)));
+uint64_t get_bytes_per_freeze_target(const JobContext& context) {
+  return is_single_round_freeze(context) ? kBytesPerSingleRoundTarget : kBytesPerSearchTarget;
+}
+
+uint64_t estimate_max_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
+                                  uint64_t row_count) {
+  const JobSize size{kind, parameters, job, row_count};
+  return estimate_state_bytes(size, project_final_demand(size, create_initial_demand(kind, job)));
+}
+
+void reserve_job_memory(const JobContext& context, const MemoryDemand& demand) {
+  const JobSize size{context.kind, context.parameters, *context.job, context.dataset->get_row_count(),
+                     get_bytes_per_freeze_target(context)};
+  const uint64_t state_bytes = estimate_state_bytes(size, demand);
+  if (state_bytes > std::max(compute_max_state_bytes(context.cluster.cache_bytes), kNegligibleBytes)) {
+    const uint64_t final_bytes = estimate_state_bytes(size, project_final_demand(size, demand));
     throw_refused(
-        "cannot run the job within the workers' memory: its bin edges and histograms need --memory-limit {}MiB on each "
-        "worker; raise the limit, or use fewer features, bins or treatments",
-        memory_limit / kMebibyte);
+        "cannot run the job within the workers' memory: its bin edges, histograms and policy may need --memory-limit "
+        "{}MiB on each worker; raise the limit, or use fewer features, bins, treatments, leaves or cutoffs",
+        compute_sufficient_memory_limit(final_bytes) / kMebibyte);
   }
-  return context.cache->try_reserve(estimate_reserved_bytes(context, demand));
+  context.cache->resize_state_reservation(state_bytes);
+}
+
+void reserve_tree_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count) {
+  reserve_with_manifest(context, manifest, {.node_count = node_count});
+}
+
+void reserve_policy_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count) {
+  reserve_with_manifest(context, manifest, {.node_count = node_count, .has_cutoffs = true});
 }
 
 }  // namespace exactsplit

@@ -10,6 +10,7 @@
 #include "jobs/freeze/freeze_program.h"
 #include "jobs/inspect/describe_program.h"
 #include "jobs/inspect/profile_program.h"
+#include "jobs/memory_demand.h"
 #include "jobs/train/train_program.h"
 #include "model/job.h"
 #include "model/json_field.h"
@@ -61,6 +62,7 @@ void validate_request(const std::string& kind, const nlohmann::json& parameters,
 }
 
 std::unique_ptr<JobProgram> create_program(const JobContext& context) {
+  reserve_job_memory(context, create_initial_demand(context.kind, *context.job));
   validate_request(context.kind, context.parameters, *context.job, context.manifest.get());
   return get_program_kind(context.kind).create(context);
 }

@@ -57,13 +57,11 @@ Json convert_to_json(const PolicyCutoff& cutoff, const Settings& settings) {
 
 // Encodes one element at a time, because a document of a deep tree is many times larger than its text.
 template <typename Element>
-std::string encode_elements(const std::vector<Element>& elements, const Settings& settings) {
-  std::string text;
+void append_elements(const std::vector<Element>& elements, const Settings& settings, Bytes& text) {
   for (const Element& element : elements) {
-    if (!text.empty()) text += ',';
+    if (&element != elements.data()) text += ',';
     text += encode_canonical_json(convert_to_json(element, settings));
   }
-  return text;
 }
 
 }  // namespace
@@ -80,11 +78,15 @@ Bytes encode_policy(const Policy& policy) {
   const Settings& settings = policy.settings;
   const std::string filtered_row_count =
       settings.filter.empty() ? "" : fmt::format(R"("filtered_row_count":{},)", policy.filtered_row_count);
-  return fmt::format(R"({{"cutoffs":[{}],{}"format":{},"manifest":{},"nodes":[{}],"row_count":{},"settings":{}}})"
-                     "\n",
-                     encode_elements(policy.cutoffs, settings), filtered_row_count, settings.format,
-                     quote_text(policy.manifest), encode_elements(policy.nodes, settings), policy.row_count,
-                     encode_canonical_json(convert_settings_to_json(settings)));
+  Bytes text = R"({"cutoffs":[)";
+  append_elements(policy.cutoffs, settings, text);
+  text += fmt::format(R"(],{}"format":{},"manifest":{},"nodes":[)", filtered_row_count, settings.format,
+                      quote_text(policy.manifest));
+  append_elements(policy.nodes, settings, text);
+  text += fmt::format(R"(],"row_count":{},"settings":{}}})", policy.row_count,
+                      encode_canonical_json(convert_settings_to_json(settings)));
+  text += '\n';
+  return text;
 }
 
 }  // namespace exactsplit

@@ -81,6 +81,7 @@ class Deployment(contextlib.ExitStack):
     """A store with registered credentials. Leaving the context kills the workers."""
 
     memory_limit = "1GiB"
+    thread_count = 1
 
     def __init__(self, directory, store=None, variables=None):
         super().__init__()
@@ -106,7 +107,7 @@ class Deployment(contextlib.ExitStack):
             "--store",
             self.store,
             "--threads",
-            "1",
+            str(self.thread_count),
             "--memory-limit",
             self.memory_limit,
         ]

@@ -10,12 +10,6 @@ namespace {
 
 constexpr double kValidationProgress = 0.01;
 
-std::optional<Reservation> reserve_manifest_memory(const JobContext& context, const Manifest& manifest) {
-  MemoryDemand demand;
-  for (const ManifestColumn* column : manifest.select_columns(context.job->columns)) demand.add_column(*column);
-  return reserve_job_memory(context, demand);
-}
-
 }  // namespace
 
 FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColumnCallback on_frozen_column)
@@ -26,7 +20,7 @@ FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColu
               check_treatment_rows(context_.job->settings, totals_.class_counts);
             });
   if (manifest_) {
-    manifest_reservation_ = reserve_manifest_memory(context_, *manifest_);
+    reserve_tree_memory(context_, *manifest_, /*node_count=*/0);
     return;
   }
   freezer_.emplace(context_, std::move(on_frozen_column));
@@ -38,7 +32,7 @@ std::unique_ptr<Step> FreezeProgram::create_freeze_step(double progress_end) {
   if (std::unique_ptr<Step> step = freezer_->create_step(kValidationProgress, progress_end)) return step;
   manifest_ = std::make_shared<const Manifest>(freezer_->take_manifest());
   freezer_.reset();
-  manifest_reservation_ = reserve_manifest_memory(context_, *manifest_);
+  reserve_tree_memory(context_, *manifest_, /*node_count=*/0);
   return nullptr;
 }
 

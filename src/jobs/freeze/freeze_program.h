@@ -3,7 +3,6 @@
 #include <memory>
 #include <optional>
 
-#include "cache/cache.h"
 #include "jobs/freeze/freezer.h"
 #include "jobs/validation/validation_step.h"
 #include "step/job_context.h"
@@ -33,7 +32,6 @@ class FreezeProgram : public StagedProgram {
   RowTotals totals_;
   std::optional<Freezer> freezer_;
   std::shared_ptr<const Manifest> manifest_;
-  std::optional<Reservation> manifest_reservation_;
 };
 
 }  // namespace exactsplit

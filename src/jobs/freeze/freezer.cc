@@ -79,8 +79,7 @@ class Freezer::Implementation {
         .unfrozen_column_count = frozen_columns_.size() - started_column_count_ + active_columns_.size(),
         .has_quantile_search = !active_columns_.empty()};
     for (const ManifestColumn& column : frozen_columns_) demand.add_column(column);
-    reservation_.reset();
-    if (demand.unfrozen_column_count > 0) reservation_ = reserve_job_memory(context_, demand);
+    if (demand.unfrozen_column_count > 0) reserve_job_memory(context_, demand);
   }
 
   void start_columns() {
@@ -103,7 +102,6 @@ class Freezer::Implementation {
   std::vector<ManifestColumn> frozen_columns_;
   std::vector<ActiveColumn> active_columns_;
   uint32_t started_column_count_ = 0;
-  std::optional<Reservation> reservation_;
 };
 
 Freezer::Freezer(const JobContext& context, FrozenColumnCallback on_frozen_column)

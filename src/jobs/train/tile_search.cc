@@ -6,10 +6,17 @@
 #include "scoring/split_entry.h"
 
 namespace exactsplit {
+namespace {
+
+// A search takes about 256 bytes for each class, so a tile's open searches take 2 MiB of a thread's scratch memory.
+constexpr size_t kMaxOpenClassCount = 8192;
+
+}  // namespace
 
 template <typename Count>
 void TileSearch::add_histogram(uint32_t feature_index, const CoarseBinMap* coarse_map, const PolicyNode& node,
                                HistogramView<Count> histogram) {
+  if (searches_.size() * node.counts.size() >= kMaxOpenClassCount && !searches_.contains(node.id)) finish_searches();
   auto& [searcher, bounds] = searches_.try_emplace(node.id, input_.context.job->settings, node.counts).first->second;
   if (coarse_map == nullptr)
     return searcher.add_feature(feature_index, input_.features[feature_index]->kind, histogram);
@@ -21,12 +28,23 @@ template void TileSearch::add_histogram(uint32_t, const CoarseBinMap*, const Pol
 template void TileSearch::add_histogram(uint32_t, const CoarseBinMap*, const PolicyNode&, HistogramView<uint64_t>);
 
 void TileSearch::add_entries(ResultEntries& entries) {
+  finish_searches();
+  entries.merge(finished_entries_);
+}
+
+void TileSearch::finish_searches() {
+  ResultEntries entries;
   for (auto& [node_id, search] : searches_) {
     const std::vector<Split> winners = search.searcher.list_winners();
     if (!winners.empty()) entries[LevelKey{LevelEntryKind::kSplit, node_id}.encode_key()] = encode_split_entry(winners);
     if (!search.bounds) continue;
     for (const Split& winner : winners) search.bounds->raise_lower_bound(winner.gain_bounds.lower);
     entries[LevelKey{LevelEntryKind::kFeatureBounds, node_id}.encode_key()] = search.bounds->encode_bounds();
+  }
+  searches_.clear();
+  finished_entries_.merge(entries);
+  for (const auto& [key, entry] : entries) {
+    merge_search_entry(input_.context.job->settings, key, entry, finished_entries_.at(key));
   }
 }
 

@@ -33,7 +33,11 @@ class TileSearch {
     std::optional<FeatureBounds> bounds;
   };
 
+  // Moves the results of searches_ to finished_entries_.
+  void finish_searches();
+
   const LevelInput& input_;
+  ResultEntries finished_entries_;
   std::map<uint32_t, NodeSearch> searches_;  // By node id.
 };
 

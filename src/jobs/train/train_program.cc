@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "jobs/freeze/freeze_program.h"
+#include "jobs/memory_demand.h"
 #include "jobs/train/cutoff_step.h"
 #include "jobs/train/fingerprint_step.h"
 #include "jobs/train/tree_builder.h"
@@ -101,10 +102,14 @@ class TrainProgram final : public FreezeProgram {
     for (const RowRange rows : bin_source_.release_unused_shards()) counter_.erase_partition(rows);
   }
 
-  std::unique_ptr<Step> create_level_step() { return tree_->create_step({get_progress(0), get_progress(1)}); }
+  std::unique_ptr<Step> create_level_step() {
+    reserve_tree_memory(get_context(), get_manifest(), tree_->get_nodes().size());
+    return tree_->create_step({get_progress(0), get_progress(1)});
+  }
 
   void add_cutoff_stage(Scope scope) {
     const auto create_step = [this, scope] {
+      reserve_policy_memory(get_context(), get_manifest(), tree_->get_nodes().size());
       return create_cutoff_step(get_context(), get_manifest(), counter_, tree_->get_nodes(), scope,
                                 {kTreeEndProgress, kTreeEndProgress});
     };

@@ -8,8 +8,10 @@ namespace exactsplit {
 
 using Handler = HttpResponse (*)(ApiContext&, const HttpRequest&);
 
-// Returns a route handler that calls `handler`, and responds to NotFoundError with 404.
-std::function<HttpResponse(const HttpRequest&)> bind_handler(ApiContext& context, Handler handler);
+// Returns a route handler that calls `handler`, and responds to NotFoundError with 404. It first reserves
+// the memory of `body_copy_count` parsed copies of the request body.
+std::function<HttpResponse(const HttpRequest&)> bind_handler(ApiContext& context, Handler handler,
+                                                             uint64_t body_copy_count = 4);
 
 HttpResponse create_json_response(const nlohmann::json& document, int status = 200);
 

@@ -2,6 +2,7 @@
 #include "model/manifest_encoding.h"
 #include "store/store.h"
 #include "worker/api/handler.h"
+#include "worker/api/request_memory.h"
 #include "worker/relay/object_relay.h"
 
 namespace exactsplit {
@@ -38,12 +39,29 @@ HttpResponse show_manifest(ApiContext& context, const HttpRequest& request) {
   return create_json_response({{"digest", manifest->compute_digest()}, {"format", 1}, {"columns", columns}});
 }
 
+// An encoder's buffer may be copied once as it grows.
+std::shared_ptr<void> reserve_export_memory(ApiContext& context, const Manifest& manifest, uint64_t bytes_per_edge) {
+  uint64_t size_bytes = 0;
+  for (const ManifestColumn& column : manifest.columns) {
+    size_bytes += column.get_edge_count() * bytes_per_edge;
+    for (const std::string& category : column.categories) size_bytes += category.size();
+  }
+  return reserve_request_memory(context, 2 * size_bytes);
+}
+
 HttpResponse export_manifest(ApiContext& context, const HttpRequest& request) {
-  return {.body = export_manifest_json(*find_manifest(context, request))};
+  constexpr uint64_t kTextBytesPerEdge = 24;
+  const auto manifest = find_manifest(context, request);
+  auto reservation = reserve_export_memory(context, *manifest, kTextBytesPerEdge);
+  return {.body = export_manifest_json(*manifest), .reservation = std::move(reservation)};
 }
 
 HttpResponse export_encoded_manifest(ApiContext& context, const HttpRequest& request) {
-  return {.body = encode_manifest(*find_manifest(context, request)), .content_type = "application/octet-stream"};
+  const auto manifest = find_manifest(context, request);
+  auto reservation = reserve_export_memory(context, *manifest, sizeof(double));
+  return {.body = encode_manifest(*manifest),
+          .content_type = "application/octet-stream",
+          .reservation = std::move(reservation)};
 }
 
 HttpResponse store_manifest(ApiContext& context, const Manifest& manifest) {
@@ -64,7 +82,7 @@ HttpResponse import_encoded_manifest(ApiContext& context, const HttpRequest& req
 
 void add_manifest_routes(HttpServer& server, ApiContext& context) {
   server.add_route({"GET", "/v1/manifests", bind_handler(context, list_manifests)});
-  server.add_route({"POST", "/v1/manifests", bind_handler(context, import_manifest),
+  server.add_route({"POST", "/v1/manifests", bind_handler(context, import_manifest, /*body_copy_count=*/1),
                     context.options.memory_limit / kImportSizeDivisor});
   server.add_route({"POST", "/v1/manifests/encoded", bind_handler(context, import_encoded_manifest),
                     context.options.memory_limit / kImportSizeDivisor});

@@ -254,6 +254,11 @@ EngineStatistics JobEngine::get_statistics() const {
           .task_seconds = implementation_->resources.task_pool.get_task_seconds()};
 }
 
+std::shared_ptr<void> JobEngine::try_reserve_request_memory(uint64_t size_bytes) {
+  EngineResources& resources = implementation_->resources;
+  return resources.memory_budget.try_reserve_request_memory(size_bytes, resources.cache);
+}
+
 void JobEngine::handle_frame(const WorkerIdentity& sender, ByteView header, Bytes payload) {
   ReceivedMessage received{.sender = sender, .payload = std::move(payload)};
   if (!received.message.ParseFromString(header)) {

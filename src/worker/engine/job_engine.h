@@ -91,6 +91,9 @@ class JobEngine {
 
   [[nodiscard]] EngineStatistics get_statistics() const;
 
+  // Returns null if the memory is not free now. Destroy the result before the engine.
+  [[nodiscard]] std::shared_ptr<void> try_reserve_request_memory(uint64_t size_bytes);
+
   // The transport's callbacks. `is_terminated` means that the peer's incarnation no longer listens at its address.
   void handle_frame(const WorkerIdentity& sender, ByteView header, Bytes payload);
   void handle_connection_failure(const WorkerIdentity& peer, bool is_terminated);

@@ -8,6 +8,7 @@
 
 #include "input/dataset.h"
 #include "input/inventory/inventory.h"
+#include "jobs/memory_demand.h"
 #include "model/policy.h"
 #include "worker/api/inventory_service.h"
 #include "worker/job_store/job_store.h"
@@ -119,6 +120,8 @@ wire::JobSummary JobLoader::summarize_job() {
   summary.set_row_count(dataset.get_row_count());
   summary.set_has_random_access(dataset.is_random_access());
   summary.set_column_count(job->columns.size());
+  summary.set_max_state_bytes(
+      estimate_max_state_bytes(record->kind, record->parameters, *job, dataset.get_row_count()));
   summary.set_requested_worker_count(record->worker_count);
   summary.set_has_local_input(
       std::ranges::any_of(job->input.paths, [](const std::string& path) { return path.starts_with("local://"); }));

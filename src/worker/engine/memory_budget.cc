@@ -10,31 +10,64 @@ namespace {
 constexpr uint64_t kCreditBytesPerColumn = kMebibyte / 4;
 // A window of tiles may be held three times: computed, received from children, and queued for sending.
 constexpr uint64_t kBytesPerCreditByte = 3;
+constexpr uint64_t kCreditDivisor = 32;
+constexpr uint64_t kSmallPoolDivisor = 8;
 
 }  // namespace
 
 MemoryBudget::MemoryBudget(uint64_t memory_limit, uint32_t thread_count)
     : division_(divide_memory_limit(memory_limit, thread_count, kMaxShardRows)) {}
 
-std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced) {
-  const uint64_t max_credit_bytes = division_.cache_bytes / 32;
+std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced,
+                                                    bool is_small_pool_only) {
+  const uint64_t max_credit_bytes = division_.cache_bytes / kCreditDivisor;
   const uint64_t bytes_per_column = std::min(kCreditBytesPerColumn / sizeof(double), job.row_count()) * sizeof(double);
   const uint64_t credit_bytes =
       std::min(max_credit_bytes, (uint64_t{job.column_count()} + 16) * bytes_per_column + kMebibyte);
   const uint64_t size_bytes = kBytesPerCreditByte * credit_bytes;
   const uint64_t limit = credit_bytes == max_credit_bytes ? division_.cache_bytes / 2 : division_.cache_bytes / 8 * 5;
   if (admitted_bytes_ + size_bytes > limit && !is_forced) return std::nullopt;
+  const uint64_t state_bytes = std::min(job.max_state_bytes(), compute_max_state_bytes(division_.cache_bytes));
+  const std::shared_ptr<void> pool_charge = try_charge(size_bytes + state_bytes, is_forced, is_small_pool_only);
+  if (!pool_charge) return std::nullopt;
   std::optional<Reservation> reservation = cache.try_reserve(size_bytes);
   if (!reservation && admitted_bytes_ != 0 && !is_forced) return std::nullopt;
 
   admitted_bytes_ += size_bytes;
   JobAdmission admission;
-  admission.charge = {nullptr, [this, size_bytes, reservation](void*) { admitted_bytes_ -= size_bytes; }};
+  admission.charge = {nullptr, [this, size_bytes, reservation, pool_charge](void*) { admitted_bytes_ -= size_bytes; }};
   admission.capacity.set_thread_count(division_.thread_count);
   admission.capacity.set_shard_rows(division_.shard_rows);
   admission.capacity.set_cache_bytes(division_.cache_bytes);
   admission.capacity.set_credit_bytes(credit_bytes);
   return admission;
+}
+
+std::shared_ptr<void> MemoryBudget::try_reserve_request_memory(uint64_t size_bytes, Cache& cache) {
+  size_bytes = std::min(size_bytes, compute_max_state_bytes(division_.cache_bytes));
+  std::shared_ptr<void> pool_charge = try_charge(size_bytes);
+  if (!pool_charge) return nullptr;
+  const auto reservation = std::make_shared<std::pair<std::shared_ptr<void>, JobCache>>(std::move(pool_charge), cache);
+  reservation->second.resize_state_reservation(size_bytes);
+  return reservation;
+}
+
+std::shared_ptr<void> MemoryBudget::try_charge(uint64_t size_bytes, bool is_forced, bool is_small_pool_only) {
+  const uint64_t cache_bytes = division_.cache_bytes;
+  const uint64_t max_partial_bytes = kBytesPerCreditByte * (cache_bytes / kCreditDivisor);
+  const std::lock_guard lock(pool_mutex_);
+  uint64_t* pool_bytes = &small_pool_bytes_;
+  if (size_bytes >= max_partial_bytes || small_pool_bytes_ + size_bytes > cache_bytes / kSmallPoolDivisor) {
+    // The largest job fills the shared pool.
+    const uint64_t capacity_bytes = compute_max_state_bytes(cache_bytes) + max_partial_bytes;
+    if ((is_small_pool_only || shared_pool_bytes_ + size_bytes > capacity_bytes) && !is_forced) return nullptr;
+    pool_bytes = &shared_pool_bytes_;
+  }
+  *pool_bytes += size_bytes;
+  return {pool_bytes, [this, size_bytes](uint64_t* charged_bytes) {
+            const std::lock_guard lock(pool_mutex_);
+            *charged_bytes -= size_bytes;
+          }};
 }
 
 }  // namespace exactsplit

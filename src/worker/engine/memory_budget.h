@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "cache/cache.h"
@@ -10,7 +11,8 @@
 
 namespace exactsplit {
 
-// A job's share of a worker's memory for partial sums in flight. Destroying the last copy releases it.
+// A job's share of a worker's memory for its state and its partial sums in flight. Destroying the last copy releases
+// it.
 struct JobAdmission {
   wire::Capacity capacity;
   std::shared_ptr<void> charge;
@@ -29,11 +31,24 @@ class MemoryBudget {
   [[nodiscard]] uint64_t get_cache_bytes() const { return division_.cache_bytes; }
 
   // Returns nothing if running jobs leave no room, unless `is_forced`. Large jobs always leave room for small ones.
-  std::optional<JobAdmission> admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced);
+  // If `is_small_pool_only`, the job may take only that room, so it cannot delay a large job that waits.
+  std::optional<JobAdmission> admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced,
+                                        bool is_small_pool_only = false);
+
+  // Charges the memory of an HTTP request, up to compute_max_state_bytes, to the budget and to `cache`. Returns null if
+  // there is no room.
+  std::shared_ptr<void> try_reserve_request_memory(uint64_t size_bytes, Cache& cache);
 
  private:
+  // Returns null if neither pool has room, unless `is_forced`.
+  std::shared_ptr<void> try_charge(uint64_t size_bytes, bool is_forced = false, bool is_small_pool_only = false);
+
   MemoryDivision division_;
-  std::atomic<uint64_t> admitted_bytes_ = 0;
+  std::atomic<uint64_t> admitted_bytes_ = 0;  // Of partial sums.
+  // The most that the admitted jobs and requests may use. The cache keeps entries in what they do not use.
+  std::mutex pool_mutex_;
+  uint64_t small_pool_bytes_ = 0;
+  uint64_t shared_pool_bytes_ = 0;
 };
 
 }  // namespace exactsplit

@@ -6,12 +6,14 @@
 #include <cstdlib>
 #include <future>
 
+#include "cache/heap.h"
 #include "common/release.h"
 #include "net/address.h"
 #include "net/transport.h"
 #include "store/store.h"
 #include "worker/api/file_inspector.h"
 #include "worker/api/inventory_service.h"
+#include "worker/api/request_memory.h"
 #include "worker/api/routes.h"
 #include "worker/job_store/job_store.h"
 #include "worker/job_store/store_check.h"
@@ -48,6 +50,7 @@ class Worker {
         worker_directory_(*store_, pool_id_, options_.identity),
         file_inspector_(worker_directory_, peer_client_, options_.data_directory),
         inventory_service_(*store_, object_relay_, file_inspector_, options_.memory_limit / kServiceCacheDivisor) {
+    configure_heap(options_.memory_limit);
     configure_logging(options.log_level, options_.identity.api_address);
     worker_directory_.acquire_lease();
     const EngineServices services{*store_,       job_store_,         worker_directory_,
@@ -75,7 +78,7 @@ class Worker {
     }
     object_relay_.add_routes(server_);
     file_inspector_.add_routes(server_);
-    server_.start();
+    server_.start(create_server_limits(*api_));
     log_info({}, "started: release={} incarnation={} thread_count={} memory_limit={} disk_limit={}", get_release(),
              format_incarnation(options_.identity.incarnation), options_.thread_count, options_.memory_limit,
              options_.disk_limit);

@@ -11,13 +11,31 @@ namespace {
 
 constexpr uint64_t kScratchBytes = 8 * kMebibyte;
 
-TEST(MemoryLimitTest, SufficientLimitLeavesRequestedCacheForAnyThreadCount) {
-  for (uint64_t cache_bytes = 1; cache_bytes < (uint64_t{1} << 40); cache_bytes *= 3) {
+TEST(MemoryLimitTest, SufficientLimitLeavesRoomForStateWithAnyThreadCount) {
+  for (uint64_t state_bytes = 1; state_bytes < (uint64_t{1} << 40); state_bytes *= 3) {
     for (const uint32_t thread_count : {1, 2, 7, 64, 1024}) {
-      const uint64_t limit = compute_sufficient_memory_limit(cache_bytes);
-      EXPECT_GE(divide_memory_limit(limit, thread_count, 1 << 21).cache_bytes, cache_bytes) << thread_count;
+      const uint64_t limit = compute_sufficient_memory_limit(state_bytes);
+      EXPECT_GE(compute_max_state_bytes(divide_memory_limit(limit, thread_count, 1 << 21).cache_bytes), state_bytes)
+          << thread_count;
     }
   }
+}
+
+TEST(MemoryLimitTest, StateEvictsObjectsOfRunningJobAndIsChargedBeyondCapacity) {
+  Cache cache({.memory_bytes = 4 * kMebibyte});
+  {
+    JobCache job_cache(cache);
+    const std::optional<Reservation> reservation = job_cache.try_reserve(2 * kMebibyte);
+    job_cache.find_or_create_object<int>({"object"},
+                                         [] { return SizedObject<int>{std::make_shared<int>(), kMebibyte}; });
+    ASSERT_TRUE(job_cache.contains_entry({"object"}));
+    job_cache.resize_state_reservation(3 * kMebibyte);
+    EXPECT_FALSE(job_cache.contains_entry({"object"}));
+    EXPECT_EQ(cache.get_statistics().reserved_bytes, 5 * kMebibyte);
+    job_cache.resize_state_reservation(kMebibyte);
+    EXPECT_EQ(cache.get_statistics().reserved_bytes, 3 * kMebibyte);
+  }
+  EXPECT_EQ(cache.get_statistics().reserved_bytes, 0);
 }
 
 void expect_allocation_waits_for(JobCache& cache, Buffer buffer) {

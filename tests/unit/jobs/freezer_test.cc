@@ -26,7 +26,8 @@ class FreezeOnlyProgram : public JobProgram {
   void apply_decision(const ResultEntries& decision) override { freezer_.apply_decision(decision); }
   JobOutput build_output() override {
     if (context_.job->settings.filter.empty()) {
-      EXPECT_EQ(cache_.get_statistics().memory_bytes + cache_.get_statistics().disk_bytes, 0);
+      EXPECT_EQ(cache_.get_statistics().memory_bytes + cache_.get_statistics().disk_bytes,
+              cache_.get_statistics().reserved_bytes);
     }
     return {freezer_.take_manifest().compute_digest()};
   }

@@ -21,6 +21,25 @@ TEST(MemoryBudgetTest, AdmitsASmallJobWhenLargeOnesMustWait) {
   EXPECT_TRUE(budget.admit_job(large_job, job_cache, false));
 }
 
+TEST(MemoryBudgetTest, LargestJobLeavesOnlySmallPoolToJobsAndRequests) {
+  MemoryBudget budget(uint64_t{1} << 30, 2);
+  Cache cache({.memory_bytes = budget.get_cache_bytes()});
+  JobCache job_cache(cache);
+  const wire::JobSummary small_job;
+  wire::JobSummary large_job;
+  large_job.set_max_state_bytes(UINT64_MAX);
+  const auto small_admission = budget.admit_job(small_job, job_cache, false);
+  EXPECT_FALSE(budget.admit_job(large_job, job_cache, false, /*is_small_pool_only=*/true));
+  auto large_admission = budget.admit_job(large_job, job_cache, false);
+  ASSERT_TRUE(large_admission);
+  EXPECT_FALSE(budget.admit_job(large_job, job_cache, false));
+  EXPECT_FALSE(budget.try_reserve_request_memory(UINT64_MAX, cache));
+  EXPECT_TRUE(budget.admit_job(small_job, job_cache, false, /*is_small_pool_only=*/true));
+  EXPECT_TRUE(budget.try_reserve_request_memory(kMebibyte, cache));
+  large_admission.reset();
+  EXPECT_TRUE(budget.try_reserve_request_memory(UINT64_MAX, cache));
+}
+
 TEST(MemoryBudgetTest, UsesFewerThreadsAndSmallerShardsUnderALowLimit) {
   const MemoryBudget budget(uint64_t{256} << 20, 64);
   EXPECT_EQ(budget.get_thread_count(), 3);

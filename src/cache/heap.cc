@@ -1,0 +1,23 @@
+#include "cache/heap.h"
+
+#include <malloc.h>
+
+#include "cache/memory_limit.h"
+
+namespace exactsplit {
+
+void configure_heap(uint64_t memory_limit) {
+  // By default, glibc raises the mmap threshold up to this size, and lets each arena keep twice as much.
+  constexpr uint64_t kDefaultMaxThreshold = 32 * kMebibyte;
+  const uint64_t threshold = memory_limit / 128;
+  if (threshold >= kDefaultMaxThreshold) return;
+  mallopt(M_MMAP_THRESHOLD, static_cast<int>(threshold));
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(threshold));
+  mallopt(M_ARENA_MAX, static_cast<int>(1 + memory_limit / (64 * kMebibyte)));
+}
+
+void trim_heap(uint64_t freed_bytes, uint64_t cache_bytes) {
+  if (freed_bytes > cache_bytes / 16) malloc_trim(0);
+}
+
+}  // namespace exactsplit

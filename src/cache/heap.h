@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+
+// Bounds the freed memory that malloc keeps resident, which no budget counts. Thread-safe.
+namespace exactsplit {
+
+// Scales the free memory that each malloc arena keeps, and the number of arenas, to a low `memory_limit`. Call it
+// before starting threads.
+void configure_heap(uint64_t memory_limit);
+
+// Returns free heap pages to the kernel if `freed_bytes` is a large part of `cache_bytes`. Otherwise they stay, because
+// reusing them saves page faults.
+void trim_heap(uint64_t freed_bytes, uint64_t cache_bytes);
+
+}  // namespace exactsplit

@@ -1,0 +1,53 @@
+#include "worker/api/request_memory.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "model/json_memory.h"
+#include "worker/engine/memory_budget.h"
+
+namespace exactsplit {
+namespace {
+
+// Part of a connection's own memory.
+constexpr uint64_t kMaxUnreservedBytes = uint64_t{64} << 10;
+
+uint64_t compute_cache_bytes(const EngineOptions& options) {
+  return MemoryBudget(options.memory_limit, options.thread_count).get_cache_bytes();
+}
+
+}  // namespace
+
+std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_bytes) {
+  if (size_bytes <= kMaxUnreservedBytes) return nullptr;
+  const auto deadline = std::chrono::steady_clock::now() + kHttpMemoryTimeout;
+  while (true) {
+    if (auto reservation = context.engine.try_reserve_request_memory(size_bytes)) return reservation;
+    if (std::chrono::steady_clock::now() >= deadline || context.state == WorkerState::kStopping) {
+      throw_unavailable(
+          "cannot serve request: jobs and other requests use the {} bytes of memory that it needs; retry later",
+          size_bytes);
+    }
+    std::this_thread::sleep_for(kHttpMemoryRetryInterval);
+  }
+}
+
+std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body, uint64_t copy_count) {
+  const uint64_t size_bytes = copy_count * estimate_json_memory(body);
+  const uint64_t cache_bytes = compute_cache_bytes(context.options);
+  if (size_bytes + body.size() > compute_max_state_bytes(cache_bytes)) {
+    throw_refused("cannot parse the request within the worker's memory: its {} bytes need --memory-limit {}MiB",
+                  body.size(), compute_sufficient_memory_limit(size_bytes + body.size()) / kMebibyte);
+  }
+  return reserve_request_memory(context, size_bytes);
+}
+
+HttpServerLimits create_server_limits(ApiContext& context) {
+  // A stalled TLS connection takes up to 64 KiB, so the connections take a sixteenth of the limit. The bodies leave
+  // room for the largest document, so requests cannot deadlock.
+  return {.max_connection_count = std::clamp<uint64_t>(context.options.memory_limit / kMebibyte, 64, 4096),
+          .max_total_body_size = compute_cache_bytes(context.options) / 32 * 3,
+          .try_reserve_memory = std::bind_front(&JobEngine::try_reserve_request_memory, &context.engine)};
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "worker/api/routes.h"
+
+// The reserve functions wait until the memory is free, and throw kUnavailable after kHttpMemoryTimeout. Destroying the
+// result releases the memory.
+namespace exactsplit {
+
+// Reserves the memory of `copy_count` parsed copies of `body`. Throws kRefused, naming a sufficient --memory-limit, if
+// they can never fit.
+std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body, uint64_t copy_count);
+
+// Reserves `size_bytes`, as for a response. A size that can never fit waits until it is alone, so that stored objects
+// stay readable.
+std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_bytes);
+
+// Returns the limits that keep the server's connections and request bodies within --memory-limit.
+HttpServerLimits create_server_limits(ApiContext& context);
+
+}  // namespace exactsplit

@@ -1,0 +1,133 @@
+"""A worker stays within --memory-limit, up to its last response, with large policies and concurrent clients."""
+
+import contextlib
+import json
+import re
+import resource
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from deployment import Deployment
+from support.jobs import generate_job
+
+MEBIBYTE = 2**20
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        yield deployment
+
+
+@contextlib.contextmanager
+def start_checked_worker(deployment, limit_mib):
+    """Yields a worker, and then checks its peak memory and stops it."""
+    deployment.memory_limit, deployment.thread_count = f"{limit_mib}MiB", 4
+    worker = deployment.start_worker()
+    yield worker
+    peak_kib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{worker.process.pid}/status").read_text())[1])
+    worker.stop_process()
+    print(f"peak={peak_kib // 1024} MiB, limit={limit_mib} MiB")
+    assert peak_kib <= limit_mib * 1024
+
+
+def create_job(deployment, row_count, feature_count, treatment_count=2, **members):
+    directory = deployment.directory / "input"
+    job = json.loads(generate_job(directory, row_count, feature_count, "--treatments", treatment_count).read_text())
+    job["input"]["paths"] = [str(directory / path) for path in job["input"]["paths"]]
+    job["treatment"]["check_balance"] = False
+    return job | {"format": 1} | members
+
+
+def create_deep_job(deployment, row_count, treatment_count, max_depth, cutoff_count):
+    tree = {"criterion": "gini", "max_depth": max_depth, "min_leaf_rows": 1}
+    job = create_job(deployment, row_count, 6, treatment_count, tree=tree, max_bins=32, min_treatment_rows=1)
+    cutoff = {"score": job["cutoffs"][0]["score"], "select": "above", "objective": "volume", "scope": "leaf"}
+    return job | {"cutoffs": [cutoff | {"name": f"c{index}", "min_selected_rows": 1} for index in range(cutoff_count)]}
+
+
+def parse_sufficient_limit(message):
+    return int(re.search(r"need --memory-limit (\d+)MiB", message)[1])
+
+
+def run_at_lowest_limit(deployment, job, **members):
+    """Raises the limit by a third, or to the one that a refusal names, until the job runs. Returns its result."""
+    limit_mib = 80
+    while True:
+        with start_checked_worker(deployment, limit_mib) as worker:
+            status = worker.send_request("POST", "/v1/jobs", {"job": job, **members}).document
+            if "id" in status:
+                status = worker.wait_for_outcome("/v1/jobs/" + status["id"])
+            if "error" not in status:
+                assert limit_mib > 80
+                return worker.wait_for_result("/v1/jobs/" + status["id"])
+        assert parse_sufficient_limit(status["error"]) > limit_mib
+        limit_mib = min(limit_mib * 4 // 3, parse_sufficient_limit(status["error"]))
+
+
+@pytest.mark.parametrize(
+    ("row_count", "treatment_count", "max_depth", "cutoff_count"),
+    [(20_000, 2, 8, 1000), (20_000, 64, 6, 500), (200_000, 2, 20, 0), (100_000, 64, 20, 0)],
+)
+def test_large_policy_is_refused_or_stays_within_limit(deployment, row_count, treatment_count, max_depth, cutoff_count):
+    job = create_deep_job(deployment, row_count, treatment_count, max_depth, cutoff_count)
+    assert len(run_at_lowest_limit(deployment, job)) > 2 * MEBIBYTE
+
+
+@pytest.mark.parametrize("kind", ["evaluate", "apply"])
+def test_analysis_of_large_policy_is_refused_or_stays_within_limit(deployment, kind):
+    job = create_deep_job(deployment, 50_000, 8, 14, 0)
+    with start_checked_worker(deployment, 256) as worker:
+        parameters = {"policy": json.loads(worker.run_job(job))}
+    if kind == "apply":
+        parameters |= {"keys": [job["label"]["column"]], "output": str(deployment.directory / "decisions")}
+    assert json.loads(run_at_lowest_limit(deployment, job, kind=kind, parameters=parameters))["row_count"] == 50_000
+
+
+def test_jobs_wait_when_their_edges_do_not_fit_together(deployment):
+    job = create_job(deployment, 6000, 2000, tree={"max_depth": 1})
+    with start_checked_worker(deployment, 340) as worker:
+        job_paths = [worker.submit_job(job) for _ in range(5)]
+        assert len({worker.wait_for_result(job_path) for job_path in job_paths}) == 1
+
+
+@pytest.mark.parametrize("path", ["/v1/jobs", "/v1/inventories", "/v1/manifests"])
+def test_concurrent_large_documents_are_refused_or_parsed_in_turn(deployment, path):
+    with start_checked_worker(deployment, 256) as worker, ThreadPoolExecutor(8) as executor:
+        for element, size in [(b"{},", 16 * MEBIBYTE), (b"{},", MEBIBYTE // 2), (b"0,", MEBIBYTE), (b'"",', 800_000)]:
+            body = b'{"job":[' + element * (size // len(element) - 6) + b"0]}"
+            responses = list(executor.map(worker.send_request, ["POST"] * 8, [path] * 8, [body] * 8))
+            assert {response.status for response in responses} - {503} == {400}
+            message = next(response.document["error"] for response in responses if response.status == 400)
+            assert ("need --memory-limit" in message) == (size == 16 * MEBIBYTE)
+
+
+def open_stalled_connection(deployment, worker, content):
+    host, _, port = worker.address.rpartition(":")
+    connection = deployment.enter_context(socket.create_connection((host, port)))
+    connection.settimeout(0.5)
+    with contextlib.suppress(OSError):
+        connection.sendall(content)
+
+
+@pytest.mark.parametrize("size", [MEBIBYTE // 4, 16 * MEBIBYTE])
+def test_stalled_uploads_do_not_block_job(deployment, size):
+    job = deployment.generate_job()
+    with start_checked_worker(deployment, 256) as worker, ThreadPoolExecutor(100) as executor:
+        token = worker.authorization["Authorization"]
+        content = f"POST /v1/jobs HTTP/1.1\r\nAuthorization: {token}\r\nContent-Length: {size}\r\n\r\n".encode()
+        content += b" " * (size - 1)
+        list(executor.map(lambda _: open_stalled_connection(deployment, worker, content), range(100)))
+        assert json.loads(worker.run_job(job))["row_count"] == 6000
+
+
+def test_stalled_connections_do_not_block_api(deployment):
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with start_checked_worker(deployment, 256) as worker:
+        for content in [b"", b"GET /healthz HTTP/1.1\r\n", b"\x16\x03\x01"] * 700:
+            open_stalled_connection(deployment, worker, content)
+        assert worker.request_document("/healthz") == {"status": "ok"}
+        assert worker.request_document("/v1/jobs") == {"jobs": []}
