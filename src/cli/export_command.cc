@@ -52,6 +52,7 @@ Bytes load_policy_bytes(const ExportOptions& options) {
 void export_sql(const ExportOptions& options) {
   const Bytes bytes = load_policy_bytes(options);
   Policy policy = parse_policy(bytes);
+  options.training_filter.check_choice(policy.settings.filter);
   if (options.training_filter.omits_filter) policy.settings.filter.clear();
   write_output(options.output_path, fmt::format("-- The decisions of the exactsplit policy {}\n{}",
                                                 compute_sha256(bytes), render_policy_sql(policy, options.table)));

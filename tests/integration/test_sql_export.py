@@ -26,11 +26,11 @@ CELLS_BY_TYPE = {
 }
 
 
-def query_decisions(directory, policy_text, *export_options, reader="read_parquet"):
+def query_decisions(directory, policy_text, filter_option="--training-filter", reader="read_parquet"):
     """Returns a dictionary for each row of the exported query over DIRECTORY/data."""
     (directory / "policy.json").write_text(policy_text)
     query = run_command(
-        "export", directory / "policy.json", "--sql", *export_options, "--table", 'main.new "rows"'
+        "export", directory / "policy.json", "--sql", filter_option, "--table", 'main.new "rows"'
     ).stdout
     with duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2}) as connection:
         options = {"all_varchar": True} if reader == "read_csv" else {}

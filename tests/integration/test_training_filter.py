@@ -48,6 +48,12 @@ def test_evaluate_reuses_training_conditions_and_apply_requires_choice(
     assert json.loads(run_command("apply", *arguments, cwd=directory).stdout)["row_count"] == expected_row_count
 
 
+def test_sql_export_requires_exactly_one_choice(directory):
+    arguments = ["export", directory / "policy.json", "--sql"]
+    assert 'rows with risk == "A" and month < 4' in run_command(*arguments, exit_code=2).stderr
+    assert "at most one" in run_command(*arguments, "--no-filter", "--training-filter", exit_code=2).stderr
+
+
 @pytest.mark.parametrize(
     ("path", "conditions", "expected_overlap", "expected_text"),
     [
