@@ -38,7 +38,7 @@ def test_drafts_runnable_job_and_names_skipped_columns(cluster, tmp_path, run_in
         "reference": [f"loan-{index}" for index in range(ROW_COUNT)],
         "constant": [7] * ROW_COUNT,
         "absent": pa.nulls(ROW_COUNT, pa.float64()),
-        "mistyped": ["?", *random.random(ROW_COUNT - 1).astype(str)],
+        "mistyped": ["0.5x", *random.random(ROW_COUNT - 1).astype(str)],
         "partial": random.random(ROW_COUNT),
     }
     table = create_table(**usable, **unusable)
