@@ -8,6 +8,7 @@ find that out.
 | Hash every file | Used only for `local://`, where replicas on different disks must be recognized. For other paths it would add a full read to every cold job. Not timed. |
 | Size, inode, mtime and ctime, compared after each read | Chosen. A program cannot set ctime. The cost is one `fstat` for each column of each file. |
 | The same with the device number | Rejected: it differs between the clients of one shared file system. |
+| The same without the inode | Used only on FUSE and SMB mounts, whose clients may number inodes themselves. Elsewhere the inode reveals a swap of two directories whose files have equal sizes and times. |
 
 Details that decide correctness:
 

@@ -7,6 +7,7 @@
 #include <aws/s3/model/PutObjectRequest.h>
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <random>
 #include <sstream>
@@ -24,7 +25,8 @@ using Aws::S3::S3Error;
 
 constexpr std::chrono::milliseconds kInitialBackoff{20};
 constexpr std::chrono::milliseconds kMaxBackoff{1000};
-constexpr int kMaxDenialCount = 3;  // A further attempt may have refreshed credentials.
+// A further attempt may have refreshed credentials, or a clock that the SDK has corrected from the response.
+constexpr int kMaxDenialCount = 3;
 constexpr const char* kWriterMetadataName = "exactsplit-writer";
 
 bool is_transient(const S3Error& error) {
@@ -41,6 +43,21 @@ bool is_denial(const S3Error& error) {
   return status == 401 || status == 403 ||
          (status == 400 && (name.empty() || name.starts_with("KMS.") || name.find("Token") != std::string::npos ||
                             name.find("Expired") != std::string::npos));
+}
+
+// Returns the region that a redirect or a rejected signature names, or an empty string.
+std::string find_bucket_region(const S3Error& error) {
+  const int status = static_cast<int>(error.GetResponseCode());
+  if (status != 301 && status != 307 && status != 400) return {};
+  constexpr std::string_view kMessagePrefix = "expecting '";
+  std::string_view text;
+  if (const auto header = error.GetResponseHeaders().find("x-amz-bucket-region");
+      header != error.GetResponseHeaders().end()) {
+    text = header->second;
+  } else if (const size_t position = error.GetMessage().find(kMessagePrefix); position != std::string::npos) {
+    text = std::string_view(error.GetMessage()).substr(position + kMessagePrefix.size());
+  }
+  return std::string(text.substr(0, text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-")));
 }
 
 template <typename Outcome>
@@ -104,15 +121,16 @@ class S3Client::Implementation {
 
   // Calls `send_attempt(sdk_client)` with randomized exponential backoff, and returns the last outcome.
   template <typename Function>
-  auto send_with_retries(const Function& send_attempt) {
-    std::call_once(initialization_flag_, [this] { sdk_client_ = create_sdk_client(options_); });
+  auto send_with_retries(const std::string& bucket, const Function& send_attempt) {
     const auto deadline = std::chrono::steady_clock::now() + options_.timeout;
     int denial_count = 0;
     for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
-      auto outcome = send_attempt(*sdk_client_);
+      const Aws::S3::S3Client& client = get_sdk_client(bucket);
+      auto outcome = send_attempt(client);
       if (outcome.IsSuccess()) return outcome;
       const S3Error& error = outcome.GetError();
-      const bool may_retry = is_denial(error) ? ++denial_count < kMaxDenialCount : is_transient(error);
+      const bool has_moved = &get_sdk_client(bucket, find_bucket_region(error)) != &client;
+      const bool may_retry = has_moved || (is_denial(error) ? ++denial_count < kMaxDenialCount : is_transient(error));
       if (!may_retry || std::chrono::steady_clock::now() + backoff > deadline) return outcome;
       std::random_device random_device;
       std::this_thread::sleep_for(backoff * std::uniform_real_distribution(0.5, 1.0)(random_device));
@@ -121,7 +139,7 @@ class S3Client::Implementation {
 
   std::optional<s3::HeadObjectResult> send_head(const S3Location& location) {
     const auto request = create_request<s3::HeadObjectRequest>(location);
-    auto outcome = send_with_retries([&](auto& client) { return client.HeadObject(request); });
+    auto outcome = send_with_retries(request.GetBucket(), [&](auto& client) { return client.HeadObject(request); });
     if (is_object_absent(outcome)) return std::nullopt;
     check_outcome(outcome, "stat", location);
     return outcome.GetResultWithOwnership();
@@ -130,7 +148,7 @@ class S3Client::Implementation {
   // Returns the outcome and the number of attempts.
   std::pair<s3::PutObjectOutcome, size_t> send_put(s3::PutObjectRequest request, ByteView bytes) {
     size_t attempt_count = 0;
-    auto outcome = send_with_retries([&](auto& client) {
+    auto outcome = send_with_retries(request.GetBucket(), [&](auto& client) {
       ++attempt_count;
       request.SetBody(std::make_shared<std::stringstream>(Bytes(bytes)));
       return client.PutObject(request);
@@ -139,13 +157,24 @@ class S3Client::Implementation {
   }
 
   s3::GetObjectOutcome send_get(const s3::GetObjectRequest& request) {
-    return send_with_retries([&](auto& client) { return client.GetObject(request); });
+    return send_with_retries(request.GetBucket(), [&](auto& client) { return client.GetObject(request); });
   }
 
  private:
+  // Returns the client for the bucket's region, which becomes `new_region` unless that is empty.
+  const Aws::S3::S3Client& get_sdk_client(const std::string& bucket, const std::string& new_region = "") {
+    const std::lock_guard lock(mutex_);
+    std::string& region = regions_by_bucket_[bucket];
+    if (!new_region.empty()) region = new_region;
+    std::unique_ptr<Aws::S3::S3Client>& client = sdk_clients_by_region_[region];
+    if (!client) client = create_sdk_client(options_, region);
+    return *client;
+  }
+
   const S3Options options_;
-  std::once_flag initialization_flag_;
-  std::unique_ptr<Aws::S3::S3Client> sdk_client_;
+  std::mutex mutex_;
+  std::map<std::string, std::string> regions_by_bucket_;  // An empty region is the configured one.
+  std::map<std::string, std::unique_ptr<Aws::S3::S3Client>> sdk_clients_by_region_;
 };
 
 S3Client::S3Client(S3Options options) : implementation_(std::make_unique<Implementation>(std::move(options))) {}
@@ -158,8 +187,8 @@ std::vector<S3ObjectInfo> S3Client::list_objects(const S3Location& prefix) {
   request.SetPrefix(prefix.key);
   std::vector<S3ObjectInfo> objects;
   for (bool is_truncated = true; is_truncated;) {
-    const auto outcome =
-        implementation_->send_with_retries([&](auto& client) { return client.ListObjectsV2(request); });
+    const auto outcome = implementation_->send_with_retries(
+        request.GetBucket(), [&](auto& client) { return client.ListObjectsV2(request); });
     check_outcome(outcome, "list", prefix);
     append_objects(outcome.GetResult(), objects);
     is_truncated = outcome.GetResult().GetIsTruncated();
@@ -177,7 +206,8 @@ std::optional<S3ObjectInfo> S3Client::head_object(const S3Location& location) {
 
 std::vector<S3ObjectInfo> S3Client::probe_prefix(const S3Location& prefix) {
   const auto request = s3::ListObjectsV2Request().WithBucket(prefix.bucket).WithPrefix(prefix.key);
-  const auto outcome = implementation_->send_with_retries([&](auto& client) { return client.ListObjectsV2(request); });
+  const auto outcome = implementation_->send_with_retries(request.GetBucket(),
+                                                          [&](auto& client) { return client.ListObjectsV2(request); });
   if (!outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::ACCESS_DENIED) return {};
   check_outcome(outcome, "list", prefix);
   std::vector<S3ObjectInfo> objects;
@@ -187,7 +217,8 @@ std::vector<S3ObjectInfo> S3Client::probe_prefix(const S3Location& prefix) {
 
 std::optional<S3ObjectInfo> S3Client::probe_object(const S3Location& location) {
   const auto request = create_request<s3::HeadObjectRequest>(location);
-  const auto outcome = implementation_->send_with_retries([&](auto& client) { return client.HeadObject(request); });
+  const auto outcome =
+      implementation_->send_with_retries(request.GetBucket(), [&](auto& client) { return client.HeadObject(request); });
   if (is_object_absent(outcome) || has_error_status(outcome, HttpResponseCode::FORBIDDEN)) return std::nullopt;
   check_outcome(outcome, "stat", location);
   return convert_head_result(location.key, outcome.GetResult());
@@ -253,7 +284,8 @@ bool S3Client::put_object_if_absent(const S3Location& location, ByteView bytes) 
 
 void S3Client::delete_object(const S3Location& location) {
   const auto request = create_request<s3::DeleteObjectRequest>(location);
-  const auto outcome = implementation_->send_with_retries([&](auto& client) { return client.DeleteObject(request); });
+  const auto outcome = implementation_->send_with_retries(request.GetBucket(),
+                                                          [&](auto& client) { return client.DeleteObject(request); });
   if (!is_object_absent(outcome)) check_outcome(outcome, "delete", location);
 }
 

@@ -59,9 +59,10 @@ void initialize_sdk() {
   Aws::Internal::CleanupEC2MetadataClient();
 }
 
-Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options) {
+Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options, const std::string& region) {
   Aws::S3::S3ClientConfiguration configuration(
       Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = !allows_instance_credentials()});
+  if (!region.empty()) configuration.region = region;
   configuration.endpointOverride = options.endpoint_url.empty()
                                        ? get_first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"})
                                        : options.endpoint_url;
@@ -84,10 +85,11 @@ std::shared_ptr<Aws::Auth::AWSCredentialsProvider> create_credentials_provider()
 
 }  // namespace
 
-std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options) {
+std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options, const std::string& region) {
   static std::once_flag initialization_flag;
   std::call_once(initialization_flag, initialize_sdk);
-  return std::make_unique<Aws::S3::S3Client>(create_credentials_provider(), nullptr, create_configuration(options));
+  return std::make_unique<Aws::S3::S3Client>(create_credentials_provider(), nullptr,
+                                             create_configuration(options, region));
 }
 
 }  // namespace exactsplit

@@ -9,7 +9,7 @@
 namespace exactsplit {
 
 // Returns an AWS SDK client that makes one attempt for each request. The first call initializes the SDK for the rest of
-// the process. Thread-safe.
-std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options);
+// the process. An empty `region` is that of the AWS variables and profile. Thread-safe.
+std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options, const std::string& region);
 
 }  // namespace exactsplit

@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <fmt/compile.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 
 #include "common/canonical_json.h"
@@ -19,12 +22,29 @@ namespace {
   throw_unavailable("cannot read file {}: {}", quote_text(uri), std::generic_category().message(error_number));
 }
 
+constexpr std::string_view kUnknownInode = ",inode=0,";
+
+// FUSE and SMB clients may number inodes themselves, differently on each machine and after each lookup.
+bool has_stable_inodes(const std::filesystem::path& path) {
+  constexpr std::array<uint32_t, 3> kFuseCifsAndSmb2 = {0x65735546, 0xFF534D42, 0xFE534D42};
+  struct statfs status{};
+  return ::statfs(path.c_str(), &status) != 0 ||
+         std::ranges::count(kFuseCifsAndSmb2, static_cast<uint32_t>(status.f_type)) == 0;
+}
+
+std::string erase_inode(std::string version) {
+  const size_t begin = version.find(",inode=");
+  if (begin != std::string::npos) version.replace(begin, version.find(',', begin + 1) + 1 - begin, kUnknownInode);
+  return version;
+}
+
 // A program cannot set ctime, so it reveals a rewrite that restores mtime. The device number is omitted because it
 // differs between the clients of a shared file system.
-FileStatus convert_status(const struct stat& status) {
+FileStatus convert_status(const struct stat& status, bool has_inode) {
   return {
-      fmt::format(FMT_COMPILE("size={},inode={},mtime={}.{:09},ctime={}.{:09}"), status.st_size, status.st_ino,
-                  status.st_mtim.tv_sec, status.st_mtim.tv_nsec, status.st_ctim.tv_sec, status.st_ctim.tv_nsec),
+      fmt::format(FMT_COMPILE("size={},inode={},mtime={}.{:09},ctime={}.{:09}"), status.st_size,
+                  has_inode ? status.st_ino : 0, status.st_mtim.tv_sec, status.st_mtim.tv_nsec, status.st_ctim.tv_sec,
+                  status.st_ctim.tv_nsec),
       static_cast<uint64_t>(status.st_size),
       std::chrono::system_clock::from_time_t(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec)};
 }
@@ -33,7 +53,9 @@ class PosixFileReader final : public FileReader {
  public:
   // O_NONBLOCK prevents a hang if the file was replaced by a FIFO.
   PosixFileReader(const std::string& uri, const FileStatus& status, const std::filesystem::path& path)
-      : FileReader(uri, status), descriptor_(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)) {
+      : FileReader(uri, status),
+        has_inode_(has_stable_inodes(path)),
+        descriptor_(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)) {
     if (descriptor_ < 0) throw_unreachable(uri, errno);
   }
   ~PosixFileReader() override { ::close(descriptor_); }
@@ -63,9 +85,10 @@ class PosixFileReader final : public FileReader {
   void check_version() const override {
     struct stat status{};
     if (::fstat(descriptor_, &status) != 0) throw_unreachable(get_uri(), errno);
-    check_same_version(get_uri(), convert_status(status).version, get_version());
+    check_same_version(get_uri(), convert_status(status, has_inode_).version, get_version());
   }
 
+  bool has_inode_;
   int descriptor_;
   mutable std::atomic<bool> has_read_directly_ = false;
 };
@@ -118,7 +141,9 @@ void FileReader::throw_invalid(std::string_view reason) const {
 }
 
 void check_same_version(const std::string& uri, const std::string& version, const std::string& expected_version) {
-  if (version == expected_version) return;
+  if (version == expected_version || erase_inode(version) == expected_version ||
+      version == erase_inode(expected_version))
+    return;
   throw Error(is_local_uri(uri) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
               fmt::format("cannot read file {}: it changed after it was pinned: version {}, expected {}",
                           quote_text(uri), quote_text(version), quote_text(expected_version)));
@@ -133,7 +158,7 @@ FileStatus fetch_file_status(const std::string& uri, const std::filesystem::path
   struct stat status{};
   const std::filesystem::path path = resolve_file_path(uri, data_directory);
   if (::stat(path.c_str(), &status) != 0) throw_unreachable(uri, errno);
-  return convert_status(status);
+  return convert_status(status, has_stable_inodes(path));
 }
 
 std::unique_ptr<FileReader> open_file(const std::string& uri, const FileStatus& status,

@@ -13,7 +13,7 @@
 namespace exactsplit {
 
 struct FileStatus {
-  std::string version;  // Size, inode, mtime and ctime, also for local://. The ETag for s3://.
+  std::string version;  // Size, inode (0 if unstable), mtime and ctime, also for local://. The ETag for s3://.
   uint64_t size_bytes = 0;
   std::chrono::system_clock::time_point change_time;  // ctime, if it is known.
 };

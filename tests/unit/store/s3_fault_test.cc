@@ -17,6 +17,7 @@ struct ScriptedResponse {
   int status = 503;
   Bytes body;
   bool has_writer_id = false;  // Whether to return the writer id of the latest put.
+  httplib::Headers headers;
 };
 
 // Runs the client against a server that returns scripted responses, and then 503.
@@ -46,6 +47,8 @@ class S3FaultTest : public testing::Test {
     if (script_.empty()) script_.emplace_back();
     response.status = script_.front().status;
     response.body = script_.front().body;
+    response.headers = script_.front().headers;
+    authorization_ = request.get_header_value("Authorization");
     if (script_.front().has_writer_id) response.set_header(kWriterHeader, writer_id_);
     script_.pop_front();
   }
@@ -55,7 +58,13 @@ class S3FaultTest : public testing::Test {
     return std::exchange(requests_, {});
   }
 
+  std::string get_last_authorization() {
+    const std::lock_guard lock(mutex_);
+    return authorization_;
+  }
+
   std::mutex mutex_;
+  std::string authorization_;
   std::deque<ScriptedResponse> script_;
   std::vector<std::string> requests_;
   std::string writer_id_;
@@ -102,6 +111,43 @@ TEST_F(S3FaultTest, ReportsRepeatedDenialAsUnavailable) {
   start_server({{400, "<Error><Code>ExpiredToken</Code></Error>"}, {401}, {403}});
   EXPECT_THAT([&] { return store_->get("key"); }, throws_error(ErrorKind::kUnavailable, "AWS_ACCESS_KEY_ID"));
   EXPECT_EQ(take_requests().size(), 3);
+}
+
+TEST_F(S3FaultTest, RemembersTheRegionOfEachBucket) {
+  start_server(
+      {{.status = 301, .headers = {{"x-amz-bucket-region", "eu-north-1"}}},
+       {200},
+       {400, "<Error><Code>AuthorizationHeaderMalformed</Code><Message>expecting 'sa-east-1'</Message></Error>"},
+       {200},
+       {200}});
+  EXPECT_TRUE(client_->head_object({"first", "key"}));
+  client_->put_object({"second", "key"}, "value");
+  EXPECT_THAT(get_last_authorization(), testing::HasSubstr("/sa-east-1/s3/"));
+  EXPECT_TRUE(client_->head_object({"first", "key"}));
+  EXPECT_THAT(get_last_authorization(), testing::HasSubstr("/eu-north-1/s3/"));
+}
+
+TEST_F(S3FaultTest, SignsWithTheServersTimeWhenTheClockIsSkewed) {
+  start_server({{.status = 403,
+                 .body = "<Error><Code>RequestTimeTooSkewed</Code></Error>",
+                 .headers = {{"Date", "Sat, 03 Feb 2001 12:00:00 GMT"}}},
+                {200},
+                {.status = 403, .headers = {{"Date", "Sun, 04 Feb 2001 12:00:00 GMT"}}},
+                {200}});
+  client_->put_object({"bucket", "key"}, "value");
+  EXPECT_THAT(get_last_authorization(), testing::HasSubstr("/20010203/"));
+  EXPECT_TRUE(client_->head_object({"bucket", "key"}));
+  EXPECT_THAT(get_last_authorization(), testing::HasSubstr("/20010204/"));
+}
+
+TEST_F(S3FaultTest, ProbesIgnoreMissingPermissionButNotInvalidCredentials) {
+  std::deque<ScriptedResponse> script(6, {403, "<Error><Code>AccessDenied</Code></Error>"});
+  script.resize(9, {403, "<Error><Code>InvalidAccessKeyId</Code></Error>"});
+  start_server(script);
+  EXPECT_FALSE(client_->probe_object({"bucket", "data"}));
+  EXPECT_TRUE(client_->probe_prefix({"bucket", "_delta_log/"}).empty());
+  EXPECT_THAT([&] { return client_->probe_prefix({"bucket", "_delta_log/"}); },
+              throws_error(ErrorKind::kUnavailable, "403"));
 }
 
 TEST_F(S3FaultTest, FollowsContinuationToken) {
