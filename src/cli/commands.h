@@ -18,6 +18,7 @@ void add_verify_command(CommandLine parent);
 void add_evaluate_command(CommandLine parent);
 void add_report_command(CommandLine parent);
 void add_apply_command(CommandLine parent);
+void add_diff_command(CommandLine parent);
 void add_manifest_command(CommandLine parent);
 void add_inventory_command(CommandLine parent);
 void add_generate_command(CommandLine parent);
@@ -38,6 +39,7 @@ inline void add_client_commands(CommandLine program) {
   add_evaluate_command(program);
   add_report_command(program);
   add_apply_command(program);
+  add_diff_command(program);
 }
 
 // Declares all commands, in the order of --help.

@@ -1,5 +1,6 @@
 #include "cli/evaluation_options.h"
 
+#include "cli/monitoring_options.h"
 #include "cli/training_job.h"
 #include "render/rule_text.h"
 
@@ -7,16 +8,19 @@ namespace exactsplit {
 
 void EvaluationOptions::add_options(CommandLine command) {
   policy_job.add_options(command);
+  command.add_repeated_option("--group", group_columns,
+                              "Compare the decision rates of this column's values. Repeatable");
   command.add_flag("--no-balance-check", omits_balance_check,
                    "Accept rows whose treatment depends on a column. Their uplift estimates are biased");
 }
 
 PolicyJob EvaluationOptions::load_job() const {
-  PolicyJob job = policy_job.load_job("evaluate");
+  PolicyJob job = policy_job.load_job("evaluate", group_columns);
   if (!job.training_conditions.empty() && !policy_job.training_filter.reuses_filter) {
     fmt::println(stderr, "note: the policy's filter keeps only rows with {}; override it with --filter or --no-filter",
                  describe_filter(job.training_conditions));
   }
+  if (!group_columns.empty()) job.request.parameters["groups"] = group_columns;
   if (omits_balance_check) job.request.parameters["check_balance"] = false;
   return job;
 }
@@ -28,6 +32,7 @@ nlohmann::json EvaluationOptions::compute_evaluation(const PolicyJob& job) const
   if (evaluation.at("training_overlap") == "unknown" && shares_training_file(client, status, evaluation.at("policy"))) {
     evaluation["training_overlap"] = "shared_files";
   }
+  warn_of_drift(evaluation);
   return evaluation;
 }
 

@@ -7,6 +7,7 @@ namespace exactsplit {
 // The arguments that `evaluate` and `report` share.
 struct EvaluationOptions {
   PolicyJobOptions policy_job;
+  std::vector<std::string> group_columns;
   bool omits_balance_check = false;
 
   void add_options(CommandLine command);

@@ -15,20 +15,33 @@ struct PolicyJob {
   JobRequest request;                                // Its parameters hold the policy.
 };
 
-// The arguments that the commands of such jobs share.
-struct PolicyJobOptions {
-  std::filesystem::path policy_path;
+// The arguments of every command that routes rows through saved policies.
+struct RoutingOptions {
   InputOptions input;
-  TrainingFilterOptions training_filter;
   bool has_distinct_spellings = false;
   ClusterOptions cluster;
 
-  void add_options(CommandLine command);
-  // `text_columns` are read besides the policy's columns. Throws kRefused.
-  [[nodiscard]] PolicyJob load_job(const std::string& kind, const std::vector<std::string>& text_columns = {}) const;
+  void add_routing_options(CommandLine command);
+  // `policies` are keyed by the names of their parameters. `text_columns` are read besides the policies' columns.
+  [[nodiscard]] JobRequest create_request(const std::string& kind, const nlohmann::json& input_document,
+                                          const std::map<std::string, const Policy*>& policies,
+                                          const std::vector<std::string>& text_columns) const;
   // Runs the job and returns its result. Throws as run_job does.
-  [[nodiscard]] nlohmann::json compute_result(const PolicyJob& job) const;
+  [[nodiscard]] nlohmann::json compute_result(const JobRequest& request) const;
 };
+
+// The arguments of such a command with one policy.
+struct PolicyJobOptions : RoutingOptions {
+  std::filesystem::path policy_path;
+  TrainingFilterOptions training_filter;
+
+  void add_options(CommandLine command);
+  // Throws kRefused.
+  [[nodiscard]] PolicyJob load_job(const std::string& kind, const std::vector<std::string>& text_columns) const;
+};
+
+// Throws kRefused, also for a policy that is too large for a request.
+Policy load_policy_file(const std::filesystem::path& path);
 
 // Runs a job whose result is JSON, and returns that. Throws as run_job does.
 nlohmann::json compute_json_result(ClusterClient& client, const JobRequest& request);

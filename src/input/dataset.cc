@@ -47,10 +47,8 @@ std::vector<std::string> list_column_names(const Job& job) {
 class Dataset::Implementation {
  public:
   Implementation(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
-                 JobCache& cache, TaskRunner& task_runner, const Settings& settings)
+                 JobCache& cache, TaskRunner& task_runner)
       : inventory_(std::move(inventory)),
-        settings_(settings),
-        cell_rules_digest_(compute_cell_rules_digest(settings)),
         task_runner_(task_runner),
         csv_options_(job.input.csv),
         data_directory_(std::move(data_directory)),
@@ -130,8 +128,6 @@ class Dataset::Implementation {
   }
 
   std::shared_ptr<const Inventory> inventory_;
-  Settings settings_;  // The source of the CellRules.
-  std::string cell_rules_digest_;
   TaskRunner& task_runner_;
   CsvOptions csv_options_;
   std::filesystem::path data_directory_;
@@ -149,9 +145,15 @@ class Dataset::Implementation {
 
 Dataset::Dataset(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
                  JobCache& cache, TaskRunner& task_runner, const Settings* policy_settings)
-    : implementation_(std::make_unique<Implementation>(std::move(inventory), job, std::move(data_directory), cache,
-                                                       task_runner,
-                                                       policy_settings != nullptr ? *policy_settings : job.settings)) {}
+    : implementation_(
+          std::make_shared<Implementation>(std::move(inventory), job, std::move(data_directory), cache, task_runner)),
+      settings_(std::make_unique<Settings>(policy_settings != nullptr ? *policy_settings : job.settings)),
+      cell_rules_digest_(compute_cell_rules_digest(*settings_)) {}
+
+Dataset::Dataset(const Dataset& source, const Settings& settings)
+    : implementation_(source.implementation_),
+      settings_(std::make_unique<Settings>(settings)),
+      cell_rules_digest_(compute_cell_rules_digest(settings)) {}
 
 Dataset::~Dataset() = default;
 
@@ -161,10 +163,10 @@ const std::string& Dataset::get_inventory_digest() const { return implementation
 
 uint32_t Dataset::get_reader_version() const { return implementation_->inventory_->reader_version; }
 
-const std::string& Dataset::get_cell_rules_digest() const { return implementation_->cell_rules_digest_; }
+const std::string& Dataset::get_cell_rules_digest() const { return cell_rules_digest_; }
 
 CellRules Dataset::get_cell_rules(const std::string& column_name) const {
-  return create_cell_rules(implementation_->settings_, column_name);
+  return create_cell_rules(*settings_, column_name);
 }
 
 RangeSet Dataset::find_readable_rows() const {

@@ -34,6 +34,8 @@ class Dataset {
   // A job that uses a policy reads cells by the CellRules of `policy_settings`, which are copied, instead of its own.
   Dataset(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
           JobCache& cache, TaskRunner& task_runner, const Settings* policy_settings = nullptr);
+  // Reads the rows of `source`, sharing its open files and caches, by the CellRules of `settings`, which are copied.
+  Dataset(const Dataset& source, const Settings& settings);
   ~Dataset();
 
   [[nodiscard]] uint64_t get_row_count() const;
@@ -78,7 +80,9 @@ class Dataset {
 
  private:
   class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  std::shared_ptr<Implementation> implementation_;
+  std::unique_ptr<const Settings> settings_;  // The source of the CellRules.
+  std::string cell_rules_digest_;
 };
 
 }  // namespace exactsplit

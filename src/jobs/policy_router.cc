@@ -127,8 +127,11 @@ PolicyRouter::PolicyRouter(const Policy& policy, SpellingVariants spelling_varia
   }
   for (uint32_t index = 0; index < policy.cutoffs.size(); ++index) {
     const PolicyCutoff& rule = policy.cutoffs[index];
-    if (index == 0 || rule.name != policy.cutoffs[index - 1].name)
+    if (index == 0 || rule.name != policy.cutoffs[index - 1].name) {
       rule_indices_.emplace_back(policy.nodes.size(), index);
+      rule_ranges_.push_back({index, index});
+    }
+    ++rule_ranges_.back().end;
     rule_indices_.back()[get_node_index(policy, rule.node)] = index;
   }
 }
@@ -162,6 +165,18 @@ std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange 
     for (const uint32_t offset : rows_by_node[index]) leaves[offset] = index;
   }
   return leaves;
+}
+
+std::vector<ScoreResult> PolicyRouter::compare_scores(const Dataset& dataset, RowRange rows, size_t cutoff_index,
+                                                      std::span<const uint32_t> leaves) const {
+  const CutoffSettings& cutoff = policy_.settings.cutoffs[cutoff_index];
+  std::vector<ScoreResult> results(rows.size());
+  visit_numbers(dataset, cutoff.score, rows, [&](size_t offset, double score) {
+    const bool is_selected =
+        selects_score(cutoff.select, policy_.cutoffs[get_rule_index(cutoff_index, leaves[offset])], score);
+    results[offset] = std::isnan(score) ? ScoreResult::kMissing : static_cast<ScoreResult>(is_selected);
+  });
+  return results;
 }
 
 }  // namespace exactsplit

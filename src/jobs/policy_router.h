@@ -23,6 +23,8 @@ SpellingVariants parse_spelling_variants(const JsonField& parameters);
 // Returns the indices of the elements that are not kFilteredRowClass.
 std::vector<uint32_t> list_unfiltered_offsets(std::span<const uint8_t> classes);
 
+enum class ScoreResult : uint8_t { kNotSelected, kSelected, kMissing };
+
 // Applies a policy's rules to raw values, without a manifest. Nodes are identified by their index in policy.nodes.
 // Thread-safe.
 class PolicyRouter {
@@ -40,6 +42,13 @@ class PolicyRouter {
   [[nodiscard]] uint32_t get_rule_index(size_t cutoff_index, uint32_t leaf_node_index) const {
     return rule_indices_[cutoff_index][leaf_node_index];
   }
+  // Returns the indices in policy.cutoffs of all rules of settings.cutoffs[cutoff_index].
+  [[nodiscard]] Range get_rule_indices(size_t cutoff_index) const { return rule_ranges_[cutoff_index]; }
+
+  // Applies settings.cutoffs[cutoff_index] to each of `rows`. `leaves` is the result of route_rows. Throws as Dataset's
+  // reads do.
+  [[nodiscard]] std::vector<ScoreResult> compare_scores(const Dataset& dataset, RowRange rows, size_t cutoff_index,
+                                                        std::span<const uint32_t> leaves) const;
 
  private:
   // Depth, feature, and whether the feature is categorical.
@@ -49,6 +58,7 @@ class PolicyRouter {
   SpellingVariants spelling_variants_;
   std::map<PassKey, std::vector<uint32_t>> nodes_by_pass_;
   std::vector<std::vector<uint32_t>> rule_indices_;
+  std::vector<Range> rule_ranges_;
 };
 
 // Returns whether `rule` selects a row with this `score`. NaN is a missing score.

@@ -6,6 +6,7 @@
 
 #include "common/canonical_json.h"
 #include "jobs/apply/apply_program.h"
+#include "jobs/diff/diff_program.h"
 #include "jobs/evaluate/evaluate_program.h"
 #include "jobs/freeze/freeze_program.h"
 #include "jobs/inspect/describe_program.h"
@@ -42,6 +43,7 @@ constexpr std::array kProgramKinds = {
     ProgramKind{"profile", validate_profile_request, create_profile_program},
     ProgramKind{"evaluate", validate_evaluate_request, create_evaluate_program},
     ProgramKind{"apply", validate_apply_request, create_apply_program},
+    ProgramKind{"diff", validate_diff_request, create_diff_program},
 };
 
 const ProgramKind& get_program_kind(const std::string& name) {

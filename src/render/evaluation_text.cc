@@ -6,25 +6,13 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "render/monitoring_text.h"
 #include "render/rule_text.h"
 
 namespace exactsplit {
 namespace {
 
 using Json = nlohmann::json;
-
-std::string align_columns(const TextTable& table) {
-  std::vector<size_t> widths(table.front().size());
-  for (const auto& row : table) {
-    for (size_t index = 0; index < row.size(); ++index) widths[index] = std::max(widths[index], row[index].size());
-  }
-  std::string text = "\n";
-  for (const auto& row : table) {
-    for (size_t index = 0; index + 1 < row.size(); ++index) text += fmt::format("{:<{}}  ", row[index], widths[index]);
-    text += row.back() + "\n";
-  }
-  return text;
-}
 
 TextTable build_leaf_table(const EvaluationView& evaluation) {
   TextTable table = {{"Leaf", "Rows", "Share", "Positive rate", "Treatment", "Uplift", "95% interval"}};
@@ -56,16 +44,6 @@ TextTable build_cutoff_table(const EvaluationView& evaluation) {
 }
 
 }  // namespace
-
-std::string format_statistic(const Json& number) {
-  if (number.is_null()) return "-";
-  const double value = number;
-  return std::abs(value) >= 1e3 && std::abs(value) < 1e15 ? fmt::format("{:.0f}", value) : fmt::format("{:.4g}", value);
-}
-
-std::string format_ratio(uint64_t numerator, uint64_t denominator) {
-  return denominator == 0 ? "-" : fmt::format("{:.2f}%", 100.0 * numerator / denominator);
-}
 
 std::string format_estimate(const Json& interval) {
   return interval.is_null() ? "-" : format_statistic(interval.at("estimate"));
@@ -104,9 +82,10 @@ TextTable build_value_table(const EvaluationView& evaluation) {
   const Json& values = evaluation.result.at("value");
   TextTable table = {
       {"Assignment", fmt::format("Value ({})", describe_value_unit(evaluation.policy.settings)), "95% interval"}};
-  const auto add_row = [&](const std::string& title, const char* key) {
-    table.push_back({title, format_estimate(values.at(key)), format_bounds(values.at(key))});
+  const auto add_interval = [&](const std::string& title, const Json& interval) {
+    table.push_back({title, format_estimate(interval), format_bounds(interval)});
   };
+  const auto add_row = [&](const std::string& title, const char* key) { add_interval(title, values.at(key)); };
   add_row(evaluation.has_treatments() ? "policy" : "all rows", "policy");
   if (!evaluation.has_treatments()) return table;
   add_row("control", "control");
@@ -114,6 +93,11 @@ TextTable build_value_table(const EvaluationView& evaluation) {
           "best_single");
   add_row("policy - control", "policy_minus_control");
   add_row("policy - best single treatment", "policy_minus_best_single");
+  for (const Json& cutoff : evaluation.result.at("cutoff_values")) {
+    const std::string title = "cutoff " + format_name(cutoff.value("name", ""));
+    add_interval(title, cutoff.at("policy"));
+    add_interval(title + " - control", cutoff.at("policy_minus_control"));
+  }
   return table;
 }
 
@@ -121,7 +105,10 @@ std::string render_evaluation_text(const EvaluationView& evaluation) {
   std::string text =
       fmt::format("Policy {} on {}\n", evaluation.result.value("policy", ""), describe_evaluated_rows(evaluation));
   text += align_columns(build_value_table(evaluation)) + align_columns(build_leaf_table(evaluation));
-  return evaluation.policy.cutoffs.empty() ? text : text + align_columns(build_cutoff_table(evaluation));
+  if (!evaluation.policy.cutoffs.empty()) text += align_columns(build_cutoff_table(evaluation));
+  text += align_columns(build_stability_table(evaluation.result.at("stability")));
+  for (const Json& grouping : evaluation.result.at("groups")) text += align_columns(build_group_table(grouping));
+  return text;
 }
 
 }  // namespace exactsplit

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/policy.h"
+#include "render/text_table.h"
 
 // An evaluation as plain text, and the parts of it that the HTML report shares. Thread-safe.
 namespace exactsplit {
@@ -17,13 +18,6 @@ struct EvaluationView {
   [[nodiscard]] bool has_treatments() const { return policy.settings.get_treatment_count() > 1; }
 };
 
-// A header and then the rows, all of one length.
-using TextTable = std::vector<std::vector<std::string>>;
-
-// Returns a number rounded for display, or "-" for null.
-std::string format_statistic(const nlohmann::json& number);
-// Returns a percentage, or "-" if `denominator` is 0.
-std::string format_ratio(uint64_t numerator, uint64_t denominator);
 // These two take {"estimate", "lower", "upper"}, and return "-" for null.
 std::string format_estimate(const nlohmann::json& interval);
 std::string format_bounds(const nlohmann::json& interval);

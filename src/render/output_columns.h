@@ -19,4 +19,9 @@ inline std::string get_cutoff_column(const CutoffSettings& cutoff) { return "cut
 // Only for the objective `uplift`. Text: the treatment for which `cutoff` selects the row, or null if it does not.
 inline std::string get_cutoff_treatment_column(const CutoffSettings& cutoff) { return "treatment_" + cutoff.name; }
 
+// These two are only in the output of `apply --reasons`. Text: the rule of the row's leaf.
+inline constexpr std::string_view kReasonColumn = "reason";
+// Text: why `cutoff` selects the row or does not.
+inline std::string get_cutoff_reason_column(const CutoffSettings& cutoff) { return "reason_" + cutoff.name; }
+
 }  // namespace exactsplit

@@ -12,17 +12,24 @@
 namespace exactsplit {
 
 // Returns `name` unchanged if it consists of ASCII letters, digits, '_', '.' and '-'. Otherwise returns it in double
-// quotes, with an escape sequence for each character that is not printable.
+// quotes, which are curly if it contains a straight one, with an escape sequence for each unprintable character.
 std::string format_name(std::string_view name);
 
 // Returns the condition that sends a row to one child: `income <= 52000 or missing`, `channel != "web"`.
 std::string describe_branch(const PolicySplit& split, bool is_left);
 
-// Returns the condition of each branch from the root to `node_id`, which must be a node of `policy`.
-std::vector<std::string> describe_path(const Policy& policy, uint32_t node_id);
+// Returns null for a root.
+const PolicyNode* find_parent(const Policy& policy, const PolicyNode& node);
+
+// Returns the conjunction of the conditions from the root to `node`, without those that a later one implies, or
+// `all rows`.
+std::string describe_rule(const Policy& policy, const PolicyNode& node);
 
 // Returns the rows that `cutoff` selects: `score > 0.25`, `score is not missing`, `no rows (infeasible)`.
 std::string describe_selection(const CutoffSettings& settings, const PolicyCutoff& cutoff);
+
+// Returns why `cutoff` does not select a row with a score: `score <= 0.25`, `the cutoff selects no rows (empty)`.
+std::string describe_rejection(CutoffSettings settings, const PolicyCutoff& cutoff);
 
 // Returns the conjunction of `filter`: `holdout == 0 and region != "north"`.
 std::string describe_filter(const std::vector<FilterCondition>& filter);

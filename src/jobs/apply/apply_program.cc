@@ -1,12 +1,14 @@
 #include "jobs/apply/apply_program.h"
 
-#include <atomic>
+#include <mutex>
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
 #include "input/io/file_uri.h"
 #include "jobs/apply/decision_file.h"
 #include "jobs/apply/output_directory.h"
+#include "jobs/decision_limits.h"
+#include "jobs/decision_monitoring.h"
 #include "jobs/row_chunks.h"
 #include "model/json_field.h"
 #include "model/settings_fields.h"
@@ -28,6 +30,8 @@ struct ApplyParameters {
   std::vector<std::string> keys;
   std::string output;
   SpellingVariants spelling_variants;
+  DecisionLimits limits;
+  bool has_reasons = false;
 };
 
 std::string parse_output(const JsonField& field) {
@@ -42,12 +46,16 @@ std::string parse_output(const JsonField& field) {
 
 ApplyParameters parse_parameters(const nlohmann::json& document) {
   const JsonField field(document, "parameters");
-  field.check_keys({"policy", "keys", "output", "distinct_spellings"});
+  field.check_keys({"policy", "keys", "output", "distinct_spellings", "reasons", "max_psi", "fail_on_violation"});
+  const std::optional<JsonField> reasons = field.find_member("reasons");
   const JsonField keys = field.get_member("keys");
   ApplyParameters parameters{parse_policy(field.get_member("policy").get_json().dump()),
-                             parse_distinct_strings(keys, 1), parse_output(field.get_member("output")),
-                             parse_spelling_variants(field)};
-  for (const std::string& name : list_decision_columns(parameters.policy.settings)) {
+                             parse_distinct_strings(keys, 1),
+                             parse_output(field.get_member("output")),
+                             parse_spelling_variants(field),
+                             parse_decision_limits(document),
+                             reasons && reasons->get_boolean()};
+  for (const std::string& name : list_decision_columns(parameters.policy.settings, parameters.has_reasons)) {
     if (std::ranges::count(parameters.keys, name) > 0)
       keys.throw_invalid(quote_text(name) + " is the name of a decision column");
   }
@@ -81,6 +89,7 @@ class ApplyProgram final : public StagedProgram {
         router_(parameters_.policy, parameters_.spelling_variants),
         output_(parameters_.output, encode_identity(context)),
         parts_(list_parts(context)),
+        columns_{.has_reasons = parameters_.has_reasons},
         pass_count_(std::clamp<size_t>(
             parts_.size() / context.cluster.worker_count / context.cluster.thread_count / kMinPartsPerThreadAndPass, 1,
             kMaxPassCount)) {
@@ -91,24 +100,28 @@ class ApplyProgram final : public StagedProgram {
       add_stage([this, pass_index] { return create_write_step(pass_index); },
                 [this](const ResultEntries& decision) {
                   const Counters counters = CounterStep::read_decision(decision);
-                  row_count_ += counters.at(0);
-                  filtered_row_count_ += counters.at(1);
+                  accumulate_counts(std::span(counters).first(counters.size() - 1), row_counts_);
+                  filtered_row_count_ += counters.back();
                 });
     }
   }
 
   JobOutput build_output() override {
-    if (row_count_ + filtered_row_count_ != context_.dataset->get_row_count()) {
+    const DecisionCounts counts = get_decision_counts();
+    const uint64_t row_count = count_rows(counts.total);
+    if (row_count + filtered_row_count_ != context_.dataset->get_row_count()) {
       throw_internal("cannot complete the output: row_count={} and filtered_row_count={}, expected a sum of {}",
-                     row_count_, filtered_row_count_, context_.dataset->get_row_count());
+                     row_count, filtered_row_count_, context_.dataset->get_row_count());
     }
-    const nlohmann::json details = {{"row_count", row_count_},
+    const nlohmann::json details = {{"row_count", row_count},
                                     {"filtered_row_count", filtered_row_count_},
                                     {"file_count", parts_.size()},
                                     {"policy", compute_sha256(encode_policy(parameters_.policy))}};
     nlohmann::json summary = {{"format", 1}, {"inventory", context_.dataset->get_inventory_digest()}};
     summary.update(details);
-    const Bytes result = encode_canonical_json(summary) + "\n";
+    summary.update(monitor_decisions(parameters_.policy, router_, counts));
+    parameters_.limits.check_summary(summary);
+    const Bytes result = summary.dump() + "\n";
     std::set<std::string> names;
     for (size_t index = 0; index < parts_.size(); ++index) names.insert(get_part_name(index));
     output_.commit_directory(names, result);
@@ -116,6 +129,15 @@ class ApplyProgram final : public StagedProgram {
   }
 
  private:
+  [[nodiscard]] DecisionCounts get_decision_counts() const {
+    std::vector<ClassCounts> leaves;
+    std::vector<ClassCounts> selections;
+    for (const uint64_t count : row_counts_) {
+      (leaves.size() < parameters_.policy.nodes.size() ? leaves : selections).push_back({count});
+    }
+    return {parameters_.policy, router_, std::move(leaves), std::move(selections)};
+  }
+
   void select_key_types(InputSchema schema) {
     const size_t file_count = context_.dataset->list_file_rows().size();
     for (const std::string& name : parameters_.keys) {
@@ -124,12 +146,12 @@ class ApplyProgram final : public StagedProgram {
         throw_refused("cannot copy key column {}: it is missing or duplicated in {} of {} files", quote_text(name),
                       file_count - column.file_count, file_count);
       }
-      keys_.emplace_back(name, column);
+      columns_.keys.emplace_back(name, column);
     }
   }
 
   [[nodiscard]] DecisionFile encode_rows(RowRange rows) const {
-    return encode_decision_file(context_, parameters_.policy, router_, keys_, rows);
+    return encode_decision_file(context_, parameters_.policy, router_, columns_, rows);
   }
 
   std::unique_ptr<Step> create_claim_step() {
@@ -148,23 +170,25 @@ class ApplyProgram final : public StagedProgram {
                                          [this, pass_index](RowRange shard) { return write_parts(pass_index, shard); });
   }
 
-  // Returns the numbers of written and of filtered rows.
+  // Returns the sums of DecisionFile::row_counts, and then the number of filtered rows.
   [[nodiscard]] Counters write_parts(size_t pass_index, RowRange shard) const {
     std::vector<size_t> part_indices;
     for (const RowRange& part : select_ranges_beginning_in(parts_, shard)) {
       const size_t part_index = &part - parts_.data();
       if (part_index % pass_count_ == pass_index) part_indices.push_back(part_index);
     }
-    std::atomic<uint64_t> row_count = 0;
-    std::atomic<uint64_t> filtered_row_count = 0;
+    const size_t node_count = parameters_.policy.nodes.size();
+    std::mutex mutex;
+    Counters sums(node_count + parameters_.policy.cutoffs.size() + 1);
     context_.task_runner->run_parallel(part_indices.size(), [&](size_t index) {
       const RowRange rows = parts_[part_indices[index]];
-      const DecisionFile file = encode_rows(rows);
+      DecisionFile file = encode_rows(rows);
       output_.write_file(get_part_name(part_indices[index]), file.bytes);
-      row_count += file.row_count;
-      filtered_row_count += rows.size() - file.row_count;
+      file.row_counts.push_back(rows.size() - count_rows(std::span(file.row_counts).first(node_count)));
+      const std::lock_guard lock(mutex);
+      accumulate_counts(file.row_counts, sums);
     });
-    return {row_count, filtered_row_count};
+    return sums;
   }
 
   JobContext context_;
@@ -172,9 +196,9 @@ class ApplyProgram final : public StagedProgram {
   PolicyRouter router_;
   OutputDirectory output_;
   std::vector<RowRange> parts_;
+  DecisionColumns columns_;
   size_t pass_count_;
-  std::vector<KeyColumn> keys_;
-  uint64_t row_count_ = 0;
+  Counters row_counts_;  // As in DecisionFile.
   uint64_t filtered_row_count_ = 0;
 };
 

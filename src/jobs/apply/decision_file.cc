@@ -5,6 +5,7 @@
 #include <parquet/arrow/writer.h>
 
 #include "render/output_columns.h"
+#include "render/rule_text.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -51,13 +52,33 @@ class DecisionTable {
                                                               treatment_names_));
   }
 
-  DecisionFile encode_file() {
+  // `get_code` maps a row's offset to a number below `code_count`. `get_text` is called once for each code that occurs.
+  template <typename CodeFunction, typename TextFunction>
+  void add_text_column(std::string_view name, size_t code_count, CodeFunction get_code, TextFunction get_text) {
+    arrow::StringBuilder texts;
+    std::vector<int32_t> indices_by_code(code_count, -1);
+    const auto indices = build_array<arrow::Int32Builder>([&](size_t offset) {
+      const size_t code = get_code(offset);
+      if (indices_by_code[code] < 0) {
+        indices_by_code[code] = static_cast<int32_t>(texts.length());
+        PARQUET_THROW_NOT_OK(texts.Append(get_text(code)));
+      }
+      return indices_by_code[code];
+    });
+    PARQUET_ASSIGN_OR_THROW(const auto dictionary, texts.Finish());
+    add_column(name, std::make_shared<arrow::DictionaryArray>(arrow::dictionary(arrow::int32(), arrow::utf8()), indices,
+                                                              dictionary));
+  }
+
+  [[nodiscard]] const std::vector<uint32_t>& get_offsets() const { return offsets_; }
+
+  Bytes encode_file() {
     const auto table = arrow::Table::Make(arrow::schema(fields_), arrays_);
     PARQUET_ASSIGN_OR_THROW(const auto stream, arrow::io::BufferOutputStream::Create());
     PARQUET_THROW_NOT_OK(parquet::arrow::WriteTable(*table, arrow::default_memory_pool(), stream,
                                                     parquet::DEFAULT_MAX_ROW_GROUP_LENGTH, properties_.build()));
     PARQUET_ASSIGN_OR_THROW(const auto buffer, stream->Finish());
-    return {buffer->ToString(), offsets_.size()};
+    return buffer->ToString();
   }
 
  private:
@@ -68,47 +89,73 @@ class DecisionTable {
   arrow::ArrayVector arrays_;
 };
 
+constexpr size_t kScoreResultCount = 3;
+
+std::string describe_score_result(const CutoffSettings& cutoff, const PolicyCutoff& rule, ScoreResult result) {
+  if (result == ScoreResult::kSelected) return describe_selection(cutoff, rule);
+  const bool lacks_score = result == ScoreResult::kMissing && rule.status == CutoffStatus::kSelected;
+  return lacks_score ? format_name(cutoff.score) + " is missing" : describe_rejection(cutoff, rule);
+}
+
 }  // namespace
 
-std::vector<std::string> list_decision_columns(const Settings& settings) {
+std::vector<std::string> list_decision_columns(const Settings& settings, bool has_reasons) {
   std::vector<std::string> names = {std::string(kLeafColumn), std::string(kTreatmentColumn)};
   for (const CutoffSettings& cutoff : settings.cutoffs) {
     names.push_back(get_cutoff_column(cutoff));
     if (cutoff.objective == Objective::kUplift) names.push_back(get_cutoff_treatment_column(cutoff));
+    if (has_reasons) names.push_back(get_cutoff_reason_column(cutoff));
   }
+  if (has_reasons) names.emplace_back(kReasonColumn);
   return names;
 }
 
 DecisionFile encode_decision_file(const JobContext& context, const Policy& policy, const PolicyRouter& router,
-                                  std::span<const KeyColumn> keys, RowRange rows) {
+                                  const DecisionColumns& columns, RowRange rows) {
   const Dataset& dataset = *context.dataset;
   RowClasses classes(rows.size());
   mark_filtered_rows(context, rows, classes);
   DecisionTable table(policy.settings, classes);
-  for (const KeyColumn& key : keys) table.add_key_column(key, key.read_array(dataset, rows, classes));
+  for (const KeyColumn& key : columns.keys) table.add_key_column(key, key.read_array(dataset, rows, classes));
 
   const std::vector<uint32_t> leaves = router.route_rows(dataset, rows, classes);
   table.add_column(kLeafColumn, table.build_array<arrow::Int64Builder>(
                                     [&](size_t offset) { return policy.nodes[leaves[offset]].id; }));
   table.add_treatment_column(kTreatmentColumn, [&](size_t offset) { return policy.nodes[leaves[offset]].treatment; });
+  if (columns.has_reasons) {
+    table.add_text_column(
+        kReasonColumn, policy.nodes.size(), [&](size_t offset) { return leaves[offset]; },
+        [&](size_t node_index) { return describe_rule(policy, policy.nodes[node_index]); });
+  }
+  std::vector<uint64_t> row_counts(policy.nodes.size() + policy.cutoffs.size());
+  for (const uint32_t offset : table.get_offsets()) ++row_counts[leaves[offset]];
+  const auto selected_row_counts = std::span(row_counts).subspan(policy.nodes.size());
 
-  std::vector<uint8_t> is_selected(rows.size());
   for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) {
     const CutoffSettings& cutoff = policy.settings.cutoffs[index];
-    const auto get_rule = [&](size_t offset) -> auto& {
-      return policy.cutoffs[router.get_rule_index(index, leaves[offset])];
-    };
-    visit_numbers(dataset, cutoff.score, rows, [&](size_t offset, double score) {
-      is_selected[offset] = selects_score(cutoff.select, get_rule(offset), score);
-    });
-    table.add_column(get_cutoff_column(cutoff),
-                     table.build_array<arrow::BooleanBuilder>([&](size_t offset) { return is_selected[offset] != 0; }));
-    if (cutoff.objective != Objective::kUplift) continue;
-    table.add_treatment_column(get_cutoff_treatment_column(cutoff), [&](size_t offset) {
-      return is_selected[offset] != 0 ? get_rule(offset).treatment : std::nullopt;
-    });
+    const std::vector<ScoreResult> results = router.compare_scores(dataset, rows, index, leaves);
+    const auto get_rule_index = [&](size_t offset) { return router.get_rule_index(index, leaves[offset]); };
+    const auto is_selected = [&](size_t offset) { return results[offset] == ScoreResult::kSelected; };
+    for (const uint32_t offset : table.get_offsets())
+      selected_row_counts[get_rule_index(offset)] += is_selected(offset);
+    table.add_column(get_cutoff_column(cutoff), table.build_array<arrow::BooleanBuilder>(is_selected));
+    if (cutoff.objective == Objective::kUplift) {
+      table.add_treatment_column(get_cutoff_treatment_column(cutoff), [&](size_t offset) {
+        return is_selected(offset) ? policy.cutoffs[get_rule_index(offset)].treatment : std::nullopt;
+      });
+    }
+    if (!columns.has_reasons) continue;
+    table.add_text_column(
+        get_cutoff_reason_column(cutoff), policy.cutoffs.size() * kScoreResultCount,
+        [&](size_t offset) {
+          return get_rule_index(offset) * kScoreResultCount + static_cast<size_t>(results[offset]);
+        },
+        [&](size_t code) {
+          return describe_score_result(cutoff, policy.cutoffs[code / kScoreResultCount],
+                                       static_cast<ScoreResult>(code % kScoreResultCount));
+        });
   }
-  return table.encode_file();
+  return {table.encode_file(), std::move(row_counts)};
 }
 
 }  // namespace exactsplit

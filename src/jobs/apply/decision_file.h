@@ -12,15 +12,21 @@ namespace exactsplit {
 
 struct DecisionFile {
   Bytes bytes;
-  uint64_t row_count = 0;
+  // The rows of each leaf, by index in policy.nodes, and then the selected rows of each element of policy.cutoffs.
+  std::vector<uint64_t> row_counts;
+};
+
+struct DecisionColumns {
+  std::vector<KeyColumn> keys;
+  bool has_reasons = false;
 };
 
 // Returns the names of the output columns that follow the keys.
-std::vector<std::string> list_decision_columns(const Settings& settings);
+std::vector<std::string> list_decision_columns(const Settings& settings, bool has_reasons);
 
 // Returns a Parquet file with the keys and decisions of those `rows` that pass input.filter, in input order. Its bytes
 // depend only on the arguments. `router` is that of `policy`. Throws as Dataset's reads do. Thread-safe.
 DecisionFile encode_decision_file(const JobContext& context, const Policy& policy, const PolicyRouter& router,
-                                  std::span<const KeyColumn> keys, RowRange rows);
+                                  const DecisionColumns& columns, RowRange rows);
 
 }  // namespace exactsplit

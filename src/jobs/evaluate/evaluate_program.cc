@@ -8,12 +8,14 @@
 #include "jobs/evaluate/disjoint_filters.h"
 #include "jobs/evaluate/evaluation.h"
 #include "jobs/evaluate/evaluation_balance.h"
+#include "jobs/evaluate/group_counter.h"
 #include "jobs/evaluate/interval_estimate.h"
 #include "jobs/evaluate/text_sample_step.h"
 #include "jobs/freeze/freezer.h"
 #include "jobs/validation/validation_step.h"
 #include "model/job.h"
 #include "model/json_field.h"
+#include "model/settings_fields.h"
 #include "step/staged_program.h"
 
 namespace exactsplit {
@@ -27,21 +29,25 @@ constexpr double kValidationProgress = 0.1;
 constexpr ProgressRange kSamplingProgress = {kValidationProgress, kValidationProgress};
 constexpr double kFreezeProgress = 0.5;
 constexpr double kBalanceProgress = 0.8;
+constexpr double kCountingProgress = 0.95;
 
 struct EvaluateParameters {
   Policy policy;
   bool has_curves = false;
   bool checks_balance = true;
   SpellingVariants spelling_variants;
+  std::vector<std::string> group_columns;
 };
 
 EvaluateParameters parse_parameters(const nlohmann::json& parameters) {
   const JsonField field(parameters, "parameters");
-  field.check_keys({"policy", "curves", "check_balance", "distinct_spellings"});
+  field.check_keys({"policy", "curves", "check_balance", "distinct_spellings", "groups"});
+  const std::optional<JsonField> groups = field.find_member("groups");
   const std::optional<JsonField> curves = field.find_member("curves");
   const std::optional<JsonField> check_balance = field.find_member("check_balance");
   return {parse_policy(field.get_member("policy").get_json().dump()), curves && curves->get_boolean(),
-          !check_balance || check_balance->get_boolean(), parse_spelling_variants(field)};
+          !check_balance || check_balance->get_boolean(), parse_spelling_variants(field),
+          groups ? parse_distinct_strings(*groups, 0) : std::vector<std::string>()};
 }
 
 // Replaces the job of `context` with one that has the policy's label and treatment, and these numeric columns.
@@ -76,6 +82,12 @@ class EvaluateProgram final : public StagedProgram {
                 if (needs_balance_check())
                   check_decision_balance(parameters_.policy, counter_->get_decision_counts(counters_));
               });
+    for (const std::string& name : parameters_.group_columns) {
+      add_stage([this, &name] { return create_group_step(name); },
+                [this](const ResultEntries& decision) {
+                  groups_.push_back(group_counter_->describe_groups(CounterStep::read_decision(decision)));
+                });
+    }
   }
 
   JobOutput build_output() override {
@@ -93,6 +105,7 @@ class EvaluateProgram final : public StagedProgram {
     result.update({{"format", 1},
                    {"confidence_level", kConfidenceLevel},
                    {"treatments", policy.settings.treatment.values},
+                   {"groups", groups_},
                    {"check_balance", parameters_.checks_balance},
                    {"training_overlap", classify_training_overlap(counts)}});
     return {result.dump() + "\n", details};
@@ -117,7 +130,9 @@ class EvaluateProgram final : public StagedProgram {
   }
 
   std::unique_ptr<Step> create_sampling_step() {
-    return create_text_sample_step(context_, list_balance_names(ColumnKind::kCategorical), kSamplingProgress);
+    std::set<std::string> names = list_balance_names(ColumnKind::kCategorical);
+    names.insert(parameters_.group_columns.begin(), parameters_.group_columns.end());
+    return create_text_sample_step(context_, names, kSamplingProgress);
   }
 
   std::unique_ptr<Step> create_freezing_step() {
@@ -147,8 +162,15 @@ class EvaluateProgram final : public StagedProgram {
   std::unique_ptr<Step> create_counting_step() {
     counter_.emplace(parameters_.policy, parameters_.spelling_variants,
                      parameters_.has_curves ? percentiles_ : Manifest());
-    return std::make_unique<CounterStep>("evaluate", ProgressRange{kBalanceProgress, 1},
+    return std::make_unique<CounterStep>("evaluate", ProgressRange{kBalanceProgress, kCountingProgress},
                                          [this](RowRange shard) { return counter_->count_shard(context_, shard); });
+  }
+
+  std::unique_ptr<Step> create_group_step(const std::string& name) {
+    group_counter_.emplace(parameters_.policy, counter_->get_router(), name, text_samples_.at(name));
+    return std::make_unique<CounterStep>("groups", ProgressRange{kCountingProgress, 1}, [this](RowRange shard) {
+      return group_counter_->count_shard(context_, shard);
+    });
   }
 
   EvaluateParameters parameters_;
@@ -160,12 +182,16 @@ class EvaluateProgram final : public StagedProgram {
   Manifest percentiles_;
   std::optional<PolicyCounter> counter_;
   Counters counters_;
+  std::optional<GroupCounter> group_counter_;
+  nlohmann::json groups_ = nlohmann::json::array();
 };
 
 }  // namespace
 
 void validate_evaluate_request(const nlohmann::json& parameters, const Job& /*job*/) {
-  const auto [policy, has_curves, checks_balance, spelling_variants] = parse_parameters(parameters);
+  const EvaluateParameters parsed = parse_parameters(parameters);
+  const Policy& policy = parsed.policy;
+  const bool has_curves = parsed.has_curves;
   const uint64_t counter_count = PolicyCounter::compute_max_counter_count(policy, has_curves ? kCurveBinCount : 1);
   const size_t curve_count = has_curves ? policy.cutoffs.size() : 0;
   if (counter_count > kMaxCounterCount || curve_count > kMaxCurveCount) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/canonical_json.h"
+#include "jobs/decision_monitoring.h"
 #include "jobs/evaluate/interval_estimate.h"
 #include "scoring/cutoff_objective.h"
 #include "scoring/payoff_table.h"
@@ -25,7 +26,7 @@ class ValueEstimator {
  public:
   explicit ValueEstimator(const Settings& settings) : settings_(settings) {}
 
-  void add_leaf(uint32_t assigned_treatment, CountSpan counts) {
+  void add_rows(uint32_t assigned_treatment, CountSpan counts) {
     accumulate_counts(counts, total_counts_);
     if (count_rows(counts) > 0) accumulate_counts(counts, strata_[assigned_treatment]);
   }
@@ -75,6 +76,18 @@ class ValueEstimator {
   std::map<uint32_t, ClassCounts> strata_;
 };
 
+// Returns the values of the assignment that gives the selected rows their rule's treatment, and all others the control.
+Json describe_cutoff_values(const Policy& policy, const DecisionCounts& counts, Range rule_indices) {
+  ValueEstimator estimator(policy.settings);
+  for (size_t index = rule_indices.begin; index < rule_indices.end; ++index) {
+    estimator.add_rows(policy.cutoffs[index].treatment.value_or(0), counts.selections[index]);
+    estimator.add_rows(0, subtract_counts(counts.scopes[index], counts.selections[index]));
+  }
+  Json values = estimator.describe_values();
+  values["name"] = policy.cutoffs[rule_indices.begin].name;
+  return values;
+}
+
 Json describe_leaf(const Settings& settings, const PolicyNode& node, CountSpan counts) {
   Json leaf = {{"id", node.id},
                {"treatment", settings.treatment.values[node.treatment]},
@@ -98,30 +111,18 @@ struct RuleEvaluator {
   std::vector<CountSpan> bins;
   CutoffSettings cutoff = *std::ranges::find(settings.cutoffs, rule.name, &CutoffSettings::name);
 
-  [[nodiscard]] std::vector<std::string> list_violations(CountSpan counts, bool is_selection) const {
-    const uint64_t row_count = count_rows(counts);
-    std::vector<std::string> violations;
-    const auto check_range = [&](const std::string& name, const Rational& minimum, const Rational& maximum,
-                                 uint64_t numerator, uint64_t denominator) {
-      if (numerator < minimum * denominator) violations.push_back("min_" + name);
-      if (numerator > maximum * denominator) violations.push_back("max_" + name);
-    };
-    if (is_selection && row_count < cutoff.min_selected_rows) violations.emplace_back("min_selected_rows");
-    check_range("selected_fraction", cutoff.min_selected_fraction, cutoff.max_selected_fraction, row_count,
-                count_rows(scope_counts));
-    check_range("positive_rate", cutoff.min_positive_rate, cutoff.max_positive_rate, count_positives(counts),
-                row_count);
-    return violations;
-  }
-
   // `threshold` is null for a rule that selects no row.
   [[nodiscard]] Json describe_selection(const Json& threshold, CountSpan counts) const {
     const std::optional<ObjectiveValue> objective = compute_objective(settings, cutoff, scope_counts, counts);
+    std::vector<std::string> violations = list_violations(cutoff, scope_counts, counts);
+    if (!threshold.is_null() && count_rows(counts) < cutoff.min_selected_rows) {
+      violations.insert(violations.begin(), "min_selected_rows");
+    }
     return {{"threshold", threshold},
             {"row_count", count_rows(counts)},
             {"positive_count", count_positives(counts)},
             {"value", objective ? Json(round_to_double(objective->value)) : Json()},
-            {"violations", list_violations(counts, !threshold.is_null())}};
+            {"violations", violations}};
   }
 
   // Returns the selections in ascending order of their row counts.
@@ -162,10 +163,17 @@ Json build_evaluation(const Policy& policy, const PolicyCounter& counter, const 
   for (size_t index = 0; index < policy.nodes.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];
     if (node.split) continue;
-    estimator.add_leaf(node.treatment, counts.leaves[index]);
+    estimator.add_rows(node.treatment, counts.leaves[index]);
     evaluation["leaves"].push_back(describe_leaf(policy.settings, node, counts.leaves[index]));
   }
   evaluation["value"] = estimator.describe_values();
+  evaluation["cutoff_values"] = Json::array();
+  for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) {
+    if (policy.settings.cutoffs[index].objective != Objective::kUplift) continue;
+    evaluation["cutoff_values"].push_back(
+        describe_cutoff_values(policy, counts, counter.get_router().get_rule_indices(index)));
+  }
+  evaluation.update(monitor_decisions(policy, counter.get_router(), counts));
 
   for (size_t index = 0; index < policy.cutoffs.size(); ++index) {
     const PolicyCutoff& rule = policy.cutoffs[index];

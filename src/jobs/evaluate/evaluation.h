@@ -6,8 +6,7 @@
 
 namespace exactsplit {
 
-// Returns the members "counts", "value", "leaves" and "cutoffs" of an evaluation (docs/analysis.md) from the sum of the
-// `counters` of all shards.
+// Returns the members of an evaluation (docs/analysis.md) that follow from the sum of the `counters` of all shards.
 nlohmann::json build_evaluation(const Policy& policy, const PolicyCounter& counter, const Counters& counters,
                                 bool has_curves);
 

@@ -81,7 +81,7 @@ class TreeRenderer {
   }
 
   [[nodiscard]] std::string describe_node(uint32_t id) const {
-    return id == 1 ? "all rows" : describe_path(policy_, id).back();
+    return id == 1 ? "all rows" : describe_branch(*policy_.find_node(id / 2)->split, id % 2 == 0);
   }
 
   // Renders the subtree of the node `id`, whose box begins at `left`.

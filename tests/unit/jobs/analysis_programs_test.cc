@@ -30,9 +30,11 @@ class AnalysisProgramsTest : public testing::Test {
 };
 
 TEST_F(AnalysisProgramsTest, ReturnIdenticalBytesUnderReshardingAndRestarts) {
-  const nlohmann::json parameters_by_kind = {{"describe", {{"treatment_column", "offer"}}},
-                                             {"profile", nlohmann::json::object()},
-                                             {"evaluate", {{"policy", policy_}, {"curves", true}}}};
+  const nlohmann::json parameters_by_kind = {
+      {"describe", {{"treatment_column", "offer"}}},
+      {"profile", nlohmann::json::object()},
+      {"diff", {{"policy", policy_}, {"old_policy", policy_}}},
+      {"evaluate", {{"policy", policy_}, {"curves", true}, {"groups", {"offer"}}}}};
   for (const auto& [kind, parameters] : parameters_by_kind.items()) {
     EXPECT_EQ(compute_result(kind, parameters, kFaultyDriver), compute_result(kind, parameters)) << kind;
   }

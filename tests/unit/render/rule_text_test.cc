@@ -9,7 +9,8 @@ namespace {
 
 TEST(RuleTextTest, QuotesNameOnlyWhenItHasSpecialCharacters) {
   EXPECT_EQ(format_name("risk_score"), "risk_score");
-  EXPECT_EQ(format_name("Énergie \"net\""), R"("Énergie \"net\"")");
+  EXPECT_EQ(format_name("Énergie \"net\""), "“Énergie \"net\"”");
+  EXPECT_EQ(format_name("a\\b \U0001FAE8\u200d\U0001F4BB"), "\"a\\b \U0001FAE8\u200d\U0001F4BB\"");
 }
 
 TEST(RuleTextTest, EscapesControlAndFormatCharacters) {
@@ -22,11 +23,16 @@ TEST(RuleTextTest, NamesMissingValuesOnlyOnTheirSide) {
   EXPECT_EQ(describe_branch(split, false), "x > 1e-7");
 }
 
-TEST(RuleTextTest, ListsPathFromRoot) {
-  const Policy policy{.nodes = {{.id = 1, .split = PolicySplit{.feature = "x", .threshold = HUGE_VAL}},
-                                {.id = 2, .split = PolicySplit{.feature = "channel", .category = "web"}}}};
-  EXPECT_THAT(describe_path(policy, 5), testing::ElementsAre("x is not missing", R"(channel != "web" or missing)"));
-  EXPECT_THAT(describe_path(policy, 1), testing::IsEmpty());
+TEST(RuleTextTest, JoinsConditionsFromRootWithoutImpliedOnes) {
+  Policy policy{.nodes = {{.id = 1, .split = PolicySplit{.feature = "x", .threshold = HUGE_VAL}},
+                          {.id = 2, .split = PolicySplit{.feature = "channel", .category = "web"}},
+                          {.id = 5, .split = PolicySplit{.feature = "x", .threshold = 3}},
+                          {.id = 10}}};
+  EXPECT_EQ(describe_rule(policy, policy.nodes[0]), "all rows");
+  EXPECT_EQ(describe_rule(policy, policy.nodes[3]), R"((channel != "web" or missing) and x <= 3)");
+  policy.nodes[2].split->missing_goes_left = true;
+  EXPECT_EQ(describe_rule(policy, policy.nodes[3]),
+            R"(x is not missing and (channel != "web" or missing) and (x <= 3 or missing))");
 }
 
 TEST(RuleTextTest, DescribesEachKindOfSelection) {

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "jobs/decision_counts.h"
+
+// Compares a policy's decisions on new rows with its training counts and constraints. Thread-safe.
+namespace exactsplit {
+
+// Returns the names of the fraction constraints that a selection violates, and with labels those of the rate
+// constraints.
+std::vector<std::string> list_violations(const CutoffSettings& cutoff, CountSpan scope_counts,
+                                         CountSpan selected_counts);
+
+// Returns the members "stability" and "violations" of docs/analysis.md.
+nlohmann::json monitor_decisions(const Policy& policy, const PolicyRouter& router, const DecisionCounts& counts);
+
+}  // namespace exactsplit

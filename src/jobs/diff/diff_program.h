@@ -1,0 +1,13 @@
+#pragma once
+
+#include "step/job_context.h"
+
+// The job kind "diff": counts the rows whose decisions differ between two saved policies. See docs/analysis.md.
+namespace exactsplit {
+
+// Throws kRefused for invalid `parameters`.
+void validate_diff_request(const nlohmann::json& parameters, const Job& job);
+
+std::unique_ptr<JobProgram> create_diff_program(const JobContext& context);
+
+}  // namespace exactsplit

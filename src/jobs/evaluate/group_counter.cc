@@ -1,0 +1,77 @@
+#include "jobs/evaluate/group_counter.h"
+
+#include <algorithm>
+
+#include "common/canonical_json.h"
+#include "jobs/decision_counts.h"
+#include "jobs/row_chunks.h"
+#include "shard/row_classes.h"
+
+namespace exactsplit {
+
+GroupCounter::GroupCounter(const Policy& policy, const PolicyRouter& router, const std::string& column_name,
+                           std::span<const std::string> values)
+    : policy_(policy), router_(router), values_(values), binner_(column_name, values) {
+  constexpr size_t kMaxGroupCount = 256;
+  if (values.size() <= kMaxGroupCount) return;
+  throw_refused("cannot group by column {}: it has more than {} distinct values; add a column with coarser groups",
+                quote_text(column_name), kMaxGroupCount);
+}
+
+Counters GroupCounter::count_shard(const JobContext& context, RowRange shard) const {
+  const auto shard_classes = get_row_classes(context, shard);
+  const Dataset& dataset = *context.dataset;
+  const size_t bin_count = binner_.get_bin_count();
+  const size_t treatment_count = policy_.settings.get_treatment_count();
+  const size_t cutoff_count = policy_.settings.cutoffs.size();
+  const auto count_chunk = [&](RowRange rows, Counters& counters) {
+    const auto classes = std::span(*shard_classes).subspan(rows.begin - shard.begin, rows.size());
+    const std::vector<uint32_t> offsets = list_unfiltered_offsets(classes);
+    const std::vector<uint32_t> leaves = router_.route_rows(dataset, rows, classes);
+    std::vector<uint16_t> bins(rows.size());
+    binner_.read_bins(dataset, rows, [&](uint64_t offset, auto batch) { std::ranges::copy(batch, &bins[offset]); });
+    for (const uint32_t offset : offsets)
+      ++counters[policy_.nodes[leaves[offset]].treatment * bin_count + bins[offset]];
+    for (size_t index = 0; index < cutoff_count; ++index) {
+      const std::vector<ScoreResult> results = router_.compare_scores(dataset, rows, index, leaves);
+      for (const uint32_t offset : offsets) {
+        counters[(treatment_count + index) * bin_count + bins[offset]] += results[offset] == ScoreResult::kSelected;
+      }
+    }
+  };
+  return sum_chunk_counters(context, shard, (treatment_count + cutoff_count) * bin_count, count_chunk);
+}
+
+Counters GroupCounter::get_decision_row_counts(const Counters& counters, size_t decision_index) const {
+  Counters row_counts(values_.size());
+  std::ranges::transform(values_, row_counts.begin(), [&](const std::string& value) {
+    return counters[decision_index * binner_.get_bin_count() + binner_.find_text_bin(value)];
+  });
+  return row_counts;
+}
+
+nlohmann::json GroupCounter::describe_groups(const Counters& counters) const {
+  using Json = nlohmann::json;
+  Counters group_sizes;
+  for (size_t treatment = 0; treatment < policy_.settings.get_treatment_count(); ++treatment) {
+    accumulate_counts(get_decision_row_counts(counters, treatment), group_sizes);
+  }
+  Json decisions = Json::array();
+  const auto add_decision = [&](const char* kind, const std::string& name) {
+    const Counters row_counts = get_decision_row_counts(counters, decisions.size());
+    std::vector<Rational> rates(row_counts.size());
+    std::ranges::transform(row_counts, group_sizes, rates.begin(), divide_counts);
+    const Rational max_rate = std::ranges::max(rates);
+    Json decision = {{kind, name}, {"row_counts", row_counts}};
+    for (const Rational& rate : rates) {
+      decision["rates"].push_back(round_to_double(rate));
+      decision["ratios"].push_back(max_rate == 0 ? Json() : Json(round_to_double(rate / max_rate)));
+    }
+    decisions.push_back(std::move(decision));
+  };
+  for (const std::string& name : policy_.settings.treatment.values) add_decision("treatment", name);
+  for (const CutoffSettings& cutoff : policy_.settings.cutoffs) add_decision("cutoff", cutoff.name);
+  return {{"column", binner_.get_name()}, {"values", values_}, {"row_counts", group_sizes}, {"decisions", decisions}};
+}
+
+}  // namespace exactsplit

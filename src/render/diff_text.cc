@@ -1,0 +1,46 @@
+#include "render/diff_text.h"
+
+#include <nlohmann/json.hpp>
+
+#include "render/rule_text.h"
+#include "render/text_table.h"
+
+namespace exactsplit {
+namespace {
+
+using Json = nlohmann::json;
+
+std::string format_decision(const Json& decision) {
+  if (decision.is_string()) return format_name(decision.get<std::string>());
+  return decision ? "selected" : "not selected";
+}
+
+}  // namespace
+
+std::string render_diff_text(const Json& result) {
+  const uint64_t row_count = result.at("row_count");
+  TextTable totals = {{"Decision", "Changed rows", "Share"}};
+  TextTable moves = {{"Decision", "Old", "New", "Rows", "Share"}};
+  const auto add_transitions = [&](const std::string& title, const Json& transitions) {
+    uint64_t changed_row_count = 0;
+    for (const Json& transition : transitions) {
+      if (transition.at("old") == transition.at("new")) continue;
+      const uint64_t count = transition.at("row_count");
+      changed_row_count += count;
+      moves.push_back({title, format_decision(transition.at("old")), format_decision(transition.at("new")),
+                       std::to_string(count), format_ratio(count, row_count)});
+    }
+    totals.push_back({title, std::to_string(changed_row_count), format_ratio(changed_row_count, row_count)});
+  };
+  add_transitions("treatment", result.at("transitions"));
+  for (const Json& cutoff : result.at("cutoffs")) {
+    add_transitions("cutoff " + format_name(cutoff.value("name", "")), cutoff.at("transitions"));
+  }
+  return fmt::format("Old policy {}\nNew policy {}\n{} of {} rows ({}) get another decision; {} are filtered out\n{}{}",
+                     result.value("old_policy", ""), result.value("policy", ""), result.at("changed_row_count").dump(),
+                     row_count, format_ratio(result.at("changed_row_count"), row_count),
+                     result.at("filtered_row_count").dump(), align_columns(totals),
+                     moves.size() > 1 ? align_columns(moves) : "");
+}
+
+}  // namespace exactsplit

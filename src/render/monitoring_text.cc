@@ -1,0 +1,69 @@
+#include "render/monitoring_text.h"
+
+#include <fmt/ranges.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "render/rule_text.h"
+
+namespace exactsplit {
+
+using Json = nlohmann::json;
+
+std::string describe_stability(const Json& entry) {
+  const std::string index = "population stability index " + format_statistic(entry.at("psi"));
+  if (entry.at("cutoff").is_null())
+    return fmt::format("the leaves' shares of the rows differ from training ({})", index);
+  return fmt::format("cutoff {} selects {} of the rows, against {} in training ({})",
+                     format_name(entry.value("cutoff", "")), format_percentage(entry.at("selection_rate")),
+                     format_percentage(entry.at("training_selection_rate")), index);
+}
+
+std::string summarize_violations(const Json& violations) {
+  std::map<std::string, std::vector<uint32_t>> nodes_by_text;
+  for (const Json& violation : violations) {
+    const std::string text = fmt::format("cutoff {} violates {}", format_name(violation.value("cutoff", "")),
+                                         violation.value("constraint", ""));
+    nodes_by_text[text].push_back(violation.at("node"));
+  }
+  std::vector<std::string> texts;
+  for (const auto& [text, nodes] : nodes_by_text) {
+    texts.push_back(text);
+    if (nodes.size() > 1) {
+      texts.back() += fmt::format(" in {} of its scopes", nodes.size());
+    } else if (nodes.front() != 1) {
+      texts.back() += fmt::format(" in leaf {}", nodes.front());
+    }
+  }
+  return fmt::to_string(fmt::join(texts, "; "));
+}
+
+TextTable build_stability_table(const Json& stability) {
+  TextTable table = {{"Distribution", "Selected", "In training", "Stability index", "Drift"}};
+  for (const Json& entry : stability) {
+    table.push_back({entry.at("cutoff").is_null() ? "leaves" : "cutoff " + format_name(entry.value("cutoff", "")),
+                     format_percentage(entry.value("selection_rate", Json())),
+                     format_percentage(entry.value("training_selection_rate", Json())),
+                     fmt::format("{:.4f}", entry.at("psi").get<double>()), entry.at("has_drift") ? "yes" : "no"});
+  }
+  return table;
+}
+
+TextTable build_group_table(const Json& grouping) {
+  TextTable table = {{"Decision", format_name(grouping.value("column", "")), "Group rows", "Rate", "Ratio to highest"}};
+  for (const Json& decision : grouping.at("decisions")) {
+    const std::string kind = decision.contains("cutoff") ? "cutoff" : "treatment";
+    for (size_t index = 0; index < grouping.at("values").size(); ++index) {
+      const Json& ratio = decision.at("ratios").at(index);
+      if (ratio.is_null()) continue;
+      const std::string value = grouping.at("values").at(index);
+      table.push_back({kind + " " + format_name(decision.value(kind, "")),
+                       value.empty() ? "(missing)" : format_name(value), grouping.at("row_counts").at(index).dump(),
+                       format_percentage(decision.at("rates").at(index)), fmt::format("{:.3f}", ratio.get<double>())});
+    }
+  }
+  return table;
+}
+
+}  // namespace exactsplit
