@@ -19,6 +19,7 @@ SPLIT_TYPES = {
     "category": "string",
     "missing": "string",
     "gain": "float64",
+    "criterion": "string",
 }
 NODE_TYPES = {"node": "int64", "depth": "int64", "is_leaf": "bool", "treatment": "string"} | COUNT_TYPES | SPLIT_TYPES
 CUTOFF_TYPES = (

@@ -66,7 +66,10 @@ OutcomeSummary parse_outcome_summary(ByteView outcome) {
   const nlohmann::json document = parse_strict_json(outcome, "outcome");
   const JsonField root(document, "outcome");
   const JsonField details = root.get_member("details");
-  return {.job_document = root.get_member("job").get_json(),
+  const JsonField job = root.get_member("job");
+  nlohmann::json job_document = job.get_json();
+  if (!job.find_member("format")) job_document["format"] = 1;  // Releases up to 0.2.0 stored jobs without a format.
+  return {.job_document = std::move(job_document),
           .row_count = details.get_member("row_count").get_integer(0),
           .filtered_row_count = details.get_member("filtered_row_count").get_integer(0),
           .inventory_digest = root.get_member("inventory").get_string(),

@@ -6,6 +6,7 @@
 #include "cli/files.h"
 #include "common/file.h"
 #include "input/synthetic/synthetic_files.h"
+#include "model/settings.h"
 #include "worker/process/machine_resources.h"
 
 namespace exactsplit {
@@ -47,6 +48,7 @@ std::string format_main_job(const SyntheticTable& table, const std::string& inpu
   nlohmann::ordered_json approve_cutoff = {
       {"name", "approve"}, {"score", names[table.get_risk_score_column()]}, {"select", "at_or_below"}};
   nlohmann::ordered_json job = {
+      {"format", kLatestResultFormat},
       {"input", {{"paths", {input_path}}, {"expected_row_count", table.get_parameters().row_count}}},
       {"label", {{"column", names[table.get_label_column()]}}},
       {"treatment", {{"column", names[table.get_treatment_column()]}, {"values", table.get_treatment_names()}}},

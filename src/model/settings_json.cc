@@ -94,7 +94,7 @@ Json convert_cutoff_to_json(const CutoffSettings& cutoff, const Settings& settin
 }  // namespace
 
 Settings parse_job_settings(const JsonField& job) {
-  Settings settings;
+  Settings settings{.format = kLatestResultFormat};
   if (const auto field = job.find_member("format")) settings.format = field->get_integer(1, kLatestResultFormat);
   settings.label = parse_label(job.get_member("label"));
   if (const auto field = job.find_member("treatment")) settings.treatment = parse_treatment(*field, settings);

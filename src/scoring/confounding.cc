@@ -144,7 +144,8 @@ void throw_confounding_error(ByteView entry) {
   throw_invalid_input(
       "cannot estimate uplift: treatment assignment depends on column {}, which also predicts the label, so it "
       "confounds the treatment; set treatment.strata to the column within whose values the treatments were "
-      "randomized, or use only rows whose treatment was randomized with the same probabilities",
+      "randomized, or use only rows whose treatment was randomized with the same probabilities "
+      "(treatment.check_balance=false skips this check)",
       quote_text(decode_entry(entry).column_name));
 }
 

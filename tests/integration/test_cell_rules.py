@@ -33,7 +33,7 @@ def compute_checked_policy(cluster, job_path):
     """Returns the policy, which must equal the reference's, and whose counts evaluate and apply must reproduce."""
     path, policy = save_policy(cluster, job_path)
     assert path.read_text() == run_reference(job_path)
-    arguments = [path, job_path.with_name("data"), *cluster.arguments]
+    arguments = [path, job_path.with_name("data"), "--distinct-spellings", "--training-filter", *cluster.arguments]
     leaves = list_leaves(policy)
     assert [leaf["counts"] for leaf in read_json("evaluate", *arguments)["leaves"]] == [
         leaf["counts"] for leaf in leaves

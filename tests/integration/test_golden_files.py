@@ -5,7 +5,7 @@ import json
 import shutil
 
 import pytest
-from support.program import REPOSITORY, read_json, run_command
+from support.program import REPOSITORY, Cluster, read_json, run_command
 
 GOLDEN_DIRECTORY = REPOSITORY / "tests/golden"
 
@@ -47,6 +47,24 @@ def test_golden_store_serves_its_outcomes_and_manifest(tmp_path):
     run_command("export", statuses["finished"]["id"], "--bundle", "--output", tmp_path / "bundle", *store)
     assert (tmp_path / "bundle").read_bytes().split(b"\n")[3:] == bundle_lines[3:]
 
-    job = outcome["job"] | {"manifest": outcome["details"]["manifest"]}
+    job = outcome["job"] | {"format": 1, "manifest": outcome["details"]["manifest"]}
     del job["max_bins"]
     assert run_command("run", "/dev/stdin", *store, input=json.dumps(job)).stdout == policy
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_golden_record_without_format_means_format_1(tmp_path, is_finished):
+    outcome = json.loads((GOLDEN_DIRECTORY / "numeric.bundle").read_bytes().split(b"\n")[2])
+    store = shutil.copytree(GOLDEN_DIRECTORY / "store", tmp_path / "store")
+    if not is_finished:
+        shutil.rmtree(store / "outcomes")
+
+    with Cluster(tmp_path / "cluster", 1, ("--store", store)) as cluster:
+
+        def repeat_request(exit_code=0, **members):
+            arguments = ["run", "/dev/stdin", "--request-id", "finished", *cluster.arguments]
+            return run_command(*arguments, input=json.dumps(outcome["job"] | members), exit_code=exit_code)
+
+        for process in (repeat_request(), repeat_request(format=1)):
+            assert hashlib.sha256(process.stdout.encode()).hexdigest() == outcome["result_digest"]
+        assert "use a new request id" in repeat_request(exit_code=2, format=2).stderr

@@ -29,7 +29,7 @@ def test_stays_within_limit_when_bins_are_ten_times_larger(tmp_path):
     assert file_count * file_row_count * feature_count >= 10 * MEMORY_LIMIT
     random = np.random.default_rng(0)
     features = {f"f{index}": np.tile(random.permutation(256), file_row_count // 256) for index in range(feature_count)}
-    job = create_job(features=["x", "channel", *features], tree={"max_depth": 2})
+    job = create_job(format=1, features=["x", "channel", *features], tree={"max_depth": 2})
     job_path = write_job(tmp_path, job, [create_table(file_row_count, **features)])
     for index in range(1, file_count):
         shutil.copyfile(tmp_path / "data/part0.parquet", tmp_path / f"data/part{index}.parquet")
@@ -38,7 +38,7 @@ def test_stays_within_limit_when_bins_are_ten_times_larger(tmp_path):
 
 def test_stays_within_limit_at_depth_14(tmp_path):
     job_path = generate_job(tmp_path, 200_000, 20, "--treatments", 2)
-    settings = {"min_treatment_rows": 1, "tree": {"max_depth": 14, "min_leaf_rows": 30}}
+    settings = {"format": 1, "min_treatment_rows": 1, "tree": {"max_depth": 14, "min_leaf_rows": 30}}
     job_path.write_text(json.dumps(json.loads(job_path.read_text()) | settings))
     node_ids = [node["id"] for node in run_within_limit(job_path)["nodes"]]
     assert max(node_ids) >= 2**14

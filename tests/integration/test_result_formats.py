@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pytest
 from support.jobs import create_job, create_table, write_job
-from support.program import run_command
+from support.program import read_json, run_command
 from support.reference import run_reference
 
 PAYOFFS = {"control": (0, 10), "a": (-0.1, 9), "b": (-0.1, 8)}
@@ -56,3 +56,21 @@ def test_confounding_check_needs_format_2_and_check_balance(tmp_path, result_for
     job["treatment"]["check_balance"] = check_balance
     job_path = write_job(tmp_path, job, [create_confounded_table()])
     assert run_command("run", job_path).stdout == run_reference(job_path)
+
+
+def test_job_without_format_is_stored_and_replayed_as_format_2(cluster, tmp_path):
+    def run_request(job_path, exit_code=0):
+        return run_command("run", job_path, "--request-id", "no format", *cluster.arguments, exit_code=exit_code)
+
+    job_path = write_job(tmp_path, create_job(format=None), [create_table()])
+    policy = run_request(job_path).stdout
+    assert json.loads(policy)["format"] == 2
+    assert run_request(job_path).stdout == policy
+    assert run_request(write_job(tmp_path, create_job(format=2))).stdout == policy
+    assert "use a new request id" in run_request(write_job(tmp_path, create_job(format=1)), exit_code=2).stderr
+
+    (status,) = (
+        status for status in read_json("list", *cluster.arguments)["jobs"] if status["request_id"] == "no format"
+    )
+    run_command("export", status["id"], "--bundle", "--output", tmp_path / "bundle", *cluster.arguments)
+    assert run_command("verify", tmp_path / "bundle").stdout.startswith("verified")

@@ -15,6 +15,7 @@ def show_policy(cluster, directory, name="x", category="web", treatment="a"):
         }
     )
     job = {
+        "format": 1,
         "input": {"filter": [{"column": "channel", "op": "!=", "value": name + "y"}]},
         "label": {"column": "accepted"},
         "treatment": {"column": "offer", "values": ["control", treatment]},

@@ -94,6 +94,7 @@ def create_centered_payoff(table, treatment):
 def create_wide_job(table, criterion, max_depth, min_leaf_rows, **members):
     """Returns a job for the rows of create_wide_table. `members` add keys."""
     job = {
+        "format": 1,
         "label": {"column": "accepted"},
         "features": table.drop_columns(["offer", "accepted"]).column_names,
         "categorical": ["channel"],

@@ -14,7 +14,6 @@ from filters import filter_tables, normalize_condition
 from search import Document, Search
 from strata import Stratum, create_strata
 
-DEFAULT_FORMAT = 1
 CONSTRAINT_DEFAULTS = {
     "min_selected_fraction": 0,
     "max_selected_fraction": 1,
@@ -76,7 +75,7 @@ def create_reader(settings: Document, format_version: int, binned_names: list[st
 
 
 def compute_policy(job: Document, job_directory: Path, manifest_paths: list[Path], exhaustive: bool) -> Document:
-    format_version = job.get("format", DEFAULT_FORMAT)
+    format_version = job.get("format", 2)
     settings = normalize_settings(job, format_version)
     label, treatment = settings["label"], settings["treatment"]
     names = sorted({*settings["features"], *(cutoff["score"] for cutoff in settings["cutoffs"])})

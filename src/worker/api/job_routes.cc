@@ -24,7 +24,7 @@ JobRecord parse_submission(ByteView body) {
   const JsonField submission(document, "submission");
   submission.check_keys({"job", "kind", "parameters", "request_id", "worker_count"});
   JobRecord record{.kind = "train"};
-  record.job_document = submission.get_member("job").get_json();
+  set_job_document(submission.get_member("job").get_json(), kLatestResultFormat, record);
   if (const auto kind = submission.find_member("kind")) record.kind = kind->get_string();
   if (const auto parameters = submission.find_member("parameters")) {
     if (!parameters->get_json().is_object()) parameters->throw_unexpected("an object");

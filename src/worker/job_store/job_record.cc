@@ -28,6 +28,18 @@ auto decode_document(ByteView text, std::string_view document_name, Function rea
 
 }  // namespace
 
+void set_job_document(const nlohmann::json& document, uint32_t default_format, JobRecord& record) {
+  record.has_default_format = !JsonField(document, "job").find_member("format");
+  record.job_document = document;
+  record.job_document.emplace("format", default_format);
+}
+
+bool have_same_job(const JobRecord& first, const JobRecord& second) {
+  nlohmann::json document = first.job_document;
+  if (first.has_default_format && second.has_default_format) document["format"] = second.job_document.at("format");
+  return document == second.job_document;
+}
+
 std::string create_job_id(const std::string& request_id) {
   if (request_id.empty()) return encode_hex(generate_random_bytes(kJobIdSize / 2));
   return compute_sha256(request_id).substr(0, kJobIdSize);
@@ -76,7 +88,8 @@ JobRecord decode_job_record(ByteView bytes) {
     document.at("id").get_to(record.id);
     document.at("request_id").get_to(record.request_id);
     document.at("kind").get_to(record.kind);
-    record.job_document = document.at("job");
+    // Releases up to 0.2.0 stored jobs without a format.
+    set_job_document(document.at("job"), 1, record);
     record.parameters = document.at("parameters");
     document.at("worker_count").get_to(record.worker_count);
     document.at("acceptor").get_to(record.acceptor);

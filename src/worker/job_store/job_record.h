@@ -15,7 +15,8 @@ struct JobRecord {
   std::string id;
   std::string request_id;  // Empty if the client gave none.
   std::string kind;
-  nlohmann::json job_document;  // The job file, with absolute input paths.
+  nlohmann::json job_document;      // The job file, with absolute input paths and the key "format".
+  bool has_default_format = false;  // Whether set_job_document added that key. Not stored.
   nlohmann::json parameters = nlohmann::json::object();
   uint32_t worker_count = 0;  // Requested number of members. 0 is automatic.
   Incarnation acceptor = 0;
@@ -44,6 +45,13 @@ struct Outcome {
   int64_t completion_time_ms = 0;
   uint64_t record_checksum = 0;  // 0 in outcomes of release 0.2.0 and earlier.
 };
+
+// Sets record.job_document, with `default_format` if `document` names no result format. Throws kRefused unless
+// `document` is an object.
+void set_job_document(const nlohmann::json& document, uint32_t default_format, JobRecord& record);
+
+// Returns whether both records have the same job, either as submitted or after adding the default format.
+bool have_same_job(const JobRecord& first, const JobRecord& second);
 
 // Returns 24 hexadecimal digits: a function of `request_id`, or random if it is empty.
 std::string create_job_id(const std::string& request_id);

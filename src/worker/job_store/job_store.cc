@@ -31,8 +31,8 @@ std::vector<std::string> list_job_ids(Store& store, const std::string& prefix) {
 }
 
 void check_same_request(const JobRecord& record, const JobRecord& stored) {
-  if (record.kind == stored.kind && record.job_document == stored.job_document &&
-      record.parameters == stored.parameters && record.worker_count == stored.worker_count) {
+  if (record.kind == stored.kind && have_same_job(record, stored) && record.parameters == stored.parameters &&
+      record.worker_count == stored.worker_count) {
     return;
   }
   throw_refused(

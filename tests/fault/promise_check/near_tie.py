@@ -9,6 +9,7 @@ WINNER = "uniform"  # The last feature in byte order, so it would lose an exact 
 RIVALS = ("head", "tail", "center", "ends")
 
 JOB = create_job(
+    format=1,
     treatment={"column": "offer", "values": ["control", "a", "b"], "check_balance": False},
     features=[WINNER, *RIVALS, "channel", "score"],
     cutoffs=[{"name": "mail", "score": "score", "select": "above", "objective": "uplift", "scope": "leaf"}],

@@ -107,7 +107,7 @@ TEST_F(TrainProgramTest, ReusesCachedBinsInLaterJob) {
 
 TEST_F(TrainProgramTest, InterleavesCoarseBinsOnlyInRepeatedJob) {
   job_ = create_synthetic_job(10'000, 42);
-  job_["max_bins"] = 2000;
+  job_.update({{"format", 1}, {"max_bins", 2000}});
   SimulatedCluster cluster({.driver = {.shard_count = 2, .thread_count = 2}});
   const JobOutput expected = cluster.run_job(job_);
   const uint64_t first_bytes = cluster.get_cache_statistics().memory_bytes;
@@ -191,7 +191,8 @@ TEST_F(TrainProgramTest, KeepsSplitsWhenMergedCountsExceed32Bits) {
   const auto train_policy = [&](uint32_t doubling_count) {
     nlohmann::json job = create_synthetic_job(kRowCount << doubling_count, 6);
     const uint64_t min_rows = uint64_t{20} << doubling_count;
-    job.merge_patch({{"max_bins", nullptr},
+    job.merge_patch({{"format", 1},
+                     {"max_bins", nullptr},
                      {"manifest", manifest},
                      {"min_treatment_rows", min_rows},
                      {"treatment", {{"check_balance", false}}},

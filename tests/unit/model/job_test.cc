@@ -13,7 +13,7 @@ namespace {
 using testing::ElementsAre;
 
 constexpr std::string_view kJobText = R"({
-  "input": {"paths": ["data"]}, "label": {"column": "y"}, "features": ["x", "c"], "categorical": ["c"], "tree": {},
+  "format": 1, "input": {"paths": ["data"]}, "label": {"column": "y"}, "features": ["x", "c"], "categorical": ["c"], "tree": {},
   "treatment": {"column": "t", "values": ["TRUE", 1.0]}})";
 
 // Parses kJobText with an RFC 7396 merge patch, in which null removes a key.
@@ -43,6 +43,22 @@ TEST(JobTest, FillsInDefaults) {
                                        JobColumn{"x", ColumnKind::kNumeric, true}));
 }
 
+TEST(JobTest, DefaultsToFormat2) {
+  const Settings settings = parse_patched_job(create_cutoff_patch("{}", R"("format": null,)")).settings;
+  EXPECT_EQ(settings.format, 2);
+  EXPECT_EQ(settings.tree->criterion, Criterion::kAuto);
+  EXPECT_EQ(settings.tree->min_z_score, 2);
+  EXPECT_EQ(settings.cutoffs[0].min_z_score, 4);
+  EXPECT_EQ(parse_patched_job(R"({"format": 2, "tree": {"criterion": "kl"}})").settings.tree->min_z_score, 6);
+}
+
+TEST(JobTest, NormalizesMissingValuesAndResolvesWildcard) {
+  const Job job = parse_patched_job(R"({"format": 2, "missing_values": {"*": ["TRUE", -999.0, " -999.00"], "c": []}})");
+  EXPECT_THAT(job.settings.get_missing_values("x"), ElementsAre("-999", "true"));
+  EXPECT_THAT(job.settings.get_missing_values("c"), ElementsAre());
+  EXPECT_THAT(job.settings.get_missing_values("y"), ElementsAre());
+}
+
 TEST(JobTest, DefaultsToGiniWithoutTreatment) {
   EXPECT_EQ(parse_patched_job(R"({"treatment": null})").settings.tree->criterion, Criterion::kGini);
 }
@@ -58,6 +74,17 @@ TEST(JobTest, ReadsPayoffsExactly) {
 TEST(JobTest, NamesJsonPathOfInvalidSetting) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {R"({"trees": {}})", "$.trees"},
+      {R"({"format": 3})", "$.format"},
+      {R"({"missing_values": {}})", "$.missing_values"},
+      {R"({"tree": {"criterion": "auto"}})", "$.tree.criterion"},
+      {R"({"tree": {"criterion": "interaction"}})", "$.tree.criterion"},
+      {R"({"treatment": {"strata": "c"}})", "$.treatment.strata"},
+      {create_cutoff_patch(R"({"min_z_score": 0})"), "$.cutoffs[0].min_z_score"},
+      {create_cutoff_patch(R"({"rate_z_score": 0})"), "$.cutoffs[0].rate_z_score"},
+      {R"({"format": 2, "missing_values": {"z": [1]}})", "$.missing_values.z"},
+      {R"({"format": 2, "missing_values": {"x": [null]}})", "$.missing_values.x[0]"},
+      {create_cutoff_patch(R"({"rate_z_score": -1})", R"("format": 2,)"), "$.cutoffs[0].rate_z_score"},
+      {create_cutoff_patch(R"({"min_z_score": 1, "objective": "ks"})", R"("format": 2,)"), "$.cutoffs[0].min_z_score"},
       {R"({"label": null})", "$.label"},
       {R"({"label": {"negative": "1.0"}})", "$.label.negative"},
       {R"({"label": {"positive": " "}})", "$.label.positive"},

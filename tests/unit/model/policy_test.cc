@@ -50,6 +50,21 @@ TEST(PolicyTest, RoundTripsFilter) {
   EXPECT_EQ(encode_policy(parse_policy(document.dump())), document.dump() + "\n");
 }
 
+TEST(PolicyTest, RoundTripsFormat2) {
+  nlohmann::json document = create_policy_document();
+  document.merge_patch(R"({"format": 2, "settings": {"missing_values": {"*": ["-999"], "c": []},
+      "treatment": {"column": "t", "values": ["all", "b"]}, "payoffs": [["0", "1"], ["0", "1"]],
+      "tree": {"criterion": "auto"}}})"_json);
+  document["settings"]["cutoffs"][0].update({{"objective", "uplift"}, {"min_z_score", "3"}, {"rate_z_score", "1/2"}});
+  for (const char* key : {"nodes", "cutoffs"}) {
+    for (nlohmann::json& element : document[key]) element["counts"].push_back({0, 0});
+  }
+  document["nodes"][0]["split"]["criterion"] = "payoff";
+  EXPECT_THAT([&] { parse_policy(document.dump()); }, throws_error(ErrorKind::kRefused, "$.nodes[2].split.criterion"));
+  document["nodes"][2]["split"]["criterion"] = "interaction";
+  EXPECT_EQ(encode_policy(parse_policy(document.dump())), document.dump() + "\n");
+}
+
 TEST(PolicyTest, RejectsInconsistentDocument) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {R"({"op": "replace", "path": "/format", "value": 3})", "$.format"},

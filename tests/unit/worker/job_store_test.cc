@@ -16,7 +16,7 @@ JobRecord create_record(const std::string& request_id) {
   return {.id = create_job_id(request_id),
           .request_id = request_id,
           .kind = "train",
-          .job_document = {{"payoff", -0.45}},
+          .job_document = {{"format", 1}, {"payoff", -0.45}},
           .worker_count = 7,
           .acceptor = UINT64_MAX,
           .submission_time_ms = 1799380891000};
