@@ -25,7 +25,13 @@ struct Timeouts {
   [[nodiscard]] Seconds get_poll_timeout(size_t target_count) const {
     return failure * (1 + static_cast<double>(target_count) / 100);
   }
+  // A worker waits this long for room before it answers a queued job's poll.
+  [[nodiscard]] Seconds get_busy_reply_delay() const { return failure / 3; }
   // A polled worker keeps its admission for this long without a plan.
+  [[nodiscard]] Seconds get_admission_timeout(size_t target_count) const {
+    return get_poll_timeout(target_count) + 2 * failure;
+  }
+  // A polled worker keeps its participant for this long without a plan.
   [[nodiscard]] Seconds get_standby_timeout() const { return 20 * failure; }
   // A member asks for a new plan when it has lost this much time to its peers, which is more than an epoch costs. In a
   // large plan an epoch costs more, and chance alone makes some member lag.

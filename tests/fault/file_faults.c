@@ -8,9 +8,11 @@
 #include <fnmatch.h>
 #include <limits.h>
 #include <signal.h>
+#include <stdarg.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -54,6 +56,20 @@ int link(const char* source, const char* destination) {
   if (linkat(AT_FDCWD, source, AT_FDCWD, destination, 0) != 0) return -1;
   if (match_path("stop_after_link", destination) == kFirst) raise(SIGSTOP);
   return 0;
+}
+
+// "cached_absence" imitates the negative cache of NFS: a file is visible only after its directory was opened.
+int open(const char* path, int flags, ...) {
+  static _Thread_local char opened_directory[PATH_MAX];
+  va_list arguments;
+  va_start(arguments, flags);
+  const mode_t mode = (flags & O_CREAT) || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(arguments, mode_t) : 0;
+  va_end(arguments);
+  const size_t size = strlen(opened_directory);
+  const bool is_revalidated = strncmp(path, opened_directory, size) == 0 && strrchr(path, '/') == path + size;
+  snprintf(opened_directory, PATH_MAX, "%s", flags & O_DIRECTORY ? path : "");
+  if (!is_revalidated && match_path("cached_absence", path) != kNone) return return_error(ENOENT);
+  return openat(AT_FDCWD, path, flags, mode);
 }
 
 int fsync(int descriptor) {

@@ -1,4 +1,4 @@
-"""The store's volume is unmounted, which leaves an empty directory."""
+"""The store's volume is unmounted, which leaves an empty directory, or it caches failed lookups."""
 
 import contextlib
 import os
@@ -43,3 +43,9 @@ def test_commands_do_not_create_store_in_empty_mount_point(tmp_path):
             policy = deployment.read_output(*run_arguments)
         shutil.rmtree(deployment.store)  # A deleted store leaves no mount point.
         assert deployment.read_output(*run_arguments) == policy
+
+
+def test_result_is_visible_despite_cached_negative_lookups(tmp_path, near_tie_case, file_faults):
+    with Deployment(tmp_path) as deployment, file_faults.enable_fault("cached_absence", "*/store/[or]*/[0-9a-f]*"):
+        acceptor, reader = (deployment.start_worker(launcher=file_faults.launcher) for _ in range(2))
+        assert reader.wait_for_result(acceptor.submit_job(near_tie_case.job)).decode() == near_tie_case.policy

@@ -28,7 +28,7 @@ void Proposer::advance_time() {
     state_.actions.emplace_back(LoadStoreSnapshot{.needs_checkpoints = !state_.is_member()});
   } else if (phase_ == Phase::kPolling && poll_->advance_time(state_.now)) {
     finish_poll();
-    if (phase_ != Phase::kStoring) poll_->send_cancellations();
+    poll_->send_cancellations(/*is_plan_proposed=*/phase_ == Phase::kStoring);
     poll_.reset();
   }
 }
@@ -172,7 +172,8 @@ void Proposer::fail_attempt(PlanBlocker blocker) {
                           [this](const auto& worker) { return unavailable_workers_.contains(worker.incarnation); })) {
     unavailable_workers_.clear();
   }
-  // Exponential backoff with jitter, so that queued jobs do not keep taking each other's admissions.
+  // Busy workers delay their replies to a queued job and keep room for it, which a backoff would leave unused.
+  if (blocker_.kind == PlanBlocker::Kind::kWorkersBusy) failure_count_ = 0;
   const double jitter = static_cast<double>(compute_checksum(state_.options.job_id, ++failure_count_) % 1024) / 1024;
   const Seconds backoff = state_.options.timeouts.failure / 64 * (1U << std::min(failure_count_, 5U));
   start_time_ = state_.now + delay_ + backoff * (0.5 + 0.5 * jitter);

@@ -35,9 +35,12 @@ bool WorkerPoll::advance_time(Seconds now) {
   return false;
 }
 
-void WorkerPoll::send_cancellations() const {
+void WorkerPoll::send_cancellations(bool is_plan_proposed) const {
   wire::Message message;
   message.mutable_poll_cancellation();
+  // A paused worker reads the poll when it resumes.
+  for (const auto& [incarnation, target] : pending_) actions_.emplace_back(SendMessage{target, message});
+  if (is_plan_proposed) return;
   for (const auto& [incarnation, candidate] : replies_) actions_.emplace_back(SendMessage{candidate.identity, message});
 }
 

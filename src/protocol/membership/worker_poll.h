@@ -22,8 +22,8 @@ class WorkerPoll {
   // Repeats unanswered requests when that is due. Returns true if there is no reply left that is worth waiting for.
   bool advance_time(Seconds now);
 
-  // Tells the workers that replied that no plan follows.
-  void send_cancellations() const;
+  // Tells workers that no plan with them follows: those that did not reply, and the others unless `is_plan_proposed`.
+  void send_cancellations(bool is_plan_proposed) const;
 
   [[nodiscard]] const std::map<Incarnation, PlanCandidate>& get_replies() const { return replies_; }
   [[nodiscard]] const std::map<Incarnation, WorkerIdentity>& get_pending_targets() const { return pending_; }

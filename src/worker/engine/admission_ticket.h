@@ -1,22 +1,42 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <string>
 
+#include "protocol/timeouts.h"
 #include "worker/engine/memory_budget.h"
 
 namespace exactsplit {
 
-// One job's admission to one worker. Destruction releases it. Not thread-safe.
+// The jobs that wait for one worker's memory, by JobSummary::queue_time_ms and job id. A job that has found busy
+// workers polls with its submission time, so all workers see one order. Other polls have one of the two values below,
+// and do not enter the queue.
+using AdmissionQueue = std::set<std::pair<int64_t, std::string>>;
+
+inline constexpr int64_t kNewJobQueueTime = 0;  // Follows all queued jobs.
+// Precedes all queued jobs, which may be waiting for the memory that this job holds on other workers.
+inline constexpr int64_t kRunningJobQueueTime = -1;
+
+// One job's admission to one worker. While an earlier job waits, the job is admitted only to the room for small jobs.
+// Destruction releases the admission. All tickets of a queue must be used on one thread.
 class AdmissionTicket {
  public:
-  // `budget` and `cache` must outlive the ticket.
-  AdmissionTicket(MemoryBudget& budget, JobCache& cache) : budget_(budget), cache_(cache) {}
+  // The referenced objects must outlive the ticket.
+  AdmissionTicket(std::string job_id, AdmissionQueue& queue, MemoryBudget& budget, JobCache& cache, Timeouts timeouts);
+  AdmissionTicket(const AdmissionTicket&) = delete;
+  AdmissionTicket& operator=(const AdmissionTicket&) = delete;
+  ~AdmissionTicket() { queue_.erase(position_); }
 
-  // Reserves the job's memory, unless that is done or other jobs leave no room. A member of a plan is `is_forced`.
-  void request_admission(const wire::JobSummary& job, bool is_forced) {
-    if (!admission_) admission_ = budget_.admit_job(job, cache_, is_forced);
-  }
-  void release_admission() { admission_.reset(); }
+  // Handles a poll of at most `worker_count` workers. Unless a plan or another poll follows, its effects expire.
+  void request_admission(const wire::JobSummary& job, size_t worker_count);
+  // Returns true once for each request, when it is decided. The decision for a queued job waits briefly for room.
+  bool take_decision();
+  // Admits the job for good, even without room, because this worker is a member of its plan.
+  void force_admission(const wire::JobSummary& job);
+  // Handles a cancelled poll. A queued job keeps its position until its next poll.
+  void release_admission();
+  void advance_time(Seconds elapsed);
 
   // Returns nothing unless the job is admitted.
   [[nodiscard]] std::optional<wire::Capacity> get_capacity() const {
@@ -24,9 +44,22 @@ class AdmissionTicket {
   }
 
  private:
+  [[nodiscard]] bool is_queued() const { return position_.first > kNewJobQueueTime; }
+  [[nodiscard]] bool has_predecessor() const;
+  // Keeps the job in the queue exactly while it is queued and not admitted.
+  void set_queue_time(int64_t queue_time_ms);
+
+  AdmissionQueue& queue_;
   MemoryBudget& budget_;
   JobCache& cache_;
+  Timeouts timeouts_;
+  AdmissionQueue::value_type position_;
+  std::optional<wire::JobSummary> requested_job_;  // Empty after a cancellation.
   std::optional<JobAdmission> admission_;
+  bool is_member_ = false;
+  Seconds now_ = 0;
+  std::optional<Seconds> decision_deadline_;  // Empty unless a request is undecided.
+  Seconds expiry_time_ = 0;
 };
 
 }  // namespace exactsplit

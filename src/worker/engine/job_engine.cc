@@ -24,7 +24,7 @@ class JobEngine::Implementation {
         scanner_(services, resources.options.identity,
                  [this](const JobRecord& record) { adopt_job(record.id, record.checksum); }) {
     resources.event_loop.start([this](double elapsed) {
-      update_all_jobs([elapsed](Participant& participant) { participant.handle_tick(elapsed); });
+      for (auto entry = hosts_.begin(); entry != hosts_.end();) (entry++)->second->handle_tick(elapsed);
     });
   }
 
@@ -157,7 +157,8 @@ class JobEngine::Implementation {
   void update_job(const std::string& job_id, const std::function<void(Participant&)>& event) {
     if (const auto entry = hosts_.find(job_id); entry != hosts_.end()) return entry->second->update_participant(event);
     if (is_finished(job_id)) return publish_progress(job_id, std::nullopt);
-    hosts_[job_id] = std::make_shared<JobHost>(resources, job_id, [this](const JobHost& host) { handle_update(host); });
+    hosts_[job_id] = std::make_shared<JobHost>(resources, admission_queue_, job_id,
+                                               [this](const JobHost& host) { handle_update(host); });
     hosts_[job_id]->update_participant([&](Participant& participant) {
       event(participant);
       if (is_draining_) participant.drain_worker();
@@ -194,6 +195,7 @@ class JobEngine::Implementation {
     }
   }
 
+  AdmissionQueue admission_queue_;
   std::map<std::string, std::shared_ptr<JobHost>> hosts_;
   std::deque<std::string> finished_job_ids_;  // The latest first. Late messages must not revive these jobs.
   std::map<std::string, std::vector<ReceivedMessage>> late_messages_;

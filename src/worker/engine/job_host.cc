@@ -5,6 +5,7 @@
 #include "net/transport.h"
 #include "worker/engine/outcome_writer.h"
 #include "worker/job_store/job_store.h"
+#include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
 
 namespace exactsplit {
@@ -12,9 +13,15 @@ namespace {
 
 constexpr std::chrono::milliseconds kStoreRetryDelay{200};
 
+int64_t get_queue_time(const Participant& participant, const JobRecord& record) {
+  if (participant.get_state().is_member()) return kRunningJobQueueTime;
+  const bool is_queued = participant.get_proposer().get_blocker().kind == PlanBlocker::Kind::kWorkersBusy;
+  return is_queued ? record.submission_time_ms : kNewJobQueueTime;
+}
+
 }  // namespace
 
-JobHost::JobHost(EngineResources& resources, const std::string& job_id,
+JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, const std::string& job_id,
                  std::function<void(const JobHost&)> handle_update)
     : resources_(resources),
       handle_update_(std::move(handle_update)),
@@ -24,7 +31,8 @@ JobHost::JobHost(EngineResources& resources, const std::string& job_id,
                     .radix = resources.options.reduction_radix,
                     .timeouts = {std::chrono::duration<double>(resources.options.failure_timeout).count()},
                     .collect_statistics = [this] { return collect_statistics(); }}),
-      admission_(resources.memory_budget, loader_->get_cache()),
+      admission_(job_id, admission_queue, resources.memory_budget, loader_->get_cache(),
+                 participant_.get_state().options.timeouts),
       error_policy_(job_id),
       progress_(participant_, *loader_) {}
 
@@ -56,8 +64,15 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
         },
         action);
   }
+  if (admission_.take_decision()) answer_poll();
   progress_.count_finished_tiles();
   handle_update_(*this);
+}
+
+void JobHost::handle_tick(Seconds elapsed) {
+  // The tick after a pause must not expire a poll that has just arrived.
+  admission_.advance_time(std::min(elapsed, participant_.get_state().options.timeouts.get_heartbeat_interval()));
+  update_participant([elapsed](Participant& participant) { participant.handle_tick(elapsed); });
 }
 
 bool JobHost::check_plan_lineage() {
@@ -123,12 +138,16 @@ void JobHost::perform_action(SendMessage action) {
 
 void JobHost::perform_action(const BeginEpoch& action) {
   progress_.begin_epoch(action);
-  admission_.request_admission(action.plan->get_content().job(), /*is_forced=*/true);
+  admission_.force_admission(action.plan->get_content().job());
   get_executor().start_action(action);
 }
 
 void JobHost::perform_action(const RequestAdmission& action) {
-  admission_.request_admission(action.job, /*is_forced=*/false);
+  polled_job_ = action.job;
+  admission_.request_admission(action.job, resources_.services.worker_directory.get_worker_count());
+}
+
+void JobHost::answer_poll() {
   const auto create_reply = [this](const RangeSet& rows) -> Reply {
     return [this, rows](Participant& participant) {
       const std::optional<wire::Capacity> capacity = admission_.get_capacity();
@@ -136,15 +155,14 @@ void JobHost::perform_action(const RequestAdmission& action) {
       participant.handle_admission(Admission{*capacity, rows.compute_difference(error_policy_.get_unreadable_rows())});
     };
   };
-  if (!action.job.has_local_input()) return create_reply_poster()(create_reply(RangeSet({0, action.job.row_count()})));
-  call_store(
-      [=](JobLoader& loader) {
-        return create_reply(loader.load_dataset(action.job.inventory_digest()).find_readable_rows());
-      },
-      [=, this](const Error& error) {
-        record_error(error);
-        create_reply({})(participant_);
-      });
+  if (!polled_job_.has_local_input())
+    return create_reply_poster()(create_reply(RangeSet({0, polled_job_.row_count()})));
+  call_store([create_reply, digest = polled_job_.inventory_digest()](
+                 JobLoader& loader) { return create_reply(loader.load_dataset(digest).find_readable_rows()); },
+             [=, this](const Error& error) {
+               record_error(error);
+               create_reply({})(participant_);
+             });
 }
 
 void JobHost::perform_action(const ReleaseAdmission& /*action*/) { admission_.release_admission(); }
@@ -152,7 +170,10 @@ void JobHost::perform_action(const ReleaseAdmission& /*action*/) { admission_.re
 void JobHost::perform_action(const LoadStoreSnapshot& action) {
   call_store(
       [action, this](JobLoader& loader) -> Reply {
-        return [this, snapshot = loader.load_snapshot(action)](Participant& participant) {
+        StoreSnapshot snapshot = loader.load_snapshot(action);
+        if (snapshot.has_outcome) return &Participant::finish_job;
+        return [this, snapshot = std::move(snapshot), record = loader.load_record()](Participant& participant) mutable {
+          snapshot.job.set_queue_time_ms(get_queue_time(participant, *record));
           progress_.begin_planning();
           participant.handle_snapshot(snapshot);
         };

@@ -16,11 +16,14 @@ namespace exactsplit {
 class JobHost : public std::enable_shared_from_this<JobHost> {
  public:
   // `handle_update` is called after each update. It may discard the host, whose pending replies are then dropped.
-  JobHost(EngineResources& resources, const std::string& job_id, std::function<void(const JobHost&)> handle_update);
+  JobHost(EngineResources& resources, AdmissionQueue& admission_queue, const std::string& job_id,
+          std::function<void(const JobHost&)> handle_update);
   ~JobHost();
 
   // Gives the participant an event, and performs the actions that follow from it.
   void update_participant(const std::function<void(Participant&)>& event);
+
+  void handle_tick(Seconds elapsed);
 
   // See JobLoader::bind_record.
   bool bind_record(uint64_t record_checksum) { return loader_->bind_record(record_checksum); }
@@ -57,6 +60,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   void perform_action(const RecordStatistics& action);
   void perform_action(const StoreOutcome& action);
 
+  void answer_poll();
   void handle_prepared_step(StepToken token, PreparedStep step);
   void handle_task_error(StepToken token, const Error& error, RowRange shard);
   // Fails the job unless the error policy retries `error`. Returns whether a retry follows.
@@ -73,6 +77,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   ErrorPolicy error_policy_;
   ProgressTracker progress_;
 
+  wire::JobSummary polled_job_;
   PlanPointer checked_plan_;
   bool is_obsolete_ = false;
   uint64_t bytes_sent_ = 0;

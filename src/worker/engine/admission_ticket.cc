@@ -1,0 +1,62 @@
+#include "worker/engine/admission_ticket.h"
+
+namespace exactsplit {
+
+AdmissionTicket::AdmissionTicket(std::string job_id, AdmissionQueue& queue, MemoryBudget& budget, JobCache& cache,
+                                 Timeouts timeouts)
+    : queue_(queue),
+      budget_(budget),
+      cache_(cache),
+      timeouts_(timeouts),
+      position_(kNewJobQueueTime, std::move(job_id)) {}
+
+void AdmissionTicket::request_admission(const wire::JobSummary& job, size_t worker_count) {
+  requested_job_ = job;
+  set_queue_time(job.queue_time_ms());
+  decision_deadline_ = now_ + (is_queued() ? timeouts_.get_busy_reply_delay() : 0);
+  expiry_time_ = now_ + timeouts_.get_admission_timeout(worker_count);
+}
+
+bool AdmissionTicket::take_decision() {
+  if (!decision_deadline_) return false;
+  if (!admission_ && requested_job_) {
+    admission_ =
+        budget_.admit_job(*requested_job_, cache_, /*is_forced=*/false, /*is_small_pool_only=*/has_predecessor());
+    if (!admission_ && now_ < *decision_deadline_) return false;
+    set_queue_time(position_.first);
+  }
+  decision_deadline_.reset();
+  return true;
+}
+
+void AdmissionTicket::force_admission(const wire::JobSummary& job) {
+  is_member_ = true;
+  if (!admission_) admission_ = budget_.admit_job(job, cache_, /*is_forced=*/true);
+  set_queue_time(kRunningJobQueueTime);
+}
+
+void AdmissionTicket::release_admission() {
+  requested_job_.reset();
+  admission_.reset();
+  set_queue_time(position_.first);
+  expiry_time_ = now_ + timeouts_.failure;
+}
+
+void AdmissionTicket::advance_time(Seconds elapsed) {
+  now_ += elapsed;
+  if (is_member_ || now_ < expiry_time_) return;
+  release_admission();
+  set_queue_time(kNewJobQueueTime);
+}
+
+bool AdmissionTicket::has_predecessor() const {
+  return !queue_.empty() && (position_.first == kNewJobQueueTime || *queue_.begin() < position_);
+}
+
+void AdmissionTicket::set_queue_time(int64_t queue_time_ms) {
+  queue_.erase(position_);
+  position_.first = queue_time_ms;
+  if (is_queued() && !admission_) queue_.insert(position_);
+}
+
+}  // namespace exactsplit
