@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -16,7 +17,10 @@ def other_program(tmp_path_factory):
         return Path(os.environ["EXACTSPLIT_OTHER_RELEASE"])
     release = read_line("--version").split()[-1].encode()
     path = Path(shutil.copy(PROGRAM.parent.parent / "libexec/exactsplit", tmp_path_factory.mktemp("release")))
-    path.write_bytes(path.read_bytes().replace(b"\0" + release + b"\0", b"\0" + b"9" + release[1:] + b"\0"))
+    other_release = b"9" + release[1:]
+    # The linker decides which byte precedes the string.
+    path.write_bytes(path.read_bytes().replace(release + b"\0", other_release + b"\0"))
+    assert subprocess.check_output([path, "--version"]).split()[-1] == other_release
     return path
 
 
