@@ -8,27 +8,40 @@
 
 namespace exactsplit {
 
+struct ColumnStatistics;
+
+// What the user says about the columns.
+struct FeatureOptions {
+  std::vector<std::string> excluded_columns;
+  std::vector<std::string> included_columns;
+  std::vector<std::string> categorical_columns;
+  std::vector<std::string> missing_values;  // Normalized texts.
+};
+
 // Decides which columns become the features of a drafted job. Not thread-safe.
 class FeatureSelection {
  public:
   // `description` is the result of a "describe" job. `reserved` are the label and treatment columns. Throws kRefused if
-  // the input lacks one of the `excluded` or `categorical` columns.
-  FeatureSelection(const nlohmann::json& description, const std::set<std::string>& reserved,
-                   const std::vector<std::string>& excluded, const std::vector<std::string>& categorical);
+  // the input lacks a column that `options` names.
+  FeatureSelection(const nlohmann::json& description, const std::set<std::string>& reserved, FeatureOptions options);
 
   // Returns the columns whose type is usable.
   [[nodiscard]] const std::vector<std::string>& get_candidates() const { return candidates_; }
 
-  // Adds "features" and "categorical" to `job`. `profile` is the result of a "profile" job over the candidates.
+  // Adds "features" and "categorical" to `job`. `profile` is the result of a "profile" job over the candidates. Throws
+  // kRefused if a numeric feature has values that the job could not read.
   void add_features(const nlohmann::json& profile, nlohmann::ordered_json& job);
 
   // Returns one line for each column that is no feature, with the reason.
   [[nodiscard]] std::string describe_skipped_columns() const;
 
  private:
+  // Returns the empty string for a feature.
+  [[nodiscard]] std::string find_skip_reason(const ColumnStatistics& column, uint64_t row_count) const;
+
+  FeatureOptions options_;
   std::vector<std::string> candidates_;
-  std::set<std::string> text_columns_;
-  std::set<std::string> requested_categorical_;
+  std::set<std::string> zero_padded_columns_;
   std::map<std::string, std::string> skip_reasons_;
 };
 

@@ -1,3 +1,4 @@
+#include <arrow/util/string.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
 
@@ -8,7 +9,10 @@
 #include "cli/feature_selection.h"
 #include "cli/files.h"
 #include "cli/policy_job.h"
+#include "common/canonical_json.h"
+#include "input/value_text.h"
 #include "model/job.h"
+#include "model/json_field.h"
 #include "model/text.h"
 #include "shard/class_summary.h"
 
@@ -25,10 +29,26 @@ struct InitOptions {
   std::string positive_label;
   std::string treatment_column;
   std::string control;
-  std::vector<std::string> excluded_columns;
-  std::vector<std::string> categorical_columns;
+  FeatureOptions features;
   fs::path output_path;
 };
+
+// Refuses two values that differ only in case, or that spell the same number.
+void check_distinct_spellings(const std::map<std::string, uint64_t>& row_counts,
+                              const std::string& column_description) {
+  std::map<std::string, std::string> values_by_key;
+  for (const std::string& value : std::views::keys(row_counts)) {
+    const double number = parse_number(value).value_or(NAN);
+    const std::string key = std::isnan(number) ? arrow::internal::AsciiToLower(value) : format_number(number);
+    if (const auto [entry, is_new] = values_by_key.emplace(key, value);
+        !is_new && !(std::abs(number) > kMaxJsonInteger)) {
+      throw_refused(
+          "{} has both {:?} and {:?}, which may be one value; correct the rows, or write the job file yourself "
+          "if they differ",
+          column_description, entry->second, value);
+    }
+  }
+}
 
 // Prints the `values` of a "describe" job, and returns the distinct normalized ones.
 std::vector<std::string> list_class_values(const nlohmann::json& values, const std::string& column_description,
@@ -44,6 +64,7 @@ std::vector<std::string> list_class_values(const nlohmann::json& values, const s
     throw_refused("{} is missing in {} rows; correct them, or exclude them with --filter", column_description,
                   row_counts.at(""));
   }
+  check_distinct_spellings(row_counts, column_description);
   if (is_truncated || row_counts.size() < 2 || row_counts.size() > max_value_count) {
     throw_refused("{} has {}{} distinct values, expected {}{}", column_description, is_truncated ? "at least " : "",
                   row_counts.size(), max_value_count > 2 ? "2 to " : "", max_value_count);
@@ -111,21 +132,24 @@ nlohmann::json describe_input(ClusterClient& client, const InitOptions& options,
 
 void draft_features(ClusterClient& client, const InitOptions& options, nlohmann::json job,
                     const nlohmann::json& description, Draft& draft) {
-  std::vector<std::string> excluded_columns = options.excluded_columns;
+  FeatureOptions features = options.features;
+  for (std::string& value : features.missing_values) value = normalize_class_text(value);
   const std::vector<FilterCondition> filter = parse_job(job).settings.filter;
   for (const FilterCondition& condition : filter) {
-    if (condition.comparison == Comparison::kEqual) excluded_columns.push_back(condition.column);
+    if (condition.comparison == Comparison::kEqual) features.excluded_columns.push_back(condition.column);
   }
   std::set<std::string> reserved_columns = {options.label_column};
   if (!options.treatment_column.empty()) reserved_columns.insert(options.treatment_column);
-  FeatureSelection selection(description, reserved_columns, excluded_columns, options.categorical_columns);
+  FeatureSelection selection(description, reserved_columns, features);
   if (!selection.get_candidates().empty()) {
     job["input"].erase("filter");
+    job["label"] = draft.at("label");
     job["features"] = selection.get_candidates();
     selection.add_features(compute_json_result(client, {.kind = "profile", .job = job}), draft);
   }
   fmt::print(stderr, "{}", selection.describe_skipped_columns());
   if (!draft.contains("features")) throw_refused("cannot draft a job: the input has no usable feature column");
+  if (!features.missing_values.empty()) draft["missing_values"]["*"] = features.missing_values;
   fmt::println(stderr, "{} features; categorical: {}", draft.at("features").size(),
                draft.value("categorical", std::vector<std::string>()));
 }
@@ -141,7 +165,7 @@ void draft_job(const InitOptions& options) {
   const nlohmann::json job = {{"input", options.input.build_input()}, {"label", {{"column", options.label_column}}}};
   ClusterClient client(options.cluster);
   const nlohmann::json description = describe_input(client, options, job);
-  Draft draft = {{"input", draft_input(job.at("input"), options.output_path)}};
+  Draft draft = {{"format", kLatestResultFormat}, {"input", draft_input(job.at("input"), options.output_path)}};
   draft["label"] = draft_label(options, description);
   if (!options.treatment_column.empty()) draft["treatment"] = draft_treatment(options, description);
   draft["tree"] = {{"max_depth", TreeSettings().max_depth}, {"min_leaf_rows", TreeSettings().min_leaf_rows}};
@@ -161,9 +185,13 @@ void add_init_command(CommandLine parent) {
   command.add_option("--positive", options->positive_label, "The positive label. Default: 1 or true, else a prompt");
   command.add_option("--treatment", options->treatment_column, "Column with the treatment, if there is one");
   command.add_option("--control", options->control, "The control's value in that column. Default: a prompt");
-  command.add_repeated_option("--exclude", options->excluded_columns, "Column that is no feature. Repeatable");
-  command.add_repeated_option("--categorical", options->categorical_columns,
+  command.add_repeated_option("--exclude", options->features.excluded_columns, "Column that is no feature. Repeatable");
+  command.add_repeated_option("--categorical", options->features.categorical_columns,
                               "Column that is a categorical feature. Repeatable");
+  command.add_repeated_option("--include", options->features.included_columns,
+                              "Column that is a feature although it would be skipped, such as age. Repeatable");
+  command.add_repeated_option("--missing", options->features.missing_values,
+                              "Value that is missing in every feature, such as -999. Repeatable");
   command.add_option("--output", options->output_path, "Create this file instead of writing to standard output");
   options->cluster.add_job_options(command);
   command.set_action(draft_job, options);

@@ -41,6 +41,7 @@ void InputOptions::add_options(CommandLine command) {
                      "Use the `input` object of this JSON file; INPUT and --filter replace its parts");
   command.add_repeated_option("--filter", conditions,
                               "Use only rows that meet this condition, such as 'holdout == 1'. Repeatable");
+  command.add_option("--csv", csv_options, R"(JSON object that replaces input.csv, such as {"decimal_separator":","})");
 }
 
 nlohmann::json InputOptions::build_input() const {
@@ -58,6 +59,7 @@ nlohmann::json InputOptions::build_input() const {
     input["paths"] = paths;
     for (const char* key : {"expected_row_count", "inventory"}) input.erase(key);
   }
+  if (!csv_options.empty()) input["csv"] = parse_strict_json(csv_options, "--csv");
   if (!conditions.empty()) input.erase("filter");
   for (const std::string& condition : conditions) input["filter"].push_back(parse_condition(condition));
   return resolve_input_paths(job, paths.empty() ? job_path.parent_path() : "").at("input");

@@ -14,8 +14,9 @@ struct InputOptions {
   std::vector<std::string> paths;
   std::filesystem::path job_path;
   std::vector<std::string> conditions;
+  std::string csv_options;  // JSON.
 
-  // Declares the positional INPUT, --job and --filter.
+  // Declares the positional INPUT, --job, --filter and --csv.
   void add_options(CommandLine command);
   // Returns the `input` object of a job, with absolute paths. Throws kRefused.
   [[nodiscard]] nlohmann::json build_input() const;

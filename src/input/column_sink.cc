@@ -1,10 +1,14 @@
 #include "input/column_sink.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <nlohmann/json.hpp>
 
 #include "common/canonical_json.h"
+#include "input/csv/formatted_number.h"
 #include "input/missing_numbers.h"
 #include "input/value_text.h"
 #include "model/text.h"
@@ -12,14 +16,15 @@
 namespace exactsplit {
 namespace {
 
-std::string_view suggest_remedy(std::string_view text, char decimal_separator) {
-  if (decimal_separator == '.' && parse_number(text, ',')) {
-    return R"(if a CSV file has decimal commas, set input.csv.decimal_separator to ","; thousands separators must be removed)";
-  }
-  if (decimal_separator == ',' && text.find('.') != std::string_view::npos) {
-    return R"(input.csv.decimal_separator is ",", and thousands separators must be removed)";
-  }
-  return "correct the value, or list the column in categorical";
+std::string suggest_remedy(const std::string& text) {
+  const std::optional<NumberFormat> format = suggest_number_format({&text, 1});
+  if (!format) return "correct the value, add it to missing_values, or list the column in categorical";
+  const nlohmann::json options = encode_csv_syntax({*format});
+  std::vector<std::string> assignments;
+  for (const auto& [key, value] : options.items())
+    assignments.push_back(fmt::format("input.csv.{} to {}", key, value.dump()));
+  return fmt::format("for such numbers in CSV, set {}{}", fmt::join(assignments, " and "),
+                     format->thousands_separator ? "" : ", and input.csv.thousands_separator if they have one");
 }
 
 // Returns whether `text` is "true", "false" or a number with a decimal comma.
@@ -76,8 +81,8 @@ double NumberSink::convert_text(std::string_view text, uint64_t row_offset) cons
   const std::optional<double> number = parse_number(text, decimal_separator_);
   if ((!number || needs_texts_) && rules_.is_missing_text(text)) return NAN;
   if (number) return *number;
-  throw InvalidValueError(row_offset, fmt::format("value {} is not a number; {}", quote_excerpt(text),
-                                                  suggest_remedy(text, decimal_separator_)));
+  throw InvalidValueError(
+      row_offset, fmt::format("value {} is not a number; {}", quote_excerpt(text), suggest_remedy(std::string(text))));
 }
 
 TextSink::TextSink(size_t expected_row_count, CellRules rules) : rules_(std::move(rules)) {
@@ -122,7 +127,8 @@ void TextSink::append_indices(std::span<const uint32_t> indices) {
       if (!is_valid_utf8(text)) {
         throw InvalidValueError(
             code - codes_.begin(),
-            fmt::format("value {} is not valid UTF-8; save the file as UTF-8", quote_excerpt(text)));
+            fmt::format("value {} is not valid UTF-8; for CSV, set input.csv.encoding, such as \"windows-1252\"",
+                        quote_excerpt(text)));
       }
       dictionary_codes_[index] = intern_text(text);
     }

@@ -34,8 +34,13 @@ class ColumnSink {
   // appended as text.
   [[nodiscard]] virtual bool is_numeric() const = 0;
 
-  // Returns whether dates, times and timestamps may be appended, as integers in the unit of their ValueType.
-  [[nodiscard]] virtual bool accepts_temporal_values() const { return false; }
+  // Returns whether dates, times and timestamps may be appended, as integers in the unit of their ValueType, and
+  // decimals of the scale 0 must not be rounded.
+  [[nodiscard]] virtual bool needs_stored_integers() const { return false; }
+
+  // Returns whether dates and timestamps may be appended through append_timestamps.
+  [[nodiscard]] virtual bool accepts_timestamps() const { return false; }
+  virtual void append_timestamps(std::span<const std::optional<Timestamp>> /*values*/) {}
 
   // `values` may have any size. NaN is a missing value, and there is no -0.
   virtual void append_numbers(NumericBatch values) = 0;

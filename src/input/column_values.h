@@ -18,6 +18,9 @@ using NumericBatch = std::variant<std::span<const float>, std::span<const double
 // `offset` is the index of the batch's first value among the requested rows. `batch` is valid only during the call.
 using NumericConsumer = std::function<void(uint64_t offset, NumericBatch batch)>;
 
+// Nanoseconds since 1970.
+using Timestamp = __int128_t;
+
 // Row i has the text texts[codes[i]]. The texts are distinct, trimmed, valid UTF-8 and in order of first occurrence,
 // and each one occurs. A missing value is the empty text.
 struct TextColumn {
@@ -33,10 +36,11 @@ enum class ValueType : uint8_t {
   kUnsigned,
   kWholeDecimal,  // A decimal with the scale 0.
   kDecimal,
-  kNumericText,  // A CSV or partition column whose cells in the first megabytes are all numeric or missing.
+  kNumericText,     // A CSV or partition column whose cells in the first megabytes are all numeric or missing.
+  kZeroPaddedText,  // A CSV column with an integer such as 02134 in the first megabytes.
   kText,
   kUnsupported,  // Lists and other types that cannot be read.
-  // The remaining types are temporal. Their values can only be copied, as integers.
+  // The remaining types are temporal. Their values can only be copied and filtered.
   kDate,
   kTimeMillis,
   kTimeMicros,

@@ -62,7 +62,7 @@ class Dataset::Implementation {
     for (const InputFile& file : inventory_->files) {
       first_rows_.push_back(first_rows_.back() + file.row_count);
       sources_.push_back(&select_source(file));
-      if (file.row_count == 0 &&
+      if (!file.column_names.empty() &&
           (file.uri.find('=') != std::string::npos || empty_schemas.insert(file.column_names).second)) {
         empty_files_.emplace_back(&file, ColumnNames(file.column_names));
       }

@@ -20,22 +20,6 @@ std::string parse_digest(const JsonField& field) {
   return field.get_string();
 }
 
-char parse_character(const JsonField& field, std::initializer_list<std::string_view> characters) {
-  const std::span names(characters);
-  return names[field.get_name_index(names)].front();
-}
-
-CsvOptions parse_csv_options(const JsonField& field) {
-  field.check_keys({"delimiter", "decimal_separator", "header_line"});
-  CsvOptions options;
-  if (const auto member = field.find_member("delimiter"))
-    options.delimiter = parse_character(*member, {",", ";", "\t", "|"});
-  if (const auto member = field.find_member("decimal_separator"))
-    options.decimal_separator = parse_character(*member, {".", ","});
-  if (const auto member = field.find_member("header_line")) options.header_line = member->get_integer(1, UINT32_MAX);
-  return options;
-}
-
 JobInput parse_input(const JsonField& field) {
   field.check_keys({"paths", "expected_row_count", "inventory", "filter", "csv", "reader_version"});
   const JsonField paths = field.get_member("paths");

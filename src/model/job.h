@@ -9,18 +9,12 @@
 #include <vector>
 
 #include "model/column.h"
+#include "model/csv_options.h"
 #include "model/settings.h"
 
 namespace exactsplit {
 
 inline constexpr size_t kMaxJobBytes = size_t{16} << 20;
-
-// input.csv: each key settles something that is otherwise detected.
-struct CsvOptions {
-  std::optional<char> delimiter;
-  std::optional<char> decimal_separator;  // '.' or ','.
-  std::optional<uint32_t> header_line;    // 1-based number of the line with the column names.
-};
 
 // Selects the rules by which files are listed and their cells are read (docs/input.md#reader-versions). A change that
 // alters the values of input that a release accepted, or refuses it, needs a new version, so that bundles still replay.

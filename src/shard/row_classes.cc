@@ -1,6 +1,7 @@
 #include "shard/row_classes.h"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
 #include "cache/cache.h"
@@ -10,6 +11,7 @@
 #include "model/job.h"
 #include "model/text.h"
 #include "shard/class_summary.h"
+#include "shard/date_filter.h"
 
 namespace exactsplit {
 namespace {
@@ -145,8 +147,14 @@ std::shared_ptr<const ClassifiedShard> get_classified_shard(const JobContext& co
 }  // namespace
 
 void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint8_t> classes) {
-  for (const FilterCondition& condition : context.job->settings.filter) {
-    (condition.is_numeric ? apply_numeric_condition : apply_text_condition)(*context.dataset, condition, rows, classes);
+  const Dataset& dataset = *context.dataset;
+  const std::vector<FilterCondition>& filter = context.job->settings.filter;
+  for (const FilterCondition& condition : filter | std::views::filter(std::not_fn(is_date_condition)))
+    (condition.is_numeric ? apply_numeric_condition : apply_text_condition)(dataset, condition, rows, classes);
+  // Applied last, so that another condition can remove a row whose date cannot be compared.
+  for (const FilterCondition& condition : filter | std::views::filter(is_date_condition)) {
+    DateFilter sink(condition, dataset.get_cell_rules(condition.column), dataset.get_reader_version() > 1, classes);
+    dataset.read_cells(condition.column, rows, sink);
   }
 }
 

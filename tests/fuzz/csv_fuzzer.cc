@@ -11,7 +11,7 @@ namespace {
 void read_all_columns(const FileReader& reader) {
   TaskRunner task_runner;
   const size_t field_count = describe_csv_columns(reader, {}).size();
-  const CsvContent content = open_csv_content(reader);
+  const CsvContent content = open_csv_content(reader, "");
   const CsvLayout layout = index_csv(content, {}, task_runner);
   if (layout.blocks.empty()) return;
   const CsvBlock block = layout.blocks.front();

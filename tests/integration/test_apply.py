@@ -136,7 +136,7 @@ def test_writes_key_as_text_if_files_differ_in_type(tmp_path, run_apply):
         ({"id": [0]}, "id", "output", 'column "x" is missing'),
         ({"x": [0], "leaf": [0]}, "leaf", "output", "is the name of a decision column"),
         ({"x": [0], "id": [[1]]}, "id", "output", "its type is unsupported"),
-        ({"x": [0], "id": pa.array([2**53 + 1], pa.decimal128(38))}, "id", "output", "less than 2^53"),
+        ({"x": [0], "id": pa.array([2**63], pa.decimal128(38))}, "id", "output", "must fit in int64"),
         ({"x": [0]}, "x", "data/output", "is inside the input"),
         ({"x": [0]}, "x", "job.json/output", "Not a directory"),
     ],
@@ -145,6 +145,16 @@ def test_refuses_invalid_request_before_writing(tmp_path, run_apply, columns, ke
     write_job(tmp_path, {}, [pa.table(columns)])
     assert message in run_apply(key, output=output, exit_code=2).stderr
     assert not (tmp_path / output).exists()
+
+
+@pytest.mark.parametrize("is_stored_as_integer", [False, True])
+def test_copies_decimal_key_beyond_float64(tmp_path, run_apply, is_stored_as_integer):
+    keys = [10**17 + 1, 1 - 10**18, None, -1, 0, -256]
+    write_job(tmp_path, {})
+    table = pa.table({"id": pa.array(keys, pa.decimal128(18)), "x": [0] * len(keys)})
+    pyarrow.parquet.write_table(table, tmp_path / "data/a.parquet", store_decimal_as_integer=is_stored_as_integer)
+    run_apply("id")
+    assert pyarrow.parquet.read_table(tmp_path / "output")["id"].to_pylist() == keys
 
 
 def test_keeps_earlier_output_and_other_files(tmp_path, run_apply):

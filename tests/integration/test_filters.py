@@ -1,7 +1,9 @@
+import datetime
 import json
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet
 import pytest
 from pyarrow.compute import field
 from support.jobs import create_job, create_table, replace_values, write_job
@@ -73,3 +75,69 @@ def test_refuses_filter_that_cannot_apply(cluster, tmp_path, condition, expected
     assert expected_text in cluster.read_refusal(
         write_job(tmp_path, create_filtered_job(condition), [create_table(ROW_COUNT)])
     )
+
+
+DAYS = [datetime.datetime(2022, 12, 31), datetime.datetime(2023, 7, 1), datetime.datetime(2024, 1, 2), None] * 1500
+
+
+def write_date_job(directory, notation, operator, value):
+    table = create_table(ROW_COUNT, day=[day and day.strftime(notation) for day in DAYS])
+    return write_job(directory, create_filtered_job(("day", operator, value)), csv_tables=[table])
+
+
+@pytest.mark.parametrize(
+    ("operator", "value", "day_count"),
+    [(">=", "2023-07-01", 2), ("<=", "2023-07-01", 2), ("!=", "2023-07-01", 2), ("<", "2023-06-30T23:00:00+02:00", 1)],
+)
+def test_filters_dates_and_timestamps_of_each_type(cluster, tmp_path, operator, value, day_count):
+    types = [
+        pa.date32(),
+        pa.timestamp("ms"),
+        pa.timestamp("us", "UTC"),
+        pa.timestamp("ns"),
+        pa.date32(),
+        pa.timestamp("ms"),
+    ]
+    tables = [create_table(1000, seed, day=pa.array(DAYS[:1000]).cast(day_type)) for seed, day_type in enumerate(types)]
+    job_path = write_job(tmp_path, create_filtered_job(("day", operator, value)), tables[:4], tables[4:5])
+    pyarrow.parquet.write_table(tables[5], tmp_path / "data/int96.parquet", use_deprecated_int96_timestamps=True)
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 1500 * day_count
+
+
+@pytest.mark.parametrize(
+    ("notation", "operator", "value", "day_count"),
+    [
+        ("%Y/%m/%d", ">=", "2023/07/01", 2),
+        ("%Y-%m-%d", ">=", "2023-07", 2),
+        ("%Y-%m-%d %H:%M:%S", "<", "2023-07-01", 1),
+        ("%m/%d/%Y", "==", "07/01/2023", 1),
+        ("%b-%Y", "!=", "Jul-2023", 2),
+    ],
+)
+def test_filters_date_text_whose_byte_order_is_chronological(cluster, tmp_path, notation, operator, value, day_count):
+    policy = cluster.compute_policy(write_date_job(tmp_path, notation, operator, value))
+    assert json.loads(policy)["row_count"] == 1500 * day_count
+
+
+@pytest.mark.parametrize(
+    ("notation", "operator", "value"),
+    [
+        ("%m/%d/%Y", ">=", "07/01/2023"),
+        ("%-m/%-d/%Y", ">=", "2023-07-01"),
+        ("%d.%m.%Y", "!=", "2023-07-01"),
+        ("%-m/%-d/%Y", "!=", "07/01/2023"),
+        ("%Y/%m/%d", "<", "2023-08-01"),
+        ("%Y%m%d", "<", "2023-08-01"),
+        ("%b-%Y", ">=", "Jul-2023"),
+        ("%Y-%m-%d %H:%M:%S", "<=", "2023-07-01"),
+    ],
+)
+def test_refuses_date_text_whose_byte_order_is_not_chronological(cluster, tmp_path, notation, operator, value):
+    message = cluster.read_refusal(write_date_job(tmp_path, notation, operator, value))
+    assert f'cannot be compared with the filter\'s date "{value}"' in message
+
+
+def test_reader_version_1_compares_any_date_text_as_bytes(cluster, tmp_path):
+    job = json.loads(write_date_job(tmp_path, "%m/%d/%Y", ">", "12/01/2022").read_text())
+    job["input"]["reader_version"] = 1
+    assert json.loads(cluster.compute_policy(write_job(tmp_path, job)))["row_count"] == 1500

@@ -2,6 +2,7 @@ import datetime
 import json
 import os
 import pty
+import re
 
 import numpy as np
 import pyarrow as pa
@@ -38,7 +39,12 @@ def test_drafts_runnable_job_and_names_skipped_columns(cluster, tmp_path, run_in
         "reference": [f"loan-{index}" for index in range(ROW_COUNT)],
         "constant": [7] * ROW_COUNT,
         "absent": pa.nulls(ROW_COUNT, pa.float64()),
-        "mistyped": ["0.5x", *random.random(ROW_COUNT - 1).astype(str)],
+        "__index_level_0__": np.arange(ROW_COUNT) * 12,
+        "Unnamed: 0": np.arange(ROW_COUNT) % 700,
+        "loan_id": pa.array([10**17 + index for index in range(ROW_COUNT)], pa.decimal128(38)),
+        "opened": random.choice(["2023-01-01", "2023-02-01 10:00:00"], ROW_COUNT),
+        "issued": random.choice(["Dec-2015", "3/31/2022", "01JAN2022"], ROW_COUNT),
+        "closed": random.choice([20230131, 20230228], ROW_COUNT),
         "partial": random.random(ROW_COUNT),
     }
     table = create_table(**usable, **unusable)
@@ -51,8 +57,7 @@ def test_drafts_runnable_job_and_names_skipped_columns(cluster, tmp_path, run_in
     assert job["treatment"]["values"] == ["control", "a", "b"]
     assert job["features"] == sorted(["x", "channel", *usable])
     assert job["categorical"] == ["channel", "region_id", 'say "hi"']
-    assert [name for name in unusable if f"skipped {name}: " not in summary] == []
-    assert "mistyped: 1 of its 1200 values are not numbers" in summary
+    assert [name for name in unusable if f"skipped {name}: " not in summary.replace('"', "")] == []
     assert f'"b": {table["offer"].to_pylist().count("b")} rows' in summary
     assert json.loads(cluster.compute_policy(tmp_path / "draft.json"))["row_count"] == ROW_COUNT
 
@@ -72,6 +77,8 @@ def test_applies_overrides_and_filter_without_treatment(tmp_path, run_init):
     [
         (COLUMNS, 'pass --control with one of ["a", "b", "control"]'),
         ([*COLUMNS, "--control", "none"], "pass --control with one of"),
+        (["--label", "accepted", "--treatment", "arm"], 'has both "Control" and "control"'),
+        (["--label", "accepted", "--treatment", "rate"], 'has both "9.9" and "9.90"'),
         (["--label", "answer"], 'pass --positive with one of ["no", "yes"]'),
         (["--label", "channel"], "has 3 distinct values, expected 2"),
         (["--label", "Accepted"], 'column "Accepted" is missing'),
@@ -84,11 +91,78 @@ def test_applies_overrides_and_filter_without_treatment(tmp_path, run_init):
     ],
 )
 def test_refuses_instead_of_guessing(tmp_path, run_init, options, message):
-    table = create_table(answer=["yes", "no"] * 600, incomplete=[0, 1] * 600)
+    table = create_table(
+        answer=["yes", "no"] * 600,
+        incomplete=[0, 1] * 600,
+        arm=["Control", "control", "mail"] * 400,
+        rate=["9.9", "9.90", "12"] * 400,
+    )
     write_job(tmp_path, {}, [replace_values(table, "incomplete", {5: None})])
     process = run_init(*options, exit_code=2)
     assert message in process.stderr
     assert process.stdout == ""
+
+
+def draft_job(run_init, *options):
+    return json.loads(run_init("--label", "accepted", *options).stdout)
+
+
+@pytest.mark.parametrize("file_argument", ["tables", "csv_tables"])
+def test_distinguishes_numbers_from_codes(tmp_path, run_init, file_argument):
+    numeric = {"sas": ["1", "2", "."], "mysql": ["1.5", "\\N", "\\N"], "term": ["36", "48", "60"]}
+    codes = {"area": ["02134", "10001", "94110"], "zip_code": [10001, 60601, 94110], "grade": ["A", "B", "1"]}
+    table = create_table(**{name: values * 400 for name, values in (numeric | codes).items()})
+    write_job(tmp_path, {}, **{file_argument: [table]})
+    job = draft_job(run_init)
+    assert job["categorical"] == sorted(["channel", "offer", *codes])
+    assert job["features"] == sorted(["x", *numeric, *job["categorical"]])
+
+
+@pytest.mark.parametrize("text_count", [1, 900])
+def test_stops_at_text_in_numeric_column(cluster, tmp_path, run_init, text_count):
+    table = create_table(months=np.arange(ROW_COUNT) % 30)
+    write_job(tmp_path, {}, csv_tables=[replace_values(table, "months", dict.fromkeys(range(text_count), "never"))])
+    message = run_init("--label", "accepted", exit_code=2).stderr
+    assert f'months: {text_count} of 1200 values, such as "never"' in message
+    assert "--missing VALUE" in message
+    assert "months" in draft_job(run_init, "--categorical", "months")["categorical"]
+    job = draft_job(run_init, "--missing", "never")
+    assert "months" in set(job["features"]) - set(job["categorical"])
+    assert json.loads(cluster.compute_policy(write_job(tmp_path, job)))["row_count"] == ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    "format_number",
+    [" {:.2f}%".format, "${:,.2f}".format, lambda number: f"{number:.2f}".replace(".", ",")],
+    ids=["percent", "currency", "decimal comma"],
+)
+def test_names_csv_options_that_read_formatted_numbers(cluster, tmp_path, run_init, format_number):
+    numbers = np.round(create_table()["x"].to_numpy()) * 1000.25
+    write_job(tmp_path, {}, csv_tables=[create_table(x=numbers)])
+    expected = cluster.compute_policy(write_job(tmp_path, draft_job(run_init)))
+    write_job(tmp_path, {}, csv_tables=[create_table(x=[format_number(number) for number in numbers])])
+    csv_options = re.search("--csv '(.*)'", run_init("--label", "accepted", exit_code=2).stderr)[1]
+    assert cluster.compute_policy(write_job(tmp_path, draft_job(run_init, "--csv", csv_options))) == expected
+
+
+def test_skips_protected_and_leaking_columns_unless_included(tmp_path, run_init):
+    random = np.random.default_rng(2)
+    row_count = 20_000
+    label = random.random(row_count) < 0.01
+    noise = random.random(row_count)
+    protected = dict.fromkeys(["applicantAge", "SEX", "derived_race", "marital status"], noise)
+    leaking = {
+        "amount": label + noise,
+        "status": np.where(label ^ (noise < 0.01), "open", "none"),
+        "fee": pa.array(noise, mask=~label),
+    }
+    usable = {"mortgage": noise, "account_age": noise, "essex": noise, "score": 0.5 * label + noise}
+    write_job(tmp_path, {}, [pa.table({"accepted": label} | protected | leaking | usable)])
+    process = run_init("--label", "accepted")
+    assert json.loads(process.stdout)["features"] == sorted(usable)
+    assert process.stderr.count("protected attribute") == len(protected)
+    assert re.findall(r"skipped (\w+): it nearly determines the label", process.stderr) == sorted(leaking)
+    assert draft_job(run_init, "--include", "SEX", "--include", "fee")["features"] == sorted(["SEX", "fee", *usable])
 
 
 def test_prompts_for_positive_label_and_control_on_terminal(cluster, tmp_path):

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "input/csv/csv_tokenizer.h"
+#include "input/csv/formatted_number.h"
 #include "input/csv/plain_decimal.h"
 #include "input/value_text.h"
 
@@ -32,10 +33,20 @@ std::span<const Value> read_array(ByteReader& reader, size_t count) {
 
 class ColumnEncoder {
  public:
-  ColumnEncoder(CsvColumnRequest request, uint32_t row_count, char decimal_separator)
+  // `syntax` must outlive the encoder.
+  ColumnEncoder(CsvColumnRequest request, uint32_t row_count, const CsvSyntax& syntax)
       : field_index_(request.field_index),
-        header_{row_count, request.is_numeric ? ColumnEncoding::kFloat64 : ColumnEncoding::kText, decimal_separator} {
+        syntax_(syntax),
+        header_{row_count, request.is_numeric ? ColumnEncoding::kFloat64 : ColumnEncoding::kText,
+                syntax.number_format.decimal_separator} {
     request.is_numeric ? numbers_.reserve(row_count) : indices_.reserve(row_count);
+  }
+
+  // Discards the appended fields. A column with an invalid number continues as text.
+  void restart_column() {
+    if (has_invalid_number_) header_.encoding = ColumnEncoding::kText;
+    numbers_.clear();
+    indices_.clear();
   }
 
   [[nodiscard]] bool has_invalid_number() const { return has_invalid_number_; }
@@ -61,11 +72,18 @@ class ColumnEncoder {
     write_array(std::exchange(numbers_, {}), writer);
     write_array(std::exchange(indices_, {}), writer);
     if (header_.encoding == ColumnEncoding::kText) writer.write_varint(distinct_fields_.size());
-    for (const std::string_view field : distinct_fields_) writer.write_string(unquote_field(field));
+    for (const std::string_view field : distinct_fields_) writer.write_string(convert_to_text(field));
     return writer.take_bytes();
   }
 
  private:
+  [[nodiscard]] std::string convert_to_text(std::string_view field) const {
+    std::string text = unquote_field(field, syntax_.escape);
+    if (!has_invalid_number_) return text;
+    // The sink knows only the decimal separator.
+    return remove_number_formatting(text, syntax_.number_format).value_or(text);
+  }
+
   void append_text(std::string_view field) {
     const auto [entry, is_new] = indices_by_field_.try_emplace(field, distinct_fields_.size());
     if (is_new) distinct_fields_.push_back(field);
@@ -82,13 +100,15 @@ class ColumnEncoder {
   }
 
   void parse_other_number(std::string_view field, double& number) {
-    if (!parse_number_into(field, header_.decimal_separator, number) &&
-        !parse_number_into(strip_quotes(field), header_.decimal_separator, number)) {
-      has_invalid_number_ = true;
-    }
+    if (parse_number_into(field, header_.decimal_separator, number)) return;
+    field = strip_quotes(field);
+    if (parse_number_into(field, header_.decimal_separator, number)) return;
+    const std::optional<std::string> plain_text = remove_number_formatting(field, syntax_.number_format);
+    if (!plain_text || !parse_number_into(*plain_text, header_.decimal_separator, number)) has_invalid_number_ = true;
   }
 
   size_t field_index_;
+  const CsvSyntax& syntax_;
   ColumnHeader header_;
   bool has_invalid_number_ = false;
   std::vector<double> numbers_;
@@ -98,12 +118,12 @@ class ColumnEncoder {
 };
 
 // Appends the records of `text` to the encoders. Returns their number, or nothing if one is invalid.
-std::optional<uint64_t> encode_records(ByteView text, char delimiter, size_t field_count,
+std::optional<uint64_t> encode_records(ByteView text, const CsvDialect& dialect, size_t field_count,
                                        std::span<ColumnEncoder> encoders) {
   // A batch's text and offsets stay in the CPU's cache while its columns are converted.
   constexpr size_t kBatchRowCount = 64;
   const size_t stride = field_count + 1;
-  CsvTokenizer tokenizer(text, delimiter, true);
+  CsvTokenizer tokenizer(text, dialect.delimiter, dialect.syntax.escape, true);
   std::vector<uint32_t> offsets;
   uint64_t row_count = 0;
   const auto encode_batch = [&] {
@@ -124,22 +144,20 @@ std::optional<uint64_t> encode_records(ByteView text, char delimiter, size_t fie
 
 }  // namespace
 
-std::vector<Bytes> parse_csv_block(const CsvContent& content, CsvDialect dialect, size_t field_count, uint64_t offset,
-                                   CsvBlock block, std::vector<CsvColumnRequest> columns) {
+std::vector<Bytes> parse_csv_block(const CsvContent& content, const CsvDialect& dialect, size_t field_count,
+                                   uint64_t offset, CsvBlock block, std::vector<CsvColumnRequest> columns) {
   const Bytes text = content.read_bytes(offset, block.size_bytes);
   std::vector<ColumnEncoder> encoders;
   encoders.reserve(columns.size());
-  for (const CsvColumnRequest& column : columns)
-    encoders.emplace_back(column, block.row_count, dialect.decimal_separator);
-  if (encode_records(text, dialect.delimiter, field_count, encoders) != block.row_count) {
+  for (const CsvColumnRequest& column : columns) encoders.emplace_back(column, block.row_count, dialect.syntax);
+  if (encode_records(text, dialect, field_count, encoders) != block.row_count) {
     content.reader.throw_invalid(
         fmt::format("the block at byte_offset={} differs from the inventory: expected {} rows of {} fields", offset,
                     block.row_count, field_count));
   }
   if (std::ranges::any_of(encoders, &ColumnEncoder::has_invalid_number)) {
-    for (size_t index = 0; index < columns.size(); ++index)
-      columns[index].is_numeric &= !encoders[index].has_invalid_number();
-    return parse_csv_block(content, dialect, field_count, offset, block, std::move(columns));
+    std::ranges::for_each(encoders, &ColumnEncoder::restart_column);
+    encode_records(text, dialect, field_count, encoders);
   }
   std::vector<Bytes> encoded_columns(columns.size());
   std::ranges::transform(encoders, encoded_columns.begin(), &ColumnEncoder::take_bytes);

@@ -8,12 +8,12 @@
 #include "input/column_names.h"
 #include "input/csv/csv_limits.h"
 #include "input/csv/csv_tokenizer.h"
+#include "input/csv/formatted_number.h"
 #include "input/value_text.h"
 
 namespace exactsplit {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kDetectedDelimiters = ",;\t|";
 constexpr size_t kSampleRecordCount = 100;
 
@@ -23,20 +23,23 @@ struct RecordShape {
   size_t filled_count = 0;  // Non-empty fields.
   size_t filled_width = 0;  // Fields up to the last non-empty one.
   bool has_number = false;
+  bool begins_with_quote = false;
+  double first_number = NAN;  // The first field, if it is a number.
 };
 
 struct HeaderCandidate {
   char delimiter = ',';
   RecordShape header;
+  UnnamedField unnamed_field = UnnamedField::kNone;
   int score = 0;            // Records from the header on that have its field count, minus those that do not.
   bool is_regular = false;  // The header is the first record, and all records have the same two or more fields.
 
   [[nodiscard]] auto get_rank() const { return std::tuple(header.field_count > 1, score, header.field_count); }
 };
 
-std::vector<RecordShape> measure_records(std::string_view sample, char delimiter, bool is_final) {
+std::vector<RecordShape> measure_records(std::string_view sample, char delimiter, char escape, bool is_final) {
   std::vector<RecordShape> records;
-  CsvTokenizer tokenizer(sample, delimiter, is_final);
+  CsvTokenizer tokenizer(sample, delimiter, escape, is_final);
   for (size_t token_count = 0; token_count < kSampleRecordCount;) {
     const size_t begin = tokenizer.get_position();
     const CsvToken token = tokenizer.read_token();
@@ -51,6 +54,8 @@ std::vector<RecordShape> measure_records(std::string_view sample, char delimiter
       record.filled_width = index + 1;
       record.has_number = record.has_number || std::isfinite(parse_number(text).value_or(NAN));
     }
+    record.begins_with_quote = sample[begin] == '"';
+    record.first_number = parse_number(tokenizer.get_field_text(0)).value_or(NAN);
     records.push_back(record);
   }
   return records;
@@ -84,15 +89,32 @@ size_t find_header_index(const std::vector<RecordShape>& records) {
   return is_data ? index - 1 : index;
 }
 
+// An unquoted comma in a number or a name also adds a field, so with that delimiter only quoted row names are accepted.
+UnnamedField detect_unnamed_field(const RecordShape& header, std::span<const RecordShape> rows, char delimiter) {
+  const auto holds_for_all_rows = [&](auto predicate) { return std::ranges::all_of(rows, predicate); };
+  if (rows.empty() || header.field_count < 2 ||
+      !holds_for_all_rows([&](const RecordShape& row) { return row.field_count == header.field_count + 1; }))
+    return UnnamedField::kNone;
+  if (holds_for_all_rows([](const RecordShape& row) { return row.filled_width < row.field_count; }))
+    return UnnamedField::kLast;
+  const auto is_out_of_order = [](double first, double second) { return !(first < second); };
+  const bool has_row_numbers =
+      rows.size() > 1 && std::ranges::adjacent_find(rows, is_out_of_order, &RecordShape::first_number) == rows.end();
+  return has_row_numbers && (delimiter != ',' || holds_for_all_rows(&RecordShape::begins_with_quote))
+             ? UnnamedField::kFirst
+             : UnnamedField::kNone;
+}
+
 std::optional<HeaderCandidate> evaluate_delimiter(std::string_view sample, char delimiter, bool is_final,
-                                                  bool may_have_title) {
-  const std::vector<RecordShape> records = measure_records(sample, delimiter, is_final);
+                                                  const CsvOptions& options) {
+  const std::vector<RecordShape> records = measure_records(sample, delimiter, options.syntax.escape, is_final);
   if (records.empty()) return std::nullopt;
-  const size_t header_index = may_have_title ? find_header_index(records) : 0;
-  HeaderCandidate candidate{delimiter, records[header_index]};
-  for (const RecordShape& record : std::span(records).subspan(header_index)) {
-    candidate.score += record.field_count == candidate.header.field_count ? 1 : -1;
-  }
+  const size_t header_index = options.header_line ? 0 : find_header_index(records);
+  const RecordShape& header = records[header_index];
+  const std::span<const RecordShape> rows = std::span(records).subspan(header_index + 1);
+  HeaderCandidate candidate{delimiter, header, detect_unnamed_field(header, rows, delimiter), 1};
+  const size_t field_count = header.field_count + (candidate.unnamed_field == UnnamedField::kNone ? 0 : 1);
+  for (const RecordShape& row : rows) candidate.score += row.field_count == field_count ? 1 : -1;
   candidate.is_regular = candidate.header.field_count > 1 && std::cmp_equal(candidate.score, records.size());
   return candidate;
 }
@@ -109,8 +131,9 @@ size_t skip_lines(std::string_view sample, size_t position, size_t line_count) {
 
 void check_utf8(const CsvContent& content, std::string_view text) {
   if (text.find('\0') != std::string_view::npos || !is_valid_utf8(text)) {
-    content.reader.throw_invalid(
-        fmt::format("the CSV header {} is not valid UTF-8 text; save the file as UTF-8", quote_excerpt(text)));
+    content.reader.throw_invalid(fmt::format(
+        "the CSV header {} is not valid UTF-8 text; set input.csv.encoding, such as \"utf-16\" or \"windows-1252\"",
+        quote_excerpt(text)));
   }
 }
 
@@ -119,7 +142,7 @@ void check_utf8(const CsvContent& content, std::string_view text) {
 void check_title(const CsvContent& content, const CsvLayout& layout, std::string_view title) {
   const ColumnNames names(read_csv_names(content, layout));
   for (const char delimiter : std::string(kDetectedDelimiters) + layout.dialect.delimiter) {
-    CsvTokenizer tokenizer(title, delimiter, true);
+    CsvTokenizer tokenizer(title, delimiter, layout.dialect.syntax.escape, true);
     for (CsvToken token = tokenizer.read_token(); token != CsvToken::kEnd; token = tokenizer.read_token()) {
       size_t name_count = 0;
       for (size_t index = 0; token == CsvToken::kRecord && index < tokenizer.get_field_count(); ++index) {
@@ -139,24 +162,27 @@ void check_title(const CsvContent& content, const CsvLayout& layout, std::string
 CsvLayout detect_csv_header(const CsvContent& content, const CsvOptions& options) {
   const size_t title_line_count = options.header_line.value_or(1) - 1;
   Bytes sample = content.read_bytes(0, kMinCsvBlockStride);
+  // The line ends of UTF-16 would otherwise cause an error that does not name the encoding.
+  if (sample.starts_with("\xFF\xFE") || sample.starts_with("\xFE\xFF")) check_utf8(content, sample.substr(0, 8));
   if (sample.size() < content.get_size() &&
       skip_lines(sample, 0, title_line_count + kSampleRecordCount) == sample.size()) {
     sample = content.read_bytes(0, kMaxCsvRecordBytes);
   }
   const size_t offset =
       skip_lines(sample, sample.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0, title_line_count);
+  const char decimal_separator = options.syntax.number_format.decimal_separator;
   std::optional<HeaderCandidate> best;
   for (const char delimiter : options.delimiter ? std::string_view(&*options.delimiter, 1) : kDetectedDelimiters) {
-    const auto candidate = evaluate_delimiter(ByteView(sample).substr(offset), delimiter,
-                                              sample.size() == content.get_size(), !options.header_line);
+    const auto candidate =
+        evaluate_delimiter(ByteView(sample).substr(offset), delimiter, sample.size() == content.get_size(), options);
     if (candidate && (!best || candidate->get_rank() > best->get_rank())) best = candidate;
-    if (best && best->is_regular && best->delimiter != options.decimal_separator) break;
+    if (best && best->is_regular && best->delimiter != decimal_separator) break;
   }
   if (!best) {
     content.reader.throw_invalid(fmt::format("it has no CSV header at or after line {}, within its first {} bytes",
                                              title_line_count + 1, sample.size()));
   }
-  CsvLayout layout{{best->delimiter, options.decimal_separator.value_or('.')},
+  CsvLayout layout{{best->delimiter, options.syntax, best->unnamed_field},
                    offset + best->header.bytes.begin,
                    best->header.bytes.size()};
   if (layout.header_offset > offset)
@@ -167,22 +193,26 @@ CsvLayout detect_csv_header(const CsvContent& content, const CsvOptions& options
 std::vector<std::string> read_csv_names(const CsvContent& content, const CsvLayout& layout) {
   const Bytes header = content.read_bytes(layout.header_offset, layout.header_size);
   check_utf8(content, header);
-  CsvTokenizer tokenizer(header, layout.dialect.delimiter, true);
+  CsvTokenizer tokenizer(header, layout.dialect.delimiter, layout.dialect.syntax.escape, true);
   if (tokenizer.read_token() != CsvToken::kRecord)
     content.reader.throw_invalid(fmt::format("invalid CSV header {}", quote_excerpt(header)));
   std::vector<std::string> names(tokenizer.get_field_count());
   for (size_t index = 0; index < names.size(); ++index) names[index] = tokenizer.get_field_text(index);
+  if (layout.dialect.unnamed_field != UnnamedField::kNone)
+    names.emplace(layout.dialect.unnamed_field == UnnamedField::kFirst ? names.begin() : names.end());
   return names;
 }
 
 std::vector<ColumnDescription> describe_csv_columns(const FileReader& reader, const CsvOptions& options) {
-  const CsvContent content = open_csv_content(reader, kMaxCsvRecordBytes + kMaxCsvBlockStride);
+  const CsvContent content =
+      remove_footer(open_csv_content(reader, options.syntax.encoding, kMaxCsvRecordBytes + kMaxCsvBlockStride),
+                    options.footer_line_count);
   const CsvLayout layout = detect_csv_header(content, options);
   std::vector<ColumnDescription> columns;
   for (std::string& name : read_csv_names(content, layout))
     columns.push_back({std::move(name), ValueType::kNumericText});
   const Bytes rows = content.read_bytes(layout.header_offset + layout.header_size, kMaxCsvBlockStride);
-  CsvTokenizer tokenizer(rows, layout.dialect.delimiter, rows.size() < kMaxCsvBlockStride);
+  CsvTokenizer tokenizer(rows, layout.dialect.delimiter, options.syntax.escape, rows.size() < kMaxCsvBlockStride);
   for (CsvToken token = CsvToken::kBlankLine; token == CsvToken::kRecord || token == CsvToken::kBlankLine;
        token = tokenizer.read_token()) {
     if (token != CsvToken::kRecord || tokenizer.get_field_count() != columns.size()) continue;
@@ -190,7 +220,11 @@ std::vector<ColumnDescription> describe_csv_columns(const FileReader& reader, co
       // A column with the other decimal separator is numeric too: reading it then names the option, where treating it
       // as categories would pass unnoticed.
       const std::string text = tokenizer.get_field_text(index);
-      if (!parse_number(text, '.') && !parse_number(text, ',')) columns[index].type = ValueType::kText;
+      ValueType& type = columns[index].type;
+      if (is_zero_padded_integer(text)) type = ValueType::kZeroPaddedText;
+      if (type == ValueType::kNumericText && !parse_number(text, '.') && !parse_number(text, ',') &&
+          !remove_number_formatting(text, options.syntax.number_format))
+        type = ValueType::kText;
     }
   }
   return columns;

@@ -1,5 +1,7 @@
 #include "input/csv/csv_index.h"
 
+#include <arrow/util/string.h>
+
 #include <algorithm>
 
 #include "common/range_set.h"
@@ -22,8 +24,8 @@ struct BlockScan {
 
 class BlockScanner {
  public:
-  BlockScanner(const CsvContent& content, char delimiter, size_t field_count)
-      : content_(content), delimiter_(delimiter), field_count_(field_count) {}
+  BlockScanner(const CsvContent& content, const CsvDialect& dialect, size_t field_count)
+      : content_(content), dialect_(dialect), field_count_(field_count) {}
 
   // Scans the records that begin in `bytes`. The first begins at bytes.begin.
   [[nodiscard]] BlockScan scan_block(Range bytes) {
@@ -54,7 +56,7 @@ class BlockScanner {
   // As CsvContent::read_bytes, but buffered, because a read of gzip or S3 content has a high fixed cost.
   ByteView read_window(uint64_t offset, uint64_t max_size) {
     if (offset < buffer_offset_ || std::min(offset + max_size, content_.get_size()) > buffer_offset_ + buffer_.size()) {
-      const bool is_costly = content_.gzip_index || content_.reader.get_efficient_read_size() > 0;
+      const bool is_costly = content_.decoded || content_.reader.get_efficient_read_size() > 0;
       buffer_ = content_.read_bytes(offset, is_costly ? kMaxCsvBlockStride + kScanWindowBytes + max_size : max_size);
       buffer_offset_ = offset;
     }
@@ -64,11 +66,12 @@ class BlockScanner {
   // Extends `scan` by the complete records of `window`, which is the content from scan.bytes.end on.
   void scan_window(ByteView window, uint64_t end_offset, BlockScan& scan) const {
     const uint64_t window_offset = scan.bytes.end;
-    CsvTokenizer tokenizer(window, delimiter_, window_offset + window.size() == content_.get_size());
+    CsvTokenizer tokenizer(window, dialect_.delimiter, dialect_.syntax.escape,
+                           window_offset + window.size() == content_.get_size());
     while (scan.bytes.end < end_offset) {
       const CsvToken token = tokenizer.read_token();
       if (token == CsvToken::kEnd) return;
-      if (token == CsvToken::kRecord && tokenizer.get_field_count() == field_count_) {
+      if (token == CsvToken::kRecord && has_expected_fields(tokenizer)) {
         ++scan.row_count;
       } else if (token != CsvToken::kBlankLine) {
         const ByteView record = window.substr(0, tokenizer.get_position()).substr(scan.bytes.end - window_offset);
@@ -79,35 +82,64 @@ class BlockScanner {
     }
   }
 
+  [[nodiscard]] bool has_expected_fields(const CsvTokenizer& tokenizer) const {
+    return tokenizer.get_field_count() == field_count_ &&
+           (dialect_.unnamed_field != UnnamedField::kLast || tokenizer.get_field_text(field_count_ - 1).empty());
+  }
+
   [[nodiscard]] std::string describe_error(CsvToken token, size_t field_count) const {
-    if (token == CsvToken::kUnclosedQuote) return "has an unclosed quote; the file may be truncated";
+    if (token == CsvToken::kUnclosedQuote)
+      return "has an unclosed quote; the file may be truncated, or need input.csv.escape";
     if (token == CsvToken::kTextAfterQuote)
-      return "has text after a closing quote; a quote inside a quoted field must be doubled";
+      return R"(has text after a closing quote; a quote inside a quoted field must be doubled, or follow a backslash if input.csv.escape is "\\")";
+    if (field_count == field_count_) return "has a value after the header's last column";
     return fmt::format(
-        "has {} fields, expected the header's {} with delimiter {}; {}, or set input.csv.delimiter or "
-        "input.csv.header_line",
-        field_count, field_count_, quote_excerpt({&delimiter_, 1}),
-        field_count < field_count_ ? "complete the row if it is truncated"
-                                   : "quote the values that contain the delimiter");
+        "has {} fields, expected {} {} with delimiter {}; {}, or set input.csv.delimiter or input.csv.header_line",
+        field_count, dialect_.unnamed_field == UnnamedField::kNone ? "the header's" : "the first row's", field_count_,
+        quote_excerpt({&dialect_.delimiter, 1}),
+        field_count < field_count_
+            ? "complete the row if it is truncated, set input.csv.footer_line_count if it is a footer"
+            : "quote the values that contain the delimiter");
   }
 
   const CsvContent& content_;
-  char delimiter_;
+  const CsvDialect& dialect_;
   size_t field_count_;
   Bytes buffer_;
   uint64_t buffer_offset_ = 0;
 };
 
 uint64_t select_block_stride(const CsvContent& content) {
-  if (content.gzip_index) return kMaxCsvBlockStride;
+  if (content.decoded) return kMaxCsvBlockStride;
   return std::clamp(content.get_size() / 64, kMinCsvBlockStride, kMaxCsvBlockStride);
+}
+
+// Refuses a footer that holds a row, as the end of a file without a footer does: skipping it would lose that row.
+void check_footer(const CsvContent& content, uint64_t offset, const CsvDialect& dialect, size_t field_count) {
+  const Bytes footer = content.read_bytes(offset, UINT64_MAX);
+  CsvTokenizer tokenizer(footer, dialect.delimiter, dialect.syntax.escape, true);
+  for (CsvToken token = tokenizer.read_token(); token != CsvToken::kEnd; token = tokenizer.read_token()) {
+    if (token != CsvToken::kRecord || tokenizer.get_field_count() != field_count) continue;
+    // A spreadsheet pads a note or a row of totals to the table's width.
+    size_t filled_count = 0;
+    for (size_t index = 0; index < field_count; ++index) filled_count += !tokenizer.get_field_text(index).empty();
+    const std::string first_text = arrow::internal::AsciiToLower(tokenizer.get_field_text(0));
+    if (filled_count > 1 && !first_text.starts_with("total") && !first_text.ends_with("total")) {
+      content.reader.throw_invalid(
+          fmt::format("its footer {} holds a row of the table; lower input.csv.footer_line_count, or remove the footer "
+                      "from the file",
+                      quote_excerpt(footer)));
+    }
+  }
 }
 
 }  // namespace
 
-CsvLayout index_csv(const CsvContent& content, const CsvOptions& options, TaskRunner& task_runner) {
+CsvLayout index_csv(const CsvContent& whole_content, const CsvOptions& options, TaskRunner& task_runner) {
+  const CsvContent content = remove_footer(whole_content, options.footer_line_count);
   CsvLayout layout = detect_csv_header(content, options);
   const size_t field_count = read_csv_names(content, layout).size();
+  check_footer(whole_content, content.get_size(), layout.dialect, field_count);
   const uint64_t stride = select_block_stride(content);
   const uint64_t data_offset = layout.header_offset + layout.header_size;
   // The extra byte makes find_line_start read from a multiple of the stride, where a gzip checkpoint is.
@@ -115,14 +147,14 @@ CsvLayout index_csv(const CsvContent& content, const CsvOptions& options, TaskRu
 
   std::vector<BlockScan> scans((content.get_size() + stride - 1) / stride);
   task_runner.run_parallel(scans.size(), [&](size_t index) {
-    BlockScanner scanner(content, layout.dialect.delimiter, field_count);
+    BlockScanner scanner(content, layout.dialect, field_count);
     const uint64_t end = get_block_end(index);
     scans[index] =
         scanner.scan_block({index == 0 ? data_offset : scanner.find_line_start({get_block_end(index - 1), end}), end});
   });
 
   // A scan is valid if it begins where the previous one ended. Any other began inside quotes, and is repeated.
-  BlockScanner scanner(content, layout.dialect.delimiter, field_count);
+  BlockScanner scanner(content, layout.dialect, field_count);
   uint64_t offset = data_offset;
   uint64_t row_count = 0;
   for (size_t index = 0; index < scans.size(); ++index) {

@@ -10,7 +10,7 @@ inline constexpr uint64_t kMaxCsvRecordBytes = uint64_t{4} << 20;
 inline constexpr uint64_t kMinCsvBlockStride = uint64_t{256} << 10;
 inline constexpr uint64_t kMaxCsvBlockStride = uint64_t{4} << 20;
 
-// The index of a gzip file occupies 1% of its decompressed size.
-inline constexpr uint64_t kMaxGzipContentBytes = uint64_t{16} << 30;
+// The index of a gzip file occupies 1% of its decompressed size, and other decoded files occupy disk space.
+inline constexpr uint64_t kMaxDecodedContentBytes = uint64_t{16} << 30;
 
 }  // namespace exactsplit

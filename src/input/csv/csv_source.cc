@@ -10,7 +10,7 @@
 namespace exactsplit {
 
 uint64_t CsvSource::FileHeader::estimate_memory_bytes() const {
-  return names.estimate_memory_bytes() + (gzip_index ? gzip_index->estimate_memory_bytes() : 0);
+  return names.estimate_memory_bytes() + (decoded ? decoded->estimate_memory_bytes() : 0);
 }
 
 CsvSource::CsvSource(PinnedFiles& files, const Job& job, JobCache& cache, TaskRunner& task_runner)
@@ -64,8 +64,8 @@ void CsvSource::prefetch_blocks(std::span<const FileSlice> slices) {
 }
 
 CsvSource::FileHeader CsvSource::load_header(const InputFile& file, const FileReader& reader) {
-  const CsvContent content = open_csv_content(reader);
-  return {ColumnNames(read_csv_names(content, *file.csv)), content.gzip_index};
+  const CsvContent content = open_csv_content(reader, file.csv->dialect.syntax.encoding);
+  return {ColumnNames(read_csv_names(content, *file.csv)), content.decoded};
 }
 
 std::vector<CsvSource::Column> CsvSource::list_columns(const Job& job) {
@@ -134,7 +134,7 @@ std::vector<Bytes> CsvSource::parse_block(const Block& block, std::span<const Co
   std::vector<Bytes> encoded_columns(columns.size());
   files_.read_file(block.file_index, [&](const FileReader& reader) {
     std::vector<Bytes> results = parse_csv_block(
-        {reader, header->gzip_index}, files_.get_inventory().files[block.file_index].csv->dialect,
+        {reader, header->decoded}, files_.get_inventory().files[block.file_index].csv->dialect,
         header->names.get_names().size(), block.bytes.begin, {block.bytes.size(), block.rows.size()}, requests);
     for (size_t index = 0; index < results.size(); ++index)
       encoded_columns[column_indices[index]] = std::move(results[index]);

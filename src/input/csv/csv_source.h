@@ -27,7 +27,7 @@ class CsvSource final : public ColumnSource {
  private:
   struct FileHeader {
     ColumnNames names;
-    std::shared_ptr<const GzipIndex> gzip_index;
+    std::shared_ptr<const DecodedContent> decoded;
 
     [[nodiscard]] uint64_t estimate_memory_bytes() const;
   };

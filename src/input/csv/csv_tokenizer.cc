@@ -12,9 +12,10 @@ bool is_quoted(std::string_view trimmed_field) { return trimmed_field.size() >= 
 
 }  // namespace
 
-CsvTokenizer::CsvTokenizer(std::string_view text, char delimiter, bool is_final)
+CsvTokenizer::CsvTokenizer(std::string_view text, char delimiter, char escape, bool is_final)
     : text_(text),
       delimiter_(delimiter),
+      escape_(escape),
       is_final_(is_final),
       line_feed_{'\n', text.find('\n')},
       carriage_return_{'\r', text.find('\r')},
@@ -36,7 +37,7 @@ CsvToken CsvTokenizer::read_token() {
 
 std::string CsvTokenizer::get_field_text(size_t index) const {
   return std::string(
-      trim_text(unquote_field(text_.substr(offsets_[index], offsets_[index + 1] - offsets_[index] - 1))));
+      trim_text(unquote_field(text_.substr(offsets_[index], offsets_[index + 1] - offsets_[index] - 1), escape_)));
 }
 
 size_t CsvTokenizer::find_next(CharacterSearch& search, size_t position) {
@@ -65,6 +66,10 @@ size_t CsvTokenizer::find_field_end(size_t position) const {
 }
 
 size_t CsvTokenizer::find_closing_quote(size_t position) const {
+  if (escape_ != '"') {
+    while (position < text_.size() && text_[position] != '"') position += text_[position] == escape_ ? 2 : 1;
+    return position < text_.size() ? position : std::string_view::npos;
+  }
   position = text_.find('"', position);
   while (position < text_.size() - 1 && text_[position + 1] == '"') position = text_.find('"', position + 2);
   return position;
@@ -114,11 +119,16 @@ std::string_view strip_quotes(std::string_view field) {
   return is_quoted(field) ? field.substr(1, field.size() - 2) : field;
 }
 
-std::string unquote_field(std::string_view field) {
+std::string unquote_field(std::string_view field, char escape) {
   const std::string_view content = strip_quotes(field);
   if (!is_quoted(trim_text(field))) return std::string(content);
   std::string text;
-  for (size_t index = 0; index < content.size(); index += content[index] == '"' ? 2 : 1) text.push_back(content[index]);
+  for (size_t index = 0; index < content.size(); ++index) {
+    if (content[index] == escape && index + 1 < content.size() &&
+        (content[index + 1] == '"' || content[index + 1] == escape))
+      ++index;
+    text.push_back(content[index]);
+  }
   return text;
 }
 

@@ -23,7 +23,8 @@ enum class CsvToken {
 class CsvTokenizer {
  public:
   // `text` is shorter than 4 GiB and must outlive the tokenizer. `is_final` says that no content follows it.
-  CsvTokenizer(std::string_view text, char delimiter, bool is_final);
+  // Inside quotes, `escape` precedes a quote or itself.
+  CsvTokenizer(std::string_view text, char delimiter, char escape, bool is_final);
 
   // Advances past one record or blank line. After a quoting error, advances past the record's first line.
   CsvToken read_token();
@@ -58,6 +59,7 @@ class CsvTokenizer {
 
   std::string_view text_;
   char delimiter_;
+  char escape_;
   bool is_final_;
   size_t position_ = 0;
   CharacterSearch line_feed_;
@@ -67,10 +69,10 @@ class CsvTokenizer {
   size_t field_count_ = 0;
 };
 
-// Returns a field of a record without surrounding spaces and quotes. Escaped quotes remain doubled.
+// Returns a field of a record without surrounding spaces and quotes. Escaped quotes remain escaped.
 std::string_view strip_quotes(std::string_view field);
 
 // As strip_quotes, and also replaces each escaped quote.
-std::string unquote_field(std::string_view field);
+std::string unquote_field(std::string_view field, char escape);
 
 }  // namespace exactsplit

@@ -76,10 +76,7 @@ GzipIndex::GzipIndex(const FileReader& reader, uint64_t prefix_size) {
   while (content_size_ == checkpoints_.size() * kMaxCsvBlockStride && content_size_ < prefix_size) {
     checkpoints_.push_back(std::make_unique<Decompressor>(decompressor));
     content_size_ += decompressor.skip_bytes(reader, kMaxCsvBlockStride);
-    if (std::max(content_size_, reader.get_size()) > kMaxGzipContentBytes) {
-      reader.throw_invalid(
-          fmt::format("the gzip content exceeds {} bytes; split or decompress the file", kMaxGzipContentBytes));
-    }
+    check_decoded_size(reader, content_size_);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "common/canonical_json.h"
 #include "input/csv/csv_header.h"
@@ -28,13 +29,14 @@ InputFile inspect_synthetic(const std::string& uri) {
 
 InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_options, TaskRunner& task_runner) {
   InputFile file{.uri = reader.get_uri(), .version = reader.get_version(), .size_bytes = reader.get_size()};
-  if (get_file_format(file.uri) == FileFormat::kParquet) {
+  if (!is_csv_file(reader)) {
     const ParquetFooter footer = read_parquet_footer(reader);
     file.row_count = footer.first_rows.back();
     if (file.row_count == 0) file.column_names = footer.schema->names.get_names();
     return file;
   }
-  const CsvContent content = open_csv_content(reader);
+  const CsvContent content = open_csv_content(reader, csv_options.syntax.encoding);
+  if (is_blank_content(content)) return file;
   file.csv = index_csv(content, csv_options, task_runner);
   for (const CsvBlock& block : file.csv->blocks) file.row_count += block.row_count;
   if (file.row_count == 0) file.column_names = read_csv_names(content, *file.csv);
@@ -74,8 +76,7 @@ ValueType get_value_type(const ParquetColumnType& type) {
 std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, const CsvOptions& csv_options,
                                                        const std::filesystem::path& data_directory) {
   std::vector<ColumnDescription> columns;
-  const FileFormat format = get_file_format(uri);
-  if (format == FileFormat::kSynthetic) {
+  if (uri.starts_with(kSyntheticScheme)) {
     const SyntheticLoans loans(parse_synthetic_uri(uri));
     for (const std::string& name : loans.get_column_names()) columns.push_back({name, ValueType::kFloat});
     columns[loans.get_label_column()].type = ValueType::kSigned;
@@ -83,7 +84,7 @@ std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, c
     return columns;
   }
   const std::unique_ptr<FileReader> reader = open_file(uri, fetch_file_status(uri, data_directory), data_directory);
-  if (format != FileFormat::kParquet) return describe_csv_columns(*reader, csv_options);
+  if (is_csv_file(*reader)) return describe_csv_columns(*reader, csv_options);
   const ParquetFooter footer = read_parquet_footer(*reader);
   for (size_t index = 0; index < footer.schema->types.size(); ++index) {
     columns.push_back({footer.schema->names.get_names()[index], get_value_type(footer.schema->types[index])});
@@ -98,8 +99,8 @@ InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
   if (uri.starts_with(kSyntheticScheme)) return inspect_synthetic(uri);
   static FileMemo<InputFile> memo;
   const std::string options_key =
-      fmt::format("{}{}{}", csv_options.delimiter.value_or('\n'), csv_options.decimal_separator.value_or('.'),
-                  csv_options.header_line.value_or(0));
+      fmt::format("{}{}{},{}", csv_options.delimiter.value_or('\n'), encode_csv_syntax(csv_options.syntax).dump(),
+                  csv_options.header_line.value_or(0), csv_options.footer_line_count);
   try {
     const FileStatus status = fetch_file_status(uri, data_directory);
     InputFile file = memo.find_or_compute(uri, status, data_directory, options_key, [&](const FileReader& reader) {

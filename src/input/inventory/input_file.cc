@@ -4,20 +4,25 @@
 
 #include "common/error.h"
 #include "input/csv/csv_limits.h"
-#include "input/io/file_uri.h"
 #include "model/json_field.h"
 
 namespace exactsplit {
 namespace {
 
+constexpr std::array<std::string_view, 3> kUnnamedFieldNames = {"none", "first", "last"};
+
 nlohmann::json encode_layout(const CsvLayout& layout) {
   nlohmann::json blocks = nlohmann::json::array();
   for (const CsvBlock& block : layout.blocks) blocks.push_back({block.size_bytes, block.row_count});
-  return {{"delimiter", std::string(1, layout.dialect.delimiter)},
-          {"decimal_separator", std::string(1, layout.dialect.decimal_separator)},
-          {"header_offset", layout.header_offset},
-          {"header_size", layout.header_size},
-          {"blocks", std::move(blocks)}};
+  const CsvDialect& dialect = layout.dialect;
+  nlohmann::json object = encode_csv_syntax(dialect.syntax);
+  object["delimiter"] = std::string(1, dialect.delimiter);
+  if (dialect.unnamed_field != UnnamedField::kNone)
+    object["unnamed_field"] = kUnnamedFieldNames[static_cast<size_t>(dialect.unnamed_field)];
+  object["header_offset"] = layout.header_offset;
+  object["header_size"] = layout.header_size;
+  object["blocks"] = std::move(blocks);
+  return object;
 }
 
 char decode_character(const JsonField& field) {
@@ -26,10 +31,11 @@ char decode_character(const JsonField& field) {
 }
 
 CsvLayout decode_layout(const JsonField& field, uint64_t expected_row_count) {
-  CsvLayout layout{.dialect = {decode_character(field.get_member("delimiter")),
-                               decode_character(field.get_member("decimal_separator"))},
+  CsvLayout layout{.dialect = {decode_character(field.get_member("delimiter")), parse_csv_syntax(field)},
                    .header_offset = field.get_member("header_offset").get_integer(0),
                    .header_size = field.get_member("header_size").get_integer(1, kMaxCsvRecordBytes)};
+  if (const auto member = field.find_member("unnamed_field"))
+    layout.dialect.unnamed_field = static_cast<UnnamedField>(member->get_name_index(kUnnamedFieldNames));
   uint64_t row_count = 0;
   for (const JsonField& block : field.get_member("blocks").list_elements()) {
     const std::vector<JsonField> pair = block.list_elements(2, 2);
@@ -60,10 +66,7 @@ void from_json(const nlohmann::json& document, InputFile& file) {
   file.version = root.get_member("version").get_string();
   file.size_bytes = root.get_member("size_bytes").get_integer(0);
   file.row_count = root.get_member("row_count").get_integer(0);
-  const FileFormat format = get_file_format(file.uri);
-  if (format == FileFormat::kCsv || format == FileFormat::kGzipCsv) {
-    file.csv = decode_layout(root.get_member("csv"), file.row_count);
-  }
+  if (const auto layout = root.find_member("csv")) file.csv = decode_layout(*layout, file.row_count);
   if (file.row_count > 0) return;
   for (const JsonField& name : root.get_member("column_names").list_elements()) {
     if (!name.get_json().is_string()) name.throw_unexpected("a string");

@@ -6,11 +6,21 @@
 #include <string>
 #include <vector>
 
+#include "model/csv_options.h"
+
 namespace exactsplit {
+
+// A field that every row has, but the header lacks.
+enum class UnnamedField : uint8_t {
+  kNone,
+  kFirst,  // Row names, as R writes them.
+  kLast,   // An empty field after a trailing delimiter.
+};
 
 struct CsvDialect {
   char delimiter = ',';
-  char decimal_separator = '.';
+  CsvSyntax syntax;
+  UnnamedField unnamed_field = UnnamedField::kNone;
 
   bool operator==(const CsvDialect&) const = default;
 };
@@ -23,12 +33,12 @@ struct CsvBlock {
   bool operator==(const CsvBlock&) const = default;
 };
 
-// The row index of a CSV file. Offsets and sizes refer to the decompressed content.
+// The row index of a CSV file. Offsets and sizes refer to the decoded content.
 struct CsvLayout {
   CsvDialect dialect;
   uint64_t header_offset = 0;
   uint64_t header_size = 0;
-  std::vector<CsvBlock> blocks;  // Contiguous, from the end of the header to the end of the content.
+  std::vector<CsvBlock> blocks;  // Contiguous, from the end of the header to the footer.
 
   bool operator==(const CsvLayout&) const = default;
 };
@@ -39,7 +49,7 @@ struct InputFile {
   std::string version;  // Path: size, inode, mtime and ctime. s3://: the ETag. local://: the SHA-256 of the content.
   uint64_t size_bytes = 0;
   uint64_t row_count = 0;
-  std::optional<CsvLayout> csv;
+  std::optional<CsvLayout> csv;           // Absent for Parquet, and for a CSV file without content.
   std::vector<std::string> column_names;  // Only if row_count is 0, because no worker opens such a file.
 
   bool operator==(const InputFile&) const = default;

@@ -5,18 +5,8 @@
 
 #include "common/canonical_json.h"
 #include "common/error.h"
-#include "input/synthetic/synthetic_loans.h"
 
 namespace exactsplit {
-
-FileFormat get_file_format(std::string_view uri) {
-  if (uri.starts_with(kSyntheticScheme)) return FileFormat::kSynthetic;
-  std::string name(uri);
-  for (char& character : name) character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
-  if (name.ends_with(".csv") || name.ends_with(".tsv")) return FileFormat::kCsv;
-  if (name.ends_with(".csv.gz") || name.ends_with(".tsv.gz")) return FileFormat::kGzipCsv;
-  return FileFormat::kParquet;
-}
 
 std::string normalize_local_uri(const std::string& uri) {
   std::filesystem::path normalized;

@@ -11,11 +11,6 @@ inline constexpr std::string_view kS3Scheme = "s3://";
 
 inline bool is_local_uri(std::string_view uri) { return uri.starts_with(kLocalScheme); }
 
-enum class FileFormat { kParquet, kCsv, kGzipCsv, kSynthetic };
-
-// Names that end in .csv or .tsv, in any case and optionally followed by .gz, are CSV. Other files are Parquet.
-FileFormat get_file_format(std::string_view uri);
-
 // Removes empty and "." components from a local:// URI. Throws kRefused for a ".." component.
 std::string normalize_local_uri(const std::string& uri);
 

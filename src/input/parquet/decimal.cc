@@ -18,6 +18,18 @@ double convert_digits(const std::string& digits, int32_t scale) {
   return parse_number(fmt::format("{}e{}", digits, -int64_t{scale})).value();
 }
 
+bool is_negative(std::string_view bytes) { return !bytes.empty() && (bytes.front() & 0x80) != 0; }
+
+// Returns nothing if the big-endian two's complement integer needs more than 64 bits.
+std::optional<int64_t> read_int64(std::string_view bytes) {
+  const bool has_sign_bit = is_negative(bytes);
+  while (bytes.starts_with(has_sign_bit ? '\xFF' : '\0')) bytes.remove_prefix(1);
+  if (bytes.size() > sizeof(int64_t)) return std::nullopt;
+  int64_t value = has_sign_bit ? -1 : 0;
+  for (const char byte : bytes) value = value << 8 | static_cast<uint8_t>(byte);
+  return (value < 0) == has_sign_bit ? std::optional(value) : std::nullopt;
+}
+
 }  // namespace
 
 double convert_decimal(int64_t unscaled, int32_t scale) {
@@ -30,17 +42,16 @@ double convert_decimal(int64_t unscaled, int32_t scale) {
 }
 
 double convert_decimal(std::string_view unscaled_bytes, int32_t scale) {
-  const bool is_negative = !unscaled_bytes.empty() && (unscaled_bytes.front() & 0x80) != 0;
-  while (unscaled_bytes.starts_with(is_negative ? '\xFF' : '\0')) unscaled_bytes.remove_prefix(1);
-  if (unscaled_bytes.size() < sizeof(int64_t)) {
-    int64_t unscaled = is_negative ? -1 : 0;
-    for (const char byte : unscaled_bytes) unscaled = unscaled * 256 + static_cast<uint8_t>(byte);
-    return convert_decimal(unscaled, scale);
-  }
+  const std::optional<int64_t> unscaled = read_int64(unscaled_bytes);
+  return unscaled ? convert_decimal(*unscaled, scale) : convert_digits(format_unscaled_decimal(unscaled_bytes), scale);
+}
+
+std::string format_unscaled_decimal(std::string_view unscaled_bytes) {
+  if (const std::optional<int64_t> unscaled = read_int64(unscaled_bytes)) return fmt::to_string(*unscaled);
   mpz_class unscaled;
   mpz_import(unscaled.get_mpz_t(), unscaled_bytes.size(), 1, 1, 0, 0, unscaled_bytes.data());
-  if (is_negative) unscaled -= mpz_class(1) << (8 * unscaled_bytes.size());
-  return convert_digits(unscaled.get_str(), scale);
+  if (is_negative(unscaled_bytes)) unscaled -= mpz_class(1) << (8 * unscaled_bytes.size());
+  return unscaled.get_str();
 }
 
 }  // namespace exactsplit

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 namespace exactsplit {
@@ -10,5 +11,8 @@ double convert_decimal(int64_t unscaled, int32_t scale);
 
 // The same for a big-endian two's complement integer of any length.
 double convert_decimal(std::string_view unscaled_bytes, int32_t scale);
+
+// Returns the decimal digits of a big-endian two's complement integer.
+std::string format_unscaled_decimal(std::string_view unscaled_bytes);
 
 }  // namespace exactsplit

@@ -87,10 +87,14 @@ void read_parquet_column(const ParquetFile& file, size_t column_index, Range row
   const std::string& name = footer.schema->names.get_names()[column_index];
   const std::vector<uint64_t>& first_rows = footer.first_rows;
   const ParquetKind kind = footer.schema->types[column_index].kind;
-  if (kind == ParquetKind::kUnsupported || (kind == ParquetKind::kTemporal && !sink.accepts_temporal_values())) {
-    reader.throw_invalid(fmt::format(
-        "column {} has an unsupported type, such as a date, a time or a list; expected numbers, booleans or text",
-        quote_text(name)));
+  const bool accepts_temporal_type =
+      sink.needs_stored_integers() ||
+      (sink.accepts_timestamps() && get_nanoseconds_per_unit(footer.schema->types[column_index].temporal_type) > 0);
+  if (kind == ParquetKind::kUnsupported || (kind == ParquetKind::kTemporal && !accepts_temporal_type)) {
+    reader.throw_invalid(
+        fmt::format("column {} has an unsupported type, such as a date, a time or a list; expected numbers, booleans "
+                    "or text. A filter can compare dates and timestamps with a value such as \"2023-07-01\"",
+                    quote_text(name)));
   }
   if (rows.end > first_rows.back())
     reader.throw_invalid(fmt::format("row_count={}, expected at least {}", first_rows.back(), rows.end));

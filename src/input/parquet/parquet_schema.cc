@@ -85,6 +85,14 @@ uint64_t ParquetSchema::estimate_memory_bytes() const {
          std::span(leaf_indices).size_bytes();
 }
 
+int64_t get_nanoseconds_per_unit(ValueType type) {
+  using enum ValueType;
+  if (type == kDate) return parquet::kNanosecondsPerDay;
+  if (type == kLocalTimestampMillis || type == kUtcTimestampMillis) return 1'000'000;
+  if (type == kLocalTimestampMicros || type == kUtcTimestampMicros) return 1'000;
+  return type == kLocalTimestampNanos || type == kUtcTimestampNanos ? 1 : 0;
+}
+
 ParquetSchema decode_parquet_schema(ByteView encoded) {
   // libparquet parses only whole footers. This one has version 1, the schema, 0 rows and no row groups.
   using namespace std::string_literals;

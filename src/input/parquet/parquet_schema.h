@@ -41,6 +41,9 @@ struct ParquetSchema {
   [[nodiscard]] uint64_t estimate_memory_bytes() const;
 };
 
+// Returns the unit of a date or timestamp type, and 0 for any other type.
+int64_t get_nanoseconds_per_unit(ValueType type);
+
 // `encoded` is the Thrift list of a footer's schema elements. Throws parquet::ParquetException if it is invalid.
 ParquetSchema decode_parquet_schema(ByteView encoded);
 

@@ -1,7 +1,7 @@
 #include "input/parquet/parquet_source.h"
 
-#include "input/io/file_uri.h"
 #include "input/parquet/parquet_column.h"
+#include "input/synthetic/synthetic_loans.h"
 
 namespace exactsplit {
 
@@ -54,7 +54,7 @@ bool ParquetSource::read_column(const FileSlice& slice, const std::string& colum
 
 bool ParquetSource::has_parquet_rows(size_t file_index) const {
   const InputFile& file = files_.get_inventory().files[file_index];
-  return file.row_count > 0 && get_file_format(file.uri) == FileFormat::kParquet;
+  return file.row_count > 0 && !file.csv && !file.uri.starts_with(kSyntheticScheme);
 }
 
 std::vector<FileRange> ParquetSource::list_chunks(const FileSlice& slice, const std::string& column_name) {

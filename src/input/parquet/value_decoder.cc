@@ -45,7 +45,10 @@ class BatchConverter {
 
   template <std::signed_integral Integer>
   void append_values(std::span<const Integer> values, const PageBatch& batch) {
-    if (type_.kind == ParquetKind::kDecimal) {
+    if (type_.kind == ParquetKind::kTemporal && sink_.accepts_timestamps()) {
+      const Timestamp unit = get_nanoseconds_per_unit(type_.temporal_type);
+      append_timestamps(values, batch, [unit](Integer value) { return value * unit; });
+    } else if (type_.kind == ParquetKind::kDecimal && !keeps_decimal_digits()) {
       append_converted<double>(values, batch,
                                [this](int64_t value) { return convert_decimal(value, type_.decimal_scale); });
     } else if (type_.kind == ParquetKind::kUnsigned) {
@@ -58,16 +61,20 @@ class BatchConverter {
 
   // An INT96 timestamp becomes nanoseconds since 1970, which may need more than 64 bits.
   void append_values(std::span<const parquet::Int96> values, const PageBatch& batch) {
-    append_as_digits(values, batch, [](const parquet::Int96& timestamp) {
+    const auto convert = [](const parquet::Int96& timestamp) {
       const auto [low_nanoseconds, high_nanoseconds, julian_day] = timestamp.value;
       return (__int128_t{julian_day} - parquet::kJulianToUnixEpochDays) * parquet::kNanosecondsPerDay +
              (uint64_t{high_nanoseconds} << 32 | low_nanoseconds);
-    });
+    };
+    sink_.accepts_timestamps() ? append_timestamps(values, batch, convert) : append_as_digits(values, batch, convert);
   }
 
   template <BinaryValue Binary>
   void append_values(std::span<const Binary> values, const PageBatch& batch) {
-    if (type_.kind == ParquetKind::kDecimal) {
+    if (keeps_decimal_digits()) {
+      append_as_digits(values, batch,
+                       [this](const Binary& value) { return format_unscaled_decimal(this->get_bytes(value)); });
+    } else if (type_.kind == ParquetKind::kDecimal) {
       append_converted<double>(values, batch, [this](const Binary& value) {
         return convert_decimal(get_bytes(value), type_.decimal_scale);
       });
@@ -101,6 +108,24 @@ class BatchConverter {
   static std::string_view get_bytes(const parquet::ByteArray& value) { return std::string_view(value); }
   [[nodiscard]] std::string_view get_bytes(const parquet::FixedLenByteArray& value) const {
     return {reinterpret_cast<const char*>(value.ptr), static_cast<size_t>(type_.fixed_length)};
+  }
+
+  [[nodiscard]] bool keeps_decimal_digits() const {
+    return type_.kind == ParquetKind::kDecimal && type_.decimal_scale == 0 && sink_.needs_stored_integers();
+  }
+
+  template <typename Value, typename Conversion>
+  void append_timestamps(std::span<const Value> values, const PageBatch& batch, Conversion convert) {
+    constexpr uint32_t kNullIndex = UINT32_MAX;
+    std::iota(indices_.begin(), indices_.begin() + batch.valid_count, 0);
+    BatchArray<uint32_t> value_indices;
+    expand_values(indices_.data(), batch.validity, kNullIndex,
+                  std::span<uint32_t>(value_indices.data(), batch.row_count));
+    std::vector<std::optional<Timestamp>> timestamps(batch.row_count);
+    for (size_t row = 0; row < batch.row_count; ++row) {
+      if (value_indices[row] != kNullIndex) timestamps[row] = convert(values[value_indices[row]]);
+    }
+    sink_.append_timestamps(std::span(timestamps).subspan(batch.skipped_row_count));
   }
 
   template <typename Number, typename Value, typename Conversion = std::identity>

@@ -12,7 +12,6 @@
 #include "common/canonical_json.h"
 #include "input/column_sink.h"
 #include "input/value_text.h"
-#include "model/json_field.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -64,7 +63,7 @@ std::shared_ptr<arrow::DataType> select_output_type(const std::string& name, con
 template <typename Builder, typename Value>
 class KeySink final : public ColumnSink {
  public:
-  KeySink(std::span<const uint8_t> classes, bool is_decimal) : classes_(classes), is_decimal_(is_decimal) {
+  explicit KeySink(std::span<const uint8_t> classes) : classes_(classes) {
     PARQUET_THROW_NOT_OK(builder_.Reserve(classes.size()));
   }
 
@@ -76,7 +75,7 @@ class KeySink final : public ColumnSink {
   }
 
   [[nodiscard]] bool is_numeric() const override { return false; }
-  [[nodiscard]] bool accepts_temporal_values() const override { return true; }
+  [[nodiscard]] bool needs_stored_integers() const override { return true; }
 
   void append_numbers(NumericBatch values) override {
     const auto append_batch = [this](auto numbers) {
@@ -103,10 +102,6 @@ class KeySink final : public ColumnSink {
 
   arrow::Status append_number(double number) {
     if (std::isnan(number)) return builder_.AppendNull();
-    // The reader has rounded a decimal to float64.
-    if (is_decimal_ && std::abs(number) > kMaxJsonInteger) {
-      throw InvalidValueError(row_count_ - 1, "a decimal key must be less than 2^53; store it as int64 or as a string");
-    }
     if constexpr (std::is_arithmetic_v<Value>) {
       return builder_.Append(static_cast<Value>(number));
     } else {
@@ -122,7 +117,8 @@ class KeySink final : public ColumnSink {
       Value value{};
       if (std::from_chars(text.data(), text.data() + text.size(), value).ec != std::errc()) {
         throw InvalidValueError(row_count_ - 1,
-                                "an INT96 key must be in the years 1678 to 2261; store it as TIMESTAMP_MICROS");
+                                "an INT96 key must be in the years 1678 to 2261, and a decimal key must fit in int64; "
+                                "store it as TIMESTAMP_MICROS or as a string");
       }
       return builder_.Append(value);
     } else {
@@ -133,7 +129,6 @@ class KeySink final : public ColumnSink {
   }
 
   std::span<const uint8_t> classes_;
-  bool is_decimal_;
   uint64_t row_count_ = 0;
   std::span<const std::string_view> dictionary_;
   Builder builder_;
@@ -142,8 +137,7 @@ class KeySink final : public ColumnSink {
 }  // namespace
 
 KeyColumn::KeyColumn(const std::string& name, const SchemaColumn& stored)
-    : field_(arrow::field(name, select_output_type(name, stored))),
-      is_decimal_(stored.has_type(ValueType::kWholeDecimal)) {}
+    : field_(arrow::field(name, select_output_type(name, stored))) {}
 
 std::shared_ptr<arrow::Array> KeyColumn::read_array(const Dataset& dataset, RowRange rows,
                                                     std::span<const uint8_t> classes) const {
@@ -154,19 +148,19 @@ std::shared_ptr<arrow::Array> KeyColumn::read_array(const Dataset& dataset, RowR
   switch (field_->type()->id()) {
     case arrow::Type::DATE32:
     case arrow::Type::TIME32:
-      return read_into(KeySink<arrow::Int32Builder, int32_t>(classes, is_decimal_));
+      return read_into(KeySink<arrow::Int32Builder, int32_t>(classes));
     case arrow::Type::INT64:
     case arrow::Type::TIME64:
     case arrow::Type::TIMESTAMP:
-      return read_into(KeySink<arrow::Int64Builder, int64_t>(classes, is_decimal_));
+      return read_into(KeySink<arrow::Int64Builder, int64_t>(classes));
     case arrow::Type::UINT64:
-      return read_into(KeySink<arrow::UInt64Builder, uint64_t>(classes, is_decimal_));
+      return read_into(KeySink<arrow::UInt64Builder, uint64_t>(classes));
     case arrow::Type::DOUBLE:
-      return read_into(KeySink<arrow::DoubleBuilder, double>(classes, is_decimal_));
+      return read_into(KeySink<arrow::DoubleBuilder, double>(classes));
     case arrow::Type::BOOL:
-      return read_into(KeySink<arrow::BooleanBuilder, bool>(classes, is_decimal_));
+      return read_into(KeySink<arrow::BooleanBuilder, bool>(classes));
     default:
-      return read_into(KeySink<arrow::StringBuilder, std::string_view>(classes, is_decimal_));
+      return read_into(KeySink<arrow::StringBuilder, std::string_view>(classes));
   }
 }
 

@@ -26,7 +26,6 @@ class KeyColumn {
 
  private:
   std::shared_ptr<arrow::Field> field_;
-  bool is_decimal_;
 };
 
 }  // namespace exactsplit

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
+#include <set>
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
+#include "input/csv/formatted_number.h"
 #include "input/value_text.h"
 #include "model/text.h"
 
@@ -35,24 +38,50 @@ void ColumnProfile::add_numbers(std::span<const Number> numbers) {
   }
 }
 
-void ColumnProfile::append_numbers(NumericBatch values) {
-  std::visit([this](auto numbers) { add_numbers(numbers); }, values);
+template <typename Visitor>
+void ColumnProfile::visit_sampled_rows(size_t batch_size, Visitor visit) {
+  while (!sampled_rows_.empty() && sampled_rows_.front().offset < row_count_ + batch_size) {
+    visit(sampled_rows_.front(), sampled_rows_.front().offset - row_count_);
+    sampled_rows_ = sampled_rows_.subspan(1);
+  }
+  row_count_ += batch_size;
 }
 
-void ColumnProfile::set_dictionary(std::span<const std::string_view> texts, char /*decimal_separator*/) {
+void ColumnProfile::append_numbers(NumericBatch values) {
+  const auto add_batch = [this](auto numbers) {
+    add_numbers(numbers);
+    visit_sampled_rows(numbers.size(),
+                       [&](SampledRow row, size_t index) { label_sample_.add_number(row, numbers[index]); });
+  };
+  std::visit(add_batch, values);
+}
+
+void ColumnProfile::add_example(uint64_t hash, std::string_view text) {
+  constexpr size_t kMaxExampleBytes = 80;
+  if (text_examples_.size() == kMaxExampleCount && hash >= text_examples_.rbegin()->first) return;
+  text = text.substr(0, kMaxExampleBytes);
+  while (!is_valid_utf8(text)) text.remove_suffix(1);
+  text_examples_.try_emplace(hash, text);
+  if (text_examples_.size() > kMaxExampleCount) text_examples_.erase(std::prev(text_examples_.end()));
+}
+
+ColumnProfile::ParsedText ColumnProfile::parse_text(std::string_view text) {
+  const ParsedText parsed{parse_number(text, decimal_separator_), compute_checksum(text), !is_valid_utf8(text)};
+  zero_padded_count_ += is_zero_padded_integer(text);
+  if (!parsed.number && !parsed.is_invalid_utf8) add_example(parsed.hash, text);
+  return parsed;
+}
+
+void ColumnProfile::set_dictionary(std::span<const std::string_view> texts, char decimal_separator) {
   dictionary_ = texts;
+  decimal_separator_ = decimal_separator;
   parsed_dictionary_.assign(texts.size(), std::nullopt);
 }
 
 void ColumnProfile::append_indices(std::span<const uint32_t> indices) {
   for (const uint32_t index : indices) {
     std::optional<ParsedText>& parsed = parsed_dictionary_[index];
-    if (!parsed) {
-      const std::string_view text = trim_text(dictionary_[index]);
-      // Either separator is numeric here: a job then names the option, where categories would pass unnoticed.
-      const char separator = text.find(',') == std::string_view::npos ? '.' : ',';
-      parsed = ParsedText{parse_number(text, separator), compute_checksum(text), !is_valid_utf8(text)};
-    }
+    if (!parsed) parsed = parse_text(trim_text(dictionary_[index]));
     if (parsed->number) {
       add_numbers(std::span<const double>(&*parsed->number, 1));
     } else {
@@ -60,15 +89,24 @@ void ColumnProfile::append_indices(std::span<const uint32_t> indices) {
       invalid_text_count_ += parsed->is_invalid_utf8;
       sample_.add_hash(parsed->hash, 1);
     }
+    visit_sampled_rows(1, [&](SampledRow row, size_t /*index*/) {
+      parsed->number ? label_sample_.add_number(row, *parsed->number) : label_sample_.add_text(row, parsed->hash);
+    });
   }
 }
 
 Bytes ColumnProfile::encode_profile() const {
   ByteWriter writer;
-  for (const uint64_t count : {number_count_, fraction_count_, text_count_, invalid_text_count_})
+  for (const uint64_t count : {number_count_, fraction_count_, text_count_, invalid_text_count_, zero_padded_count_})
     writer.write_varint(count);
   writer.write_fixed(minimum_);
   writer.write_fixed(maximum_);
+  label_sample_.encode_sample(writer);
+  writer.write_varint(text_examples_.size());
+  for (const auto& [hash, text] : text_examples_) {
+    writer.write_fixed(hash);
+    writer.write_string(text);
+  }
   for (const auto& [hash, row_count] : sample_.list_entries()) {
     writer.write_fixed(hash);
     writer.write_varint(row_count);
@@ -78,10 +116,15 @@ Bytes ColumnProfile::encode_profile() const {
 
 void ColumnProfile::add_encoded_profile(ByteView encoded) {
   ByteReader reader(encoded);
-  for (uint64_t* count : {&number_count_, &fraction_count_, &text_count_, &invalid_text_count_})
+  for (uint64_t* count : {&number_count_, &fraction_count_, &text_count_, &invalid_text_count_, &zero_padded_count_})
     *count += reader.read_varint();
   minimum_ = std::min(minimum_, reader.read_fixed<double>());
   maximum_ = std::max(maximum_, reader.read_fixed<double>());
+  label_sample_.add_encoded_sample(reader);
+  for (uint64_t remaining_count = reader.read_varint(); remaining_count > 0; --remaining_count) {
+    const auto hash = reader.read_fixed<uint64_t>();
+    add_example(hash, reader.read_string());
+  }
   while (!reader.is_at_end()) {
     const auto hash = reader.read_fixed<uint64_t>();
     sample_.add_hash(hash, reader.read_varint());
@@ -95,10 +138,14 @@ nlohmann::json ColumnProfile::convert_to_json() const {
     const double estimate = (entries.size() - 1) / std::ldexp(entries.back().first, -64);
     distinct_count = std::max<double>(entries.size(), std::min<double>(estimate, number_count_ + text_count_));
   }
+  const auto examples = std::views::values(text_examples_);
   return {{"number_count", number_count_},
           {"fraction_count", fraction_count_},
           {"text_count", text_count_},
           {"invalid_text_count", invalid_text_count_},
+          {"text_examples", std::multiset<std::string>(examples.begin(), examples.end())},
+          {"has_leading_zeros", zero_padded_count_ > 0},
+          {"label_accuracy_percent", std::lround(100 * label_sample_.estimate_label_accuracy().value_or(0))},
           {"minimum", format_number(minimum_)},
           {"maximum", format_number(maximum_)},
           {"distinct_count", distinct_count},

@@ -2,12 +2,14 @@
 
 #include <cmath>
 #include <cstdint>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <unordered_map>
 #include <vector>
 
 #include "common/bytes.h"
 #include "input/column_sink.h"
+#include "jobs/inspect/label_sample.h"
 
 namespace exactsplit {
 
@@ -37,6 +39,11 @@ class DistinctSample {
 // Mergeable statistics of one column's cells. Text that is not numeric is counted, not refused. Not thread-safe.
 class ColumnProfile final : public ColumnSink {
  public:
+  static constexpr size_t kMaxExampleCount = 32;
+
+  // `sampled_rows` are ordered by offset, and must outlive the profile.
+  explicit ColumnProfile(std::span<const SampledRow> sampled_rows = {}) : sampled_rows_(sampled_rows) {}
+
   [[nodiscard]] bool is_numeric() const override { return true; }
   void append_numbers(NumericBatch values) override;
   void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override;
@@ -57,14 +64,25 @@ class ColumnProfile final : public ColumnSink {
 
   template <typename Number>
   void add_numbers(std::span<const Number> numbers);
+  ParsedText parse_text(std::string_view text);
+  void add_example(uint64_t hash, std::string_view text);
+  // Advances by a batch, and calls `visit` with each sampled row in it and its index in the batch.
+  template <typename Visitor>
+  void visit_sampled_rows(size_t batch_size, Visitor visit);
 
+  std::span<const SampledRow> sampled_rows_;  // Those that are still to be appended.
+  uint64_t row_count_ = 0;
   uint64_t number_count_ = 0;
   uint64_t fraction_count_ = 0;  // Numbers that are not integers.
   uint64_t text_count_ = 0;
   uint64_t invalid_text_count_ = 0;
   double minimum_ = INFINITY;
   double maximum_ = -INFINITY;
+  uint64_t zero_padded_count_ = 0;  // Dictionary entries such as "02134".
   DistinctSample sample_;
+  LabelSample label_sample_;
+  std::map<uint64_t, std::string> text_examples_;  // The distinct texts with the least hashes.
+  char decimal_separator_ = '.';
   std::span<const std::string_view> dictionary_;
   std::vector<std::optional<ParsedText>> parsed_dictionary_;
 };

@@ -58,10 +58,12 @@ class DescribeProgram final : public StagedProgram {
                              {"treatments", list_values(summary_.unknown_treatments)}};
     result.update(details);
     for (const auto& [name, column] : schema_) {
-      const char* supported_type = column.has_type(ValueType::kText) ? "text" : "number";
+      const bool has_leading_zeros = column.has_type(ValueType::kZeroPaddedText);
+      const char* supported_type = column.has_type(ValueType::kText) || has_leading_zeros ? "text" : "number";
       const bool is_unsupported = column.has_type(ValueType::kUnsupported) || column.has_temporal_type();
       result["columns"].push_back({{"name", name},
                                    {"type", is_unsupported ? "unsupported" : supported_type},
+                                   {"has_leading_zeros", has_leading_zeros},
                                    {"file_count", column.file_count}});
     }
     return {result.dump() + "\n", details};

@@ -1,9 +1,11 @@
 #include "jobs/inspect/profile_program.h"
 
+#include "cache/cache.h"
 #include "input/dataset.h"
 #include "jobs/inspect/column_profile.h"
 #include "model/job.h"
 #include "model/json_field.h"
+#include "shard/row_classes.h"
 #include "step/staged_program.h"
 
 namespace exactsplit {
@@ -24,13 +26,16 @@ class ProfileStep final : public Step {
     constexpr uint64_t kBytesPerSampleEntry = 10;
     StepLayout layout{.phase = "profile", .progress_end = 1};
     for (uint32_t index = 0; index < context_.job->columns.size(); ++index) {
-      layout.tiles.push_back({.group_index = index, .partial_bytes = kBytesPerSampleEntry * DistinctSample::kCapacity});
+      layout.tiles.push_back(
+          {.group_index = index,
+           .partial_bytes = kBytesPerSampleEntry * DistinctSample::kCapacity + LabelSample::kMaxEncodedBytes});
     }
     return layout;
   }
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
-    ColumnProfile profile;
+    const auto sampled_rows = get_sampled_rows(shard);
+    ColumnProfile profile(*sampled_rows);
     context_.dataset->read_cells(get_column_name(task), shard, profile);
     return profile.encode_profile();
   }
@@ -46,6 +51,19 @@ class ProfileStep final : public Step {
   }
 
  private:
+  using SampledRows = const std::vector<SampledRow>;
+
+  [[nodiscard]] std::shared_ptr<SampledRows> get_sampled_rows(RowRange shard) const {
+    const CacheKey key{
+        fmt::format("label-sample/{}/{}-{}", compute_row_class_digest(context_), shard.begin, shard.end)};
+    return context_.cache->find_or_create_object<SampledRows>(key, [&] {
+      const LabelSettings& label = context_.job->settings.label;
+      const auto rows = std::make_shared<SampledRows>(
+          LabelSample::select_rows(context_.dataset->read_texts(label.column, shard), label, shard.begin));
+      return SizedObject<SampledRows>{rows, std::span(*rows).size_bytes()};
+    });
+  }
+
   [[nodiscard]] const std::string& get_column_name(const TileTask& task) const {
     return context_.job->columns[task.tile_index].name;
   }

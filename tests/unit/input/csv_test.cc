@@ -97,10 +97,10 @@ TEST_F(CsvTest, KeepsCellsAsTextAndCountsRowsOfQuotedEmptyCells) {
 TEST_F(CsvTest, NamesTheOptionForDecimalCommas) {
   check_refusal(
       "x;y\n2;a\n1,5;b\n",
-      R"(row_index=1: value "1,5" is not a number; if a CSV file has decimal commas, set input.csv.decimal_separator)");
-  job_.input.csv.decimal_separator = ',';
+      R"(row_index=1: value "1,5" is not a number; for such numbers in CSV, set input.csv.decimal_separator to ",")");
+  job_.input.csv.syntax.number_format.decimal_separator = ',';
   EXPECT_EQ(read_numbers(open_dataset(), "x"), (Numbers{2, 1.5}));
-  check_refusal("x;y\n1.500;a\n", "thousands separators");
+  check_refusal("x;y\n1.500;a\n", "input.csv.thousands_separator");
 }
 
 TEST_F(CsvTest, UsesOptionsInsteadOfDetection) {
@@ -110,7 +110,7 @@ TEST_F(CsvTest, UsesOptionsInsteadOfDetection) {
 }
 
 TEST_F(CsvTest, RefusesMalformedFilesByName) {
-  check_refusal("", "no CSV header");
+  check_refusal(" ", "no CSV header");
   check_refusal("x,y,z\n1,a,0\n2,b",
                 R"(row_index=1, byte_offset=12, the CSV row "2,b" has 2 fields, expected the header's 3)");
   check_refusal("x,y\n1,5,a\n2,5,b\n", "has 3 fields, expected the header's 2");

@@ -33,7 +33,7 @@ TEST(CsvTokenizerTest, SplitsAnySequenceOfQuotedAndUnquotedFields) {
       text.append(field.encoded).append(remaining_count > 1 ? "," : std::array{"\n", "\r\n", "\r"}.at(random() % 3));
     }
   }
-  CsvTokenizer tokenizer(text, ',', true);
+  CsvTokenizer tokenizer(text, ',', '"', true);
   for (const std::vector<std::string_view>& record : records) {
     ASSERT_EQ(tokenizer.read_token(), CsvToken::kRecord);
     ASSERT_EQ(tokenizer.get_field_count(), record.size());
@@ -43,7 +43,7 @@ TEST(CsvTokenizerTest, SplitsAnySequenceOfQuotedAndUnquotedFields) {
 }
 
 TEST(CsvTokenizerTest, ResumesAtNextLineAfterQuotingErrorOnLaterLine) {
-  CsvTokenizer tokenizer("\"a\nb,c\nd\",e,\"f\"g\n", ',', true);
+  CsvTokenizer tokenizer("\"a\nb,c\nd\",e,\"f\"g\n", ',', '"', true);
   ASSERT_EQ(tokenizer.read_token(), CsvToken::kTextAfterQuote);
   ASSERT_EQ(tokenizer.read_token(), CsvToken::kRecord);
   ASSERT_EQ(tokenizer.get_field_count(), 2);

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+namespace exactsplit {
+
+// One column of the result of a "profile" job, and what its name and values suggest.
+struct ColumnStatistics {
+  std::string name;
+  uint64_t number_count = 0;
+  uint64_t fraction_count = 0;
+  uint64_t text_count = 0;
+  uint64_t invalid_text_count = 0;
+  uint64_t distinct_count = 0;
+  bool appears_unique = false;
+  bool has_leading_zeros = false;
+  std::string minimum;
+  std::string maximum;
+  std::vector<std::string> text_examples;
+  uint32_t label_accuracy_percent = 0;
+
+  // Ignores the texts whose normalized form is among `missing_values`.
+  void remove_missing_values(const std::vector<std::string>& missing_values);
+
+  // Returns the examples that are numbers under some input.csv option, such as "13.5%".
+  [[nodiscard]] std::vector<std::string> list_formatted_numbers() const;
+
+  // If not, the column is a quantity, even if it has texts.
+  [[nodiscard]] bool is_categorical() const;
+
+  // Returns why the column cannot be a feature, or the empty string.
+  [[nodiscard]] std::string find_defect(uint64_t row_count) const;
+  // Returns why the column should probably not be a feature, or the empty string.
+  [[nodiscard]] std::string find_exclusion_reason(uint64_t row_count) const;
+
+ private:
+  [[nodiscard]] bool is_integer_identifier() const;
+  [[nodiscard]] bool has_dates() const;
+};
+
+std::vector<ColumnStatistics> parse_column_statistics(const nlohmann::json& profile);
+
+}  // namespace exactsplit

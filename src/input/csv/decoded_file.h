@@ -1,0 +1,19 @@
+#pragma once
+
+#include <arrow/util/type_fwd.h>
+
+#include <memory>
+#include <string>
+
+#include "input/csv/decoded_content.h"
+
+namespace exactsplit {
+
+// Decompresses a file and converts it from `encoding`, unless that is empty, into an unlinked temporary file. May stop
+// after `prefix_size` bytes. Throws kRefused for invalid content or more than kMaxDecodedContentBytes, and kUnavailable
+// if the temporary file cannot be written.
+std::shared_ptr<const DecodedContent> decode_to_temporary_file(const FileReader& reader,
+                                                               arrow::Compression::type compression,
+                                                               const std::string& encoding, uint64_t prefix_size);
+
+}  // namespace exactsplit

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace exactsplit {
+
+class JsonField;
+
+// How the numbers of a CSV file are spelled.
+struct NumberFormat {
+  char decimal_separator = '.';
+  std::optional<char> thousands_separator;  // A space also stands for the no-break spaces.
+  std::vector<std::string> symbols;         // Units that may precede or follow the digits, such as "$" and "%".
+
+  bool operator==(const NumberFormat&) const = default;
+};
+
+// The properties of a CSV file that are never detected.
+struct CsvSyntax {
+  NumberFormat number_format;
+  char escape = '"';     // Precedes a quote inside a quoted field.
+  std::string encoding;  // A name that iconv knows. Empty for UTF-8.
+
+  bool operator==(const CsvSyntax&) const = default;
+};
+
+// input.csv.
+struct CsvOptions {
+  CsvSyntax syntax;
+  std::optional<char> delimiter;        // Detected if absent.
+  std::optional<uint32_t> header_line;  // 1-based number of the line with the column names. Detected if absent.
+  uint32_t footer_line_count = 0;       // Non-blank lines at the end of each file that are not rows.
+};
+
+// Both throw kRefused. parse_csv_syntax ignores the keys that are not its own.
+CsvOptions parse_csv_options(const JsonField& field);
+CsvSyntax parse_csv_syntax(const JsonField& field);
+
+// Returns an object with decimal_separator, and the other keys that differ from their defaults.
+nlohmann::json encode_csv_syntax(const CsvSyntax& syntax);
+
+}  // namespace exactsplit
