@@ -14,7 +14,8 @@ void write_report(const ReportOptions& options) {
   PolicyJob job = options.load_job();
   job.request.parameters["curves"] = true;
   check_output_path(options.output_path, list_input_paths(job.request.job, options.policy_job.policy_path));
-  write_output(options.output_path, render_report_page({job.policy, options.compute_evaluation(job), job.filter}));
+  write_output(options.output_path, render_report_page({job.policy, options.compute_evaluation(job), job.filter},
+                                                       job.request.job.at("input").at("paths")));
 }
 
 }  // namespace

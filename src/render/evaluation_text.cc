@@ -15,9 +15,12 @@ namespace {
 using Json = nlohmann::json;
 
 TextTable build_leaf_table(const EvaluationView& evaluation) {
-  TextTable table = {{"Leaf", "Rows", "Share", "Positive rate", "Treatment", "Uplift", "95% interval"}};
-  for (const Json& leaf : evaluation.result.at("leaves")) {
-    const Json& uplift = leaf.at("uplift").at(evaluation.policy.find_node(leaf.at("id"))->treatment);
+  TextTable table = {{"Leaf", "Rows", "Share", evaluation.has_treatments() ? "Pooled positive rate" : "Positive rate",
+                      "Treatment", "Uplift", "95% interval"}};
+  for (const PolicyNode& node : evaluation.policy.nodes) {
+    if (node.split) continue;
+    const Json& leaf = evaluation.result.at("leaves").at(table.size() - 1);
+    const Json& uplift = leaf.at("uplift").at(node.treatment);
     table.push_back({leaf.at("id").dump(), leaf.at("row_count").dump(),
                      format_ratio(leaf.at("row_count"), evaluation.result.at("row_count")),
                      format_ratio(leaf.at("positive_count"), leaf.at("row_count")),
@@ -60,17 +63,23 @@ std::string describe_evaluated_rows(const EvaluationView& evaluation) {
     text += fmt::format(" with {} ({} filtered out)", describe_filter(evaluation.filter),
                         evaluation.result.at("filtered_row_count").dump());
   }
-  if (evaluation.result.at("check_balance") == false) text += ", not checked for confounding";
+  return text;
+}
+
+std::string describe_training_overlap(const EvaluationView& evaluation) {
   const std::string overlap = evaluation.result.at("training_overlap");
-  if (overlap == "none") return text + "; they are a holdout, because that filter excludes the training rows";
-  if (overlap == "identical_counts") return text + "; they match the training counts, so the estimates are optimistic";
-  if (overlap == "shared_files") return text + "; they include training files, so the estimates are optimistic";
-  return text + "; they are not verified as a holdout, and the estimates are optimistic if they include training rows";
+  if (overlap == "none") return "are a holdout, because their filter excludes the training rows";
+  if (overlap == "identical_counts") return "match the training counts, so the estimates are optimistic";
+  if (overlap == "shared_files") return "include training files, so the estimates are optimistic";
+  return "are not verified as a holdout, and the estimates are optimistic if they include training rows";
+}
+
+bool has_default_payoffs(const Settings& settings) {
+  return std::ranges::all_of(settings.payoffs, [](const auto& payoffs) { return payoffs[0] == 0 && payoffs[1] == 1; });
 }
 
 std::string describe_value_unit(const Settings& settings) {
-  const auto is_default = [](const auto& payoffs) { return payoffs[0] == 0 && payoffs[1] == 1; };
-  return std::ranges::all_of(settings.payoffs, is_default) ? "positive rate" : "mean payoff";
+  return has_default_payoffs(settings) ? "positive rate" : "mean payoff";
 }
 
 std::string describe_violations(const Json& selection) {
@@ -102,8 +111,10 @@ TextTable build_value_table(const EvaluationView& evaluation) {
 }
 
 std::string render_evaluation_text(const EvaluationView& evaluation) {
-  std::string text =
-      fmt::format("Policy {} on {}\n", evaluation.result.value("policy", ""), describe_evaluated_rows(evaluation));
+  std::string text = fmt::format("Policy {} on {}{}; they {}\n", evaluation.result.value("policy", ""),
+                                 describe_evaluated_rows(evaluation),
+                                 evaluation.result.at("check_balance") ? "" : ", not checked for confounding",
+                                 describe_training_overlap(evaluation));
   text += align_columns(build_value_table(evaluation)) + align_columns(build_leaf_table(evaluation));
   if (!evaluation.policy.cutoffs.empty()) text += align_columns(build_cutoff_table(evaluation));
   text += align_columns(build_stability_table(evaluation.result.at("stability")));

@@ -22,14 +22,17 @@ struct EvaluationView {
 std::string format_estimate(const nlohmann::json& interval);
 std::string format_bounds(const nlohmann::json& interval);
 
-// Returns text such as "5000 rows with holdout == 1 (20000 filtered out)", with a warning for the training rows.
+// Returns text such as "5000 rows with holdout == 1 (20000 filtered out)".
 std::string describe_evaluated_rows(const EvaluationView& evaluation);
+// Returns a predicate of the rows, such as "match the training counts, so the estimates are optimistic".
+std::string describe_training_overlap(const EvaluationView& evaluation);
+bool has_default_payoffs(const Settings& settings);
 // Returns "positive rate" for the default payoffs, and otherwise "mean payoff".
 std::string describe_value_unit(const Settings& settings);
 // Returns "met", or the constraints that a cutoff or a point of its curve violates.
 std::string describe_violations(const nlohmann::json& selection);
 
-// Returns the value of the policy beside those of the control and the best single treatment.
+// Returns the value of the policy beside those of the control, the best single treatment and the uplift cutoffs.
 TextTable build_value_table(const EvaluationView& evaluation);
 
 // Returns the output of `evaluate`. Its only control characters are the line ends.

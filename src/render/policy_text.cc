@@ -5,18 +5,13 @@
 #include <numeric>
 #include <ranges>
 
+#include "render/evidence_text.h"
 #include "render/rule_text.h"
 
 namespace exactsplit {
 namespace {
 
 uint64_t sum_counts(const ClassCounts& counts) { return std::reduce(counts.begin(), counts.end()); }
-
-std::string format_positive_rate(const ClassCounts& counts, uint32_t treatment) {
-  const uint64_t positive_count = counts[2 * treatment + 1];
-  const uint64_t row_count = counts[2 * treatment] + positive_count;
-  return row_count == 0 ? "n/a" : fmt::format("{:.2f}%", 100.0 * positive_count / row_count);
-}
 
 // Returns text such as "-> apr_12 (310 rows, 14.10% positive, 9.00% under the control)".
 std::string describe_decision(const Settings& settings, const ClassCounts& counts, std::optional<uint32_t> treatment) {
@@ -26,7 +21,7 @@ std::string describe_decision(const Settings& settings, const ClassCounts& count
   if (!treatment) return fmt::format("({} rows)", row_count);
   const std::string control_rate =
       *treatment == 0 ? "" : fmt::format(", {} under the control", format_positive_rate(counts, 0));
-  return fmt::format("-> {} ({} rows, {} positive{})", format_name(settings.treatment.values[*treatment]), row_count,
+  return fmt::format("-> {} ({} rows, {} positive{})", format_treatment(settings, *treatment), row_count,
                      format_positive_rate(counts, *treatment), control_rate);
 }
 
@@ -58,15 +53,29 @@ void append_subtree(const Policy& policy, uint32_t node_id, std::string_view con
   append_subtree(policy, 2 * node_id + 1, describe_branch(*node.split, /*is_left=*/false), text);
 }
 
+std::string render_leaves(const Policy& policy) {
+  const bool has_treatments = policy.settings.get_treatment_count() > 1;
+  std::string text = "\nLeaves\n";
+  if (has_treatments) text += fmt::format("  {}\n", describe_required_evidence(policy.settings));
+  for (const PolicyNode& node : policy.nodes) {
+    if (node.split) continue;
+    text += fmt::format("  leaf {}: {}\n    {}\n", node.id, describe_rule(policy, node),
+                        describe_decision(policy.settings, node.counts, node.treatment));
+    if (has_treatments) text += fmt::format("    {}\n", describe_evidence(policy, node));
+  }
+  return text;
+}
+
 std::string render_cutoff(const Policy& policy, const CutoffSettings& settings) {
   std::string text = fmt::format("\nCutoff {} ({})\n", format_name(settings.name), get_name(settings.objective));
+  if (settings.objective == Objective::kUplift) text += fmt::format("  {}\n", kUpliftCutoffText);
   for (const PolicyCutoff& cutoff : policy.cutoffs) {
     if (cutoff.name != settings.name) continue;
     const std::string scope = settings.scope == Scope::kLeaf ? fmt::format("leaf {}", cutoff.node) : "all rows";
     text += fmt::format("  {}: select {}", scope, describe_selection(settings, cutoff));
     if (cutoff.status == CutoffStatus::kSelected) {
-      text += fmt::format(" {}, value {:.6g}", describe_decision(policy.settings, cutoff.counts, cutoff.treatment),
-                          cutoff.value);
+      text += fmt::format(" {}{}, value {:.6g}", describe_decision(policy.settings, cutoff.counts, cutoff.treatment),
+                          describe_replaced_treatment(policy, cutoff), cutoff.value);
     }
     text += '\n';
   }
@@ -77,8 +86,10 @@ std::string render_cutoff(const Policy& policy, const CutoffSettings& settings) 
 
 std::string render_policy_text(const Policy& policy) {
   std::string text = render_summary(policy);
+  if (assigns_only_control(policy)) text += fmt::format("\n{}\n", kNoEvidenceText);
   text += policy.settings.tree ? fmt::format("\nTree ({})\n", get_name(policy.settings.tree->criterion)) : "\nTree\n";
   append_subtree(policy, 1, "all rows", text);
+  text += render_leaves(policy);
   for (const CutoffSettings& settings : policy.settings.cutoffs) text += render_cutoff(policy, settings);
   return text;
 }

@@ -15,6 +15,10 @@ namespace exactsplit {
 // quotes, which are curly if it contains a straight one, with an escape sequence for each unprintable character.
 std::string format_name(std::string_view name);
 
+inline std::string format_treatment(const Settings& settings, size_t treatment) {
+  return format_name(settings.treatment.values[treatment]);
+}
+
 // Returns the condition that sends a row to one child: `income <= 52000 or missing`, `channel != "web"`.
 std::string describe_branch(const PolicySplit& split, bool is_left);
 

@@ -26,11 +26,15 @@ uint32_t find_best_treatment(const Settings& settings, CountSpan counts) {
   return best_treatment.value_or(0);
 }
 
+uint32_t get_root_squared_z_score(const Settings& settings) {
+  if (settings.format == 1 || (settings.tree && settings.tree->min_z_score == 0)) return 0;
+  return 3 + std::bit_width(settings.get_treatment_count() - 1);
+}
+
 uint32_t assign_root_treatment(const Settings& settings, CountSpan counts) {
-  if (settings.format == 1 || (settings.tree && settings.tree->min_z_score == 0)) {
-    return find_best_treatment(settings, counts);
-  }
-  const EvidenceRule evidence(settings, 3 + std::bit_width(settings.get_treatment_count() - 1));
+  const uint32_t squared_z_score = get_root_squared_z_score(settings);
+  if (squared_z_score == 0) return find_best_treatment(settings, counts);
+  const EvidenceRule evidence(settings, squared_z_score);
   ClassCounts eligible_counts(counts.begin(), counts.end());
   for (uint32_t treatment = 1; treatment < count_treatments(counts); ++treatment) {
     if (evidence.beats_treatment(counts, treatment, 0)) continue;

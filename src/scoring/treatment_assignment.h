@@ -11,6 +11,9 @@ namespace exactsplit {
 // Returns the first treatment with the greatest mean payoff among those with rows.
 uint32_t find_best_treatment(const Settings& settings, CountSpan counts);
 
+// Returns the z^2 at which a treatment must beat the control in the root, or 0 if it needs no evidence.
+uint32_t get_root_squared_z_score(const Settings& settings);
+
 // Returns the best treatment among the control and those that beat it. Format 1 and a min_z_score of 0 need no
 // evidence. Every treatment must have rows.
 uint32_t assign_root_treatment(const Settings& settings, CountSpan counts);

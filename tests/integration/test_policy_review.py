@@ -63,7 +63,7 @@ def test_groups_have_the_rates_of_their_decisions(cluster, policy_path, tmp_path
             assert decision["rates"] == pytest.approx(list(rates))
             assert decision["ratios"] == (pytest.approx(list(rates / rates.max())) if mask.any() else [None] * 3)
     rates = rows.groupby("region").cutoff_approve.mean()
-    for command in ("evaluate",):
+    for command in ("evaluate", "report"):
         expected = rf"cutoff approve.*south.*{rates['south']:.2%}.*{rates['south'] / rates.max():.3f}"
         assert re.search(expected, run_command(command, *arguments).stdout)
     assert "more than 256 distinct values" in run_command("evaluate", *arguments, "--group=id", exit_code=2).stderr

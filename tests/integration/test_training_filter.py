@@ -57,13 +57,13 @@ def test_sql_export_requires_exactly_one_choice(directory):
 @pytest.mark.parametrize(
     ("path", "conditions", "expected_overlap", "expected_text"),
     [
-        ("data", [], "identical_counts", "they match the training counts"),
-        ("data/part0.parquet", [], "shared_files", "they include training files"),
-        ("data", ["month >= 3"], "shared_files", "they include training files"),
-        ("data", ["month != 1"], "shared_files", "they include training files"),
-        ("data", ["month >= 4"], "none", "they are a holdout"),
-        ("data", ["risk != A"], "none", "they are a holdout"),
-        ("data", ["risk == B"], "none", "they are a holdout"),
+        ("data", [], "identical_counts", "match the training counts"),
+        ("data/part0.parquet", [], "shared_files", "include training files"),
+        ("data", ["month >= 3"], "shared_files", "include training files"),
+        ("data", ["month != 1"], "shared_files", "include training files"),
+        ("data", ["month >= 4"], "none", "are a holdout"),
+        ("data", ["risk != A"], "none", "are a holdout"),
+        ("data", ["risk == B"], "none", "are a holdout"),
     ],
 )
 def test_evaluate_recognizes_training_rows(cluster, directory, path, conditions, expected_overlap, expected_text):

@@ -21,7 +21,7 @@
 namespace exactsplit {
 namespace {
 
-constexpr uint32_t kCurveBinCount = 100;
+constexpr uint32_t kPercentileCount = 100;
 // Bound a task's memory, and the size of the result.
 constexpr uint64_t kMaxCounterCount = uint64_t{1} << 22;
 constexpr size_t kMaxCurveCount = 2048;
@@ -50,9 +50,18 @@ EvaluateParameters parse_parameters(const nlohmann::json& parameters) {
           groups ? parse_distinct_strings(*groups, 0) : std::vector<std::string>()};
 }
 
+// All scopes share the edges of a score, and one leaf may cover few of them. So use as many as a task counts cheaply.
+uint32_t select_curve_bin_count(const Policy& policy) {
+  constexpr uint64_t kPreferredCounterCount = uint64_t{1} << 20;
+  constexpr uint64_t kMaxCurveBinCount = 4096;
+  const uint64_t counters_per_bin = std::max<size_t>(1, policy.cutoffs.size()) * policy.settings.get_class_count();
+  return std::clamp<uint64_t>(kPreferredCounterCount / counters_per_bin, kPercentileCount, kMaxCurveBinCount);
+}
+
 // Replaces the job of `context` with one that has the policy's label and treatment, and these numeric columns.
-void adopt_policy_settings(const Policy& policy, const std::set<std::string>& numeric_columns, JobContext& context) {
-  Job job{.input = context.job->input, .settings = policy.settings, .max_bins = kCurveBinCount};
+void adopt_policy_settings(const Policy& policy, const std::set<std::string>& numeric_columns, uint32_t max_bins,
+                           JobContext& context) {
+  Job job{.input = context.job->input, .settings = policy.settings, .max_bins = max_bins};
   job.settings.filter = context.job->settings.filter;
   for (const std::string& name : numeric_columns) job.columns.push_back({.name = name});
   context.job = std::make_shared<const Job>(std::move(job));
@@ -62,7 +71,7 @@ class EvaluateProgram final : public StagedProgram {
  public:
   explicit EvaluateProgram(const JobContext& context)
       : parameters_(parse_parameters(context.parameters)), context_(context) {
-    adopt_policy_settings(parameters_.policy, {}, context_);
+    adopt_policy_settings(parameters_.policy, {}, kPercentileCount, context_);
     add_stage([this] { return create_validation_step(context_, kValidationProgress); },
               [this](const ResultEntries& decision) { totals_ = read_validation_decision(context_, decision); });
     add_stage([this] { return needs_balance_check() ? create_schema_step(context_) : nullptr; },
@@ -73,8 +82,10 @@ class EvaluateProgram final : public StagedProgram {
               [this](const ResultEntries& decision) { apply_column_kind_decision(decision, balance_columns_); });
     add_stage([this] { return create_sampling_step(); },
               [this](const ResultEntries& decision) { text_samples_ = read_text_sample_decision(decision); });
-    add_repeated_stage([this] { return create_freezing_step(); },
-                       [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
+    add_freezing_stage([this] { return list_curve_scores(); }, select_curve_bin_count(parameters_.policy),
+                       kSamplingProgress, curve_edges_);
+    add_freezing_stage([this] { return list_balance_names(ColumnKind::kNumeric); }, kPercentileCount,
+                       {kValidationProgress, kFreezeProgress}, percentiles_);
     add_stage([this] { return create_balance_step(); }, check_column_balance_decision);
     add_stage([this] { return create_counting_step(); },
               [this](const ResultEntries& decision) {
@@ -135,18 +146,31 @@ class EvaluateProgram final : public StagedProgram {
     return create_text_sample_step(context_, names, kSamplingProgress);
   }
 
-  std::unique_ptr<Step> create_freezing_step() {
-    if (!freezer_) {
-      std::set<std::string> names = list_balance_names(ColumnKind::kNumeric);
-      for (const CutoffSettings& cutoff : parameters_.policy.settings.cutoffs) {
-        if (parameters_.has_curves) names.insert(cutoff.score);
-      }
-      adopt_policy_settings(parameters_.policy, names, context_);
-      freezer_.emplace(context_, nullptr);
+  [[nodiscard]] std::set<std::string> list_curve_scores() const {
+    std::set<std::string> names;
+    for (const CutoffSettings& cutoff : parameters_.policy.settings.cutoffs) {
+      if (parameters_.has_curves) names.insert(cutoff.score);
     }
-    std::unique_ptr<Step> step = freezer_->create_step(kValidationProgress, kFreezeProgress);
-    if (!step) percentiles_ = freezer_->take_manifest();
-    return step;
+    return names;
+  }
+
+  // Adds the steps that set `quantiles` to the edges of the numeric columns that `list_names` then returns.
+  void add_freezing_stage(const std::function<std::set<std::string>()>& list_names, uint32_t max_bins,
+                          ProgressRange progress, Manifest& quantiles) {
+    const auto create_freezing_step = [=, this, &quantiles] {
+      if (!freezer_) {
+        adopt_policy_settings(parameters_.policy, list_names(), max_bins, context_);
+        freezer_.emplace(context_, nullptr);
+      }
+      std::unique_ptr<Step> step = freezer_->create_step(progress.begin, progress.end);
+      if (!step) {
+        quantiles = freezer_->take_manifest();
+        freezer_.reset();
+      }
+      return step;
+    };
+    add_repeated_stage(create_freezing_step,
+                       [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
   }
 
   std::unique_ptr<Step> create_balance_step() {
@@ -160,8 +184,7 @@ class EvaluateProgram final : public StagedProgram {
   }
 
   std::unique_ptr<Step> create_counting_step() {
-    counter_.emplace(parameters_.policy, parameters_.spelling_variants,
-                     parameters_.has_curves ? percentiles_ : Manifest());
+    counter_.emplace(parameters_.policy, parameters_.spelling_variants, curve_edges_);
     return std::make_unique<CounterStep>("evaluate", ProgressRange{kBalanceProgress, kCountingProgress},
                                          [this](RowRange shard) { return counter_->count_shard(context_, shard); });
   }
@@ -179,6 +202,7 @@ class EvaluateProgram final : public StagedProgram {
   BalanceColumns balance_columns_;
   TextSamples text_samples_;
   std::optional<Freezer> freezer_;
+  Manifest curve_edges_;
   Manifest percentiles_;
   std::optional<PolicyCounter> counter_;
   Counters counters_;
@@ -192,7 +216,7 @@ void validate_evaluate_request(const nlohmann::json& parameters, const Job& /*jo
   const EvaluateParameters parsed = parse_parameters(parameters);
   const Policy& policy = parsed.policy;
   const bool has_curves = parsed.has_curves;
-  const uint64_t counter_count = PolicyCounter::compute_max_counter_count(policy, has_curves ? kCurveBinCount : 1);
+  const uint64_t counter_count = PolicyCounter::compute_max_counter_count(policy, has_curves ? kPercentileCount : 1);
   const size_t curve_count = has_curves ? policy.cutoffs.size() : 0;
   if (counter_count > kMaxCounterCount || curve_count > kMaxCurveCount) {
     throw_refused(

@@ -125,18 +125,29 @@ struct RuleEvaluator {
             {"violations", violations}};
   }
 
-  // Returns the selections in ascending order of their row counts.
-  [[nodiscard]] Json describe_curve() const {
+  // Returns, in ascending order of their row counts, the first selection that reaches each percent of the scope, the
+  // rule's own with its two neighbors, and the largest one.
+  [[nodiscard]] Json describe_curve(uint64_t rule_row_count) const {
     const bool is_above = cutoff.select == Selection::kAbove;
+    std::vector<size_t> nonempty_bins;
+    for (size_t bin = 0; bin < bins.size(); ++bin) {
+      if (count_rows(bins[bin]) > 0) nonempty_bins.push_back(bin);
+    }
+    if (is_above) std::ranges::reverse(nonempty_bins);
+    const auto compute_percent = [this](uint64_t row_count) { return 100 * row_count / count_rows(scope_counts); };
     Json curve = Json::array();
     ClassCounts counts;
-    for (size_t index = 0; index < bins.size(); ++index) {
-      const size_t bin = is_above ? edges.size() - index : index;
-      if (count_rows(bins[bin]) == 0) continue;
+    for (size_t index = 0; index < nonempty_bins.size(); ++index) {
+      const size_t bin = nonempty_bins[index];
+      const uint64_t previous_row_count = count_rows(counts);
       accumulate_counts(bins[bin], counts);
-      const std::string threshold =
-          index == edges.size() ? "unbounded" : format_number(edges[is_above ? bin - 1 : bin]);
-      curve.push_back(describe_selection(threshold, counts));
+      if (bin != nonempty_bins.back() && compute_percent(count_rows(counts)) == compute_percent(previous_row_count)) {
+        const uint64_t next_row_count = count_rows(counts) + count_rows(bins[nonempty_bins[index + 1]]);
+        if (rule_row_count < previous_row_count || rule_row_count > next_row_count) continue;
+      }
+      const bool is_unbounded = bin == (is_above ? 0 : edges.size());
+      curve.push_back(
+          describe_selection(is_unbounded ? "unbounded" : format_number(edges[is_above ? bin - 1 : bin]), counts));
     }
     return curve;
   }
@@ -184,7 +195,8 @@ Json build_evaluation(const Policy& policy, const PolicyCounter& counter, const 
     for (size_t bin = 0; bin <= evaluator.edges.size(); ++bin)
       evaluator.bins.push_back(counter.get_bin_counts(counters, index, bin));
     evaluation["cutoffs"].push_back(evaluator.describe_rule(counts.selections[index]));
-    if (has_curves) evaluation["cutoffs"].back()["curve"] = evaluator.describe_curve();
+    if (has_curves)
+      evaluation["cutoffs"].back()["curve"] = evaluator.describe_curve(count_rows(counts.selections[index]));
   }
   return evaluation;
 }

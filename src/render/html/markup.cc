@@ -14,10 +14,25 @@ std::string escape_html(std::string_view text) {
   return html;
 }
 
-Markup render_cells(std::string_view tag, const std::vector<std::string>& texts) {
-  Markup cells;
-  for (const std::string& text : texts) cells += format_markup("<{0}>{1}</{0}>", tag, text);
-  return cells;
+Markup render_elements(std::string_view tag, const std::vector<std::string>& texts) {
+  constexpr size_t kMaxNumberSize = 24;
+  Markup elements;
+  for (const std::string& text : texts) {
+    elements +=
+        format_markup("<{0}{1}>{2}</{0}>", tag, Markup{text.size() > kMaxNumberSize ? R"( class="name")" : ""}, text);
+  }
+  return elements;
+}
+
+Markup render_table(const std::vector<std::string>& header, const Markup& rows) {
+  return format_markup("<table><thead><tr>{}</tr></thead>\n{}</table>\n", render_elements("th", header), rows);
+}
+
+Markup render_table(const TextTable& table) {
+  Markup rows;
+  for (size_t index = 1; index < table.size(); ++index)
+    rows += format_markup("<tr>{}</tr>\n", render_elements("td", table[index]));
+  return render_table(table.front(), rows);
 }
 
 }  // namespace exactsplit

@@ -7,6 +7,8 @@
 #include <type_traits>
 #include <vector>
 
+#include "render/text_table.h"
+
 namespace exactsplit {
 
 // Text that is already HTML.
@@ -34,7 +36,10 @@ Markup format_markup(const char (&pattern)[kSize], const Arguments&... arguments
   return {fmt::format(fmt::runtime(pattern), convert_argument(arguments)...)};
 }
 
-// Returns one element `tag` for each of `texts`.
-Markup render_cells(std::string_view tag, const std::vector<std::string>& texts);
+// Returns one element `tag` for each of `texts`. One with a long text has the class "name".
+Markup render_elements(std::string_view tag, const std::vector<std::string>& texts);
+
+Markup render_table(const std::vector<std::string>& header, const Markup& rows);
+Markup render_table(const TextTable& table);
 
 }  // namespace exactsplit

@@ -1,7 +1,5 @@
 #include "render/html/report_page.h"
 
-#include <nlohmann/json.hpp>
-
 #include "render/html/sections.h"
 #include "render/rule_text.h"
 
@@ -9,24 +7,31 @@ namespace exactsplit {
 namespace {
 
 constexpr const char* kStyleSheet = R"(
-body { font: 14px/1.45 system-ui, sans-serif; color: #1c2430; background: white; margin: 24px auto; padding: 0 24px;
-  max-width: 1280px; print-color-adjust: exact }
-h1 { font-size: 22px; margin: 0 } h2 { font-size: 17px; margin: 26px 0 4px }
-p { color: #556070; margin: 4px 0 10px; overflow-wrap: anywhere } a { color: #1d5fbf } nav a { margin-right: 16px }
-table { border-collapse: collapse; font-size: 13px; margin-top: 10px; font-variant-numeric: tabular-nums }
-th, td { padding: 2px 8px; text-align: right; white-space: nowrap; border-bottom: 1px solid #e6e9ee }
-th { position: sticky; top: 0; background: #eef1f5 } th:first-child, td:first-child { text-align: left }
+html { font: 14px/1.45 system-ui, sans-serif }
+body { color: #1c2430; background: white; margin: 24px auto; padding: 0 24px; max-width: 1280px; print-color-adjust: exact }
+h1 { font-size: 1.6rem; margin: 0 } h2 { font-size: 1.25rem; margin: 2rem 0 4px } h3 { font: inherit; margin: 1rem 0 0 }
+p { color: #556070; margin: 4px 0 10px } a { color: #1d5fbf } nav a { margin-right: 16px }
+h1, h2, h3, p, nav, li, dd, th, .name, .text { overflow-wrap: anywhere }
+.verdict { background: #f3f6fa; border-left: 4px solid #1d5fbf; margin: 12px 0; padding: 8px 14px }
+ul, dd { margin: 0 } dl { display: grid; grid-template-columns: auto 1fr; gap: 2px 16px } dt { color: #556070 }
+table { border-collapse: collapse; font-size: 0.92rem; margin-top: 10px; font-variant-numeric: tabular-nums }
+th, td { padding: 0.15em 0.6em; text-align: right; border-bottom: 1px solid #e6e9ee }
+th { position: sticky; top: 0; background: #eef1f5; min-width: 6.6em } th:first-child { min-width: 2.6em }
+th:first-child, td:first-child, .text, .tree :is(th, td) { text-align: left } .name { min-width: 6em } .text { min-width: 16em }
 tr { scroll-margin-top: 30vh } tr:target, tr.policy { background: #fff3c4 }
-small { display: block; font-size: 10px; line-height: 1.1; color: #3b4554 }
-.rule { padding-left: calc(var(--depth) * 14px + 8px);
-  background: repeating-linear-gradient(90deg, #0000 0 11px, #c9d0da 11px 12px, #0000 12px 14px) no-repeat;
-  background-size: calc(var(--depth) * 14px) 100% }
-.treatment { padding: 1px 6px; border-radius: 3px; color: #1c2430; white-space: nowrap }
-.violation { color: #b3261e; font-weight: 600 }
-summary { cursor: pointer; padding: 3px 0 } details { border-bottom: 1px solid #e6e9ee }
-details > div { display: flex; flex-wrap: wrap; gap: 0 24px; align-items: start; margin-bottom: 16px }
-svg { display: block; font-size: 11px } .tree rect { stroke: white } .tree text { pointer-events: none }
-.chart path { fill: none; stroke-width: 2; stroke-linecap: round }
+small { display: block; font-size: 0.8em; line-height: 1.1; color: #3b4554 } .assigned { box-shadow: inset 0 0 0 1.5px }
+.violation { color: #b3261e } .rule { width: 42% }
+.tree { table-layout: fixed; width: 100%; font-size: 0.8rem } .tree i { color: #556070 }
+.tree td { border: 1px solid white; padding: 0.1em 0.3em; vertical-align: top; overflow: hidden; text-overflow: ellipsis }
+.columns { display: flex; flex-wrap: wrap; gap: 0 32px; align-items: start }
+.strategy { display: grid; grid-template-columns: minmax(200px, 1fr) 2fr; gap: 12px; align-items: start }
+.chart { display: block; font-size: 11px } .chart path { fill: none; stroke-width: 2; stroke-linecap: round }
+.chart .grid { stroke: #dde2e8; stroke-width: 1 } .chart .limit { stroke: #b3261e; stroke-width: 1; stroke-dasharray: 4 }
+@page { size: A4; margin: 12mm; @bottom-right { content: counter(page) " / " counter(pages); font: 9px sans-serif } }
+@media print {
+  html { font-size: 9.5px } body { margin: 0; padding: 0 } nav { display: none } th { position: static }
+  .strategy table, .text { font-size: 0.8rem } section, table:not(.tree) tr { break-inside: avoid } h2, p { break-after: avoid }
+}
 )";
 
 constexpr char kPage[] = R"(<!DOCTYPE html>
@@ -40,28 +45,21 @@ constexpr char kPage[] = R"(<!DOCTYPE html>
 </head>
 <body>
 <h1>Policy report: {0}</h1>
-<p>Policy {2}, trained on {3} rows.<br>All figures count {4}.</p>
-<nav><a href="#tree">Tree</a> {5}</nav>
-<table>{6}</table>
-{7}{8}</body>
+<nav><a href="#tree">Tree</a> <a href="#leaves">Leaves</a> {2}</nav>
+{3}{4}{5}</body>
 </html>
 )";
 
 }  // namespace
 
-std::string render_report_page(const EvaluationView& evaluation) {
+std::string render_report_page(const EvaluationView& evaluation, const std::vector<std::string>& input_paths) {
   const Settings& settings = evaluation.policy.settings;
   Markup links;
   for (size_t index = 0; index < settings.cutoffs.size(); ++index) {
     links += format_markup(R"(<a href="#cutoff-{}">Cutoff {}</a> )", index, format_name(settings.cutoffs[index].name));
   }
-  Markup value_rows;
-  for (const auto& row : build_value_table(evaluation)) {
-    value_rows += format_markup("<tr>{}</tr>\n", render_cells(value_rows.html.empty() ? "th" : "td", row));
-  }
-  return format_markup(kPage, format_name(settings.label.column), Markup{kStyleSheet},
-                       evaluation.result.value("policy", ""), evaluation.policy.row_count,
-                       describe_evaluated_rows(evaluation), links, value_rows, render_tree_section(evaluation),
+  return format_markup(kPage, format_name(settings.label.column), Markup{kStyleSheet}, links,
+                       render_summary_sections(evaluation, input_paths), render_tree_sections(evaluation),
                        render_cutoff_sections(evaluation))
       .html;
 }

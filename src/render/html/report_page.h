@@ -7,6 +7,6 @@
 namespace exactsplit {
 
 // Returns an HTML page without scripts or external resources. `evaluation` must have curves. Thread-safe.
-std::string render_report_page(const EvaluationView& evaluation);
+std::string render_report_page(const EvaluationView& evaluation, const std::vector<std::string>& input_paths);
 
 }  // namespace exactsplit

@@ -1,0 +1,72 @@
+#include "render/evidence_text.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "render/rule_text.h"
+#include "render/text_table.h"
+#include "scoring/evidence.h"
+#include "scoring/treatment_assignment.h"
+
+namespace exactsplit {
+namespace {
+
+std::string format_z_score(const Settings& settings, CountSpan counts, std::array<uint32_t, 2> treatments) {
+  const auto [challenger, incumbent] = treatments;
+  if (count_treatment_rows(counts, challenger) == 0 || count_treatment_rows(counts, incumbent) == 0) return "-";
+  const double difference = round_to_double(compute_mean_payoff(settings.payoffs, counts, challenger) -
+                                            compute_mean_payoff(settings.payoffs, counts, incumbent));
+  const double variance = round_to_double(compute_difference_variance(settings, counts, treatments));
+  return fmt::format("{:.2f}", difference == 0 ? 0 : difference / std::sqrt(variance));
+}
+
+std::string describe_origin(const Policy& policy, const PolicyNode& node) {
+  const PolicyNode* origin = &node;
+  const PolicyNode* parent = find_parent(policy, node);
+  for (; parent != nullptr && parent->treatment == node.treatment; parent = find_parent(policy, *parent))
+    origin = parent;
+  const uint32_t replaced = parent == nullptr ? 0 : parent->treatment;
+  if (replaced == node.treatment) return "no treatment has enough evidence";
+  return fmt::format("{} replaced {} {} at z = {}", format_treatment(policy.settings, node.treatment),
+                     format_treatment(policy.settings, replaced),
+                     origin == &node ? "here" : fmt::format("in node {}", origin->id),
+                     format_z_score(policy.settings, origin->counts, {node.treatment, replaced}));
+}
+
+}  // namespace
+
+bool assigns_only_control(const Policy& policy) {
+  return policy.settings.get_treatment_count() > 1 &&
+         std::ranges::all_of(policy.nodes, [](const PolicyNode& node) { return node.split || node.treatment == 0; });
+}
+
+std::string describe_required_evidence(const Settings& settings) {
+  const std::string text = fmt::format("A treatment needs z > {:.3g} to replace the control in node 1 (all rows)",
+                                       std::sqrt(get_root_squared_z_score(settings)));
+  if (!settings.tree) return text + ".";
+  return fmt::format("{}, and z > {:g} to replace the parent's in any other.", text,
+                     round_to_double(settings.tree->min_z_score));
+}
+
+std::string describe_evidence(const Policy& policy, const PolicyNode& node) {
+  const Settings& settings = policy.settings;
+  const std::string origin = describe_origin(policy, node);
+  if (!has_treatment_rows(node.counts, settings.min_treatment_rows)) return origin + "; too few rows here to change it";
+  ClassCounts other_counts = node.counts;
+  other_counts[2 * node.treatment] = other_counts[2 * node.treatment + 1] = 0;
+  const uint32_t alternative = find_best_treatment(settings, other_counts);
+  return fmt::format("{}; the best alternative here, {}, has z = {}", origin, format_treatment(settings, alternative),
+                     format_z_score(settings, node.counts, {alternative, node.treatment}));
+}
+
+std::string describe_replaced_treatment(const Policy& policy, const PolicyCutoff& rule) {
+  const PolicyNode* node = policy.find_node(rule.node, rule.stratum);
+  if (!rule.treatment || node->split || node->treatment == rule.treatment) return "";
+  return " instead of the leaf's " + format_treatment(policy.settings, node->treatment);
+}
+
+std::string format_positive_rate(const ClassCounts& counts, uint32_t treatment) {
+  return format_ratio(counts[2 * treatment + 1], count_treatment_rows(counts, treatment));
+}
+
+}  // namespace exactsplit
