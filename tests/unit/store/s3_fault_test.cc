@@ -102,6 +102,12 @@ TEST_F(S3FaultTest, WithholdsObjectWhenBarrierFails) {
   EXPECT_THAT([&] { return store_->get("key"); }, throws_error(ErrorKind::kUnavailable, "s3://bucket/root/"));
 }
 
+TEST_F(S3FaultTest, AcceptsServerWhenResponseToFirstProbeIsLost) {
+  start_server({{504}, {412}, {200}, {412}, {204}});  // The object's metadata does not name its writer.
+  store_->check_put_if_absent();
+  EXPECT_EQ(take_requests().size(), 5);
+}
+
 TEST_F(S3FaultTest, RefusesServerThatIgnoresIfNoneMatch) {
   start_server({{200}, {200}, {204}});
   EXPECT_THAT([&] { store_->check_put_if_absent(); }, throws_error(ErrorKind::kRefused, "If-None-Match"));
