@@ -1,6 +1,10 @@
 """Times jobs on a running cluster, alone or beside analysts' small jobs. Needs only the standard library.
 
-Example:
+The first repetition is cold if the workers have not read the input before, nor frozen it with --prepare.
+
+Examples:
+    python bench/cluster_jobs.py --cluster HOST:PORT --output-directory results --criterion euclidean \\
+        --prepare inventory --prepare manifest job.json
     python bench/cluster_jobs.py --cluster HOST:PORT --output-directory results --repeats 3 job.json
 """
 
@@ -9,23 +13,54 @@ import hashlib
 import json
 import random
 import statistics
-import subprocess
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
+
+from job_runner import CRITERIA, adapt_job, count_leaves, derive_job, select_criterion
+from measurement import run_command
 
 
-def run_job(arguments: argparse.Namespace, job: Path, *options: str) -> tuple[float, str]:
-    """Return the wall time of `exactsplit run`, and the policy's digest."""
+class JobRun(NamedTuple):
+    seconds: float
+    digest: str
+    leaf_count: int
+
+
+def time_command(arguments: argparse.Namespace, *command: object) -> tuple[float, bytes]:
+    """Return the wall time and the output of an exactsplit command on the cluster."""
     start_time = time.monotonic()
-    command = [arguments.program, "run", str(job), "--cluster", arguments.cluster, "--timeout", arguments.timeout]
-    process = subprocess.run([*command, *options], capture_output=True, check=False)
-    if process.returncode != 0:
-        raise RuntimeError(f"{job} exited with {process.returncode}: {process.stderr.decode()}")
-    return time.monotonic() - start_time, hashlib.sha256(process.stdout).hexdigest()
+    output = run_command(arguments.program, *command, "--cluster", arguments.cluster, "--timeout", arguments.timeout)
+    return time.monotonic() - start_time, output
+
+
+def run_job(arguments: argparse.Namespace, job: Path, *options: str) -> JobRun:
+    seconds, policy = time_command(arguments, "run", job, *options)
+    return JobRun(seconds, hashlib.sha256(policy).hexdigest(), count_leaves(policy))
+
+
+def store_object(arguments: argparse.Namespace, job: Path, *command: str) -> str:
+    """Run a command that stores an inventory or a manifest, print its time, and return the digest."""
+    seconds, output = time_command(arguments, *command, job)
+    digest = output.decode().strip()
+    print(f"{' '.join(command)}: {seconds:.2f} s, digest {digest}", flush=True)
+    return digest
+
+
+def prepare_job(arguments: argparse.Namespace) -> Path:
+    """Apply --criterion and --prepare, and return the resulting job."""
+    job = select_criterion(arguments.job, arguments.criterion) if arguments.criterion else arguments.job
+    job = adapt_job(job, arguments.program)
+    if "inventory" in arguments.prepare:
+        job_input = json.loads(job.read_text())["input"] | {"inventory": store_object(arguments, job, "inventory")}
+        job = derive_job(job, "pinned", input=job_input)
+    if "manifest" in arguments.prepare:
+        job = derive_job(job, "frozen", manifest=store_object(arguments, job, "manifest", "freeze"), max_bins=None)
+    print(f"job: {job}", flush=True)
+    return job
 
 
 def format_report(report: dict[str, Any]) -> str:
@@ -38,20 +73,21 @@ def format_report(report: dict[str, Any]) -> str:
         "epoch {epoch} at {begin_seconds:.1f} s in {phase}: {worker_count} workers, {reason:.80}".format(**plan)
         for plan in report["plans"]
     ]
-    columns = {key: [worker[key] for worker in report["workers"]] for key in report["workers"][0] if key != "address"}
+    keys = [key for key, value in report["workers"][0].items() if isinstance(value, int | float)]
+    columns = {key: [worker[key] for worker in report["workers"]] for key in keys}
     spreads = (
         f"{key} {min(values):.3g}/{statistics.median(values):.3g}/{max(values):.3g}" for key, values in columns.items()
     )
     return "\n".join(f"  {line}" for line in [*lines, "min/median/max: " + ", ".join(spreads)])
 
 
-def run_analyst(arguments: argparse.Namespace, index: int, stopped: threading.Event) -> list[tuple[Path, float, str]]:
+def run_analyst(arguments: argparse.Namespace, index: int, stopped: threading.Event) -> list[tuple[Path, JobRun]]:
     """Run the analyst jobs in turn, with exponentially distributed pauses, until `stopped` is set."""
     generator = random.Random(index)
-    samples: list[tuple[Path, float, str]] = []
+    samples: list[tuple[Path, JobRun]] = []
     while not stopped.wait(generator.expovariate(1 / arguments.think_seconds)):
         job = arguments.analyst_job[(index + len(samples)) % len(arguments.analyst_job)]
-        samples.append((job, *run_job(arguments, job)))
+        samples.append((job, run_job(arguments, job)))
     return samples
 
 
@@ -62,14 +98,14 @@ def run_trial(arguments: argparse.Namespace, report_path: Path, analyst_digests:
         indices = range(arguments.analysts if analyst_digests else 0)
         analysts = [executor.submit(run_analyst, arguments, index, stopped) for index in indices]
         try:
-            seconds, digest = run_job(arguments, arguments.job, "--report", str(report_path))
+            seconds, digest, leaf_count = run_job(arguments, arguments.job, "--report", str(report_path))
         finally:
             stopped.set()
-    print(f"{report_path.stem}: {seconds:.2f} s, digest {digest}")
+    print(f"{report_path.stem}: {seconds:.2f} s, {leaf_count} leaves, digest {digest}")
     print(format_report(json.loads(report_path.read_text())), flush=True)
     for job, expected_digest in analyst_digests.items():
-        samples = sorted(sample[1:] for analyst in analysts for sample in analyst.result() if sample[0] == job)
-        if {sample_digest for _, sample_digest in samples} != {expected_digest}:
+        samples = sorted(sample[1] for analyst in analysts for sample in analyst.result() if sample[0] == job)
+        if {sample.digest for sample in samples} != {expected_digest}:
             raise RuntimeError(f"{job} gave {samples}, expected digest {expected_digest}")
         median, p95 = (samples[int(fraction * len(samples))][0] for fraction in (0.5, 0.95))
         print(f"  {job.name}: {len(samples)} runs, median {median:.2f} s, p95 {p95:.2f} s, max {samples[-1][0]:.2f} s")
@@ -87,6 +123,14 @@ def main() -> int:
     parser.add_argument("--timeout", default="2m")
     parser.add_argument("--expected-digest")
     parser.add_argument(
+        "--criterion",
+        choices=CRITERIA,
+        help="replaces the job's: euclidean in result format 1, or the program's default",
+    )
+    parser.add_argument(
+        "--prepare", choices=["inventory", "manifest"], action="append", default=[], help="store and time it first"
+    )
+    parser.add_argument(
         "--analyst-job", type=Path, action="append", default=[], help="run once first, to cache its bins"
     )
     parser.add_argument("--analysts", type=int, default=20)
@@ -94,7 +138,9 @@ def main() -> int:
     arguments = parser.parse_args()
 
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    analyst_digests = {job: run_job(arguments, job)[1] for job in arguments.analyst_job}
+    arguments.job = prepare_job(arguments)
+    arguments.analyst_job = [adapt_job(job, arguments.program) for job in arguments.analyst_job]
+    analyst_digests = {job: run_job(arguments, job).digest for job in arguments.analyst_job}
     digests = {arguments.expected_digest} - {None}
     for index in range(arguments.repeats):
         digests.add(

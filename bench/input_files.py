@@ -1,12 +1,14 @@
 """Writes the benchmarks' input files. A directory that already has its job.json is reused."""
 
 import json
+import tempfile
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute
 import pyarrow.csv
 import pyarrow.parquet
 from measurement import get_core_count, run_command
@@ -23,6 +25,8 @@ DISTRIBUTIONS: list[Distribution] = [
     lambda random, size: random.integers(300, 851, size),
 ]
 EFFECT_FEATURE_COUNT = 6
+MIXED_ROW_GROUP_SIZE = 32_000
+SENTINEL = -999
 
 
 def generate_loans(program: Path, directory: Path, row_count: int, feature_count: int, *options: object) -> Path:
@@ -32,6 +36,44 @@ def generate_loans(program: Path, directory: Path, row_count: int, feature_count
         size_options = ("--rows", row_count, "--features", feature_count, "--files", 16)
         run_command(program, "generate", *size_options, "--output", directory, *options)
     return job
+
+
+def widen_column(column: pa.ChunkedArray, index: int) -> pa.ChunkedArray:
+    """Convert counts and sentinel scores to int64, and every second other float32 column to rounded float64."""
+    if column.type not in (pa.int32(), pa.float32()):
+        return column
+    if column.type == pa.int32() or pyarrow.compute.min(column).as_py() == SENTINEL:
+        return column.cast(pa.int64(), safe=False)
+    return pyarrow.compute.round(column.cast(pa.float64()), 6 if column.null_count else 2) if index % 2 else column
+
+
+def write_mixed_files(program: Path, directory: Path, row_count: int, feature_count: int) -> Path:
+    """Rewrite realistic files with pyarrow's default dictionaries, small row groups and more types."""
+    source_job = generate_loans(program, directory / "source", row_count, feature_count, "--model", "realistic")
+    (directory / "data").mkdir(exist_ok=True)
+
+    def rewrite_file(path: Path) -> None:
+        table = pyarrow.parquet.read_table(path)
+        features = [widen_column(column, index) for index, column in enumerate(table.columns[:feature_count])]
+        table = pa.table(features + table.columns[feature_count:], table.column_names)
+        pyarrow.parquet.write_table(table, directory / "data" / path.name, row_group_size=MIXED_ROW_GROUP_SIZE)
+        path.unlink()
+
+    with ThreadPoolExecutor(4) as executor:  # Each thread holds two copies of a file in memory.
+        list(executor.map(rewrite_file, sorted(source_job.parent.glob("data/*.parquet"))))
+    return source_job.rename(directory / "job.json")
+
+
+def generate_realistic_table(program: Path, row_count: int, feature_count: int) -> tuple[pa.Table, str]:
+    """Return the rows of the model `realistic`, and the text of their job."""
+    with tempfile.TemporaryDirectory() as directory:
+        job = generate_loans(program, Path(directory), row_count, feature_count, "--model", "realistic")
+        return pyarrow.parquet.read_table(job.parent / "data"), job.read_text()
+
+
+def shuffle_labels(table: pa.Table) -> pa.Table:
+    labels = table["accepted"].take(np.random.default_rng(4).permutation(table.num_rows))
+    return table.drop_columns("accepted").append_column("accepted", labels)
 
 
 def build_table(features: Sequence[pa.Array], treatments: np.ndarray, labels: np.ndarray) -> pa.Table:
@@ -112,7 +154,11 @@ def convert_to_categories(table: pa.Table) -> pa.Table:
 
 
 def write_table(
-    directory: Path, table: pa.Table, file_weights: Sequence[int] = (1,) * 16, is_csv: bool = False
+    directory: Path,
+    table: pa.Table,
+    file_weights: Sequence[int] = (1,) * 16,
+    is_csv: bool = False,
+    job_text: str | None = None,
 ) -> Path:
     """Write `table` with pyarrow's defaults, its rows divided by `file_weights`, and return the job's path."""
     (directory / "data").mkdir(parents=True, exist_ok=True)
@@ -124,8 +170,15 @@ def write_table(
 
     with ThreadPoolExecutor(get_core_count()) as executor:
         list(executor.map(write_file, range(len(file_weights))))
+    (directory / "job.json").write_text(job_text or format_job(table))
+    return directory / "job.json"
+
+
+def format_job(table: pa.Table) -> str:
+    """Return the main job for the columns of build_table."""
     cutoff = {"name": "mail", "score": "score", "select": "above", "objective": "uplift", "scope": "leaf"}
     job = {
+        "format": 1,
         "input": {"paths": ["data"], "expected_row_count": table.num_rows},
         "label": {"column": "accepted"},
         "treatment": {"column": "offer", "values": sorted(table["offer"].unique().to_pylist())},
@@ -134,5 +187,4 @@ def write_table(
         "tree": {"criterion": "euclidean", "max_depth": 6},
         "cutoffs": [cutoff | {"max_selected_fraction": 0.3}],
     }
-    (directory / "job.json").write_text(json.dumps(job))
-    return directory / "job.json"
+    return json.dumps(job)

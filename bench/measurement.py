@@ -21,6 +21,7 @@ class Sample:
     cpu_seconds: float
     digest: str | None = None  # Of the policy. Other libraries have none.
     startup_seconds: float = 0  # The part of `seconds` before submission and after the save.
+    leaf_count: int | None = None
 
 
 Samples = dict[str, list[Sample]]
@@ -82,7 +83,17 @@ def format_phases(runs: list[Sample]) -> str:
 
 def print_table_header(title: str) -> None:
     print(f"\n{title}; {get_core_count()} cores, load average {os.getloadavg()[0]:.1f}\n")
-    names = ["Run", "Seconds", "Ratio", "Without start and exit", "Ratio", "CPU seconds", "Peak GiB", "Phases"]
+    names = [
+        "Run",
+        "Seconds",
+        "Ratio",
+        "Without start and exit",
+        "Ratio",
+        "CPU seconds",
+        "Peak GiB",
+        "Leaves",
+        "Phases",
+    ]
     print(f"| {' | '.join(names)} |\n{'|---' * len(names)}|")
 
 
@@ -93,6 +104,7 @@ def print_table_row(name: str, runs: list[Sample], base_runs: list[Sample]) -> N
         format_times(runs, base_runs, lambda sample: sample.seconds - sample.startup_seconds),
         f"{statistics.median(sample.cpu_seconds for sample in runs):.1f}",
         f"{max(sample.peak_memory_bytes for sample in runs) / 2**30:.2f}",
+        str(runs[0].leaf_count or "-"),
         format_phases(runs),
     ]
     print(f"| {' | '.join(cells)} |", flush=True)

@@ -64,6 +64,7 @@ def train_lightgbm(job: Path, parameters: dict[str, Any], rank: int = 0, process
         booster = lightgbm.Booster(parameters, lightgbm.Dataset(features, labels, params=parameters))
     with time_phase(sample, "tree"):
         booster.update()
+    sample.leaf_count = booster.dump_model()["tree_info"][0]["num_leaves"]
     repetitions = Sample(0, 0, {"first": sample.phase_seconds["tree"]}, 0)
     for index in range(TREE_REPEATS - 1):
         booster.rollback_one_iter()
@@ -95,7 +96,8 @@ def train_xgboost(job: Path, parameters: dict[str, Any]) -> Sample:
     with time_phase(sample, "bin"):
         matrix = xgboost.QuantileDMatrix(features, labels, max_bin=BIN_COUNT, nthread=get_core_count())
     with time_phase(sample, "tree"):
-        xgboost.train(parameters | {"nthread": get_core_count()}, matrix, num_boost_round=1)
+        booster = xgboost.train(parameters | {"nthread": get_core_count()}, matrix, num_boost_round=1)
+    sample.leaf_count = booster.get_dump()[0].count("leaf=")
     return sample
 
 

@@ -1,8 +1,10 @@
 """Runs exactsplit, LightGBM and XGBoost alternately on the same files and cores, and checks exactsplit's digest.
 
 threads:   one process on all cores, from Parquet to a tree and from bins in memory to a tree.
-processes: one process for each core (at most 16), half of the features, bins in memory. LightGBM listens on all
+processes: one process for each core (at most 16), on half of the features. LightGBM listens on all
            interfaces, so it runs in a network namespace, which needs `unshare` and `ip`.
+
+With bins in memory, the time of exactsplit is that of the second job of a new cluster.
 
 Example:
     taskset -c 0-15 python bench/peers.py
@@ -12,11 +14,13 @@ import argparse
 import json
 import math
 import sys
+from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
 
-from job_runner import JobRunner, create_runner
-from main_job import add_input_options, prepare_job
+from job_comparison import create_run
+from job_runner import CRITERIA, JobRunner, create_runner, select_criterion
+from main_job import RECORDED_DIGESTS, add_input_options, prepare_job
 from measurement import (
     Sample,
     Samples,
@@ -40,44 +44,56 @@ def time_peer(library: str, job: Path, parameters: str = "{}") -> Sample:
 
 
 def select_tree_times(samples: Samples) -> Samples:
-    """Return the other libraries' runs, with only the time of each one's fastest tree."""
+    """Return the other libraries' runs with only the time of each one's fastest tree."""
 
     def select_tree_time(sample: Sample) -> Sample:
         seconds = sample.phase_seconds.get("fastest tree", sample.phase_seconds["tree"])
-        return Sample(seconds, sample.peak_memory_bytes, {}, math.nan)
+        return Sample(seconds, sample.peak_memory_bytes, {}, math.nan, leaf_count=sample.leaf_count)
 
-    return {name: [select_tree_time(sample) for sample in runs] for name, runs in samples.items() if not runs[0].digest}
+    return {name: [select_tree_time(sample) for sample in runs] for name, runs in samples.items()}
+
+
+def compare_with_peers(
+    arguments: argparse.Namespace,
+    runner: JobRunner,
+    job: Path,
+    worker_count: int,
+    peer_runs: Mapping[str, Callable[[], Sample]],
+) -> None:
+    runs, digests = {}, {}
+    for criterion in arguments.criterion or CRITERIA:
+        criterion_job = select_criterion(job, criterion)
+        digest = RECORDED_DIGESTS.get(job.parent.name, {}).get(criterion)
+        digest = digest or runner.time_job(criterion_job, "--workers", 3).digest
+        for mode in ("freeze", "cached"):
+            name = f"exactsplit, {criterion}, {mode}"
+            runs[name], digests[name] = create_run(runner, criterion_job, mode, worker_count), digest
+    runs.update(peer_runs)
+    samples = run_alternately(runs, dict.fromkeys(runs, arguments.repeats) | {"xgboost": arguments.xgboost_repeats})
+    for name, digest in digests.items():
+        check_digests({name: samples[name]}, digest)
+    uncached, cached = (
+        {name: samples.pop(name) for name in digests if name.endswith(mode)} for mode in ("freeze", "cached")
+    )
+    title = f"{job.parent.name}, --workers {worker_count}"
+    print_table(f"{title}, from Parquet", uncached | samples)
+    print_table(f"{title}, bins in memory", cached | select_tree_times(samples))
 
 
 def compare_threads(arguments: argparse.Namespace, runner: JobRunner) -> None:
-    job, expected_digest = prepare_job(arguments, runner, arguments.features)
-    with runner.start_cluster(1) as cluster:
-        runs = {
-            "exactsplit": partial(runner.time_job, job),
-            "cached": partial(runner.time_job, runner.freeze_job(job), cluster=cluster),
-            "lightgbm": partial(time_peer, "lightgbm", job),
-            "lightgbm, quantized gradients": partial(time_peer, "lightgbm", job, QUANTIZED_GRADIENTS),
-            "xgboost": partial(time_peer, "xgboost", job),
-        }
-        runs["cached"]()
-        samples = run_alternately(runs, dict.fromkeys(runs, arguments.repeats) | {"xgboost": arguments.xgboost_repeats})
-    check_digests(samples, expected_digest)
-    cached = {"exactsplit": samples.pop("cached")}
-    print_table(f"{job.parent.name}, from Parquet", samples)
-    print_table(f"{job.parent.name}, bins in memory", cached | select_tree_times(samples))
+    job = prepare_job(arguments, arguments.features)
+    peer_runs = {
+        "lightgbm": partial(time_peer, "lightgbm", job),
+        "lightgbm, quantized gradients": partial(time_peer, "lightgbm", job, QUANTIZED_GRADIENTS),
+        "xgboost": partial(time_peer, "xgboost", job),
+    }
+    compare_with_peers(arguments, runner, job, 1, peer_runs)
 
 
 def compare_processes(arguments: argparse.Namespace, runner: JobRunner) -> None:
-    job, expected_digest = prepare_job(arguments, runner, arguments.features // 2)
-    process_count = get_core_count()
-    with runner.start_cluster(process_count) as cluster:
-        run_cached = partial(runner.time_job, runner.freeze_job(job), "--workers", process_count, cluster=cluster)
-        run_cached()
-        runs = {"exactsplit": run_cached, "lightgbm": partial(time_peer, "lightgbm-data-parallel", job)}
-        samples = run_alternately(runs, arguments.repeats)
-    check_digests(samples, expected_digest)
-    title = f"{job.parent.name}, bins in memory, {process_count} one-thread processes"
-    print_table(title, samples | select_tree_times(samples))
+    job = prepare_job(arguments, arguments.features // 2)
+    peer_runs = {"lightgbm": partial(time_peer, "lightgbm-data-parallel", job)}
+    compare_with_peers(arguments, runner, job, get_core_count(), peer_runs)
 
 
 def main() -> None:
@@ -85,7 +101,7 @@ def main() -> None:
     parser = create_parser(__doc__)
     add_input_options(parser)
     parser.add_argument("--comparison", choices=comparisons, action="append", help="default: all")
-    parser.add_argument("--xgboost-repeats", type=int, default=1, help="its binning takes minutes a run")
+    parser.add_argument("--xgboost-repeats", type=int, default=1, help="its binning takes minutes a run; 0 skips it")
     arguments = parser.parse_args()
     for name in arguments.comparison or comparisons:
         with create_runner(arguments.program) as runner:
