@@ -32,7 +32,7 @@ export ARROW_DEFAULT_MEMORY_POOL := system
 endif
 
 .PHONY: build environment configure generate build-all test test-unit test-end-to-end build-fuzzers fuzz lint \
-	lint-format lint-python lint-cpp demo dist clean
+	lint-format lint-python lint-cpp demo dist wheel clean
 .NOTPARALLEL:
 
 build: configure
@@ -87,6 +87,9 @@ demo: build
 
 dist: build
 	python scripts/build_archive.py $(BUILD_DIRECTORY) dist
+
+wheel: build
+	python scripts/build_wheel.py $(BUILD_DIRECTORY) dist
 
 clean:
 	rm -rf build dist

@@ -41,10 +41,12 @@ dependencies:
   - python=3.11
   - pip=26.2
   - setuptools=84.0
+  - wheel=0.48
   - pyarrow=25.0
   - numpy=2.4
   - pandas=3.0
   - python-duckdb=1.5
+  - deltalake=1.5
   - pytest=9.1
   - pytest-xdist=3.8
   - pytest-timeout=2.4

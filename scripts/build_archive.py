@@ -46,7 +46,7 @@ def describe_packages(environment: Path, libraries: dict[str, Path]) -> str:
     )
 
 
-def stage_files(build_directory: Path, environment: Path, root: Path) -> None:
+def stage_program(build_directory: Path, environment: Path, root: Path) -> None:
     (root / "lib").mkdir(parents=True)
     libraries: dict[str, Path] = {}
     for program in PROGRAMS:
@@ -60,6 +60,10 @@ def stage_files(build_directory: Path, environment: Path, root: Path) -> None:
         run_command("patchelf", "--force-rpath", "--set-rpath", "$ORIGIN/../lib", root / program)
         find_libraries(root / program, root / "lib")
     (root / "THIRD_PARTY.txt").write_text(describe_packages(environment, libraries))
+
+
+def stage_files(build_directory: Path, environment: Path, root: Path) -> None:
+    stage_program(build_directory, environment, root)
     for path in (path for pattern in BUNDLED_PATTERNS for path in REPOSITORY.glob(pattern)):
         run_command("cp", "--recursive", path, root)
 

@@ -1,18 +1,23 @@
 """Client of exactsplit: runs jobs on a cluster or on this machine, and presents policies as tables."""
 
 from .client import Client
+from .delta import list_delta_files
 from .errors import ExactsplitError, RefusedError, UnavailableError
-from .local import run_local_job
-from .results import JobResult, JobStatus, Policy, load_policy
+from .local import apply_policy, evaluate_policy, run_local_job
+from .results import Evaluation, JobResult, JobStatus, Policy, load_policy
 
 __all__ = [
     "Client",
+    "Evaluation",
     "ExactsplitError",
     "JobResult",
     "JobStatus",
     "Policy",
     "RefusedError",
     "UnavailableError",
+    "apply_policy",
+    "evaluate_policy",
+    "list_delta_files",
     "load_policy",
     "run_local_job",
 ]

@@ -13,6 +13,8 @@ PathArgument = str | os.PathLike[str]
 JobArgument = Mapping[str, Any] | PathArgument
 
 URI_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
+# In a job or a policy, the value of each of these keys is a column name or a list of them.
+COLUMN_KEYS = {"column", "feature", "features", "categorical", "score", "strata"}
 
 
 def load_job(job: JobArgument) -> dict[str, Any]:
@@ -27,6 +29,8 @@ def load_job(job: JobArgument) -> dict[str, Any]:
         raise RefusedError(f"cannot load the job: {error}") from error
     if not isinstance(document, dict):
         raise RefusedError("invalid job at $: expected an object")
+    if isinstance(job, Mapping):
+        document = _format_column_names(document)
     match document:
         case {"input": {"paths": list(paths)}}:
             paths[:] = [
@@ -36,13 +40,25 @@ def load_job(job: JobArgument) -> dict[str, Any]:
     return document
 
 
-def iterate_strings(value: Any) -> Iterator[str]:
-    """Yields every string value in a JSON document. Those of a job include all of its column names."""
-    if isinstance(value, str):
+def iterate_column_names(value: Any, key: str | None = None) -> Iterator[str]:
+    """Yields the column names in `value`, a part of a job or a policy."""
+    if isinstance(value, dict):
+        for member_key, member in value.items():
+            yield from iterate_column_names(member, member_key)
+    elif isinstance(value, list):
+        for element in value:
+            yield from iterate_column_names(element, key)
+    elif isinstance(value, str) and key in COLUMN_KEYS:
         yield value
-    elif isinstance(value, dict | list):
-        for element in value.values() if isinstance(value, dict) else value:
-            yield from iterate_strings(element)
+
+
+def _format_column_names(value: Any, key: str | None = None) -> Any:
+    """Returns `value` with numeric column names, which DataFrames may have, as text."""
+    if isinstance(value, dict):
+        return {member_key: _format_column_names(member, member_key) for member_key, member in value.items()}
+    if isinstance(value, list):
+        return [_format_column_names(element, key) for element in value]
+    return str(value) if type(value) in (int, float) and key in COLUMN_KEYS else value
 
 
 def _convert_value(value: Any) -> Any:

@@ -3,22 +3,23 @@
 import json
 import os
 import re
-import shutil
-import subprocess
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 
+import numpy as np
 import pandas as pd
-import pyarrow
+import pyarrow as pa
 
-from .errors import ExactsplitError, RefusedError, UnavailableError
-from .jobs import JobArgument, PathArgument, iterate_strings, load_job
-from .results import JobResult, Policy
+from .errors import RefusedError
+from .frames import convert_frame, write_columns
+from .jobs import JobArgument, PathArgument, iterate_column_names, load_job
+from .program import run_program
+from .results import Evaluation, JobResult, Policy, load_policy
 
-ERROR_TYPES_BY_EXIT_CODE = {2: RefusedError, 3: UnavailableError}
 SUMMARY_PATTERN = re.compile(rb"^job ([0-9a-f]+) counted", re.MULTILINE)
+ROW_INDEX_COLUMN = "__exactsplit_row_index"
 
 
 def run_local_job(
@@ -32,60 +33,92 @@ def run_local_job(
 ) -> JobResult:
     """Runs `job`, a job file or its content, on temporary workers.
 
-    `data` replaces the job's input paths. Its index is ignored. `program` defaults to $EXACTSPLIT_PROGRAM, and then to
-    `exactsplit` on the PATH. `options` are further arguments of `exactsplit run`.
+    `data` replaces the job's input paths. Its index is ignored. `program` defaults to $EXACTSPLIT_PROGRAM, then to the
+    platform wheel's program, and then to `exactsplit` on the PATH. `options` are further arguments of `exactsplit run`.
     """
-    command = [_find_program(program), "run", f"--workers={worker_count}", *options]
-    if store is not None:
-        command.append(f"--store={os.fspath(store)}")
     document = load_job(job)
-    with tempfile.TemporaryDirectory(prefix="exactsplit-") as directory:
-        job_path, report_path = Path(directory, "job.json"), Path(directory, "report.json")
+    with _create_directory() as directory:
+        job_path, data_path, report_path = (directory / name for name in ("job.json", "data", "report.json"))
         if data is not None:
-            _replace_input(document, data, Path(directory, "data.parquet"))
+            if not isinstance(job_input := document.setdefault("input", {}), dict):
+                raise RefusedError("invalid job at $.input: expected an object")
+            job_input["paths"] = [str(data_path)]
+            job_input.pop("inventory", None)
+            write_columns(convert_frame(data, set(iterate_column_names(document)), document), data_path)
         job_path.write_text(json.dumps(document))
-        process = subprocess.run([*command, f"--report={report_path}", str(job_path)], capture_output=True)
-        if process.returncode != 0:
-            message = process.stderr.decode(errors="replace").strip().removeprefix("error: ")
-            error_type = ERROR_TYPES_BY_EXIT_CODE.get(process.returncode, ExactsplitError)
-            raise error_type(message or f"{command[0]} ended with returncode={process.returncode}")
+        arguments = ["run", str(job_path), f"--report={report_path}", *_format_options(worker_count, store)]
+        process = run_program(program, [*arguments, *options])
         job_id = SUMMARY_PATTERN.findall(process.stderr)[-1].decode()
         return JobResult(job_id, Policy(process.stdout), json.loads(report_path.read_bytes()))
 
 
-def _find_program(program: PathArgument | None) -> str:
-    name = os.fspath(program or os.environ.get("EXACTSPLIT_PROGRAM") or "exactsplit")
-    if path := shutil.which(name):
-        return path
-    raise RefusedError(f"cannot find program={name!r}; put exactsplit on the PATH or set EXACTSPLIT_PROGRAM")
+def evaluate_policy(
+    policy: Policy | PathArgument,
+    data: pd.DataFrame,
+    *,
+    worker_count: int = 1,
+    store: PathArgument | None = None,
+    program: PathArgument | None = None,
+    options: Sequence[str] = (),
+) -> Evaluation:
+    """Counts `policy` on the rows of `data` that pass its filter, and estimates its value.
+
+    `options` are further arguments of `exactsplit evaluate`. The other arguments are those of run_local_job.
+    """
+    with _create_directory() as directory:
+        arguments = ["evaluate", *_write_inputs(policy, data, options, directory), "--json"]
+        process = run_program(program, [*arguments, *_format_options(worker_count, store), *options])
+        return Evaluation(json.loads(process.stdout))
 
 
-def _has_mixed_text(column: pd.Series) -> bool:
-    return pd.api.types.infer_dtype(column).startswith("mixed") and any(isinstance(cell, str) for cell in column)
+def apply_policy(
+    policy: Policy | PathArgument,
+    data: pd.DataFrame,
+    *,
+    worker_count: int = 1,
+    store: PathArgument | None = None,
+    program: PathArgument | None = None,
+    options: Sequence[str] = (),
+) -> pd.DataFrame:
+    """Returns the decisions for the rows of `data` that pass the policy's filter, in their order and with their index.
+
+    `options` are further arguments of `exactsplit apply`. The other arguments are those of run_local_job.
+    """
+    with _create_directory() as directory:
+        output_directory = directory / "decisions"
+        arguments = ["apply", *_write_inputs(policy, data, options, directory), f"--key={ROW_INDEX_COLUMN}"]
+        arguments += [f"--output={output_directory}", *_format_options(worker_count, store)]
+        run_program(program, [*arguments, *options])
+        decisions = pd.read_parquet(output_directory, engine="pyarrow")
+    row_indices = decisions.pop(ROW_INDEX_COLUMN).to_numpy()
+    return decisions.set_axis(data.index.take(row_indices))
 
 
-def _format_cell(cell: Any) -> str:
-    return str(float(cell) if pd.api.types.is_float(cell) else cell)
+@contextmanager
+def _create_directory() -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(prefix="exactsplit-") as directory:
+        yield Path(directory)
 
 
-def _replace_input(document: dict[str, Any], data: pd.DataFrame, path: Path) -> None:
-    """Writes the columns that `document` names to `path`, and makes that file its input."""
-    data = data.rename(columns=str)
-    used_data = data.loc[:, data.columns.isin(set(iterate_strings(document)))]
-    # A Parquet column has one type, so numbers that are mixed with texts such as "?" are written as text.
-    used_data = used_data.assign(
-        **{
-            name: column.map(_format_cell, na_action="ignore")
-            for name, column in used_data.items()
-            if _has_mixed_text(column)
-        }
-    )
+def _format_options(worker_count: int, store: PathArgument | None) -> list[str]:
+    return [f"--workers={worker_count}", *([] if store is None else [f"--store={os.fspath(store)}"])]
+
+
+def _write_inputs(
+    policy: Policy | PathArgument, data: pd.DataFrame, options: Sequence[str], directory: Path
+) -> list[str]:
+    """Writes the policy, and the columns that it uses or that `options` name. Returns the two paths."""
     try:
-        used_data.to_parquet(
-            path, engine="pyarrow", compression=None, index=False, use_dictionary=False, write_statistics=False
-        )
-    except (pyarrow.ArrowException, OverflowError, ValueError) as error:
-        raise RefusedError(f"cannot convert the DataFrame to Parquet: {error}") from error
-    job_input = document.setdefault("input", {})
-    job_input["paths"] = [str(path)]
-    job_input.pop("inventory", None)
+        policy = policy if isinstance(policy, Policy) else load_policy(policy)
+        settings = policy.document["settings"]
+        column_names = set(iterate_column_names([policy.document["nodes"], settings | {"features": []}]))
+    except (KeyError, OSError, TypeError, ValueError) as error:
+        raise RefusedError(f"cannot load the policy: {type(error).__name__}: {error}") from error
+    for name in map(str, getattr(data, "columns", [])):
+        if any(name in option and re.search(rf"(?<![\w-]){re.escape(name)}(?![\w-])", option) for option in options):
+            column_names.add(name)
+    columns = convert_frame(data, column_names, settings) | {ROW_INDEX_COLUMN: pa.array(np.arange(len(data)))}
+    policy_path, data_path = directory / "policy.json", directory / "data"
+    policy.write_file(policy_path)
+    write_columns(columns, data_path)
+    return [str(policy_path), str(data_path)]

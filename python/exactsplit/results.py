@@ -1,4 +1,4 @@
-"""Policies, results and statuses."""
+"""Policies, evaluations, results and statuses."""
 
 import hashlib
 import json
@@ -27,6 +27,14 @@ CUTOFF_TYPES = (
     | dict.fromkeys(["score", "select", "objective", "status", "treatment"], "string")
     | dict.fromkeys(["threshold", "value"], "float64")
     | COUNT_TYPES
+)
+LEAF_TYPES = {"leaf": "int64", "treatment": "string", "is_assigned": "bool"} | COUNT_TYPES
+INTERVAL_TYPES = dict.fromkeys(["estimate", "lower", "upper"], "float64")
+VALUE_NAMES = ["policy", "control", "best_single", "policy_minus_control", "policy_minus_best_single"]
+EVALUATED_CUTOFF_TYPES = (
+    {"name": "string", "node": "int64", "threshold": "float64", "value": "float64", "scope_row_count": "int64"}
+    | COUNT_TYPES
+    | {"violations": "object"}
 )
 
 
@@ -59,16 +67,10 @@ class Policy:
     def leaves(self) -> pd.DataFrame:
         """One row for each leaf and treatment. `uplift` is `positive_rate` minus that of the control in the leaf."""
         treatments = self.document["settings"]["treatment"]["values"]
-        rows = (
-            {"leaf": node["id"], "treatment": name, "is_assigned": name == node["treatment"]} | _sum_counts([pair])
-            for node in self.document["nodes"]
-            if node["split"] is None
-            for name, pair in zip(treatments, node["counts"], strict=True)
-        )
-        table = _create_table(rows, {"leaf": "int64", "treatment": "string", "is_assigned": "bool"} | COUNT_TYPES)
-        rates = table["positive_count"] / table["row_count"]
+        table = _create_leaf_table((node for node in self.document["nodes"] if node["split"] is None), treatments)
+        rates = table["positive_rate"]
         control_rates = rates.to_numpy()[:: len(treatments)].repeat(len(treatments))
-        return table.assign(positive_rate=rates, uplift=rates - control_rates)
+        return table.assign(uplift=rates - control_rates)
 
     @cached_property
     def cutoffs(self) -> pd.DataFrame:
@@ -78,6 +80,32 @@ class Policy:
             settings[cutoff["name"]] | cutoff | _sum_counts(cutoff["counts"]) for cutoff in self.document["cutoffs"]
         )
         return _create_table(rows, CUTOFF_TYPES)
+
+
+@dataclass(frozen=True)
+class Evaluation:
+    """The document of `exactsplit evaluate --json`, and tables derived from it. An undefined estimate is NaN."""
+
+    document: dict[str, Any] = field(repr=False)
+
+    @cached_property
+    def values(self) -> pd.DataFrame:
+        """The mean payoffs and their differences, with their 95% intervals, indexed by name."""
+        intervals = (self.document["value"][name] or {} for name in VALUE_NAMES)
+        return _create_table(intervals, INTERVAL_TYPES).set_axis(VALUE_NAMES)
+
+    @cached_property
+    def leaves(self) -> pd.DataFrame:
+        """As Policy.leaves, with the 95% interval of each uplift."""
+        leaves = self.document["leaves"]
+        uplifts = _create_table((interval or {} for leaf in leaves for interval in leaf["uplift"]), INTERVAL_TYPES)
+        uplifts.columns = ["uplift", "uplift_lower", "uplift_upper"]
+        return _create_leaf_table(leaves, self.document["treatments"]).join(uplifts)
+
+    @cached_property
+    def cutoffs(self) -> pd.DataFrame:
+        """One row for each cutoff and node, with the list of the constraints that its selected rows violate."""
+        return _create_table(self.document["cutoffs"], EVALUATED_CUTOFF_TYPES)
 
 
 @dataclass(frozen=True)
@@ -116,8 +144,21 @@ def _flatten_node(node: dict[str, Any]) -> dict[str, Any]:
     return {**node, **position, **_sum_counts(node["counts"]), **(node["split"] or {})}
 
 
+def _create_leaf_table(leaves: Iterable[dict[str, Any]], treatments: list[str]) -> pd.DataFrame:
+    rows = (
+        leaf | {"leaf": leaf["id"], "treatment": name, "is_assigned": name == leaf["treatment"]} | _sum_counts([pair])
+        for leaf in leaves
+        for name, pair in zip(treatments, leaf["counts"], strict=True)
+    )
+    table = _create_table(rows, LEAF_TYPES)
+    return table.assign(positive_rate=table["positive_count"] / table["row_count"])
+
+
 def _create_table(rows: Iterable[dict[str, Any]], column_types: dict[str, str]) -> pd.DataFrame:
+    """If any row has a stratum, that is the first column."""
     rows = list(rows)
+    if any("stratum" in row for row in rows):
+        column_types = {"stratum": "string"} | column_types
     columns = {}
     for name, column_type in column_types.items():
         values = [row.get(name) for row in rows]

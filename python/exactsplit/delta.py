@@ -1,0 +1,102 @@
+"""Lists the files of a Delta Lake snapshot, through the optional package `deltalake`."""
+
+import os
+import re
+from collections.abc import Mapping
+from datetime import UTC, datetime
+from typing import TYPE_CHECKING
+from urllib.parse import unquote
+
+import pyarrow as pa
+
+from .errors import RefusedError, UnavailableError
+from .jobs import PathArgument
+
+if TYPE_CHECKING:
+    from deltalake import DeltaTable
+
+# Reader features of the Delta protocol that leave the files' values as they are, or whose use _check_features detects.
+KNOWN_READER_FEATURES = {
+    "columnMapping",
+    "deletionVectors",
+    "timestampNtz",
+    "v2Checkpoint",
+    "vacuumProtocolCheck",
+    "variantType",
+}
+NULL_DIRECTORY_TEXTS = {"", "NULL", "__HIVE_DEFAULT_PARTITION__"}
+# The program infers a partition column's type from its texts, and normalizes those of numbers and booleans.
+TYPED_TEXT_PATTERN = re.compile(r"-?((0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?|inf|infinity|nan)|true|false", re.IGNORECASE)
+CANONICAL_TEXT_PATTERN = re.compile(r"0|-?[1-9]\d*|true|false")
+
+
+def list_delta_files(
+    table_uri: PathArgument, *, version: int | None = None, storage_options: Mapping[str, str] | None = None
+) -> list[str]:
+    """Returns the files of one version of a Delta table, by default the latest, for a job's `input.paths`.
+
+    Raises RefusedError if the files differ from the table: with deletion vectors, column mapping, an unknown reader
+    feature, or partition values that the paths do not give. `storage_options` are those of deltalake.DeltaTable.
+    """
+    operation = f"cannot list the files of the Delta table {os.fspath(table_uri)!r}"
+    try:
+        from deltalake import DeltaTable
+        from deltalake.exceptions import DeltaError
+    except ImportError as error:
+        raise RefusedError(f"{operation}: {error}; install the package deltalake") from error
+    try:
+        table = DeltaTable(table_uri, version, dict(storage_options or {}))
+        _check_features(table)
+        actions = pa.table(table.get_add_actions())
+        paths = [_resolve_path(table.table_uri, path) for path in actions["path"].to_pylist()]
+        _check_partitions(table, paths, actions)
+    except (DeltaError, ValueError) as error:
+        raise RefusedError(f"{operation}: {error}") from error
+    except OSError as error:
+        raise UnavailableError(f"{operation}: {error}") from error
+    return sorted(paths)
+
+
+def _check_features(table: "DeltaTable") -> None:
+    features = set(table.protocol().reader_features or [])
+    if unknown_features := sorted(features - KNOWN_READER_FEATURES):
+        raise ValueError(f"it needs the reader features {unknown_features}; export it to plain Parquet")
+    if (mode := table.metadata().configuration.get("delta.columnMapping.mode", "none")) != "none":
+        raise ValueError(f"it uses column mapping (mode={mode!r}); export it to plain Parquet")
+    if "deletionVectors" in features and any(batch.num_rows for batch in table.deletion_vectors()):
+        raise ValueError("deletion vectors remove rows from its files; purge them, or export it to plain Parquet")
+
+
+def _resolve_path(table_uri: str, path: str) -> str:
+    """The log's paths are percent-encoded, and are absolute in a shallow clone."""
+    uri = path if re.match(r"/|[a-z][a-z0-9]*:/", path) else f"{table_uri.rstrip('/')}/{path}"
+    return unquote(re.sub("^s3[an]://", "s3://", re.sub("^file:(//)?", "", uri)))
+
+
+def _check_partitions(table: "DeltaTable", paths: list[str], actions: pa.Table) -> None:
+    partition_names = table.metadata().partition_columns
+    column_names = {field.name for field in table.schema().fields}
+    for index, path in enumerate(paths):
+        directories = [list(map(unquote, name.split("=", 1))) for name in path.split("/")[:-1] if "=" in name]
+        directories = [directory for directory in directories if directory[0] in column_names]
+        if (names := sorted(name for name, _ in directories)) != sorted(partition_names):
+            raise ValueError(f"the directories of {path!r} supply the columns {names}, expected {partition_names}")
+        for name, text in directories:
+            if not _represents_value(text, value := actions["partition"][index][name]):
+                raise ValueError(f"the path {path!r} does not represent the partition value {name}={value.as_py()!r}")
+    for name in partition_names if paths else []:
+        values = actions["partition"].combine_chunks().field(name).drop_null().unique().to_pylist()
+        is_retyped = all(isinstance(value, str) and TYPED_TEXT_PATTERN.fullmatch(value) for value in values)
+        if is_retyped and not all(map(CANONICAL_TEXT_PATTERN.fullmatch, values)):
+            raise ValueError(f"the strings of the partition column {name!r} would be read as numbers or booleans")
+
+
+def _represents_value(text: str, value: pa.Scalar) -> bool:
+    if text in NULL_DIRECTORY_TEXTS:
+        return value.as_py() in (None, "")
+    if pa.types.is_timestamp(value.type):
+        timestamp = datetime.fromisoformat(text)
+        return value.as_py() in (timestamp, timestamp.replace(tzinfo=timestamp.tzinfo or UTC))
+    if pa.types.is_floating(value.type):
+        return repr(float(text)) == repr(value.as_py())
+    return bool(pa.scalar(text, pa.string()).cast(value.type) == value)

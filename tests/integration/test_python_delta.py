@@ -1,0 +1,119 @@
+"""Jobs on the files of a Delta Lake snapshot."""
+
+import json
+import struct
+
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from exactsplit import Client, RefusedError, list_delta_files
+from support.jobs import create_job, create_table, write_job
+
+Z85_ALPHABET = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#"
+
+
+def update_actions(directory, kind, **members):
+    """Changes the actions of the table's first commit, for features that deltalake cannot write."""
+    path = directory / f"_delta_log/{0:020}.json"
+    actions = map(json.loads, path.read_text().splitlines())
+    actions = [{kind: action[kind] | members} if kind in action else action for action in actions]
+    path.write_text("\n".join(map(json.dumps, actions)))
+
+
+def require_feature(directory, name):
+    update_actions(
+        directory, "protocol", minReaderVersion=3, minWriterVersion=7, readerFeatures=[name], writerFeatures=[name]
+    )
+
+
+def create_deletion_vector():
+    """Returns an inline deletion vector: a Roaring bitmap of the rows 0 and 1."""
+    content = struct.pack("<IQI", 1681511377, 1, 0) + struct.pack("<IIHHIHH", 12346, 1, 0, 1, 16, 0, 1)
+    words = struct.unpack(f">{len(content) // 4}I", content)
+    text = "".join(Z85_ALPHABET[word // 85**power % 85] for word in words for power in range(4, -1, -1))
+    return {"storageType": "i", "pathOrInlineDv": text, "sizeInBytes": len(content), "cardinality": 2}
+
+
+@pytest.mark.parametrize("partition_names", [None, ["channel", "accepted"]])
+def test_files_of_each_version_give_policy_of_its_rows(cluster, tmp_path, partition_names):
+    table = create_table(channel=pa.array(["a b", "c%20/d", None, "é=*"] * 300))
+    directory = tmp_path / "loan offers"
+    write_deltalake(directory, table, partition_by=partition_names)
+    DeltaTable(directory).delete("x > 1")
+    DeltaTable(directory).create_checkpoint()
+    for version, rows in [(0, table), (None, table.filter(table["x"].to_numpy() <= 1))]:
+        job = create_job(input={"paths": list_delta_files(directory, version=version)})
+        expected = cluster.compute_policy(write_job(tmp_path / f"plain-{version}", create_job(), [rows]))
+        assert Client(cluster.addresses).run_job(job).policy.content.decode() == expected
+
+
+def test_refuses_deletion_vectors_only_if_a_file_has_one(tmp_path):
+    write_deltalake(tmp_path, create_table())
+    require_feature(tmp_path, "deletionVectors")
+    assert len(list_delta_files(tmp_path)) == 1
+    update_actions(tmp_path, "add", deletionVector=create_deletion_vector())
+    with pytest.raises(RefusedError, match="deletion vectors remove rows"):
+        list_delta_files(tmp_path)
+
+
+def test_refuses_column_mapping(tmp_path):
+    write_deltalake(tmp_path, pa.table({"x": [1]}))
+    metadata = {"delta.columnMapping.id": 1, "delta.columnMapping.physicalName": "x"}
+    schema = {"type": "struct", "fields": [{"name": "renamed", "type": "long", "nullable": True, "metadata": metadata}]}
+    require_feature(tmp_path, "columnMapping")
+    update_actions(
+        tmp_path, "metaData", schemaString=json.dumps(schema), configuration={"delta.columnMapping.mode": "name"}
+    )
+    with pytest.raises(RefusedError, match="uses column mapping"):
+        list_delta_files(tmp_path)
+
+
+def test_refuses_absent_table_absent_version_and_unknown_feature(tmp_path):
+    with pytest.raises(RefusedError, match="cannot list the files"):
+        list_delta_files(tmp_path)
+    write_deltalake(tmp_path, create_table())
+    with pytest.raises(RefusedError, match="cannot list the files"):
+        list_delta_files(tmp_path, version=3)
+    require_feature(tmp_path, "futureFeature")
+    with pytest.raises(RefusedError, match="futureFeature"):
+        list_delta_files(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("path", "message"),
+    [
+        ("Zq/a.parquet", "supply the columns"),
+        ("x=1/tier=1/a.parquet", "supply the columns"),
+        ("tier=2/a.parquet", "partition value tier=1"),
+    ],
+)
+def test_refuses_path_that_differs_from_partition_values(tmp_path, path, message):
+    write_deltalake(tmp_path, pa.table({"x": [1], "tier": [1]}), partition_by=["tier"])
+    update_actions(tmp_path, "add", path=path)
+    with pytest.raises(RefusedError, match=message):
+        list_delta_files(tmp_path)
+
+
+@pytest.mark.parametrize("values", [["NULL"], ["1.50"], ["True"], pa.array([0.1], pa.float32())])
+def test_refuses_partition_value_that_would_change_its_type(tmp_path, values):
+    write_deltalake(tmp_path, pa.table({"x": [1], "tier": values}), partition_by=["tier"])
+    with pytest.raises(RefusedError, match="partition (value|column) '?tier"):
+        list_delta_files(tmp_path)
+
+
+def test_accepts_partitions_of_every_common_type(tmp_path):
+    types = [pa.date32(), pa.bool_(), pa.float64(), pa.string(), pa.decimal128(12, 2)]
+    arrays = [pa.array([1, None], pa.int32()).cast(value_type) for value_type in types]
+    arrays += [pa.array([1, None], pa.timestamp("us", zone)) for zone in (None, "UTC")]
+    partitions = {f"p{index}": values for index, values in enumerate(arrays)}
+    write_deltalake(tmp_path, pa.table({"x": [1, 2]} | partitions), partition_by=list(partitions))
+    assert list_delta_files(tmp_path) == sorted(map(str, tmp_path.rglob("*.parquet")))
+    DeltaTable(tmp_path).delete()
+    assert list_delta_files(tmp_path) == []
+
+
+@pytest.mark.parametrize(("uri", "expected"), [("file:/a%20b/c", "/a b/c"), ("s3a://bucket/c", "s3://bucket/c")])
+def test_resolves_absolute_paths_of_shallow_clone(tmp_path, uri, expected):
+    write_deltalake(tmp_path, pa.table({"x": [1]}))
+    update_actions(tmp_path, "add", path=uri)
+    assert list_delta_files(tmp_path) == [expected]

@@ -1,0 +1,129 @@
+"""Training, evaluation and decisions on DataFrames."""
+
+from decimal import Decimal
+
+import numpy as np
+import pandas as pd
+import pytest
+from exactsplit import RefusedError, apply_policy, evaluate_policy, run_local_job
+from support.jobs import create_job, create_table, write_job
+from support.program import PROGRAM, read_json
+
+OPTIONS = ["--threads", "2", "--memory-limit", "1GiB"]
+
+
+def train_policy(data, **members):
+    return run_local_job(create_job(**members), data, program=PROGRAM, options=OPTIONS).policy
+
+
+def compute_decisions(policy, data, *options):
+    return apply_policy(policy, data, program=PROGRAM, options=[*OPTIONS, *options])
+
+
+@pytest.fixture(scope="module")
+def data():
+    rows = create_table().to_pandas()
+    channels = rows.channel.replace({"web": "7", "mail": "true"})
+    return rows.assign(x=rows.x.mask(rows.index % 17 == 0), channel=channels.mask(rows.index % 13 == 0))
+
+
+@pytest.fixture(scope="module")
+def policy(data):
+    return train_policy(data)
+
+
+CONVERSIONS = {
+    "boolean label": lambda data: data.astype({"accepted": bool}),
+    "categorical boolean label": lambda data: data.astype({"accepted": "boolean"}).astype("category"),
+    "objects": lambda data: data.astype({"accepted": bool}).astype(object),
+    "nullable": lambda data: data.convert_dtypes(),
+    "arrow": lambda data: data.convert_dtypes(dtype_backend="pyarrow"),
+    "sparse": lambda data: data.astype({"x": "Sparse[float]", "accepted": "Sparse[bool]"}),
+    "mixed categories": lambda data: data.assign(channel=data.channel.astype(object).replace({"7": 7.0, "true": True})),
+    "mixed numbers": lambda data: data.assign(x=[(float, repr, Decimal)[row % 3](x) for row, x in enumerate(data.x)]),
+    "unused columns": lambda data: data.assign(mail=pd.Timedelta(1), control=1j),
+}
+
+
+@pytest.mark.parametrize("name", CONVERSIONS)
+def test_column_types_give_policy_and_evaluation_of_plain_types(data, policy, name):
+    converted = CONVERSIONS[name](data)
+    assert train_policy(converted) == policy
+    leaves = evaluate_policy(policy, converted, program=PROGRAM, options=OPTIONS).leaves
+    pd.testing.assert_frame_equal(leaves.loc[:, :"positive_rate"], policy.leaves.loc[:, :"positive_rate"])
+
+
+@pytest.mark.parametrize("column_type", ["category", "interval", object])
+def test_intervals_are_categories_with_their_text(data, column_type):
+    intervals = pd.cut(data.x, [-9.5, 0, 9.5])
+    policy = train_policy(data.assign(channel=intervals.astype(column_type)), features=["channel"])
+    texts = ["(-9.5, 0]", "(0, 9.5]"]
+    assert policy.nodes.category[0] in texts
+    assert policy == train_policy(data.assign(channel=intervals.cat.rename_categories(texts)), features=["channel"])
+
+
+def test_integer_column_names_are_text(data):
+    renamed = data.rename(columns={"x": 0, "channel": 1, "accepted": 2})
+    policy = train_policy(renamed, features=pd.Index([0, 1]), categorical=[1], label={"column": 2}, cutoffs=None)
+    assert policy.nodes.feature[0] == "0"
+    expected = policy.leaves.groupby("leaf").row_count.sum().to_dict()
+    assert compute_decisions(policy, renamed).leaf.value_counts().to_dict() == expected
+
+
+def test_declared_boolean_labels_stay_booleans(data, policy):
+    label = {"column": "accepted", "negative": False, "positive": True}
+    pd.testing.assert_frame_equal(train_policy(data.astype({"accepted": bool}), label=label).leaves, policy.leaves)
+
+
+@pytest.mark.parametrize("value", [pd.Timedelta(days=1), pd.Timestamp("2020-01-01"), 1j, object()])
+def test_refuses_unsupported_column_by_name(data, value):
+    with pytest.raises(RefusedError, match="column ['\"]x['\"]"):
+        train_policy(data.assign(x=value))
+
+
+def test_refuses_duplicate_and_absent_columns(data, policy):
+    with pytest.raises(RefusedError, match="two columns have the name 'x'"):
+        compute_decisions(policy, pd.concat([data, data.x], axis=1))
+    with pytest.raises(RefusedError, match='"x"'):
+        compute_decisions(policy, data.drop(columns="x"))
+
+
+def test_evaluation_equals_that_of_command_line(policy, tmp_path):
+    table, policy_path = create_table(seed=1), tmp_path / "policy.json"
+    write_job(tmp_path, {}, [table])
+    policy.write_file(policy_path)
+    evaluation = evaluate_policy(policy_path, table.to_pandas(), program=PROGRAM, options=OPTIONS)
+    expected = read_json("evaluate", policy_path, tmp_path / "data", *OPTIONS)
+    assert evaluation.document == expected
+    assert evaluation.values.loc["policy"].to_dict() == expected["value"]["policy"]
+    assert evaluation.leaves.uplift_upper[1] == expected["leaves"][0]["uplift"][1]["upper"]
+    assert evaluation.cutoffs.row_count.tolist() == [(table["x"].to_numpy() > policy.cutoffs.threshold[0]).sum()]
+
+
+def test_decisions_keep_order_and_duplicate_index_across_parts(data):
+    policy = train_policy(data.dropna(), tree={"max_depth": 1})
+    random = np.random.default_rng(2)
+    rows = pd.DataFrame({"x": random.normal(size=600_000), "id": random.integers(99, size=600_000)}).set_index("id")
+    decisions = compute_decisions(policy, rows)
+    pd.testing.assert_index_equal(decisions.index, rows.index)
+    assert np.array_equal(decisions.leaf, np.where(rows.x <= policy.nodes.threshold[0], 2, 3))
+    assert np.array_equal(decisions.cutoff_mail, rows.x > policy.cutoffs.threshold[0])
+
+
+def test_decisions_cover_rows_that_pass_filters(data):
+    rows = data.assign(holdout=data.index % 2, tier=data.index % 3)
+    policy = train_policy(rows, input={"filter": [{"column": "holdout", "op": "==", "value": 0}]})
+    decisions = compute_decisions(policy, rows, "--filter", "holdout == 1", "--filter=tier==0")
+    assert decisions.index.tolist() == list(range(3, 1200, 6))
+    assert len(compute_decisions(policy, data, "--no-filter")) == 1200
+
+
+def test_drift_becomes_python_warning(data, policy):
+    with pytest.warns(UserWarning, match="population stability index"):
+        compute_decisions(policy, data.assign(x=data.x + 100))
+
+
+def test_refuses_file_that_is_not_a_policy(data, tmp_path):
+    for path in (write_job(tmp_path, create_job()), tmp_path / "absent.json"):
+        with pytest.raises(RefusedError, match="cannot load the policy"):
+            compute_decisions(path, data)
