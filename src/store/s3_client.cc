@@ -145,15 +145,11 @@ class S3Client::Implementation {
     return outcome.GetResultWithOwnership();
   }
 
-  // Returns the outcome and the number of attempts.
-  std::pair<s3::PutObjectOutcome, size_t> send_put(s3::PutObjectRequest request, ByteView bytes) {
-    size_t attempt_count = 0;
-    auto outcome = send_with_retries(request.GetBucket(), [&](auto& client) {
-      ++attempt_count;
+  s3::PutObjectOutcome send_put(s3::PutObjectRequest request, ByteView bytes) {
+    return send_with_retries(request.GetBucket(), [&](auto& client) {
       request.SetBody(std::make_shared<std::stringstream>(Bytes(bytes)));
       return client.PutObject(request);
     });
-    return {std::move(outcome), attempt_count};
   }
 
   s3::GetObjectOutcome send_get(const s3::GetObjectRequest& request) {
@@ -260,8 +256,7 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
 }
 
 void S3Client::put_object(const S3Location& location, ByteView bytes) {
-  check_outcome(implementation_->send_put(create_request<s3::PutObjectRequest>(location), bytes).first, "write",
-                location);
+  check_outcome(implementation_->send_put(create_request<s3::PutObjectRequest>(location), bytes), "write", location);
 }
 
 bool S3Client::put_object_if_absent(const S3Location& location, ByteView bytes) {
@@ -269,13 +264,13 @@ bool S3Client::put_object_if_absent(const S3Location& location, ByteView bytes) 
   auto request = create_request<s3::PutObjectRequest>(location);
   request.SetIfNoneMatch("*");
   request.AddMetadata(kWriterMetadataName, writer_id);
-  const auto [outcome, attempt_count] = implementation_->send_put(std::move(request), bytes);
+  const auto outcome = implementation_->send_put(std::move(request), bytes);
   if (!has_error_status(outcome, HttpResponseCode::PRECONDITION_FAILED)) {
     check_outcome(outcome, "write", location);
     return true;
   }
-  if (attempt_count == 1) return false;
-  // An earlier attempt may have created the object. Equal content would not prove that: writers can have equal bytes.
+  // An earlier attempt may have created the object, and libcurl silently repeats a request whose reused connection
+  // closes. Equal content would not prove that: writers can have equal bytes.
   const auto existing_object = implementation_->send_head(location);
   if (!existing_object) return false;
   const auto writer = existing_object->GetMetadata().find(kWriterMetadataName);

@@ -8,7 +8,7 @@ namespace exactsplit {
 std::optional<std::string> parse_store_directory(const std::string& uri) {
   constexpr std::string_view kFileScheme = "file://";
   if (uri.starts_with("s3://")) return std::nullopt;
-  const std::string path = uri.starts_with(kFileScheme) ? uri.substr(kFileScheme.size()) : uri;
+  std::string path = uri.starts_with(kFileScheme) ? uri.substr(kFileScheme.size()) : uri;
   if (path.empty() || path.find("://") != std::string::npos) {
     throw_refused("cannot open store {:?}: expected a directory, file://PATH or s3://BUCKET[/PREFIX]", uri);
   }

@@ -86,13 +86,19 @@ TEST_F(S3FaultTest, IdentifiesWinnerAfterAmbiguousAttempt) {
   EXPECT_FALSE(client_->put_object_if_absent({"bucket", "key"}, "value"));
 }
 
+TEST_F(S3FaultTest, IdentifiesWinnerWhenHttpLibraryRepeatedRequest) {
+  start_server({{412}, {.status = 200, .has_writer_id = true}});
+  EXPECT_TRUE(client_->put_object_if_absent({"bucket", "key"}, "value"));
+}
+
 TEST_F(S3FaultTest, RunsBarrierForWinnerLoserAndReader) {
-  start_server({{404}, {200}, {200}, {404}, {412}, {200}, {200, encode_object("value")}, {200}});
+  start_server({{404}, {200}, {200}, {404}, {412}, {200}, {200}, {200, encode_object("value")}, {200}});
   const auto barrier = StartsWith("PUT /bucket/root/.barriers/");
-  for (const bool is_winner : {true, false}) {
-    EXPECT_EQ(store_->put_if_absent("key", "value"), is_winner);
-    EXPECT_THAT(take_requests(), ElementsAre("HEAD /bucket/root/key", "PUT /bucket/root/key", barrier));
-  }
+  const std::string lookup = "HEAD /bucket/root/key";
+  EXPECT_TRUE(store_->put_if_absent("key", "value"));
+  EXPECT_THAT(take_requests(), ElementsAre(lookup, "PUT /bucket/root/key", barrier));
+  EXPECT_FALSE(store_->put_if_absent("key", "value"));
+  EXPECT_THAT(take_requests(), ElementsAre(lookup, "PUT /bucket/root/key", lookup, barrier));
   EXPECT_EQ(store_->get("key"), "value");
   EXPECT_THAT(take_requests(), ElementsAre("GET /bucket/root/key", barrier));
 }
@@ -103,9 +109,9 @@ TEST_F(S3FaultTest, WithholdsObjectWhenBarrierFails) {
 }
 
 TEST_F(S3FaultTest, AcceptsServerWhenResponseToFirstProbeIsLost) {
-  start_server({{504}, {412}, {200}, {412}, {204}});  // The object's metadata does not name its writer.
+  start_server({{504}, {412}, {200}, {412}, {200}, {204}});  // The object's metadata does not name its writer.
   store_->check_put_if_absent();
-  EXPECT_EQ(take_requests().size(), 5);
+  EXPECT_EQ(take_requests().size(), 6);
 }
 
 TEST_F(S3FaultTest, RefusesServerThatIgnoresIfNoneMatch) {
