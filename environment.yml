@@ -32,6 +32,7 @@ dependencies:
   - double-conversion=3.4
   - fast_float=8.1
   - zlib=1.3
+  - libiconv=1.18
   - cpp-httplib=0.43
   - prometheus-cpp=1.3
   # Tests

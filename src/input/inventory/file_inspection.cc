@@ -14,7 +14,7 @@
 #include "input/io/file_uri.h"
 #include "input/parquet/parquet_footer.h"
 #include "input/partition_columns.h"
-#include "input/synthetic/synthetic_loans.h"
+#include "input/synthetic/synthetic_table.h"
 #include "input/value_text.h"
 
 namespace exactsplit {
@@ -23,7 +23,7 @@ namespace {
 InputFile inspect_synthetic(const std::string& uri) {
   const SyntheticParameters parameters = parse_synthetic_uri(uri);
   InputFile file{.uri = uri, .version = "1", .row_count = parameters.row_count};
-  if (file.row_count == 0) file.column_names = SyntheticLoans(parameters).get_column_names();
+  if (file.row_count == 0) file.column_names = create_synthetic_table(parameters)->get_column_names();
   return file;
 }
 
@@ -76,13 +76,7 @@ ValueType get_value_type(const ParquetColumnType& type) {
 std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, const CsvOptions& csv_options,
                                                        const std::filesystem::path& data_directory) {
   std::vector<ColumnDescription> columns;
-  if (uri.starts_with(kSyntheticScheme)) {
-    const SyntheticLoans loans(parse_synthetic_uri(uri));
-    for (const std::string& name : loans.get_column_names()) columns.push_back({name, ValueType::kFloat});
-    columns[loans.get_label_column()].type = ValueType::kSigned;
-    columns[loans.get_treatment_column()].type = ValueType::kText;
-    return columns;
-  }
+  if (uri.starts_with(kSyntheticScheme)) return create_synthetic_table(parse_synthetic_uri(uri))->describe_columns();
   const std::unique_ptr<FileReader> reader = open_file(uri, fetch_file_status(uri, data_directory), data_directory);
   if (is_csv_file(*reader)) return describe_csv_columns(*reader, csv_options);
   const ParquetFooter footer = read_parquet_footer(*reader);

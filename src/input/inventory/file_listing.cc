@@ -10,7 +10,7 @@
 #include "input/inventory/directory_markers.h"
 #include "input/inventory/path_pattern.h"
 #include "input/io/file_uri.h"
-#include "input/synthetic/synthetic_loans.h"
+#include "input/synthetic/synthetic_uri.h"
 #include "input/value_text.h"
 #include "store/s3_client.h"
 

@@ -7,7 +7,7 @@
 
 #include "input/inventory/content_digest.h"
 #include "input/io/file_uri.h"
-#include "input/synthetic/synthetic_loans.h"
+#include "input/synthetic/synthetic_uri.h"
 
 namespace exactsplit {
 namespace {
