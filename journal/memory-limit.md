@@ -35,3 +35,41 @@ Two terms of the estimate refused jobs that fit. Both examples have 3 features a
 
 The first correction delays a refusal by one round. With 2M distinct values, that round peaked at 68 MiB under a limit of
 64, and 81 under 80. After the second, 4M x 10 with 64 treatments peaks at 201 under 285.
+
+## Policies, concurrent jobs and requests
+
+Problem: under 0.2.0, depth 10 with 1,000 leaf cutoffs took 1,154 MiB of 512, depth 20 with 64 treatments 722 of 512,
+concurrent 2,000-feature jobs 616 of 340, and eight 16 MiB requests 6,023 of 256. The run report hid part of this: its peak
+is taken before the policy is built, and said 212 MiB for 885,000 cutoff results. Tests now read `VmHWM` after the last
+response.
+
+A job's state depends on its data, and is known only as it runs.
+
+| Option | Verdict |
+|---|---|
+| Refuse on the worst case | Depth 20 with 64 treatments on 400,000 rows would need 7,013 MiB, and takes 381 |
+| Let a running job wait until its state can grow | Two jobs that both grow can deadlock, also across workers |
+| Admit on the worst case, capped at 3/4 of the cache, and refuse on the actual size (chosen) | A job with a large worst case runs beside small jobs only. Cached bins still use what it does not |
+
+Peak MiB at the lowest tried limit that accepted the job, with limits a third apart and up to 4 threads. One run each.
+
+| Job | Limit | Peak |
+|---|---|---|
+| Depth 8, 1,000 leaf cutoffs, 2 treatments | 543 | 283, and 306 on three workers |
+| Depth 6, 500 leaf cutoffs, 64 treatments | 374 | 177 |
+| Depth 20, 200,000 rows, 2 treatments | 188 | 99 |
+| Depth 20, 100,000 rows, 64 treatments | 333 | 140 |
+| `evaluate` and `apply` of a depth 14 policy | 411 and 226 | 114 and 128 |
+
+Under 340 MiB, five concurrent 2,000-feature jobs peak at 191, and such jobs alternating with large policies at 304.
+
+These changes were made with that design and not measured separately: a tile's split searchers, about 15 KiB each with 64
+treatments, are closed in batches; the policy is encoded into one buffer; and under 4 GiB, malloc's mmap threshold, trim
+threshold and arena count follow the limit.
+
+A parsed JSON document can take 30 times its text, so a limit on the body's size either admits too much or refuses ordinary
+policies. Counting its punctuation gives the size before parsing. 250 queued 2,000-feature jobs held about 100 MiB of parsed
+records before admission, which led to the limit on the queue's memory.
+
+A policy still takes about 7 times its text: 1,036 MiB for 126 MiB. The decision, two copies of its records and three of
+the text exist at once.

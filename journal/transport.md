@@ -44,3 +44,4 @@ httplib 0.43 reads the body of a request that a pre-routing handler has refused.
 has the form content type, which `curl -d` sends by default, and it polls each idle connection every 10 ms. So the
 server owns its sockets and threads and reads bodies itself. httplib parses headers and writes responses. This uses
 `httplib::detail`, which an upgrade of the pinned version may change.
+That server was later replaced: see [http-server.md](http-server.md).

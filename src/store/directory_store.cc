@@ -51,13 +51,13 @@ class DirectoryStore final : public Store {
     return decode_object(key, std::move(*object));
   }
 
-  bool contains(const std::string& key) override {
+  std::optional<uint64_t> get_size(const std::string& key) override {
     std::error_code error;
-    if (fs::is_regular_file(get_path(key), error)) return true;
+    if (const uint64_t size = fs::file_size(get_path(key), error); !error) return size;
     revalidate_directories(key);
-    const bool exists = fs::is_regular_file(get_path(key), error);
-    check_error(error, "stat", key);
-    return exists;
+    if (const uint64_t size = fs::file_size(get_path(key), error); !error) return size;
+    if (error != std::errc::is_a_directory) check_error(error, "stat", key);
+    return std::nullopt;
   }
 
   std::vector<StoreEntry> list(const std::string& prefix) override {

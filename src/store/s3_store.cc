@@ -35,8 +35,9 @@ class S3Store final : public Store {
     return decode_object(key, std::move(*object));
   }
 
-  bool contains(const std::string& key) override {
-    return call_client(&S3Client::head_object, get_location(key)).has_value();
+  std::optional<uint64_t> get_size(const std::string& key) override {
+    const std::optional<S3ObjectInfo> object = call_client(&S3Client::head_object, get_location(key));
+    return object ? std::optional(object->size) : std::nullopt;
   }
 
   std::vector<StoreEntry> list(const std::string& prefix) override {

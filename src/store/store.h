@@ -37,8 +37,9 @@ class Store {
   // Returns the object although a power loss may still remove it. For objects whose loss is harmless.
   [[nodiscard]] virtual std::optional<Bytes> get_without_barrier(const std::string& key) = 0;
 
-  // Costs one stat or HEAD request, and implies no durability.
-  [[nodiscard]] virtual bool contains(const std::string& key) = 0;
+  // Each costs one stat or HEAD request, and implies no durability. The size includes the object's header.
+  [[nodiscard]] virtual std::optional<uint64_t> get_size(const std::string& key) = 0;
+  [[nodiscard]] bool contains(const std::string& key) { return get_size(key).has_value(); }
 
   // Returns the objects at any depth whose keys start with `prefix`, sorted by key.
   [[nodiscard]] virtual std::vector<StoreEntry> list(const std::string& prefix) = 0;

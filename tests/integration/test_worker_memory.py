@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from deployment import Deployment
 from support.jobs import generate_job
+from support.program import wait_until
 
 MEBIBYTE = 2**20
 
@@ -86,11 +87,39 @@ def test_analysis_of_large_policy_is_refused_or_stays_within_limit(deployment, k
     assert json.loads(run_at_lowest_limit(deployment, job, kind=kind, parameters=parameters))["row_count"] == 50_000
 
 
+def test_concurrent_readers_of_large_outcomes_stay_within_limit(deployment):
+    job = create_deep_job(deployment, 20_000, 64, 6, 300)
+    with start_checked_worker(deployment, 300) as worker, ThreadPoolExecutor(48) as executor:
+        job_paths = [worker.submit_job(job) for _ in range(2)]
+        (policy,) = {worker.wait_for_result(job_path) for job_path in job_paths}
+        assert len(policy) > 8 * MEBIBYTE
+
+        def read_route(path):
+            response = wait_until(lambda: (response := worker.send_request("GET", path)).status != 503 and response)
+            return response.body == policy if path.endswith("/result") else response.status == 200
+
+        assert all(executor.map(read_route, ["/v1/jobs", *job_paths, *(path + "/result" for path in job_paths)] * 12))
+
+
 def test_jobs_wait_when_their_edges_do_not_fit_together(deployment):
     job = create_job(deployment, 6000, 2000, tree={"max_depth": 1})
     with start_checked_worker(deployment, 340) as worker:
         job_paths = [worker.submit_job(job) for _ in range(5)]
         assert len({worker.wait_for_result(job_path) for job_path in job_paths}) == 1
+
+
+def test_large_submissions_get_503_while_queued_jobs_fill_their_share(deployment):
+    job = deployment.generate_long_job()
+    large_job = job | {"cutoffs": [job["cutoffs"][0] | {"name": f"c{index}"} for index in range(1000)]}
+    with start_checked_worker(deployment, 256) as worker:
+        job_paths = []
+        while (response := worker.send_request("POST", "/v1/jobs", {"job": large_job})).status == 201:
+            job_paths.append("/v1/jobs/" + response.document["id"])
+        assert response.status == 503
+        assert "queued jobs" in response.document["error"]
+        for job_path in [*job_paths, worker.submit_job(job)]:
+            worker.request_document(job_path + "/cancel", b"")
+        wait_until(lambda: worker.send_request("POST", "/v1/jobs", {"job": large_job}).status == 201)
 
 
 @pytest.mark.parametrize("path", ["/v1/jobs", "/v1/inventories", "/v1/manifests"])

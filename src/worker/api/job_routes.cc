@@ -5,6 +5,7 @@
 #include "worker/api/handler.h"
 #include "worker/api/inventory_service.h"
 #include "worker/api/job_status.h"
+#include "worker/api/request_memory.h"
 #include "worker/engine/io_task_runner.h"
 #include "worker/job_store/job_store.h"
 #include "worker/not_found_error.h"
@@ -52,8 +53,9 @@ void validate_submission(const EngineServices& services, const JobRecord& record
   services.inventory_service.validate_input(job);
 }
 
-std::shared_ptr<const JobRecord> find_record(ApiContext& context, const std::string& job_id) {
-  auto record = context.services.job_store.load_record(job_id);
+std::shared_ptr<const JobRecord> find_record(ApiContext& context, const std::string& job_id,
+                                             RecordContent content = RecordContent::kWithoutDocuments) {
+  auto record = context.services.job_store.load_record(job_id, content);
   if (!record) throw NotFoundError(fmt::format("cannot find job_id={} in the store", job_id));
   return record;
 }
@@ -86,6 +88,7 @@ nlohmann::json describe_listed_job(ApiContext& context, const std::string& job_i
 
 HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
   check_serving(context);
+  check_queue_memory(context, request.body);
   JobRecord record = parse_submission(request.body);
   record.acceptor = context.options.identity.incarnation;
   record.submission_time_ms = get_unix_time_ms();
@@ -125,8 +128,14 @@ HttpResponse get_status(ApiContext& context, const HttpRequest& request) {
 }
 
 HttpResponse get_result(ApiContext& context, const HttpRequest& request) {
-  const auto outcome = find_outcome(context, request);
-  if (outcome->state == OutcomeState::kSucceeded) return {.body = outcome->result};
+  auto outcome = find_outcome(context, request);
+  std::shared_ptr<void> reservation;
+  if (const uint64_t size = outcome->result.size(); size > kMaxUnreservedRequestBytes) {
+    outcome.reset();  // A request that waits must hold no memory.
+    reservation = reserve_request_memory(context, 2 * size);
+    outcome = find_outcome(context, request);
+  }
+  if (outcome->state == OutcomeState::kSucceeded) return {.body = outcome->result, .reservation = reservation};
   return create_error_response(outcome->state == OutcomeState::kRefused ? 400 : 500, outcome->error);
 }
 
@@ -146,7 +155,7 @@ HttpResponse post_cancellation(ApiContext& context, const HttpRequest& request) 
 }  // namespace
 
 void cancel_job(ApiContext& context, const std::string& job_id, const std::string& reason) {
-  const auto record = find_record(context, job_id);
+  const auto record = find_record(context, job_id, RecordContent::kComplete);
   context.services.job_store.save_outcome(*record, {.state = OutcomeState::kCancelled, .error = reason});
   context.engine.stop_job(*record);
 }

@@ -9,9 +9,6 @@
 namespace exactsplit {
 namespace {
 
-// Part of a connection's own memory.
-constexpr uint64_t kMaxUnreservedBytes = uint64_t{64} << 10;
-
 uint64_t compute_cache_bytes(const EngineOptions& options) {
   return MemoryBudget(options.memory_limit, options.thread_count).get_cache_bytes();
 }
@@ -19,7 +16,7 @@ uint64_t compute_cache_bytes(const EngineOptions& options) {
 }  // namespace
 
 std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_bytes) {
-  if (size_bytes <= kMaxUnreservedBytes) return nullptr;
+  if (size_bytes <= kMaxUnreservedRequestBytes) return nullptr;
   const auto deadline = std::chrono::steady_clock::now() + kHttpMemoryTimeout;
   while (true) {
     if (auto reservation = context.engine.try_reserve_request_memory(size_bytes)) return reservation;
@@ -42,10 +39,18 @@ std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body
   return reserve_request_memory(context, size_bytes);
 }
 
+void check_queue_memory(const ApiContext& context, ByteView submission) {
+  constexpr uint64_t kMaxSmallRecordBytes = uint64_t{16} << 10;
+  if (context.engine.is_queue_full() && estimate_json_memory(submission) > kMaxSmallRecordBytes) {
+    throw_unavailable(
+        "cannot submit the job: queued jobs fill their share of the worker's memory; retry later or cancel jobs");
+  }
+}
+
 HttpServerLimits create_server_limits(ApiContext& context) {
-  // A stalled TLS connection takes up to 64 KiB, so the connections take a sixteenth of the limit. The bodies leave
+  // A stalled TLS connection takes up to 128 KiB, so the connections take a sixteenth of the limit. The bodies leave
   // room for the largest document, so requests cannot deadlock.
-  return {.max_connection_count = std::clamp<uint64_t>(context.options.memory_limit / kMebibyte, 64, 4096),
+  return {.max_connection_count = std::clamp<uint64_t>(context.options.memory_limit / (2 * kMebibyte), 64, 4096),
           .max_total_body_size = compute_cache_bytes(context.options) / 32 * 3,
           .try_reserve_memory = std::bind_front(&JobEngine::try_reserve_request_memory, &context.engine)};
 }

@@ -8,6 +8,9 @@
 // result releases the memory.
 namespace exactsplit {
 
+// Part of a connection's own memory.
+inline constexpr uint64_t kMaxUnreservedRequestBytes = uint64_t{64} << 10;
+
 // Reserves the memory of `copy_count` parsed copies of `body`. Throws kRefused, naming a sufficient --memory-limit, if
 // they can never fit.
 std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body, uint64_t copy_count);
@@ -15,6 +18,9 @@ std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body
 // Reserves `size_bytes`, as for a response. A size that can never fit waits until it is alone, so that stored objects
 // stay readable.
 std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_bytes);
+
+// Throws kUnavailable if `submission` is large and queued jobs already hold their share of the memory.
+void check_queue_memory(const ApiContext& context, ByteView submission);
 
 // Returns the limits that keep the server's connections and request bodies within --memory-limit.
 HttpServerLimits create_server_limits(ApiContext& context);

@@ -261,6 +261,8 @@ std::shared_ptr<void> JobEngine::try_reserve_request_memory(uint64_t size_bytes)
   return resources.memory_budget.try_reserve_request_memory(size_bytes, resources.cache);
 }
 
+bool JobEngine::is_queue_full() const { return implementation_->resources.memory_budget.is_queue_full(); }
+
 void JobEngine::handle_frame(const WorkerIdentity& sender, ByteView header, Bytes payload) {
   ReceivedMessage received{.sender = sender, .payload = std::move(payload)};
   if (!received.message.ParseFromString(header)) {

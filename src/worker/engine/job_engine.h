@@ -94,6 +94,9 @@ class JobEngine {
   // Returns null if the memory is not free now. Destroy the result before the engine.
   [[nodiscard]] std::shared_ptr<void> try_reserve_request_memory(uint64_t size_bytes);
 
+  // Returns whether the jobs that wait on this worker leave no memory for another large record.
+  [[nodiscard]] bool is_queue_full() const;
+
   // The transport's callbacks. `is_terminated` means that the peer's incarnation no longer listens at its address.
   void handle_frame(const WorkerIdentity& sender, ByteView header, Bytes payload);
   void handle_connection_failure(const WorkerIdentity& peer, bool is_terminated);

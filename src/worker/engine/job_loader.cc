@@ -9,6 +9,7 @@
 #include "input/dataset.h"
 #include "input/inventory/inventory.h"
 #include "jobs/memory_demand.h"
+#include "model/json_memory.h"
 #include "model/policy.h"
 #include "worker/api/inventory_service.h"
 #include "worker/job_store/job_store.h"
@@ -37,8 +38,7 @@ bool JobLoader::is_record_stored() {
     throw Error(ErrorKind::kUnavailable, error.what(), error.get_cause());
   }
   if (!record || !bind_record(record->checksum)) return false;
-  const std::lock_guard lock(mutex_);
-  if (!record_) record_ = record;
+  keep_record(record);
   return true;
 }
 
@@ -50,8 +50,18 @@ std::shared_ptr<const JobRecord> JobLoader::load_record(const Upstream& upstream
   if (!record || !bind_record(record->checksum)) {
     throw_unavailable("cannot load job {}: the store has no record of it", job_id_);
   }
+  return keep_record(record);
+}
+
+std::shared_ptr<const JobRecord> JobLoader::keep_record(const std::shared_ptr<const JobRecord>& record) {
   const std::lock_guard lock(mutex_);
-  if (!record_) record_ = record;
+  if (record_) return record_;
+  record_ = record;
+  // As much again for the Job and the Dataset.
+  const uint64_t size_bytes =
+      2 * (estimate_json_memory(record->job_document.dump()) + estimate_json_memory(record->parameters.dump()));
+  cache_.resize_state_reservation(size_bytes);
+  queued_record_charge_ = resources_.memory_budget.charge_queued_record(size_bytes);
   return record_;
 }
 
@@ -95,6 +105,10 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
   Dataset& dataset = load_dataset(content.job().inventory_digest(), upstream);
   const auto record = load_record();
   const auto job = load_job();
+  {
+    const std::lock_guard lock(mutex_);
+    queued_record_charge_.reset();
+  }
   return {
       .job_id = job_id_,
       .kind = record->kind,

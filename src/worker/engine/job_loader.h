@@ -57,6 +57,8 @@ class JobLoader {
   void set_write_pending(bool is_pending);
 
  private:
+  // Returns the record that the loader holds, which is `record` unless it already had one.
+  std::shared_ptr<const JobRecord> keep_record(const std::shared_ptr<const JobRecord>& record);
   std::shared_ptr<const Job> load_job(const Upstream& upstream = {});
   wire::JobSummary summarize_job();
 
@@ -67,6 +69,7 @@ class JobLoader {
   TaskQueue task_queue_;
   mutable std::mutex mutex_;
   std::shared_ptr<const JobRecord> record_;
+  std::shared_ptr<void> queued_record_charge_;
   std::shared_ptr<const Job> job_;
   std::shared_ptr<const Inventory> inventory_;
   std::unique_ptr<Dataset> dataset_;

@@ -52,6 +52,11 @@ std::shared_ptr<void> MemoryBudget::try_reserve_request_memory(uint64_t size_byt
   return reservation;
 }
 
+std::shared_ptr<void> MemoryBudget::charge_queued_record(uint64_t size_bytes) {
+  queued_record_bytes_ += size_bytes;
+  return {nullptr, [this, size_bytes](void*) { queued_record_bytes_ -= size_bytes; }};
+}
+
 std::shared_ptr<void> MemoryBudget::try_charge(uint64_t size_bytes, bool is_forced, bool is_small_pool_only) {
   const uint64_t cache_bytes = division_.cache_bytes;
   const uint64_t max_partial_bytes = kBytesPerCreditByte * (cache_bytes / kCreditDivisor);

@@ -39,12 +39,18 @@ class MemoryBudget {
   // there is no room.
   std::shared_ptr<void> try_reserve_request_memory(uint64_t size_bytes, Cache& cache);
 
+  // Counts the parsed record of a job that has not started, until the result is destroyed.
+  std::shared_ptr<void> charge_queued_record(uint64_t size_bytes);
+  // Returns whether such records take over an eighth of the cache.
+  [[nodiscard]] bool is_queue_full() const { return queued_record_bytes_ > division_.cache_bytes / 8; }
+
  private:
   // Returns null if neither pool has room, unless `is_forced`.
   std::shared_ptr<void> try_charge(uint64_t size_bytes, bool is_forced = false, bool is_small_pool_only = false);
 
   MemoryDivision division_;
   std::atomic<uint64_t> admitted_bytes_ = 0;  // Of partial sums.
+  std::atomic<uint64_t> queued_record_bytes_ = 0;
   // The most that the admitted jobs and requests may use. The cache keeps entries in what they do not use.
   std::mutex pool_mutex_;
   uint64_t small_pool_bytes_ = 0;

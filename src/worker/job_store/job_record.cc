@@ -105,14 +105,14 @@ Bytes encode_outcome(const Outcome& outcome) {
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n" + outcome.result;
 }
 
-Outcome decode_outcome(ByteView bytes) {
+Outcome decode_outcome(Bytes bytes) {
   const size_t header_size = bytes.find('\n');
   if (header_size == ByteView::npos) throw_internal("cannot decode the stored outcome: it has no header line");
   return decode_document(bytes.substr(0, header_size), "outcome", [&](const nlohmann::json& document) {
     Outcome outcome;
     const size_t state_index = JsonField(document, "outcome").get_member("state").get_name_index(kStateNames);
     outcome.state = static_cast<OutcomeState>(state_index);
-    outcome.result = bytes.substr(header_size + 1);
+    outcome.result = std::move(bytes.erase(0, header_size + 1));
     document.at("result_digest").get_to(outcome.result_digest);
     document.at("error").get_to(outcome.error);
     outcome.cause = document.value("cause", ErrorCause::kUnspecified);

@@ -70,6 +70,6 @@ nlohmann::json describe_outcome(const Outcome& outcome);
 Bytes encode_job_record(const JobRecord& record);
 JobRecord decode_job_record(ByteView bytes);
 Bytes encode_outcome(const Outcome& outcome);
-Outcome decode_outcome(ByteView bytes);
+Outcome decode_outcome(Bytes bytes);
 
 }  // namespace exactsplit

@@ -6,6 +6,7 @@
 #include "common/canonical_json.h"
 #include "common/hash.h"
 #include "common/release.h"
+#include "model/json_memory.h"
 #include "store/store.h"
 #include "worker/process/log.h"
 #include "worker/relay/object_relay.h"
@@ -13,8 +14,9 @@
 namespace exactsplit {
 namespace {
 
-// Counts encoded bytes. Parsed JSON is several times larger.
 constexpr uint64_t kCacheBytes = uint64_t{2} << 20;
+// Of a stored record or outcome that is read concurrently with others.
+constexpr uint64_t kMaxSmallObjectSize = uint64_t{128} << 10;
 constexpr std::chrono::hours kIdleCleanupInterval{1};
 const std::string kRecordPrefix = "records/";
 const std::string kOutcomePrefix = "outcomes/";
@@ -28,6 +30,10 @@ std::vector<std::string> list_job_ids(Store& store, const std::string& prefix) {
     if (std::string job_id = entry.key.substr(prefix.size()); is_job_id(job_id)) job_ids.push_back(std::move(job_id));
   }
   return job_ids;
+}
+
+uint64_t estimate_outcome_memory(ByteView bytes) {
+  return bytes.size() + estimate_json_memory(bytes.substr(0, bytes.find('\n')));
 }
 
 void check_same_request(const JobRecord& record, const JobRecord& stored) {
@@ -90,16 +96,27 @@ bool JobStore::submit_job(const JobRecord& record) {
   return false;
 }
 
-std::shared_ptr<const JobRecord> JobStore::load_record(const std::string& job_id) {
-  if (!is_job_id(job_id)) return nullptr;
+std::unique_lock<std::mutex> JobStore::lock_if_large(uint64_t object_size) {
+  return object_size > kMaxSmallObjectSize ? std::unique_lock(large_object_mutex_) : std::unique_lock<std::mutex>();
+}
+
+std::shared_ptr<const JobRecord> JobStore::load_record(const std::string& job_id, RecordContent content) {
+  const std::optional<uint64_t> size = is_job_id(job_id) ? store_.get_size(kRecordPrefix + job_id) : std::nullopt;
+  if (!size) return nullptr;
+  const auto lock = lock_if_large(*size);
   const std::optional<Bytes> bytes = store_.get_without_barrier(kRecordPrefix + job_id);
-  return bytes ? std::make_shared<JobRecord>(decode_job_record(*bytes)) : nullptr;
+  if (!bytes) return nullptr;
+  auto record = std::make_shared<JobRecord>(decode_job_record(*bytes));
+  if (content == RecordContent::kWithoutDocuments) record->job_document = record->parameters = nullptr;
+  return record;
 }
 
 std::shared_ptr<const JobRecord> JobStore::fetch_record(const std::string& job_id, uint64_t checksum,
                                                         const std::optional<WorkerIdentity>& upstream) {
   const auto bytes = object_relay_.fetch_object(append_checksum(kRecordPrefix + job_id, checksum), upstream);
-  return bytes ? std::make_shared<JobRecord>(decode_job_record(*bytes)) : nullptr;
+  if (!bytes) return nullptr;
+  const auto lock = lock_if_large(bytes->size());
+  return std::make_shared<JobRecord>(decode_job_record(*bytes));
 }
 
 std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, Outcome outcome) {
@@ -114,7 +131,10 @@ std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, O
     log_info(record.id, "saved the outcome: state={} {}", get_state_name(outcome.state),
              outcome.error.empty() ? "result_digest=" + outcome.result_digest : "error=" + outcome.error);
     schedule_cleanup(record.id);
-    return outcomes_.insert(compute_sha256(bytes), std::make_shared<Outcome>(std::move(outcome)), bytes.size());
+    auto saved = std::make_shared<const Outcome>(std::move(outcome));
+    return bytes.size() > kMaxSmallObjectSize
+               ? saved
+               : outcomes_.insert(compute_sha256(bytes), saved, estimate_outcome_memory(bytes));
   }
   auto stored = load_outcome(record.id);
   if (!stored) throw_unavailable("cannot read the outcome of job_id={}, which the store reports as present", record.id);
@@ -123,12 +143,19 @@ std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, O
 }
 
 std::shared_ptr<const Outcome> JobStore::load_outcome(const std::string& job_id) {
+  const std::optional<uint64_t> size = store_.get_size(kOutcomePrefix + job_id);
+  if (!size) return nullptr;
+  if (const auto lock = lock_if_large(*size)) {
+    std::optional<Bytes> bytes = store_.get(kOutcomePrefix + job_id);
+    return bytes ? std::make_shared<Outcome>(decode_outcome(std::move(*bytes))) : nullptr;
+  }
   std::optional<Bytes> bytes = store_.get_without_barrier(kOutcomePrefix + job_id);
   if (!bytes) return nullptr;
   if (auto outcome = outcomes_.find(compute_sha256(*bytes))) return outcome;
   bytes = store_.get(kOutcomePrefix + job_id);
   if (!bytes) return nullptr;
-  return outcomes_.insert(compute_sha256(*bytes), std::make_shared<Outcome>(decode_outcome(*bytes)), bytes->size());
+  return outcomes_.insert(compute_sha256(*bytes), std::make_shared<Outcome>(decode_outcome(*bytes)),
+                          estimate_outcome_memory(*bytes));
 }
 
 std::shared_ptr<const Outcome> JobStore::load_outcome(const JobRecord& record) {

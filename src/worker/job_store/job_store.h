@@ -24,6 +24,9 @@ inline constexpr size_t kMaxUnfinishedJobCount = 256;
 // Returns "jobs/<job_id>/", under which a job keeps its inventory pin, plans/, steps/ and crashes/.
 std::string get_job_prefix(const std::string& job_id);
 
+// A record's job_document and parameters may be large, and a status needs neither.
+enum class RecordContent { kComplete, kWithoutDocuments };
+
 // The durable state of jobs: records, outcomes and one pool's index of unfinished jobs. Every answer comes from
 // the store, which may have been restored from a backup since the last call.
 // Thread-safe. Methods block on the store and throw kUnavailable if it is unreachable; all are safe to retry.
@@ -38,7 +41,8 @@ class JobStore {
   bool submit_job(const JobRecord& record);
 
   // Reads the record from the store. Returns null for an unknown job.
-  std::shared_ptr<const JobRecord> load_record(const std::string& job_id);
+  std::shared_ptr<const JobRecord> load_record(const std::string& job_id,
+                                               RecordContent content = RecordContent::kComplete);
 
   // Returns the record that has `checksum` from a cache, `upstream` or the store, or null if none has it.
   std::shared_ptr<const JobRecord> fetch_record(const std::string& job_id, uint64_t checksum,
@@ -75,12 +79,15 @@ class JobStore {
   bool restore_record(const std::string& job_id);
   void check_no_orphaned_outcome(const JobRecord& record);
   void clean_up_jobs();
+  // Large objects are read one at a time and are not cached, so their memory does not grow with the number of callers.
+  std::unique_lock<std::mutex> lock_if_large(uint64_t object_size);
 
   Store& store_;
   ObjectRelay& object_relay_;
   const std::string index_prefix_;
   LruCache<Outcome> outcomes_;  // Known to be durable. The key is the SHA-256 of the stored bytes.
   std::array<std::atomic<uint64_t>, 4> saved_counts_{};
+  std::mutex large_object_mutex_;
   std::mutex cleanup_mutex_;
   std::set<std::string> cleanup_job_ids_;
   PeriodicTask cleanup_task_;  // Declared last, so that it stops first.
