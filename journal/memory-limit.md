@@ -69,7 +69,8 @@ threshold and arena count follow the limit.
 
 A parsed JSON document can take 30 times its text, so a limit on the body's size either admits too much or refuses ordinary
 policies. Counting its punctuation gives the size before parsing. 250 queued 2,000-feature jobs held about 100 MiB of parsed
-records before admission, which led to the limit on the queue's memory.
+records before admission, which led to the limit on the queue's memory. Its test found another fault: one queued task
+for each shard of each open tile took a worker with 10^11 rows to 287 MiB of 256. Tasks now submit their successors.
 
 A policy still takes about 7 times its text: 1,036 MiB for 126 MiB. The decision, two copies of its records and three of
 the text exist at once.

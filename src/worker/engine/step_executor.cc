@@ -15,6 +15,9 @@ std::vector<ByteView> list_views(const std::vector<Bytes>& partials) { return {p
 }  // namespace
 
 struct StepExecutor::TileAccumulator {
+  std::shared_ptr<const std::vector<RowRange>> shards;
+  uint64_t generation = 0;
+  std::atomic<size_t> next_shard_index = 0;
   std::mutex mutex;
   size_t pending_shard_count = 0;
   std::vector<Bytes> partials;
@@ -56,13 +59,14 @@ void StepExecutor::cancel_tasks() { ++generation_; }
 // Shards are cut from the beginning of each range, so giving up a range's last rows changes only its last shard.
 void StepExecutor::start_action(const BeginEpoch& action) {
   epoch_ = action;
-  shards_.clear();
+  std::vector<RowRange> shards;
   const uint64_t shard_rows = resources_.memory_budget.get_shard_rows();
   for (const RowRange& range : action.plan->list_rows(action.slot)) {
     for (uint64_t begin = range.begin; begin < range.end; begin += shard_rows) {
-      shards_.push_back({begin, std::min(range.end, begin + shard_rows)});
+      shards.push_back({begin, std::min(range.end, begin + shard_rows)});
     }
   }
+  shards_ = std::make_shared<const std::vector<RowRange>>(std::move(shards));
 }
 
 void StepExecutor::start_action(PrepareStep action) {
@@ -99,16 +103,29 @@ void StepExecutor::advance_program(const DecisionLog& decisions) {
 }
 
 void StepExecutor::start_action(const ComputeTile& action) {
-  if (shards_.empty()) {
+  if (shards_->empty()) {
     callbacks_.post_reply([action](Participant& participant) {
       participant.handle_tile_computed(action.token, action.task.tile_index, {}, 0);
     });
   }
-  const auto accumulator = std::make_shared<TileAccumulator>();
-  accumulator->pending_shard_count = shards_.size();
-  for (const RowRange& shard : shards_) {
-    submit_task(action.token, action.task, shard, [=, this] { compute_shard(action, shard, *accumulator); });
+  const auto accumulator = std::make_shared<TileAccumulator>(shards_, generation_.load());
+  accumulator->pending_shard_count = shards_->size();
+  for (uint32_t index = 0; index < resources_.memory_budget.get_thread_count(); ++index) {
+    submit_next_shard(action, accumulator);
   }
+}
+
+// A task submits the next one when it starts, so the queue's memory does not grow with the shard count.
+void StepExecutor::submit_next_shard(const ComputeTile& action, const std::shared_ptr<TileAccumulator>& accumulator) {
+  const size_t index = accumulator->next_shard_index++;
+  if (index >= accumulator->shards->size()) return;
+  const RowRange shard = (*accumulator->shards)[index];
+  submit_task(action.token, action.task, shard, [=, this] {
+    // The task that submitted this one may have been outdated already.
+    if (accumulator->generation != generation_) return;
+    submit_next_shard(action, accumulator);
+    compute_shard(action, shard, *accumulator);
+  });
 }
 
 void StepExecutor::compute_shard(const ComputeTile& action, RowRange shard, TileAccumulator& accumulator) {

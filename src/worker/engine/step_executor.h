@@ -45,6 +45,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::function<void()> guard_task(typename Lock::mutex_type& mutex, StepToken token, RowRange shard,
                                    std::function<void()> work);
   void submit_task(StepToken token, const TileTask& task, RowRange shard, std::function<void()> work);
+  void submit_next_shard(const ComputeTile& action, const std::shared_ptr<TileAccumulator>& accumulator);
   void compute_shard(const ComputeTile& action, RowRange shard, TileAccumulator& accumulator);
   PreparedStep prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions);
   void advance_program(const DecisionLog& decisions);
@@ -53,7 +54,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::shared_ptr<JobLoader> loader_;
   ExecutorCallbacks callbacks_;
   BeginEpoch epoch_;
-  std::vector<RowRange> shards_;
+  std::shared_ptr<const std::vector<RowRange>> shards_;
   std::atomic<uint64_t> generation_ = 0;  // Increases whenever earlier tasks become outdated.
   std::atomic<double> task_seconds_ = 0;
 
