@@ -23,6 +23,10 @@ constexpr double kMinSerialDensity = 0.25;
 constexpr double kMinHashMagnitude = 1e15;
 // With this many distinct values for each distinct text, the texts are markers such as "never", however frequent.
 constexpr uint64_t kMinValuesPerMarker = 8;
+// Spreadsheets number the days of 1990 to 2039 in this range.
+constexpr double kFirstDayNumber = 32874;
+constexpr double kLastDayNumber = 51135;
+constexpr uint64_t kMinDayNumberCount = 6;
 constexpr uint32_t kMinLeakageAccuracyPercent = 95;
 
 // Matches the words of a column name: "applicantAge_2" is " applicant Age 2 ".
@@ -122,8 +126,11 @@ bool ColumnStatistics::has_dates() const {
   if (text_count >= number_count)
     return std::cmp_greater(2 * std::ranges::count_if(text_examples, resembles_date), text_examples.size());
   static const std::regex compact_date(R"((19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])?)");
-  return has_date_name(name) ||
-         (fraction_count == 0 && std::regex_match(minimum, compact_date) && std::regex_match(maximum, compact_date));
+  if (has_date_name(name)) return true;
+  if (is_categorical()) return false;
+  if (std::regex_match(minimum, compact_date) && std::regex_match(maximum, compact_date)) return true;
+  return distinct_count >= kMinDayNumberCount && parse_formatted_number(minimum) >= kFirstDayNumber &&
+         parse_formatted_number(maximum) <= kLastDayNumber;
 }
 
 std::string ColumnStatistics::find_defect(uint64_t row_count) const {

@@ -1,4 +1,3 @@
-#include <arrow/util/string.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
 
@@ -39,7 +38,7 @@ void check_distinct_spellings(const std::map<std::string, uint64_t>& row_counts,
   std::map<std::string, std::string> values_by_key;
   for (const std::string& value : std::views::keys(row_counts)) {
     const double number = parse_number(value).value_or(NAN);
-    const std::string key = std::isnan(number) ? arrow::internal::AsciiToLower(value) : format_number(number);
+    const std::string key = std::isnan(number) ? convert_to_lower_case(value) : format_number(number);
     if (const auto [entry, is_new] = values_by_key.emplace(key, value);
         !is_new && !(std::abs(number) > kMaxJsonInteger)) {
       throw_refused(

@@ -18,11 +18,11 @@ bool matches_pattern(std::string_view text, const std::regex& pattern) {
 }  // namespace
 
 std::optional<Timestamp> parse_timestamp(std::string_view text) {
+  static const std::shared_ptr<arrow::TimestampParser> parser = arrow::TimestampParser::MakeISO8601();
   // 64 bits of nanoseconds end in 2262, and 9999-12-31 is a common value.
   for (const auto& [unit, nanoseconds] : {std::pair(arrow::TimeUnit::MICRO, 1000), {arrow::TimeUnit::NANO, 1}}) {
     int64_t value = 0;
-    if (arrow::internal::ParseTimestampISO8601(text.data(), text.size(), unit, &value))
-      return Timestamp{value} * nanoseconds;
+    if ((*parser)(text.data(), text.size(), unit, &value)) return Timestamp{value} * nanoseconds;
   }
   return std::nullopt;
 }

@@ -5,7 +5,7 @@
 namespace exactsplit {
 namespace {
 
-char convert_to_lower_case(char character) {
+char get_lower_case(char character) {
   return character >= 'A' && character <= 'Z' ? static_cast<char>(character - 'A' + 'a') : character;
 }
 
@@ -15,10 +15,16 @@ bool consists_of(std::string_view text, std::string_view characters) {
 
 }  // namespace
 
+std::string convert_to_lower_case(std::string_view text) {
+  std::string result(text);
+  std::ranges::transform(text, result.begin(), get_lower_case);
+  return result;
+}
+
 std::string normalize_class_text(std::string_view text) {
   text = trim_text(text);
   for (const std::string_view keyword : {"true", "false"}) {
-    if (std::ranges::equal(text, keyword, {}, convert_to_lower_case)) return std::string(keyword);
+    if (std::ranges::equal(text, keyword, {}, get_lower_case)) return std::string(keyword);
   }
   const size_t point_index = text.find('.');
   if (point_index != std::string_view::npos && consists_of(text.substr(point_index + 1), "0")) {

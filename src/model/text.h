@@ -12,6 +12,9 @@ constexpr std::string_view trim_text(std::string_view text) {
   return text;
 }
 
+// Changes only ASCII letters.
+std::string convert_to_lower_case(std::string_view text);
+
 // Returns the form in which labels and treatments are compared: trimmed, `true` and `false` in lower case, and an
 // integer without a trailing ".0", ".00", ...
 std::string normalize_class_text(std::string_view text);

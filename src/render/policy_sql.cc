@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <regex>
 
 #include "render/output_columns.h"
 #include "render/sql_values.h"
@@ -114,6 +115,19 @@ class QueryBuilder {
     return fmt::format("{} {} {}", add_conversion(column, ColumnKind::kCategorical), comparison, format_sql_text(text));
   }
 
+  std::string format_text_or_time_comparison(const std::string& column, std::string_view comparison,
+                                             const std::string& text) {
+    static const std::regex date_prefix(R"(^\d{4}-\d\d-\d\d)");
+    std::string text_comparison = format_text_comparison(column, comparison, text);
+    if (!std::regex_search(text, date_prefix)) return text_comparison;
+    const std::string alias = quote_sql_identifier(column + " as time");
+    const std::string cell = "source." + quote_sql_identifier(column);
+    conversions_[alias] =
+        fmt::format("if(typeof({}) SIMILAR TO 'DATE|TIMESTAMP.*', {}, NULL)", cell, format_sql_timestamp(cell));
+    return fmt::format("coalesce({} {} {}, {})", alias, comparison, format_sql_timestamp(format_sql_text(text)),
+                       text_comparison);
+  }
+
   [[nodiscard]] std::string format_treatment(std::optional<uint32_t> treatment) const {
     return treatment ? format_sql_text(policy_.settings.treatment.values[*treatment]) : "CAST(NULL AS VARCHAR)";
   }
@@ -196,7 +210,7 @@ class QueryBuilder {
     if (!filter_.empty()) filter_ += " AND ";
     const std::string text = create_cell_rules(policy_.settings, condition.column).normalize_category(condition.text);
     filter_ += condition.is_numeric ? format_number_comparison(condition.column, comparison, condition.number)
-                                    : format_text_comparison(condition.column, comparison, text);
+                                    : format_text_or_time_comparison(condition.column, comparison, text);
   }
 
   const Policy& policy_;

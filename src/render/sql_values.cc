@@ -80,6 +80,13 @@ std::string format_sql_text(std::string_view text) {
 
 std::string format_sql_number(double value) { return fmt::format("DOUBLE '{}'", format_number(value)); }
 
+std::string format_sql_timestamp(std::string_view value) {
+  return fmt::format(
+      "if({0} SIMILAR TO '.*[T ].*(Z|[-+][0-9:]+)', epoch_us(TRY_CAST({0} AS TIMESTAMPTZ)), "
+      "epoch_us(TRY_CAST({0} AS TIMESTAMP)))",
+      fmt::format("CAST({} AS VARCHAR)", value));
+}
+
 std::string format_sql_conversion(std::string_view cell, ColumnKind kind, const CellRules& rules) {
   const std::string text = fmt::format(kTextFormat, cell);
   if (kind == ColumnKind::kNumeric) return format_number_conversion(cell, text, rules);

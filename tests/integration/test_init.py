@@ -44,6 +44,7 @@ def test_drafts_runnable_job_and_names_skipped_columns(cluster, tmp_path, run_in
         "loan_id": pa.array([10**17 + index for index in range(ROW_COUNT)], pa.decimal128(38)),
         "opened": random.choice(["2023-01-01", "2023-02-01 10:00:00"], ROW_COUNT),
         "issued": random.choice(["Dec-2015", "3/31/2022", "01JAN2022"], ROW_COUNT),
+        "funded": random.integers(44_927, 45_292, ROW_COUNT),
         "closed": random.choice([20230131, 20230228], ROW_COUNT),
         "partial": random.random(ROW_COUNT),
     }
@@ -126,15 +127,21 @@ def test_stops_at_text_in_numeric_column(cluster, tmp_path, run_init, text_count
     assert f'months: {text_count} of 1200 values, such as "never"' in message
     assert "--missing VALUE" in message
     assert "months" in draft_job(run_init, "--categorical", "months")["categorical"]
-    job = draft_job(run_init, "--missing", "never")
+    job = draft_job(run_init, "--missing", "never", "--missing", "-999.0")
+    assert job["missing_values"] == {"*": ["never", "-999"]}
     assert "months" in set(job["features"]) - set(job["categorical"])
     assert json.loads(cluster.compute_policy(write_job(tmp_path, job)))["row_count"] == ROW_COUNT
 
 
 @pytest.mark.parametrize(
     "format_number",
-    [" {:.2f}%".format, "${:,.2f}".format, lambda number: f"{number:.2f}".replace(".", ",")],
-    ids=["percent", "currency", "decimal comma"],
+    [
+        " {:.2f}%".format,
+        "${:,.2f}".format,
+        lambda number: f"{number:.2f}".replace(".", ","),
+        lambda number: str(number).replace("-", "\N{MINUS SIGN}"),
+    ],
+    ids=["percent", "currency", "decimal comma", "minus sign"],
 )
 def test_names_csv_options_that_read_formatted_numbers(cluster, tmp_path, run_init, format_number):
     numbers = np.round(create_table()["x"].to_numpy()) * 1000.25
@@ -143,6 +150,11 @@ def test_names_csv_options_that_read_formatted_numbers(cluster, tmp_path, run_in
     write_job(tmp_path, {}, csv_tables=[create_table(x=[format_number(number) for number in numbers])])
     csv_options = re.search("--csv '(.*)'", run_init("--label", "accepted", exit_code=2).stderr)[1]
     assert cluster.compute_policy(write_job(tmp_path, draft_job(run_init, "--csv", csv_options))) == expected
+
+
+def test_stops_at_feature_that_is_not_utf8(tmp_path, run_init):
+    write_job(tmp_path, {}, [create_table(city=[b"K\xf6ln", b"Bonn"] * 600)])
+    assert 'column "city" is not UTF-8' in run_init("--label", "accepted", exit_code=2).stderr
 
 
 def test_skips_protected_and_leaking_columns_unless_included(tmp_path, run_init):

@@ -108,6 +108,17 @@ def test_sql_filter_removes_missing_values(cluster, tmp_path, operator, value):
     assert assert_counts_reproduced(cluster, job_path)["filtered_row_count"] >= 5
 
 
+@pytest.mark.parametrize("day_type", [pa.date32(), pa.timestamp("ns"), pa.timestamp("ms", "Asia/Tokyo")], ids=str)
+@pytest.mark.parametrize(("operator", "value"), [("<=", "2023-07-01"), ("!=", "2023-07-01T02:00:00+02:00")])
+def test_sql_filter_compares_dates_by_time(cluster, tmp_path, day_type, operator, value):
+    cells = pa.array(["2023-06-30", "2023-07-01", "2023-07-02", None]).cast(pa.timestamp("ms")).cast(day_type)
+    conditions = [{"column": "day", "op": operator, "value": value}]
+    job_path = write_job(
+        tmp_path, create_job(input={"filter": conditions}), [create_table(day=cells.take(np.arange(1200) % 4))]
+    )
+    assert assert_counts_reproduced(cluster, job_path)["row_count"] == 600
+
+
 def test_sql_follows_missing_texts_and_normalized_filter(cluster, tmp_path):
     members = {"format": 2, "missing_values": {"x": ["won't say", 9]}}
     cells = ["won't say", "1", "2.0", "2", "3", "9.0"]

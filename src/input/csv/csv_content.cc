@@ -1,11 +1,10 @@
 #include "input/csv/csv_content.h"
 
-#include <arrow/util/string.h>
-
 #include <algorithm>
 
 #include "input/csv/decoded_file.h"
 #include "input/csv/gzip_index.h"
+#include "model/text.h"
 
 namespace exactsplit {
 namespace {
@@ -22,7 +21,7 @@ struct FileType {
 };
 
 FileType get_file_type(const FileReader& reader) {
-  const std::filesystem::path name = arrow::internal::AsciiToLower(reader.get_uri());
+  const std::filesystem::path name = convert_to_lower_case(reader.get_uri());
   for (const FileType& type : {FileType{".gz", Compression::GZIP},
                                {".bz2", Compression::BZ2},
                                {".zst", Compression::ZSTD},

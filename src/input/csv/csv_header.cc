@@ -113,7 +113,13 @@ std::optional<HeaderCandidate> evaluate_delimiter(std::string_view sample, char 
   const RecordShape& header = records[header_index];
   const std::span<const RecordShape> rows = std::span(records).subspan(header_index + 1);
   HeaderCandidate candidate{delimiter, header, detect_unnamed_field(header, rows, delimiter), 1};
-  const size_t field_count = header.field_count + (candidate.unnamed_field == UnnamedField::kNone ? 0 : 1);
+  // If the header also holds another delimiter, an unnamed field is no evidence for this one.
+  const bool has_other_delimiter =
+      std::ranges::any_of(sample.substr(header.bytes.begin, header.bytes.size()), [&](char character) {
+        return character != delimiter && kDetectedDelimiters.find(character) != std::string_view::npos;
+      });
+  const size_t field_count =
+      header.field_count + (candidate.unnamed_field == UnnamedField::kNone || has_other_delimiter ? 0 : 1);
   for (const RecordShape& row : rows) candidate.score += row.field_count == field_count ? 1 : -1;
   candidate.is_regular = candidate.header.field_count > 1 && std::cmp_equal(candidate.score, records.size());
   return candidate;

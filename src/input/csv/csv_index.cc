@@ -1,7 +1,5 @@
 #include "input/csv/csv_index.h"
 
-#include <arrow/util/string.h>
-
 #include <algorithm>
 
 #include "common/range_set.h"
@@ -9,6 +7,7 @@
 #include "input/csv/csv_limits.h"
 #include "input/csv/csv_tokenizer.h"
 #include "input/value_text.h"
+#include "model/text.h"
 
 namespace exactsplit {
 namespace {
@@ -123,7 +122,7 @@ void check_footer(const CsvContent& content, uint64_t offset, const CsvDialect& 
     // A spreadsheet pads a note or a row of totals to the table's width.
     size_t filled_count = 0;
     for (size_t index = 0; index < field_count; ++index) filled_count += !tokenizer.get_field_text(index).empty();
-    const std::string first_text = arrow::internal::AsciiToLower(tokenizer.get_field_text(0));
+    const std::string first_text = convert_to_lower_case(tokenizer.get_field_text(0));
     if (filled_count > 1 && !first_text.starts_with("total") && !first_text.ends_with("total")) {
       content.reader.throw_invalid(
           fmt::format("its footer {} holds a row of the table; lower input.csv.footer_line_count, or remove the footer "

@@ -10,8 +10,8 @@ namespace exactsplit {
 namespace {
 
 constexpr std::array<std::string_view, 3> kSpaces = {" ", "\u00A0", "\u202F"};
-constexpr std::array<std::string_view, 11> kCommonSymbols = {"%", "R$",  "$",   "€",   "£",  "¥",
-                                                             "₹", "USD", "EUR", "GBP", "CHF"};
+constexpr auto kCommonSymbols = std::to_array<std::string_view>(
+    {"%", "R$", "US$", "$", "€", "£", "¥", "₹", "₩", "kr", "zł", "USD", "EUR", "GBP", "CHF"});
 
 bool remove_prefix(std::string_view& text, std::string_view prefix) {
   if (!text.starts_with(prefix)) return false;
@@ -34,13 +34,17 @@ void remove_symbols(std::string_view& text, const NumberFormat& format) {
   text = trim_text(text);
 }
 
-// Returns whether the sign is negative. Accounting formats put a negative number in parentheses.
+// Returns whether the sign is negative. Accounting formats put a negative number in parentheses, or the sign last.
 bool remove_sign(std::string_view& text) {
   if (text.starts_with('(') && text.ends_with(')')) {
     text = text.substr(1, text.size() - 2);
     return true;
   }
-  return !remove_prefix(text, "+") && remove_prefix(text, "-");
+  if (text.ends_with('-')) {
+    text.remove_suffix(1);
+    return true;
+  }
+  return !remove_prefix(text, "+") && (remove_prefix(text, "-") || remove_prefix(text, "\u2212"));
 }
 
 bool remove_thousands_separator(std::string_view& text, char separator) {

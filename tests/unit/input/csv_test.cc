@@ -82,6 +82,8 @@ TEST_F(CsvTest, ReadsEachDialectAsTheCleanFile) {
            ",x,y,,,,,\n0,1.5,a,,,,,\n1,2,b,,,,,\n",
            "x,y,,,,\n1.5,a,,,,note\n2,b,,,,\n",
            "x,y,a;b;c;d\n1.5,a,1;2;3;4\n2,b,1;2;3;4\n",
+           "x;y;a,b\n1.5;a;c,d,\n2;b;e,f,\n",
+           "x;y;z\n1.5;a;0,5;\n2;b;1,5;\n",
        }) {
     EXPECT_EQ(read_x(content), (Numbers{1.5, 2})) << content;
     EXPECT_EQ(read_texts(open_dataset(), "y"), (Texts{"a", "b"})) << content;
