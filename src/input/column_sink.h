@@ -34,6 +34,10 @@ class ColumnSink {
   // appended as text.
   [[nodiscard]] virtual bool is_numeric() const = 0;
 
+  // Returns normalized texts in byte order. If there are any, the cells become numbers, and a source that parses text
+  // may do so regardless of is_numeric if it appends NaN for these.
+  [[nodiscard]] virtual std::span<const std::string> get_missing_texts() const { return {}; }
+
   // Returns whether dates, times and timestamps may be appended, as integers in the unit of their ValueType, and
   // decimals of the scale 0 must not be rounded.
   [[nodiscard]] virtual bool needs_stored_integers() const { return false; }
@@ -59,6 +63,7 @@ class NumberSink final : public ColumnSink {
   explicit NumberSink(const NumericConsumer& consume, CellRules rules = {});
 
   [[nodiscard]] bool is_numeric() const override { return !needs_texts_; }
+  [[nodiscard]] std::span<const std::string> get_missing_texts() const override { return rules_.get_texts_to_match(); }
   void append_numbers(NumericBatch values) override;
   void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override;
   void append_indices(std::span<const uint32_t> indices) override;

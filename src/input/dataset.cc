@@ -47,14 +47,14 @@ std::vector<std::string> list_column_names(const Job& job) {
 class Dataset::Implementation {
  public:
   Implementation(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
-                 JobCache& cache, TaskRunner& task_runner)
+                 JobCache& cache, TaskRunner& task_runner, const Settings& settings)
       : inventory_(std::move(inventory)),
         task_runner_(task_runner),
         csv_options_(job.input.csv),
         data_directory_(std::move(data_directory)),
         files_(*inventory_, data_directory_),
         parquet_source_(files_, cache, task_runner),
-        csv_source_(files_, job, cache, task_runner),
+        csv_source_(files_, job, settings, cache, task_runner),
         synthetic_source_(*inventory_),
         partition_values_(*inventory_),
         predictor_(list_column_names(job)) {
@@ -145,8 +145,9 @@ class Dataset::Implementation {
 
 Dataset::Dataset(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
                  JobCache& cache, TaskRunner& task_runner, const Settings* policy_settings)
-    : implementation_(
-          std::make_shared<Implementation>(std::move(inventory), job, std::move(data_directory), cache, task_runner)),
+    : implementation_(std::make_shared<Implementation>(std::move(inventory), job, std::move(data_directory), cache,
+                                                       task_runner,
+                                                       policy_settings != nullptr ? *policy_settings : job.settings)),
       settings_(std::make_unique<Settings>(policy_settings != nullptr ? *policy_settings : job.settings)),
       cell_rules_digest_(compute_cell_rules_digest(*settings_)) {}
 

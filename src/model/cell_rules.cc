@@ -17,9 +17,10 @@ namespace {
 std::optional<double> parse_spelled_number(std::string_view text) {
   constexpr auto kFormat = fast_float::chars_format::general | fast_float::chars_format::allow_leading_plus;
   double number = NAN;
-  const char* end = text.data() + text.size();
+  const char* begin = text.data();
+  const char* end = begin + text.size();
   // An overflow or underflow sets an error code, but also the nearest value.
-  if (fast_float::from_chars(text.data(), end, number, kFormat).ptr != end || std::isnan(number)) return std::nullopt;
+  if (fast_float::from_chars(begin, end, number, kFormat).ptr != end || std::isnan(number)) return std::nullopt;
   return number;
 }
 
@@ -33,11 +34,15 @@ bool CellRules::is_missing_text(std::string_view text) const {
   return !missing_texts.empty() && std::ranges::binary_search(missing_texts, normalize_class_text(text));
 }
 
+std::span<const std::string> CellRules::get_texts_to_match() const {
+  return non_numeric_missing_texts.empty() ? std::span<const std::string>() : missing_texts;
+}
+
 CellRules create_cell_rules(const Settings& settings, std::string_view column_name) {
-  CellRules rules{.normalizes_categories = settings.format >= 2};
+  CellRules rules{.normalizes_categories = settings.format >= 2,
+                  .missing_texts = settings.get_missing_values(column_name)};
   std::set<double> numbers;
-  for (const std::string& text : settings.get_missing_values(column_name)) {
-    rules.missing_texts.push_back(text);
+  for (const std::string& text : rules.missing_texts) {
     if (const std::optional<double> number = parse_spelled_number(text)) {
       numbers.insert(*number);
       if (const auto float32 = static_cast<float>(*number); std::isfinite(float32)) numbers.insert(float32);

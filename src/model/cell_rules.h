@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,16 +18,19 @@ inline constexpr auto kMissingNumberTexts =
 // How the result format and missing_values affect the cells of one column. The defaults are the rules of format 1.
 struct CellRules {
   bool normalizes_categories = false;
-  std::vector<std::string> missing_texts;  // Normalized, in byte order.
+  std::span<const std::string> missing_texts;  // Normalized, in byte order.
   // The float64 of each of missing_texts that spells a number, and its nearest float32 if finite. Strictly ascending.
   std::vector<double> missing_numbers;
-  std::vector<std::string> non_numeric_missing_texts;  // The other missing_texts.
+  std::vector<std::string_view> non_numeric_missing_texts;  // The other missing_texts.
 
   // Returns the category of the trimmed `text`, without regard to missing_texts.
   [[nodiscard]] std::string normalize_category(std::string_view text) const;
   [[nodiscard]] bool is_missing_text(std::string_view text) const;
+  // Returns missing_texts, or nothing if missing_numbers suffice for a numeric column.
+  [[nodiscard]] std::span<const std::string> get_texts_to_match() const;
 };
 
+// `settings` must outlive the result.
 CellRules create_cell_rules(const Settings& settings, std::string_view column_name);
 
 // Returns a digest of everything that determines the CellRules of all columns, or the empty string in format 1.

@@ -44,11 +44,11 @@ def compute_checked_policy(cluster, job_path):
     return policy
 
 
-def count_missing_rows(cluster, directory, missing_values, operand):
+def count_missing_rows(cluster, directory, missing_values, operand, **input_members):
     """A filter removes the rows of DIRECTORY/data whose x is missing. The type of `operand` selects how x is read."""
     job = create_cell_job(
         missing_values=missing_values,
-        input={"filter": [{"column": "x", "op": "!=", "value": operand}]},
+        input={"filter": [{"column": "x", "op": "!=", "value": operand}]} | input_members,
         categorical=["x"] if isinstance(operand, str) else None,
     )
     return json.loads(cluster.compute_policy(write_job(directory, job)))["filtered_row_count"]
@@ -87,6 +87,21 @@ def test_normalizes_categories(cluster, tmp_path, file_kind):
     policy = compute_checked_policy(cluster, write_job(tmp_path, job, **{file_kind: [create_cell_table(cells)]}))
     assert len(list_leaves(policy)) == 7
     assert count_missing_rows(cluster, tmp_path, job["missing_values"], "other") == 400
+
+
+def test_matches_missing_texts_before_removing_number_format(cluster, tmp_path):
+    write_job(tmp_path, {}, csv_tables=[create_cell_table(["$1,200.50", "$9,999.00", "$7.25", "refused"])])
+    options = {"decimal_separator": ".", "thousands_separator": ",", "number_symbols": ["$"]}
+    for missing_values, expected_count in (
+        (["refused"], 300),
+        (["refused", "$9,999.00"], 600),
+        (["refused", 9999], 600),
+        (["refused", True], 300),
+    ):
+        assert count_missing_rows(cluster, tmp_path, {"x": missing_values}, 0, csv=options) == expected_count
+    assert '"refused" is not a number' in cluster.read_refusal(
+        write_job(tmp_path, create_cell_job(input={"csv": options}))
+    )
 
 
 def test_missing_text_may_have_decimal_comma(cluster, tmp_path):

@@ -7,6 +7,7 @@
 #include "input/csv/formatted_number.h"
 #include "input/csv/plain_decimal.h"
 #include "input/value_text.h"
+#include "model/text.h"
 
 namespace exactsplit {
 namespace {
@@ -36,6 +37,7 @@ class ColumnEncoder {
   // `syntax` must outlive the encoder.
   ColumnEncoder(CsvColumnRequest request, uint32_t row_count, const CsvSyntax& syntax)
       : field_index_(request.field_index),
+        missing_texts_(request.missing_texts),
         syntax_(syntax),
         header_{row_count, request.is_numeric ? ColumnEncoding::kFloat64 : ColumnEncoding::kText,
                 syntax.number_format.decimal_separator} {
@@ -79,7 +81,7 @@ class ColumnEncoder {
  private:
   [[nodiscard]] std::string convert_to_text(std::string_view field) const {
     std::string text = unquote_field(field, syntax_.escape);
-    if (!has_invalid_number_) return text;
+    if (!has_invalid_number_ || is_missing_text(field)) return text;
     // The sink knows only the decimal separator.
     return remove_number_formatting(text, syntax_.number_format).value_or(text);
   }
@@ -94,12 +96,21 @@ class ColumnEncoder {
     numbers_.resize(numbers_.size() + fields.count);
     const std::span<double> numbers = std::span(numbers_).last(fields.count);
     parse_plain_decimals(fields, header_.decimal_separator, numbers);
+    // With a decimal comma, a plain decimal can be a missing text that spells no missing number.
+    const bool checks_all_fields = header_.decimal_separator == ',' && has_missing_text_with_comma_;
     for (size_t index = 0; index < fields.count; ++index) {
-      if (std::isnan(numbers[index])) parse_other_number(fields.get_field(index), numbers[index]);
+      if (checks_all_fields || std::isnan(numbers[index])) parse_other_number(fields.get_field(index), numbers[index]);
     }
   }
 
+  [[nodiscard]] bool is_missing_text(std::string_view field) const {
+    return !missing_texts_.empty() &&
+           std::ranges::binary_search(missing_texts_, normalize_class_text(unquote_field(field, syntax_.escape)));
+  }
+
   void parse_other_number(std::string_view field, double& number) {
+    number = NAN;
+    if (is_missing_text(field)) return;
     if (parse_number_into(field, header_.decimal_separator, number)) return;
     field = strip_quotes(field);
     if (parse_number_into(field, header_.decimal_separator, number)) return;
@@ -108,6 +119,9 @@ class ColumnEncoder {
   }
 
   size_t field_index_;
+  std::span<const std::string> missing_texts_;
+  bool has_missing_text_with_comma_ =
+      std::ranges::any_of(missing_texts_, [](const std::string& text) { return text.find(',') != std::string::npos; });
   const CsvSyntax& syntax_;
   ColumnHeader header_;
   bool has_invalid_number_ = false;

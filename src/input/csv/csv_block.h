@@ -13,6 +13,7 @@ namespace exactsplit {
 struct CsvColumnRequest {
   size_t field_index = 0;
   bool is_numeric = false;
+  std::span<const std::string> missing_texts;  // As from ColumnSink::get_missing_texts.
 };
 
 // Parses the block at `offset` in one pass, and returns each of `columns` encoded as float32, float64 or text in

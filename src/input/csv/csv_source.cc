@@ -13,8 +13,15 @@ uint64_t CsvSource::FileHeader::estimate_memory_bytes() const {
   return names.estimate_memory_bytes() + (decoded ? decoded->estimate_memory_bytes() : 0);
 }
 
-CsvSource::CsvSource(PinnedFiles& files, const Job& job, JobCache& cache, TaskRunner& task_runner)
+bool CsvSource::Column::operator<(const Column& other) const {
+  const auto order = std::tie(name, is_numeric) <=> std::tie(other.name, other.is_numeric);
+  return std::is_eq(order) ? std::ranges::lexicographical_compare(missing_texts, other.missing_texts)
+                           : std::is_lt(order);
+}
+
+CsvSource::CsvSource(PinnedFiles& files, const Job& job, Settings settings, JobCache& cache, TaskRunner& task_runner)
     : files_(files),
+      settings_(std::move(settings)),
       cache_(cache),
       task_runner_(task_runner),
       blocks_(list_blocks(files.get_inventory())),
@@ -22,21 +29,23 @@ CsvSource::CsvSource(PinnedFiles& files, const Job& job, JobCache& cache, TaskRu
       block_claims_(blocks_.size()),
       block_mutexes_(blocks_.size()) {
   if (blocks_.empty()) return;
-  columns_ = list_columns(job);
+  columns_ = list_columns(job, settings_);
   ByteWriter identity;
   identity.write_string(files.get_inventory().digest);
   for (const Column& column : columns_) {
     identity.write_string(column.name);
     identity.write_fixed(column.is_numeric);
   }
+  if (!settings_.missing_values.empty()) identity.write_string(compute_cell_rules_digest(settings_));
   key_prefix_ = "csv/" + compute_sha256(identity.take_bytes());
 }
 
 bool CsvSource::read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) {
-  const Column column{std::string(trim_text(column_name)), sink.is_numeric()};
+  const std::span<const std::string> missing_texts = sink.get_missing_texts();
+  const Column column{std::string(trim_text(column_name)), sink.is_numeric() || !missing_texts.empty(), missing_texts};
   const std::shared_ptr<const FileHeader> header = headers_.get_object(slice.file_index);
   if (!header->names.find_index(column.name, files_.get_inventory().files[slice.file_index].uri)) return false;
-  const auto matches = std::ranges::equal_range(columns_, column);
+  const auto matches = std::ranges::equal_range(columns_, column, std::less());
   const size_t column_index = matches.empty() ? 0 : matches.begin() - columns_.begin();
   const Range block_indices = find_blocks(slice, slice);
   // The version is checked even if all blocks are cached.
@@ -68,10 +77,12 @@ CsvSource::FileHeader CsvSource::load_header(const InputFile& file, const FileRe
   return {ColumnNames(read_csv_names(content, *file.csv)), content.decoded};
 }
 
-std::vector<CsvSource::Column> CsvSource::list_columns(const Job& job) {
+std::vector<CsvSource::Column> CsvSource::list_columns(const Job& job, const Settings& settings) {
   std::set<Column> columns;
   const auto add_column = [&](std::string_view name, bool is_numeric) {
-    columns.insert({std::string(trim_text(name)), is_numeric});
+    Column column{std::string(trim_text(name)), is_numeric};
+    if (is_numeric) column.missing_texts = create_cell_rules(settings, name).get_texts_to_match();
+    columns.insert(std::move(column));
   };
   add_column(job.settings.label.column, false);
   if (job.settings.treatment.column) add_column(*job.settings.treatment.column, false);
@@ -128,7 +139,7 @@ std::vector<Bytes> CsvSource::parse_block(const Block& block, std::span<const Co
   for (size_t index = 0; index < columns.size(); ++index) {
     const std::span<const uint32_t> field_indices = header->names.find_all_indices(columns[index].name);
     if (field_indices.size() != 1) continue;
-    requests.push_back({field_indices.front(), columns[index].is_numeric});
+    requests.push_back({field_indices.front(), columns[index].is_numeric, columns[index].missing_texts});
     column_indices.push_back(index);
   }
   std::vector<Bytes> encoded_columns(columns.size());

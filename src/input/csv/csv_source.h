@@ -1,6 +1,5 @@
 #pragma once
 
-#include <compare>
 #include <mutex>
 
 #include "input/column_names.h"
@@ -16,8 +15,8 @@ namespace exactsplit {
 // of columns that may be spilled separately. Any other column is parsed at each read.
 class CsvSource final : public ColumnSource {
  public:
-  // `files`, `cache` and `task_runner` must outlive the source.
-  CsvSource(PinnedFiles& files, const Job& job, JobCache& cache, TaskRunner& task_runner);
+  // `files`, `cache` and `task_runner` must outlive the source. `settings` supplies the missing texts.
+  CsvSource(PinnedFiles& files, const Job& job, Settings settings, JobCache& cache, TaskRunner& task_runner);
 
   bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
 
@@ -35,8 +34,9 @@ class CsvSource final : public ColumnSource {
   struct Column {
     std::string name;
     bool is_numeric = false;
+    std::span<const std::string> missing_texts;
 
-    auto operator<=>(const Column&) const = default;
+    bool operator<(const Column& other) const;
   };
 
   struct Block {
@@ -46,7 +46,7 @@ class CsvSource final : public ColumnSource {
   };
 
   static FileHeader load_header(const InputFile& file, const FileReader& reader);
-  static std::vector<Column> list_columns(const Job& job);
+  static std::vector<Column> list_columns(const Job& job, const Settings& settings);
   static std::vector<Block> list_blocks(const Inventory& inventory);
   // Returns the number of consecutive `columns_` in one cache entry of the block.
   static size_t get_group_size(const Block& block);
@@ -60,6 +60,7 @@ class CsvSource final : public ColumnSource {
   SharedBuffer load_group(size_t block_index, size_t group_index);
 
   PinnedFiles& files_;
+  Settings settings_;
   JobCache& cache_;
   TaskRunner& task_runner_;
   std::vector<Column> columns_;  // Sorted.
