@@ -159,7 +159,7 @@ std::optional<uint64_t> encode_records(ByteView text, const CsvDialect& dialect,
 }  // namespace
 
 std::vector<Bytes> parse_csv_block(const CsvContent& content, const CsvDialect& dialect, size_t field_count,
-                                   uint64_t offset, CsvBlock block, std::vector<CsvColumnRequest> columns) {
+                                   uint64_t offset, CsvBlock block, const std::vector<CsvColumnRequest>& columns) {
   const Bytes text = content.read_bytes(offset, block.size_bytes);
   std::vector<ColumnEncoder> encoders;
   encoders.reserve(columns.size());

@@ -20,7 +20,7 @@ struct CsvColumnRequest {
 // dictionary form. A numeric column with an invalid cell becomes text, so that only a read of
 // that cell fails. Throws kRefused unless the block has block.row_count rows of `field_count` fields.
 std::vector<Bytes> parse_csv_block(const CsvContent& content, const CsvDialect& dialect, size_t field_count,
-                                   uint64_t offset, CsvBlock block, std::vector<CsvColumnRequest> columns);
+                                   uint64_t offset, CsvBlock block, const std::vector<CsvColumnRequest>& columns);
 
 // Appends `rows` of a column to `sink`. `encoded` begins with a result of parse_csv_block, at an 8-byte aligned
 // address.
