@@ -1,5 +1,7 @@
 #include "cli/evaluation_options.h"
 
+#include <set>
+
 #include "cli/monitoring_options.h"
 #include "cli/training_job.h"
 #include "render/rule_text.h"
@@ -21,7 +23,14 @@ PolicyJob EvaluationOptions::load_job() const {
                  describe_filter(job.training_conditions));
   }
   if (!group_columns.empty()) job.request.parameters["groups"] = group_columns;
-  if (omits_balance_check) job.request.parameters["check_balance"] = false;
+  if (omits_balance_check) {
+    job.request.parameters["check_balance"] = false;
+  } else if (job.policy.settings.treatment.column) {
+    // The check reads every feature, and CSV is parsed once for all columns of the job.
+    auto names = job.request.job.at("features").get<std::set<std::string>>();
+    names.insert(job.policy.settings.features.begin(), job.policy.settings.features.end());
+    job.request.job["features"] = names;
+  }
   return job;
 }
 

@@ -53,9 +53,6 @@ JobRequest RoutingOptions::create_request(const std::string& kind, const nlohman
       .job = {{"format", settings.format}, {"input", input_document}, {"label", {{"column", settings.label.column}}}}};
   if (has_distinct_spellings) request.parameters["distinct_spellings"] = true;
   std::map<std::string, bool> is_text_by_column;
-  if (kind == "evaluate" && settings.treatment.column) {  // For the confounding check.
-    for (const std::string& name : settings.features) is_text_by_column[name] = false;
-  }
   for (const std::string& name : text_columns) is_text_by_column[name] = true;
   for (const auto& [parameter, policy] : policies) {
     add_policy_columns(*policy, is_text_by_column);

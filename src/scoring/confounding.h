@@ -31,7 +31,7 @@ std::optional<Bytes> create_confounding_entry(std::string_view column_name, std:
 // Keeps the entry with the greater excess, or on a tie the first name. Throws kInternal for malformed bytes.
 void merge_confounding_entry(ByteView entry, Bytes& merged);
 
-// Throws kRefused, naming the entry's column.
-[[noreturn]] void throw_confounding_error(ByteView entry);
+// Throws kRefused, naming the entry's column and the `option` that skips the check.
+[[noreturn]] void throw_confounding_error(ByteView entry, std::string_view option = "treatment.check_balance=false");
 
 }  // namespace exactsplit

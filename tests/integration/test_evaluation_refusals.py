@@ -22,6 +22,7 @@ def create_offers(select_confounded_rows=None):
         "wave": random.integers(1, 4, ROW_COUNT),
         "time": (np.datetime64("2023-01-01T00:00:00") + 600 * np.arange(ROW_COUNT)).astype(str),
     }
+    rows["timestamp"] = rows["time"].astype("datetime64[ms]")
     is_confounded = select_confounded_rows(rows) if select_confounded_rows else 0
     is_treated = random.random(ROW_COUNT) < 0.4 + 0.3 * is_confounded
     rate = 0.1 + 0.3 * is_confounded + 0.4 * is_treated * (rows["x"] > 0) * (rows["channel"] == "web")
@@ -51,6 +52,7 @@ def policy_path(cluster, tmp_path_factory):
         ("score", lambda rows: np.isnan(rows["score"]), []),
         ("wave", lambda rows: rows["wave"] == 2, []),
         ("wave", lambda rows: rows["wave"] == 3, ["--no-filter"]),
+        ("timestamp", lambda rows: rows["time"] > "2023-04", ["--filter", "timestamp > 2023-01-02"]),
         ("time", lambda rows: rows["time"] > "2023-04", ["--filter", "time > 2023-01-02T00:00:00"]),
     ],
 )

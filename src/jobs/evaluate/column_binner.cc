@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "jobs/evaluate/grouping_texts.h"
 #include "jobs/row_chunks.h"
 #include "step/range_selection.h"
 
@@ -30,7 +31,7 @@ void ColumnBinner::read_bins(const Dataset& dataset, RowRange rows, const BinCon
     });
   }
   for (const RowRange chunk : split_into_chunks({&rows, 1}, kRoutingChunkRows)) {
-    const TextColumn column = dataset.read_texts(name_, chunk);
+    const TextColumn column = read_grouping_texts(dataset, name_, chunk);
     std::vector<uint16_t> bins_by_code(column.texts.size());
     std::ranges::transform(column.texts, bins_by_code.begin(), std::bind_front(&ColumnBinner::find_text_bin, this));
     bins.resize(chunk.size());

@@ -95,10 +95,15 @@ BalanceColumns list_balance_columns(const JobContext& context, const Policy& pol
   };
   BalanceColumns columns;
   const auto add_optional_column = [&](const std::string& name) {
-    if (!is_present(name) || schema.at(name).has_temporal_type()) return;
-    const bool is_text =
-        schema.at(name).has_type(ValueType::kText) || schema.at(name).has_type(ValueType::kNumericText);
-    columns[name] = is_text ? std::nullopt : std::optional(ColumnKind::kNumeric);
+    if (!is_present(name)) return;
+    const SchemaColumn& column = schema.at(name);
+    if (column.has_temporal_type()) {
+      columns[name] = ColumnKind::kCategorical;
+    } else if (column.has_type(ValueType::kText) || column.has_type(ValueType::kNumericText)) {
+      columns[name] = std::nullopt;
+    } else {
+      columns[name] = ColumnKind::kNumeric;
+    }
   };
   const auto get_kind = [](bool is_numeric) { return is_numeric ? ColumnKind::kNumeric : ColumnKind::kCategorical; };
   std::ranges::for_each(policy.settings.features, add_optional_column);
@@ -147,7 +152,7 @@ std::unique_ptr<Step> create_column_balance_step(const JobContext& context, std:
 }
 
 void check_column_balance_decision(const ResultEntries& decision) {
-  if (decision.contains(kConfoundingKey)) throw_confounding_error(decision.at(kConfoundingKey));
+  if (decision.contains(kConfoundingKey)) throw_confounding_error(decision.at(kConfoundingKey), "--no-balance-check");
 }
 
 void check_decision_balance(const Policy& policy, const DecisionCounts& counts) {

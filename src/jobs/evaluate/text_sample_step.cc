@@ -5,7 +5,7 @@
 #include <set>
 
 #include "common/hash.h"
-#include "input/dataset.h"
+#include "jobs/evaluate/grouping_texts.h"
 #include "jobs/row_chunks.h"
 #include "shard/row_classes.h"
 
@@ -78,7 +78,7 @@ class TextSampleStep final : public SummaryStep {
   [[nodiscard]] Bytes sample_chunk(RowRange rows, std::span<const uint8_t> classes) const {
     TextSampler sampler;
     for (const std::string& name : columns_) {
-      const TextColumn column = context_.dataset->read_texts(name, rows);
+      const TextColumn column = read_grouping_texts(*context_.dataset, name, rows);
       std::vector<uint8_t> is_used(column.texts.size());
       for (size_t offset = 0; offset < classes.size(); ++offset) {
         if (classes[offset] != kFilteredRowClass) is_used[column.codes[offset]] = 1;

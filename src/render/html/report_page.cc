@@ -20,7 +20,7 @@ th { position: sticky; top: 0; background: #eef1f5; min-width: 6.6em } th:first-
 th:first-child, td:first-child, .text, .tree :is(th, td) { text-align: left } .name { min-width: 6em } .text { min-width: 16em }
 tr { scroll-margin-top: 30vh } tr:target, tr.policy { background: #fff3c4 }
 small { display: block; font-size: 0.8em; line-height: 1.1; color: #3b4554 } .assigned { box-shadow: inset 0 0 0 1.5px }
-.violation { color: #b3261e } .rule { width: 42% }
+.violation { color: #b3261e } .rule { width: 42% } table:has(.rule) th:nth-child(5n + 2) { text-align: left }
 .tree { table-layout: fixed; width: 100%; font-size: 0.8rem } .tree i { color: #556070 }
 .tree td { border: 1px solid white; padding: 0.1em 0.3em; vertical-align: top; overflow: hidden; text-overflow: ellipsis }
 .columns { display: flex; flex-wrap: wrap; gap: 0 32px; align-items: start }

@@ -1,0 +1,26 @@
+# Checks of an evaluation
+
+## Confounding
+
+On the real loan offers, with `offer4 < 7` as the treatment, `evaluate` printed an uplift of 3.9 points. Offers were
+randomized only within risk tiers.
+
+| Columns checked | Result |
+|---|---|
+| Leaves, split features, scores and filter columns | Refused three of four policies. One without a split has no such column, and still printed 3.9 points. Weak effects often give such a policy. |
+| Those and every other feature (chosen) | Refuses that policy too, and names `risk` |
+
+The price is two more reads of every feature, one for percentiles and one for counts. On 10M x 100 Parquet values and six
+cores, `evaluate` takes 1.98 s instead of 0.34 s (medians of three alternating runs).
+
+## Training rows
+
+A policy's bytes may not depend on files, so it cannot identify its rows. Equal root totals were taken as a match, which
+missed subsets and accepted shifted features. Now a match needs every leaf and selection, the store's inventory reveals
+training files, and only a filter that contradicts the policy's proves a holdout. All else is reported as unverified.
+
+## Spellings of a category
+
+A policy lists only the categories that it splits on, so `2134` beside `02134` may be a damaged value or another category.
+Refusing only if the policy's spelling never occurs would accept a directory in which one file of many lost its zeros. So
+any variant is refused, and `--distinct-spellings` settles the other case.
