@@ -165,9 +165,19 @@ class JobEngine::Implementation {
     });
   }
 
+  // Gives freed memory to the first queued jobs without waiting for a tick.
+  void admit_queued_jobs() {
+    while (!admission_queue_.empty()) {
+      const auto position = *admission_queue_.begin();
+      hosts_.at(position.second)->update_participant([](Participant&) {});
+      if (admission_queue_.contains(position)) return;
+    }
+  }
+
   void handle_update(const JobHost& host) {
     const bool is_active = host.get_status() == Participant::Status::kActive;
     publish_progress(host.get_job_id(), is_active ? host.get_progress() : std::nullopt);
+    if (!is_active) resources.event_loop.post_event([this] { admit_queued_jobs(); });
     if (is_active || hosts_.erase(host.get_job_id()) == 0 || host.get_status() != Participant::Status::kFinished)
       return;
     finished_job_ids_.push_front(host.get_job_id());
