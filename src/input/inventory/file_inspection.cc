@@ -80,6 +80,7 @@ std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, c
   const std::unique_ptr<FileReader> reader = open_file(uri, fetch_file_status(uri, data_directory), data_directory);
   if (is_csv_file(*reader)) return describe_csv_columns(*reader, csv_options);
   const ParquetFooter footer = read_parquet_footer(*reader);
+  columns.reserve(footer.schema->types.size());
   for (size_t index = 0; index < footer.schema->types.size(); ++index) {
     columns.push_back({footer.schema->names.get_names()[index], get_value_type(footer.schema->types[index])});
   }

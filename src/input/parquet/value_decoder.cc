@@ -155,7 +155,7 @@ class BatchConverter {
   void append_as_digits(std::span<const Value> values, const PageBatch& batch, Conversion convert_to_integer = {}) {
     std::vector<std::string> digits(values.size());
     std::ranges::transform(
-        values, digits.begin(), [](auto integer) { return fmt::to_string(integer); }, convert_to_integer);
+        values, digits.begin(), [](const auto& integer) { return fmt::to_string(integer); }, convert_to_integer);
     texts_.assign(digits.begin(), digits.end());
     publish_dictionary();
     append_dictionary_in_order(batch);
