@@ -270,14 +270,21 @@ components:
       additionalProperties: false
       properties:
         job: {$ref: "#/components/schemas/Job"}
-        kind: {enum: [train, freeze, describe, profile, evaluate, apply], default: train}
+        kind: {enum: [train, freeze, describe, profile, evaluate, apply, diff], default: train}
         parameters:
           type: object
           default: {}
           properties:
             treatment_column: {type: string, description: "describe: also list this column's values"}
-            policy: {type: object, description: "evaluate and apply, required: the saved policy"}
+            policy: {type: object, description: "evaluate, apply and diff, required: the saved policy"}
+            old_policy: {type: object, description: "diff, required: the policy that `policy` replaces"}
+            distinct_spellings: {type: boolean, default: false, description: "evaluate, apply and diff: accept other spellings of a category"}
+            groups: {type: array, items: {type: string}, description: "evaluate: columns whose values' rates to compare"}
+            check_balance: {type: boolean, default: true, description: "evaluate: refuse confounded rows"}
             curves: {type: boolean, default: false, description: "evaluate: add each cutoff's curve"}
+            reasons: {type: boolean, default: false, description: "apply: add each decision's conditions"}
+            max_psi: {type: number, minimum: 0, description: "apply: refuse a greater population stability index"}
+            fail_on_violation: {type: boolean, default: false, description: "apply: refuse a violated fraction constraint"}
             keys: {type: array, minItems: 1, items: {type: string}, description: "apply, required: columns to copy"}
             output: {type: string, description: "apply, required: an absolute directory or an s3:// prefix"}
         request_id: {type: string, minLength: 1, maxLength: 256}
