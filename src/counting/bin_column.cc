@@ -1,9 +1,9 @@
 #include "counting/bin_column.h"
 
 #include <hwy/base.h>
+#include <hwy/cache_control.h>
 
 #include <algorithm>
-#include <array>
 #include <bit>
 
 #include "common/error.h"
@@ -15,56 +15,95 @@ namespace {
 // The header is one byte with the bit width, padded to keep the stripes aligned.
 constexpr size_t kHeaderSize = kStripeSize;
 
-size_t get_size_at_width(size_t position_count, uint32_t bit_width) {
-  return kHeaderSize + get_packed_size(hwy::RoundUpTo(position_count, kBlockValueCount), bit_width);
+size_t get_chunk_offset(size_t chunk_index, uint32_t bit_width) {
+  return kHeaderSize + chunk_index * get_packed_size(kChunkRowCount, bit_width);
 }
 
-uint32_t get_max_bit_width(uint32_t bin_count) { return std::bit_width(bin_count - 1); }
+uint32_t get_bit_width(uint32_t max_bin) { return std::bit_width(max_bin | 1); }
 
-uint32_t find_bit_width(std::span<const uint16_t> bins, uint32_t max_bit_width) {
-  uint16_t used_bits = 1;
-  for (size_t first = 0; first < bins.size() && used_bits >> (max_bit_width - 1) == 0; first += kChunkPositionCount) {
-    for (const uint16_t bin : bins.subspan(first, std::min(kChunkPositionCount, bins.size() - first))) used_bits |= bin;
-  }
-  return std::bit_width(used_bits);
+uint32_t find_bit_width(std::span<const uint16_t> bins) {
+  uint16_t used_bits = 0;
+  for (const uint16_t bin : bins) used_bits |= bin;
+  return get_bit_width(used_bits);
 }
 
 }  // namespace
 
-size_t get_bin_column_size(size_t position_count, uint32_t bin_count) {
-  return get_size_at_width(position_count, get_max_bit_width(bin_count));
+size_t get_bin_column_size(size_t row_count, uint32_t bin_count) {
+  return get_chunk_offset(hwy::DivCeil(row_count, kChunkRowCount), get_bit_width(bin_count - 1));
 }
 
-size_t pack_bin_column(std::span<const uint16_t> position_bins, uint32_t bin_count, std::span<std::byte> output) {
-  const uint32_t bit_width = find_bit_width(position_bins, get_max_bit_width(bin_count));
-  std::ranges::fill(output.first(kHeaderSize), std::byte{0});
-  output[0] = static_cast<std::byte>(bit_width);
-  const size_t size = get_size_at_width(position_bins.size(), bit_width);
-  const std::span<std::byte> packed = output.first(size).subspan(kHeaderSize);
-  if (bit_width == BinColumnView::kUnpackedBitWidth) {
-    std::fill(std::ranges::copy(std::as_bytes(position_bins), packed.begin()).out, packed.end(), std::byte{0});
-    return size;
+BinColumnWriter::BinColumnWriter(uint32_t bin_count, std::span<std::byte> output)
+    : output_(output), max_bit_width_(get_bit_width(bin_count - 1)), bit_width_(get_bit_width(bin_count - 2)) {}
+
+void BinColumnWriter::append_bins(std::span<const uint16_t> bins) {
+  while (!bins.empty()) {
+    const std::span<const uint16_t> part = bins.first(std::min(bins.size(), kChunkRowCount - pending_count_));
+    bins = bins.subspan(part.size());
+    if (part.size() == kChunkRowCount) {
+      write_chunk(part);
+      continue;
+    }
+    std::ranges::copy(part, &pending_bins_[pending_count_]);
+    pending_count_ = (pending_count_ + part.size()) % kChunkRowCount;
+    if (pending_count_ == 0) write_chunk(pending_bins_);
   }
-  const size_t whole_count = hwy::RoundDownTo(position_bins.size(), kBlockValueCount);
-  pack_bin_blocks(position_bins.first(whole_count), bit_width, packed.data());
-  if (whole_count < position_bins.size()) {
-    std::array<uint16_t, kBlockValueCount> last_block{};
-    std::ranges::copy(position_bins.subspan(whole_count), last_block.begin());
-    pack_bin_blocks(last_block, bit_width, &packed[get_packed_size(whole_count, bit_width)]);
-  }
-  return size;
 }
 
-BinColumnView view_packed_bins(std::span<const std::byte> bytes, size_t position_count, uint32_t bin_count) {
-  const uint32_t bit_width = bytes.empty() ? 0 : static_cast<uint32_t>(bytes[0]);
-  if (bit_width == 0 || bit_width > get_max_bit_width(bin_count)) {
-    throw_internal("cannot read bin column: bit_width={}, expected 1 to {}", bit_width, get_max_bit_width(bin_count));
+void BinColumnWriter::write_chunk(std::span<const uint16_t> bins) {
+  if (bit_width_ < max_bit_width_ && find_bit_width(bins) > bit_width_) {
+    alignas(64) BinChunk earlier_bins;
+    for (size_t index = chunk_count_; index-- > 0;) {
+      unpack_bin_blocks(&output_[get_chunk_offset(index, bit_width_)], bit_width_, earlier_bins);
+      pack_bin_blocks(earlier_bins, max_bit_width_, &output_[get_chunk_offset(index, max_bit_width_)]);
+    }
+    bit_width_ = max_bit_width_;
   }
-  const size_t expected_size = get_size_at_width(position_count, bit_width);
+  pack_bin_blocks(bins, bit_width_, &output_[get_chunk_offset(chunk_count_++, bit_width_)]);
+}
+
+size_t BinColumnWriter::finish_column() {
+  if (pending_count_ > 0) {
+    std::fill(pending_bins_.begin() + pending_count_, pending_bins_.end(), 0);
+    write_chunk(pending_bins_);
+  }
+  std::ranges::fill(output_.first(kHeaderSize), std::byte{0});
+  output_[0] = static_cast<std::byte>(bit_width_);
+  return get_chunk_offset(chunk_count_, bit_width_);
+}
+
+BinColumnView::BinColumnView(std::span<const std::byte> bytes, size_t row_count, uint32_t bin_count)
+    : data_(bytes.data()), row_count_(row_count), bit_width_(bytes.empty() ? 0 : static_cast<uint32_t>(bytes[0])) {
+  if (bit_width_ == 0 || bit_width_ > get_bit_width(bin_count - 1)) {
+    throw_internal("cannot read bin column: bit_width={}, expected 1 to {}", bit_width_, get_bit_width(bin_count - 1));
+  }
+  const size_t expected_size = get_chunk_offset(hwy::DivCeil(row_count, kChunkRowCount), bit_width_);
   if (bytes.size() < expected_size) {
     throw_internal("cannot read bin column: size={}, expected at least {}", bytes.size(), expected_size);
   }
-  return {bytes.data() + kHeaderSize, position_count, bin_count, bit_width};
+}
+
+std::span<const uint16_t> BinColumnView::read_chunk(size_t first_row, BinChunk& bins) const {
+  const std::byte* chunk = data_ + get_chunk_offset(first_row / kChunkRowCount, bit_width_);
+  unpack_bin_blocks(chunk, bit_width_, bins);
+  // The hardware prefetcher pauses while the caller processes a chunk.
+  const size_t chunk_size = get_packed_size(kChunkRowCount, bit_width_);
+  for (size_t offset = 0; offset < chunk_size; offset += kStripeSize) hwy::Prefetch(chunk + 2 * chunk_size + offset);
+  return {bins.data(), std::min(kChunkRowCount, row_count_ - first_row)};
+}
+
+void BinColumnView::gather_bins(std::span<const uint32_t> rows, uint16_t* bins) const {
+  constexpr uint32_t kWordBits = 16;
+  constexpr uint32_t kLaneCount = kStripeSize / sizeof(uint16_t);
+  const auto* words = reinterpret_cast<const uint16_t*>(data_ + kHeaderSize);
+  std::ranges::transform(rows, bins, [words, bit_width = bit_width_](uint32_t row) {
+    // A block fills whole words, so each lane is one bit stream through all blocks.
+    const uint16_t* lane = words + row % kLaneCount;
+    const uint32_t first_bit = row / kLaneCount * bit_width;
+    const uint32_t low_word = lane[first_bit / kWordBits * kLaneCount];
+    const uint32_t high_word = lane[(first_bit + bit_width - 1) / kWordBits * kLaneCount];
+    return ((low_word | high_word << kWordBits) >> (first_bit % kWordBits)) & ((1U << bit_width) - 1);
+  });
 }
 
 }  // namespace exactsplit

@@ -1,24 +1,61 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 
-#include "counting/bin_column_view.h"
-
-// A packed column stores each bin in as many bits as its greatest bin needs. Its bytes hold no pointers, so they can be
-// spilled as they are. They must be 2-byte aligned. All functions are thread-safe.
+// A packed column stores the bin of each row of a shard, in row order. Its bytes hold no pointers, so they can be
+// spilled as they are. They must be 2-byte aligned.
 namespace exactsplit {
 
+// Columns are written and read in chunks of this many rows.
+inline constexpr size_t kChunkRowCount = 1024;
+
+using BinChunk = std::array<uint16_t, kChunkRowCount>;
+
 // Returns the greatest size in bytes of a packed column.
-size_t get_bin_column_size(size_t position_count, uint32_t bin_count);
+size_t get_bin_column_size(size_t row_count, uint32_t bin_count);
 
-// Packs `position_bins` into `output`, which has get_bin_column_size(position_bins.size(), bin_count) bytes. Returns
-// the size to which `output` may be truncated.
-size_t pack_bin_column(std::span<const uint16_t> position_bins, uint32_t bin_count, std::span<std::byte> output);
+// Packs a column. A column without missing values may take one bit less for each row. Not thread-safe.
+class BinColumnWriter {
+ public:
+  // `output` has get_bin_column_size bytes.
+  BinColumnWriter(uint32_t bin_count, std::span<std::byte> output);
 
-// Returns a view of what pack_bin_column wrote. Throws kInternal if the header or the size of `bytes` is invalid.
-// The bins are not validated: the caller verifies the checksum of bytes that were spilled.
-BinColumnView view_packed_bins(std::span<const std::byte> bytes, size_t position_count, uint32_t bin_count);
+  void append_bins(std::span<const uint16_t> bins);
+
+  // Returns the size to which `output` may be truncated.
+  size_t finish_column();
+
+ private:
+  void write_chunk(std::span<const uint16_t> bins);
+
+  alignas(64) BinChunk pending_bins_;
+  size_t pending_count_ = 0;
+  std::span<std::byte> output_;
+  size_t chunk_count_ = 0;
+  uint32_t max_bit_width_;
+  uint32_t bit_width_;
+};
+
+// Reads a packed column in memory that the caller owns. Thread-safe.
+class BinColumnView {
+ public:
+  // Throws kInternal if the header or the size of `bytes` is invalid. The bins are not validated: the caller verifies
+  // the checksum of bytes that were spilled.
+  BinColumnView(std::span<const std::byte> bytes, size_t row_count, uint32_t bin_count);
+
+  // Unpacks the chunk at `first_row`, a multiple of kChunkRowCount, and returns the part of `bins` that has rows.
+  std::span<const uint16_t> read_chunk(size_t first_row, BinChunk& bins) const;
+
+  // Writes the bin of rows[i] to bins[i].
+  void gather_bins(std::span<const uint32_t> rows, uint16_t* bins) const;
+
+ private:
+  const std::byte* data_;
+  size_t row_count_;
+  uint32_t bit_width_;
+};
 
 }  // namespace exactsplit

@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "counting/bin_column.h"
-#include "counting/row_order.h"
 
 // The data fingerprint, as docs/fingerprint.md defines it. The definition is permanent. All functions are thread-safe.
 namespace exactsplit {
@@ -34,13 +33,15 @@ struct FingerprintColumn {
 
 uint64_t compute_fingerprint_key(std::string_view column_name);
 
-// Adds `columns` to `row_sums`, which has one element for each position from `first_position` and starts as zeros. Each
-// of the job's columns is added once, in any order. Several columns a call save memory traffic. Row sums over disjoint
-// sets of columns may be added element by element, modulo 2^64.
-void add_fingerprint_columns(std::span<const FingerprintColumn> columns, size_t first_position,
+// Adds `columns` to `row_sums`, which has one element for each row from `first_row`, a multiple of kChunkRowCount, and
+// starts as zeros. Each of the job's columns is added once, in any order. Several columns a call save memory traffic.
+// Row sums over disjoint sets of columns may be added element by element, modulo 2^64.
+void add_fingerprint_columns(std::span<const FingerprintColumn> columns, size_t first_row,
                              std::span<uint64_t> row_sums);
 
-// Returns the fingerprint of a shard whose `row_sums` cover all columns.
-Fingerprint finish_fingerprint(std::span<const uint64_t> row_sums, const RowOrder& order);
+// Returns the fingerprint of a shard whose `row_sums` cover all columns. A row whose class is not below `class_count`
+// is filtered.
+Fingerprint finish_fingerprint(std::span<const uint64_t> row_sums, std::span<const uint8_t> row_classes,
+                               uint32_t class_count);
 
 }  // namespace exactsplit

@@ -99,16 +99,11 @@ struct CodecTable<Word, kFixedCount, std::integer_sequence<int, kWidths...>> {
   static constexpr std::array kPack = {&BlockCodec<Word, kWidths, kFixedCount>::pack_block...};
   static constexpr std::array kUnpack = {&BlockCodec<Word, kWidths, kFixedCount>::unpack_block...};
 };
-using BinCodecs = CodecTable<uint16_t, kBlockValueCount, std::make_integer_sequence<int, 16>>;
+using BinCodecs = CodecTable<uint16_t, kBlockValueCount, std::make_integer_sequence<int, 17>>;
 using CountCodecs = CodecTable<uint32_t, kBlockValueCount, std::make_integer_sequence<int, 17>>;
-// For coarse histograms.
-using HalfBlockCodecs = CodecTable<uint32_t, kBlockValueCount / 2, std::make_integer_sequence<int, 17>>;
 
 size_t select_count_codec(size_t value_count, uint32_t bit_width) {
-  return (value_count == kBlockValueCount || value_count == kBlockValueCount / 2) &&
-                 bit_width < CountCodecs::kPack.size()
-             ? bit_width
-             : 0;
+  return value_count == kBlockValueCount && bit_width < CountCodecs::kPack.size() ? bit_width : 0;
 }
 
 void pack_bin_blocks(std::span<const uint16_t> bins, uint32_t bit_width, std::byte* packed) {
@@ -125,14 +120,12 @@ void unpack_bin_blocks(const std::byte* packed, uint32_t bit_width, std::span<ui
 
 void pack_count_block(std::span<const uint32_t> counts, uint32_t base, uint32_t bit_width, std::byte* packed) {
   const size_t codec = select_count_codec(counts.size(), bit_width);
-  const auto& kernels = counts.size() == kBlockValueCount ? CountCodecs::kPack : HalfBlockCodecs::kPack;
-  kernels[codec](counts.data(), counts.size(), base, bit_width, packed);
+  CountCodecs::kPack[codec](counts.data(), counts.size(), base, bit_width, packed);
 }
 
 void add_count_block(const std::byte* packed, uint32_t base, uint32_t bit_width, std::span<uint32_t> counts) {
   const size_t codec = select_count_codec(counts.size(), bit_width);
-  const auto& kernels = counts.size() == kBlockValueCount ? CountCodecs::kUnpack : HalfBlockCodecs::kUnpack;
-  kernels[codec](packed, base, bit_width, counts.data(), counts.size());
+  CountCodecs::kUnpack[codec](packed, base, bit_width, counts.data(), counts.size());
 }
 
 }  // namespace

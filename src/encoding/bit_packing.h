@@ -17,7 +17,7 @@ constexpr size_t get_packed_size(size_t value_count, uint32_t bit_width) {
   return (value_count * bit_width + kBlockValueCount - 1) / kBlockValueCount * kStripeSize;
 }
 
-// Pack and unpack whole blocks of `bins`. `bit_width` is 1 to 15.
+// Pack and unpack whole blocks of `bins`. `bit_width` is 1 to 16.
 void pack_bin_blocks(std::span<const uint16_t> bins, uint32_t bit_width, std::byte* packed);
 void unpack_bin_blocks(const std::byte* packed, uint32_t bit_width, std::span<uint16_t> bins);
 

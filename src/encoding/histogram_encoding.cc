@@ -62,20 +62,6 @@ class SegmentReader {
   std::vector<Input> inputs_;
 };
 
-// Calls `append_class` for each class, and prefixes the appended bytes with their size. The prefix is a varint that is
-// padded to 4 bytes, so that it can be written last. The largest histogram has about 2^26 bytes.
-template <typename AppendClass>
-void append_histogram(HistogramShape shape, Bytes& output, AppendClass append_class) {
-  constexpr size_t kPrefixSize = 4;
-  const size_t prefix_offset = output.size();
-  output.append(kPrefixSize, '\0');
-  for (uint32_t class_index = 0; class_index < shape.class_count; ++class_index) append_class(class_index);
-  size_t size = output.size() - prefix_offset - kPrefixSize;
-  for (size_t index = 0; index < kPrefixSize; ++index, size >>= 7) {
-    output[prefix_offset + index] = static_cast<char>(index + 1 < kPrefixSize ? size | 0x80 : size);
-  }
-}
-
 template <typename Count>
 void merge_packed_segments(SegmentReader& reader, size_t stride, uint64_t row_count, Bytes& output) {
   thread_local ScratchBuffer<Count> buffer;
@@ -113,14 +99,14 @@ void decode_difference(ByteView parent, HistogramView<const Count> child, Histog
 }  // namespace
 
 void encode_histogram(HistogramView<const uint32_t> histogram, Bytes& output) {
-  append_histogram(histogram.shape, output, [&](uint32_t class_index) {
+  append_histogram(histogram.shape.class_count, output, [&](uint32_t class_index) {
     const std::span<const uint32_t> counts = histogram.get_class_counts(class_index);
     append_segment(counts, sum_counts(counts), output);
   });
 }
 
 void encode_histogram(HistogramView<const uint64_t> histogram, Bytes& output) {
-  append_histogram(histogram.shape, output, [&](uint32_t class_index) {
+  append_histogram(histogram.shape.class_count, output, [&](uint32_t class_index) {
     const std::span<const uint64_t> counts = histogram.get_class_counts(class_index);
     const auto row_count = std::accumulate(counts.begin(), counts.end(), __uint128_t{0});
     if (row_count >> 64 != 0) throw_internal("cannot encode histogram: row_count={} exceeds 64 bits", row_count);
@@ -130,7 +116,7 @@ void encode_histogram(HistogramView<const uint64_t> histogram, Bytes& output) {
 
 void merge_histograms(HistogramShape shape, std::span<const ByteView> inputs, Bytes& output) {
   SegmentReader reader(inputs);
-  append_histogram(shape, output, [&](uint32_t /*class_index*/) {
+  append_histogram(shape.class_count, output, [&](uint32_t /*class_index*/) {
     const auto row_count = reader.read_row_count<uint64_t>();
     if (is_bin_list(row_count, shape.get_stride())) {
       append_varint(row_count, output);

@@ -53,38 +53,6 @@ size_t find_nonzero_counts(std::span<const uint32_t> counts, std::span<uint32_t>
   return found_count;
 }
 
-uint32_t count_equal_bins(std::span<const uint16_t> bins, uint16_t bin) {
-  const hn::ScalableTag<uint16_t> tag;
-  const size_t lane_count = hn::Lanes(tag);
-  const auto expected = hn::Set(tag, bin);
-  const auto one = hn::Set(tag, 1);
-  const auto add_matches = [&](hn::Vec<decltype(tag)> sums, size_t index) HWY_ATTR {
-    return hn::Add(sums, hn::IfThenElseZero(hn::Eq(hn::LoadU(tag, &bins[index]), expected), one));
-  };
-  auto even_sums = hn::Zero(tag);
-  auto odd_sums = hn::Zero(tag);
-  size_t index = 0;
-  for (; index + 2 * lane_count <= bins.size(); index += 2 * lane_count) {
-    even_sums = add_matches(even_sums, index);
-    odd_sums = add_matches(odd_sums, index + lane_count);
-  }
-  uint32_t sum = hn::ReduceSum(tag, hn::Add(even_sums, odd_sums));
-  for (; index < bins.size(); index += lane_count) {
-    const size_t remaining = bins.size() - index;
-    const auto is_equal = hn::Eq(hn::LoadN(tag, &bins[index], remaining), expected);
-    sum += hn::CountTrue(tag, hn::And(is_equal, hn::FirstN(tag, remaining)));
-  }
-  return sum;
-}
-
-void widen_counts(std::span<const uint16_t> narrow_counts, uint32_t* wide_counts) {
-  const CountTag tag;
-  const hn::Rebind<uint16_t, CountTag> narrow_tag;
-  for (size_t index = 0; index < narrow_counts.size(); index += hn::Lanes(tag)) {
-    hn::StoreU(hn::PromoteTo(tag, hn::LoadU(narrow_tag, &narrow_counts[index])), tag, wide_counts + index);
-  }
-}
-
 }  // namespace
 }  // namespace exactsplit::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -95,8 +63,6 @@ namespace exactsplit {
 HWY_EXPORT(find_count_range);
 HWY_EXPORT(sum_counts);
 HWY_EXPORT(find_nonzero_counts);
-HWY_EXPORT(count_equal_bins);
-HWY_EXPORT(widen_counts);
 
 std::ranges::min_max_result<uint32_t> find_count_range(std::span<const uint32_t> counts) {
   return HWY_DYNAMIC_DISPATCH(find_count_range)(counts);
@@ -106,14 +72,6 @@ uint64_t sum_counts(std::span<const uint32_t> counts) { return HWY_DYNAMIC_DISPA
 
 size_t find_nonzero_counts(std::span<const uint32_t> counts, std::span<uint32_t> indices) {
   return HWY_DYNAMIC_DISPATCH(find_nonzero_counts)(counts, indices);
-}
-
-uint32_t count_equal_bins(std::span<const uint16_t> bins, uint16_t bin) {
-  return HWY_DYNAMIC_DISPATCH(count_equal_bins)(bins, bin);
-}
-
-void widen_counts(std::span<const uint16_t> narrow_counts, uint32_t* wide_counts) {
-  HWY_DYNAMIC_DISPATCH(widen_counts)(narrow_counts, wide_counts);
 }
 
 }  // namespace exactsplit

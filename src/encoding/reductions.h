@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <span>
 
-// SIMD scans of counts and bins. `counts` is a non-zero multiple of 64, and at most 65,536, values. Thread-safe.
+// SIMD scans of counts. `counts` is a non-zero multiple of 64, and at most 65,536, values. Thread-safe.
 namespace exactsplit {
 
 std::ranges::min_max_result<uint32_t> find_count_range(std::span<const uint32_t> counts);
@@ -14,11 +14,5 @@ uint64_t sum_counts(std::span<const uint32_t> counts);
 
 // Writes the ascending indices of the non-zero `counts` and returns their number. `indices` has counts.size() elements.
 size_t find_nonzero_counts(std::span<const uint32_t> counts, std::span<uint32_t> indices);
-
-// Returns the number of `bins` that equal `bin`. `bins` has fewer than 65,536 elements.
-uint32_t count_equal_bins(std::span<const uint16_t> bins, uint16_t bin);
-
-// Copies `narrow_counts`, a multiple of 16 values, to `wide_counts`.
-void widen_counts(std::span<const uint16_t> narrow_counts, uint32_t* wide_counts);
 
 }  // namespace exactsplit

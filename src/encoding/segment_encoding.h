@@ -15,14 +15,30 @@
 // Count is uint32_t or uint64_t, and `counts` has one element for each cell of the stride.
 namespace exactsplit {
 
-// Returns whether a segment is a bin list. At the limit, both forms take about 2 bits a cell.
-constexpr bool is_bin_list(uint64_t row_count, size_t stride) { return row_count <= 32 + stride / 8; }
+// At this row count, both forms take about 2 bits a cell.
+constexpr size_t get_max_list_size(size_t stride) { return 32 + stride / 8; }
+
+constexpr bool is_bin_list(uint64_t row_count, size_t stride) { return row_count <= get_max_list_size(stride); }
 
 inline void append_varint(uint64_t value, Bytes& output) {
   if (value < 0x80) return output.push_back(static_cast<char>(value));
   ByteWriter writer;
   writer.write_varint(value);
   output += writer.take_bytes();
+}
+
+// Calls `append_class` for each class, and prefixes the appended bytes with their size. The prefix is a varint that is
+// padded to 4 bytes, so that it can be written last. The largest histogram has about 2^26 bytes.
+template <typename AppendClass>
+void append_histogram(uint32_t class_count, Bytes& output, AppendClass append_class) {
+  constexpr size_t kPrefixSize = 4;
+  const size_t prefix_offset = output.size();
+  output.append(kPrefixSize, '\0');
+  for (uint32_t class_index = 0; class_index < class_count; ++class_index) append_class(class_index);
+  size_t size = output.size() - prefix_offset - kPrefixSize;
+  for (size_t index = 0; index < kPrefixSize; ++index, size >>= 7) {
+    output[prefix_offset + index] = static_cast<char>(index + 1 < kPrefixSize ? size | 0x80 : size);
+  }
 }
 
 // Appends elements of a bin list.

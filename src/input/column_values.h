@@ -60,7 +60,4 @@ struct ColumnDescription {
   bool operator==(const ColumnDescription&) const = default;
 };
 
-// Sets values[i] to the value of the row at row_offsets[i] from a base row. The offsets may have any order.
-using NumberGatherer = std::function<void(std::span<const uint32_t> row_offsets, std::span<float> values)>;
-
 }  // namespace exactsplit

@@ -158,6 +158,12 @@ Dataset::Dataset(const Dataset& source, const Settings& settings)
 
 Dataset::~Dataset() = default;
 
+uint64_t Dataset::get_stored_bytes() const {
+  uint64_t size_bytes = 0;
+  for (const InputFile& file : implementation_->inventory_->files) size_bytes += file.size_bytes;
+  return size_bytes;
+}
+
 uint64_t Dataset::get_row_count() const { return implementation_->inventory_->row_count; }
 
 const std::string& Dataset::get_inventory_digest() const { return implementation_->inventory_->digest; }
@@ -236,22 +242,6 @@ void Dataset::read_cells(const std::string& column_name, RowRange rows, ColumnSi
 bool Dataset::is_random_access() const {
   return implementation_->sources_.size() == 1 &&
          implementation_->inventory_->files.front().uri.starts_with("synthetic://loans?");
-}
-
-NumberGatherer Dataset::create_gatherer(const std::string& column_name, uint64_t base_row) const {
-  if (!is_random_access())
-    throw_internal("cannot gather column {}: the input is not random-access", quote_text(column_name));
-  NumberGatherer gatherer = implementation_->synthetic_source_.create_gatherer(0, column_name, base_row);
-  if (!gatherer) {
-    throw_invalid_input("cannot read {}: column {} is missing or not numeric", quote_text(locate_row(0).uri),
-                        quote_text(column_name));
-  }
-  const std::vector<double> missing_numbers = get_cell_rules(column_name).missing_numbers;
-  if (missing_numbers.empty()) return gatherer;
-  return [gatherer, missing_numbers](std::span<const uint32_t> row_offsets, std::span<float> values) {
-    gatherer(row_offsets, values);
-    mask_missing_numbers(values.first(row_offsets.size()), missing_numbers, values.data());
-  };
 }
 
 }  // namespace exactsplit

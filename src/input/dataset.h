@@ -39,6 +39,8 @@ class Dataset {
   ~Dataset();
 
   [[nodiscard]] uint64_t get_row_count() const;
+  // Returns the total size of the files. Generated rows take none.
+  [[nodiscard]] uint64_t get_stored_bytes() const;
   // The two digests determine every value, so with a row range and a column name they are a sufficient cache key.
   [[nodiscard]] const std::string& get_inventory_digest() const;
   [[nodiscard]] const std::string& get_cell_rules_digest() const;
@@ -72,11 +74,8 @@ class Dataset {
   // Passes the cells of `rows` to `sink` as the files store them.
   void read_cells(const std::string& column_name, RowRange rows, ColumnSink& sink) const;
 
-  // Returns whether create_gatherer is available, which is so for a single synthetic:// input.
+  // Returns whether the input is a single synthetic:// input.
   [[nodiscard]] bool is_random_access() const;
-
-  // Returns random access to a numeric column. It is valid while the dataset exists.
-  [[nodiscard]] NumberGatherer create_gatherer(const std::string& column_name, uint64_t base_row) const;
 
  private:
   class Implementation;

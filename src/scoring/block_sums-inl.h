@@ -14,8 +14,8 @@
 #include <span>
 #include <type_traits>
 
-#include "counting/prefix_sums-inl.h"
 #include "encoding/histogram_view.h"
+#include "scoring/prefix_sums-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {

@@ -10,7 +10,6 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "scoring/coarse_scan-inl.h"
 #include "scoring/feature_scan-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -62,21 +61,6 @@ void scan_wide_counts(const NodeConstants<double>& node, ColumnKind kind, Histog
   FeatureScan(node, kind, histogram).scan_candidates(requests);
 }
 
-GainBounds bound_small_node(const NodeConstants<float>& node, HistogramView<const uint32_t> histogram,
-                            std::span<const uint16_t> run_lengths) {
-  return CoarseScan(node, histogram, run_lengths).bound_best_gain();
-}
-
-GainBounds bound_narrow_counts(const NodeConstants<double>& node, HistogramView<const uint32_t> histogram,
-                               std::span<const uint16_t> run_lengths) {
-  return CoarseScan(node, histogram, run_lengths).bound_best_gain();
-}
-
-GainBounds bound_wide_counts(const NodeConstants<double>& node, HistogramView<const uint64_t> histogram,
-                             std::span<const uint16_t> run_lengths) {
-  return CoarseScan(node, histogram, run_lengths).bound_best_gain();
-}
-
 }  // namespace
 }  // namespace exactsplit::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -107,9 +91,6 @@ HWY_EXPORT(bound_single_gain);
 HWY_EXPORT(scan_small_node);
 HWY_EXPORT(scan_narrow_counts);
 HWY_EXPORT(scan_wide_counts);
-HWY_EXPORT(bound_small_node);
-HWY_EXPORT(bound_narrow_counts);
-HWY_EXPORT(bound_wide_counts);
 
 SplitFilter::SplitFilter(const Settings& settings, CountSpan node_counts, uint32_t baseline)
     : SplitFilter(settings, node_counts, baseline, estimate_relative_payoffs(settings, node_counts, baseline)) {}
@@ -135,17 +116,6 @@ void SplitFilter::scan_feature(ColumnKind kind, HistogramView<const uint32_t> hi
 void SplitFilter::scan_feature(ColumnKind kind, HistogramView<const uint64_t> histogram,
                                std::span<ScanRequest> requests) const {
   HWY_DYNAMIC_DISPATCH(scan_wide_counts)(double_constants_, kind, histogram, requests);
-}
-
-GainBounds SplitFilter::bound_feature(HistogramView<const uint32_t> histogram,
-                                      std::span<const uint16_t> run_lengths) const {
-  if (float_constants_) return HWY_DYNAMIC_DISPATCH(bound_small_node)(*float_constants_, histogram, run_lengths);
-  return HWY_DYNAMIC_DISPATCH(bound_narrow_counts)(double_constants_, histogram, run_lengths);
-}
-
-GainBounds SplitFilter::bound_feature(HistogramView<const uint64_t> histogram,
-                                      std::span<const uint16_t> run_lengths) const {
-  return HWY_DYNAMIC_DISPATCH(bound_wide_counts)(double_constants_, histogram, run_lengths);
 }
 
 GainBounds SplitFilter::bound_gain(Criterion criterion, CountSpan left_counts) const {

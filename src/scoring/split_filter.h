@@ -37,14 +37,6 @@ class SplitFilter {
   void scan_feature(ColumnKind kind, HistogramView<const uint32_t> histogram, std::span<ScanRequest> requests) const;
   void scan_feature(ColumnKind kind, HistogramView<const uint64_t> histogram, std::span<ScanRequest> requests) const;
 
-  // Returns bounds on the greatest gain of a numeric feature's valid candidates, or on 0 if that is greater. Bin i of
-  // `histogram` is the sum of run_lengths[i] consecutive bins of the feature. The bounds are identical on every
-  // instruction set. Throws as scan_feature does.
-  [[nodiscard]] GainBounds bound_feature(HistogramView<const uint32_t> histogram,
-                                         std::span<const uint16_t> run_lengths) const;
-  [[nodiscard]] GainBounds bound_feature(HistogramView<const uint64_t> histogram,
-                                         std::span<const uint16_t> run_lengths) const;
-
   // Returns float64 bounds for a valid candidate, which are identical on every instruction set.
   [[nodiscard]] GainBounds bound_gain(Criterion criterion, CountSpan left_counts) const;
 

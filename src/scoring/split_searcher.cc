@@ -125,8 +125,6 @@ class SplitSearcher::State {
     filter_.scan_feature(kind, histogram, requests_);
   }
 
-  [[nodiscard]] const SplitFilter& get_filter() const { return filter_; }
-
   [[nodiscard]] std::vector<Split> list_winners() const {
     std::vector<Split> winners;
     for (const CriterionSearch& search : searches_) {
@@ -156,16 +154,6 @@ void SplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, Histogr
 
 void SplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint64_t> histogram) {
   state_->add_feature(feature_index, kind, histogram);
-}
-
-GainBounds SplitSearcher::bound_feature(HistogramView<const uint32_t> histogram,
-                                        std::span<const uint16_t> run_lengths) const {
-  return state_->get_filter().bound_feature(histogram, run_lengths);
-}
-
-GainBounds SplitSearcher::bound_feature(HistogramView<const uint64_t> histogram,
-                                        std::span<const uint16_t> run_lengths) const {
-  return state_->get_filter().bound_feature(histogram, run_lengths);
 }
 
 std::vector<Split> SplitSearcher::list_winners() const { return state_->list_winners(); }

@@ -35,12 +35,6 @@ class SplitSearcher {
   void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint32_t> histogram);
   void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint64_t> histogram);
 
-  // See SplitFilter::bound_feature. The winner does not change.
-  [[nodiscard]] GainBounds bound_feature(HistogramView<const uint32_t> histogram,
-                                         std::span<const uint16_t> run_lengths) const;
-  [[nodiscard]] GainBounds bound_feature(HistogramView<const uint64_t> histogram,
-                                         std::span<const uint16_t> run_lengths) const;
-
   // Returns each criterion's best valid candidate so far, if its gain exceeds 0, or the minimum under interaction.
   // select_split (split_entry.h) chooses among them.
   [[nodiscard]] std::vector<Split> list_winners() const;

@@ -5,15 +5,13 @@
 
 #include "binning/categorical_binner.h"
 #include "binning/numeric_binner.h"
-#include "common/stopwatch.h"
-#include "counting/bin_permuter.h"
-#include "counting/interleaved_columns.h"
 #include "input/dataset.h"
 #include "model/job.h"
-#include "shard/row_classes.h"
 
 namespace exactsplit {
 namespace {
+
+constexpr std::string_view kSamplePrefix = "sample/";
 
 // A worker with one shard usually bins each column once.
 uint64_t choose_binner_cache_bytes(const JobContext& context) {
@@ -23,197 +21,161 @@ uint64_t choose_binner_cache_bytes(const JobContext& context) {
   return std::min(context.job->columns.size() * kBytesPerColumn, cluster.cache_bytes / 64);
 }
 
-// Touching memory for a part of the bins costs more than regenerating that part (journal/bin-overflow.md).
-bool should_cache_generated_bins(const JobContext& context) {
-  constexpr uint64_t kTypicalBitWidth = 10;
-  const uint64_t row_bytes = context.job->columns.size() * kTypicalBitWidth / 8;
-  return context.dataset->get_row_count() / context.cluster.worker_count <= context.cluster.cache_bytes / row_bytes;
+// Bins that overflow memory cost disk traffic, which pays only if reading the input again would move a comparable
+// number of bytes (journal/bin-overflow.md).
+bool is_caching_cheaper(const JobContext& context) {
+  constexpr double kTypicalBytesPerBin = 1.25;
+  constexpr double kInputByteCost = 8;  // Of fetching and decoding, relative to a spilled byte.
+  const double bin_bytes = kTypicalBytesPerBin * context.job->columns.size() * context.dataset->get_row_count();
+  return bin_bytes / context.cluster.worker_count <= context.cluster.cache_bytes ||
+         bin_bytes <= kInputByteCost * context.dataset->get_stored_bytes();
 }
 
-// A job interleaves only while that costs less than it saves, which fails where first touching memory is slow.
-constexpr double kSavedSecondsPerInterleavedByte = 1e-9;
-constexpr double kMaxInterleavingLossSeconds = 0.02;
-
-size_t get_packed_size(const OrderedShard& shard, const ManifestColumn& column) {
-  return get_bin_column_size(shard.order.get_position_count(), column.get_bin_count());
-}
-
-BinColumn view_packed_column(const OrderedShard& shard, const ManifestColumn& column, const SharedBuffer& buffer) {
-  const size_t position_count = shard.order.get_position_count();
-  return {buffer, view_packed_bins(buffer->get_span<std::byte>(), position_count, column.get_bin_count())};
-}
-
-// Returns the uint16_t bin of each position. `append_rows` supplies all rows of the shard.
-Buffer permute_bins(JobCache& cache, const OrderedShard& shard, const std::function<void(BinPermuter&)>& append_rows) {
-  Buffer bins = cache.allocate_buffer(shard.order.get_position_count() * sizeof(uint16_t));
-  BinPermuter permuter(shard.order, shard.rows.size(), bins.get_span<uint16_t>());
-  append_rows(permuter);
-  return bins;
-}
-
-Buffer pack_bins(JobCache& cache, const ManifestColumn& column, const Buffer& position_bins) {
-  const std::span<const uint16_t> bins = position_bins.get_span<uint16_t>();
-  Buffer packed = cache.allocate_buffer(get_bin_column_size(bins.size(), column.get_bin_count()));
-  packed.shrink_to(pack_bin_column(bins, column.get_bin_count(), packed.get_span<std::byte>()));
-  return packed;
-}
-
-void bin_batch(const NumericBinner& binner, NumericBatch batch, BinPermuter& permuter) {
-  const auto append_values = [&](auto values) {
-    permuter.append_rows(values.size(), [&](size_t index, std::span<uint16_t> bins) {
-      binner.bin_values(values.subspan(index, bins.size()), bins);
-    });
+// Bins those of the values from `first_row` that are in `selection`, or all if it is null.
+void bin_numbers(const NumericBinner& binner, NumericBatch batch, size_t first_row, const RowSelection* selection,
+                 const BinConsumer& consume) {
+  const auto bin_values = [&]<typename Value>(std::span<const Value> values) {
+    alignas(64) std::array<Value, kMaxBatchRows + RowSelection::kPaddingCount> selected_values;
+    alignas(64) std::array<uint16_t, kMaxBatchRows> bins;
+    for (size_t offset = 0; offset < values.size(); offset += kMaxBatchRows) {
+      std::span<const Value> part = values.subspan(offset, std::min(kMaxBatchRows, values.size() - offset));
+      if (selection != nullptr) part = selection->select_values(first_row + offset, part, selected_values.data());
+      binner.bin_values(part, bins);
+      consume({bins.data(), part.size()});
+    }
   };
-  std::visit(append_values, batch);
+  std::visit(bin_values, batch);
 }
 
-void bin_texts(const ManifestColumn& column, const TextColumn& texts, BinPermuter& permuter) {
+void bin_texts(const ManifestColumn& column, const TextColumn& texts, size_t first_row, const RowSelection* selection,
+               const BinConsumer& consume) {
   const CategoricalBinner binner(column.categories);
   std::vector<uint16_t> code_bins(texts.texts.size());
   std::ranges::transform(texts.texts, code_bins.begin(),
                          [&](const std::string& text) { return binner.find_bin(text); });
-  permuter.append_rows(texts.codes.size(), [&](size_t index, std::span<uint16_t> bins) {
-    for (uint16_t& bin : bins) bin = code_bins[texts.codes[index++]];
-  });
+  alignas(64) BinChunk bins;
+  alignas(64) std::array<uint16_t, kChunkRowCount + RowSelection::kPaddingCount> selected_bins;
+  for (size_t offset = 0; offset < texts.codes.size(); offset += bins.size()) {
+    const std::span<const uint16_t> part(bins.data(), std::min(bins.size(), texts.codes.size() - offset));
+    for (size_t index = 0; index < part.size(); ++index) bins[index] = code_bins[texts.codes[offset + index]];
+    consume(selection != nullptr ? selection->select_values(first_row + offset, part, selected_bins.data()) : part);
+  }
 }
 
 }  // namespace
 
-BinSource::BinSource(const JobContext& context, OverflowPolicy overflow_policy)
+BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
     : context_(context),
       cache_(*context.cache),
+      sample_(std::move(sample)),
       class_digest_(compute_row_class_digest(context)),
-      can_regenerate_(overflow_policy == OverflowPolicy::kRegenerate && context.dataset->is_random_access()),
-      binners_(cache_, choose_binner_cache_bytes(context)) {}
+      is_caching_cheaper_(!sample_.empty() || is_caching_cheaper(context)),
+      binners_(cache_, sample_.empty() ? choose_binner_cache_bytes(context) : 0) {}
 
-std::shared_ptr<const OrderedShard> BinSource::get_shard(RowRange rows) const {
-  {
-    const std::scoped_lock lock(shards_mutex_);
-    current_shards_.insert(rows);
+BinSource::~BinSource() {
+  if (!sample_.empty()) cache_.erase_entries_with_prefix({std::string(kSamplePrefix), CacheScope::kJob});
+}
+
+CacheKey BinSource::get_state_prefix(std::string_view type) const {
+  return {fmt::format("{}{}/", sample_.empty() ? "" : kSamplePrefix, type), CacheScope::kJob};
+}
+
+CacheKey BinSource::get_state_key(std::string_view type, RowRange shard) const {
+  return {fmt::format("{}{}-{}/", get_state_prefix(type).name, shard.begin, shard.end), CacheScope::kJob};
+}
+
+CacheKey BinSource::get_column_key(RowRange shard, const ManifestColumn& column) const {
+  return {fmt::format("{}{}/{}/{}/{}", get_state_key("bins", shard).name, class_digest_, get_name(column.kind),
+                      column.sha256, column.name),
+          sample_.empty() ? CacheScope::kWorker : CacheScope::kJob};
+}
+
+std::vector<RowRange> BinSource::list_input_ranges(RowRange shard) const {
+  if (sample_.empty()) return {shard};
+  std::vector<RowRange> ranges;
+  for (auto range = std::ranges::upper_bound(sample_, shard.begin, {}, &RowRange::end);
+       range != sample_.end() && range->begin < shard.end; ++range) {
+    ranges.push_back({std::max(range->begin, shard.begin), std::min(range->end, shard.end)});
   }
-  const CacheKey key{get_shard_prefix(rows) + "order"};
-  return cache_.find_or_create_object<const OrderedShard>(key, [&]() -> SizedObject<const OrderedShard> {
-    RowOrder order(*get_row_classes(context_, rows), context_.job->settings.get_class_count());
-    RowLists root_lists(order, RowPartition(order.get_position_count()), std::array{uint32_t{1}});
-    const uint64_t size_bytes = order.get_memory_size() + root_lists.get_memory_size();
-    return {std::make_shared<OrderedShard>(rows, std::move(order), std::move(root_lists)), size_bytes};
-  });
+  return ranges;
 }
 
-BinColumn BinSource::get_column(const OrderedShard& shard, const ManifestColumn& column) const {
-  const CacheKey key = get_column_key(shard.rows, column);
-  if (const SharedBuffer buffer = cache_.find_buffer(key)) return view_packed_column(shard, column, buffer);
-  const SpillPolicy spill_policy = get_spill_policy(column);
-  if (spill_policy == SpillPolicy::kAllowed ||
-      (should_cache_generated_bins(context_) && cache_.can_keep_in_memory(get_packed_size(shard, column)))) {
-    has_binned_column_ = true;
-    return view_packed_column(
-        shard, column,
-        cache_.insert_buffer(key, pack_bins(cache_, column, compute_position_bins(shard, column)), spill_policy));
+size_t BinSource::count_rows(RowRange shard) const {
+  size_t row_count = 0;
+  for (const RowRange range : list_input_ranges(shard)) row_count += range.size();
+  return row_count;
+}
+
+std::shared_ptr<const RowClasses> BinSource::get_classes(RowRange shard) const {
+  std::shared_ptr<const RowClasses> classes = get_row_classes(context_, shard);
+  if (sample_.empty()) return classes;
+  auto sampled_classes = std::make_shared<RowClasses>();
+  for (const RowRange range : list_input_ranges(shard)) {
+    const auto first = classes->begin() + (range.begin - shard.begin);
+    sampled_classes->insert(sampled_classes->end(), first, first + range.size());
   }
-  const auto buffer = std::make_shared<const Buffer>(generate_bins(shard, column, shard.order.get_rows()));
-  return {buffer, view_unpacked_bins(buffer->get_span<uint16_t>(), column.get_bin_count())};
+  return sampled_classes;
 }
 
-std::optional<BinColumn> BinSource::find_column(const OrderedShard& shard, const ManifestColumn& column) const {
-  if (get_spill_policy(column) == SpillPolicy::kAllowed) return get_column(shard, column);
-  const SharedBuffer buffer = cache_.find_buffer(get_column_key(shard.rows, column));
-  if (!buffer) return std::nullopt;
-  return view_packed_column(shard, column, buffer);
+bool BinSource::should_cache_column(RowRange shard, const ManifestColumn& column) const {
+  const size_t size_bytes = get_bin_column_size(count_rows(shard), column.get_bin_count());
+  return is_caching_cheaper_ && (cache_.can_keep_in_memory(size_bytes) || cache_.can_keep_on_disk(size_bytes));
 }
 
-SharedBuffer BinSource::find_interleaved_columns(const OrderedShard& shard, CountedColumnSpan columns,
-                                                 bool may_create) const {
-  std::string key = get_shard_prefix(shard.rows) + "interleaved";
-  for (const auto& [column, coarse_map] : columns) {
-    key += fmt::format("/{}/{}/{}/{:?}", get_name(column->kind), column->sha256,
-                       coarse_map != nullptr ? coarse_map->format_key() : "", column->name);
-  }
-  if (SharedBuffer words = cache_.find_buffer({key})) return words;
-  const size_t size_bytes = shard.order.get_position_count() * sizeof(uint32_t);
-  if (!may_create || has_binned_column_ || interleaving_loss_seconds_ > kMaxInterleavingLossSeconds) return nullptr;
-  if (!cache_.can_keep_in_memory(size_bytes + context_.cluster.cache_bytes / 4)) return nullptr;
-  std::array<SharedBuffer, kInterleavedColumnCount> buffers;
-  std::array<InterleavingInput, kInterleavedColumnCount> inputs;
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    const std::optional<BinColumn> bins = find_column(shard, *columns[index].column);
-    if (!bins) return nullptr;
-    buffers[index] = bins->buffer;
-    inputs[index] = {bins->view, columns[index].coarse_map};
-  }
-  // Charged in advance, so that only a few threads find out that memory is slow.
-  const double saved_seconds = kSavedSecondsPerInterleavedByte * static_cast<double>(size_bytes);
-  interleaving_loss_seconds_ += saved_seconds;
-  const Stopwatch stopwatch;
-  Buffer words = cache_.allocate_buffer(size_bytes);
-  interleave_columns(inputs, words.get_span<uint32_t>());
-  interleaving_loss_seconds_ += stopwatch.get_seconds() - 2 * saved_seconds;
-  return cache_.insert_buffer({key}, std::move(words), SpillPolicy::kNever);
-}
-
-Buffer BinSource::generate_bins(const OrderedShard& shard, const ManifestColumn& column,
-                                std::span<const uint32_t> row_offsets) const {
-  Buffer bins = cache_.allocate_buffer(row_offsets.size() * sizeof(uint16_t));
-  create_generator(shard, column).generate_bins(row_offsets, bins.get_span<uint16_t>());
-  return bins;
-}
-
-BinGenerator BinSource::create_generator(const OrderedShard& shard, const ManifestColumn& column) const {
-  return {context_.dataset->create_gatherer(column.name, shard.rows.begin), binners_.get_binner(column)};
-}
-
-void BinSource::prefetch_column(RowRange rows, const ManifestColumn& column) const {
-  cache_.prefetch_buffer(get_column_key(rows, column));
-}
-
-void BinSource::insert_column(RowRange rows, const ManifestColumn& column, NumericBatch values) const {
-  const CacheKey key = get_column_key(rows, column);
-  if (cache_.contains_entry(key)) return;
-  has_binned_column_ = true;
-  const Buffer bins = permute_bins(cache_, *get_shard(rows), [&](BinPermuter& permuter) {
-    bin_batch(NumericBinner(column.edges), values, permuter);
-  });
-  cache_.insert_buffer(key, pack_bins(cache_, column, bins), get_spill_policy(column));
-}
-
-std::vector<RowRange> BinSource::release_unused_shards() {
-  const std::scoped_lock lock(shards_mutex_);
-  std::vector<RowRange> unused_shards;
-  // A worker that ran no tile of a step may get its rows back.
-  if (current_shards_.empty()) return unused_shards;
-  std::ranges::set_difference(previous_shards_, current_shards_, std::back_inserter(unused_shards));
-  previous_shards_ = std::exchange(current_shards_, {});
-  if (!cache_.can_keep_in_memory(context_.cluster.cache_bytes / 2)) {
-    for (const RowRange rows : unused_shards) cache_.erase_entries_with_prefix({get_shard_prefix(rows)});
-  }
-  return unused_shards;
-}
-
-std::string BinSource::get_shard_prefix(RowRange rows) const {
-  return fmt::format("shard/{}/{}-{}/", class_digest_, rows.begin, rows.end);
-}
-
-CacheKey BinSource::get_column_key(RowRange rows, const ManifestColumn& column) const {
-  return {fmt::format("{}bins/{}/{}/{}", get_shard_prefix(rows), get_name(column.kind), column.sha256, column.name)};
-}
-
-bool BinSource::is_generated(const ManifestColumn& column) const {
-  return column.kind == ColumnKind::kNumeric && context_.dataset->is_random_access();
-}
-
-SpillPolicy BinSource::get_spill_policy(const ManifestColumn& column) const {
-  return can_regenerate_ && is_generated(column) ? SpillPolicy::kNever : SpillPolicy::kAllowed;
-}
-
-Buffer BinSource::compute_position_bins(const OrderedShard& shard, const ManifestColumn& column) const {
-  if (is_generated(column)) return generate_bins(shard, column, shard.order.get_rows());
-  return permute_bins(cache_, shard, [&](BinPermuter& permuter) {
-    if (column.kind == ColumnKind::kCategorical) {
-      return bin_texts(column, context_.dataset->read_texts(column.name, shard.rows), permuter);
+void BinSource::bin_input(RowRange shard, const ManifestColumn& column, const RowSelection* selection,
+                          const BinConsumer& consume) const {
+  std::optional<NumericBinner> binner;
+  if (column.kind == ColumnKind::kNumeric) binner = binners_.get_binner(column);
+  size_t first_row = 0;
+  for (const RowRange range : list_input_ranges(shard)) {
+    if (binner) {
+      context_.dataset->read_numbers(column.name, range, [&](uint64_t offset, NumericBatch batch) {
+        bin_numbers(*binner, batch, first_row + offset, selection, consume);
+      });
+    } else {
+      bin_texts(column, context_.dataset->read_texts(column.name, range), first_row, selection, consume);
     }
-    const NumericBinner binner = binners_.get_binner(column);
-    context_.dataset->read_numbers(
-        column.name, shard.rows, [&](uint64_t /*offset*/, NumericBatch batch) { bin_batch(binner, batch, permuter); });
+    first_row += range.size();
+  }
+}
+
+SharedBuffer BinSource::store_column(RowRange shard, const ManifestColumn& column,
+                                     const std::function<void(const BinConsumer&)>& write_bins) const {
+  Buffer packed = cache_.allocate_buffer(get_bin_column_size(count_rows(shard), column.get_bin_count()));
+  BinColumnWriter writer(column.get_bin_count(), packed.get_span<std::byte>());
+  write_bins([&](std::span<const uint16_t> bins) { writer.append_bins(bins); });
+  const size_t size_bytes = writer.finish_column();
+  if (!should_cache_column(shard, column)) return std::make_shared<const Buffer>(std::move(packed));
+  packed.shrink_to(size_bytes);
+  return cache_.insert_buffer(get_column_key(shard, column), std::move(packed), SpillPolicy::kAllowed);
+}
+
+BinColumn BinSource::get_column(RowRange shard, const ManifestColumn& column) const {
+  SharedBuffer buffer = cache_.find_buffer(get_column_key(shard, column));
+  if (!buffer) {
+    buffer =
+        store_column(shard, column, [&](const BinConsumer& consume) { bin_input(shard, column, nullptr, consume); });
+  }
+  return {buffer, BinColumnView(buffer->get_span<std::byte>(), count_rows(shard), column.get_bin_count())};
+}
+
+void BinSource::read_selected_bins(RowRange shard, const ManifestColumn& column, const RowSelection& selection,
+                                   const BinConsumer& consume) const {
+  if (selection.get_selected_count() == 0) return;
+  if (cache_.contains_entry(get_column_key(shard, column)) || should_cache_column(shard, column)) {
+    return selection.read_bins(get_column(shard, column).view, consume);
+  }
+  bin_input(shard, column, &selection, consume);
+}
+
+void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) const {
+  cache_.prefetch_buffer(get_column_key(shard, column));
+}
+
+void BinSource::insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const {
+  if (cache_.contains_entry(get_column_key(shard, column)) || !should_cache_column(shard, column)) return;
+  store_column(shard, column, [&](const BinConsumer& consume) {
+    bin_numbers(NumericBinner(column.edges), values, 0, nullptr, consume);
   });
 }
 

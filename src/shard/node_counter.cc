@@ -1,198 +1,105 @@
 #include "shard/node_counter.h"
 
-#include <algorithm>
-#include <array>
 #include <atomic>
-#include <functional>
-#include <map>
 
-#include "counting/counting.h"
-#include "counting/interleaved_columns.h"
-#include "model/settings.h"
+#include "counting/column_counter.h"
+#include "encoding/histogram_view.h"
+#include "model/job.h"
+#include "shard/shard_router.h"
 #include "shard/shared_tasks.h"
 
 namespace exactsplit {
 namespace {
 
-constexpr std::string_view kNodeBatchPrefix = "node_batch/";
+constexpr std::string_view kSegmentsType = "segments";
 
-struct ShardPartition {
-  explicit ShardPartition(size_t position_count) : partition(position_count) {}
+struct SharedSegments {
+  explicit SharedSegments(const SegmentInput& input) : segments(input) {}
 
-  RowPartition partition;
-  std::array<SharedTasks, kMaxTreeDepth> level_tasks;
-};
+  // Concurrent callers share the work.
+  void build_segments(const SegmentInput& input) {
+    selection_tasks.run_tasks(segments.get_block_count(), [&](size_t index) { segments.select_block(input, index); });
+    layout_task.run_tasks(1, [&](size_t /*index*/) { segments.lay_out_segments(input); });
+    filling_tasks.run_tasks(segments.get_block_count(), [&](size_t index) { segments.fill_block(input, index); });
+    is_complete = true;
+  }
 
-struct SharedRowLists {
-  explicit SharedRowLists(RowLists deferred_lists) : lists(std::move(deferred_lists)) {}
-
-  RowLists lists;
-  SharedTasks class_tasks;
+  RowSegments segments;
+  SharedTasks selection_tasks;
+  SharedTasks layout_task;
+  SharedTasks filling_tasks;
   std::atomic<bool> is_complete = false;
 };
 
-using RowOffsets = std::vector<uint32_t>;
-
-CacheKey get_partition_key(RowRange rows) {
-  return {fmt::format("partition/{}-{}", rows.begin, rows.end), CacheScope::kJob};
+std::shared_ptr<ShardRouter> get_router(const BinSource& source, RowRange shard) {
+  return source.get_context().cache->find_or_create_object<ShardRouter>(
+      source.get_state_key("router", shard), [&]() -> SizedObject<ShardRouter> {
+        const auto router = std::make_shared<ShardRouter>(source, shard);
+        return {router, router->get_memory_size()};
+      });
 }
 
-CacheKey get_batch_key(std::string_view type, const OrderedShard& shard, const NodeBatch& nodes) {
-  const ByteView id_bytes(reinterpret_cast<const char*>(nodes.node_ids.data()), nodes.node_ids.size_bytes());
-  return {fmt::format("{}{}/{}-{}/{}", kNodeBatchPrefix, type, shard.rows.begin, shard.rows.end, id_bytes),
-          CacheScope::kJob};
-}
-
-template <typename Object>
-std::shared_ptr<Object> get_batch_object(JobCache& cache, std::string_view type, const OrderedShard& shard,
-                                         const NodeBatch& nodes, const std::function<SizedObject<Object>()>& create) {
-  return nodes.is_shared ? cache.find_or_create_object(get_batch_key(type, shard, nodes), create) : create().object;
-}
-
-std::shared_ptr<const RowOffsets> get_listed_rows(JobCache& cache, const OrderedShard& shard, const NodeBatch& nodes,
-                                                  const RowLists& lists) {
-  return get_batch_object<const RowOffsets>(cache, "rows", shard, nodes, [&]() -> SizedObject<const RowOffsets> {
-    return {std::make_shared<RowOffsets>(lists.list_input_rows(shard.order)),
-            lists.get_position_count() * sizeof(uint32_t)};
-  });
+std::vector<uint32_t> list_histogram_indices(const NodeBatch& nodes) {
+  const Tree& tree = *nodes.tree;
+  std::vector<uint32_t> indices(tree.size(), kUncountedNode);
+  for (uint32_t index = 0; index < nodes.node_indices.size(); ++index) indices[nodes.node_indices[index]] = index;
+  for (uint32_t index = 0; index < tree.size(); ++index) {
+    if (indices[index] == kUncountedNode) indices[index] = indices[tree[index].parent_index];
+  }
+  return indices;
 }
 
 }  // namespace
 
-std::vector<CountedColumn> list_uncoarsened_columns(ColumnSpan columns) {
-  std::vector<CountedColumn> counted_columns(columns.size());
-  for (size_t index = 0; index < columns.size(); ++index) counted_columns[index].column = columns[index];
-  return counted_columns;
+NodeCounter::~NodeCounter() {
+  source_.get_context().cache->erase_entries_with_prefix(source_.get_state_prefix(kSegmentsType));
 }
 
-void NodeCounter::add_level(std::span<const NodeSplit> splits) {
-  std::map<std::string_view, ColumnSplits> splits_by_column;
-  for (const NodeSplit& split : splits) splits_by_column[split.column->name].push_back(split);
-  std::vector<ColumnSplits>& level = levels_.emplace_back();
-  for (auto& [name, column_splits] : splits_by_column) level.push_back(std::move(column_splits));
-  cache_.erase_entries_with_prefix({std::string(kNodeBatchPrefix), CacheScope::kJob});
+std::shared_ptr<const RowSegments> NodeCounter::get_segments(RowRange shard, const NodeBatch& nodes) const {
+  JobCache& cache = *source_.get_context().cache;
+  CacheKey key = source_.get_state_key(kSegmentsType, shard);
+  key.name.append(reinterpret_cast<const char*>(nodes.node_indices.data()), nodes.node_indices.size_bytes());
+  auto state = cache.find_object<SharedSegments>(key);
+  if (state && state->is_complete) return {state, &state->segments};
+
+  const bool are_roots =
+      std::ranges::all_of(nodes.node_indices, [&](uint32_t index) { return (*nodes.tree)[index].id == kRootNodeId; });
+  const std::shared_ptr<ShardRouter> router = are_roots ? nullptr : get_router(source_, shard);
+  const std::shared_ptr<const RowClasses> classes = source_.get_classes(shard);
+  const std::vector<uint32_t> histogram_indices = list_histogram_indices(nodes);
+  const SegmentInput input{.row_classes = *classes,
+                           .row_nodes = router ? router->route_rows(source_, nodes.tree) : std::span<const uint32_t>(),
+                           .histogram_indices = histogram_indices,
+                           .histogram_count = static_cast<uint32_t>(nodes.node_indices.size()),
+                           .class_count = source_.get_context().job->settings.get_class_count(),
+                           .max_stride = HistogramShape{1, nodes.max_bin_count}.get_stride()};
+  const auto create_state = [&]() -> SizedObject<SharedSegments> {
+    return {std::make_shared<SharedSegments>(input), RowSegments::estimate_memory_size(input)};
+  };
+  state = nodes.is_shared ? cache.find_or_create_object<SharedSegments>(key, create_state) : create_state().object;
+  state->build_segments(input);
+  return {state, &state->segments};
 }
 
-void NodeCounter::erase_partition(RowRange rows) const { cache_.erase_entry(get_partition_key(rows)); }
-
-void NodeCounter::prefetch_columns(RowRange rows, CountedColumnSpan columns) const {
-  for (const CountedColumn& column : columns) bin_source_.prefetch_column(rows, *column.column);
-}
-
-bool NodeCounter::try_count_interleaved(const OrderedShard& shard, CountedColumnSpan columns, const RowLists& lists,
-                                        Bytes& output) const {
-  if (columns.size() < kInterleavedColumnCount || lists.is_whole_shard() ||
-      lists.get_node_count() > kMaxInterleavedNodeCount)
-    return false;
-  columns = columns.first(kInterleavedColumnCount);
-  std::array<uint32_t, kInterleavedColumnCount> bin_counts{};
-  std::ranges::transform(columns, bin_counts.begin(), &CountedColumn::get_bin_count);
-  if (std::ranges::max(bin_counts) > kMaxInterleavedBinCount) return false;
-  // Interleaving repays its cost within this many levels.
-  constexpr size_t kMinLevelCount = 3;
-  const SharedBuffer words =
-      bin_source_.find_interleaved_columns(shard, columns, levels_.size() + kMinLevelCount <= max_depth_);
-  if (words) count_interleaved_columns(words->get_span<uint32_t>(), bin_counts, lists, output);
-  return words != nullptr;
-}
-
-Bytes NodeCounter::count_nodes(RowRange rows, CountedColumnSpan columns, size_t first_column_index,
-                               const NodeBatch& nodes) const {
-  const auto shard = bin_source_.get_shard(rows);
-  const bool is_root = nodes.node_ids.front() == kRootNodeId;
-  const auto lists = is_root ? nullptr : get_row_lists(*shard, nodes);
-  std::shared_ptr<const RowOffsets> listed_rows;
+Bytes NodeCounter::count_nodes(RowRange shard, ColumnSpan columns, const NodeBatch& nodes,
+                               const ColumnObserver& observe) const {
+  const std::shared_ptr<const RowSegments> segments = get_segments(shard, nodes);
   Bytes output;
   for (size_t index = 0; index < columns.size(); ++index) {
-    if (!is_root && (first_column_index + index) % kInterleavedColumnCount == 0 &&
-        try_count_interleaved(*shard, columns.subspan(index), *lists, output)) {
-      index += kInterleavedColumnCount - 1;
-      continue;
-    }
-    if (index + 1 < columns.size()) bin_source_.prefetch_column(rows, *columns[index + 1].column);
-    const ManifestColumn& column = *columns[index].column;
-    const CoarseBinMap* coarse_map = columns[index].coarse_map;
-    if (is_root) {
-      count_column(bin_source_.get_column(*shard, column).view, shard->root_lists, output, coarse_map);
-    } else if (const std::optional<BinColumn> bins = bin_source_.find_column(*shard, column)) {
-      count_column(bins->view, *lists, output, coarse_map);
+    if (index + 1 < columns.size()) source_.prefetch_column(shard, *columns[index + 1]);
+    const ManifestColumn& column = *columns[index];
+    const std::optional<BinColumn> bins = observe ? std::optional(source_.get_column(shard, column)) : std::nullopt;
+    ColumnCounter counter(*segments, column.get_bin_count());
+    const BinConsumer add_bins = [&](std::span<const uint16_t> part) { counter.add_bins(part); };
+    if (bins) {
+      segments->get_selection().read_bins(bins->view, add_bins);
     } else {
-      if (!listed_rows) listed_rows = get_listed_rows(cache_, *shard, nodes, *lists);
-      const Buffer listed_bins = bin_source_.generate_bins(*shard, column, *listed_rows);
-      count_listed_bins(listed_bins.get_span<uint16_t>(), column.get_bin_count(), *lists, output, coarse_map);
+      source_.read_selected_bins(shard, column, segments->get_selection(), add_bins);
     }
+    counter.append_histograms(output);
+    if (bins) observe(column, *bins);
   }
   return output;
-}
-
-Bytes NodeCounter::count_nodes_separately(RowRange rows, const ManifestColumn& column,
-                                          std::span<const uint32_t> node_ids) const {
-  const auto shard = bin_source_.get_shard(rows);
-  const auto partition = get_partition(*shard);
-  const std::optional<BinColumn> bins = bin_source_.find_column(*shard, column);
-  Bytes output;
-  for (const uint32_t node_id : node_ids) {
-    const std::span<const uint32_t> positions = partition->get_positions(node_id);
-    const Buffer node_bins = read_bins(*shard, column, bins, positions);
-    count_node_bins(view_unpacked_bins(node_bins.get_span<uint16_t>(), column.get_bin_count()), positions, shard->order,
-                    output);
-  }
-  return output;
-}
-
-Buffer NodeCounter::read_bins(const OrderedShard& shard, const ManifestColumn& column,
-                              const std::optional<BinColumn>& bins, std::span<const uint32_t> positions) const {
-  if (bins) {
-    Buffer gathered_bins = cache_.allocate_buffer(positions.size() * sizeof(uint16_t));
-    gather_ascending_bins(bins->view, positions, gathered_bins.get_span<uint16_t>());
-    return gathered_bins;
-  }
-  Buffer row_offsets = cache_.allocate_buffer(positions.size_bytes());
-  std::ranges::transform(positions, row_offsets.get_span<uint32_t>().begin(),
-                         [rows = shard.order.get_rows()](uint32_t position) { return rows[position]; });
-  return bin_source_.generate_bins(shard, column, row_offsets.get_span<uint32_t>());
-}
-
-void NodeCounter::apply_splits(const OrderedShard& shard, const ColumnSplits& splits, RowPartition& partition) const {
-  const ManifestColumn& column = *splits.front().column;
-  const std::optional<BinColumn> bins = bin_source_.find_column(shard, column);
-  for (const NodeSplit& split : splits) {
-    const std::span<const uint32_t> positions = partition.get_positions(split.node_id);
-    if (positions.empty()) continue;
-    const Buffer node_bins = read_bins(shard, column, bins, positions);
-    partition.split_node(split.node_id, split.bins, node_bins.get_span<uint16_t>(), column.get_bin_count());
-  }
-}
-
-std::shared_ptr<const RowPartition> NodeCounter::get_partition(const OrderedShard& shard) const {
-  const CacheKey key = get_partition_key(shard.rows);
-  const auto state = cache_.find_or_create_object<ShardPartition>(key, [&]() -> SizedObject<ShardPartition> {
-    const auto created = std::make_shared<ShardPartition>(shard.order.get_position_count());
-    return {created, sizeof(ShardPartition) + created->partition.get_memory_size()};
-  });
-  for (size_t depth = 0; depth < levels_.size(); ++depth) {
-    const std::vector<ColumnSplits>& level = levels_[depth];
-    state->level_tasks.at(depth).run_tasks(level.size(),
-                                           [&](size_t index) { apply_splits(shard, level[index], state->partition); });
-  }
-  return {state, &state->partition};
-}
-
-std::shared_ptr<const RowLists> NodeCounter::get_row_lists(const OrderedShard& shard, const NodeBatch& nodes) const {
-  auto state = cache_.find_object<SharedRowLists>(get_batch_key("lists", shard, nodes));
-  if (state && state->is_complete) return {state, &state->lists};
-  // The costly work is outside the single-flight creation, so that concurrent callers share it.
-  const auto partition = get_partition(shard);
-  state = get_batch_object<SharedRowLists>(cache_, "lists", shard, nodes, [&]() -> SizedObject<SharedRowLists> {
-    const auto created =
-        std::make_shared<SharedRowLists>(RowLists(RowLists::Deferred(), shard.order, *partition, nodes.node_ids));
-    return {created, created->lists.get_memory_size()};
-  });
-  state->class_tasks.run_tasks(shard.order.get_class_count(), [&](size_t class_index) {
-    state->lists.build_class(class_index, shard.order, *partition, nodes.node_ids);
-  });
-  state->is_complete = true;
-  return {state, &state->lists};
 }
 
 }  // namespace exactsplit

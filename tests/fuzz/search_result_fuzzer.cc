@@ -1,6 +1,5 @@
 #include "scoring/confounding.h"
 #include "scoring/cutoff_search.h"
-#include "scoring/feature_bounds.h"
 #include "scoring/split_entry.h"
 #include "unit/scoring/search_fixture.h"
 
@@ -10,13 +9,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const Bytes bytes(data, data + size);
   ByteReader reader(bytes);
   try {
-    const int selector = reader.read_fixed<uint8_t>() % 11;
+    const int selector = reader.read_fixed<uint8_t>() % 10;
     const auto criterion = static_cast<Criterion>(selector);
-    if (selector == 10) {
+    if (selector == 9) {
       Bytes merged(reader.read_string());
       merge_confounding_entry(reader.get_remaining(), merged);
-    } else if (selector == 9) {
-      FeatureBounds(16).add_encoded_bounds(reader.get_remaining());
     } else if (criterion > Criterion::kAuto) {
       decode_cutoff_result(reader.get_remaining());
     } else {

@@ -1,4 +1,4 @@
-"""Seeded jobs with enough features and bins to be screened (docs/architecture.md#screening).
+"""Seeded jobs with many features, among which near ties make a guess fail.
 
 A matrix is indexed by feature, then row. NaN is a missing value.
 """
@@ -63,7 +63,7 @@ FEATURE_GENERATORS = [
 
 
 def select_affected_rows(random, values):
-    """Returns a mask of the missing values, or of a range of ranks that may be narrower than a coarse bin."""
+    """Returns a mask of the missing values, or of a range of ranks that may be narrow."""
     if np.isnan(values).any() and random.random() < 0.5:
         return np.isnan(values)
     ranks = np.argsort(np.argsort(values)) / len(values)

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "input/synthetic/synthetic_loans.h"
-
 namespace exactsplit {
 
 SyntheticSource::SyntheticSource(const Inventory& inventory) {
@@ -37,16 +35,6 @@ bool SyntheticSource::read_column(const FileSlice& slice, const std::string& col
     }
   }
   return true;
-}
-
-NumberGatherer SyntheticSource::create_gatherer(size_t file_index, const std::string& column_name,
-                                                uint64_t base_row) const {
-  const Generator& generator = generators_by_file_index_.at(file_index);
-  const std::optional<size_t> column_index = generator.names.find_index(column_name, kSyntheticScheme);
-  if (!column_index || *column_index == generator.table->get_treatment_column()) return {};
-  return [&generator, index = *column_index, base_row](std::span<const uint32_t> row_offsets, std::span<float> values) {
-    dynamic_cast<const SyntheticLoans&>(*generator.table).gather_column(index, base_row, row_offsets, values);
-  };
 }
 
 }  // namespace exactsplit

@@ -16,10 +16,6 @@ class SyntheticSource final : public ColumnSource {
 
   bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
 
-  // As Dataset::create_gatherer. Returns an empty function if the file has no such numeric column.
-  [[nodiscard]] NumberGatherer create_gatherer(size_t file_index, const std::string& column_name,
-                                               uint64_t base_row) const;
-
  private:
   struct Generator {
     explicit Generator(const std::string& uri)

@@ -11,17 +11,16 @@
 namespace exactsplit {
 
 // Validates the input, and freezes a manifest unless the job cites one. Its result is the digest of the stored
-// manifest and a newline. The train program continues from here.
-class FreezeProgram : public StagedProgram {
+// manifest and a newline.
+class FreezeProgram final : public StagedProgram {
  public:
   // `progress_end` is the fraction of the job that these stages take.
   FreezeProgram(JobContext context, double progress_end, FrozenColumnCallback on_frozen_column);
 
   JobOutput build_output() override;
 
- protected:
   [[nodiscard]] const JobContext& get_context() const { return context_; }
-  // These two are available to later stages.
+  // These two are available after the last step.
   [[nodiscard]] const RowTotals& get_totals() const { return totals_; }
   [[nodiscard]] const Manifest& get_manifest() const { return *manifest_; }
 

@@ -17,11 +17,11 @@ Fingerprint decode_fingerprint(ByteView encoded) {
 
 class FingerprintStep final : public SummaryStep {
  public:
-  FingerprintStep(const ShardFingerprints& fingerprints, ColumnSpan columns, ProgressRange progress)
-      : SummaryStep("fingerprint", progress), fingerprints_(fingerprints), columns_(columns) {}
+  FingerprintStep(const ShardFingerprints& fingerprints, ProgressRange progress)
+      : SummaryStep("fingerprint", progress), fingerprints_(fingerprints) {}
 
   Bytes compute_partial(const TileTask& /*task*/, RowRange shard) override {
-    return encode_fingerprint(fingerprints_.compute_fingerprint(shard, columns_));
+    return encode_fingerprint(fingerprints_.compute_fingerprint(shard));
   }
 
   Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
@@ -32,14 +32,12 @@ class FingerprintStep final : public SummaryStep {
 
  private:
   const ShardFingerprints& fingerprints_;
-  ColumnSpan columns_;
 };
 
 }  // namespace
 
-std::unique_ptr<SummaryStep> create_fingerprint_step(const ShardFingerprints& fingerprints, ColumnSpan columns,
-                                                     ProgressRange progress) {
-  return std::make_unique<FingerprintStep>(fingerprints, columns, progress);
+std::unique_ptr<SummaryStep> create_fingerprint_step(const ShardFingerprints& fingerprints, ProgressRange progress) {
+  return std::make_unique<FingerprintStep>(fingerprints, progress);
 }
 
 std::string read_fingerprint_decision(const ResultEntries& decision) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "encoding/histogram_encoding.h"
-#include "input/dataset.h"
 #include "model/job.h"
 
 namespace exactsplit {
@@ -24,25 +23,40 @@ std::span<const ByteView> HistogramReader::read_histograms() {
 
 bool HistogramReader::is_at_end() const { return std::ranges::all_of(readers_, &ByteReader::is_at_end); }
 
-HistogramStep::HistogramStep(const JobContext& context, std::string phase, ProgressRange progress,
-                             HistogramStepPlan plan)
-    : context_(context), phase_(std::move(phase)), progress_(progress), plan_(std::move(plan)) {}
+HistogramStep::HistogramStep(HistogramStepInput input)
+    : context_(input.source.get_context()),
+      input_(std::move(input)),
+      max_bin_count_(find_max_bin_count(input_.columns)),
+      tiles_(plan_tiles(create_tile_plan_input(input_.source), input_.columns, input_.node_sets)),
+      counter_(input_.source) {}
 
 StepLayout HistogramStep::get_layout() const {
-  StepLayout layout{phase_, std::vector<TileLayout>(plan_.tiles.size()), progress_.begin, progress_.end,
-                    plan_.state_step_distance};
-  std::ranges::transform(plan_.tiles, layout.tiles.begin(), &HistogramTile::layout);
+  StepLayout layout{input_.phase, std::vector<TileLayout>(tiles_.size()), input_.progress.begin, input_.progress.end};
+  std::ranges::transform(tiles_, layout.tiles.begin(), &HistogramTile::layout);
   return layout;
 }
 
+Bytes HistogramStep::compute_partial(const TileTask& task, RowRange shard) {
+  // The tiles in between are already running on other threads.
+  const auto next_tile_index = static_cast<uint32_t>(task.tile_index + context_.task_runner->get_thread_count());
+  if (next_tile_index < tiles_.size()) {
+    for (const ManifestColumn* column : get_columns({next_tile_index})) input_.source.prefetch_column(shard, *column);
+  }
+  const ColumnSpan columns = get_columns(task);
+  const std::vector<uint32_t> node_indices = list_counted_nodes(task);
+  return counter_.count_nodes(shard, columns,
+                              {input_.tree, node_indices, max_bin_count_, columns.size() < input_.columns.size()},
+                              input_.create_observer ? input_.create_observer(shard) : ColumnObserver());
+}
+
 Bytes HistogramStep::merge_partials(const TileTask& task, std::span<const ByteView> partials) {
-  const CountedColumnSpan columns = get_columns(task);
+  const ColumnSpan columns = get_columns(task);
   const size_t node_count = count_histograms(partials.front()) / columns.size();
   HistogramReader reader(partials);
   Bytes output;
-  for (const CountedColumn& column : columns) {
+  for (const ManifestColumn* column : columns) {
     for (size_t index = 0; index < node_count; ++index) {
-      merge_histograms(get_shape(column), reader.read_histograms(), output);
+      merge_histograms(get_shape(*column), reader.read_histograms(), output);
     }
   }
   if (!reader.is_at_end()) {
@@ -52,29 +66,18 @@ Bytes HistogramStep::merge_partials(const TileTask& task, std::span<const ByteVi
   return output;
 }
 
-CountedColumnSpan HistogramStep::get_columns(const TileTask& task) const {
+ColumnSpan HistogramStep::get_columns(const TileTask& task) const {
   const Range indices = get_tile(task).columns;
-  return std::span(plan_.columns).subspan(indices.begin, indices.size());
+  return std::span(input_.columns).subspan(indices.begin, indices.size());
 }
 
-HistogramShape HistogramStep::get_shape(const CountedColumn& column) const {
+HistogramShape HistogramStep::get_shape(const ManifestColumn& column) const {
   return {context_.job->settings.get_class_count(), column.get_bin_count()};
 }
 
-Bytes HistogramStep::count_nodes(const NodeCounter& counter, const TileTask& task, RowRange shard,
-                                 std::span<const uint32_t> node_ids) const {
-  const CountedColumnSpan columns = get_columns(task);
-  // The tiles in between are already running on other threads.
-  const size_t next_tile_index = task.tile_index + context_.task_runner->get_thread_count();
-  if (next_tile_index < plan_.tiles.size())
-    counter.prefetch_columns(shard, get_columns({static_cast<uint32_t>(next_tile_index)}));
-  return counter.count_nodes(shard, columns, get_tile(task).columns.begin,
-                             {.node_ids = node_ids, .is_shared = columns.size() < plan_.columns.size()});
-}
-
 Buffer HistogramStep::allocate_histogram(const TileTask& task) const {
-  const CountedColumn largest_column = std::ranges::max(get_columns(task), {}, &CountedColumn::get_bin_count);
-  return context_.cache->allocate_scratch_buffer(get_shape(largest_column).get_cell_count() * sizeof(uint64_t));
+  const HistogramShape shape{context_.job->settings.get_class_count(), find_max_bin_count(get_columns(task))};
+  return context_.cache->allocate_scratch_buffer(shape.get_cell_count() * sizeof(uint64_t));
 }
 
 }  // namespace exactsplit

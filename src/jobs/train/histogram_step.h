@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,36 +28,45 @@ class HistogramReader {
   std::vector<ByteView> histograms_;
 };
 
-struct HistogramStepPlan {
-  std::vector<CountedColumn> columns;
-  std::vector<HistogramTile> tiles;  // At least one.
-  uint32_t state_step_distance = 1;  // See StepLayout.
+// Returns the observer of one task's columns, which may be empty.
+using ObserverFactory = std::function<ColumnObserver(RowRange shard)>;
+
+// The referenced objects must outlive the step.
+struct HistogramStepInput {
+  const BinSource& source;
+  TreePointer tree;
+  std::vector<const ManifestColumn*> columns;  // At least one.
+  std::vector<NodeSetSize> node_sets;          // At least one.
+  std::string phase;
+  ProgressRange progress;
+  ObserverFactory create_observer;  // May be empty.
 };
 
 // A step whose partials are what NodeCounter::count_nodes returns for the columns and nodes of a tile.
 class HistogramStep : public Step {
  public:
   [[nodiscard]] StepLayout get_layout() const final;
+  Bytes compute_partial(const TileTask& task, RowRange shard) final;
   Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) final;
 
  protected:
-  // `context` must outlive the step.
-  HistogramStep(const JobContext& context, std::string phase, ProgressRange progress, HistogramStepPlan plan);
+  explicit HistogramStep(HistogramStepInput input);
 
-  [[nodiscard]] const HistogramTile& get_tile(const TileTask& task) const { return plan_.tiles.at(task.tile_index); }
-  [[nodiscard]] CountedColumnSpan get_columns(const TileTask& task) const;
-  [[nodiscard]] HistogramShape get_shape(const CountedColumn& column) const;
-  // Returns the partial of `task`, given the ids of the tile's nodes that are counted.
-  [[nodiscard]] Bytes count_nodes(const NodeCounter& counter, const TileTask& task, RowRange shard,
-                                  std::span<const uint32_t> node_ids) const;
+  // Returns the indices of the nodes that the task's partials have histograms of.
+  [[nodiscard]] virtual std::vector<uint32_t> list_counted_nodes(const TileTask& task) const = 0;
+
+  [[nodiscard]] const HistogramTile& get_tile(const TileTask& task) const { return tiles_.at(task.tile_index); }
+  [[nodiscard]] ColumnSpan get_columns(const TileTask& task) const;
+  [[nodiscard]] HistogramShape get_shape(const ManifestColumn& column) const;
   // Returns memory for one dense histogram of any column of the tile, with counts of up to 64 bits.
   [[nodiscard]] Buffer allocate_histogram(const TileTask& task) const;
 
  private:
   const JobContext& context_;
-  std::string phase_;
-  ProgressRange progress_;
-  HistogramStepPlan plan_;
+  HistogramStepInput input_;
+  uint32_t max_bin_count_;
+  std::vector<HistogramTile> tiles_;
+  NodeCounter counter_;
 };
 
 }  // namespace exactsplit

@@ -6,12 +6,11 @@
 #include "encoding/histogram_encoding.h"
 #include "input/dataset.h"
 #include "model/job.h"
-#include "scoring/class_counts.h"
 
 namespace exactsplit {
 namespace {
 
-// Row classes, class order, partition, row lists and fingerprint sums.
+// Row classes, nodes, segments and fingerprint sums.
 constexpr uint64_t kShardStateBytesPerRow = 24;
 // Scoring time follows the node count, so small batches spread it over the owner's threads. With too few columns and
 // shards for the threads, batches are smaller still.
@@ -61,21 +60,21 @@ TileLimits choose_limits(const TilePlanInput& input, uint64_t column_count) {
           .min_node_set_limit = kMinNodeSetLimit * std::min(task_count, parallel_task_count) / parallel_task_count};
 }
 
-uint64_t estimate_partial_bytes(const TilePlanInput& input, const CountedColumn& column, NodeSetSize size) {
+uint64_t estimate_partial_bytes(const TilePlanInput& input, uint32_t bin_count, NodeSetSize size) {
   const uint64_t mean_row_count = 1 + size.row_count / (size.node_count * input.cluster.worker_count);
-  return size.node_count * estimate_encoded_size({input.class_count, column.get_bin_count()}, mean_row_count);
+  return size.node_count * estimate_encoded_size({input.class_count, bin_count}, mean_row_count);
 }
 
-std::vector<NodeSetBatch> batch_node_sets(const TilePlanInput& input, CountedColumnSpan columns,
+std::vector<NodeSetBatch> batch_node_sets(const TilePlanInput& input, ColumnSpan columns,
                                           std::span<const NodeSetSize> node_sets, TileLimits limits) {
-  const CountedColumn largest_column = std::ranges::max(columns, {}, &CountedColumn::get_bin_count);
+  const uint32_t max_bin_count = find_max_bin_count(columns);
   const uint64_t tile_count = kTilesPerThread * input.cluster.thread_count * input.cluster.worker_count;
   const uint64_t node_set_limit =
       std::max(limits.min_node_set_limit, node_sets.size() * columns.size() / limits.group_column_count / tile_count);
   std::vector<NodeSetBatch> batches;
   uint64_t batch_bytes = 0;
   for (uint64_t index = 0; index < node_sets.size(); ++index) {
-    const uint64_t set_bytes = estimate_partial_bytes(input, largest_column, node_sets[index]);
+    const uint64_t set_bytes = estimate_partial_bytes(input, max_bin_count, node_sets[index]);
     if (index == 0 || batches.back().node_sets.size() == node_set_limit ||
         batch_bytes + set_bytes > limits.batch_bytes) {
       batches.push_back({.node_sets = {index, index}});
@@ -101,18 +100,17 @@ void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_
 
 }  // namespace
 
-TilePlanInput create_tile_plan_input(const JobContext& context) {
-  return {context.cluster, context.dataset->get_row_count(), context.job->settings.get_class_count()};
+TilePlanInput create_tile_plan_input(const BinSource& source) {
+  const JobContext& context = source.get_context();
+  return {context.cluster, source.count_rows({0, context.dataset->get_row_count()}),
+          context.job->settings.get_class_count()};
 }
 
-std::vector<NodeSetSize> list_node_sizes(std::span<const PolicyNode* const> nodes) {
-  std::vector<NodeSetSize> sizes;
-  sizes.reserve(nodes.size());
-  for (const PolicyNode* node : nodes) sizes.push_back({1, count_rows(node->counts)});
-  return sizes;
+uint32_t find_max_bin_count(ColumnSpan columns) {
+  return std::ranges::max(columns, {}, &ManifestColumn::get_bin_count)->get_bin_count();
 }
 
-std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, CountedColumnSpan columns,
+std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
                                       std::span<const NodeSetSize> node_sets) {
   const TileLimits limits = choose_limits(input, columns.size());
   const std::vector<NodeSetBatch> batches = batch_node_sets(input, columns, node_sets, limits);
@@ -122,7 +120,7 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, CountedColumnS
     const auto group_index = static_cast<uint32_t>(group_begin / limits.group_column_count);
     for (const NodeSetBatch& batch : batches) {
       for (uint64_t index = group_begin; index < group_end; ++index) {
-        const uint64_t column_bytes = estimate_partial_bytes(input, columns[index], batch.size);
+        const uint64_t column_bytes = estimate_partial_bytes(input, columns[index]->get_bin_count(), batch.size);
         if (index == group_begin || tiles.back().layout.partial_bytes + column_bytes > limits.partial_bytes) {
           tiles.push_back({{index, index}, batch.node_sets, {.group_index = group_index}});
         }

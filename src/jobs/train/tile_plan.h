@@ -5,8 +5,7 @@
 #include <vector>
 
 #include "common/range_set.h"
-#include "model/policy.h"
-#include "shard/node_counter.h"
+#include "shard/bin_source.h"
 #include "step/job_context.h"
 
 namespace exactsplit {
@@ -29,15 +28,14 @@ struct TilePlanInput {
   uint32_t class_count = 0;
 };
 
-TilePlanInput create_tile_plan_input(const JobContext& context);
+TilePlanInput create_tile_plan_input(const BinSource& source);
 
-// Returns one set for each of `nodes`.
-std::vector<NodeSetSize> list_node_sizes(std::span<const PolicyNode* const> nodes);
+uint32_t find_max_bin_count(ColumnSpan columns);
 
 // Cuts `columns` x `node_sets` into tiles (journal/tile-shape.md). All columns share the same batches of node sets, and
 // a column's group_index does not depend on `node_sets`. A tile exceeds the size limit only if it has one column and
 // one node set.
-std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, CountedColumnSpan columns,
+std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
                                       std::span<const NodeSetSize> node_sets);
 
 }  // namespace exactsplit

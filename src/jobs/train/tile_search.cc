@@ -1,7 +1,5 @@
 #include "jobs/train/tile_search.h"
 
-#include "jobs/train/feature_screening.h"
-#include "model/job.h"
 #include "scoring/confounding.h"
 #include "scoring/split_entry.h"
 
@@ -14,59 +12,45 @@ constexpr size_t kMaxOpenClassCount = 8192;
 }  // namespace
 
 template <typename Count>
-void TileSearch::add_histogram(uint32_t feature_index, const CoarseBinMap* coarse_map, const PolicyNode& node,
-                               HistogramView<Count> histogram) {
-  if (searches_.size() * node.counts.size() >= kMaxOpenClassCount && !searches_.contains(node.id)) finish_searches();
-  auto& [searcher, bounds] = searches_.try_emplace(node.id, input_.context.job->settings, node.counts).first->second;
-  if (coarse_map == nullptr)
-    return searcher.add_feature(feature_index, input_.features[feature_index]->kind, histogram);
-  if (!bounds) bounds = create_feature_bounds(node.id);
-  bounds->add_feature(feature_index, searcher.bound_feature(histogram, coarse_map->get_run_lengths()));
+void TileSearch::add_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<const Count> histogram) {
+  const Settings& settings = input_.search.settings;
+  const ManifestColumn& feature = *input_.search.features[feature_index];
+  const TreeNode& node = (*input_.tree)[node_index];
+  if (searchers_.size() * node.counts->size() >= kMaxOpenClassCount && !searchers_.contains(node_index))
+    finish_searches();
+  SplitSearcher& searcher = searchers_.try_emplace(node_index, settings, *node.counts).first->second;
+  searcher.add_feature(input_.search.find_name_index(feature_index), feature.kind, histogram);
+  if (node.get_depth() < options_.ranked_depth) {
+    if (gains_.node_gains.empty()) gains_.first_feature_index = feature_index;
+    gains_.node_gains[node_index].push_back(estimate_balanced_gain(settings, node, feature.kind, histogram));
+  }
+  if (!options_.checks_confounding || node.id != kRootNodeId) return;
+  if (const auto entry = create_confounding_entry(feature.name, group_bins(feature.kind, histogram))) {
+    const uint64_t key = PassKey{PassEntryKind::kConfounding, node_index}.encode_key();
+    merge_confounding_entry(*entry, entries_.try_emplace(key, *entry).first->second);
+  }
 }
 
-template void TileSearch::add_histogram(uint32_t, const CoarseBinMap*, const PolicyNode&, HistogramView<uint32_t>);
-template void TileSearch::add_histogram(uint32_t, const CoarseBinMap*, const PolicyNode&, HistogramView<uint64_t>);
-
-void TileSearch::add_entries(ResultEntries& entries) {
-  finish_searches();
-  entries.merge(finished_entries_);
-}
+template void TileSearch::add_histogram(uint32_t, uint32_t, HistogramView<const uint32_t>);
+template void TileSearch::add_histogram(uint32_t, uint32_t, HistogramView<const uint64_t>);
 
 void TileSearch::finish_searches() {
-  ResultEntries entries;
-  for (auto& [node_id, search] : searches_) {
-    const std::vector<Split> winners = search.searcher.list_winners();
-    if (!winners.empty()) entries[LevelKey{LevelEntryKind::kSplit, node_id}.encode_key()] = encode_split_entry(winners);
-    if (!search.bounds) continue;
-    for (const Split& winner : winners) search.bounds->raise_lower_bound(winner.gain_bounds.lower);
-    entries[LevelKey{LevelEntryKind::kFeatureBounds, node_id}.encode_key()] = search.bounds->encode_bounds();
+  for (const auto& [node_index, searcher] : searchers_) {
+    const std::vector<Split> winners = searcher.list_winners();
+    if (winners.empty()) continue;
+    const Bytes entry = encode_split_entry(winners);
+    const auto [merged, is_new] = entries_.try_emplace(PassKey{PassEntryKind::kSplit, node_index}.encode_key(), entry);
+    if (!is_new) merge_split_entry(input_.search.settings, entry, merged->second);
   }
-  searches_.clear();
-  finished_entries_.merge(entries);
-  for (const auto& [key, entry] : entries) {
-    merge_search_entry(input_.context.job->settings, key, entry, finished_entries_.at(key));
-  }
+  searchers_.clear();
 }
 
-void add_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups, ResultEntries& entries) {
-  const std::optional<Bytes> entry = create_confounding_entry(column_name, groups);
-  if (!entry) return;
-  const auto [merged, is_new] = entries.try_emplace(LevelKey{LevelEntryKind::kConfounding}.encode_key(), *entry);
-  if (!is_new) merge_confounding_entry(*entry, merged->second);
-}
-
-void merge_search_entry(const Settings& settings, uint64_t key, ByteView entry, Bytes& merged) {
-  const auto [kind, node_id] = LevelKey::decode_key(key);
-  if (kind == LevelEntryKind::kFeatureBounds) {
-    FeatureBounds bounds = create_feature_bounds(node_id);
-    bounds.add_encoded_bounds(merged);
-    bounds.add_encoded_bounds(entry);
-    merged = bounds.encode_bounds();
-  } else if (kind == LevelEntryKind::kConfounding) {
-    merge_confounding_entry(entry, merged);
-  } else {
-    merge_split_entry(settings, entry, merged);
+ResultEntries TileSearch::build_entries(uint32_t tile_index) {
+  finish_searches();
+  if (!gains_.node_gains.empty()) {
+    entries_[PassKey{PassEntryKind::kFeatureGains, tile_index}.encode_key()] = encode_feature_gains(gains_);
   }
+  return std::move(entries_);
 }
 
 }  // namespace exactsplit

@@ -4,69 +4,54 @@
 #include <memory>
 #include <vector>
 
-#include "jobs/train/level_step.h"
-#include "scoring/split.h"
+#include "jobs/train/randomization_check.h"
+#include "jobs/train/tree_grower.h"
+#include "jobs/train/tree_guesser.h"
 
 namespace exactsplit {
 
-// Grows the tree by a level step and, if screening leaves features that may win, a refinement step for each level. Its
-// nodes are a pure function of the decisions. Not thread-safe.
+struct TreeStatistics {
+  uint32_t pass_count = 0;           // Over all features.
+  uint64_t recounted_row_count = 0;  // The sum over all passes but the first.
+};
+
+// Orders the steps of the job's tree: the confounding check of the columns that no pass reads, and then, until the
+// tree is finished, the steps of a guess and one pass. Its tree is a pure function of the decisions. Not thread-safe.
 class TreeBuilder {
  public:
-  // The referenced arguments must outlive the builder. `counter` receives the splits of each level.
-  TreeBuilder(const JobContext& context, const Manifest& manifest, NodeCounter& counter,
-              const ShardFingerprints& fingerprints, const ClassCounts& root_counts);
+  // `source` and `manifest` must outlive the builder.
+  TreeBuilder(const BinSource& source, const Manifest& manifest, const TreePointer& roots, Speculation speculation,
+              ProgressRange progress);
 
-  // Returns the step that checks for confounding those columns that the root level does not count, or null. It must
-  // precede all other steps.
-  std::unique_ptr<Step> create_confounding_step(ColumnSpan columns, ProgressRange progress) const;
-  // Throws kRefused for a confounding column, unless the root level has further columns to check.
-  void apply_confounding_decision(const ResultEntries& decision);
+  // Returns the next step that precedes a pass, or null.
+  std::unique_ptr<Step> create_preparation_step();
+  // Returns the next pass, or null if the tree is finished. Call it if create_preparation_step returns null.
+  std::unique_ptr<Step> create_pass(ObserverFactory create_observer);
 
-  // Returns the next step, or null if no leaf can be split.
-  std::unique_ptr<Step> create_step(ProgressRange progress);
+  // Throws kRefused if the treatments were not assigned at random.
+  void apply_decision(const ResultEntries& decision);
 
-  // Returns whether `decision` completes a level, whose nodes are then split. Throws kRefused for a confounding
-  // column, or if a split fails the balance check.
-  bool apply_decision(const ResultEntries& decision);
-
-  // Returns a copy of the nodes with the gain of each split, which takes exact arithmetic.
-  [[nodiscard]] std::vector<PolicyNode> build_policy_nodes() const;
-
-  // Returns the nodes by id, without gains.
-  [[nodiscard]] const std::vector<PolicyNode>& get_nodes() const { return nodes_; }
-  // Throws kInternal if there is no such node.
-  [[nodiscard]] const PolicyNode& get_node(uint64_t node_id) const { return nodes_[find_node_index(node_id)]; }
-  // Returns the number of complete levels.
-  [[nodiscard]] uint32_t get_level_count() const { return depth_; }
+  [[nodiscard]] const TreePointer& get_tree() const { return grower_.get_tree(); }
+  [[nodiscard]] TreePointer get_guess() const { return guesser_.get_guess(); }
+  [[nodiscard]] const TreeStatistics& get_statistics() const { return statistics_; }
 
  private:
-  [[nodiscard]] uint64_t compute_min_retained_rows() const;
-  [[nodiscard]] bool is_retained(const PolicyNode& node) const;
-  [[nodiscard]] size_t find_node_index(uint64_t node_id) const;
-  [[nodiscard]] LevelNode describe_node(const PolicyNode& node) const;
-  [[nodiscard]] std::vector<SiblingSet> list_sibling_sets() const;
-  [[nodiscard]] bool has_root_level() const;
-  void check_confounding() const;
-  void split_level();
-  NodeSplit split_node(uint32_t node_id, Split split);
+  enum class StepKind { kNone, kConfounding, kGuess, kPass };
 
-  const JobContext& context_;
-  const Settings& settings_;
-  NodeCounter& counter_;
-  const ShardFingerprints& fingerprints_;
+  std::unique_ptr<Step> create_confounding_step();
+  // Returns the progress of a step that takes `share` of the remaining time.
+  ProgressRange advance_progress(double share);
+
+  const Job& job_;
+  const Manifest& manifest_;
   std::vector<const ManifestColumn*> features_;
-  FeatureScreening screening_;
-  RefinementPlan refinement_plan_;  // Not empty if the next step is a refinement step.
-  ResultEntries winners_;           // The best kSplit and kConfounding entries of the current level so far.
-  uint32_t level_step_count_ = 1;   // Of the latest level.
-  uint64_t min_retained_rows_ = 0;  // For the nodes at depth_.
-  uint64_t parent_min_retained_rows_ = 0;
-  std::vector<PolicyNode> nodes_;
-  size_t level_begin_ = 0;  // Index in nodes_ of the first node at depth_.
-  uint32_t depth_ = 0;
-  std::unique_ptr<ParentHistograms> parents_;   // Of the nodes at depth_ - 1.
-  std::unique_ptr<ParentHistograms> retained_;  // Of the nodes at depth_.
+  uint32_t max_depth_;
+  TreeGrower grower_;
+  TreeGuesser guesser_;
+  RandomizationCheck randomization_check_;
+  ProgressRange remaining_progress_;
+  StepKind step_kind_ = StepKind::kNone;  // Of the last created step.
+  TreeStatistics statistics_;
 };
 
 }  // namespace exactsplit

@@ -13,7 +13,10 @@ Outcome create_outcome(StepExecutor& executor, const std::optional<Error>& error
             .cause = error->get_cause()};
   }
   JobOutput output = executor.build_output();
-  return {.state = OutcomeState::kSucceeded, .result = std::move(output.result), .details = std::move(output.details)};
+  return {.state = OutcomeState::kSucceeded,
+          .result = std::move(output.result),
+          .details = std::move(output.details),
+          .run_report = std::move(output.statistics)};
 }
 
 // Converts a refusal by the store, such as for an outcome in a newer format, to kUnavailable. It is no property of the
@@ -44,8 +47,8 @@ void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore&
     throw;
   }
   if (completion.plan) outcome.inventory_digest = completion.plan->get_content().job().inventory_digest();
-  outcome.run_report =
-      completion.report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000);
+  outcome.run_report.update(
+      completion.report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000));
   const OutcomeState state = call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome)); })->state;
   loader.set_write_pending(false);
   log_info(record->id, "outcome is durable: {}", get_state_name(state));

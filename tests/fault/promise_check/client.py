@@ -104,6 +104,8 @@ class RecordingClient:
     def create_job(self, case, worker_count=0):
         request_id = str(uuid.uuid4())
         submission = {"job": case.job, "request_id": request_id, "worker_count": worker_count}
+        if case.parameters:
+            submission["parameters"] = case.parameters
         self.history.append_event(
             "job",
             request_id=request_id,

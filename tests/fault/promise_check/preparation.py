@@ -64,14 +64,16 @@ def write_invalid_case(directory, name, table, column_names):
 
 
 def write_wide_case(directory, name, copy_count):
-    """Returns a screened case whose first `copy_count` features are equal."""
+    """Returns a case with guessed trees, whose first `copy_count` features are equal."""
     random = np.random.default_rng(3)
-    matrix = create_features_with_missing_values(random, (28, 6000))
+    matrix = create_features_with_missing_values(random, (28, 32_000))
     matrix[:copy_count] = matrix[0]
     table = create_wide_table(random, matrix, treatment_count=2, effect_count=12)
     job = create_wide_job(table, "euclidean", max_depth=4, min_leaf_rows=200, max_bins=800)
     job = write_layout(directory, name, job, len(table), tables=split_evenly(table, 6))
-    return {name: {"job": job, "policy": run_reference(directory / name / "job.json")}}
+    return {
+        name: {"job": job, "parameters": {"speculation": True}, "policy": run_reference(directory / name / "job.json")}
+    }
 
 
 def create_synthetic_case(row_count, feature_count, uses_reference):
@@ -93,7 +95,7 @@ def prepare_workload(directory, long_row_count):
     cases |= write_invalid_case(directory, "unknown_labels", table, ["accepted"])
     cases |= write_invalid_case(directory, "unknown_labels_and_treatments", table, ["accepted", "offer"])
     cases |= write_wide_case(directory, "wide", copy_count=1)
-    cases |= write_wide_case(directory, "wide_with_ties", copy_count=18)  # The copies are not screened after level 1.
+    cases |= write_wide_case(directory, "wide_with_ties", copy_count=18)
     cases["synthetic_short"] = create_synthetic_case(200_000, 6, uses_reference=True)
     cases["synthetic_long"] = create_synthetic_case(long_row_count, 20, uses_reference=False)
     (directory / INDEX_NAME).write_text(json.dumps(cases))

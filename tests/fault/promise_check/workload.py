@@ -1,7 +1,7 @@
 """Loads a prepared workload."""
 
 import json
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 INDEX_NAME = "cases.json"
 
@@ -12,6 +12,7 @@ class Case:
 
     name: str
     job: dict
+    parameters: dict | None = field(default=None, kw_only=True)
     policy: str | None = None
     unknown_values: dict | None = None
     faulty_file: str | None = None  # A refusal that names this input file is correct too.

@@ -25,14 +25,13 @@ Fingerprint compute_fingerprint(const std::vector<Row>& rows) {
     fico_bins.push_back(row.fico_bin);
     income_bins.push_back(row.income_bin);
   }
-  const RowOrder order(classes, 4);
-  const PackedColumn fico(fico_bins, order, 65536);
-  const PackedColumn income(income_bins, order, 4097);
-  std::vector<uint64_t> row_sums(order.get_position_count());
+  const PackedColumn fico(fico_bins, 65536);
+  const PackedColumn income(income_bins, 4097);
+  std::vector<uint64_t> row_sums(rows.size());
   add_fingerprint_columns(std::array{FingerprintColumn{compute_fingerprint_key("income"), income.view},
                                      FingerprintColumn{compute_fingerprint_key("fico"), fico.view}},
                           0, row_sums);
-  return finish_fingerprint(row_sums, order);
+  return finish_fingerprint(row_sums, classes, 4);
 }
 
 std::vector<Row> create_rows() {

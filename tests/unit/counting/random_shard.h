@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "counting/bin_column.h"
-#include "counting/bin_permuter.h"
+#include "counting/row_segments.h"
 
 namespace exactsplit {
 
@@ -30,39 +30,30 @@ inline std::vector<uint16_t> generate_bins(size_t row_count, uint32_t bin_count,
   return bins;
 }
 
+inline std::vector<std::byte> pack_bins(std::span<const uint16_t> bins, uint32_t bin_count) {
+  std::vector<std::byte> bytes(get_bin_column_size(bins.size(), bin_count));
+  BinColumnWriter writer(bin_count, bytes);
+  // The first batch ends inside a chunk.
+  writer.append_bins(bins.first(bins.size() / 3));
+  writer.append_bins(bins.subspan(bins.size() / 3));
+  return {bytes.begin(), bytes.begin() + writer.finish_column()};
+}
+
 // A packed column in a buffer of exactly its size, so that a sanitizer detects reads past its end.
 struct PackedColumn {
-  PackedColumn(std::span<const uint16_t> row_bins, const RowOrder& order, uint32_t bin_count)
-      : bytes(get_bin_column_size(order.get_position_count(), bin_count)) {
-    std::vector<uint16_t> position_bins(order.get_position_count());
-    BinPermuter permuter(order, row_bins.size(), position_bins);
-    // The first batch ends inside a chunk.
-    for (const auto batch : {row_bins.first(row_bins.size() / 3), row_bins.subspan(row_bins.size() / 3)}) {
-      permuter.append_rows(batch.size(), [&](size_t index, std::span<uint16_t> bins) {
-        std::copy_n(&batch[index], bins.size(), bins.begin());
-      });
-    }
-    bytes.resize(pack_bin_column(position_bins, bin_count, bytes));
-    bytes.shrink_to_fit();
-    view = view_packed_bins(bytes, order.get_position_count(), bin_count);
-  }
+  PackedColumn(std::span<const uint16_t> bins, uint32_t bin_count)
+      : bytes(pack_bins(bins, bin_count)), view(bytes, bins.size(), bin_count) {}
 
   std::vector<std::byte> bytes;
   BinColumnView view;
 };
 
-// Writes the bins of the bins.size() positions from `first_position`.
-inline void unpack_bins(const BinColumnView& column, size_t first_position, std::span<uint16_t> bins) {
-  ChunkBuffer buffer;
-  auto next = bins.begin();
-  visit_chunks(column, {first_position, first_position + bins.size()}, buffer,
-               [&](const Chunk& chunk) { next = std::ranges::copy(chunk.bins, next).out; });
-}
-
-inline std::vector<uint16_t> select_bins(std::span<const uint16_t> bins, std::span<const uint32_t> indices) {
-  std::vector<uint16_t> selected(indices.size());
-  std::ranges::transform(indices, selected.begin(), [&](uint32_t index) { return bins[index]; });
-  return selected;
+inline RowSegments build_segments(const SegmentInput& input) {
+  RowSegments segments(input);
+  for (size_t index = 0; index < segments.get_block_count(); ++index) segments.select_block(input, index);
+  segments.lay_out_segments(input);
+  for (size_t index = segments.get_block_count(); index-- > 0;) segments.fill_block(input, index);
+  return segments;
 }
 
 }  // namespace exactsplit

@@ -21,14 +21,17 @@ struct FingerprintWorker {
   FingerprintWorker() {
     for (const auto& column : job->columns) columns.push_back(create_numeric_column(column.name, {0, 0.5, 4, 600}));
     for (const ManifestColumn& column : columns) column_pointers.push_back(&column);
+    fingerprints.emplace(bin_source, column_pointers);
   }
 
   void add_first_columns(RowRange rows, size_t column_count) const {
-    fingerprints.add_columns(rows, std::span(column_pointers).first(column_count), [](const auto&...) {});
+    const ColumnObserver observe = fingerprints->create_observer(rows);
+    for (const ManifestColumn& column : std::span(columns).first(column_count))
+      observe(column, bin_source.get_column(rows, column));
   }
 
   [[nodiscard]] std::string compute_fingerprint(RowRange rows) const {
-    return fingerprints.compute_fingerprint(rows, column_pointers).to_string();
+    return fingerprints->compute_fingerprint(rows).to_string();
   }
 
   TaskRunner task_runner;
@@ -41,25 +44,24 @@ struct FingerprintWorker {
   std::vector<ManifestColumn> columns;
   std::vector<const ManifestColumn*> column_pointers;
   BinSource bin_source{context};
-  ShardFingerprints fingerprints{context, bin_source};
+  std::optional<ShardFingerprints> fingerprints;
 };
 
-TEST(ShardFingerprintsTest, DoesNotBinAddedColumnsAgainAfterShardIsTrimmed) {
-  const FingerprintWorker worker;
-  worker.add_first_columns({100, 30'000}, worker.columns.size());
-  const uint64_t initial_miss_count = worker.cache.get_statistics().miss_count;
-  EXPECT_EQ(worker.compute_fingerprint({100, 20'000}), FingerprintWorker().compute_fingerprint({100, 20'000}));
-  EXPECT_LT(worker.cache.get_statistics().miss_count - initial_miss_count, worker.columns.size());
+TEST(ShardFingerprintsTest, AddsEachColumnOnceWhenTasksRepeatOrAreMissing) {
+  for (const size_t column_count : {0, 3, 8, 26}) {
+    const FingerprintWorker worker;
+    worker.add_first_columns({100, 30'000}, column_count / 2);
+    worker.add_first_columns({100, 30'000}, column_count);
+    worker.add_first_columns({100, 20'000}, 5);
+    EXPECT_EQ(worker.compute_fingerprint({100, 30'000}), FingerprintWorker().compute_fingerprint({100, 30'000}));
+  }
 }
 
-TEST(ShardFingerprintsTest, MatchesNewWorkerAfterEachChangeOfShard) {
+TEST(ShardFingerprintsTest, ObservesNoColumnOfShardWithCachedFingerprint) {
   const FingerprintWorker worker;
-  size_t column_count = 0;
-  for (const RowRange rows : {RowRange{0, 30'000}, {0, 29'999}, {0, 9'000}, {0, 20'000}, {5, 10'000}, {0, 1}}) {
-    worker.add_first_columns(rows, column_count += 3);
-    const RowRange trimmed{rows.begin, rows.end / 2 + 1};
-    EXPECT_EQ(worker.compute_fingerprint(trimmed), FingerprintWorker().compute_fingerprint(trimmed)) << rows.end;
-  }
+  std::ignore = worker.compute_fingerprint({0, 9'000});
+  EXPECT_FALSE(worker.fingerprints->create_observer({0, 9'000}));
+  EXPECT_TRUE(worker.fingerprints->create_observer({0, 9'001}));
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ class TilePlanTest : public testing::Test {
   }
 
   [[nodiscard]] std::vector<HistogramTile> plan_level(size_t column_count, uint64_t node_set_count) const {
-    return plan_tiles(input_, std::vector<CountedColumn>(column_count, {&column_}),
+    return plan_tiles(input_, std::vector(column_count, &column_),
                       std::vector(node_set_count, NodeSetSize{2, input_.input_row_count / node_set_count}));
   }
 

@@ -71,17 +71,14 @@ TEST_F(TrainProgramTest, CountsBothChildrenWhenCacheHoldsNothing) {
   EXPECT_EQ(driver.get_stateful_tile_count(), 0U);
 }
 
-TEST_F(TrainProgramTest, SpillsGeneratedBinsOnlyOnRequest) {
-  for (const bool spills : {false, true}) {
-    SimulatedCluster cluster({.driver = {.thread_count = 2}, .cache_bytes = 700'000, .disk_bytes = 1 << 26});
-    const JobOutput expected = SimulatedCluster().run_job(job_ = create_synthetic_job(30'000, 40));
-    cite_frozen_manifest(cluster);
-    const uint64_t initial_hit_count = cluster.get_cache_statistics().disk_hit_count;
-    const JobOutput output = cluster.start_job(job_, "train", {{"spill_generated_bins", spills}}).run_to_completion();
-    EXPECT_EQ(output.result, expected.result);
-    EXPECT_EQ(output.details, expected.details);
-    EXPECT_EQ(cluster.get_cache_statistics().disk_hit_count > initial_hit_count, spills);
-  }
+TEST_F(TrainProgramTest, DoesNotSpillBinsOfInputThatIsCheaperToReadAgain) {
+  job_ = create_synthetic_job(30'000, 40);
+  SimulatedCluster cluster({.driver = {.thread_count = 2}, .cache_bytes = 700'000, .disk_bytes = 1 << 26});
+  cite_frozen_manifest(cluster);
+  const JobOutput output = cluster.run_job(job_);
+  job_ = create_synthetic_job(30'000, 40);
+  expect_single_worker_output(output);
+  EXPECT_EQ(cluster.get_cache_statistics().disk_bytes, 0);
 }
 
 TEST_F(TrainProgramTest, GrowsDepth20TreeInManyNodeBatches) {
@@ -103,20 +100,6 @@ TEST_F(TrainProgramTest, ReusesCachedBinsInLaterJob) {
   const uint64_t memory_bytes = cluster.get_cache_statistics().memory_bytes;
   EXPECT_EQ(cluster.run_job(job_).result, expected.result);
   EXPECT_EQ(cluster.get_cache_statistics().memory_bytes, memory_bytes);
-}
-
-TEST_F(TrainProgramTest, InterleavesCoarseBinsOnlyInRepeatedJob) {
-  job_ = create_synthetic_job(10'000, 42);
-  job_.update({{"format", 1}, {"max_bins", 2000}});
-  SimulatedCluster cluster({.driver = {.shard_count = 2, .thread_count = 2}});
-  const JobOutput expected = cluster.run_job(job_);
-  const uint64_t first_bytes = cluster.get_cache_statistics().memory_bytes;
-  EXPECT_EQ(cluster.run_job(job_).result, expected.result);
-  EXPECT_GT(cluster.get_cache_statistics().memory_bytes, first_bytes);
-  EXPECT_EQ(cluster.run_job(job_).result, expected.result);
-  job_["features"].erase(1);
-  job_["tree"]["criterion"] = "kl";
-  expect_single_worker_output(cluster.run_job(job_));
 }
 
 TEST_F(TrainProgramTest, IgnoresCachedBinsOfAnotherRowOrderOrEdges) {
@@ -142,19 +125,6 @@ TEST_F(TrainProgramTest, ComputesFingerprintFromRowsAloneWithOrWithoutTree) {
   job_.erase("tree");
   EXPECT_EQ(compute_fingerprint(job_), expected);
   EXPECT_NE(compute_fingerprint(create_synthetic_job(29'999, 24)), expected);
-}
-
-TEST_F(TrainProgramTest, ErasesBinsOfMovedRowsOnlyWhenMemoryIsShort) {
-  const auto measure_cached_bytes = [&](uint64_t cache_bytes) {
-    SimulatedCluster cluster({.driver = {.shard_count = 2, .reshard_probability = 1}, .cache_bytes = cache_bytes});
-    job_ = create_synthetic_job(30'000, 24);
-    job_.erase("cutoffs");
-    const nlohmann::json parameters = {{"spill_generated_bins", true}};
-    expect_single_worker_output(cluster.start_job(job_, "train", parameters).run_to_completion());
-    return cluster.get_cache_statistics().memory_bytes;
-  };
-  const uint64_t all_shard_bytes = measure_cached_bytes(uint64_t{256} << 20);
-  EXPECT_LT(measure_cached_bytes(all_shard_bytes), all_shard_bytes / 2);
 }
 
 TEST_F(TrainProgramTest, ReturnsRootOnlyPolicyForJobWithoutColumns) {

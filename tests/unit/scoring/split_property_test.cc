@@ -114,35 +114,6 @@ class SplitPropertyTest : public testing::TestWithParam<Criterion> {
     ASSERT_TRUE(is_reported);
   }
 
-  // Sums random runs of a numeric feature's bins, and returns the bounds of that coarse histogram.
-  GainBounds bound_coarse_feature(uint32_t feature_index, uint64_t seed) {
-    const BinCounts& bins = features_[feature_index].bins;
-    std::mt19937_64 random(seed);
-    BinCounts coarse_bins;
-    std::vector<uint16_t> run_lengths;
-    for (auto bin = bins.begin(); bin != bins.end(); bin += run_lengths.back()) {
-      const size_t value_bin_count = bins.end() - bin - 1;
-      run_lengths.push_back(value_bin_count == 0 ? 1 : std::min(random() % (2 + seed % 5), value_bin_count));
-      coarse_bins.push_back(
-          std::accumulate(bin, bin + run_lengths.back(), ClassCounts(node_counts_.size()), add_counts));
-    }
-    return visit_histogram(coarse_bins, [&](auto view) { return create_filter().bound_feature(view, run_lengths); });
-  }
-
-  std::vector<GainBounds> check_coarse_bounds(uint64_t seed) {
-    std::vector<GainBounds> feature_bounds;
-    for (uint32_t index = 0; index < features_.size(); ++index) {
-      if (features_[index].kind != ColumnKind::kNumeric) continue;
-      const auto best =
-          std::ranges::find(candidates_, index, [](const ScoredSplit& scored) { return scored.split.feature_index; });
-      Rational gain = 0;
-      if (best != candidates_.end() && best->gain > 0) gain = best->gain * count_rows(node_counts_);
-      const GainBounds bounds = feature_bounds.emplace_back(bound_coarse_feature(index, seed));
-      EXPECT_TRUE(bounds.lower <= gain && gain <= bounds.upper) << "feature_index=" << index;
-    }
-    return feature_bounds;
-  }
-
   [[nodiscard]] bool has_winner() const { return !candidates_.empty() && candidates_[0].gain > 0; }
 
   Settings settings_;
@@ -159,16 +130,12 @@ TEST_P(SplitPropertyTest, EqualsExhaustiveSearchOnEveryTarget) {
     generate_node(seed);
     check_candidates();
     hwy::SetSupportedTargetsForTest(0);
-    std::optional<std::vector<GainBounds>> first_coarse_bounds;
     for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
       SCOPED_TRACE(hwy::TargetName(target));
       hwy::SetSupportedTargetsForTest(target);
       check_winner({0, 1, 2}, 0);
       check_winner({2, 1, 0}, GetParam() == Criterion::kInteraction ? get_min_interaction_gain(settings_) : 0);
       check_tightest_threshold();
-      const std::vector<GainBounds> coarse_bounds = check_coarse_bounds(seed);
-      if (!first_coarse_bounds) first_coarse_bounds = coarse_bounds;
-      EXPECT_EQ(coarse_bounds, *first_coarse_bounds);
     }
   }
 }

@@ -1,0 +1,112 @@
+#include "counting/row_segments.h"
+
+#include <hwy/base.h>
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "encoding/segment_encoding.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr size_t kWordBits = 64;
+
+size_t count_segments(const SegmentInput& input) { return size_t{input.histogram_count} * input.class_count; }
+
+// A block has a count for each segment, so it has at least as many rows.
+size_t get_block_row_count(const SegmentInput& input) {
+  return std::max(size_t{1} << 16, hwy::RoundUpTo(count_segments(input), kWordBits));
+}
+
+// Returns count_segments(input) for a row that is not counted.
+inline size_t find_segment(const SegmentInput& input, size_t row) {
+  const uint64_t histogram_index = input.histogram_indices[input.row_nodes.empty() ? 0 : input.row_nodes[row]];
+  const uint64_t class_index = input.row_classes[row];
+  const uint64_t filtered_offset = uint64_t{class_index >= input.class_count} << 32;
+  return std::min(histogram_index * input.class_count + class_index + filtered_offset, count_segments(input));
+}
+
+}  // namespace
+
+RowSegments::RowSegments(const SegmentInput& input)
+    : class_count_(input.class_count),
+      blocks_(hwy::DivCeil(input.row_classes.size(), get_block_row_count(input))),
+      segments_(count_segments(input)) {}
+
+size_t RowSegments::estimate_memory_size(const SegmentInput& input) {
+  const size_t row_count = input.row_classes.size();
+  const size_t listed_count = std::min(row_count, count_segments(input) * get_max_list_size(input.max_stride));
+  return row_count * sizeof(uint16_t) + row_count / 4 + listed_count * sizeof(ListedRow) +
+         count_segments(input) * sizeof(Segment);
+}
+
+void RowSegments::select_block(const SegmentInput& shared_input, size_t block_index) {
+  const SegmentInput input = shared_input;  // The stores cannot alias a copy.
+  const size_t segment_count = count_segments(input);
+  const size_t end_row = std::min(input.row_classes.size(), (block_index + 1) * get_block_row_count(input));
+  // Uncounted rows increment several spare elements, so that the increments do not depend on each other.
+  std::vector<uint32_t> counts(segment_count + kWordBits);
+  std::vector<uint64_t> mask;
+  mask.reserve(get_block_row_count(input) / kWordBits);
+  for (size_t first_row = block_index * get_block_row_count(input); first_row < end_row; first_row += kWordBits) {
+    uint64_t word = 0;
+    for (size_t bit = std::min(kWordBits, end_row - first_row); bit-- > 0;) {
+      const size_t segment = find_segment(input, first_row + bit);
+      const uint64_t is_counted = segment < segment_count ? 1 : 0;
+      ++counts[segment + (bit & (is_counted - 1))];
+      word = 2 * word + is_counted;
+    }
+    mask.push_back(word);
+  }
+  blocks_[block_index] = {std::move(mask), std::move(counts)};
+}
+
+void RowSegments::lay_out_segments(const SegmentInput& input) {
+  uint32_t listed_count = 0;
+  for (size_t index = 0; index < segments_.size(); ++index) {
+    Segment& segment = segments_[index];
+    for (Block& block : blocks_) {
+      segment.row_count += block.counts[index];
+      block.first_position += block.counts[index];
+    }
+    // Such a segment has over 32 of at most 2^21 rows, so its index fits in 16 bits.
+    if (!is_bin_list(segment.row_count, input.max_stride)) {
+      segment.table_index = table_count_++;
+      continue;
+    }
+    for (Block& block : blocks_) {
+      block.first_listed_row += block.counts[index];
+      listed_count += std::exchange(block.counts[index], listed_count);
+    }
+  }
+  std::vector<uint64_t> mask;
+  uint32_t position = 0;
+  uint32_t listed_row = 0;
+  for (Block& block : blocks_) {
+    mask.insert(mask.end(), block.mask.begin(), block.mask.end());
+    position += std::exchange(block.first_position, position);
+    listed_row += std::exchange(block.first_listed_row, listed_row);
+  }
+  selection_ = RowSelection(std::move(mask), input.row_classes.size());
+  table_indices_ = std::make_unique_for_overwrite<uint16_t[]>(position);
+  listed_rows_.resize(listed_count);
+}
+
+void RowSegments::fill_block(const SegmentInput& shared_input, size_t block_index) {
+  const SegmentInput input = shared_input;
+  auto [mask, list_indices, position, listed_row] = std::exchange(blocks_[block_index], {});
+  size_t first_row = block_index * get_block_row_count(input);
+  for (uint64_t word : mask) {
+    for (; word != 0; word &= word - 1, ++position) {
+      const size_t segment = find_segment(input, first_row + std::countr_zero(word));
+      const uint32_t table_index = segments_[segment].table_index;
+      table_indices_[position] = table_index;
+      if (table_index == 0) listed_rows_[listed_row++] = {position, list_indices[segment]++};
+    }
+    first_row += kWordBits;
+  }
+}
+
+}  // namespace exactsplit

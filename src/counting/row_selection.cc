@@ -1,0 +1,91 @@
+#include "counting/row_selection.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "counting/row_selection.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace exactsplit::HWY_NAMESPACE {
+namespace {
+namespace hn = hwy::HWY_NAMESPACE;
+
+template <typename Value>
+size_t compress_values(const uint8_t* mask, size_t first_row, std::span<const Value> values, Value* output) {
+  const hn::CappedTag<Value, 32> tag;
+  const auto load_bits = [=](size_t index) {
+    uint64_t bits = 0;
+    std::memcpy(&bits, mask + (first_row + index) / 8, sizeof(bits));
+    return bits >> (first_row + index) % 8;
+  };
+  size_t count = 0;
+  size_t index = 0;
+  for (; index + hn::Lanes(tag) <= values.size(); index += hn::Lanes(tag)) {
+    const uint64_t bits = load_bits(index);
+    const auto lanes = hn::LoadMaskBits(tag, reinterpret_cast<const uint8_t*>(&bits));
+    hn::StoreU(hn::Compress(hn::LoadU(tag, &values[index]), lanes), tag, output + count);
+    count += hn::CountTrue(tag, lanes);
+  }
+  for (; index < values.size(); ++index) {
+    output[count] = values[index];
+    count += load_bits(index) & 1;
+  }
+  return count;
+}
+
+}  // namespace
+}  // namespace exactsplit::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace exactsplit {
+
+RowSelection::RowSelection(std::vector<uint64_t> mask, size_t row_count)
+    : mask_(std::move(mask)), row_count_(row_count) {
+  mask_.push_back(0);  // For unaligned loads.
+  for (const uint64_t word : mask_) selected_count_ += std::popcount(word);
+  if (!is_sparse()) return;
+  for (size_t index = 0; index < mask_.size(); ++index) {
+    for (uint64_t word = mask_[index]; word != 0; word &= word - 1) {
+      sparse_rows_.push_back(index * 64 + std::countr_zero(word));
+    }
+  }
+}
+
+template <typename Value>
+std::span<const Value> RowSelection::select_values(size_t first_row, std::span<const Value> values,
+                                                   Value* buffer) const {
+  if (selected_count_ == row_count_) return values;
+  HWY_EXPORT_T(kCompressValues, compress_values<Value>);
+  const auto* mask = reinterpret_cast<const uint8_t*>(mask_.data());
+  return {buffer, HWY_DYNAMIC_DISPATCH_T(kCompressValues)(mask, first_row, values, buffer)};
+}
+
+template std::span<const uint16_t> RowSelection::select_values(size_t, std::span<const uint16_t>, uint16_t*) const;
+template std::span<const float> RowSelection::select_values(size_t, std::span<const float>, float*) const;
+template std::span<const double> RowSelection::select_values(size_t, std::span<const double>, double*) const;
+
+void RowSelection::read_bins(const BinColumnView& column, const BinConsumer& consume) const {
+  alignas(64) BinChunk bins;
+  if (is_sparse()) {
+    for (size_t first = 0; first < selected_count_; first += bins.size()) {
+      const size_t count = std::min(bins.size(), selected_count_ - first);
+      column.gather_bins(std::span(sparse_rows_).subspan(first, count), bins.data());
+      consume({bins.data(), count});
+    }
+    return;
+  }
+  alignas(64) std::array<uint16_t, kChunkRowCount + kPaddingCount> selected_bins;
+  for (size_t row = 0; row < row_count_; row += kChunkRowCount) {
+    consume(select_values(row, column.read_chunk(row, bins), selected_bins.data()));
+  }
+}
+
+}  // namespace exactsplit
+#endif

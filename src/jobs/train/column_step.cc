@@ -1,0 +1,52 @@
+#include "jobs/train/column_step.h"
+
+#include "encoding/histogram_encoding.h"
+#include "jobs/train/histogram_step.h"
+
+namespace exactsplit {
+namespace {
+
+std::vector<NodeSetSize> list_node_sizes(const ColumnStepInput& input) {
+  std::vector<NodeSetSize> sizes;
+  sizes.reserve(input.node_indices.size());
+  for (const uint32_t index : input.node_indices) sizes.push_back({1, (*input.tree)[index].row_count});
+  return sizes;
+}
+
+class ColumnStep final : public HistogramStep {
+ public:
+  ColumnStep(ColumnStepInput input, std::string phase, double progress)
+      : HistogramStep(
+            {input.source, input.tree, input.columns, list_node_sizes(input), std::move(phase), {progress, progress}}),
+        input_(std::move(input)) {}
+
+  TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
+    HistogramReader reader(partials);
+    Buffer dense_counts = allocate_histogram(task);
+    TileResult result;
+    for (const ManifestColumn* column : get_columns(task)) {
+      const HistogramView<uint64_t> histogram{get_shape(*column), dense_counts.get_span<uint64_t>().data()};
+      for (const uint32_t node_index : list_counted_nodes(task)) {
+        decode_histograms(reader.read_histograms(), histogram);
+        input_.evaluate_histogram(*column, node_index, histogram, result.entries);
+      }
+    }
+    return result;
+  }
+
+ private:
+  [[nodiscard]] std::vector<uint32_t> list_counted_nodes(const TileTask& task) const override {
+    const Range indices = get_tile(task).node_sets;
+    return {input_.node_indices.begin() + indices.begin, input_.node_indices.begin() + indices.end};
+  }
+
+  ColumnStepInput input_;
+};
+
+}  // namespace
+
+std::unique_ptr<Step> create_column_step(ColumnStepInput input, std::string phase, double progress) {
+  return input.columns.empty() ? nullptr : std::make_unique<ColumnStep>(std::move(input), std::move(phase), progress);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "encoding/histogram_view.h"
+#include "shard/bin_source.h"
+#include "shard/tree.h"
+#include "step/summary_step.h"
+
+namespace exactsplit {
+
+// The referenced objects must outlive the step.
+struct ColumnStepInput {
+  const BinSource& source;
+  TreePointer tree;
+  std::vector<uint32_t> node_indices;  // None is an ancestor of another.
+  std::vector<const ManifestColumn*> columns;
+  // Called at the owner, concurrently, with each merged histogram. Adds small results under keys of its own.
+  std::function<void(const ManifestColumn& column, uint32_t node_index, HistogramView<const uint64_t> histogram,
+                     ResultEntries& entries)>
+      evaluate_histogram;
+};
+
+// Returns the step that counts each column in each node, or null if there is no column.
+std::unique_ptr<Step> create_column_step(ColumnStepInput input, std::string phase, double progress);
+
+}  // namespace exactsplit

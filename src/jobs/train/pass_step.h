@@ -1,0 +1,81 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "jobs/train/histogram_step.h"
+#include "jobs/train/parent_histograms.h"
+
+namespace exactsplit {
+
+struct PassNode {
+  uint32_t node_index = 0;
+  Range leaves;              // The leaves of its SiblingSet that hold its rows.
+  bool is_retained = false;  // Owners keep its histograms for the next pass.
+};
+
+// The subtrees of the root, or of one or two children of the same parent. Members count the leaves, and the owner sums
+// them for the nodes above.
+struct SiblingSet {
+  std::vector<uint32_t> leaves;
+  std::vector<PassNode> searched_nodes;
+  // An owner with state derives this element of `leaves` as the retained node `parent_key` minus the others.
+  std::optional<uint32_t> derived_leaf;
+  uint32_t parent_key = 0;
+};
+
+// Returns the indices in siblings.leaves of the leaves that members count.
+std::vector<uint32_t> list_counted_leaves(const SiblingSet& siblings, bool has_parents);
+
+// What stays the same in all passes over one tree. The referenced objects must outlive the steps.
+struct SearchInput {
+  const BinSource& source;
+  const Settings& settings;
+  ColumnSpan features;  // In the order in which they are read.
+
+  // Returns the index in settings.features, which breaks ties, of features[index].
+  [[nodiscard]] uint32_t find_name_index(uint32_t index) const {
+    return std::ranges::lower_bound(settings.features, features[index]->name) - settings.features.begin();
+  }
+};
+
+struct PassInput {
+  SearchInput search;
+  TreePointer tree;
+  std::vector<SiblingSet> sibling_sets;       // At least one.
+  const ParentHistograms* parents = nullptr;  // What the previous step retained. Null if no leaf is derived.
+  ParentHistograms* retained = nullptr;
+};
+
+struct PassOptions {
+  std::string phase;
+  ProgressRange progress;
+  bool checks_confounding = false;
+  uint32_t ranked_depth = 0;  // The decision has the gain of every feature in the nodes above this depth.
+  ObserverFactory create_observer;
+};
+
+enum class PassEntryKind : uint32_t {
+  kSplit = 1,     // By node index: the split entry (split_entry.h).
+  kConfounding,   // By node index of the root: the confounding entry (confounding.h).
+  kFeatureGains,  // By tile index: the result of encode_feature_gains.
+};
+
+struct PassKey {
+  PassEntryKind kind = PassEntryKind::kSplit;
+  uint32_t index = 0;
+
+  static PassKey decode_key(uint64_t key) {
+    return {static_cast<PassEntryKind>(key >> 32), static_cast<uint32_t>(key)};
+  }
+  [[nodiscard]] uint64_t encode_key() const { return static_cast<uint64_t>(kind) << 32 | index; }
+};
+
+// Returns the step that reads each feature once, and finds the best split of every searched node.
+std::unique_ptr<Step> create_pass_step(PassInput input, PassOptions options);
+
+}  // namespace exactsplit

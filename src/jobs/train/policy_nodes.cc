@@ -1,0 +1,55 @@
+#include "jobs/train/policy_nodes.h"
+
+#include <limits>
+
+#include "scoring/criteria.h"
+#include "scoring/treatment_assignment.h"
+
+namespace exactsplit {
+namespace {
+
+PolicySplit build_policy_split(const Settings& settings, const Tree& tree, const TreeNode& node) {
+  const auto& [column, bins, criterion] = *node.split;
+  PolicySplit split{.feature = column->name, .missing_goes_left = bins.is_missing_left};
+  if (column->kind == ColumnKind::kCategorical) {
+    split.category = column->categories.at(bins.last_bin);
+  } else {
+    split.threshold =
+        bins.last_bin < column->edges.size() ? column->edges[bins.last_bin] : std::numeric_limits<double>::infinity();
+  }
+  split.gain = round_to_double(
+      compute_gain(settings, criterion, *tree[node.left_index].counts, *tree[node.left_index + 1].counts));
+  if (settings.tree->criterion == Criterion::kAuto) split.criterion = criterion;
+  return split;
+}
+
+}  // namespace
+
+std::vector<uint32_t> list_nodes_in_policy_order(const Tree& tree) {
+  std::vector<uint32_t> indices;
+  for (const uint32_t root_index : tree.list_roots()) {
+    indices.push_back(root_index);
+    for (size_t position = indices.size() - 1; position < indices.size(); ++position) {
+      const TreeNode& node = tree[indices[position]];
+      if (node.split) indices.insert(indices.end(), {node.left_index, node.left_index + 1});
+    }
+  }
+  return indices;
+}
+
+std::vector<PolicyNode> build_policy_nodes(const Settings& settings, const Tree& tree) {
+  std::vector<PolicyNode> nodes;
+  nodes.reserve(tree.size());
+  std::vector<uint32_t> treatments(tree.size());
+  for (const uint32_t index : list_nodes_in_policy_order(tree)) {
+    const TreeNode& node = tree[index];
+    treatments[index] = node.id == kRootNodeId
+                            ? assign_root_treatment(settings, *node.counts)
+                            : assign_treatment(settings, *node.counts, treatments[node.parent_index]);
+    nodes.push_back({.id = node.id, .counts = *node.counts, .treatment = treatments[index]});
+    if (node.split) nodes.back().split = build_policy_split(settings, tree, node);
+  }
+  return nodes;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,58 @@
+#include "jobs/train/randomization_check.h"
+
+#include <algorithm>
+
+#include "jobs/train/column_step.h"
+#include "jobs/train/pass_step.h"
+#include "jobs/train/policy_nodes.h"
+#include "model/job.h"
+#include "scoring/balance.h"
+#include "scoring/confounding.h"
+
+namespace exactsplit {
+
+RandomizationCheck::RandomizationCheck(const BinSource& source)
+    : source_(source), settings_(source.get_context().job->settings) {}
+
+std::unique_ptr<Step> RandomizationCheck::create_confounding_step(const TreePointer& tree,
+                                                                  std::vector<const ManifestColumn*> columns,
+                                                                  double progress) const {
+  if (!needs_confounding_check(settings_)) return nullptr;
+  const auto check_column = [columns](const ManifestColumn& column, uint32_t root_index,
+                                      HistogramView<const uint64_t> histogram, ResultEntries& entries) {
+    if (auto entry = create_confounding_entry(column.name, group_bins(column.kind, histogram))) {
+      const uint64_t column_index = std::ranges::find(columns, &column) - columns.begin();
+      entries[column_index << 32 | root_index] = *std::move(entry);
+    }
+  };
+  return create_column_step({source_, tree, tree->list_roots(), std::move(columns), check_column}, "confounding",
+                            progress);
+}
+
+void RandomizationCheck::add_confounding_entry(uint32_t root_index, const Bytes& entry) {
+  merge_confounding_entry(entry, confounding_entries_.try_emplace(root_index, entry).first->second);
+}
+
+void RandomizationCheck::apply_confounding_decision(const ResultEntries& decision) {
+  for (const auto& [key, entry] : decision) add_confounding_entry(static_cast<uint32_t>(key), entry);
+}
+
+void RandomizationCheck::apply_pass_decision(const ResultEntries& decision) {
+  for (const auto& [key, entry] : decision) {
+    const auto [kind, root_index] = PassKey::decode_key(key);
+    if (kind == PassEntryKind::kConfounding) add_confounding_entry(root_index, entry);
+  }
+}
+
+void RandomizationCheck::check_tree(const Tree& tree, uint32_t complete_depth) {
+  if (!confounding_entries_.empty()) throw_confounding_error(confounding_entries_.begin()->second);
+  for (const uint32_t index : list_nodes_in_policy_order(tree)) {
+    const TreeNode& node = tree[index];
+    if (node.split && node.get_depth() >= checked_depth_ && node.get_depth() < complete_depth) {
+      check_balance(settings_, node.split->column->name, node.id, *node.counts, *tree[node.left_index].counts);
+    }
+  }
+  checked_depth_ = complete_depth;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "jobs/train/pass_step.h"
+
+namespace exactsplit {
+
+// Grows the exact tree of some features over some rows, one pass at a time. A pass searches the frontier, and the
+// nodes that a guess puts below it. It accepts a node's winner if every guessed split above the node has won too. Its
+// state is a pure function of the guesses and decisions. Not thread-safe.
+class TreeGrower {
+ public:
+  // Grows below `leaves` of `tree`, down to `max_depth`.
+  TreeGrower(const SearchInput& search, uint32_t max_depth, TreePointer tree, std::span<const uint32_t> leaves);
+
+  // Returns the splits so far.
+  [[nodiscard]] const TreePointer& get_tree() const { return tree_; }
+  // Returns the ascending indices of the leaves that may still be split.
+  [[nodiscard]] const std::vector<uint32_t>& get_frontier() const { return frontier_; }
+
+  // Returns the least depth of the frontier, or else max_depth. All nodes above it are final.
+  [[nodiscard]] uint32_t get_complete_depth() const;
+
+  // Returns the next pass. The frontier is not empty, and `guess` is get_tree() or extends it below the frontier.
+  std::unique_ptr<Step> create_pass(TreePointer guess, PassOptions options);
+  // Returns the indices of the nodes that it has split.
+  std::vector<uint32_t> apply_decision(const ResultEntries& decision);
+
+  // Call it if another step comes before the next pass: owners have state only from the previous step.
+  void discard_parents() { parents_.reset(); }
+
+  // Returns the rows that the latest pass counts if owners have their state.
+  [[nodiscard]] uint64_t get_counted_row_count() const { return counted_row_count_; }
+
+ private:
+  [[nodiscard]] bool is_searched(const TreeNode& node) const;
+  [[nodiscard]] bool is_retained(const TreeNode& node) const;
+  [[nodiscard]] std::vector<SiblingSet> list_sibling_sets(const Tree& guess) const;
+  void add_subtree(const Tree& guess, uint32_t node_index, SiblingSet& siblings) const;
+
+  SearchInput search_;
+  std::vector<const ManifestColumn*> features_by_name_;  // Null for a feature that is not searched.
+  uint32_t max_depth_;
+  uint64_t min_retained_rows_;
+  TreePointer tree_;
+  std::vector<uint32_t> frontier_;
+  TreePointer guess_;
+  uint64_t counted_row_count_ = 0;
+  std::unique_ptr<ParentHistograms> parents_;   // Of the previous pass.
+  std::unique_ptr<ParentHistograms> retained_;  // Of the current pass.
+};
+
+}  // namespace exactsplit

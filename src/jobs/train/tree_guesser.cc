@@ -1,0 +1,100 @@
+#include "jobs/train/tree_guesser.h"
+
+#include <algorithm>
+
+#include "encoding/histogram_encoding.h"
+
+namespace exactsplit {
+namespace {
+
+// With fewer rows, noise decides most splits of realistic data. With fewer features, a tenth of them omits winners.
+constexpr uint64_t kMinRowCount = uint64_t{1} << 26;
+constexpr size_t kMinFeatureCount = 200;
+// The counters of more than 32 leaves overflow the CPU's cache.
+constexpr uint32_t kMaxLevelCount = 5;
+// Bounds the time that wrong guesses waste.
+constexpr uint32_t kMaxGuessCount = 3;
+
+}  // namespace
+
+TreeGuesser::TreeGuesser(const SearchInput& search, const TreeGrower& grower, Speculation speculation)
+    : search_(search),
+      grower_(grower),
+      is_forced_(speculation == Speculation::kAlways),
+      max_depth_(grower.get_frontier().empty() ? 0 : search.settings.tree->max_depth - 1) {
+  uint64_t row_count = 0;
+  for (const uint32_t index : grower.get_frontier()) row_count += (*grower.get_tree())[index].row_count;
+  const bool is_large = row_count >= kMinRowCount && search.features.size() >= kMinFeatureCount;
+  if (max_depth_ > 0 && (is_forced_ || (speculation == Speculation::kAutomatic && is_large))) {
+    sample_ranking_.emplace(search, std::min(max_depth_, kMaxLevelCount), is_forced_);
+  }
+}
+
+bool TreeGuesser::is_predictable(const Tree& tree, std::span<const uint32_t> split_nodes) const {
+  return is_forced_ ? !split_nodes.empty() : are_splits_significant(search_.settings, tree, split_nodes);
+}
+
+// One column's histograms of a guessed subtree travel in one tile, and a merger holds those of many members.
+bool TreeGuesser::fits_in_tile(const Tree& guess) const {
+  constexpr uint64_t kMinTilesInFlight = 4;
+  const ClusterShape& cluster = search_.source.get_context().cluster;
+  const HistogramShape shape{search_.settings.get_class_count(), find_max_bin_count(search_.features)};
+  uint64_t size_bytes = 0;
+  for (uint32_t index = grower_.get_tree()->size(); index < guess.size(); ++index) {
+    if (!guess[index].split) size_bytes += estimate_encoded_size(shape, guess[index].row_count / cluster.worker_count);
+  }
+  return size_bytes <= cluster.credit_bytes / kMinTilesInFlight;
+}
+
+void TreeGuesser::start_guess(std::span<const uint32_t> feature_indices) {
+  if (feature_indices.empty()) return;
+  ++guess_count_;
+  candidates_.clear();
+  for (const uint32_t index : feature_indices) candidates_.push_back(search_.features[index]);
+  candidate_grower_.emplace(SearchInput{search_.source, search_.settings, candidates_}, max_depth_, grower_.get_tree(),
+                            grower_.get_frontier());
+}
+
+std::unique_ptr<Step> TreeGuesser::create_step(ProgressRange progress) {
+  if (sample_ranking_) {
+    if (std::unique_ptr<Step> step = sample_ranking_->create_step(progress)) return step;
+    start_guess(sample_ranking_->select_candidates());
+    sample_ranking_.reset();
+  }
+  if (candidate_grower_ && !candidate_grower_->get_frontier().empty() && guessed_level_count_ < kMaxLevelCount) {
+    return candidate_grower_->create_pass(candidate_grower_->get_tree(), {.phase = "guess", .progress = progress});
+  }
+  candidate_grower_.reset();
+  return nullptr;
+}
+
+void TreeGuesser::apply_decision(const ResultEntries& decision) {
+  if (sample_ranking_) return sample_ranking_->apply_decision(decision);
+  const std::vector<uint32_t> split_nodes = candidate_grower_->apply_decision(decision);
+  const TreePointer tree = candidate_grower_->get_tree();
+  if (!is_predictable(*tree, split_nodes) || !fits_in_tile(*tree)) return candidate_grower_.reset();
+  guess_ = tree;
+  ++guessed_level_count_;
+}
+
+void TreeGuesser::observe_pass(const ResultEntries& decision) {
+  const TreePointer guess = std::move(guess_);
+  guessed_level_count_ = 0;
+  const uint32_t depth = grower_.get_complete_depth();
+  if (!guess || depth >= max_depth_ || guess_count_ == kMaxGuessCount) return;
+  // The shallowest nodes of the frontier determine the number of further passes.
+  const Tree& tree = *grower_.get_tree();
+  const std::vector<uint32_t> guess_indices = guess->map_nodes(tree);
+  std::vector<uint32_t> shallowest_parents;
+  std::vector<uint32_t> refuted_nodes;
+  for (const uint32_t index : grower_.get_frontier()) {
+    if (tree[index].get_depth() == depth) shallowest_parents.push_back(tree[index].parent_index);
+    refuted_nodes.push_back(guess_indices[index]);
+  }
+  if (!is_predictable(tree, shallowest_parents)) return;
+  FeatureRanking ranking(search_.features.size());
+  ranking.add_decision(decision);
+  start_guess(ranking.select_candidates(*guess, refuted_nodes, GainPrecision::kExact));
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "counting/row_routing.h"
+#include "model/manifest.h"
+#include "model/policy.h"
+
+namespace exactsplit {
+
+inline constexpr uint32_t kRootNodeId = 1;
+
+// The split of one node, in bins.
+struct NodeSplit {
+  const ManifestColumn* column = nullptr;
+  BinSplit bins;
+  Criterion criterion = Criterion::kGini;  // Under which the split won.
+
+  [[nodiscard]] bool has_same_rule(const NodeSplit& other) const {
+    return column == other.column && bins == other.bins;
+  }
+};
+
+struct TreeNode {
+  uint32_t id = kRootNodeId;  // The children are 2 * id and 2 * id + 1.
+  uint32_t parent_index = 0;  // A root's own index.
+  uint32_t left_index = 0;    // Of a split node. The right child follows it.
+  uint64_t row_count = 0;
+  std::shared_ptr<const ClassCounts> counts;  // Shared by the trees that extend this one.
+  std::optional<NodeSplit> split;
+
+  [[nodiscard]] uint32_t get_depth() const { return std::bit_width(id) - 1; }
+};
+
+struct LeafSplit {
+  uint32_t node_index = 0;
+  NodeSplit split;
+  ClassCounts left_counts;
+  ClassCounts right_counts;
+};
+
+class Tree;
+using TreePointer = std::shared_ptr<const Tree>;
+
+// A tree whose nodes are identified by index. A child has a greater index than its parent, and a node keeps its index
+// in every extension of the tree. The split columns must outlive it. Immutable.
+class Tree {
+ public:
+  explicit Tree(ClassCounts root_counts);
+
+  // Returns the tree in which the children of splits[i] have the indices from size() + 2 * i. A split may therefore
+  // name a child of an earlier one.
+  [[nodiscard]] TreePointer extend_tree(std::vector<LeafSplit> splits) const;
+
+  [[nodiscard]] const TreeNode& operator[](size_t node_index) const { return nodes_[node_index]; }
+  [[nodiscard]] uint32_t size() const { return nodes_.size(); }
+  [[nodiscard]] std::vector<uint32_t> list_roots() const;
+  [[nodiscard]] std::vector<uint32_t> list_leaves() const;
+  // Returns the node and its descendants in preorder.
+  [[nodiscard]] std::vector<uint32_t> list_subtree(uint32_t node_index) const;
+
+  // Returns, for each node of `other`, the deepest node of this tree that the same rules lead to. It holds all the rows
+  // of that node. The trees have the same roots.
+  [[nodiscard]] std::vector<uint32_t> map_nodes(const Tree& other) const;
+
+ private:
+  void add_node(uint32_t id, uint32_t parent_index, ClassCounts counts);
+
+  std::vector<TreeNode> nodes_;
+};
+
+}  // namespace exactsplit
