@@ -1,7 +1,5 @@
 #include "input/synthetic/synthetic_kernels.h"
 
-#include <hwy/cache_control.h>
-
 #include "common/hash.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -185,28 +183,23 @@ HWY_INLINE void fill_rows(const Kernel kernel, const RowBatch rows, size_t first
   const size_t tail_index = rows.values.size() - tail_count;
   auto sequence = hn::Iota(kUnsignedTag, first_index);
   for (size_t index = first_index; index < tail_index; index += lane_count) {
-    const auto offsets = rows.offsets ? hn::LoadU(kUnsignedTag, rows.offsets + index) : sequence;
-    hn::StoreU(kernel(offsets), kFloatTag, rows.values.data() + index);
+    hn::StoreU(kernel(sequence), kFloatTag, rows.values.data() + index);
     sequence = hn::Add(sequence, hn::Set(kUnsignedTag, lane_count));
   }
   if (tail_count == 0) return;
-  const auto offsets = rows.offsets ? hn::LoadN(kUnsignedTag, rows.offsets + tail_index, tail_count) : sequence;
-  hn::StoreN(kernel(offsets), kFloatTag, rows.values.data() + tail_index, tail_count);
+  hn::StoreN(kernel(sequence), kFloatTag, rows.values.data() + tail_index, tail_count);
 }
 
 // Like fill_rows, but computes groups of vectors.
 template <Shape kShape>
 HWY_INLINE void fill_row_groups(const FeatureKernel<kShape> kernel, const RowBatch rows) {
   constexpr size_t kGroupSize = 8;
-  constexpr size_t kPrefetchDistance = 1024;
   const size_t lane_count = hn::Lanes(kFloatTag);
   size_t first = 0;
   for (; first + kGroupSize * lane_count <= rows.values.size(); first += kGroupSize * lane_count) {
     std::array<UnsignedVector, kGroupSize> hashes;
     for (size_t vector = 0; vector < kGroupSize; ++vector) {
-      const size_t index = first + vector * lane_count;
-      if (rows.offsets) hwy::Prefetch(rows.offsets + index + kPrefetchDistance);
-      hashes[vector] = rows.offsets ? hn::LoadU(kUnsignedTag, rows.offsets + index) : hn::Iota(kUnsignedTag, index);
+      hashes[vector] = hn::Iota(kUnsignedTag, first + vector * lane_count);
     }
     kernel.hasher.hash_offsets(hashes);
     HWY_UNROLL(8)

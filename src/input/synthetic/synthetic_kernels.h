@@ -49,10 +49,9 @@ struct OutcomeModel {
   std::vector<int32_t> effects;  // Probabilities at [treatment * kPlantedLeafCount + leaf].
 };
 
-// values[i] receives the value of row base_row + offsets[i], or of row base_row + i if `offsets` is null.
+// values[i] receives the value of row base_row + i.
 struct RowBatch {
   uint64_t base_row = 0;
-  const uint32_t* offsets = nullptr;
   std::span<float> values;
 };
 

@@ -122,18 +122,7 @@ SyntheticLoans::SyntheticLoans(const SyntheticParameters& parameters) : Syntheti
 }
 
 void SyntheticLoans::generate_column(uint32_t column_index, uint64_t first_row, std::span<float> values) const {
-  generate_rows(column_index, {.base_row = first_row, .values = values});
-}
-
-void SyntheticLoans::gather_column(uint32_t column_index, uint64_t base_row, std::span<const uint32_t> row_offsets,
-                                   std::span<float> values) const {
-  if (values.size() < row_offsets.size()) {
-    throw_internal("cannot generate {} rows into {} values", row_offsets.size(), values.size());
-  }
-  generate_rows(column_index, {base_row, row_offsets.data(), values.first(row_offsets.size())});
-}
-
-void SyntheticLoans::generate_rows(uint32_t column_index, const synthetic::RowBatch& rows) const {
+  const synthetic::RowBatch rows{first_row, values};
   if (column_index == get_risk_score_column()) return synthetic::generate_feature(outcome_model_.risk_score, rows);
   if (column_index == get_uplift_score_column()) return synthetic::generate_uplift_scores(outcome_model_, rows);
   if (column_index == get_label_column()) return synthetic::generate_labels(outcome_model_, rows);

@@ -21,13 +21,8 @@ class SyntheticLoans final : public SyntheticTable {
 
   void generate_column(uint32_t column_index, uint64_t first_row, std::span<float> values) const override;
 
-  // Sets values[i] to the value of row base_row + row_offsets[i]. The offsets may have any order.
-  void gather_column(uint32_t column_index, uint64_t base_row, std::span<const uint32_t> row_offsets,
-                     std::span<float> values) const;
-
  private:
   [[nodiscard]] ValueType get_feature_type(uint32_t /*feature_index*/) const override { return ValueType::kFloat; }
-  void generate_rows(uint32_t column_index, const synthetic::RowBatch& rows) const;
 
   std::vector<synthetic::Distribution> features_;
   synthetic::OutcomeModel outcome_model_;

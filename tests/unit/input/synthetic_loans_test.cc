@@ -42,16 +42,14 @@ TEST(SyntheticLoansTest, KeepsPermanentValuesOnEveryInstructionSet) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
-TEST(SyntheticLoansTest, GathersSameValuesAsSingleRowRanges) {
+TEST(SyntheticLoansTest, GeneratesSameValuesInBatchesAsInSingleRowRanges) {
   const SyntheticLoans loans({.feature_count = 7});
-  std::vector<uint32_t> offsets = {UINT32_MAX, 0, 999, 1000};
-  while (offsets.size() < 203) offsets.push_back(mix_bits(offsets.size()) % 2000);
-  std::vector<float> values(offsets.size());
-  for (const uint64_t base_row : {uint64_t{0}, kRowWithCarry - 1000, 9 * kRowWithCarry + 1}) {
+  std::vector<float> values(203);
+  for (const uint64_t base_row : {uint64_t{0}, kRowWithCarry - 100, 9 * kRowWithCarry + 1}) {
     for (uint32_t column = 0; column < loans.get_column_names().size(); ++column) {
-      loans.gather_column(column, base_row, offsets, values);
-      for (size_t index = 0; index < offsets.size(); ++index) {
-        const float expected = generate_values(loans, column, base_row + offsets[index], 1)[0];
+      loans.generate_column(column, base_row, values);
+      for (size_t index = 0; index < values.size(); ++index) {
+        const float expected = generate_values(loans, column, base_row + index, 1)[0];
         ASSERT_EQ(std::bit_cast<uint32_t>(values[index]), std::bit_cast<uint32_t>(expected)) << column << " " << index;
       }
     }
