@@ -6,6 +6,7 @@
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "input/inventory/commit_files.h"
 #include "input/inventory/path_pattern.h"
 
 namespace exactsplit {
@@ -13,7 +14,14 @@ namespace {
 
 // Databricks writes _started_ID before a transaction's files, and _committed_ID after them.
 constexpr std::string_view kStartPrefix = "_started_";
-constexpr std::string_view kCommitPrefix = "_committed_";
+
+// Each pattern matches a file's name and that of its directory.
+constexpr auto kTableFormatsByFilePattern = std::to_array<std::pair<const char*, std::string_view>>({
+    {"*/ducklake-*-*-*-*-*", "a DuckLake"},
+    {"base_[0-9][0-9][0-9][0-9][0-9][0-9][0-9]*/[0-9]*_[0-9]", "a Hive ACID"},
+    {"delta_[0-9][0-9][0-9][0-9][0-9][0-9][0-9]*_[0-9]*/[0-9]*_[0-9]", "a Hive ACID"},
+    {"bucket-[0-9]*/data-*-*-*-*-*-[0-9]*", "a Paimon"},
+});
 
 bool is_iceberg_metadata_name(const std::string& name) {
   return std::ranges::any_of(
@@ -28,6 +36,22 @@ bool is_staging_name(std::string_view name) {
 
 }  // namespace
 
+std::optional<std::string_view> DirectoryMarkers::find_staging_parent(std::string_view path) {
+  for (const std::string_view name : split_path(path)) {
+    if (is_staging_name(name) && !is_partition_name(name)) return std::string_view(path.begin(), name.begin());
+  }
+  return std::nullopt;
+}
+
+void DirectoryMarkers::add_data_file(std::string_view uri) {
+  const size_t slash_index = uri.rfind('/');
+  const std::string last_names(uri.substr(uri.substr(0, slash_index).rfind('/') + 1));
+  for (const auto& [pattern, format] : kTableFormatsByFilePattern) {
+    if (::fnmatch(pattern, last_names.c_str(), FNM_PATHNAME) == 0)
+      table_formats_by_directory_.emplace(uri.substr(0, slash_index + 1), format);
+  }
+}
+
 void DirectoryMarkers::add_entry(std::string_view uri) {
   const std::vector<std::string_view> names = split_path(uri);
   for (size_t index = 0; index < names.size(); ++index) {
@@ -36,8 +60,10 @@ void DirectoryMarkers::add_entry(std::string_view uri) {
     if (is_partition_name(name)) continue;
     if (name == "_delta_log") {
       table_formats_by_directory_.emplace(directory, "a Delta Lake");
-    } else if (name == ".hoodie") {
+    } else if (name == ".hoodie" || name.starts_with(".hoodie_partition_metadata")) {
       table_formats_by_directory_.emplace(directory, "a Hudi");
+    } else if (name == kStreamLogDirectory) {
+      table_formats_by_directory_.emplace(directory, "a Spark streaming");
     } else if (name == kIcebergDirectory && index + 2 == names.size() &&
                is_iceberg_metadata_name(std::string(names.back()))) {
       table_formats_by_directory_.emplace(directory, "an Iceberg");
@@ -54,7 +80,8 @@ void DirectoryMarkers::check_ancestors(std::string_view uri, std::string_view in
     const std::string_view directory = uri.substr(0, end + 1);
     if (const auto table = table_formats_by_directory_.find(directory); table != table_formats_by_directory_.end()) {
       throw_refused(
-          "cannot list input path {}: {} is {} table, whose directories also hold removed files; list the files of one "
+          "cannot list input path {}: {} is {} table, whose directories also hold removed or uncommitted files; list "
+          "the files of one "
           "snapshot in input.paths, or export the table to plain Parquet",
           quote_text(input_path), quote_text(directory), table->second);
     }
@@ -67,8 +94,7 @@ void DirectoryMarkers::check_ancestors(std::string_view uri, std::string_view in
       }
       throw_refused(
           "cannot list input path {}: {} shows that a write to its directory is running or was interrupted, so rows "
-          "may "
-          "be missing; repeat the write, or delete that entry if the data is complete",
+          "may be missing; repeat the write, or delete that entry if the data is complete",
           quote_text(input_path), quote_text(std::string(directory) + name));
     }
   }

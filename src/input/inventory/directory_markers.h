@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -15,11 +16,18 @@ class DirectoryMarkers {
   // The entries to look for in each ancestor of an input path. kIcebergDirectory counts only through its own entries.
   static constexpr std::string_view kIcebergDirectory = "metadata";
   static constexpr std::array<std::string_view, 3> kTableDirectories = {"_delta_log", ".hoodie", kIcebergDirectory};
-  // The entry to look for in each ancestor from which only partition directories lead to an input path.
+  // The entries to look for in each ancestor from which only partition directories lead to an input path.
   static constexpr std::string_view kStagingDirectory = "_temporary";
+  static constexpr std::string_view kStreamLogDirectory = "_spark_metadata";
+
+  // Returns the prefix of `path` that precedes its first component that marks a write in progress, if it has one.
+  static std::optional<std::string_view> find_staging_parent(std::string_view path);
 
   // Records that the file or directory `uri` exists.
   void add_entry(std::string_view uri);
+
+  // Records that the file `uri` is to be read. The names of some tables' files identify the format.
+  void add_data_file(std::string_view uri);
 
   // Throws kRefused if a recorded entry marks an ancestor of `uri`, which was reached from `input_path`.
   void check_ancestors(std::string_view uri, std::string_view input_path) const;

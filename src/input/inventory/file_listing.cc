@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <future>
+#include <ranges>
 #include <unordered_map>
 #include <unordered_set>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "input/inventory/commit_files.h"
 #include "input/inventory/directory_markers.h"
 #include "input/inventory/path_pattern.h"
 #include "input/io/file_uri.h"
@@ -51,10 +53,11 @@ class FileLister {
       : data_directory_(std::move(data_directory)), is_version_1_(reader_version == 1) {}
 
   void add_path(const std::string& path) {
-    const size_t previous_file_count = uris_by_identity_.size();
+    has_content_ = false;
     if (path.starts_with(kSyntheticScheme)) {
       const std::string uri = format_synthetic_uri(parse_synthetic_uri(path));
       add_file(uri, uri);
+      has_content_ = true;
     } else if (path.starts_with(kS3Scheme)) {
       add_s3_path(path);
     } else if (is_local_uri(path)) {
@@ -68,11 +71,17 @@ class FileLister {
     }
     if (is_version_1_) return;
     for (const std::string& directory : std::exchange(used_directories_, {})) markers_.check_ancestors(directory, path);
-    if (uris_by_identity_.size() == previous_file_count && !is_local_uri(path)) {
+    if (!has_content_ && !is_local_uri(path)) {
       throw_refused(
           "cannot list input path {}: it has no files to read; check that it is mounted and written, or remove it",
           quote_text(path));
     }
+  }
+
+  void check_commits() const {
+    if (is_version_1_ || commit_paths_.empty()) return;
+    const auto identities = std::views::keys(uris_by_identity_);
+    check_no_removed_files(commit_paths_, {identities.begin(), identities.end()});
   }
 
   std::vector<std::string> list_uris() const {
@@ -106,6 +115,17 @@ class FileLister {
     }
   }
 
+  // MinIO serves the object "a/b" for the key "a//b".
+  void add_s3_file(const std::string& uri) {
+    const fs::path location = fs::path(uri.substr(kS3Scheme.size())).lexically_normal();
+    add_file(uri, is_version_1_ ? uri : std::string(kS3Scheme) + location.native());
+  }
+
+  void add_entry(const std::string& path) {
+    markers_.add_entry(path);
+    if (std::string_view(path).substr(path.rfind('/') + 1).starts_with(kCommitPrefix)) commit_paths_.insert(path);
+  }
+
   // Returns the directories that would mark an ancestor of `root` + `directory`, except those that an earlier call
   // returned. Both arguments end in "/". The results are relative to `root`.
   std::vector<std::string> list_marker_candidates(const std::string& root, std::string_view directory) {
@@ -118,6 +138,7 @@ class FileLister {
         candidates.push_back(ancestor + std::string(marker));
       if (std::all_of(name, names.end(), is_partition_name)) {
         candidates.push_back(ancestor + std::string(DirectoryMarkers::kStagingDirectory));
+        candidates.push_back(ancestor + std::string(DirectoryMarkers::kStreamLogDirectory));
       }
     }
     std::erase_if(candidates,
@@ -135,6 +156,7 @@ class FileLister {
     if (is_local_uri(uri) && !fs::exists(root_path)) return;
     const fs::directory_entry entry(fs::canonical(root_path));
     const std::string root_uri = is_local_uri(uri) ? root : normalize_path(root, entry).string();
+    has_content_ = !entry.is_directory();
     if (!entry.is_directory()) return add_regular_file(root_uri, entry);
     probe_ancestors(entry);
     used_directories_.insert(append_slash(entry.path()));
@@ -177,7 +199,8 @@ class FileLister {
       std::error_code error;  // A broken link is reported below, if it is selected.
       const bool is_directory = child.is_directory(error);
       const std::string name = child.path().filename();
-      markers_.add_entry(child.path().native());
+      add_entry(is_directory ? append_slash(child.path()) : child.path().native());
+      if (DirectoryMarkers::find_staging_parent(name)) used_directories_.insert(append_slash(canonical_path));
       if (is_directory && name == DirectoryMarkers::kIcebergDirectory) add_marker_entries(child);
       const std::string child_path = relative_path + name + (is_directory ? "/" : "");
       if (!is_selected(selection.pattern, child_path) && !(error && is_selected(selection.pattern, child_path + '/'))) {
@@ -193,6 +216,8 @@ class FileLister {
       } else {
         used_directories_.insert(append_slash(canonical_path));
         add_regular_file(selection.root_uri + child_path, target);
+        markers_.add_data_file(child.path().native());
+        has_content_ = has_content_ || target.file_size() > 0;
       }
     }
     ancestors_.pop_back();
@@ -203,8 +228,9 @@ class FileLister {
     const S3Location location = parse_s3_uri(path);
     std::string root = append_slash(location.key);
     const bool may_be_object = root != location.key;
+    has_content_ = true;
     // A policy that covers only KEY/* denies this request.
-    if (may_be_object && client.probe_object(location).value_or(S3ObjectInfo()).size > 0) return add_file(path, path);
+    if (may_be_object && client.probe_object(location).value_or(S3ObjectInfo()).size > 0) return add_s3_file(path);
     std::vector<S3ObjectInfo> objects = client.list_objects({location.bucket, root});
     std::string pattern;
     if (objects.empty() && has_wildcard(root)) {
@@ -213,7 +239,7 @@ class FileLister {
       objects = client.list_objects({location.bucket, root});
     }
     if (!objects.empty()) return add_s3_objects({location.bucket, root}, PathPattern(pattern), objects);
-    if (may_be_object && client.head_object(location)) return add_file(path, path);
+    if (may_be_object && client.head_object(location)) return add_s3_file(path);
     throw_refused("cannot list input path {}: no such object or prefix", quote_text(path));
   }
 
@@ -229,13 +255,20 @@ class FileLister {
       for (const S3ObjectInfo& object : probe.get()) markers_.add_entry(bucket_uri + object.key);
     }
     used_directories_.insert(bucket_uri + root.key);
+    has_content_ = false;
     for (const S3ObjectInfo& object : objects) {
       const std::string uri = bucket_uri + object.key;
-      markers_.add_entry(uri);
-      if (is_directory_placeholder(object, objects) || !is_selected(pattern, object.key.substr(root.key.size())))
-        continue;
+      const std::string relative_path = object.key.substr(root.key.size());
+      add_entry(uri);
+      if (const auto parent = DirectoryMarkers::find_staging_parent(relative_path);
+          parent && pattern.selects_descendant(*parent)) {
+        used_directories_.insert(fmt::format("{}{}{}", bucket_uri, root.key, *parent));
+      }
+      if (is_directory_placeholder(object, objects) || !is_selected(pattern, relative_path)) continue;
       used_directories_.insert(uri.substr(0, uri.rfind('/') + 1));
-      add_file(uri, uri);
+      add_s3_file(uri);
+      markers_.add_data_file(uri);
+      has_content_ = has_content_ || object.size > 0;
     }
   }
 
@@ -246,7 +279,10 @@ class FileLister {
   size_t entry_count_ = 0;
   DirectoryMarkers markers_;
   std::unordered_set<std::string> probed_uris_;
-  std::set<std::string> used_directories_;  // The current path's root, and its directories with selected files.
+  std::set<std::string> commit_paths_;
+  // The current path's root, and its directories with selected files or with a write in progress.
+  std::set<std::string> used_directories_;
+  bool has_content_ = false;  // Whether the current path names a file, or selects one that is not empty.
 };
 
 }  // namespace
@@ -256,6 +292,7 @@ std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
   FileLister lister(data_directory, reader_version);
   try {
     for (const std::string& path : paths) lister.add_path(path);
+    lister.check_commits();
   } catch (const fs::filesystem_error& error) {
     throw Error(
         is_permanent(error) ? ErrorKind::kRefused : ErrorKind::kUnavailable,

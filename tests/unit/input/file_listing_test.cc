@@ -11,7 +11,7 @@ namespace fs = std::filesystem;
 using FileListingTest = InputTest;
 
 TEST_F(FileListingTest, RecursesThroughLinksAndSkipsHiddenNames) {
-  for (const char* name : {"b.csv", "a/c.csv", "a/.c.crc", "_SUCCESS", "_other/d.csv"}) write_file(name, "");
+  for (const char* name : {"b.csv", "a/c.csv", "a/.c.crc", "_SUCCESS", "_other/d.csv"}) write_file(name, "content");
   fs::create_directory_symlink("_other", get_path("link"));
   EXPECT_EQ(list_input_files({get_path("a/../")}, {}),
             (Texts{get_path("a/c.csv"), get_path("b.csv"), get_path("link/d.csv")}));
@@ -19,7 +19,7 @@ TEST_F(FileListingTest, RecursesThroughLinksAndSkipsHiddenNames) {
 }
 
 TEST_F(FileListingTest, RefusesInvalidPaths) {
-  write_file("a/b.csv", "");
+  write_file("a/b.csv", "content");
   fs::create_symlink("a/b.csv", get_path("link.csv"));
   fs::create_directories(get_path("cycle"));
   fs::create_directory_symlink(".", get_path("cycle/self"));
@@ -39,7 +39,7 @@ TEST_F(FileListingTest, RefusesInvalidPaths) {
 
 TEST_F(FileListingTest, RefusesLinkToDirectoryInsideTableButAllowsLinksToItsFiles) {
   for (const char* name : {"table/_delta_log/0.json", "table/day=1/a", "links/.keep", "snapshot/.keep"})
-    write_file(name, "");
+    write_file(name, "content");
   fs::create_directory_symlink("../table/day=1", get_path("links/day=1"));
   fs::create_symlink("../table/day=1/a", get_path("snapshot/a"));
   EXPECT_THAT([&] { list_input_files({get_path("links")}, {}); }, is_refused("Delta Lake"));
@@ -112,9 +112,52 @@ TEST_P(SchemeListingTest, RefusesUnfinishedWrites) {
   EXPECT_EQ(list_names({"a"}, 1), Texts{"a/day=1/part"});
 }
 
+TEST_P(SchemeListingTest, RefusesUnfinishedWriteToSubdirectoryThatHasNoFilesYet) {
+  create_files({"t/day=1/part", "t/day=2/_temporary/0/part", "u/day=1/part", "u/day=2/_started_5"});
+  for (const char* path : {"t", "t/*/part", "u"})
+    EXPECT_THAT([&] { list_names({path}); }, is_refused("was interrupted")) << path;
+  EXPECT_EQ(list_names({"t/day=1*/part"}), Texts{"t/day=1/part"});
+  EXPECT_EQ(list_names({"t"}, 1), Texts{"t/day=1/part"});
+}
+
+TEST_P(SchemeListingTest, RecognizesTablesByTheirFileNames) {
+  const std::string uuid = "0198c3a1-7b2e-7c11-9a55-0f3d2b1c4e51";
+  create_files({"e/day=1/.hoodie_partition_metadata", "f/_spark_metadata/0", "plain/base_20230701/0_1.csv"});
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"a/ducklake-" + uuid + ".parquet", "DuckLake"},
+      {"b/base_0000002_v0000019/000000_0", "Hive ACID"},
+      {"c/delta_0000001_0000001_0000/000000_0", "Hive ACID"},
+      {"d/bucket-0/data-" + uuid + "-0.parquet", "Paimon"},
+      {"e/day=1/part", "Hudi"},
+      {"f/day=1/part", "Spark streaming"}};
+  for (const auto& [file, format] : cases) {
+    create_files({file});
+    const std::string directory = fs::path(file).parent_path();
+    EXPECT_THAT([&] { list_names({directory}); }, is_refused(format + " table"));
+    EXPECT_EQ(list_names({directory}, 1), Texts{file});
+    EXPECT_EQ(list_names({file}), Texts{file});
+  }
+  EXPECT_EQ(list_names({"plain"}).size(), 1);
+}
+
+TEST_P(SchemeListingTest, RefusesFileThatDatabricksCommitRemoved) {
+  create_files(
+      {"append/part-0-tid-1-a", "append/part-0-tid-2-a", "overwrite/part-0-tid-1-a", "overwrite/part-0-tid-2-a"});
+  create_files({"append/_committed_2"}, R"({"added":["part-0-tid-2-a"],"removed":["vacuumed"]})");
+  create_files({"overwrite/_committed_2"}, R"({"added":["part-0-tid-2-a"],"removed":["part-0-tid-1-a"]})");
+  EXPECT_EQ(list_names({"append", "overwrite/*-tid-2-*"}).size(), 3);
+  EXPECT_THAT([&] { list_names({"overwrite"}); }, is_refused(R"(removed the file "part-0-tid-1-a")"));
+  EXPECT_EQ(list_names({"overwrite"}, 1).size(), 2);
+}
+
 TEST_P(SchemeListingTest, RefusesPathWithoutFilesUnlessAnotherWorkerMayHaveThem) {
   create_files({"full/a.csv", "empty/_SUCCESS"});
   EXPECT_EQ(list_names({"full", "empty"}, 1), Texts{"full/a.csv"});
+  create_files({"volume/NOT_MOUNTED"}, "");
+  EXPECT_EQ(list_names({"full", "volume/NOT_MOUNTED"}).size(), 2);
+  if (GetParam() != "local") {
+    EXPECT_THAT([&] { list_names({"full", "volume"}); }, is_refused("no files to read"));
+  }
   for (const char* path : {"empty", "full/*.parquet"}) {
     if (GetParam() == "local") {
       EXPECT_EQ(list_names({"full", path}), Texts{"full/a.csv"});
@@ -142,10 +185,17 @@ TEST_P(SchemeListingTest, ExpandsWildcardsUnlessThePathExists) {
   EXPECT_THAT([&] { list_names({"t/*.csv", "t/a1.*"}); }, is_refused("reached twice"));
 }
 
+TEST(S3ListingTest, RefusesObjectThatIsAlsoReachedThroughRepeatedSlash) {
+  start_minio_server();
+  get_s3_client().put_object({kTestBucket, "twice/a"}, "content");
+  EXPECT_THAT([] { list_input_files({"s3://test-bucket/twice", "s3://test-bucket/twice//a"}, {}); },
+              is_refused("reached twice"));
+}
+
 TEST(S3ListingTest, SkipsDirectoryPlaceholders) {
   start_minio_server();
-  for (const char* key : {"emr/day=1_$folder$", "emr/day=2/", "emr/day=1/a"})
-    get_s3_client().put_object({kTestBucket, key}, "");
+  for (const char* key : {"emr/day=1_$folder$", "emr/day=2/"}) get_s3_client().put_object({kTestBucket, key}, "");
+  get_s3_client().put_object({kTestBucket, "emr/day=1/a"}, "content");
   EXPECT_EQ(list_input_files({"s3://test-bucket/emr"}, {}), Texts{"s3://test-bucket/emr/day=1/a"});
 }
 
