@@ -8,7 +8,7 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::string_view kTimePattern = R"((?:(?:T|:|,? +)\d\d?:\d\d.*)?)";
+constexpr std::string_view kTimePattern = R"((?:(?:T|:|,? +)\d\d?[:.]\d\d.*)?)";
 
 bool matches_pattern(std::string_view text, const std::regex& pattern) {
   constexpr size_t kMaxDateBytes = 64;  // Also bounds the recursion of std::regex.
@@ -29,22 +29,24 @@ std::optional<Timestamp> parse_timestamp(std::string_view text) {
 
 bool resembles_date(std::string_view text) {
   static const std::regex pattern(
-      fmt::format(
-          R"((?:{year}[-/.]{month}[-/.]{day}|{day}[-/.]{day}[-/.](?:{year}|\d\d))"
-          R"(|{year}[-/]{month}|{month}[-/]{year})"
-          R"(|(?:{day}\.?[-/ ]?)?{name}[-/ ]?(?:{day},? +)?(?:{year}|\d\d)|{year}[-/ ]{name}(?:[-/ ]{day})?){time})",
-          fmt::arg("year", R"((?:(?:19|20)\d\d|9999))"), fmt::arg("month", "(?:0?[1-9]|1[0-2])"),
-          fmt::arg("day", R"((?:0?[1-9]|[12]\d|3[01]))"),
-          fmt::arg("name",
-                   "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
-                   "|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)"),
-          fmt::arg("time", kTimePattern)),
+      fmt::format(R"('?{weekday}(?:{year}{gap}{month}{gap}{day}|{day}{gap}{day}{gap}(?:{year}|\d\d))"
+                  R"(|{year}[-/]{month}|{month}[-/]{year}|(?:0[1-9]|1[0-2])/\d\d|{year}[- ]?q[1-4]|q[1-4][-/ ]?{year})"
+                  R"(|(?:{day}{ordinal}[-/ ]?)?{name}[.,]?[-/ ]?(?:{day}{ordinal},? +)?(?:{year}|\d\d))"
+                  R"(|{year}[-/ ]{name}(?:[-/ ]{day})?){time}'?)",
+                  fmt::arg("weekday", "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,]* )?"),
+                  fmt::arg("gap", "(?:[-/.] ?| )"), fmt::arg("ordinal", R"((?:\.|st|nd|rd|th)?)"),
+                  fmt::arg("year", R"((?:(?:19|20)\d\d|9999))"), fmt::arg("month", "(?:0?[1-9]|1[0-2])"),
+                  fmt::arg("day", R"((?:0?[1-9]|[12]\d|3[01]))"),
+                  fmt::arg("name",
+                           "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
+                           "|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)"),
+                  fmt::arg("time", kTimePattern)),
       std::regex::icase);
   return matches_pattern(text, pattern);
 }
 
 bool is_sortable_date(std::string_view text) {
-  static const std::regex pattern(R"(\d{4}([-/.])\d\d(?:\1\d\d(?:[T ]\d\d:[\d:.]+(?: UTC)?)?)?)");
+  static const std::regex pattern(R"(\d{4}(?:[- ]?[Qq][1-4]|([-/.])\d\d(?:\1\d\d(?:[T ]\d\d:[\d:.]+(?: UTC)?)?)?))");
   return matches_pattern(text, pattern);
 }
 

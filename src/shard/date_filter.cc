@@ -35,6 +35,12 @@ DateSpelling analyze_spelling(std::string_view text) {
   return spelling;
 }
 
+// Returns "/" for "2023/07/01", and "-Q" for "2023-Q3".
+std::string_view get_year_separator(std::string_view sortable_date) {
+  const std::string_view rest = sortable_date.substr(std::string_view("YYYY").size());
+  return rest.substr(0, rest.find_first_of("0123456789"));
+}
+
 }  // namespace
 
 bool is_date_condition(const FilterCondition& condition) {
@@ -112,8 +118,7 @@ bool DateFilter::is_byte_order_valid(std::string_view text) const {
   if (const std::optional<Timestamp> value = parse_timestamp(text); value && operand_)
     return accepts_timestamp(*value) == condition_.accepts_text(text);
   if (is_operand_sortable_ && is_sortable_date(text)) {
-    constexpr size_t kSeparatorIndex = 4;
-    if (text[kSeparatorIndex] != condition_.text[kSeparatorIndex]) return false;
+    if (get_year_separator(text) != get_year_separator(condition_.text)) return false;
     if (text.size() == condition_.text.size()) return true;
     // "2023-07-15" is >= "2023-07" in both orders, but is not <= "2023-07" in byte order.
     if (text.starts_with(condition_.text))

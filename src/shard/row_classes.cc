@@ -5,13 +5,16 @@
 #include <span>
 
 #include "cache/cache.h"
+#include "common/canonical_json.h"
 #include "common/hash.h"
 #include "input/column_sink.h"
 #include "input/dataset.h"
+#include "input/value_text.h"
 #include "model/job.h"
 #include "model/text.h"
 #include "shard/class_summary.h"
 #include "shard/date_filter.h"
+#include "shard/text_order.h"
 
 namespace exactsplit {
 namespace {
@@ -72,11 +75,24 @@ void apply_numeric_condition(const Dataset& dataset, const FilterCondition& cond
   });
 }
 
+void check_text_order(const FilterCondition& condition, std::span<const std::string> texts) {
+  if (condition.comparison == Comparison::kEqual || condition.comparison == Comparison::kNotEqual) return;
+  const TextOrderCheck check(condition.text);
+  for (const std::string& text : texts) {
+    if (!check.is_misleading(text)) continue;
+    throw_invalid_input(
+        "cannot filter column {}: its value {} and the filter's {} would be compared in byte order, not as numbers; "
+        "give the filter a JSON number, and set input.csv so that the cells are read as numbers",
+        quote_text(condition.column), quote_excerpt(text), quote_excerpt(condition.text));
+  }
+}
+
 void apply_text_condition(const Dataset& dataset, const FilterCondition& condition, RowRange rows,
                           std::span<uint8_t> classes) {
   FilterCondition normalized = condition;
   normalized.text = dataset.get_cell_rules(condition.column).normalize_category(condition.text);
   const TextColumn column = dataset.read_texts(condition.column, rows);
+  if (dataset.get_reader_version() > 1) check_text_order(normalized, column.texts);
   std::vector<uint8_t> masks;
   masks.reserve(column.texts.size());
   for (const std::string& text : column.texts) masks.push_back(normalized.accepts_text(text) ? 0 : kFilteredRowClass);

@@ -112,6 +112,7 @@ def test_filters_dates_and_timestamps_of_each_type(cluster, tmp_path, operator, 
         ("%Y-%m-%d %H:%M:%S", "<", "2023-07-01", 1),
         ("%m/%d/%Y", "==", "07/01/2023", 1),
         ("%b-%Y", "!=", "Jul-2023", 2),
+        ("%YQ1", ">=", "2023Q3", 1),
     ],
 )
 def test_filters_date_text_whose_byte_order_is_chronological(cluster, tmp_path, notation, operator, value, day_count):
@@ -129,6 +130,15 @@ def test_filters_date_text_whose_byte_order_is_chronological(cluster, tmp_path, 
         ("%Y/%m/%d", "<", "2023-08-01"),
         ("%Y%m%d", "<", "2023-08-01"),
         ("%b-%Y", ">=", "Jul-2023"),
+        ("%A, %B %d, %Y", ">=", "Saturday, July 01, 2023"),
+        ("%a %b %d %H:%M:%S %Y", ">=", "Sat Jul 01 00:00:00 2023"),
+        ("%b. %d, %Y", ">=", "Jul. 1st, 2023"),
+        ("%d. %m. %Y", ">=", "01. 07. 2023"),
+        ("%d-%b-%y %I.%M.%S %p", ">=", "01-Jul-23 12.00.00 AM"),
+        ("%m/%y", ">=", "07/23"),
+        ("Q1 %Y", ">=", "Q3 2023"),
+        ("%Y-%m", ">=", "2023-Q3"),
+        ("%Y-%m-%d", ">=", "'2023-07-01'"),
         ("%Y-%m-%d %H:%M:%S", "<=", "2023-07-01"),
     ],
 )
@@ -141,3 +151,19 @@ def test_reader_version_1_compares_any_date_text_as_bytes(cluster, tmp_path):
     job = json.loads(write_date_job(tmp_path, "%m/%d/%Y", ">", "12/01/2022").read_text())
     job["input"]["reader_version"] = 1
     assert json.loads(cluster.compute_policy(write_job(tmp_path, job)))["row_count"] == 1500
+
+
+@pytest.mark.parametrize("notation", ["{}%", "${}.50", "{},5", "{},000", "{} months", "2023m{}", "2023年{}月1日"])
+def test_refuses_ordering_of_numbers_in_text(cluster, tmp_path, notation):
+    job = create_filtered_job(("term", ">=", notation.format(9)))
+    table = create_table(ROW_COUNT, term=[notation.format(number) for number in (3, 9, 12)] * 2000)
+    assert "would be compared in byte order" in cluster.read_refusal(write_job(tmp_path, job, [table]))
+    job["input"]["reader_version"] = 1
+    assert json.loads(cluster.compute_policy(write_job(tmp_path, job)))["row_count"] == 2000
+
+
+@pytest.mark.parametrize("codes", [("G03", "G09", "G12"), ("A10", "B2", "C1"), ("E11.65", "E11.9", "E12.1")])
+def test_orders_codes_as_bytes(cluster, tmp_path, codes):
+    job = create_filtered_job(("code", ">=", codes[1]))
+    job_path = write_job(tmp_path, job, [create_table(ROW_COUNT, code=list(codes) * 2000)])
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 4000

@@ -1,0 +1,39 @@
+#include "shard/text_order.h"
+
+#include <algorithm>
+
+#include "input/csv/formatted_number.h"
+
+namespace exactsplit {
+namespace {
+
+bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
+// Replaces each run of digits with one zero.
+std::string mask_integers(std::string text) {
+  std::ranges::replace_if(text, is_digit, '0');
+  const auto are_zeros = [](char first, char second) { return first == '0' && second == '0'; };
+  text.erase(std::ranges::unique(text, are_zeros).begin(), text.end());
+  return text;
+}
+
+}  // namespace
+
+TextOrderCheck::TextOrderCheck(std::string operand)
+    : operand_(std::move(operand)),
+      operand_pattern_(mask_integers(operand_)),
+      is_formatted_number_(std::ranges::any_of(operand_, is_digit) && suggest_number_format({&operand_, 1})) {}
+
+bool TextOrderCheck::is_misleading(const std::string& cell) const {
+  if (is_formatted_number_) return !cell.empty();
+  const auto [cell_position, operand_position] = std::ranges::mismatch(cell, operand_);
+  const auto cell_digit_count = std::find_if_not(cell_position, cell.end(), is_digit) - cell_position;
+  const auto operand_digit_count = std::find_if_not(operand_position, operand_.end(), is_digit) - operand_position;
+  if (cell_digit_count == operand_digit_count || (cell_digit_count < operand_digit_count) == (cell < operand_))
+    return false;
+  // The digits of a fraction are in byte order.
+  const auto prefix_end = std::find_if_not(std::make_reverse_iterator(cell_position), cell.rend(), is_digit);
+  return (prefix_end == cell.rend() || *prefix_end != '.') && mask_integers(cell) == operand_pattern_;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+namespace exactsplit {
+
+// Detects cells whose byte order relative to a filter's operand may not be the order that the user means. Thread-safe.
+class TextOrderCheck {
+ public:
+  explicit TextOrderCheck(std::string operand);
+
+  // Returns true if the operand is a formatted number such as "9%" or "1,000", or if both texts differ only in
+  // integers whose numeric order is not their byte order, such as "9 months" and "10 months".
+  [[nodiscard]] bool is_misleading(const std::string& cell) const;
+
+ private:
+  std::string operand_;
+  std::string operand_pattern_;
+  bool is_formatted_number_;
+};
+
+}  // namespace exactsplit
