@@ -16,6 +16,7 @@
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/manifest.h"
+#include "model/text.h"
 #include "step/job_context.h"
 
 namespace exactsplit {
@@ -55,12 +56,28 @@ const ProgramKind& get_program_kind(const std::string& name) {
   return *kind;
 }
 
+// Format 2 normalizes cells, so none would match a category such as "36.0" that format 1 froze.
+void check_categories_are_normalized(const std::vector<const ManifestColumn*>& columns) {
+  for (const ManifestColumn* column : columns) {
+    for (const std::string& category : column->categories) {
+      const std::string normalized = normalize_class_text(category);
+      if (normalized == category || std::ranges::binary_search(column->categories, normalized)) continue;
+      throw_refused(
+          "invalid job at $.manifest: its column {} has the category {}, but format 2 reads such cells as {}; freeze "
+          "the manifest again, or set $.format to 1",
+          quote_text(column->name), quote_text(category), quote_text(normalized));
+    }
+  }
+}
+
 }  // namespace
 
 void validate_request(const std::string& kind, const nlohmann::json& parameters, const Job& job,
                       const Manifest* manifest) {
   get_program_kind(kind).validate(parameters, job);
-  if (manifest != nullptr) std::ignore = manifest->select_columns(job.columns);
+  if (manifest == nullptr) return;
+  const auto used_columns = manifest->select_columns(job.columns);
+  if (job.settings.format > 1) check_categories_are_normalized(used_columns);
 }
 
 std::unique_ptr<JobProgram> create_program(const JobContext& context) {

@@ -59,3 +59,12 @@ def test_default_store_keeps_manifest_between_commands(tmp_path):
 )
 def test_refuses_manifest_that_does_not_fit(cluster, tmp_path, digest, members, expected_text):
     assert expected_text in cluster.read_refusal(write_job(tmp_path, create_job(**{"manifest": digest} | members)))
+
+
+@pytest.mark.parametrize("category", ["36.0", "True"])
+def test_format_2_refuses_manifest_whose_category_matches_no_normalized_cell(cluster, tmp_path, category):
+    job_path = write_job(tmp_path, create_job(format=1), [create_table(channel=[category, "web"] * 600)])
+    digest = read_line("manifest", "freeze", job_path, *cluster.arguments)
+    assert f'has the category "{category}"' in cluster.read_refusal(write_job(tmp_path, create_job(manifest=digest)))
+    cluster.run_job(write_job(tmp_path, create_job(manifest=digest, format=1)))
+    cluster.run_job(write_job(tmp_path, create_job(manifest=digest, features=["x"], categorical=None)))
