@@ -46,6 +46,8 @@ def test_golden_store_serves_its_outcomes_and_manifest(tmp_path):
 
     run_command("export", statuses["finished"]["id"], "--bundle", "--output", tmp_path / "bundle", *store)
     assert (tmp_path / "bundle").read_bytes().split(b"\n")[3:] == bundle_lines[3:]
+    stored_outcome = (GOLDEN_DIRECTORY / "store/outcomes" / statuses["finished"]["id"]).read_bytes().split(b"\n")[1]
+    assert (tmp_path / "bundle").read_bytes().split(b"\n")[2] == stored_outcome
 
     job = outcome["job"] | {"format": 1, "manifest": outcome["details"]["manifest"]}
     del job["max_bins"]

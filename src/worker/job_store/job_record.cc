@@ -6,6 +6,7 @@
 #include "common/error_json.h"
 #include "common/hash.h"
 #include "model/json_field.h"
+#include "model/json_memory.h"
 
 namespace exactsplit {
 namespace {
@@ -56,17 +57,23 @@ int64_t get_unix_time_ms() {
 std::string get_state_name(OutcomeState state) { return std::string(kStateNames[static_cast<size_t>(state)]); }
 
 nlohmann::json describe_outcome(const Outcome& outcome) {
-  return {{"format", kFormatVersion},
-          {"state", get_state_name(outcome.state)},
-          {"result_digest", outcome.result_digest},
-          {"error", outcome.error},
-          {"cause", outcome.cause},
-          {"details", outcome.details},
-          {"job", outcome.job_document},
-          {"inventory", outcome.inventory_digest},
-          {"release", outcome.release},
-          {"report", outcome.run_report},
-          {"completion_time_ms", outcome.completion_time_ms}};
+  nlohmann::json document = {{"format", kFormatVersion},
+                             {"state", get_state_name(outcome.state)},
+                             {"result_digest", outcome.result_digest},
+                             {"error", outcome.error},
+                             {"details", outcome.details},
+                             {"job", outcome.job_document},
+                             {"inventory", outcome.inventory_digest},
+                             {"release", outcome.release},
+                             {"report", outcome.run_report},
+                             {"completion_time_ms", outcome.completion_time_ms}};
+  // Auditors record a bundle's digest, so the outcome of a succeeded job must gain no key in a later release.
+  if (outcome.cause != ErrorCause::kUnspecified) document["cause"] = outcome.cause;
+  return document;
+}
+
+uint64_t estimate_record_memory(const JobRecord& record) {
+  return 2 * (estimate_json_memory(record.job_document.dump()) + estimate_json_memory(record.parameters.dump()));
 }
 
 Bytes encode_job_record(const JobRecord& record) {

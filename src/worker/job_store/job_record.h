@@ -72,4 +72,7 @@ JobRecord decode_job_record(ByteView bytes);
 Bytes encode_outcome(const Outcome& outcome);
 Outcome decode_outcome(Bytes bytes);
 
+// Returns the memory of the parsed documents, and as much again for the Job and the Dataset that are built from them.
+uint64_t estimate_record_memory(const JobRecord& record);
+
 }  // namespace exactsplit
