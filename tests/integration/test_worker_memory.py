@@ -122,6 +122,26 @@ def test_large_submissions_get_503_while_queued_jobs_fill_their_share(deployment
         wait_until(lambda: worker.send_request("POST", "/v1/jobs", {"job": large_job}).status == 201)
 
 
+def test_adopts_only_as_many_jobs_of_lost_worker_as_fit(deployment):
+    job = deployment.generate_long_job()
+    large_job = job | {"cutoffs": [job["cutoffs"][0] | {"name": f"c{index}"} for index in range(1000)]}
+    deployment.memory_limit = "16GiB"
+    lost_worker = deployment.start_worker()
+    job_paths = [lost_worker.submit_job(large_job) for _ in range(60)]
+    small_job_path = lost_worker.submit_job(job)
+    lost_worker.process.kill()
+    with start_checked_worker(deployment, 256) as worker:
+
+        def count_active_jobs():
+            return worker.request_document("/v1/workers/self")["active_job_count"]
+
+        for remaining_path in job_paths[:-1]:
+            assert wait_until(count_active_jobs) < 30
+            worker.request_document(remaining_path + "/cancel", b"")
+        worker.request_document(small_job_path + "/cancel", b"")
+        wait_until(lambda: worker.request_document(job_paths[-1])["state"] == "running")
+
+
 @pytest.mark.parametrize("path", ["/v1/jobs", "/v1/inventories", "/v1/manifests"])
 def test_concurrent_large_documents_are_refused_or_parsed_in_turn(deployment, path):
     with start_checked_worker(deployment, 256) as worker, ThreadPoolExecutor(8) as executor:

@@ -21,7 +21,7 @@ class JobEngine::Implementation {
   Implementation(EngineOptions options, EngineServices services)
       : resources{std::move(options), services},
         crash_reporter_([this](const ReadingScope& scope) { report_crash(scope); }),
-        scanner_(services, resources.options.identity,
+        scanner_(services, resources.options.identity, resources.memory_budget,
                  [this](const JobRecord& record) { adopt_job(record.id, record.checksum); }) {
     resources.event_loop.start([this](double elapsed) {
       for (auto entry = hosts_.begin(); entry != hosts_.end();) (entry++)->second->handle_tick(elapsed);

@@ -6,6 +6,7 @@
 
 #include "model/job.h"
 #include "step/job_context.h"
+#include "worker/engine/memory_budget.h"
 #include "worker/engine/recovery_store.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -16,13 +17,15 @@ namespace exactsplit {
 namespace {
 
 constexpr size_t kMaxScansWithoutPlan = 8;
+constexpr uint64_t kMaxSmallRecordBytes = uint64_t{32} << 10;
 
 }  // namespace
 
-JobScanner::JobScanner(EngineServices services, WorkerIdentity identity,
+JobScanner::JobScanner(EngineServices services, WorkerIdentity identity, MemoryBudget& memory_budget,
                        std::function<void(const JobRecord&)> adopt_job)
     : services_(services),
       identity_(std::move(identity)),
+      memory_budget_(memory_budget),
       adopt_job_(std::move(adopt_job)),
       thread_([this](const std::stop_token& stop_token) { run_scans(stop_token); }) {}
 
@@ -32,6 +35,7 @@ void JobScanner::run_scans(const std::stop_token& stop_token) {
   std::condition_variable_any stopped;
   size_t idle_seconds = 0;
   while (!stopped.wait_for(lock, stop_token, std::chrono::seconds(1), [&] { return stop_token.stop_requested(); })) {
+    adoption_charges_.clear();
     try {
       const std::optional<size_t> rank = services_.worker_directory.get_rank();
       if (!rank || ++idle_seconds <= *rank) continue;
@@ -84,7 +88,11 @@ void JobScanner::scan_job(const std::string& job_id, size_t scan_count) {
   // A responsible worker may not know the job, if a put that seemed to fail took effect.
   if (is_responsible(identity_)) return adopt_job_(*record);
   if (!is_plan_overdue && std::ranges::any_of(workers, is_responsible)) return;
+  // The jobs of many lost workers may not fit together. Those that do not stay in the store until a later scan.
+  const uint64_t size_bytes = estimate_record_memory(*record);
+  if (size_bytes > kMaxSmallRecordBytes && memory_budget_.is_queue_full()) return;
   check_job_is_supported(*record);
+  adoption_charges_.push_back(memory_budget_.charge_queued_record(size_bytes));
   adopt_job_(*record);
 }
 

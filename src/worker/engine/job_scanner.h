@@ -4,17 +4,21 @@
 #include <map>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "worker/engine/job_engine.h"
 
 namespace exactsplit {
 
+class MemoryBudget;
+
 // Looks in the store for unfinished jobs whose workers may all be gone. The first worker in address order scans every
 // second, and later ones less often, so the store's load grows only slowly with the cluster.
 class JobScanner {
  public:
-  // `adopt_job` is called on the scanner's thread.
-  JobScanner(EngineServices services, WorkerIdentity identity, std::function<void(const JobRecord&)> adopt_job);
+  // `adopt_job` is called on the scanner's thread. `memory_budget` must outlive the scanner.
+  JobScanner(EngineServices services, WorkerIdentity identity, MemoryBudget& memory_budget,
+             std::function<void(const JobRecord&)> adopt_job);
 
  private:
   void run_scans(const std::stop_token& stop_token);
@@ -24,9 +28,12 @@ class JobScanner {
 
   EngineServices services_;
   WorkerIdentity identity_;
+  MemoryBudget& memory_budget_;
   std::function<void(const JobRecord&)> adopt_job_;
   size_t rank_ = 0;
   std::map<std::string, size_t> scan_counts_;  // How many scans have listed each unfinished job.
+  // Of the jobs that the last scan adopted. Their hosts charge the records only after they have loaded them.
+  std::vector<std::shared_ptr<void>> adoption_charges_;
   std::jthread thread_;
 };
 
