@@ -19,6 +19,7 @@ struct ExportOptions {
   std::string source;  // A policy file or a job id.
   bool exports_sql = false;
   bool exports_bundle = false;
+  bool has_distinct_spellings = false;
   TrainingFilterOptions training_filter;
   std::string table = "input";
   std::filesystem::path output_path;
@@ -54,8 +55,9 @@ void export_sql(const ExportOptions& options) {
   Policy policy = parse_policy(bytes);
   options.training_filter.check_choice(policy.settings.filter);
   if (options.training_filter.omits_filter) policy.settings.filter.clear();
-  write_output(options.output_path, fmt::format("-- The decisions of the exactsplit policy {}\n{}",
-                                                compute_sha256(bytes), render_policy_sql(policy, options.table)));
+  write_output(options.output_path,
+               fmt::format("-- The decisions of the exactsplit policy {}\n{}", compute_sha256(bytes),
+                           render_policy_sql(policy, options.table, !options.has_distinct_spellings)));
 }
 
 void export_bundle(const ExportOptions& options) {
@@ -96,6 +98,8 @@ void add_export_command(CommandLine parent) {
   command.add_flag("--bundle", options->exports_bundle,
                    "Write the job, manifest, inventory, policy and run report from the store as one file");
   command.add_option("--table", options->table, "With --sql: the table or view that the query reads, as [SCHEMA.]NAME");
+  command.add_flag("--distinct-spellings", options->has_distinct_spellings,
+                   "With --sql: accept values that differ from a category only in case or number notation");
   options->training_filter.add_options(command);
   command.add_option("--output", options->output_path, "Write to this file instead of standard output");
   options->cluster.add_connection_options(command);

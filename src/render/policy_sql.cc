@@ -4,6 +4,7 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <ranges>
 #include <regex>
@@ -46,6 +47,26 @@ constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index
   ) AS s (id, test, threshold, category, missing_goes_left) ON s.id = r.exactsplit_leaf
 ))";
 
+constexpr std::string_view kSpellingCheckFormat = R"(CASE WHEN {cell} = {category} THEN {cell}
+      WHEN {folded_cell} = {folded_category}
+      THEN error(concat('column ', {name}, ' has the value "', {cell}, '", but the policy spells its category "', {category},
+        '"; spell the values as in training, or export with --distinct-spellings'))
+      ELSE {cell} END)";
+
+// A date that begins with its year can be compared only with a text of the same notation. A text that is no date
+// differs from it in any notation.
+constexpr std::string_view kDateCheckFormat =
+    R"(CASE WHEN {cell} NOT SIMILAR TO '\d{{4}}[{separator}]\d\d([{separator}]\d\d([T ].*)?)?'
+      AND {cell} SIMILAR TO '{refused_pattern}'
+    THEN error(concat('column ', {name}, ' has the value "', {cell}, '", which cannot be compared with the date ', {date}))
+    ELSE {comparison} END)";
+constexpr size_t kDateSeparatorIndex = 4;
+
+bool has_date_operand(const FilterCondition& condition) {
+  static const std::regex month_prefix(R"(^(19\d\d|20\d\d|9999)([-/](0[1-9]|1[0-2])($|[-/]\d\d)|\.\d\d\.\d\d))");
+  return std::regex_search(condition.text, month_prefix);
+}
+
 // SQL matches names without regard to ASCII case, so it could read the wrong one of "Age" and "age".
 void check_name_is_distinct(const std::string& name, const Settings& settings) {
   const auto check_other_name = [&name](const std::string& other_name) {
@@ -63,7 +84,7 @@ void check_name_is_distinct(const std::string& name, const Settings& settings) {
 // The top of the tree is a nested CASE. All that depends on the leaf is in a joined table, so a row costs O(depth).
 class QueryBuilder {
  public:
-  explicit QueryBuilder(const Policy& policy) : policy_(policy) {
+  QueryBuilder(const Policy& policy, bool checks_spellings) : policy_(policy), checks_spellings_(checks_spellings) {
     for (const PolicyNode& node : policy.nodes) {
       if (!node.split) leaf_rows_[node.id] = fmt::format("{}, {}", node.id, format_treatment(node.treatment));
     }
@@ -72,7 +93,9 @@ class QueryBuilder {
     add_decision("CAST(l.id AS BIGINT)", kLeafColumn);
     add_decision("l.treatment", kTreatmentColumn);
     for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) add_cutoff(index);
-    for (const FilterCondition& condition : policy.settings.filter) add_filter_condition(condition);
+    std::vector<FilterCondition> filter = policy.settings.filter;
+    std::ranges::stable_partition(filter, std::not_fn(has_date_operand));
+    for (const FilterCondition& condition : filter) add_filter_condition(condition);
   }
 
   [[nodiscard]] std::string format_query(std::string_view table) const {
@@ -123,9 +146,22 @@ class QueryBuilder {
     const std::string alias = quote_sql_identifier(column + " as time");
     const std::string cell = "source." + quote_sql_identifier(column);
     conversions_[alias] =
-        fmt::format("if(typeof({}) SIMILAR TO 'DATE|TIMESTAMP.*', {}, NULL)", cell, format_sql_timestamp(cell));
+        fmt::format("if({} IS NULL, NULL, {})", conversions_.at(add_conversion(column, ColumnKind::kCategorical)),
+                    format_sql_timestamp(cell));
     return fmt::format("coalesce({} {} {}, {})", alias, comparison, format_sql_timestamp(format_sql_text(text)),
                        text_comparison);
+  }
+
+  // Returns the text of `column`, to be compared with the expression `category`.
+  std::string format_checked_text(const std::string& column, const std::string& category) {
+    std::string cell = add_conversion(column, ColumnKind::kCategorical);
+    if (!checks_spellings_) return cell;
+    // This alias sorts after `cell`, so its expression can refer to that.
+    const std::string folded_cell = quote_sql_identifier(column + " as unified spelling");
+    conversions_[folded_cell] = format_sql_folded_spelling(cell);
+    return fmt::format(kSpellingCheckFormat, fmt::arg("cell", cell), fmt::arg("category", category),
+                       fmt::arg("name", format_sql_text(column)), fmt::arg("folded_cell", folded_cell),
+                       fmt::arg("folded_category", format_sql_folded_spelling("(" + category + ")")));
   }
 
   [[nodiscard]] std::string format_treatment(std::optional<uint32_t> treatment) const {
@@ -142,8 +178,13 @@ class QueryBuilder {
     const bool tests_right = split->missing_goes_left;
     const std::string line_break = "\n" + std::string(4 + 2 * std::bit_width(node_id), ' ');
     tree_ += "CASE WHEN ";
-    tree_ += split->category ? format_text_comparison(split->feature, tests_right ? "!=" : "=", *split->category)
-                             : format_number_comparison(split->feature, tests_right ? ">" : "<=", split->threshold);
+    if (split->category) {
+      const std::string category = format_sql_text(*split->category);
+      tree_ +=
+          fmt::format("{} {} {}", format_checked_text(split->feature, category), tests_right ? "!=" : "=", category);
+    } else {
+      tree_ += format_number_comparison(split->feature, tests_right ? ">" : "<=", split->threshold);
+    }
     tree_ += line_break + "THEN ";
     append_subtree(2 * node_id + (tests_right ? 1 : 0));
     tree_ += line_break + "ELSE ";
@@ -158,9 +199,8 @@ class QueryBuilder {
     for (const PolicyNode& node : policy_.nodes) {
       if (node.id >> depth != 1 || !node.split) continue;
       const PolicySplit& split = *node.split;
-      const std::string test = split.category
-                                   ? add_conversion(split.feature, ColumnKind::kCategorical) + " = s.category"
-                                   : add_conversion(split.feature, ColumnKind::kNumeric) + " <= s.threshold";
+      const std::string test = split.category ? format_checked_text(split.feature, "s.category") + " = s.category"
+                                              : add_conversion(split.feature, ColumnKind::kNumeric) + " <= s.threshold";
       const auto [entry, is_new] = test_indices.emplace(test, test_indices.size());
       if (is_new) tests += fmt::format("\n      WHEN {} THEN {}", entry->second, test);
       splits.push_back(fmt::format("({}, {}, {}, {}, {})", node.id, entry->second, format_sql_number(split.threshold),
@@ -207,13 +247,24 @@ class QueryBuilder {
   void add_filter_condition(const FilterCondition& condition) {
     const std::string_view comparison =
         condition.comparison == Comparison::kEqual ? "=" : get_name(condition.comparison);
-    if (!filter_.empty()) filter_ += " AND ";
     const std::string text = create_cell_rules(policy_.settings, condition.column).normalize_category(condition.text);
-    filter_ += condition.is_numeric ? format_number_comparison(condition.column, comparison, condition.number)
-                                    : format_text_or_time_comparison(condition.column, comparison, text);
+    std::string test = condition.is_numeric ? format_number_comparison(condition.column, comparison, condition.number)
+                                            : format_text_or_time_comparison(condition.column, comparison, text);
+    if (!has_date_operand(condition)) {
+      filter_ += (filter_.empty() ? "" : " AND ") + test;
+      return;
+    }
+    const bool uses_order = comparison != "=" && comparison != "!=";
+    test = fmt::format(kDateCheckFormat, fmt::arg("cell", add_conversion(condition.column, ColumnKind::kCategorical)),
+                       fmt::arg("separator", text[kDateSeparatorIndex]), fmt::arg("date", format_sql_text(text)),
+                       fmt::arg("refused_pattern", uses_order ? "(?s).*" : R"(\d+[-/.]\w+[-/.]\d+.*)"),
+                       fmt::arg("name", format_sql_text(condition.column)), fmt::arg("comparison", test));
+    // AND has no order of evaluation, and a row that an earlier condition removes must raise no error.
+    filter_ = filter_.empty() ? test : fmt::format("CASE WHEN {} THEN {} END", filter_, test);
   }
 
   const Policy& policy_;
+  bool checks_spellings_;
   std::map<std::string, std::string> conversions_;  // By the quoted name of the derived column.
   std::string tree_;
   std::vector<std::string> joined_levels_;
@@ -225,8 +276,8 @@ class QueryBuilder {
 
 }  // namespace
 
-std::string render_policy_sql(const Policy& policy, std::string_view table) {
-  return QueryBuilder(policy).format_query(table);
+std::string render_policy_sql(const Policy& policy, std::string_view table, bool checks_spellings) {
+  return QueryBuilder(policy, checks_spellings).format_query(table);
 }
 
 }  // namespace exactsplit

@@ -10,7 +10,7 @@ namespace exactsplit {
 // Returns one SELECT statement in DuckDB's dialect, without a semicolon. For each row of `table` that passes the
 // policy's filter, it yields the columns of output_columns.h and then the row's own. Dots in `table` separate the
 // catalog, the schema and the name. Throws kRefused for a name that SQL cannot express or distinguish from another.
-// Thread-safe.
-std::string render_policy_sql(const Policy& policy, std::string_view table);
+// If `checks_spellings`, the query fails for a row that misses a category only by its spelling. Thread-safe.
+std::string render_policy_sql(const Policy& policy, std::string_view table, bool checks_spellings);
 
 }  // namespace exactsplit

@@ -34,6 +34,13 @@ constexpr std::string_view kTextFormat =
 constexpr std::string_view kNormalizedTextFormat =
     R"(if(lower({0}) IN ('true', 'false'), lower({0}), regexp_replace({0}, '^(-?[0-9]+)\.0+$', '\1')))";
 
+constexpr std::string_view kFoldedSpellingFormat = R"(CASE
+      WHEN lower({0}) IN ('true', 'false') THEN if(lower({0}) = 'true', '1.0', '0.0')
+      WHEN abs(TRY_CAST({0} AS DOUBLE)) < 1e15 AND NOT contains({0}, '_')
+        THEN CAST(TRY_CAST({0} AS DOUBLE) + DOUBLE '0' AS VARCHAR)
+      WHEN {0} SIMILAR TO '[0-9]+' THEN ltrim({0}, '0')
+      ELSE translate({0}, 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz') END)";
+
 std::string format_list(const auto& values, auto format_value) {
   return fmt::to_string(fmt::join(values | std::views::transform(format_value), ", "));
 }
@@ -79,6 +86,8 @@ std::string format_sql_text(std::string_view text) {
 }
 
 std::string format_sql_number(double value) { return fmt::format("DOUBLE '{}'", format_number(value)); }
+
+std::string format_sql_folded_spelling(std::string_view text) { return fmt::format(kFoldedSpellingFormat, text); }
 
 std::string format_sql_timestamp(std::string_view value) {
   return fmt::format(

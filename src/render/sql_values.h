@@ -20,6 +20,9 @@ std::string format_sql_number(double value);
 // and as its category's text for kCategorical. A missing value is NULL.
 std::string format_sql_conversion(std::string_view cell, ColumnKind kind, const CellRules& rules);
 
+// Returns an expression that is equal for two values of `text` if they differ only in ASCII case or number notation.
+std::string format_sql_folded_spelling(std::string_view text);
+
 // Returns an expression for the microseconds since 1970 of `value`, which is a date, a timestamp or their ISO 8601
 // text. A value without a time zone is in UTC, whatever the session's time zone is.
 std::string format_sql_timestamp(std::string_view value);

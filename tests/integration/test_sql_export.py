@@ -26,11 +26,11 @@ CELLS_BY_TYPE = {
 }
 
 
-def query_decisions(directory, policy_text, filter_option="--training-filter", reader="read_parquet"):
+def query_decisions(directory, policy_text, filter_option="--training-filter", reader="read_parquet", flags=()):
     """Returns a dictionary for each row of the exported query over DIRECTORY/data."""
     (directory / "policy.json").write_text(policy_text)
     query = run_command(
-        "export", directory / "policy.json", "--sql", filter_option, "--table", 'main.new "rows"'
+        "export", directory / "policy.json", "--sql", filter_option, *flags, "--table", 'main.new "rows"'
     ).stdout
     with duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2}) as connection:
         options = {"all_varchar": True} if reader == "read_csv" else {}
@@ -38,7 +38,7 @@ def query_decisions(directory, policy_text, filter_option="--training-filter", r
         return connection.sql(f"SELECT * FROM ({query})").to_arrow_table().to_pylist()
 
 
-def assert_counts_reproduced(cluster, job_path, reader="read_parquet"):
+def assert_counts_reproduced(cluster, job_path, reader="read_parquet", flags=()):
     policy_text = cluster.compute_policy(job_path, 1)
     policy = json.loads(policy_text)
     treatments = policy["settings"]["treatment"]["values"]
@@ -47,7 +47,7 @@ def assert_counts_reproduced(cluster, job_path, reader="read_parquet"):
     for rule in leaves + policy["cutoffs"]:
         for (index, label), count in np.ndenumerate(rule["counts"]):
             expected[rule["name"], rule["node"], rule["treatment"], treatments[index], label] = count
-    for row in query_decisions(job_path.parent, policy_text, reader=reader):
+    for row in query_decisions(job_path.parent, policy_text, reader=reader, flags=flags):
         row_class = (row.get("offer", "all"), int(row["accepted"]))
         actual[None, row["leaf"], row["treatment"], *row_class] += 1
         for cutoff in policy["settings"]["cutoffs"]:
@@ -89,7 +89,7 @@ def test_sql_reads_each_cell_as_job_does(cluster, tmp_path, type_name, categoric
     cells = CELLS_BY_TYPE[type_name]
     for index in range(len(cells)):
         job_path = write_single_column_job(tmp_path / str(index), cells, index, categorical=categorical, **members)
-        assert len(assert_counts_reproduced(cluster, job_path)["nodes"]) > 1
+        assert len(assert_counts_reproduced(cluster, job_path, flags=["--distinct-spellings"])["nodes"]) > 1
 
 
 @pytest.mark.parametrize("text", ['say "hi"', "'); DROP TABLE t; --", "a\nb\\", "Ü {x} ?", "source", "id", "r"])
@@ -168,3 +168,29 @@ def test_sql_without_filter_reads_rows_that_lack_filter_column(cluster, tmp_path
     policy_text = cluster.compute_policy(write_job(tmp_path, job, [create_table(holdout=[True, False] * 600)]), 1)
     write_job(tmp_path, job, [create_table()])
     assert len(query_decisions(tmp_path, policy_text, "--no-filter")) == 1200
+
+
+@pytest.mark.parametrize(
+    ("category", "variant"), [("02134", 2134), ("7", "007"), ("1.50", 1.5), ("it's", "IT'S"), ("true", 1)]
+)
+def test_sql_fails_for_other_spelling_of_category(cluster, tmp_path, category, variant):
+    policy_text = cluster.compute_policy(write_single_column_job(tmp_path, [category, "b", "c"], 0, categorical=["x"]))
+    write_single_column_job(tmp_path, [variant, None], 0)
+    with pytest.raises(duckdb.Error, match=f'has the value "{variant}", but the policy spells its category'):
+        query_decisions(tmp_path, policy_text)
+    assert [row["leaf"] for row in query_decisions(tmp_path, policy_text, flags=["--distinct-spellings"])] == [3, 3]
+
+
+def test_sql_filter_compares_date_text_by_time_or_fails(cluster, tmp_path):
+    conditions = [{"column": "day", "op": "<=", "value": "2023-07-01"}, {"column": "day", "op": "!=", "value": "n/a"}]
+
+    def write_days(*days):
+        return write_job(tmp_path, create_job(input={"filter": conditions}), [create_table(day=list(days) * 300)])
+
+    policy_text = cluster.compute_policy(write_days("2023-06-30", "2023-07-01", "2023-07-02", None))
+    write_days("2023-07-01 00:00:00", "2023-07-01 09:00:00", "n/a", None)
+    assert len(query_decisions(tmp_path, policy_text)) == 300
+    for day in ("08/31/2024", "20230101", "2023/01/01"):
+        write_days(day, None, None, None)
+        with pytest.raises(duckdb.Error, match=f'"{day}", which cannot be compared with the date 2023-07-01'):
+            query_decisions(tmp_path, policy_text)
