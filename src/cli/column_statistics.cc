@@ -23,6 +23,8 @@ constexpr double kMinSerialDensity = 0.25;
 constexpr double kMinHashMagnitude = 1e15;
 // With this many distinct values for each distinct text, the texts are markers such as "never", however frequent.
 constexpr uint64_t kMinValuesPerMarker = 8;
+// Fewer numbers with a unit, such as "36 months" and "60 months", split as well when they are categories.
+constexpr size_t kMinUnitExampleCount = 8;
 // Spreadsheets number the days of 1990 to 2039 in this range.
 constexpr double kFirstDayNumber = 32874;
 constexpr double kLastDayNumber = 51135;
@@ -103,10 +105,26 @@ std::vector<std::string> ColumnStatistics::list_formatted_numbers() const {
   return texts;
 }
 
+std::string ColumnStatistics::find_unit() const {
+  static const std::regex pattern(R"([-+]?(?:0|[1-9]\d*)(?:\.\d+)? *([^\d\s.,+-]+))");
+  if (text_examples.size() < kMinUnitExampleCount) return "";
+  std::string unit;
+  for (const std::string& text : text_examples) {
+    std::smatch match;
+    if (!std::regex_match(text, match, pattern) || (!unit.empty() && match[1] != unit)) return "";
+    unit = match[1];
+  }
+  return unit;
+}
+
 bool ColumnStatistics::is_categorical() const {
   if (fraction_count == 0 && (has_leading_zeros || has_identifier_name(name) || has_code_name(name))) return true;
   if (text_count < number_count) return false;
   if (invalid_text_count > 0) return true;
+  const auto is_placeholder = [](const std::string& text) {
+    return text.find_first_not_of("-*#_") == std::string::npos;
+  };
+  if (!find_unit().empty() || (number_count > 0 && std::ranges::all_of(text_examples, is_placeholder))) return false;
   const size_t other_text_count = text_examples.size() - list_formatted_numbers().size();
   if (2 * other_text_count < text_examples.size()) return false;
   return text_examples.size() == ColumnProfile::kMaxExampleCount ||

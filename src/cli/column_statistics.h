@@ -28,6 +28,9 @@ struct ColumnStatistics {
   // Returns the examples that are numbers under some input.csv option, such as "13.5%".
   [[nodiscard]] std::vector<std::string> list_formatted_numbers() const;
 
+  // Returns the suffix that many examples, and all of them, append to a number, such as "months". Else it is empty.
+  [[nodiscard]] std::string find_unit() const;
+
   // If not, the column is a quantity, even if it has texts.
   [[nodiscard]] bool is_categorical() const;
 

@@ -23,15 +23,20 @@ bool contains_name(const std::vector<std::string>& names, const std::string& nam
   constexpr size_t kMaxListedValueCount = 4;
   std::string message = "cannot draft a job: numeric columns have values that are not numbers";
   std::vector<std::string> formatted_numbers;
+  std::set<std::string> units;
   for (const ColumnStatistics& column : columns) {
     message += fmt::format(
         "\n  {}: {} of {} values, such as {}", format_name(column.name), column.text_count,
         column.text_count + column.number_count,
         fmt::join(column.text_examples | std::views::take(kMaxListedValueCount) | std::views::transform(quote_text),
                   ", "));
+    if (const std::string unit = column.find_unit(); !unit.empty() && column.list_formatted_numbers().empty())
+      units.insert(unit);
     std::ranges::copy(column.list_formatted_numbers(), std::back_inserter(formatted_numbers));
   }
-  if (const auto format = suggest_number_format(formatted_numbers); format && !formatted_numbers.empty()) {
+  if (auto format = suggest_number_format(formatted_numbers);
+      format && (!formatted_numbers.empty() || !units.empty())) {
+    format->symbols.insert(format->symbols.end(), units.begin(), units.end());
     message += fmt::format("\nif that is the number format of the CSV files, pass --csv '{}'",
                            encode_csv_syntax({*format}).dump());
   }

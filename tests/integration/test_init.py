@@ -111,6 +111,7 @@ def draft_job(run_init, *options):
 @pytest.mark.parametrize("file_argument", ["tables", "csv_tables"])
 def test_distinguishes_numbers_from_codes(tmp_path, run_init, file_argument):
     numeric = {"sas": ["1", "2", "."], "mysql": ["1.5", "\\N", "\\N"], "term": ["36", "48", "60"]}
+    numeric["bureau_score"] = ["000", "640", "815"]
     codes = {"area": ["02134", "10001", "94110"], "zip_code": [10001, 60601, 94110], "grade": ["A", "B", "1"]}
     table = create_table(**{name: values * 400 for name, values in (numeric | codes).items()})
     write_job(tmp_path, {}, **{file_argument: [table]})
@@ -150,6 +151,16 @@ def test_names_csv_options_that_read_formatted_numbers(cluster, tmp_path, run_in
     write_job(tmp_path, {}, csv_tables=[create_table(x=[format_number(number) for number in numbers])])
     csv_options = re.search("--csv '(.*)'", run_init("--label", "accepted", exit_code=2).stderr)[1]
     assert cluster.compute_policy(write_job(tmp_path, draft_job(run_init, "--csv", csv_options))) == expected
+
+
+def test_stops_at_numbers_with_unit_or_frequent_placeholder(tmp_path, run_init):
+    columns = {"tenure": [f"{index % 30} months" for index in range(ROW_COUNT)], "arrears": list("12---") * 240}
+    write_job(tmp_path, {}, csv_tables=[create_table(**columns, term=["3 years", "5 years"] * 600)])
+    message = run_init("--label", "accepted", exit_code=2).stderr
+    assert re.findall(r"(\w+): \d+ of 1200 values", message) == sorted(columns)
+    job = draft_job(run_init, "--csv", re.search("--csv '(.*)'", message)[1], "--missing=-")
+    assert job["categorical"] == ["channel", "offer", "term"]
+    assert set(columns) < set(job["features"])
 
 
 def test_stops_at_feature_that_is_not_utf8(tmp_path, run_init):

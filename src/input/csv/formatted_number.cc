@@ -91,7 +91,9 @@ std::optional<std::string> remove_number_formatting(std::string_view text, const
 }
 
 bool is_zero_padded_integer(std::string_view text) {
-  return text.size() > 1 && text.front() == '0' && text.find_first_not_of("0123456789") == std::string_view::npos;
+  // "000" is also how a quantity such as a score spells 0.
+  return text.starts_with('0') && text.find_first_not_of('0') != std::string_view::npos &&
+         text.find_first_not_of("0123456789") == std::string_view::npos;
 }
 
 std::optional<NumberFormat> suggest_number_format(std::span<const std::string> texts) {
