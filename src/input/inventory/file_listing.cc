@@ -47,6 +47,9 @@ bool is_directory_placeholder(const S3ObjectInfo& object, const std::vector<S3Ob
   return child != sorted_objects.end() && child->key.starts_with(object.key + '/');
 }
 
+// An empty Parquet file is truncated, which its inspection reports by name.
+bool may_hold_rows(std::string_view name, uint64_t size_bytes) { return size_bytes > 0 || name.ends_with(".parquet"); }
+
 class FileLister {
  public:
   FileLister(fs::path data_directory, uint32_t reader_version)
@@ -217,7 +220,7 @@ class FileLister {
         used_directories_.insert(append_slash(canonical_path));
         add_regular_file(selection.root_uri + child_path, target);
         markers_.add_data_file(child.path().native());
-        has_content_ = has_content_ || target.file_size() > 0;
+        has_content_ = has_content_ || may_hold_rows(name, target.file_size());
       }
     }
     ancestors_.pop_back();
@@ -268,7 +271,7 @@ class FileLister {
       used_directories_.insert(uri.substr(0, uri.rfind('/') + 1));
       add_s3_file(uri);
       markers_.add_data_file(uri);
-      has_content_ = has_content_ || object.size > 0;
+      has_content_ = has_content_ || may_hold_rows(uri, object.size);
     }
   }
 
