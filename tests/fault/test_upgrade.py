@@ -71,3 +71,10 @@ def test_worker_of_other_release_shows_progress_and_cancels_job(tmp_path, progra
         other_worker.wait_for_worker_count(job_path, 1)
         assert other_worker.request_document(job_path + "/cancel", {})["state"] == "cancelled"
         wait_until(lambda: member.request_document("/v1/workers/self")["active_job_count"] == 0)
+
+
+def test_job_is_hidden_from_scans_of_release_0_2_0(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        job_path = deployment.start_worker().submit_job(deployment.generate_long_job())
+        (index_entry,) = (deployment.store / "active").iterdir()
+        assert index_entry.name.partition(",")[2] == "2," + job_path.rpartition("/")[2]

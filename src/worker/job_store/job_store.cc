@@ -20,14 +20,20 @@ constexpr uint64_t kMaxSmallObjectSize = uint64_t{128} << 10;
 constexpr std::chrono::hours kIdleCleanupInterval{1};
 const std::string kRecordPrefix = "records/";
 const std::string kOutcomePrefix = "outcomes/";
+// Precedes the job id in an index key. Workers of release 0.2.0 skip such keys. They would refuse these jobs for good,
+// because they do not know the job key "format".
+const std::string kIndexVersionPrefix = "2,";
 
 // Returns the job ids that follow `prefix` in the store's keys, the oldest object first.
 std::vector<std::string> list_job_ids(Store& store, const std::string& prefix) {
   std::vector<StoreEntry> entries = store.list(prefix);
   std::ranges::stable_sort(entries, {}, &StoreEntry::modification_time);
   std::vector<std::string> job_ids;
+  std::set<std::string> listed_ids;
   for (const StoreEntry& entry : entries) {
-    if (std::string job_id = entry.key.substr(prefix.size()); is_job_id(job_id)) job_ids.push_back(std::move(job_id));
+    std::string job_id = entry.key.substr(prefix.size());
+    if (job_id.starts_with(kIndexVersionPrefix)) job_id.erase(0, kIndexVersionPrefix.size());
+    if (is_job_id(job_id) && listed_ids.insert(job_id).second) job_ids.push_back(std::move(job_id));
   }
   return job_ids;
 }
@@ -82,7 +88,8 @@ bool JobStore::submit_job(const JobRecord& record) {
   }
   // The index entry is a copy of the record, so the two puts need no order: restore_record completes a lone entry.
   const Bytes bytes = encode_job_record(record);
-  auto index_put = std::async(std::launch::async, [&] { store_.put_if_absent(index_prefix_ + record.id, bytes); });
+  auto index_put = std::async(std::launch::async,
+                              [&] { store_.put_if_absent(index_prefix_ + kIndexVersionPrefix + record.id, bytes); });
   const bool is_new = store_.put_if_absent(kRecordPrefix + record.id, bytes);
   index_put.get();
   if (is_new) {
@@ -195,7 +202,8 @@ std::vector<std::string> JobStore::list_unfinished_jobs() {
 }
 
 bool JobStore::restore_record(const std::string& job_id) {
-  const std::optional<Bytes> bytes = store_.get(index_prefix_ + job_id);
+  std::optional<Bytes> bytes = store_.get(index_prefix_ + kIndexVersionPrefix + job_id);
+  if (!bytes) bytes = store_.get(index_prefix_ + job_id);
   if (bytes) store_.put_if_absent(kRecordPrefix + job_id, *bytes);
   return bytes.has_value();
 }
@@ -215,6 +223,7 @@ void JobStore::clean_up_jobs() {
     try {
       if (!load_outcome(job_id)) continue;  // Also the barrier: the outcome must be durable before the entry goes.
       for (const StoreEntry& entry : store_.list(get_job_prefix(job_id) + "steps/")) store_.remove(entry.key);
+      store_.remove(index_prefix_ + kIndexVersionPrefix + job_id);
       store_.remove(index_prefix_ + job_id);
     } catch (const Error& error) {
       log_debug(job_id, "cleanup skipped: {}", error.what());
