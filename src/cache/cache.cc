@@ -21,7 +21,8 @@ namespace {
 
 // The heap memory of one entry, without its key.
 constexpr uint64_t kEntryOverheadBytes = 384;
-constexpr size_t kBackgroundThreadCount = 16;
+// Each thread has one S3 request in flight.
+constexpr size_t kBackgroundThreadCount = 64;
 
 }  // namespace
 
@@ -142,7 +143,7 @@ void JobCache::prefetch_buffer(const CacheKey& key) {
   if (!cache_.memory.find_entry(job_number_, qualified_key)) cache_.disk.prefetch_buffer(job_number_, qualified_key);
 }
 
-uint64_t JobCache::get_max_queue_bytes() const { return cache_.disk.get_max_queue_bytes(); }
+uint64_t JobCache::get_capacity_bytes() const { return cache_.memory_bytes; }
 
 void JobCache::run_in_background(std::function<void()> task) {
   std::call_once(cache_.background_start, [this] { cache_.background_threads.emplace(kBackgroundThreadCount); });

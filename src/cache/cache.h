@@ -110,8 +110,7 @@ class JobCache {
   // Starts to read the buffer in the background if it is on disk. Call it one task ahead of find_buffer.
   void prefetch_buffer(const CacheKey& key);
 
-  // Returns the limit of each queue of buffers that wait for I/O or for their reader.
-  [[nodiscard]] uint64_t get_max_queue_bytes() const;
+  [[nodiscard]] uint64_t get_capacity_bytes() const;
 
   // Runs `task`, which may block on I/O and must not throw, on one of the Cache's threads. It may outlive the JobCache.
   // The Cache's destructor waits for running tasks and discards the others.

@@ -23,7 +23,6 @@ class DiskTier {
   ~DiskTier();
 
   [[nodiscard]] EntryTable& get_table() { return table_; }
-  [[nodiscard]] uint64_t get_max_queue_bytes() const { return max_queue_bytes_; }
 
   [[nodiscard]] bool can_make_room(const SpaceRequest& request);
 

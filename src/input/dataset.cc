@@ -1,13 +1,14 @@
 #include "input/dataset.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "common/canonical_json.h"
+#include "common/io_task_runner.h"
 #include "input/csv/csv_source.h"
 #include "input/inventory/file_inspection.h"
 #include "input/inventory/pinned_files.h"
-#include "input/io/column_predictor.h"
 #include "input/io/file_uri.h"
 #include "input/missing_numbers.h"
 #include "input/parquet/parquet_source.h"
@@ -36,12 +37,6 @@ void append_repeated_text(std::string_view text, uint64_t row_count, ColumnSink&
   }
 }
 
-std::vector<std::string> list_column_names(const Job& job) {
-  std::vector<std::string> names(job.columns.size());
-  std::ranges::transform(job.columns, names.begin(), &JobColumn::name);
-  return names;
-}
-
 }  // namespace
 
 class Dataset::Implementation {
@@ -53,15 +48,17 @@ class Dataset::Implementation {
         csv_options_(job.input.csv),
         data_directory_(std::move(data_directory)),
         files_(*inventory_, data_directory_),
-        parquet_source_(files_, cache, task_runner),
-        csv_source_(files_, job, settings, cache, task_runner),
+        pipeline_(cache),
+        parquet_source_(files_, pipeline_, cache, task_runner),
+        csv_source_(files_, pipeline_, job, settings, cache, task_runner),
         synthetic_source_(*inventory_),
         partition_values_(*inventory_),
-        predictor_(list_column_names(job)) {
+        column_order_(inventory_->column_order) {
     std::set<std::vector<std::string>> empty_schemas;
     for (const InputFile& file : inventory_->files) {
       first_rows_.push_back(first_rows_.back() + file.row_count);
-      sources_.push_back(&select_source(file));
+      is_remote_ = is_remote_ || file.uri.starts_with(kS3Scheme);
+      sources_.push_back(select_source(file));
       if (!file.column_names.empty() &&
           (file.uri.find('=') != std::string::npos || empty_schemas.insert(file.column_names).second)) {
         empty_files_.emplace_back(&file, ColumnNames(file.column_names));
@@ -72,10 +69,9 @@ class Dataset::Implementation {
  private:
   friend class Dataset;
 
-  ColumnSource& select_source(const InputFile& file) {
-    if (file.csv) return csv_source_;
-    if (file.uri.starts_with(kSyntheticScheme)) return synthetic_source_;
-    return parquet_source_;
+  ColumnSource* select_source(const InputFile& file) {
+    if (file.csv) return &csv_source_;
+    return file.uri.starts_with(kSyntheticScheme) ? &synthetic_source_ : nullptr;
   }
 
   [[nodiscard]] std::vector<FileSlice> split_rows(RowRange rows) const {
@@ -110,13 +106,14 @@ class Dataset::Implementation {
     }
     const std::vector<FileSlice> slices = split_rows(rows);
     if (slices.empty()) return;
-    parquet_source_.prefetch_footers(slices);
     csv_source_.prefetch_blocks(slices);
-    predictor_.record_read(column_name, rows,
-                           [&](const std::string& name) { return parquet_source_.try_prefetch_column(slices, name); });
+    const auto read = parquet_source_.start_read({column_name, rows}, slices);
     try {
       for (const FileSlice& slice : slices) {
-        if (sources_[slice.file_index]->read_column(slice, column_name, sink)) continue;
+        ColumnSource* source = sources_[slice.file_index];
+        const bool has_column = source != nullptr ? source->read_column(slice, column_name, sink)
+                                                  : parquet_source_.read_column(slice, column_name, read.get(), sink);
+        if (has_column) continue;
         append_repeated_text(get_partition_text(inventory_->files[slice.file_index], column_name), slice.rows.size(),
                              sink);
       }
@@ -132,13 +129,15 @@ class Dataset::Implementation {
   CsvOptions csv_options_;
   std::filesystem::path data_directory_;
   PinnedFiles files_;
+  ReadPipeline pipeline_;
   ParquetSource parquet_source_;
   CsvSource csv_source_;
   SyntheticSource synthetic_source_;
   PartitionValues partition_values_;
-  ColumnPredictor predictor_;
+  ColumnNames column_order_;
+  bool is_remote_ = false;
   std::vector<uint64_t> first_rows_ = {0};  // For each file, and then the row count.
-  std::vector<ColumnSource*> sources_;      // For each file.
+  std::vector<ColumnSource*> sources_;      // For each file. Null for Parquet.
   // The files without rows. Of unpartitioned files with equal columns, only the first.
   std::vector<std::pair<const InputFile*, ColumnNames>> empty_files_;
 };
@@ -167,6 +166,8 @@ uint64_t Dataset::get_stored_bytes() const {
 uint64_t Dataset::get_row_count() const { return implementation_->inventory_->row_count; }
 
 const std::string& Dataset::get_inventory_digest() const { return implementation_->inventory_->digest; }
+
+bool Dataset::is_remote() const { return implementation_->is_remote_; }
 
 uint32_t Dataset::get_reader_version() const { return implementation_->inventory_->reader_version; }
 
@@ -219,10 +220,66 @@ std::vector<ColumnDescription> Dataset::describe_file(uint64_t row) const {
 }
 
 void Dataset::check_versions(RowRange rows) const {
-  const std::vector<FileSlice> slices = implementation_->split_rows(rows);
-  implementation_->task_runner_.run_parallel(
-      slices.size(), [&](size_t index) { implementation_->files_.check_version(slices[index].file_index); });
+  std::vector<FileSlice> slices = implementation_->split_rows(rows);
+  PinnedFiles& files = implementation_->files_;
+  std::erase_if(slices, [&](const FileSlice& slice) { return files.is_recently_checked(slice.file_index); });
+  const auto check_version = [&](size_t index) { files.check_version(slices[index].file_index); };
+  if (is_remote()) {
+    const InputWaitScope scope;
+    IoTaskRunner().run_parallel(slices.size(), check_version);
+  } else {
+    implementation_->task_runner_.run_parallel(slices.size(), check_version);
+  }
 }
+
+std::vector<uint32_t> Dataset::sort_by_storage_order(std::span<const std::string> column_names) const {
+  std::vector<uint32_t> positions;
+  for (const std::string& name : column_names) {
+    const std::span<const uint32_t> matches = implementation_->column_order_.find_all_indices(name);
+    positions.push_back(matches.empty() ? UINT32_MAX : matches.front());
+  }
+  std::vector<uint32_t> indices(column_names.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::stable_sort(indices, {}, [&](uint32_t index) { return positions[index]; });
+  return indices;
+}
+
+PlannedReads Dataset::prefetch_reads(const ColumnReads& reads) const {
+  PlannedReads planned_reads = plan_reads(reads);
+  get_read_pipeline().prefetch_from(planned_reads.positions.begin);
+  return planned_reads;
+}
+
+PlannedReads Dataset::prefetch_chunks(std::span<const std::string> column_names,
+                                      std::span<const RowRange> chunks) const {
+  ColumnReads reads;
+  for (const RowRange rows : chunks) {
+    for (const std::string& name : column_names) reads.push_back({name, rows});
+  }
+  return prefetch_reads(reads);
+}
+
+bool Dataset::needs_fetch(const ColumnReads& reads) const {
+  RowRange checked_rows;
+  return std::ranges::any_of(reads, [&](const ColumnRead& read) {
+    return std::exchange(checked_rows, read.rows) != read.rows &&
+           implementation_->parquet_source_.needs_fetch(implementation_->split_rows(read.rows));
+  });
+}
+
+PlannedReads Dataset::plan_reads(const ColumnReads& reads) const {
+  PlannedReads result{.positions = {get_read_pipeline().get_end_position()}};
+  for (const ColumnRead& read : reads) {
+    auto registration = implementation_->parquet_source_.plan_read(read, implementation_->split_rows(read.rows));
+    if (registration.use_count() > 0) result.registrations.push_back(std::move(registration));
+  }
+  result.positions.end = get_read_pipeline().get_end_position();
+  return result;
+}
+
+ReadPipeline& Dataset::get_read_pipeline() const { return implementation_->pipeline_; }
+
+const ReadCounters& Dataset::get_read_counters() const { return implementation_->files_.get_counters(); }
 
 void Dataset::read_numbers(const std::string& column_name, RowRange rows, const NumericConsumer& consume) const {
   NumberSink sink(consume, get_cell_rules(column_name));

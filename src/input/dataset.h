@@ -7,6 +7,7 @@
 
 #include "common/range_set.h"
 #include "common/task_runner.h"
+#include "input/column_read.h"
 #include "input/column_values.h"
 #include "input/inventory/inventory.h"
 #include "model/cell_rules.h"
@@ -15,12 +16,21 @@ namespace exactsplit {
 
 class ColumnSink;
 class JobCache;
+class ReadPipeline;
 struct Job;
+struct ReadCounters;
 struct Settings;
 
 struct RowLocation {
   std::string uri;
   uint64_t row_index = 0;  // Counts the file's data rows from 0.
+};
+
+// Reads whose bytes may be fetched early. The bytes are released when the read ends or this object is destroyed, which
+// must be before the Dataset is.
+struct PlannedReads {
+  Range positions;  // In the ReadPipeline's order.
+  std::vector<std::shared_ptr<void>> registrations;
 };
 
 // One job's access to the rows of its inventory. Any column can be read by name, whether or not the job uses it.
@@ -45,12 +55,14 @@ class Dataset {
   [[nodiscard]] const std::string& get_inventory_digest() const;
   [[nodiscard]] const std::string& get_cell_rules_digest() const;
   [[nodiscard]] uint32_t get_reader_version() const;
+  // Returns whether any file is on S3.
+  [[nodiscard]] bool is_remote() const;
 
   // Returns the rules that read_numbers and read_texts apply to the column.
   [[nodiscard]] CellRules get_cell_rules(const std::string& column_name) const;
 
-  // Returns all rows except those of local:// files of which this worker has no replica. A process hashes each version
-  // of a file once, so the first call after a restart can take seconds. Later calls cost one stat for each file.
+  // Returns all rows except those of local:// files of which this worker has no replica. The first call for a new
+  // version of a file hashes it, which can take seconds. Later calls cost one stat for each file.
   [[nodiscard]] RangeSet find_readable_rows() const;
 
   [[nodiscard]] RowLocation locate_row(uint64_t row) const;
@@ -64,6 +76,22 @@ class Dataset {
 
   // Throws as a read of `rows` would if a file has changed or is unreachable. Costs one stat or HEAD request a file.
   void check_versions(RowRange rows) const;
+
+  // Returns the indices of `column_names` in the order in which their reads merge best. It is equal on all workers.
+  [[nodiscard]] std::vector<uint32_t> sort_by_storage_order(std::span<const std::string> column_names) const;
+
+  // Starts to fetch `reads`, which will follow in about this order. Steps use Step::list_reads instead.
+  [[nodiscard]] PlannedReads prefetch_reads(const ColumnReads& reads) const;
+  // The same for all of `column_names` in one of `chunks` after the other.
+  [[nodiscard]] PlannedReads prefetch_chunks(std::span<const std::string> column_names,
+                                             std::span<const RowRange> chunks) const;
+
+  // The parts of prefetch_reads, for ReadPlan. The first two may read Parquet footers.
+  [[nodiscard]] bool needs_fetch(const ColumnReads& reads) const;
+  [[nodiscard]] PlannedReads plan_reads(const ColumnReads& reads) const;
+  [[nodiscard]] ReadPipeline& get_read_pipeline() const;
+
+  [[nodiscard]] const ReadCounters& get_read_counters() const;
 
   // Passes the values of `rows` to `consume` in row order, on the calling thread.
   void read_numbers(const std::string& column_name, RowRange rows, const NumericConsumer& consume) const;

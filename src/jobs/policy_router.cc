@@ -167,6 +167,14 @@ std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange 
   return leaves;
 }
 
+std::vector<std::string> PolicyRouter::list_read_columns() const {
+  std::vector<std::string> names;
+  names.reserve(nodes_by_pass_.size() + policy_.settings.cutoffs.size());
+  for (const auto& [pass, node_indices] : nodes_by_pass_) names.push_back(std::get<std::string>(pass));
+  for (const CutoffSettings& cutoff : policy_.settings.cutoffs) names.push_back(cutoff.score);
+  return names;
+}
+
 std::vector<ScoreResult> PolicyRouter::compare_scores(const Dataset& dataset, RowRange rows, size_t cutoff_index,
                                                       std::span<const uint32_t> leaves) const {
   const CutoffSettings& cutoff = policy_.settings.cutoffs[cutoff_index];

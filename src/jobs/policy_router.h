@@ -38,6 +38,9 @@ class PolicyRouter {
   [[nodiscard]] std::vector<uint32_t> route_rows(const Dataset& dataset, RowRange rows,
                                                  std::span<const uint8_t> classes) const;
 
+  // Returns the column of each read of route_rows, and then each cutoff's score.
+  [[nodiscard]] std::vector<std::string> list_read_columns() const;
+
   // Returns the index in policy.cutoffs of the rule of settings.cutoffs[cutoff_index] for the rows of a leaf.
   [[nodiscard]] uint32_t get_rule_index(size_t cutoff_index, uint32_t leaf_node_index) const {
     return rule_indices_[cutoff_index][leaf_node_index];

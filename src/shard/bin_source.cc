@@ -168,6 +168,15 @@ void BinSource::read_selected_bins(RowRange shard, const ManifestColumn& column,
   bin_input(shard, column, &selection, consume);
 }
 
+ColumnReads BinSource::list_reads(RowRange shard, ColumnSpan columns) const {
+  ColumnReads reads;
+  for (const ManifestColumn* column : columns) {
+    if (cache_.contains_entry(get_column_key(shard, *column))) continue;
+    for (const RowRange range : list_input_ranges(shard)) reads.push_back({column->name, range});
+  }
+  return reads;
+}
+
 void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) const {
   cache_.prefetch_buffer(get_column_key(shard, column));
 }

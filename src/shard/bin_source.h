@@ -52,6 +52,9 @@ class BinSource {
   void read_selected_bins(RowRange shard, const ManifestColumn& column, const RowSelection& selection,
                           const BinConsumer& consume) const;
 
+  // Returns the reads of the input that `columns` need, unless their bins are cached.
+  [[nodiscard]] ColumnReads list_reads(RowRange shard, ColumnSpan columns) const;
+
   // Starts to read the column if it is spilled.
   void prefetch_column(RowRange shard, const ManifestColumn& column) const;
 

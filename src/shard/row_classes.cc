@@ -15,6 +15,7 @@
 #include "shard/class_summary.h"
 #include "shard/date_filter.h"
 #include "shard/text_order.h"
+#include "step/range_selection.h"
 
 namespace exactsplit {
 namespace {
@@ -139,14 +140,24 @@ ClassSummary classify_chunk(const JobContext& context, RowRange rows, std::span<
   return summary;
 }
 
+std::vector<std::string> list_class_columns(const Settings& settings) {
+  std::vector<std::string> names(settings.filter.size());
+  std::ranges::transform(settings.filter, names.begin(), &FilterCondition::column);
+  names.push_back(settings.label.column);
+  if (settings.treatment.column) names.push_back(*settings.treatment.column);
+  return names;
+}
+
 SizedObject<const ClassifiedShard> classify_shard(const JobContext& context, RowRange shard) {
   RowClasses classes(shard.size());
-  std::vector<Bytes> chunk_summaries((shard.size() + kChunkRows - 1) / kChunkRows);
-  context.task_runner->run_parallel(chunk_summaries.size(), [&](size_t index) {
-    const uint64_t offset = index * kChunkRows;
-    const RowRange rows{shard.begin + offset, std::min(shard.end, shard.begin + offset + kChunkRows)};
+  const std::vector<RowRange> chunks = split_into_chunks({&shard, 1}, kChunkRows);
+  const PlannedReads reads = context.dataset->prefetch_chunks(list_class_columns(context.job->settings), chunks);
+  std::vector<Bytes> chunk_summaries(chunks.size());
+  context.task_runner->run_parallel(chunks.size(), [&](size_t index) {
+    const RowRange rows = chunks[index];
     chunk_summaries[index] =
-        classify_chunk(context, rows, std::span(classes).subspan(offset, rows.size())).encode_summary();
+        classify_chunk(context, rows, std::span(classes).subspan(rows.begin - shard.begin, rows.size()))
+            .encode_summary();
   });
   ClassSummary summary(context.job->settings.get_class_count());
   for (const Bytes& encoded : chunk_summaries) summary.add_encoded_summary(encoded);

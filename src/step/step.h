@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "common/range_set.h"
+#include "input/column_read.h"
 #include "protocol/step_layout.h"
 
 namespace exactsplit {
@@ -28,6 +29,10 @@ class Step {
 
   // Returns the encoded partial sum of the tile over the rows of `shard`.
   virtual Bytes compute_partial(const TileTask& task, RowRange shard) = 0;
+
+  // Returns the Dataset reads that compute_partial is expected to make, in order, omitting cached columns. It is called
+  // ahead of the task, so that the bytes are fetched early and with few requests. A wrong list costs only time.
+  [[nodiscard]] virtual ColumnReads list_reads(uint32_t /*tile_index*/, RowRange /*shard*/) const { return {}; }
 
   // Returns the encoded sum of two or more `partials`, which cover disjoint rows and have no particular order.
   virtual Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) = 0;

@@ -21,6 +21,11 @@ class ExtendedStep final : public Step {
     return select_step(task).compute_partial(task, shard);
   }
 
+  [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
+    return tile_index + 1 < layout_.tiles.size() ? step_->list_reads(tile_index, shard)
+                                                 : summary_->list_reads(0, shard);
+  }
+
   Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) override {
     return select_step(task).merge_partials(task, partials);
   }

@@ -15,6 +15,7 @@
 
 #include "common/hash.h"
 #include "store/s3_sdk.h"
+#include "store/span_stream.h"
 
 namespace exactsplit {
 namespace {
@@ -94,11 +95,14 @@ Request create_request(const S3Location& location) {
   return request;
 }
 
+void check_body_size(std::streamsize size, size_t expected_size, const S3Location& location) {
+  if (std::cmp_equal(size, expected_size)) return;
+  throw_unavailable("cannot read \"s3://{}/{}\": received {} bytes, expected {}", location.bucket, location.key, size,
+                    expected_size);
+}
+
 void read_body(std::istream& body, std::span<char> destination, const S3Location& location) {
-  body.read(destination.data(), std::ssize(destination));
-  if (body.gcount() == std::ssize(destination)) return;
-  throw_unavailable("cannot read \"s3://{}/{}\": received {} bytes, expected {}", location.bucket, location.key,
-                    body.gcount(), destination.size());
+  check_body_size(body.read(destination.data(), std::ssize(destination)).gcount(), destination.size(), location);
 }
 
 void append_objects(const s3::ListObjectsV2Result& page, std::vector<S3ObjectInfo>& objects) {
@@ -238,6 +242,9 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
   auto request = create_request<s3::GetObjectRequest>(location);
   request.SetIfMatch(etag);
   request.SetRange(fmt::format("bytes={}-{}", offset, offset + destination.size() - 1));
+  // A smaller destination might not hold an error's body.
+  const bool is_in_place = destination.size() >= size_t{16} << 10;
+  if (is_in_place) request.SetResponseStreamFactory([destination] { return Aws::New<SpanStream>("", destination); });
   const auto outcome = implementation_->send_get(request);
   // A server may check the range of a shorter replacement before its ETag.
   if (has_error_status(outcome, HttpResponseCode::NOT_FOUND) ||
@@ -251,7 +258,11 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
     throw_refused("cannot read \"s3://{}/{}\" at offset={}: the server sent {} bytes, expected {}", location.bucket,
                   location.key, offset, outcome.GetResult().GetContentLength(), destination.size());
   }
-  read_body(outcome.GetResult().GetBody(), destination, location);
+  if (is_in_place) {
+    check_body_size(outcome.GetResult().GetBody().tellp(), destination.size(), location);
+  } else {
+    read_body(outcome.GetResult().GetBody(), destination, location);
+  }
   return true;
 }
 

@@ -38,6 +38,7 @@ Bytes CsvContent::read_bytes(uint64_t offset, uint64_t max_size) const {
   offset = std::min(offset, get_size());
   const uint64_t size = std::min(max_size, get_size() - offset);
   if (size == 0) return {};
+  if (offset == prefetched_offset && size == prefetched_bytes.size()) return Bytes(prefetched_bytes);
   if (!decoded) return reader.read_bytes(offset, size);
   Bytes bytes(size, '\0');
   decoded->read_content(reader, offset, bytes);
@@ -59,11 +60,15 @@ bool is_csv_file(const FileReader& reader) {
   return true;
 }
 
+bool needs_decoding(const FileReader& reader, const std::string& encoding) {
+  return !encoding.empty() || get_file_type(reader).compression != Compression::UNCOMPRESSED;
+}
+
 CsvContent open_csv_content(const FileReader& reader, const std::string& encoding, uint64_t prefix_size) {
   const Compression::type compression = get_file_type(reader).compression;
   if (reader.get_size() == 0 && compression != Compression::UNCOMPRESSED)
     reader.throw_invalid("the compressed stream is truncated to 0 bytes");
-  if (encoding.empty() && compression == Compression::UNCOMPRESSED) return {reader, nullptr};
+  if (!needs_decoding(reader, encoding)) return {reader, nullptr};
   if (encoding.empty() && compression == Compression::GZIP)
     return {reader, std::make_shared<GzipIndex>(reader, prefix_size)};
   return {reader, decode_to_temporary_file(reader, compression, encoding, prefix_size)};

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/hash.h"
+#include "common/io_task_runner.h"
 #include "input/csv/csv_header.h"
 #include "model/text.h"
 
@@ -19,8 +20,10 @@ bool CsvSource::Column::operator<(const Column& other) const {
                            : std::is_lt(order);
 }
 
-CsvSource::CsvSource(PinnedFiles& files, const Job& job, Settings settings, JobCache& cache, TaskRunner& task_runner)
+CsvSource::CsvSource(PinnedFiles& files, ReadPipeline& pipeline, const Job& job, Settings settings, JobCache& cache,
+                     TaskRunner& task_runner)
     : files_(files),
+      pipeline_(pipeline),
       settings_(std::move(settings)),
       cache_(cache),
       task_runner_(task_runner),
@@ -66,10 +69,40 @@ bool CsvSource::read_column(const FileSlice& slice, const std::string& column_na
 }
 
 void CsvSource::prefetch_blocks(std::span<const FileSlice> slices) {
-  block_claims_.process_unclaimed(find_blocks(slices.front(), slices.back()), task_runner_, [this](size_t block_index) {
+  const Range block_indices = find_blocks(slices.front(), slices.back());
+  if (block_indices.empty()) return;
+  plan_blocks(block_indices);
+  block_claims_.process_unclaimed(block_indices, task_runner_, [this](size_t block_index) {
     if (!cache_.contains_entry(create_key(block_index, 0)) && can_keep_block(blocks_[block_index]))
       load_group(block_index, 0);
+    take_planned_read(blocks_[block_index]);
   });
+}
+
+void CsvSource::plan_blocks(Range block_indices) {
+  const std::lock_guard lock(planning_mutex_);
+  const RangeSet new_blocks = RangeSet(block_indices).compute_difference(planned_blocks_);
+  planned_blocks_.insert(block_indices);
+  std::vector<size_t> file_indices;
+  for (const Range& range : new_blocks.get_ranges()) {
+    for (size_t index = range.begin; index < range.end; ++index) {
+      const Block& block = blocks_[index];
+      const std::shared_ptr<const FileReader> reader = files_.find_prefetch_reader(block.file_index);
+      const CsvDialect& dialect = files_.get_inventory().files[block.file_index].csv->dialect;
+      if (!reader || needs_decoding(*reader, dialect.syntax.encoding) || cache_.contains_entry(create_key(index, 0)))
+        continue;
+      planned_reads_[&block] = pipeline_.plan_read({{reader, block.bytes}});
+      if (file_indices.empty() || file_indices.back() != block.file_index) file_indices.push_back(block.file_index);
+    }
+  }
+  const InputWaitScope scope;
+  IoTaskRunner().run_parallel(file_indices.size(), [&](size_t index) { headers_.get_object(file_indices[index]); });
+}
+
+std::unique_ptr<ReadPipeline::Read> CsvSource::take_planned_read(const Block& block) {
+  const std::lock_guard lock(planning_mutex_);
+  auto entry = planned_reads_.extract(&block);
+  return entry ? std::move(entry.mapped()) : nullptr;
 }
 
 CsvSource::FileHeader CsvSource::load_header(const InputFile& file, const FileReader& reader) {
@@ -144,9 +177,14 @@ std::vector<Bytes> CsvSource::parse_block(const Block& block, std::span<const Co
   }
   std::vector<Bytes> encoded_columns(columns.size());
   files_.read_file(block.file_index, [&](const FileReader& reader) {
-    std::vector<Bytes> results = parse_csv_block(
-        {reader, header->decoded}, files_.get_inventory().files[block.file_index].csv->dialect,
-        header->names.get_names().size(), block.bytes.begin, {block.bytes.size(), block.rows.size()}, requests);
+    const std::unique_ptr<ReadPipeline::Read> read = take_planned_read(block);
+    const CsvContent content{.reader = reader,
+                             .decoded = header->decoded,
+                             .prefetched_offset = block.bytes.begin,
+                             .prefetched_bytes = read ? read->take_extent(reader, block.bytes.begin) : ""};
+    std::vector<Bytes> results = parse_csv_block(content, files_.get_inventory().files[block.file_index].csv->dialect,
+                                                 header->names.get_names().size(), block.bytes.begin,
+                                                 {block.bytes.size(), block.rows.size()}, requests);
     for (size_t index = 0; index < results.size(); ++index)
       encoded_columns[column_indices[index]] = std::move(results[index]);
   });

@@ -6,6 +6,7 @@
 #include "input/column_source.h"
 #include "input/csv/csv_block.h"
 #include "input/io/file_object_cache.h"
+#include "input/io/read_pipeline.h"
 #include "input/io/work_claims.h"
 #include "model/job.h"
 
@@ -15,8 +16,9 @@ namespace exactsplit {
 // of columns that may be spilled separately. Any other column is parsed at each read.
 class CsvSource final : public ColumnSource {
  public:
-  // `files`, `cache` and `task_runner` must outlive the source. `settings` supplies the missing texts.
-  CsvSource(PinnedFiles& files, const Job& job, Settings settings, JobCache& cache, TaskRunner& task_runner);
+  // `files`, `pipeline`, `cache` and `task_runner` must outlive the source. `settings` supplies the missing texts.
+  CsvSource(PinnedFiles& files, ReadPipeline& pipeline, const Job& job, Settings settings, JobCache& cache,
+            TaskRunner& task_runner);
 
   bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
 
@@ -55,11 +57,15 @@ class CsvSource final : public ColumnSource {
   [[nodiscard]] Range find_blocks(const FileSlice& first, const FileSlice& last) const;
   [[nodiscard]] CacheKey create_key(size_t block_index, size_t group_index) const;
   [[nodiscard]] bool can_keep_block(const Block& block) const;
+  void plan_blocks(Range block_indices);
+  // Returns null unless the block's read is planned.
+  std::unique_ptr<ReadPipeline::Read> take_planned_read(const Block& block);
   std::vector<Bytes> parse_block(const Block& block, std::span<const Column> columns);
   Buffer pack_group(std::span<const Bytes> encoded_columns);
   SharedBuffer load_group(size_t block_index, size_t group_index);
 
   PinnedFiles& files_;
+  ReadPipeline& pipeline_;
   Settings settings_;
   JobCache& cache_;
   TaskRunner& task_runner_;
@@ -69,6 +75,9 @@ class CsvSource final : public ColumnSource {
   FileObjectCache<FileHeader> headers_;
   WorkClaims block_claims_;
   std::vector<std::mutex> block_mutexes_;  // Held while the block is parsed.
+  std::mutex planning_mutex_;
+  RangeSet planned_blocks_;
+  std::map<const Block*, std::unique_ptr<ReadPipeline::Read>> planned_reads_;
 };
 
 }  // namespace exactsplit

@@ -1,9 +1,15 @@
 #include "input/inventory/content_digest.h"
 
+#include <fcntl.h>
 #include <openssl/evp.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
+#include "common/file.h"
 #include "common/hash.h"
 #include "input/io/file_memo.h"
+#include "input/io/file_uri.h"
+#include "input/io/sequential_read.h"
 
 namespace exactsplit {
 namespace {
@@ -11,12 +17,9 @@ namespace {
 std::string hash_content(const FileReader& reader) {
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   bool is_successful = context && EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr) == 1;
-  Bytes buffer(size_t{256} << 10, '\0');
-  for (uint64_t offset = 0; is_successful && offset < reader.get_size(); offset += buffer.size()) {
-    buffer.resize(std::min<uint64_t>(buffer.size(), reader.get_size() - offset));
-    reader.read_into(offset, buffer);
-    is_successful = EVP_DigestUpdate(context.get(), buffer.data(), buffer.size()) == 1;
-  }
+  read_sequentially(reader, [&](ByteView part) {
+    is_successful = is_successful && EVP_DigestUpdate(context.get(), part.data(), part.size()) == 1;
+  });
   Bytes digest(32, '\0');
   if (!is_successful ||
       EVP_DigestFinal_ex(context.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr) != 1) {
@@ -25,12 +28,76 @@ std::string hash_content(const FileReader& reader) {
   return "sha256:" + encode_hex(digest);
 }
 
+struct RecordDirectory {
+  std::mutex mutex;
+  std::filesystem::path path;
+};
+
+RecordDirectory& get_record_directory() {
+  static RecordDirectory directory;
+  return directory;
+}
+
+// Returns an empty path unless the records' directory exists or can be created, and only this user can write to it.
+std::filesystem::path prepare_record_path(const std::filesystem::path& file_path) {
+  const std::lock_guard lock(get_record_directory().mutex);
+  const std::filesystem::path& directory = get_record_directory().path;
+  if (directory.empty()) return {};
+  std::error_code error;
+  std::filesystem::create_directories(directory.parent_path(), error);
+  ::mkdir(directory.c_str(), S_IRWXU);
+  struct stat status{};
+  const bool is_private = ::lstat(directory.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+                          status.st_uid == ::geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+  return is_private ? directory / compute_sha256(file_path.native()) : "";
+}
+
+bool try_sync_file(const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (descriptor < 0) return false;
+  const bool is_synced = ::fsync(descriptor) == 0;
+  ::close(descriptor);
+  return is_synced;
+}
+
+// A record is the digest and a checksum that also covers the file's version, so a stale or torn one is a miss.
+std::string load_or_hash_content(const FileReader& reader, const std::filesystem::path& path) {
+  constexpr uint64_t kMinRecordedFileBytes = uint64_t{1} << 20;
+  const std::filesystem::path record_path = reader.get_size() < kMinRecordedFileBytes ? "" : prepare_record_path(path);
+  if (record_path.empty()) return hash_content(reader);
+  const auto encode_record = [&](const std::string& digest) {
+    return digest + '\n' + compute_sha256(fmt::format("{}\n{}\n{}", digest, reader.get_version(), path.native()));
+  };
+  std::string digest;
+  try {
+    const Bytes record = read_file(record_path).value_or("");
+    if (std::string stored = record.substr(0, record.find('\n')); record == encode_record(stored)) return stored;
+  } catch (const Error&) {
+    return hash_content(reader);
+  }
+  reader.run_with_version_check([&] { digest = hash_content(reader); });
+  try {
+    // After a power loss, a file that was not synced may have the same version and other content.
+    if (try_sync_file(path)) replace_file(record_path, encode_record(digest), {.is_durable = false});
+  } catch (const Error&) {
+    return digest;  // A full disk costs only time.
+  }
+  return digest;
+}
+
 }  // namespace
+
+void set_digest_cache_directory(const std::filesystem::path& cache_directory) {
+  const std::lock_guard lock(get_record_directory().mutex);
+  get_record_directory().path = cache_directory / fmt::format("exactsplit-digests-{}", ::geteuid());
+}
 
 std::string compute_content_digest(const std::string& uri, const FileStatus& status,
                                    const std::filesystem::path& data_directory) {
   static FileMemo<std::string> memo;
-  return memo.find_or_compute(uri, status, data_directory, "", hash_content);
+  return memo.find_or_compute(uri, status, data_directory, "", [&](const FileReader& reader) {
+    return load_or_hash_content(reader, resolve_file_path(uri, data_directory));
+  });
 }
 
 }  // namespace exactsplit

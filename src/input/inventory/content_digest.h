@@ -7,7 +7,10 @@
 
 namespace exactsplit {
 
-// Returns "sha256:HEX" for the version of a local:// file that `status` describes. A process hashes each version once.
+// Makes this process record digests under `cache_directory`, and use the records of earlier processes. Thread-safe.
+void set_digest_cache_directory(const std::filesystem::path& cache_directory);
+
+// Returns "sha256:HEX" for the version of a local:// file that `status` describes. Each version is hashed once.
 // Thread-safe. Throws as FileReader does.
 std::string compute_content_digest(const std::string& uri, const FileStatus& status,
                                    const std::filesystem::path& data_directory);

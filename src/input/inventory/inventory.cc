@@ -43,11 +43,13 @@ void check_distinct_contents(const std::vector<InputFile>& files) {
 
 }  // namespace
 
-Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input) {
+Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input,
+                             std::vector<std::string> column_order) {
   std::ranges::sort(files, {}, [](const InputFile& file) { return std::tie(file.uri, file.version); });
   remove_replicas(files);
   check_distinct_contents(files);
-  Inventory inventory{.files = std::move(files), .reader_version = input.reader_version};
+  Inventory inventory{
+      .files = std::move(files), .reader_version = input.reader_version, .column_order = std::move(column_order)};
   for (const InputFile& file : inventory.files) {
     if (file.row_count > kMaxJsonInteger - inventory.row_count) {
       throw_refused("cannot build inventory: with file {}, row_count exceeds {}", quote_text(file.uri),
@@ -75,8 +77,10 @@ void check_expected_row_count(const Inventory& inventory, std::optional<uint64_t
 }
 
 Bytes encode_inventory(const Inventory& inventory) {
-  return encode_canonical_json(
-      {{"format", inventory.reader_version}, {"row_count", inventory.row_count}, {"files", inventory.files}});
+  nlohmann::json document = {
+      {"format", inventory.reader_version}, {"row_count", inventory.row_count}, {"files", inventory.files}};
+  if (!inventory.column_order.empty()) document["column_order"] = inventory.column_order;
+  return encode_canonical_json(document);
 }
 
 Inventory decode_inventory(ByteView bytes) {
@@ -86,7 +90,12 @@ Inventory decode_inventory(ByteView bytes) {
   if (format > kLatestReaderVersion) root.check_format(kLatestReaderVersion);
   std::vector<InputFile> files;
   for (const JsonField& file : root.get_member("files").list_elements()) files.push_back(file.get_json());
-  Inventory inventory = assemble_inventory(std::move(files), {.reader_version = static_cast<uint32_t>(format)});
+  std::vector<std::string> column_order;
+  if (const auto names = root.find_member("column_order")) {
+    for (const JsonField& name : names->list_elements()) column_order.push_back(name.get_string());
+  }
+  Inventory inventory =
+      assemble_inventory(std::move(files), {.reader_version = static_cast<uint32_t>(format)}, std::move(column_order));
   if (inventory.digest != compute_sha256(bytes)) root.throw_invalid("the document is not in canonical form");
   return inventory;
 }

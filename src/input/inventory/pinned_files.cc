@@ -28,6 +28,11 @@ bool try_reserve_descriptor() {
   return remaining > 0;
 }
 
+void release_reader(std::shared_ptr<const FileReader>& reader) {
+  if (reader && !reader->is_remote()) ++get_descriptor_budget();
+  reader.reset();
+}
+
 // Each doubling of the kernel's descriptor table blocks every open for an RCU grace period, so it is grown in one step.
 void grow_descriptor_table(size_t file_count) {
   const int64_t descriptor_count = std::min<int64_t>(file_count, get_descriptor_budget());
@@ -41,14 +46,19 @@ PinnedFiles::PinnedFiles(const Inventory& inventory, std::filesystem::path data_
     : inventory_(inventory), data_directory_(std::move(data_directory)), slots_(inventory.files.size()) {}
 
 PinnedFiles::~PinnedFiles() {
-  for (const ReaderSlot& slot : slots_) {
-    if (slot.reader) ++get_descriptor_budget();
+  for (ReaderSlot& slot : slots_) release_reader(slot.reader);
+}
+
+void PinnedFiles::check_version(size_t file_index) {
+  const InputFile& file = inventory_.files[file_index];
+  if (!file.uri.starts_with(kSyntheticScheme)) std::ignore = fetch_checked_status(file);
+  if (file.uri.starts_with(kS3Scheme)) {
+    slots_[file_index].next_check_time = std::chrono::steady_clock::now() + std::chrono::seconds(5);
   }
 }
 
-void PinnedFiles::check_version(size_t file_index) const {
-  const InputFile& file = inventory_.files[file_index];
-  if (!file.uri.starts_with(kSyntheticScheme)) std::ignore = fetch_checked_status(file);
+bool PinnedFiles::is_recently_checked(size_t file_index) const {
+  return std::chrono::steady_clock::now() < slots_[file_index].next_check_time.load();
 }
 
 void PinnedFiles::read_file(size_t file_index, const std::function<void(const FileReader&)>& read) {
@@ -58,15 +68,20 @@ void PinnedFiles::read_file(size_t file_index, const std::function<void(const Fi
   } catch (const Error&) {
     // A retry must open the file again: the descriptor may be stale, or the replica restored.
     const std::lock_guard lock(slots_[file_index].mutex);
-    if (std::exchange(slots_[file_index].reader, nullptr)) ++get_descriptor_budget();
+    release_reader(slots_[file_index].reader);
     throw;
   }
 }
 
-std::shared_ptr<const FileReader> PinnedFiles::find_retained_reader(size_t file_index) {
-  if (get_descriptor_budget() > 0) get_reader(file_index);
-  const std::lock_guard lock(slots_[file_index].mutex);
-  return slots_[file_index].reader;
+std::shared_ptr<const FileReader> PinnedFiles::find_prefetch_reader(size_t file_index) {
+  ReaderSlot& slot = slots_[file_index];
+  std::unique_lock lock(slot.mutex);
+  if (!slot.reader && (get_descriptor_budget() > 0 || inventory_.files[file_index].uri.starts_with(kS3Scheme))) {
+    lock.unlock();
+    get_reader(file_index);
+    lock.lock();
+  }
+  return slot.reader && !slot.reader->is_in_memory() ? slot.reader : nullptr;
 }
 
 FileStatus PinnedFiles::fetch_checked_status(const InputFile& file) const {
@@ -86,8 +101,9 @@ std::shared_ptr<const FileReader> PinnedFiles::get_reader(size_t file_index) {
   const InputFile& file = inventory_.files[file_index];
   const FileStatus status =
       is_local_uri(file.uri) ? fetch_checked_status(file) : FileStatus{file.version, file.size_bytes};
-  std::shared_ptr<const FileReader> reader = open_file(file.uri, status, data_directory_);
-  if (try_reserve_descriptor()) slot.reader = reader;
+  const std::shared_ptr<FileReader> reader = open_file(file.uri, status, data_directory_);
+  reader->set_counters(counters_);
+  if (reader->is_remote() || try_reserve_descriptor()) slot.reader = reader;
   return reader;
 }
 

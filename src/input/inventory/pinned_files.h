@@ -20,20 +20,26 @@ class PinnedFiles {
   ~PinnedFiles();
 
   [[nodiscard]] const Inventory& get_inventory() const { return inventory_; }
+  [[nodiscard]] const ReadCounters& get_counters() const { return *counters_; }
 
   // Throws unless the file's URI now refers to the pinned version.
-  void check_version(size_t file_index) const;
+  void check_version(size_t file_index);
+
+  // Returns whether the file is an S3 object that passed check_version in the last 5 s.
+  [[nodiscard]] bool is_recently_checked(size_t file_index) const;
 
   // Calls `read` with the file's reader, and then checks the version.
   void read_file(size_t file_index, const std::function<void(const FileReader&)>& read);
 
-  // Opens the file if needed. Returns null if the descriptor limit does not allow its reader to stay open.
-  std::shared_ptr<const FileReader> find_retained_reader(size_t file_index);
+  // Returns a reader for background reads. Null if the file is in memory, or if the descriptor limit does not allow its
+  // reader to stay open.
+  std::shared_ptr<const FileReader> find_prefetch_reader(size_t file_index);
 
  private:
   struct ReaderSlot {
     std::mutex mutex;
     std::shared_ptr<const FileReader> reader;
+    std::atomic<std::chrono::steady_clock::time_point> next_check_time;
   };
 
   [[nodiscard]] FileStatus fetch_checked_status(const InputFile& file) const;
@@ -43,6 +49,7 @@ class PinnedFiles {
   std::filesystem::path data_directory_;
   std::vector<ReaderSlot> slots_;
   std::once_flag first_open_;
+  std::shared_ptr<ReadCounters> counters_ = std::make_shared<ReadCounters>();
 };
 
 }  // namespace exactsplit

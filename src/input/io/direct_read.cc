@@ -1,11 +1,13 @@
 #include "input/io/direct_read.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -39,19 +41,36 @@ bool read_aligned_blocks(int direct_descriptor, uint64_t offset, std::span<char>
   return true;
 }
 
-}  // namespace
-
-// Uses cachestat(2), which the build's kernel headers lack.
-bool is_mostly_uncached(int descriptor, uint64_t offset, uint64_t size) {
+// Uses cachestat(2), which the build's kernel headers lack. It needs Linux 6.5, and may need write permission.
+std::optional<bool> is_mostly_cached(int descriptor, uint64_t offset, uint64_t size) {
   constexpr long kCachestatSystemCall = 451;
   const std::array<uint64_t, 2> range{offset, size};
   std::array<uint64_t, 5> page_counts{};  // The first is nr_cache.
-  return syscall(kCachestatSystemCall, descriptor, range.data(), page_counts.data(), 0) == 0 &&
-         2 * page_counts[0] * kPageSize < size;
+  if (syscall(kCachestatSystemCall, descriptor, range.data(), page_counts.data(), 0) != 0) return std::nullopt;
+  return 2 * page_counts[0] * kPageSize >= size;
+}
+
+bool can_read_without_waiting(int descriptor, uint64_t offset) {
+  char byte = 0;
+  const iovec destination{&byte, 1};
+  return preadv2(descriptor, &destination, 1, static_cast<off_t>(offset), RWF_NOWAIT) >= 0;
+}
+
+}  // namespace
+
+bool is_sample_cached(int descriptor, uint64_t file_size) {
+  const uint64_t sample_count = std::clamp<uint64_t>(file_size >> 20, 1, 4);
+  for (uint64_t index = 1; index <= sample_count; ++index) {
+    const uint64_t offset = file_size / (sample_count + 1) * index;
+    const std::optional<bool> is_cached = is_mostly_cached(descriptor, offset, 1);
+    if (!(is_cached ? *is_cached : can_read_without_waiting(descriptor, offset))) return false;
+  }
+  return true;
 }
 
 bool read_if_uncached(int descriptor, uint64_t offset, std::span<char> destination) {
-  if (destination.size() < kMinDirectReadSize || !is_mostly_uncached(descriptor, offset, destination.size())) {
+  if (destination.size() < kMinDirectReadSize ||
+      is_mostly_cached(descriptor, offset, destination.size()).value_or(true)) {
     return false;
   }
   // This path opens the same file, even if its name now refers to another.

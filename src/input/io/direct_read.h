@@ -5,8 +5,8 @@
 
 namespace exactsplit {
 
-// Returns whether most of the range is absent from the page cache. Always false before Linux 6.5. Thread-safe.
-bool is_mostly_uncached(int descriptor, uint64_t offset, uint64_t size);
+// Returns whether the page cache holds a few evenly spaced parts of the file. False if that is unknown. Thread-safe.
+bool is_sample_cached(int descriptor, uint64_t file_size);
 
 // Fills `destination` with direct I/O and returns true, if the range is large and mostly absent from the page cache.
 // Otherwise, and on any error, the caller must read it. A column is read once and then cached as bins, so a copy in the

@@ -61,8 +61,12 @@ class PosixFileReader final : public FileReader {
   ~PosixFileReader() override { ::close(descriptor_); }
 
   [[nodiscard]] size_t get_efficient_read_size() const override { return has_read_directly_ ? size_t{1} << 20 : 0; }
-  [[nodiscard]] bool is_uncached(Range bytes) const override {
-    return is_mostly_uncached(descriptor_, bytes.begin, bytes.size());
+  [[nodiscard]] bool is_in_memory() const override {
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_sample_time_.load()) {
+      is_in_memory_ = is_sample_cached(descriptor_, get_size());
+      next_sample_time_ = now + std::chrono::seconds(2);
+    }
+    return is_in_memory_;
   }
 
  private:
@@ -91,6 +95,8 @@ class PosixFileReader final : public FileReader {
   bool has_inode_;
   int descriptor_;
   mutable std::atomic<bool> has_read_directly_ = false;
+  mutable std::atomic<bool> is_in_memory_ = false;
+  mutable std::atomic<std::chrono::steady_clock::time_point> next_sample_time_;
 };
 
 class S3ObjectReader final : public FileReader {
@@ -99,9 +105,11 @@ class S3ObjectReader final : public FileReader {
       : FileReader(uri, status), location_(parse_s3_uri(uri)) {}
 
   [[nodiscard]] size_t get_efficient_read_size() const override { return size_t{4} << 20; }
+  [[nodiscard]] bool is_remote() const override { return true; }
 
  private:
   void read_range(uint64_t offset, std::span<char> destination) const override {
+    const InputWaitScope scope;
     if (get_s3_client().read_range(location_, get_version(), offset, destination)) return;
     check_same_version(get_uri(), fetch_file_status(get_uri(), {}).version, get_version());
     throw_unreachable(get_uri(), EAGAIN);
@@ -117,7 +125,11 @@ void FileReader::read_into(uint64_t offset, std::span<char> destination) const {
     throw_invalid(fmt::format("it is truncated: expected {} bytes at offset={}, but size_bytes={}", destination.size(),
                               offset, get_size()));
   }
-  if (!destination.empty()) read_range(offset, destination);
+  if (destination.empty()) return;
+  read_range(offset, destination);
+  if (!counters_) return;
+  counters_->byte_count += destination.size();
+  ++counters_->request_count;
 }
 
 Bytes FileReader::read_bytes(uint64_t offset, size_t size) const {

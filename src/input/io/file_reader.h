@@ -9,6 +9,7 @@
 
 #include "common/bytes.h"
 #include "common/range_set.h"
+#include "input/io/read_statistics.h"
 
 namespace exactsplit {
 
@@ -34,8 +35,14 @@ class FileReader {
   // Returns the size below which the overhead of a read dominates its cost.
   [[nodiscard]] virtual size_t get_efficient_read_size() const { return 0; }
 
-  // Returns whether a read of `bytes` is known to wait for a disk.
-  [[nodiscard]] virtual bool is_uncached(Range /*bytes*/) const { return false; }
+  // Returns whether each read is an HTTP request.
+  [[nodiscard]] virtual bool is_remote() const { return false; }
+
+  // Returns whether the page cache recently held a sample of the file.
+  [[nodiscard]] virtual bool is_in_memory() const { return !is_remote(); }
+
+  // Call it before the reader is shared.
+  void set_counters(std::shared_ptr<ReadCounters> counters) { counters_ = std::move(counters); }
 
   // Throw kRefused if the range is not inside the file.
   void read_into(uint64_t offset, std::span<char> destination) const;
@@ -55,6 +62,7 @@ class FileReader {
 
   std::string uri_;
   FileStatus status_;
+  std::shared_ptr<ReadCounters> counters_;
 };
 
 // Throws if the versions differ: kUnavailable for local://, of which another worker may have a replica, else kRefused.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -29,6 +30,20 @@ class PageIndex {
  private:
   std::mutex mutex_;
   std::map<std::pair<uint64_t, uint64_t>, uint64_t, std::greater<>> offsets_;  // By chunk offset and first row.
+};
+
+// The largest data pages that a job has met, from which it estimates where a row lies in a chunk. Thread-safe.
+class PageSizes {
+ public:
+  void record_page(uint64_t size_bytes, uint64_t row_count);
+
+  // Returns the likely size of the pages with the first `needed_row_count` rows, among pages of `size_bytes` in total.
+  [[nodiscard]] uint64_t estimate_prefix_size(uint64_t size_bytes, uint64_t row_count, uint64_t needed_row_count) const;
+
+ private:
+  // The defaults of Arrow and parquet-java.
+  std::atomic<uint64_t> max_size_bytes_ = uint64_t{1} << 20;
+  std::atomic<uint64_t> max_row_count_ = 20'000;
 };
 
 }  // namespace exactsplit

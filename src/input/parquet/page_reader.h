@@ -42,7 +42,7 @@ struct PageContent {
 // parquet::ParquetException for corrupt pages. Not thread-safe.
 class PageReader {
  public:
-  // Starts at the page header at `offset`, which is inside chunk.bytes. `content` is empty or holds all of chunk.bytes.
+  // Starts at the page header at `offset`, which is inside chunk.bytes. `content` holds a prefix of chunk.bytes.
   // The arguments must outlive the reader.
   PageReader(const FileReader& reader, const ParquetChunk& chunk, uint64_t offset, ByteView content);
 

@@ -25,7 +25,8 @@ class ChunkReader {
   // Reads `rows` of the chunk's `row_count` rows.
   void read_chunk(const ParquetChunk& chunk, uint64_t row_count, Range rows) {
     const PagePosition start = file_.page_index.find_page(chunk.bytes.begin, rows.begin);
-    PageReader pages(file_.reader, chunk, start.offset, file_.find_chunk ? file_.find_chunk(chunk.bytes) : ByteView());
+    const ByteView prefix = file_.find_chunk ? file_.find_chunk(chunk.bytes.begin).substr(0, chunk.bytes.size()) : "";
+    PageReader pages(file_.reader, chunk, start.offset, prefix);
     bool is_dictionary_skipped = start.offset != chunk.bytes.begin;
     decoder_->start_chunk();
     for (Range page_rows{0, start.first_row}; page_rows.end < rows.end;) {
@@ -38,13 +39,14 @@ class ChunkReader {
       if (page_rows.end > row_count) {
         throw parquet::ParquetException("the pages have more than the row group's ", row_count, " rows");
       }
+      if (file_.page_sizes != nullptr) file_.page_sizes->record_page(header.stored_size, header.value_count);
       if (rows.size() < row_count) file_.page_index.record_page(chunk.bytes.begin, bytes.begin, page_rows);
       if (page_rows.end <= rows.begin || page_rows.empty()) {
         pages.skip_content(header);
         continue;
       }
       if (header.has_dictionary_indices() && std::exchange(is_dictionary_skipped, false)) {
-        PageReader first_page(file_.reader, chunk, chunk.bytes.begin, {});
+        PageReader first_page(file_.reader, chunk, chunk.bytes.begin, prefix);
         load_if_dictionary(first_page, first_page.read_header());
       }
       read_page(header, pages.read_content(header, is_nullable_), get_relative_rows(rows, page_rows));

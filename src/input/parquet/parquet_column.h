@@ -6,15 +6,15 @@
 
 namespace exactsplit {
 
-// Returns the content of the column chunk at `bytes` if it is in memory, or else nothing. It stays valid until the next
-// call.
-using ChunkLookup = std::function<ByteView(Range bytes)>;
+// Returns a prefix, which may be empty, of the column chunk at `offset`. It stays valid until the next call.
+using ChunkLookup = std::function<ByteView(uint64_t offset)>;
 
 struct ParquetFile {
   const FileReader& reader;
   const ParquetFooter& footer;
   PageIndex& page_index;
-  ChunkLookup find_chunk;  // Optional.
+  ChunkLookup find_chunk;           // Optional.
+  PageSizes* page_sizes = nullptr;  // Optional.
 };
 
 // Appends the cells of `rows`, which count from the file's first row, to `sink`. Of the data pages before `rows` it

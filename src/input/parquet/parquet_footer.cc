@@ -18,7 +18,8 @@ struct LeafChunk {
   int64_t value_count = 0;
   uint64_t offset = 0;
   uint64_t size = 0;
-  int32_t codec = 0;
+  uint32_t dictionary_size = 0;
+  uint16_t codec = 0;
   bool is_in_other_file = false;
 };
 
@@ -37,7 +38,11 @@ struct FileMetadata {
 
 Bytes read_footer_bytes(const FileReader& reader) {
   const uint64_t trailer_offset = std::max(reader.get_size(), kTrailerBytes) - kTrailerBytes;
-  const Bytes trailer = reader.read_bytes(trailer_offset, reader.get_size() - trailer_offset);
+  // Usually saves a second request.
+  const uint64_t guessed_size = reader.is_remote() ? std::min(trailer_offset / 128, uint64_t{512} << 10) : 0;
+  const uint64_t tail_offset = trailer_offset - guessed_size;
+  const Bytes tail = reader.read_bytes(tail_offset, reader.get_size() - tail_offset);
+  const ByteView trailer = ByteView(tail).substr(guessed_size);
   if (trailer.ends_with("PARE")) reader.throw_invalid("encrypted Parquet is not supported");
   if (trailer_offset == 0 || !trailer.ends_with("PAR1")) {
     reader.throw_invalid(
@@ -48,7 +53,11 @@ Bytes read_footer_bytes(const FileReader& reader) {
   const uint64_t max_footer_size = std::min(trailer_offset, kMaxFooterBytes);
   if (footer_size > max_footer_size)
     throw parquet::ParquetException("footer_size=", footer_size, ", expected at most ", max_footer_size);
-  return reader.read_bytes(trailer_offset - footer_size, footer_size);
+  const uint64_t known_size = std::min<uint64_t>(footer_size, guessed_size);
+  Bytes footer(footer_size, '\0');
+  reader.read_into(trailer_offset - footer_size, std::span(footer).first(footer_size - known_size));
+  tail.copy(footer.data() + footer_size - known_size, known_size, guessed_size - known_size);
+  return footer;
 }
 
 // The constants in the next three functions are field ids of parquet.thrift.
@@ -64,10 +73,11 @@ LeafChunk parse_chunk(ThriftReader& reader) {
   });
   chunk.value_count = fields.get_field(kValueCount);
   chunk.size = fields.get_field(kStoredSize);
-  chunk.codec = fields.get_size(kCodec);
+  chunk.codec = std::min<int32_t>(fields.get_size(kCodec), UINT16_MAX);
   chunk.offset = fields.get_field(kDataOffset);
   if (fields.has_field(kDictionaryOffset) && fields.get_field(kDictionaryOffset) > 0) {
     chunk.offset = std::min<uint64_t>(chunk.offset, fields.get_field(kDictionaryOffset));
+    chunk.dictionary_size = fields.get_field(kDataOffset) - chunk.offset;
   }
   return chunk;
 }
@@ -142,7 +152,8 @@ ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size)
       footer.chunks.emplace_back();
       if (leaf_index < 0) continue;
       const LeafChunk& chunk = chunks[leaf_index];
-      footer.chunks.back() = {locate_chunk(chunk, row_count, file_size), chunk.codec, is_always_compressed};
+      footer.chunks.back() = {locate_chunk(chunk, row_count, file_size), chunk.dictionary_size, chunk.codec,
+                              is_always_compressed};
     }
   }
   if (std::cmp_not_equal(footer.first_rows.back(), metadata.row_count)) {

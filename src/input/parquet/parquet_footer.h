@@ -10,8 +10,9 @@
 namespace exactsplit {
 
 struct ParquetChunk {
-  Range bytes;        // Inside the file.
-  int32_t codec = 0;  // As the file stores it. 0 is no compression.
+  Range bytes;                   // Inside the file.
+  uint32_t dictionary_size = 0;  // A hint: the bytes before the first data page.
+  uint16_t codec = 0;            // As the file stores it. 0 is no compression.
   // Arrow before 3.0 marked compressed version 2 pages as uncompressed.
   bool is_always_compressed = false;
 };

@@ -1,53 +1,69 @@
 #include "input/parquet/parquet_source.h"
 
+#include <algorithm>
+
+#include "common/io_task_runner.h"
 #include "input/parquet/parquet_column.h"
 #include "input/synthetic/synthetic_loans.h"
 
 namespace exactsplit {
+namespace {
 
-ParquetSource::ParquetSource(PinnedFiles& files, JobCache& cache, TaskRunner& task_runner)
+constexpr uint64_t kMaxExtentBytes = uint64_t{32} << 20;
+constexpr size_t kFooterThreadCount = 32;
+
+}  // namespace
+
+ParquetSource::ParquetSource(PinnedFiles& files, ReadPipeline& pipeline, JobCache& cache, TaskRunner& task_runner)
     : files_(files),
+      pipeline_(pipeline),
       task_runner_(task_runner),
+      max_extent_bytes_(std::min(kMaxExtentBytes, cache.get_capacity_bytes() / 16)),
       footers_("parquet-footer", files, cache,
                [](const InputFile&, const FileReader& reader) { return read_parquet_footer(reader); }),
       file_claims_(files.get_inventory().files.size()),
-      read_queue_(files, cache),
       page_indices_(files.get_inventory().files.size()) {}
 
-void ParquetSource::prefetch_footers(std::span<const FileSlice> slices) {
-  const Range file_indices{slices.front().file_index, slices.back().file_index + 1};
-  file_claims_.process_unclaimed(file_indices, task_runner_, [this](size_t file_index) {
-    if (has_parquet_rows(file_index)) footers_.get_object(file_index);
+bool ParquetSource::needs_fetch(std::span<const FileSlice> slices) {
+  prefetch_footers(slices);
+  return std::ranges::any_of(slices, [this](const FileSlice& slice) {
+    return has_parquet_rows(slice.file_index) && files_.find_prefetch_reader(slice.file_index);
   });
 }
 
-bool ParquetSource::try_prefetch_column(std::span<const FileSlice> slices, const std::string& column_name) {
-  std::vector<FileRange> ranges;
-  for (const FileSlice& slice : slices) {
-    for (const FileRange& chunk : list_chunks(slice, column_name)) {
-      if (ranges.empty()) {
-        const std::shared_ptr<const FileReader> reader = files_.find_retained_reader(chunk.file_index);
-        if (!reader || !reader->is_uncached(chunk.bytes)) return true;
-      }
-      ranges.push_back(chunk);
-    }
-  }
-  return read_queue_.try_start_reads(ranges);
+std::shared_ptr<void> ParquetSource::plan_read(const ColumnRead& read, std::span<const FileSlice> slices) {
+  std::unique_ptr<ReadPipeline::Read> planned_read = plan_extents(read.column_name, slices);
+  if (!planned_read) return nullptr;
+  std::unique_lock lock(mutex_);
+  const auto entry = planned_reads_.emplace(read, std::move(planned_read));
+  lock.unlock();
+  return {nullptr, [this, entry](void*) {
+            const std::lock_guard erasure_lock(mutex_);
+            planned_reads_.erase(entry);
+          }};
 }
 
-bool ParquetSource::read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) {
+std::unique_ptr<ReadPipeline::Read> ParquetSource::start_read(const ColumnRead& read,
+                                                              std::span<const FileSlice> slices) {
+  {
+    const std::lock_guard lock(mutex_);
+    for (auto [entry, end] = planned_reads_.equal_range(read); entry != end; ++entry) {
+      if (entry->second) return std::move(entry->second);
+    }
+  }
+  return plan_extents(read.column_name, slices);
+}
+
+bool ParquetSource::read_column(const FileSlice& slice, const std::string& column_name, ReadPipeline::Read* read,
+                                ColumnSink& sink) {
   const std::shared_ptr<const ParquetFooter> footer = footers_.get_object(slice.file_index);
   const std::optional<size_t> column_index =
       footer->schema->names.find_index(column_name, files_.get_inventory().files[slice.file_index].uri);
   if (!column_index) return false;
   files_.read_file(slice.file_index, [&](const FileReader& reader) {
-    PrefetchedBytes chunk;
-    const auto find_chunk = [&](Range bytes) {
-      chunk = read_queue_.take_bytes({slice.file_index, bytes});
-      return chunk.bytes;
-    };
-    read_parquet_column({reader, *footer, page_indices_[slice.file_index], std::ref(find_chunk)}, *column_index,
-                        slice.rows, sink);
+    const auto find_chunk = [&](uint64_t offset) { return read != nullptr ? read->take_extent(reader, offset) : ""; };
+    read_parquet_column({reader, *footer, page_indices_[slice.file_index], std::ref(find_chunk), &page_sizes_},
+                        *column_index, slice.rows, sink);
   });
   return true;
 }
@@ -57,19 +73,43 @@ bool ParquetSource::has_parquet_rows(size_t file_index) const {
   return file.row_count > 0 && !file.csv && !file.uri.starts_with(kSyntheticScheme);
 }
 
-std::vector<FileRange> ParquetSource::list_chunks(const FileSlice& slice, const std::string& column_name) {
-  if (!has_parquet_rows(slice.file_index)) return {};
-  const std::shared_ptr<const ParquetFooter> footer = footers_.get_object(slice.file_index);
-  const std::span<const uint32_t> column_indices = footer->schema->names.find_all_indices(column_name);
-  if (column_indices.size() != 1) return {};
-  std::vector<FileRange> chunks;
-  const std::vector<uint64_t>& first_rows = footer->first_rows;
-  for (size_t group = footer->find_row_group(slice.rows.begin); group < footer->find_row_group(slice.rows.end);
-       ++group) {
-    if (first_rows[group] < slice.rows.begin) continue;
-    chunks.push_back({slice.file_index, footer->get_chunk(group, column_indices.front()).bytes});
+void ParquetSource::prefetch_footers(std::span<const FileSlice> slices) {
+  if (slices.empty()) return;
+  const Range file_indices{slices.front().file_index, slices.back().file_index + 1};
+  const auto load_footer = [this](size_t file_index) {
+    if (has_parquet_rows(file_index)) footers_.get_object(file_index);
+  };
+  if (has_parquet_rows(file_indices.begin) && files_.find_prefetch_reader(file_indices.begin)) {
+    const InputWaitScope scope;
+    IoTaskRunner io_task_runner(kFooterThreadCount);
+    file_claims_.process_unclaimed(file_indices, io_task_runner, load_footer);
+  } else {
+    file_claims_.process_unclaimed(file_indices, task_runner_, load_footer);
   }
-  return chunks;
+}
+
+std::unique_ptr<ReadPipeline::Read> ParquetSource::plan_extents(const std::string& column_name,
+                                                                std::span<const FileSlice> slices) {
+  prefetch_footers(slices);
+  std::vector<FileExtent> extents;
+  for (const auto& [file_index, rows] : slices) {
+    const auto reader = has_parquet_rows(file_index) ? files_.find_prefetch_reader(file_index) : nullptr;
+    if (!reader) continue;
+    const std::shared_ptr<const ParquetFooter> footer = footers_.get_object(file_index);
+    const std::span<const uint32_t> column_indices = footer->schema->names.find_all_indices(column_name);
+    const std::vector<uint64_t>& first_rows = footer->first_rows;
+    if (column_indices.size() != 1 || rows.end > first_rows.back()) continue;
+    for (size_t group = footer->find_row_group(rows.begin); first_rows[group] < rows.end; ++group) {
+      // A page is found only through the headers of all earlier ones, so an extent is a prefix of its chunk.
+      const ParquetChunk& chunk = footer->get_chunk(group, column_indices.front());
+      const Range pages{std::min(chunk.bytes.begin + chunk.dictionary_size, chunk.bytes.end), chunk.bytes.end};
+      const Range bytes{chunk.bytes.begin, pages.begin + page_sizes_.estimate_prefix_size(
+                                                             pages.size(), first_rows[group + 1] - first_rows[group],
+                                                             rows.end - first_rows[group])};
+      if (!bytes.empty() && bytes.size() <= max_extent_bytes_) extents.push_back({reader, bytes});
+    }
+  }
+  return extents.empty() ? nullptr : pipeline_.plan_read(std::move(extents));
 }
 
 }  // namespace exactsplit

@@ -1,40 +1,51 @@
 #pragma once
 
+#include <map>
+
+#include "input/column_read.h"
 #include "input/column_source.h"
 #include "input/io/file_object_cache.h"
-#include "input/io/read_queue.h"
+#include "input/io/read_pipeline.h"
 #include "input/io/work_claims.h"
 #include "input/parquet/page_index.h"
 #include "input/parquet/parquet_footer.h"
 
 namespace exactsplit {
 
-// Reads an inventory's Parquet files. Each footer is parsed once and kept in the cache.
-class ParquetSource final : public ColumnSource {
+// Reads an inventory's Parquet files. Each footer is parsed once and kept in the cache. Thread-safe.
+class ParquetSource {
  public:
   // The arguments must outlive the source.
-  ParquetSource(PinnedFiles& files, JobCache& cache, TaskRunner& task_runner);
+  ParquetSource(PinnedFiles& files, ReadPipeline& pipeline, JobCache& cache, TaskRunner& task_runner);
 
-  // Parses the Parquet footers of one or more consecutive `slices` in parallel.
-  void prefetch_footers(std::span<const FileSlice> slices);
+  // Returns whether any of the consecutive `slices` is in a Parquet file that is not in memory.
+  [[nodiscard]] bool needs_fetch(std::span<const FileSlice> slices);
 
-  // Starts to read the column's chunks in `slices`, unless the page cache holds the first one. Returns false if the
-  // read queue is full.
-  bool try_prefetch_column(std::span<const FileSlice> slices, const std::string& column_name);
+  // Plans `read`, whose rows are `slices`, until start_read takes it or the result is destroyed.
+  [[nodiscard]] std::shared_ptr<void> plan_read(const ColumnRead& read, std::span<const FileSlice> slices);
 
-  bool read_column(const FileSlice& slice, const std::string& column_name, ColumnSink& sink) override;
+  // Returns the planned read, which it plans now if needed, or null if there is nothing to fetch.
+  [[nodiscard]] std::unique_ptr<ReadPipeline::Read> start_read(const ColumnRead& read,
+                                                               std::span<const FileSlice> slices);
+
+  // As ColumnSource::read_column. Call it for each slice in order, with the result of start_read.
+  bool read_column(const FileSlice& slice, const std::string& column_name, ReadPipeline::Read* read, ColumnSink& sink);
 
  private:
   [[nodiscard]] bool has_parquet_rows(size_t file_index) const;
-  // Omits the chunks of which the slice needs only a part.
-  [[nodiscard]] std::vector<FileRange> list_chunks(const FileSlice& slice, const std::string& column_name);
+  void prefetch_footers(std::span<const FileSlice> slices);
+  std::unique_ptr<ReadPipeline::Read> plan_extents(const std::string& column_name, std::span<const FileSlice> slices);
 
   PinnedFiles& files_;
+  ReadPipeline& pipeline_;
   TaskRunner& task_runner_;
+  const uint64_t max_extent_bytes_;  // Larger parts of a chunk are streamed.
   FileObjectCache<ParquetFooter> footers_;
   WorkClaims file_claims_;
-  ReadQueue read_queue_;
   std::vector<PageIndex> page_indices_;  // For each file.
+  PageSizes page_sizes_;
+  std::mutex mutex_;
+  std::multimap<ColumnRead, std::unique_ptr<ReadPipeline::Read>> planned_reads_;  // Null once it is taken.
 };
 
 }  // namespace exactsplit

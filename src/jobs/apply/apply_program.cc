@@ -150,6 +150,13 @@ class ApplyProgram final : public StagedProgram {
     }
   }
 
+  [[nodiscard]] std::vector<std::string> list_read_columns() const {
+    std::vector<std::string> names = parameters_.keys;
+    for (const FilterCondition& condition : context_.job->settings.filter) names.push_back(condition.column);
+    std::ranges::move(router_.list_read_columns(), std::back_inserter(names));
+    return names;
+  }
+
   [[nodiscard]] DecisionFile encode_rows(RowRange rows) const {
     return encode_decision_file(context_, parameters_.policy, router_, columns_, rows);
   }
@@ -157,7 +164,9 @@ class ApplyProgram final : public StagedProgram {
   std::unique_ptr<Step> create_claim_step() {
     return std::make_unique<CounterStep>("claim", ProgressRange{}, [this](RowRange shard) -> Counters {
       if (shard.begin != 0) return {0};
-      std::ignore = encode_rows({0, 1});  // Refuses input without the policy's columns before anything is written.
+      const RowRange first_row{0, 1};
+      const PlannedReads reads = context_.dataset->prefetch_chunks(list_read_columns(), {&first_row, 1});
+      std::ignore = encode_rows(first_row);  // Refuses input without the policy's columns before anything is written.
       output_.claim_directory();
       return {1};
     });
@@ -173,15 +182,19 @@ class ApplyProgram final : public StagedProgram {
   // Returns the sums of DecisionFile::row_counts, and then the number of filtered rows.
   [[nodiscard]] Counters write_parts(size_t pass_index, RowRange shard) const {
     std::vector<size_t> part_indices;
+    std::vector<RowRange> part_rows;
     for (const RowRange& part : select_ranges_beginning_in(parts_, shard)) {
       const size_t part_index = &part - parts_.data();
-      if (part_index % pass_count_ == pass_index) part_indices.push_back(part_index);
+      if (part_index % pass_count_ != pass_index) continue;
+      part_indices.push_back(part_index);
+      part_rows.push_back(part);
     }
+    const PlannedReads reads = context_.dataset->prefetch_chunks(list_read_columns(), part_rows);
     const size_t node_count = parameters_.policy.nodes.size();
     std::mutex mutex;
     Counters sums(node_count + parameters_.policy.cutoffs.size() + 1);
     context_.task_runner->run_parallel(part_indices.size(), [&](size_t index) {
-      const RowRange rows = parts_[part_indices[index]];
+      const RowRange rows = part_rows[index];
       DecisionFile file = encode_rows(rows);
       output_.write_file(get_part_name(part_indices[index]), file.bytes);
       file.row_counts.push_back(rows.size() - count_rows(std::span(file.row_counts).first(node_count)));

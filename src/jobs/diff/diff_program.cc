@@ -68,6 +68,8 @@ class PolicyDecider {
     }
   }
 
+  [[nodiscard]] std::vector<std::string> list_read_columns() const { return router_.list_read_columns(); }
+
   [[nodiscard]] std::vector<uint32_t> route_rows(RowRange rows, std::span<const uint8_t> classes) const {
     return router_.route_rows(dataset_, rows, classes);
   }
@@ -108,7 +110,9 @@ class DiffProgram final : public StagedProgram {
         old_decider_(parameters_.old_policy, parameters_, *context.dataset),
         new_decider_(parameters_.new_policy, parameters_, *context.dataset) {
     const auto count_shard = [this](RowRange shard) {
-      return sum_chunk_counters(context_, shard, parameters_.get_counter_count(),
+      std::vector<std::string> column_names = old_decider_.list_read_columns();
+      std::ranges::move(new_decider_.list_read_columns(), std::back_inserter(column_names));
+      return sum_chunk_counters(context_, shard, column_names, parameters_.get_counter_count(),
                                 std::bind_front(&DiffProgram::count_chunk, this));
     };
     add_stage([=] { return std::make_unique<CounterStep>("diff", ProgressRange{0, 1}, count_shard); },

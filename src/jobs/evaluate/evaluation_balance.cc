@@ -45,6 +45,10 @@ class ColumnBalanceStep final : public Step {
     return encode_counters(counters);
   }
 
+  [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
+    return {{binners_[tile_index].get_name(), shard}};
+  }
+
   Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
     return encode_counters(sum_encoded_counters(partials));
   }
@@ -129,6 +133,7 @@ std::unique_ptr<Step> create_column_kind_step(const JobContext& context, const B
   if (names.empty()) return nullptr;
   return std::make_unique<CounterStep>("profile", progress, [&context, names](RowRange shard) {
     Counters text_counts(names.size());
+    const PlannedReads reads = context.dataset->prefetch_chunks(names, {&shard, 1});
     context.task_runner->run_parallel(names.size(), [&](size_t index) {
       ColumnProfile profile;
       context.dataset->read_cells(names[index], shard, profile);

@@ -39,7 +39,9 @@ Counters GroupCounter::count_shard(const JobContext& context, RowRange shard) co
       }
     }
   };
-  return sum_chunk_counters(context, shard, (treatment_count + cutoff_count) * bin_count, count_chunk);
+  std::vector<std::string> column_names = router_.list_read_columns();
+  column_names.push_back(binner_.get_name());
+  return sum_chunk_counters(context, shard, column_names, (treatment_count + cutoff_count) * bin_count, count_chunk);
 }
 
 Counters GroupCounter::get_decision_row_counts(const Counters& counters, size_t decision_index) const {

@@ -42,9 +42,11 @@ uint64_t PolicyCounter::compute_max_counter_count(const Policy& policy, uint32_t
 
 Counters PolicyCounter::count_shard(const JobContext& context, RowRange shard) const {
   const auto classes = get_row_classes(context, shard);
-  return sum_chunk_counters(context, shard, counter_count_, [&](RowRange rows, Counters& counters) {
-    count_chunk(*context.dataset, rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()), counters);
-  });
+  return sum_chunk_counters(context, shard, router_.list_read_columns(), counter_count_,
+                            [&](RowRange rows, Counters& counters) {
+                              count_chunk(*context.dataset, rows,
+                                          std::span(*classes).subspan(rows.begin - shard.begin, rows.size()), counters);
+                            });
 }
 
 void PolicyCounter::count_chunk(const Dataset& dataset, RowRange rows, std::span<const uint8_t> classes,

@@ -60,11 +60,12 @@ class TextSampleStep final : public SummaryStep {
   Bytes compute_partial(const TileTask& /*task*/, RowRange shard) override {
     std::mutex mutex;
     TextSampler sampler;
-    visit_classified_chunks(context_, shard, [&](RowRange rows, std::span<const uint8_t> classes) {
-      const Bytes encoded = sample_chunk(rows, classes);
-      const std::lock_guard lock(mutex);
-      sampler.add_encoded_samples(encoded);
-    });
+    visit_classified_chunks(context_, shard, std::vector(columns_.begin(), columns_.end()),
+                            [&](RowRange rows, std::span<const uint8_t> classes) {
+                              const Bytes encoded = sample_chunk(rows, classes);
+                              const std::lock_guard lock(mutex);
+                              sampler.add_encoded_samples(encoded);
+                            });
     return sampler.encode_samples();
   }
 

@@ -40,6 +40,10 @@ class ProfileStep final : public Step {
     return profile.encode_profile();
   }
 
+  [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
+    return {{get_column_name({tile_index}), shard}};
+  }
+
   Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
     return merge_profiles(partials).encode_profile();
   }

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "common/io_task_runner.h"
 #include "input/dataset.h"
 #include "step/range_selection.h"
 #include "step/summary_step.h"
@@ -51,11 +52,13 @@ class SchemaStep final : public SummaryStep {
     const std::span<const RowRange> files = select_ranges_beginning_in(file_rows_, shard);
     std::mutex mutex;
     InputSchema schema;
-    context_.task_runner->run_parallel(files.size(), [&](size_t index) {
-      const InputSchema file_schema = read_file_schema(*context_.dataset, files[index]);
-      const std::lock_guard lock(mutex);
-      for (const auto& [name, column] : file_schema) merge_column(column, schema[name]);
-    });
+    IoTaskRunner io_task_runner;
+    (context_.dataset->is_remote() ? io_task_runner : *context_.task_runner)
+        .run_parallel(files.size(), [&](size_t index) {
+          const InputSchema file_schema = read_file_schema(*context_.dataset, files[index]);
+          const std::lock_guard lock(mutex);
+          for (const auto& [name, column] : file_schema) merge_column(column, schema[name]);
+        });
     return encode_schema(schema);
   }
 

@@ -49,6 +49,10 @@ Bytes HistogramStep::compute_partial(const TileTask& task, RowRange shard) {
                               input_.create_observer ? input_.create_observer(shard) : ColumnObserver());
 }
 
+ColumnReads HistogramStep::list_reads(uint32_t tile_index, RowRange shard) const {
+  return input_.source.list_reads(shard, get_columns({tile_index}));
+}
+
 Bytes HistogramStep::merge_partials(const TileTask& task, std::span<const ByteView> partials) {
   const ColumnSpan columns = get_columns(task);
   const size_t node_count = count_histograms(partials.front()) / columns.size();

@@ -47,6 +47,7 @@ class HistogramStep : public Step {
  public:
   [[nodiscard]] StepLayout get_layout() const final;
   Bytes compute_partial(const TileTask& task, RowRange shard) final;
+  [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const final;
   Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) final;
 
  protected:

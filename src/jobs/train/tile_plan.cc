@@ -103,7 +103,7 @@ void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_
 TilePlanInput create_tile_plan_input(const BinSource& source) {
   const JobContext& context = source.get_context();
   return {context.cluster, source.count_rows({0, context.dataset->get_row_count()}),
-          context.job->settings.get_class_count()};
+          context.job->settings.get_class_count(), context.dataset->is_remote()};
 }
 
 uint32_t find_max_bin_count(ColumnSpan columns) {
@@ -129,7 +129,7 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan col
       }
     }
   }
-  interleave_groups(tiles, limits.group_column_count);
+  if (!input.keeps_column_order) interleave_groups(tiles, limits.group_column_count);
   return tiles;
 }
 

@@ -26,6 +26,7 @@ struct TilePlanInput {
   ClusterShape cluster;
   uint64_t input_row_count = 0;
   uint32_t class_count = 0;
+  bool keeps_column_order = false;  // Lets the reads of adjacent columns merge within little memory.
 };
 
 TilePlanInput create_tile_plan_input(const BinSource& source);

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "input/dataset.h"
 #include "model/job.h"
 #include "scoring/confounding.h"
 
@@ -13,10 +14,13 @@ constexpr double kGuessedPassShare = 0.9;
 // The first pass also reads and bins the rows, so it takes about as long as this many others.
 constexpr double kFirstPassWeight = 3;
 
-std::vector<const ManifestColumn*> list_features(const Settings& settings, const Manifest& manifest) {
+std::vector<const ManifestColumn*> list_features(const Dataset& dataset, const Settings& settings,
+                                                 const Manifest& manifest) {
   std::vector<const ManifestColumn*> features;
   features.reserve(settings.features.size());
-  for (const std::string& name : settings.features) features.push_back(manifest.find_column(name));
+  for (const uint32_t index : dataset.sort_by_storage_order(settings.features)) {
+    features.push_back(manifest.find_column(settings.features[index]));
+  }
   return features;
 }
 
@@ -26,7 +30,7 @@ TreeBuilder::TreeBuilder(const BinSource& source, const Manifest& manifest, cons
                          Speculation speculation, ProgressRange progress)
     : job_(*source.get_context().job),
       manifest_(manifest),
-      features_(list_features(job_.settings, manifest)),
+      features_(list_features(*source.get_context().dataset, job_.settings, manifest)),
       max_depth_(job_.settings.tree ? job_.settings.tree->max_depth : 0),
       grower_({source, job_.settings, features_}, max_depth_, roots, roots->list_roots()),
       guesser_({source, job_.settings, features_}, grower_, speculation),

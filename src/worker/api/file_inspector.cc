@@ -6,12 +6,13 @@
 #include <future>
 
 #include "common/canonical_json.h"
+#include "common/io_task_runner.h"
+#include "input/inventory/column_order.h"
 #include "input/inventory/file_inspection.h"
 #include "input/inventory/file_listing.h"
 #include "input/inventory/path_pattern.h"
 #include "input/io/file_uri.h"
 #include "model/json_field.h"
-#include "worker/engine/io_task_runner.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
 
@@ -69,12 +70,13 @@ Inventory FileInspector::build_inventory(const nlohmann::json& job_document, Tas
   Inspection inspection{job_document, job.input.csv,
                         list_input_files(select_paths(job, /*is_local=*/false), {}, job.input.reader_version)};
   std::vector<InputFile> files = inspect_shared_files(inspection, task_runner);
+  std::vector<std::string> column_order = read_column_order(files, job.input);
   std::vector<std::string> unreachable_addresses;
   if (std::ranges::any_of(job.input.paths, is_local_uri))
     unreachable_addresses = collect_local_files(job_document, files);
   try {
     check_local_paths_have_files(job.input, files);
-    return assemble_inventory(std::move(files), job.input);
+    return assemble_inventory(std::move(files), job.input, std::move(column_order));
   } catch (const Error& error) {
     if (unreachable_addresses.empty()) throw;
     throw_unavailable("{}; cannot get the local:// files of workers [{}]", error.what(),

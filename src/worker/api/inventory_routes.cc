@@ -1,7 +1,7 @@
+#include "common/io_task_runner.h"
 #include "model/json_field.h"
 #include "worker/api/handler.h"
 #include "worker/api/inventory_service.h"
-#include "worker/engine/io_task_runner.h"
 
 namespace exactsplit {
 namespace {

@@ -1,4 +1,5 @@
 #include "common/hash.h"
+#include "common/io_task_runner.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "step/job_context.h"
@@ -6,7 +7,6 @@
 #include "worker/api/inventory_service.h"
 #include "worker/api/job_status.h"
 #include "worker/api/request_memory.h"
-#include "worker/engine/io_task_runner.h"
 #include "worker/job_store/job_store.h"
 #include "worker/not_found_error.h"
 #include "worker/process/log.h"

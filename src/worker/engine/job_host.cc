@@ -257,7 +257,7 @@ bool JobHost::record_error(const Error& error) {
 wire::MemberStatistics JobHost::collect_statistics() const {
   wire::MemberStatistics statistics = measure_process();
   statistics.set_process_cpu_seconds(statistics.process_cpu_seconds() - initial_cpu_seconds_);
-  if (executor_) statistics.set_task_seconds(executor_->get_task_seconds());
+  if (executor_) executor_->add_statistics(statistics);
   statistics.set_bytes_sent(bytes_sent_);
   statistics.set_messages_sent(messages_sent_);
   return statistics;

@@ -182,6 +182,11 @@ void JobLoader::set_write_pending(bool is_pending) {
   }
 }
 
+const Dataset* JobLoader::find_dataset() const {
+  const std::lock_guard lock(mutex_);
+  return dataset_.get();
+}
+
 std::string JobLoader::describe_rows(const RangeSet& rows) const {
   constexpr size_t kMaxListedCount = 20;
   const std::lock_guard lock(mutex_);

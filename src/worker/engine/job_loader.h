@@ -49,6 +49,9 @@ class JobLoader {
   // Pins the inventory if the job has no plan. Throws kRefused if the same rows have crashed two readers.
   StoreSnapshot load_snapshot(const LoadStoreSnapshot& request);
 
+  // Returns null if no dataset is loaded. Does not block.
+  [[nodiscard]] const Dataset* find_dataset() const;
+
   // Returns text such as "rows [0-99] of a.parquet". Does not block, and omits the files if no dataset is loaded.
   [[nodiscard]] std::string describe_rows(const RangeSet& rows) const;
 

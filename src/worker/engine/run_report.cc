@@ -46,9 +46,13 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
   }
   nlohmann::json workers = nlohmann::json::array();
   uint64_t bytes_sent = 0;
+  uint64_t input_bytes_read = 0;
+  uint64_t input_request_count = 0;
   uint64_t peak_memory_bytes = 0;
   for (const auto& [address, worker] : workers_) {
     bytes_sent += worker.bytes_sent();
+    input_bytes_read += worker.input_bytes_read();
+    input_request_count += worker.input_request_count();
     peak_memory_bytes = std::max(peak_memory_bytes, worker.peak_memory_bytes());
     workers.push_back({{"address", address},
                        {"row_count", row_counts[address]},
@@ -56,6 +60,9 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
                        {"messages_sent", worker.messages_sent()},
                        {"peer_count", worker.peer_count()},
                        {"peak_memory_bytes", worker.peak_memory_bytes()},
+                       {"input_bytes_read", worker.input_bytes_read()},
+                       {"input_request_count", worker.input_request_count()},
+                       {"input_wait_seconds", worker.input_wait_seconds()},
                        {"task_seconds", worker.task_seconds()},
                        {"process_cpu_seconds", worker.process_cpu_seconds()}});
   }
@@ -63,6 +70,8 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
           {"epochs", plan_ ? plan_->get_epoch() : 0},
           {"total_seconds", total_seconds},
           {"bytes_sent", bytes_sent},
+          {"input_bytes_read", input_bytes_read},
+          {"input_request_count", input_request_count},
           {"peak_memory_bytes", peak_memory_bytes},
           {"phases", phases},
           {"plans", plans_},

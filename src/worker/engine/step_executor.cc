@@ -1,7 +1,8 @@
 #include "worker/engine/step_executor.h"
 
 #include "common/stopwatch.h"
-#include "input/dataset.h"
+#include "input/io/read_statistics.h"
+#include "input/read_plan.h"
 #include "worker/engine/crash_reporter.h"
 
 namespace exactsplit {
@@ -17,6 +18,7 @@ std::vector<ByteView> list_views(const std::vector<Bytes>& partials) { return {p
 struct StepExecutor::TileAccumulator {
   std::shared_ptr<const std::vector<RowRange>> shards;
   uint64_t generation = 0;
+  std::weak_ptr<ReadPlan> read_plan;
   std::atomic<size_t> next_shard_index = 0;
   std::mutex mutex;
   size_t pending_shard_count = 0;
@@ -45,13 +47,25 @@ std::function<void()> StepExecutor::guard_task(typename Lock::mutex_type& mutex,
 void StepExecutor::submit_task(StepToken token, const TileTask& task, RowRange shard, std::function<void()> work) {
   auto timed_work = [this, work = std::move(work)] {
     const Stopwatch stopwatch;
+    const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
     work();
-    task_seconds_ += stopwatch.get_seconds() / resources_.memory_budget.get_thread_count();
+    const uint32_t thread_count = resources_.memory_budget.get_thread_count();
+    task_seconds_ += stopwatch.get_seconds() / thread_count;
+    input_wait_seconds_ += (InputWaitScope::get_thread_seconds() - initial_wait_seconds) / thread_count;
   };
   // Lower tiles run first, so a tile is merged and scored while its counts are still in the CPU's cache.
   loader_->get_task_queue().submit_task(
       uint64_t{task.tile_index} + 1,
       guard_task<std::shared_lock<std::shared_mutex>>(step_mutex_, token, shard, std::move(timed_work)));
+}
+
+void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
+  statistics.set_task_seconds(task_seconds_);
+  statistics.set_input_wait_seconds(input_wait_seconds_);
+  if (const Dataset* dataset = loader_->find_dataset()) {
+    statistics.set_input_bytes_read(dataset->get_read_counters().byte_count);
+    statistics.set_input_request_count(dataset->get_read_counters().request_count);
+  }
 }
 
 void StepExecutor::cancel_tasks() { ++generation_; }
@@ -71,18 +85,34 @@ void StepExecutor::start_action(const BeginEpoch& action) {
 
 void StepExecutor::start_action(PrepareStep action) {
   ++generation_;
+  next_tile_index_ = 0;
   const StepToken token = action.token;
   resources_.event_loop.run_blocking(guard_task<std::lock_guard<std::mutex>>(
-      preparation_mutex_, token, {}, [this, token, epoch = epoch_, decisions = std::move(action.decisions)] {
-        callbacks_.post_prepared_step(token, prepare_step(epoch, decisions));
+      preparation_mutex_, token, {},
+      [this, token, epoch = epoch_, shards = shards_, decisions = std::move(action.decisions)] {
+        callbacks_.post_prepared_step(token, prepare_step(epoch, shards, decisions));
       }));
 }
 
-PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions) {
+PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch,
+                                        const std::shared_ptr<const std::vector<RowRange>>& shards,
+                                        const DecisionLog& decisions) {
+  replace_read_plan(nullptr);
   if (!context_) context_ = loader_->load_context(*epoch.plan, epoch.slot);
   if (!program_ || applied_decision_count_ < decisions.size()) advance_program(decisions);
   if (!step_) return {};
-  return {step_->get_layout(), std::bind_front(&Step::merge_entry, step_.get())};
+  StepLayout layout = step_->get_layout();
+  const auto list_reads = [step = step_.get(), shards](uint64_t task_index) {
+    return step->list_reads(task_index / shards->size(), (*shards)[task_index % shards->size()]);
+  };
+  replace_read_plan(std::make_shared<ReadPlan>(*context_->dataset, layout.tiles.size() * shards->size(), list_reads));
+  return {std::move(layout), std::bind_front(&Step::merge_entry, step_.get())};
+}
+
+// The previous plan is destroyed after the lock is released.
+void StepExecutor::replace_read_plan(std::shared_ptr<ReadPlan> plan) {
+  const std::lock_guard lock(read_plan_mutex_);
+  read_plan_.swap(plan);
 }
 
 // After an exception program_ is null, so the next call replays all decisions on a new program.
@@ -110,6 +140,11 @@ void StepExecutor::start_action(const ComputeTile& action) {
   }
   const auto accumulator = std::make_shared<TileAccumulator>(shards_, generation_.load());
   accumulator->pending_shard_count = shards_->size();
+  if (const std::lock_guard lock(read_plan_mutex_); read_plan_) {
+    accumulator->read_plan = read_plan_;
+    read_plan_->skip_tasks({next_tile_index_ * shards_->size(), action.task.tile_index * shards_->size()});
+  }
+  next_tile_index_ = action.task.tile_index + 1;
   for (uint32_t index = 0; index < resources_.memory_budget.get_thread_count(); ++index) {
     submit_next_shard(action, accumulator);
   }
@@ -124,15 +159,20 @@ void StepExecutor::submit_next_shard(const ComputeTile& action, const std::share
     // The task that submitted this one may have been outdated already.
     if (accumulator->generation != generation_) return;
     submit_next_shard(action, accumulator);
-    compute_shard(action, shard, *accumulator);
+    compute_shard(action, index, *accumulator);
   });
 }
 
-void StepExecutor::compute_shard(const ComputeTile& action, RowRange shard, TileAccumulator& accumulator) {
+void StepExecutor::compute_shard(const ComputeTile& action, size_t shard_index, TileAccumulator& accumulator) {
+  const RowRange shard = (*accumulator.shards)[shard_index];
   const Stopwatch stopwatch;
   Bytes partial;
   {
     const ReadingScope scope(loader_->get_job_id(), shard);
+    const std::shared_ptr<ReadPlan> read_plan = accumulator.read_plan.lock();
+    const PlannedReads reads =
+        read_plan ? read_plan->start_task(action.task.tile_index * accumulator.shards->size() + shard_index)
+                  : PlannedReads();
     // Once a step, so that cached bins do not hide a changed file.
     if (action.task.tile_index == 0) context_->dataset->check_versions(shard);
     partial = step_->compute_partial(action.task, shard);

@@ -10,6 +10,8 @@
 
 namespace exactsplit {
 
+class ReadPlan;
+
 // Receives the results of a StepExecutor's tasks, on the tasks' threads.
 struct ExecutorCallbacks {
   std::function<void(std::function<void(Participant&)> reply)> post_reply;
@@ -34,8 +36,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   // Blocks. Call it after the last step was prepared.
   JobOutput build_output();
 
-  // Returns the time of all tasks, divided by the thread count. Thread-safe.
-  [[nodiscard]] double get_task_seconds() const { return task_seconds_; }
+  // Sets the times of all tasks, and the counts of their reads. Thread-safe.
+  void add_statistics(wire::MemberStatistics& statistics) const;
 
  private:
   struct TileAccumulator;
@@ -46,8 +48,10 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
                                    std::function<void()> work);
   void submit_task(StepToken token, const TileTask& task, RowRange shard, std::function<void()> work);
   void submit_next_shard(const ComputeTile& action, const std::shared_ptr<TileAccumulator>& accumulator);
-  void compute_shard(const ComputeTile& action, RowRange shard, TileAccumulator& accumulator);
-  PreparedStep prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions);
+  void compute_shard(const ComputeTile& action, size_t shard_index, TileAccumulator& accumulator);
+  PreparedStep prepare_step(const BeginEpoch& epoch, const std::shared_ptr<const std::vector<RowRange>>& shards,
+                            const DecisionLog& decisions);
+  void replace_read_plan(std::shared_ptr<ReadPlan> plan);
   void advance_program(const DecisionLog& decisions);
 
   EngineResources& resources_;
@@ -57,6 +61,11 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::shared_ptr<const std::vector<RowRange>> shards_;
   std::atomic<uint64_t> generation_ = 0;  // Increases whenever earlier tasks become outdated.
   std::atomic<double> task_seconds_ = 0;
+  std::atomic<double> input_wait_seconds_ = 0;
+  uint32_t next_tile_index_ = 0;  // Earlier tiles of the step have started, or were finished in an earlier epoch.
+
+  std::mutex read_plan_mutex_;
+  std::shared_ptr<ReadPlan> read_plan_;  // Of the prepared step. Tasks are numbered by tile, and then by shard.
 
   std::mutex preparation_mutex_;  // Held for every use of program_.
   std::shared_mutex step_mutex_;  // Shared by tasks. Exclusive while the program advances.

@@ -8,6 +8,7 @@
 
 #include "cache/heap.h"
 #include "common/release.h"
+#include "input/inventory/content_digest.h"
 #include "net/address.h"
 #include "net/transport.h"
 #include "store/store.h"
@@ -51,6 +52,7 @@ class Worker {
         file_inspector_(worker_directory_, peer_client_, options_.data_directory),
         inventory_service_(*store_, object_relay_, file_inspector_, options_.memory_limit / kServiceCacheDivisor) {
     configure_heap(options_.memory_limit);
+    set_digest_cache_directory(options_.cache_directory);
     configure_logging(options.log_level, options_.identity.api_address);
     worker_directory_.acquire_lease();
     const EngineServices services{*store_,       job_store_,         worker_directory_,

@@ -130,7 +130,7 @@ TEST_F(DatasetTest, StreamsAndGathersTheSameSyntheticValues) {
   const Dataset dataset = open_dataset();
   const RowRange rows{39'999'990'000, 40'000'000'000};
   EXPECT_EQ(read_numbers(dataset, "risk_score", rows).back(),
-            read_numbers(dataset, "risk_score", {rows.end - 1, rows.end}).at(0));
+            read_numbers(dataset, "risk_score", RowRange{rows.end - 1, rows.end}).at(0));
   EXPECT_THAT(dataset.read_texts("offer", rows).texts, testing::UnorderedElementsAre("control", "offer_1"));
   EXPECT_THAT(dataset.read_texts("accepted", rows).texts, testing::UnorderedElementsAre("0", "1"));
 }

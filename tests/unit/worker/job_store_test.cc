@@ -1,10 +1,10 @@
 #include "worker/job_store/job_store.h"
 
 #include "common/hash.h"
+#include "common/io_task_runner.h"
 #include "unit/error_matcher.h"
 #include "unit/wait_until.h"
 #include "unit/worker/service_fixture.h"
-#include "worker/engine/io_task_runner.h"
 
 namespace exactsplit {
 namespace {

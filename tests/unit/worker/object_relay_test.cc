@@ -2,10 +2,10 @@
 #include <future>
 
 #include "common/hash.h"
+#include "common/io_task_runner.h"
 #include "model/manifest_encoding.h"
 #include "unit/error_matcher.h"
 #include "unit/worker/service_fixture.h"
-#include "worker/engine/io_task_runner.h"
 #include "worker/relay/object_transfer.h"
 
 namespace exactsplit {

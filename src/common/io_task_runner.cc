@@ -1,4 +1,4 @@
-#include "worker/engine/io_task_runner.h"
+#include "common/io_task_runner.h"
 
 #include <algorithm>
 #include <atomic>

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "input/inventory/inventory.h"
+
+namespace exactsplit {
+
+// Returns Inventory::column_order: the columns of the first Parquet object on S3, where merging matters most. Throws as
+// FileReader does.
+std::vector<std::string> read_column_order(const std::vector<InputFile>& files, const JobInput& input);
+
+}  // namespace exactsplit

@@ -1,0 +1,56 @@
+#include "input/io/sequential_read.h"
+
+#include <array>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+#include <future>
+#include <vector>
+
+namespace exactsplit {
+namespace {
+
+constexpr size_t kPartBytes = size_t{512} << 10;
+constexpr size_t kFirstCallSlotCount = 12;
+
+// The alignment lets direct I/O fill the bytes without a copy.
+struct alignas(4096) Slot {
+  std::array<char, kPartBytes> bytes;
+  std::future<ByteView> content;
+};
+
+ByteView read_part(const FileReader& reader, uint64_t part_index, Slot& slot) {
+  const size_t size = std::min(kPartBytes, reader.get_size() - part_index * kPartBytes);
+  reader.read_into(part_index * kPartBytes, {slot.bytes.data(), size});
+  return {slot.bytes.data(), size};
+}
+
+}  // namespace
+
+void read_sequentially(const FileReader& reader, const std::function<void(ByteView)>& consume) {
+  const uint64_t part_count = (reader.get_size() + kPartBytes - 1) / kPartBytes;
+  if (part_count <= 1 || reader.is_in_memory()) {
+    const auto slot = std::make_unique_for_overwrite<Slot>();
+    for (uint64_t index = 0; index < part_count; ++index) consume(read_part(reader, index, *slot));
+    return;
+  }
+  static std::atomic<size_t> call_count = 0;
+  const size_t call_number = ++call_count;
+  const std::shared_ptr<void> call_guard(nullptr, [](void*) { --call_count; });
+  const size_t slot_count = std::max<size_t>(2, kFirstCallSlotCount / call_number);
+  std::vector<Slot> slots(slot_count);
+  asio::thread_pool threads(slot_count);
+  const auto start_read = [&](uint64_t index) {
+    if (index >= part_count) return;
+    Slot& slot = slots[index % slot_count];
+    std::packaged_task<ByteView()> task([&reader, &slot, index] { return read_part(reader, index, slot); });
+    slot.content = task.get_future();
+    asio::post(threads, [task = std::move(task)]() mutable { task(); });
+  };
+  for (uint64_t index = 0; index < slot_count; ++index) start_read(index);
+  for (uint64_t index = 0; index < part_count; ++index) {
+    consume(slots[index % slot_count].content.get());
+    start_read(index + slot_count);
+  }
+}
+
+}  // namespace exactsplit
