@@ -74,6 +74,18 @@ const PolicyNode* Policy::find_node(uint32_t id, const std::optional<std::string
   return node != nodes.end() && node->id == id && node->stratum == stratum ? &*node : nullptr;
 }
 
+std::vector<const PolicyNode*> Policy::list_roots() const {
+  std::vector<const PolicyNode*> roots;
+  for (const PolicyNode& node : nodes) {
+    if (node.id == 1) roots.push_back(&node);
+  }
+  return roots;
+}
+
+std::string format_stratum_suffix(const std::optional<std::string>& stratum) {
+  return stratum ? " of stratum " + quote_text(*stratum) : "";
+}
+
 Bytes encode_policy(const Policy& policy) {
   const Settings& settings = policy.settings;
   const std::string filtered_row_count =

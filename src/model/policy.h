@@ -57,7 +57,17 @@ struct Policy {
   // Returns null if there is no such node. Takes O(log nodes) time.
   [[nodiscard]] const PolicyNode* find_node(uint32_t id,
                                             const std::optional<std::string>& stratum = std::nullopt) const;
+  // Returns the root of each stratum, or the only root.
+  [[nodiscard]] std::vector<const PolicyNode*> list_roots() const;
 };
+
+// Returns whether `cutoff` has its own results in each stratum, if the job has strata.
+inline bool is_searched_by_stratum(const CutoffSettings& cutoff) {
+  return cutoff.scope == Scope::kLeaf || cutoff.objective == Objective::kUplift;
+}
+
+// Returns ` of stratum "TEXT"` for a message, or the empty string without a stratum.
+std::string format_stratum_suffix(const std::optional<std::string>& stratum);
 
 // Returns the policy bytes: canonical JSON and one newline. Their SHA-256 is the policy's digest.
 Bytes encode_policy(const Policy& policy);

@@ -44,11 +44,21 @@ PolicySplit parse_split(const JsonField& field, const Settings& settings) {
           .criterion = parse_split_criterion(field, settings)};
 }
 
+std::optional<std::string> parse_stratum(const JsonField& record, bool is_expected) {
+  if (is_expected) {
+    const JsonField field = record.get_member("stratum");
+    return field.get_json() == std::string() ? "" : field.get_string();
+  }
+  if (const auto field = record.find_member("stratum")) field->throw_invalid("applies only to results of a stratum");
+  return std::nullopt;
+}
+
 PolicyNode parse_node(const JsonField& field, uint32_t expected_id, const Settings& settings) {
-  field.check_keys({"id", "counts", "treatment", "split"});
+  field.check_keys({"id", "counts", "treatment", "split", "stratum"});
   PolicyNode node{.id = static_cast<uint32_t>(field.get_member("id").get_integer(expected_id, expected_id)),
                   .counts = parse_counts(field.get_member("counts"), settings),
-                  .treatment = parse_treatment_index(field.get_member("treatment"), settings.treatment)};
+                  .treatment = parse_treatment_index(field.get_member("treatment"), settings.treatment),
+                  .stratum = parse_stratum(field, settings.treatment.strata.has_value())};
   if (const auto split = field.get_nullable_member("split")) {
     if (!settings.tree || node.id >> settings.tree->max_depth != 0)
       split->throw_unexpected("null at the maximum depth");
@@ -57,24 +67,44 @@ PolicyNode parse_node(const JsonField& field, uint32_t expected_id, const Settin
   return node;
 }
 
-std::vector<PolicyNode> parse_nodes(const JsonField& field, const Settings& settings) {
-  std::vector<PolicyNode> nodes;
+// Appends the tree that begins at elements[nodes.size()].
+void append_tree(const JsonField& field, std::span<const JsonField> elements, const Settings& settings,
+                 std::vector<PolicyNode>& nodes) {
+  std::optional<std::string> stratum;
   std::vector<uint32_t> expected_ids = {1};
-  for (const JsonField& element : field.list_elements()) {
-    if (nodes.size() == expected_ids.size()) element.throw_invalid("the node has no parent with a split");
-    const PolicyNode& node = nodes.emplace_back(parse_node(element, expected_ids[nodes.size()], settings));
+  for (size_t index = 0; index < expected_ids.size(); ++index) {
+    if (nodes.size() == elements.size() ||
+        (index > 0 && parse_stratum(elements[nodes.size()], stratum.has_value()) != stratum)) {
+      field.throw_invalid(fmt::format("node {}{} is missing", expected_ids[index], format_stratum_suffix(stratum)));
+    }
+    const PolicyNode& node = nodes.emplace_back(parse_node(elements[nodes.size()], expected_ids[index], settings));
+    stratum = node.stratum;
     if (node.split) expected_ids.insert(expected_ids.end(), {2 * node.id, 2 * node.id + 1});
   }
-  if (nodes.size() < expected_ids.size())
-    field.throw_invalid(fmt::format("node {} is missing", expected_ids[nodes.size()]));
+}
+
+std::vector<PolicyNode> parse_nodes(const JsonField& field, const Settings& settings) {
+  const std::vector<JsonField> elements = field.list_elements();
+  std::vector<PolicyNode> nodes;
+  append_tree(field, elements, settings, nodes);
+  for (uint32_t tree_count = 1; nodes.size() < elements.size(); ++tree_count) {
+    const JsonField& element = elements[nodes.size()];
+    const std::optional<std::string> stratum = parse_stratum(element, settings.treatment.strata.has_value());
+    if (stratum == nodes.back().stratum) element.throw_invalid("the node has no parent with a split");
+    if (stratum < nodes.back().stratum) element.throw_invalid("the strata are not in byte order");
+    if (tree_count == kMaxStratumCount) field.throw_invalid(fmt::format("more than {} strata", kMaxStratumCount));
+    append_tree(field, elements, settings, nodes);
+  }
   return nodes;
 }
 
-// Fills in `cutoff`, whose name and node are the expected ones.
+// Fills in `cutoff`, whose name, stratum and node are the expected ones.
 void read_cutoff(const JsonField& field, const Settings& settings, PolicyCutoff& cutoff) {
-  field.check_keys({"name", "node", "status", "threshold", "treatment", "counts", "value"});
-  if (field.get_member("name").get_string() != cutoff.name || field.get_member("node").get_integer(1) != cutoff.node) {
-    field.throw_invalid(fmt::format("expected the cutoff {} of node {}", quote_text(cutoff.name), cutoff.node));
+  field.check_keys({"name", "node", "status", "threshold", "treatment", "counts", "value", "stratum"});
+  if (field.get_member("name").get_string() != cutoff.name || field.get_member("node").get_integer(1) != cutoff.node ||
+      parse_stratum(field, cutoff.stratum.has_value()) != cutoff.stratum) {
+    field.throw_invalid(fmt::format("expected the cutoff {} of node {}{}", quote_text(cutoff.name), cutoff.node,
+                                    format_stratum_suffix(cutoff.stratum)));
   }
   cutoff.status = static_cast<CutoffStatus>(field.get_member("status").get_name_index(kCutoffStatusNames));
   cutoff.counts = parse_counts(field.get_member("counts"), settings);
@@ -92,13 +122,15 @@ std::vector<PolicyCutoff> parse_policy_cutoffs(const JsonField& field, const Pol
   std::vector<PolicyCutoff> cutoffs;
   for (const CutoffSettings& settings : policy.settings.cutoffs) {
     for (const PolicyNode& node : policy.nodes) {
-      if (settings.scope == Scope::kGlobal && node.id != 1) break;
-      if (settings.scope == Scope::kLeaf && node.split) continue;
+      if (settings.scope == Scope::kGlobal ? node.id != 1 : node.split.has_value()) continue;
+      const std::optional<std::string> stratum = is_searched_by_stratum(settings) ? node.stratum : std::nullopt;
       if (cutoffs.size() == elements.size()) {
-        field.throw_invalid(fmt::format("the cutoff {} of node {} is missing", quote_text(settings.name), node.id));
+        field.throw_invalid(fmt::format("the cutoff {} of node {}{} is missing", quote_text(settings.name), node.id,
+                                        format_stratum_suffix(stratum)));
       }
-      cutoffs.push_back({.name = settings.name, .node = node.id});
+      cutoffs.push_back({.name = settings.name, .node = node.id, .stratum = stratum});
       read_cutoff(elements[cutoffs.size() - 1], policy.settings, cutoffs.back());
+      if (!is_searched_by_stratum(settings)) break;
     }
   }
   if (cutoffs.size() < elements.size()) field.throw_unexpected(fmt::format("{} cutoffs", cutoffs.size()));

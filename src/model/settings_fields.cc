@@ -182,7 +182,6 @@ TreatmentSettings parse_treatment(const JsonField& field, const Settings& settin
     if (treatment.strata == settings.label.column || treatment.strata == treatment.column) {
       strata->throw_unexpected("a column other than the label and treatment columns");
     }
-    strata->throw_invalid("strata are not implemented");
   }
   return treatment;
 }

@@ -35,18 +35,18 @@ Rational compute_imbalance(CountSpan node_counts, CountSpan side_counts) {
 }
 
 void check_balance(const Settings& settings, std::string_view column_name, uint32_t node_id, CountSpan node_counts,
-                   CountSpan side_counts) {
+                   CountSpan side_counts, const std::optional<std::string>& stratum) {
   if (!settings.treatment.check_balance) return;
   const ClassCounts other_counts = subtract_counts(node_counts, side_counts);
   const Rational imbalance = compute_imbalance(node_counts, side_counts) + compute_imbalance(node_counts, other_counts);
   const uint64_t smaller_row_count = std::min(count_rows(side_counts), count_rows(other_counts));
   if (imbalance <= 50 + 3 * count_treatments(node_counts) || imbalance <= divide_counts(smaller_row_count, 100)) return;
   throw_invalid_input(
-      "cannot estimate uplift in node {}: treatment assignment depends on column {}; the treatment shares are {} on "
-      "one side and {} on the other; use only rows whose treatment was randomized with the same probabilities, run one "
-      "job "
-      "for each such group, remove the column, or set treatment.check_balance to false",
-      node_id, quote_text(column_name), format_shares(settings.treatment, side_counts),
+      "cannot estimate uplift in node {}{}: treatment assignment depends on column {}; the treatment shares are {} on "
+      "one side and {} on the other; use only rows whose treatment was randomized with the same probabilities, set "
+      "treatment.strata to the column that identifies such groups, remove the column, or set treatment.check_balance "
+      "to false",
+      node_id, format_stratum_suffix(stratum), quote_text(column_name), format_shares(settings.treatment, side_counts),
       format_shares(settings.treatment, other_counts));
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <string_view>
 
 #include "model/settings.h"
@@ -15,6 +17,6 @@ Rational compute_imbalance(CountSpan node_counts, CountSpan side_counts);
 // treatment.check_balance is false. The side is the left child of a winning split, or the selection of a winning uplift
 // cutoff, on the column `column_name`. Thread-safe.
 void check_balance(const Settings& settings, std::string_view column_name, uint32_t node_id, CountSpan node_counts,
-                   CountSpan side_counts);
+                   CountSpan side_counts, const std::optional<std::string>& stratum = std::nullopt);
 
 }  // namespace exactsplit

@@ -140,13 +140,13 @@ void merge_confounding_entry(ByteView entry, Bytes& merged) {
   if (order > 0 || (order == 0 && candidate.column_name < incumbent.column_name)) merged = entry;
 }
 
-void throw_confounding_error(ByteView entry, std::string_view option) {
+void throw_confounding_error(ByteView entry, std::string_view option, const std::optional<std::string>& stratum) {
   throw_invalid_input(
-      "cannot estimate uplift: treatment assignment depends on column {}, which also predicts the label, so it "
+      "cannot estimate uplift{}: treatment assignment depends on column {}, which also predicts the label, so it "
       "confounds the treatment; set treatment.strata to the column within whose values the treatments were "
       "randomized, or use only rows whose treatment was randomized with the same probabilities "
       "({} skips this check)",
-      quote_text(decode_entry(entry).column_name), option);
+      format_stratum_suffix(stratum), quote_text(decode_entry(entry).column_name), option);
 }
 
 }  // namespace exactsplit

@@ -13,6 +13,8 @@
 // The check for a column that predicts both the treatment and the label. All functions are thread-safe.
 namespace exactsplit {
 
+inline constexpr std::string_view kBalanceCheckOption = "treatment.check_balance=false";
+
 inline bool needs_confounding_check(const Settings& settings) {
   return settings.format >= 2 && settings.treatment.check_balance && settings.get_treatment_count() > 1;
 }
@@ -31,7 +33,8 @@ std::optional<Bytes> create_confounding_entry(std::string_view column_name, std:
 // Keeps the entry with the greater excess, or on a tie the first name. Throws kInternal for malformed bytes.
 void merge_confounding_entry(ByteView entry, Bytes& merged);
 
-// Throws kRefused, naming the entry's column and the `option` that skips the check.
-[[noreturn]] void throw_confounding_error(ByteView entry, std::string_view option = "treatment.check_balance=false");
+// Throws kRefused, naming the entry's column, the `stratum` and the `option` that skips the check.
+[[noreturn]] void throw_confounding_error(ByteView entry, std::string_view option = kBalanceCheckOption,
+                                          const std::optional<std::string>& stratum = std::nullopt);
 
 }  // namespace exactsplit

@@ -7,6 +7,7 @@
 #include "binning/numeric_binner.h"
 #include "input/dataset.h"
 #include "model/job.h"
+#include "shard/row_strata.h"
 
 namespace exactsplit {
 namespace {
@@ -106,15 +107,23 @@ size_t BinSource::count_rows(RowRange shard) const {
   return row_count;
 }
 
+std::vector<uint8_t> BinSource::select_sampled_rows(RowRange shard, std::span<const uint8_t> row_values) const {
+  std::vector<uint8_t> sampled_values;
+  for (const RowRange range : list_input_ranges(shard)) {
+    const auto first = row_values.begin() + (range.begin - shard.begin);
+    sampled_values.insert(sampled_values.end(), first, first + range.size());
+  }
+  return sampled_values;
+}
+
 std::shared_ptr<const RowClasses> BinSource::get_classes(RowRange shard) const {
   std::shared_ptr<const RowClasses> classes = get_row_classes(context_, shard);
   if (sample_.empty()) return classes;
-  auto sampled_classes = std::make_shared<RowClasses>();
-  for (const RowRange range : list_input_ranges(shard)) {
-    const auto first = classes->begin() + (range.begin - shard.begin);
-    sampled_classes->insert(sampled_classes->end(), first, first + range.size());
-  }
-  return sampled_classes;
+  return std::make_shared<RowClasses>(select_sampled_rows(shard, *classes));
+}
+
+std::vector<uint8_t> BinSource::list_strata(RowRange shard) const {
+  return select_sampled_rows(shard, list_row_strata(context_, shard, stratum_texts_));
 }
 
 bool BinSource::should_cache_column(RowRange shard, const ManifestColumn& column) const {

@@ -46,6 +46,13 @@ class BinSource {
   [[nodiscard]] size_t count_rows(RowRange shard) const;
   [[nodiscard]] std::shared_ptr<const RowClasses> get_classes(RowRange shard) const;
 
+  // Sets the job's strata, in byte order. Call it between steps.
+  void set_stratum_texts(std::vector<std::string> texts) { stratum_texts_ = std::move(texts); }
+  [[nodiscard]] const std::vector<std::string>& get_stratum_texts() const { return stratum_texts_; }
+  [[nodiscard]] bool has_strata() const { return !stratum_texts_.empty(); }
+  // Returns the stratum index of each row. Requires has_strata.
+  [[nodiscard]] std::vector<uint8_t> list_strata(RowRange shard) const;
+
   [[nodiscard]] BinColumn get_column(RowRange shard, const ManifestColumn& column) const;
 
   // Passes the bins of the selected rows to `consume`. Of a column that is not cached, it bins only those rows.
@@ -63,6 +70,7 @@ class BinSource {
 
  private:
   [[nodiscard]] std::vector<RowRange> list_input_ranges(RowRange shard) const;
+  [[nodiscard]] std::vector<uint8_t> select_sampled_rows(RowRange shard, std::span<const uint8_t> row_values) const;
   [[nodiscard]] CacheKey get_column_key(RowRange shard, const ManifestColumn& column) const;
   [[nodiscard]] bool should_cache_column(RowRange shard, const ManifestColumn& column) const;
   // `selection` may be null, for all rows.
@@ -75,6 +83,7 @@ class BinSource {
   const JobContext& context_;
   JobCache& cache_;
   std::vector<RowRange> sample_;
+  std::vector<std::string> stratum_texts_;
   std::string class_digest_;
   bool is_caching_cheaper_;
   mutable BinnerCache binners_;

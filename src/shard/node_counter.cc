@@ -62,9 +62,9 @@ std::shared_ptr<const RowSegments> NodeCounter::get_segments(RowRange shard, con
   auto state = cache.find_object<SharedSegments>(key);
   if (state && state->is_complete) return {state, &state->segments};
 
-  const bool are_roots =
-      std::ranges::all_of(nodes.node_indices, [&](uint32_t index) { return (*nodes.tree)[index].id == kRootNodeId; });
-  const std::shared_ptr<ShardRouter> router = are_roots ? nullptr : get_router(source_, shard);
+  const bool has_all_rows = nodes.tree->list_roots().size() == 1 &&
+                            std::ranges::all_of(nodes.node_indices, [](uint32_t index) { return index == 0; });
+  const std::shared_ptr<ShardRouter> router = has_all_rows ? nullptr : get_router(source_, shard);
   const std::shared_ptr<const RowClasses> classes = source_.get_classes(shard);
   const std::vector<uint32_t> histogram_indices = list_histogram_indices(nodes);
   const SegmentInput input{.row_classes = *classes,

@@ -24,9 +24,12 @@ size_t choose_batch_size(const JobContext& context) {
   return worker_row_count * kAmpleBytesPerRow <= context.cluster.cache_bytes ? 8 : 4;
 }
 
-std::string compute_input_digest(const JobContext& context, ColumnSpan columns) {
+std::string compute_input_digest(const BinSource& source, ColumnSpan columns) {
+  const JobContext& context = source.get_context();
   ByteWriter writer;
   writer.write_string(compute_row_class_digest(context));
+  writer.write_fixed(source.has_strata());
+  writer.write_string(context.job->settings.treatment.strata.value_or(""));
   for (const ManifestColumn* column : columns) {
     writer.write_string(column->name);
     writer.write_string(get_name(column->kind));
@@ -35,17 +38,27 @@ std::string compute_input_digest(const JobContext& context, ColumnSpan columns) 
   return compute_sha256(writer.take_bytes());
 }
 
+void initialize_row_sums(const BinSource& source, RowRange shard, std::span<uint64_t> sums) {
+  constexpr uint64_t kStratumOffset = 65'537;
+  if (const std::optional<std::string>& column_name = source.get_context().job->settings.treatment.strata) {
+    const uint64_t key = compute_fingerprint_key(*column_name);
+    std::ranges::transform(source.list_strata(shard), sums.begin(),
+                           [=](uint8_t index) { return key * (index + kStratumOffset); });
+  } else {
+    std::ranges::fill(sums, 0);
+  }
+}
+
 }  // namespace
 
 class ShardFingerprints::RowSums {
  public:
+  // `buffer` holds the initial sums.
   RowSums(Buffer buffer, size_t batch_size)
       : buffer_(std::move(buffer)),
         sums_(buffer_.get_span<uint64_t>()),
         stripes_(sums_.size()),
-        batch_size_(batch_size) {
-    std::ranges::fill(sums_, 0);
-  }
+        batch_size_(batch_size) {}
 
   // Returns the lock that a thread holds while it reads columns and passes them to add_column.
   [[nodiscard]] std::shared_lock<std::shared_mutex> begin_addition() { return std::shared_lock(addition_mutex_); }
@@ -103,7 +116,7 @@ ShardFingerprints::ShardFingerprints(const BinSource& source, std::vector<const 
     : source_(source),
       context_(source.get_context()),
       columns_(std::move(columns)),
-      digest_(compute_input_digest(context_, columns_)) {}
+      digest_(compute_input_digest(source, columns_)) {}
 
 ShardFingerprints::~ShardFingerprints() {
   context_.cache->erase_entries_with_prefix(source_.get_state_prefix(kRowSumsType));
@@ -115,6 +128,7 @@ CacheKey ShardFingerprints::get_fingerprint_key(RowRange shard) const {
 
 SizedObject<ShardFingerprints::RowSums> ShardFingerprints::create_row_sums(RowRange shard) const {
   Buffer buffer = context_.cache->allocate_buffer(shard.size() * sizeof(uint64_t));
+  initialize_row_sums(source_, shard, buffer.get_span<uint64_t>());
   const size_t batch_size = choose_batch_size(context_);
   const uint64_t size_bytes = buffer.capacity() + (batch_size - 1) * shard.size() * sizeof(uint16_t);
   return {std::make_shared<RowSums>(std::move(buffer), batch_size), size_bytes};

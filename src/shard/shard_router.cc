@@ -19,7 +19,7 @@ struct LevelUpdate {
 
 // The work that takes the rows from the leaves of a previous tree to those of `tree`.
 struct ShardRouter::Update {
-  // Without a `previous` tree, the rows start at the root.
+  // Without a `previous` tree, the rows start at the roots of their strata.
   Update(const Tree* previous, TreePointer new_tree) : tree(std::move(new_tree)) {
     std::vector<bool> has_rows(tree->size(), previous == nullptr);
     if (previous != nullptr) {
@@ -64,12 +64,17 @@ std::shared_ptr<ShardRouter::Update> ShardRouter::get_update(const TreePointer& 
 std::span<const uint32_t> ShardRouter::route_rows(const BinSource& source, const TreePointer& tree) {
   const std::span<uint32_t> row_nodes = row_nodes_.get_span<uint32_t>();
   const std::shared_ptr<Update> update = get_update(tree);
-  update->mapping_tasks.run_tasks(update->keeps_indices ? 0 : stripes_.get_stripe_count(), [&](size_t stripe_index) {
-    const Range rows = stripes_.get_stripe_rows(stripe_index);
-    const std::span<const uint32_t> node_indices = update->node_indices;
-    for (uint32_t& index : row_nodes.subspan(rows.begin, rows.size()))
-      index = node_indices.empty() ? 0 : node_indices[index];
-  });
+  if (update->node_indices.empty() && source.has_strata()) {
+    update->mapping_tasks.run_tasks(
+        1, [&](size_t /*index*/) { std::ranges::copy(source.list_strata(shard_), row_nodes.begin()); });
+  } else if (!update->keeps_indices) {
+    update->mapping_tasks.run_tasks(stripes_.get_stripe_count(), [&](size_t stripe_index) {
+      const Range rows = stripes_.get_stripe_rows(stripe_index);
+      const std::span<const uint32_t> node_indices = update->node_indices;
+      for (uint32_t& index : row_nodes.subspan(rows.begin, rows.size()))
+        index = node_indices.empty() ? 0 : node_indices[index];
+    });
+  }
   for (LevelUpdate& level : std::views::values(update->levels)) {
     level.tasks.run_tasks(level.routers.size(), [&](size_t index) {
       const auto& [column, router] = level.routers[index];

@@ -5,12 +5,15 @@
 
 namespace exactsplit {
 
-Tree::Tree(ClassCounts root_counts) { add_node(kRootNodeId, 0, std::move(root_counts)); }
+Tree::Tree(std::vector<ClassCounts> root_counts) {
+  for (ClassCounts& counts : root_counts) add_node(kRootNodeId, size(), std::move(counts));
+}
 
 void Tree::add_node(uint32_t id, uint32_t parent_index, ClassCounts counts) {
   const uint64_t row_count = std::reduce(counts.begin(), counts.end());
   nodes_.push_back({.id = id,
                     .parent_index = parent_index,
+                    .stratum_index = id == kRootNodeId ? parent_index : nodes_[parent_index].stratum_index,
                     .row_count = row_count,
                     .counts = std::make_shared<const ClassCounts>(std::move(counts))});
 }

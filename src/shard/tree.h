@@ -26,11 +26,12 @@ struct NodeSplit {
 };
 
 struct TreeNode {
-  uint32_t id = kRootNodeId;  // The children are 2 * id and 2 * id + 1.
-  uint32_t parent_index = 0;  // A root's own index.
-  uint32_t left_index = 0;    // Of a split node. The right child follows it.
+  uint32_t id = kRootNodeId;   // The children are 2 * id and 2 * id + 1.
+  uint32_t parent_index = 0;   // A root's own index.
+  uint32_t left_index = 0;     // Of a split node. The right child follows it.
+  uint32_t stratum_index = 0;  // Also the index of its root.
   uint64_t row_count = 0;
-  std::shared_ptr<const ClassCounts> counts;  // Shared by the trees that extend this one.
+  std::shared_ptr<const ClassCounts> counts;  // Over the stratum's treatments. Shared by extensions of the tree.
   std::optional<NodeSplit> split;
 
   [[nodiscard]] uint32_t get_depth() const { return std::bit_width(id) - 1; }
@@ -50,7 +51,8 @@ using TreePointer = std::shared_ptr<const Tree>;
 // in every extension of the tree. The split columns must outlive it. Immutable.
 class Tree {
  public:
-  explicit Tree(ClassCounts root_counts);
+  // Has one root for each stratum.
+  explicit Tree(std::vector<ClassCounts> root_counts);
 
   // Returns the tree in which the children of splits[i] have the indices from size() + 2 * i. A split may therefore
   // name a child of an earlier one.

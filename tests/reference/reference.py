@@ -120,7 +120,7 @@ def compute_policy(job: Document, job_directory: Path, manifest_paths: list[Path
     all_rows = np.arange(len(classes))
     strata = [Stratum(search, all_rows, None)]
     if "strata" in treatment:
-        strata = create_strata(search, binner.read_categories(tables, treatment["strata"]))
+        strata = create_strata(search, reader.read_categories(tables, treatment["strata"]))
     nodes = [node for stratum in strata for node in stratum.grow_tree()]
     cutoffs = []
     for cutoff in settings["cutoffs"]:

@@ -18,6 +18,11 @@ FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColu
             [this](const ResultEntries& decision) {
               totals_ = read_validation_decision(context_, decision);
               check_treatment_rows(context_.job->settings, totals_.class_counts);
+              stratum_counts_ = {{std::nullopt, totals_.class_counts}};
+            });
+  add_stage([this] { return create_strata_step(context_, kValidationProgress); },
+            [this](const ResultEntries& decision) {
+              stratum_counts_ = read_strata_decision(context_.job->settings, decision);
             });
   if (manifest_) {
     reserve_tree_memory(context_, *manifest_, /*node_count=*/0);

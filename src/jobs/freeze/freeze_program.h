@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "jobs/freeze/freezer.h"
+#include "jobs/validation/strata_step.h"
 #include "jobs/validation/validation_step.h"
 #include "step/job_context.h"
 #include "step/staged_program.h"
@@ -20,8 +21,9 @@ class FreezeProgram final : public StagedProgram {
   JobOutput build_output() override;
 
   [[nodiscard]] const JobContext& get_context() const { return context_; }
-  // These two are available after the last step.
+  // These three are available after the last step.
   [[nodiscard]] const RowTotals& get_totals() const { return totals_; }
+  [[nodiscard]] const StratumCounts& get_stratum_counts() const { return stratum_counts_; }
   [[nodiscard]] const Manifest& get_manifest() const { return *manifest_; }
 
  private:
@@ -29,6 +31,7 @@ class FreezeProgram final : public StagedProgram {
 
   JobContext context_;
   RowTotals totals_;
+  StratumCounts stratum_counts_;
   std::optional<Freezer> freezer_;
   std::shared_ptr<const Manifest> manifest_;
 };

@@ -10,31 +10,74 @@
 #include "scoring/cutoff_search.h"
 
 namespace exactsplit {
+namespace {
 
-CutoffBuilder::CutoffBuilder(const BinSource& source, const Manifest& manifest, TreePointer tree)
+TreePointer pool_roots(const Tree& tree, StratumSpan strata, uint32_t class_count) {
+  ClassCounts counts(class_count);
+  for (const uint32_t index : tree.list_roots()) {
+    counts = add_counts(strata[index].expand_counts(*tree[index].counts, class_count), counts);
+  }
+  return std::make_shared<const Tree>(std::vector<ClassCounts>{counts});
+}
+
+// The result's counts and treatment refer to the treatments of `stratum`.
+CutoffResult search_in_stratum(const Stratum& stratum, CutoffSettings cutoff, CountSpan counts,
+                               HistogramView<const uint64_t> histogram) {
+  if (cutoff.treatment) {
+    const auto match = std::ranges::find(stratum.treatments, *cutoff.treatment);
+    if (match == stratum.treatments.end()) {
+      return {.status = cutoff.min_selected_fraction == 0 ? CutoffStatus::kEmpty : CutoffStatus::kInfeasible,
+              .counts = ClassCounts(counts.size())};
+    }
+    cutoff.treatment = match - stratum.treatments.begin();
+  }
+  return search_cutoff(*stratum.settings, cutoff, counts, histogram);
+}
+
+}  // namespace
+
+CutoffBuilder::CutoffBuilder(const BinSource& source, const Manifest& manifest, StratumSpan strata, TreePointer tree)
     : source_(source),
       settings_(source.get_context().job->settings),
       manifest_(manifest),
+      strata_(strata),
       tree_(std::move(tree)),
+      pooled_tree_(pool_roots(*tree_, strata, settings_.get_class_count())),
+      pooled_stratum_(create_strata(settings_, {{std::nullopt, *(*pooled_tree_)[0].counts}}).front()),
       policy_order_(list_nodes_in_policy_order(*tree_)),
       policy_indices_(tree_->size()) {
   for (uint32_t index = 0; index < tree_->size(); ++index) policy_indices_[policy_order_[index]] = index;
 }
 
-std::unique_ptr<Step> CutoffBuilder::create_step(Scope scope, double progress) const {
-  ColumnStepInput input{source_, tree_, scope == Scope::kGlobal ? tree_->list_roots() : tree_->list_leaves()};
+SearchScope CutoffBuilder::get_search_scope(const CutoffSettings& cutoff) const {
+  if (cutoff.scope == Scope::kLeaf) return SearchScope::kLeaf;
+  return settings_.treatment.strata && !is_searched_by_stratum(cutoff) ? SearchScope::kAllRows : SearchScope::kRoot;
+}
+
+const Stratum& CutoffBuilder::get_stratum(SearchScope scope, const TreeNode& node) const {
+  return scope == SearchScope::kAllRows ? pooled_stratum_ : strata_[node.stratum_index];
+}
+
+std::unique_ptr<Step> CutoffBuilder::create_step(SearchScope scope, double progress) const {
+  const TreePointer& tree = scope == SearchScope::kAllRows ? pooled_tree_ : tree_;
+  ColumnStepInput input{source_, tree, scope == SearchScope::kLeaf ? tree->list_leaves() : tree->list_roots()};
   for (const CutoffSettings& cutoff : settings_.cutoffs) {
     const ManifestColumn* score = manifest_.find_column(cutoff.score);
-    if (cutoff.scope == scope && std::ranges::count(input.columns, score) == 0) input.columns.push_back(score);
+    if (get_search_scope(cutoff) == scope && std::ranges::count(input.columns, score) == 0)
+      input.columns.push_back(score);
   }
-  input.evaluate_histogram = [this, scope](const ManifestColumn& score, uint32_t node_index,
-                                           HistogramView<const uint64_t> histogram, ResultEntries& entries) {
-    for (uint64_t index = 0; index < settings_.cutoffs.size(); ++index) {
-      const CutoffSettings& cutoff = settings_.cutoffs[index];
-      if (cutoff.scope != scope || cutoff.score != score.name) continue;
-      entries[index << 32 | policy_indices_[node_index]] =
-          encode_cutoff_result(search_cutoff(settings_, cutoff, *(*tree_)[node_index].counts, histogram));
-    }
+  input.evaluate_histogram = [this, scope, tree](const ManifestColumn& score, uint32_t node_index,
+                                                 HistogramView<uint64_t> histogram, ResultEntries& entries) {
+    const TreeNode& node = (*tree)[node_index];
+    const Stratum& stratum = get_stratum(scope, node);
+    stratum.visit_compacted_histogram(histogram, [&](HistogramView<const uint64_t> compacted) {
+      for (uint64_t index = 0; index < settings_.cutoffs.size(); ++index) {
+        const CutoffSettings& cutoff = settings_.cutoffs[index];
+        if (get_search_scope(cutoff) != scope || cutoff.score != score.name) continue;
+        entries[index << 32 | policy_indices_[node_index]] =
+            encode_cutoff_result(search_in_stratum(stratum, cutoff, *node.counts, compacted));
+      }
+    });
   };
   return create_column_step(std::move(input), "cutoffs", progress);
 }
@@ -43,14 +86,22 @@ void CutoffBuilder::apply_decision(const ResultEntries& decision) {
   for (const auto& [key, entry] : decision) {
     const CutoffSettings& cutoff = settings_.cutoffs.at(key >> 32);
     const TreeNode& node = (*tree_)[policy_order_.at(static_cast<uint32_t>(key))];
+    const Stratum& stratum = get_stratum(get_search_scope(cutoff), node);
     CutoffResult result = decode_cutoff_result(entry);
     if (cutoff.objective == Objective::kUplift && result.status == CutoffStatus::kSelected) {
-      check_balance(settings_, cutoff.score, node.id, *node.counts, result.counts);
+      check_balance(*stratum.settings, cutoff.score, node.id, *node.counts, result.counts, stratum.text);
     }
     std::optional<double> threshold;
     if (result.edge_index) threshold = manifest_.find_column(cutoff.score)->edges.at(*result.edge_index);
-    cutoffs_[key] = {cutoff.name, node.id, result.status, threshold, result.treatment, std::move(result.counts),
-                     result.value};
+    if (result.treatment) result.treatment = stratum.treatments.at(*result.treatment);
+    cutoffs_[key] = {.name = cutoff.name,
+                     .node = node.id,
+                     .status = result.status,
+                     .threshold = threshold,
+                     .treatment = result.treatment,
+                     .counts = stratum.expand_counts(result.counts, settings_.get_class_count()),
+                     .value = result.value,
+                     .stratum = stratum.text};
   }
 }
 

@@ -5,19 +5,23 @@
 #include <utility>
 #include <vector>
 
+#include "scoring/stratum.h"
 #include "shard/bin_source.h"
 #include "shard/tree.h"
 
 namespace exactsplit {
 
+// The rows of one cutoff result. Without strata, kRoot replaces kAllRows.
+enum class SearchScope { kAllRows, kRoot, kLeaf };
+
 // Searches the job's cutoffs in a finished tree, in one step for each scope. Not thread-safe.
 class CutoffBuilder {
  public:
-  // `source` and `manifest` must outlive the builder.
-  CutoffBuilder(const BinSource& source, const Manifest& manifest, TreePointer tree);
+  // `source`, `manifest` and `strata` must outlive the builder.
+  CutoffBuilder(const BinSource& source, const Manifest& manifest, StratumSpan strata, TreePointer tree);
 
   // Returns null if the job has no cutoff of `scope`.
-  [[nodiscard]] std::unique_ptr<Step> create_step(Scope scope, double progress) const;
+  [[nodiscard]] std::unique_ptr<Step> create_step(SearchScope scope, double progress) const;
 
   // Throws kRefused if a cutoff fails the balance check.
   void apply_decision(const ResultEntries& decision);
@@ -25,10 +29,16 @@ class CutoffBuilder {
   [[nodiscard]] std::vector<PolicyCutoff> list_cutoffs() const;
 
  private:
+  [[nodiscard]] SearchScope get_search_scope(const CutoffSettings& cutoff) const;
+  [[nodiscard]] const Stratum& get_stratum(SearchScope scope, const TreeNode& node) const;
+
   const BinSource& source_;
   const Settings& settings_;
   const Manifest& manifest_;
+  StratumSpan strata_;
   TreePointer tree_;
+  TreePointer pooled_tree_;  // One root with the rows of all strata.
+  Stratum pooled_stratum_;
   std::vector<uint32_t> policy_order_;        // Of the node indices.
   std::vector<uint32_t> policy_indices_;      // The inverse of policy_order_.
   std::map<uint64_t, PolicyCutoff> cutoffs_;  // By cutoff index in the high half, then the node's policy index.

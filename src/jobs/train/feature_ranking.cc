@@ -70,11 +70,12 @@ Bytes encode_feature_gains(const TileGains& gains) {
   return writer.take_bytes();
 }
 
-bool are_splits_significant(const Settings& settings, const Tree& tree, std::span<const uint32_t> nodes) {
+bool are_splits_significant(StratumSpan strata, const Tree& tree, std::span<const uint32_t> nodes) {
   uint64_t row_count = 0;
   uint64_t significant_row_count = 0;
   for (const uint32_t index : nodes) {
     row_count += tree[index].row_count;
+    const Settings& settings = *strata[tree[index].stratum_index].settings;
     if (compute_test_statistic(settings, tree, tree[index]) > get_min_interaction_gain(settings)) {
       significant_row_count += tree[index].row_count;
     }

@@ -8,6 +8,7 @@
 #include "common/bytes.h"
 #include "encoding/histogram_view.h"
 #include "protocol/step_layout.h"
+#include "scoring/stratum.h"
 #include "shard/tree.h"
 
 // Hints about the features that will win. They change only a job's time. Every member must derive the same hints, so
@@ -33,7 +34,7 @@ Bytes encode_feature_gains(const TileGains& gains);
 
 // Returns whether the splits of those `nodes` that noise cannot explain hold at least half of the rows of all `nodes`,
 // which are split. Otherwise any feature may win below them, and a guess would fail.
-bool are_splits_significant(const Settings& settings, const Tree& tree, std::span<const uint32_t> nodes);
+bool are_splits_significant(StratumSpan strata, const Tree& tree, std::span<const uint32_t> nodes);
 
 enum class GainPrecision { kSampled, kExact };
 

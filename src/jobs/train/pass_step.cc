@@ -140,8 +140,9 @@ class PassStep final : public HistogramStep {
   }
 
   void merge_entry(uint64_t key, ByteView entry, Bytes& merged) const override {
-    const PassEntryKind kind = PassKey::decode_key(key).kind;
-    if (kind == PassEntryKind::kSplit) merge_split_entry(input_.search.settings, entry, merged);
+    const auto [kind, index] = PassKey::decode_key(key);
+    if (kind == PassEntryKind::kSplit)
+      merge_split_entry(input_.search.get_node_settings((*input_.tree)[index]), entry, merged);
     if (kind == PassEntryKind::kConfounding) merge_confounding_entry(entry, merged);
   }
 

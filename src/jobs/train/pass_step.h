@@ -9,6 +9,7 @@
 
 #include "jobs/train/histogram_step.h"
 #include "jobs/train/parent_histograms.h"
+#include "scoring/stratum.h"
 
 namespace exactsplit {
 
@@ -18,7 +19,7 @@ struct PassNode {
   bool is_retained = false;  // Owners keep its histograms for the next pass.
 };
 
-// The subtrees of the root, or of one or two children of the same parent. Members count the leaves, and the owner sums
+// The subtrees of a root, or of one or two children of the same parent. Members count the leaves, and the owner sums
 // them for the nodes above.
 struct SiblingSet {
   std::vector<uint32_t> leaves;
@@ -35,7 +36,12 @@ std::vector<uint32_t> list_counted_leaves(const SiblingSet& siblings, bool has_p
 struct SearchInput {
   const BinSource& source;
   const Settings& settings;
+  StratumSpan strata;
   ColumnSpan features;  // In the order in which they are read.
+
+  [[nodiscard]] const Settings& get_node_settings(const TreeNode& node) const {
+    return *strata[node.stratum_index].settings;
+  }
 
   // Returns the index in settings.features, which breaks ties, of features[index].
   [[nodiscard]] uint32_t find_name_index(uint32_t index) const {

@@ -37,17 +37,21 @@ std::vector<uint32_t> list_nodes_in_policy_order(const Tree& tree) {
   return indices;
 }
 
-std::vector<PolicyNode> build_policy_nodes(const Settings& settings, const Tree& tree) {
+std::vector<PolicyNode> build_policy_nodes(const Settings& settings, StratumSpan strata, const Tree& tree) {
   std::vector<PolicyNode> nodes;
   nodes.reserve(tree.size());
   std::vector<uint32_t> treatments(tree.size());
   for (const uint32_t index : list_nodes_in_policy_order(tree)) {
     const TreeNode& node = tree[index];
+    const Stratum& stratum = strata[node.stratum_index];
     treatments[index] = node.id == kRootNodeId
-                            ? assign_root_treatment(settings, *node.counts)
-                            : assign_treatment(settings, *node.counts, treatments[node.parent_index]);
-    nodes.push_back({.id = node.id, .counts = *node.counts, .treatment = treatments[index]});
-    if (node.split) nodes.back().split = build_policy_split(settings, tree, node);
+                            ? assign_root_treatment(*stratum.settings, *node.counts)
+                            : assign_treatment(*stratum.settings, *node.counts, treatments[node.parent_index]);
+    nodes.push_back({.id = node.id,
+                     .counts = stratum.expand_counts(*node.counts, settings.get_class_count()),
+                     .treatment = stratum.treatments[treatments[index]],
+                     .stratum = stratum.text});
+    if (node.split) nodes.back().split = build_policy_split(*stratum.settings, tree, node);
   }
   return nodes;
 }

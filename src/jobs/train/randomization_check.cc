@@ -11,13 +11,13 @@
 
 namespace exactsplit {
 
-RandomizationCheck::RandomizationCheck(const BinSource& source)
-    : source_(source), settings_(source.get_context().job->settings) {}
+RandomizationCheck::RandomizationCheck(const BinSource& source, StratumSpan strata)
+    : source_(source), strata_(strata) {}
 
 std::unique_ptr<Step> RandomizationCheck::create_confounding_step(const TreePointer& tree,
                                                                   std::vector<const ManifestColumn*> columns,
                                                                   double progress) const {
-  if (!needs_confounding_check(settings_)) return nullptr;
+  if (!needs_confounding_check(source_.get_context().job->settings)) return nullptr;
   const auto check_column = [columns](const ManifestColumn& column, uint32_t root_index,
                                       HistogramView<const uint64_t> histogram, ResultEntries& entries) {
     if (auto entry = create_confounding_entry(column.name, group_bins(column.kind, histogram))) {
@@ -45,11 +45,18 @@ void RandomizationCheck::apply_pass_decision(const ResultEntries& decision) {
 }
 
 void RandomizationCheck::check_tree(const Tree& tree, uint32_t complete_depth) {
-  if (!confounding_entries_.empty()) throw_confounding_error(confounding_entries_.begin()->second);
-  for (const uint32_t index : list_nodes_in_policy_order(tree)) {
+  if (!confounding_entries_.empty()) {
+    const auto& [root_index, entry] = *confounding_entries_.begin();
+    throw_confounding_error(entry, kBalanceCheckOption, strata_[root_index].text);
+  }
+  std::vector<uint32_t> indices = list_nodes_in_policy_order(tree);
+  std::ranges::stable_sort(indices, {}, [&](uint32_t index) { return tree[index].get_depth(); });
+  for (const uint32_t index : indices) {
     const TreeNode& node = tree[index];
     if (node.split && node.get_depth() >= checked_depth_ && node.get_depth() < complete_depth) {
-      check_balance(settings_, node.split->column->name, node.id, *node.counts, *tree[node.left_index].counts);
+      const Stratum& stratum = strata_[node.stratum_index];
+      check_balance(*stratum.settings, node.split->column->name, node.id, *node.counts, *tree[node.left_index].counts,
+                    stratum.text);
     }
   }
   checked_depth_ = complete_depth;

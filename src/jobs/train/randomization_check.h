@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "scoring/stratum.h"
 #include "shard/bin_source.h"
 #include "shard/tree.h"
 
@@ -13,10 +14,10 @@ namespace exactsplit {
 // passes grow the tree. Not thread-safe.
 class RandomizationCheck {
  public:
-  // `source` must outlive the check.
-  explicit RandomizationCheck(const BinSource& source);
+  // The arguments must outlive the check.
+  RandomizationCheck(const BinSource& source, StratumSpan strata);
 
-  // Returns the step that checks `columns` for confounding at the root, or null if there is nothing to check.
+  // Returns the step that checks `columns` for confounding at the roots, or null if there is nothing to check.
   [[nodiscard]] std::unique_ptr<Step> create_confounding_step(const TreePointer& tree,
                                                               std::vector<const ManifestColumn*> columns,
                                                               double progress) const;
@@ -24,15 +25,15 @@ class RandomizationCheck {
   // Takes the confounding entries of a pass.
   void apply_pass_decision(const ResultEntries& decision);
 
-  // Throws kRefused for the worst confounding column so far, or else for the first split above `complete_depth` that
-  // fails the balance check.
+  // Throws kRefused for the worst confounding column of the first stratum that has one, or else for the first split
+  // above `complete_depth`, by depth, stratum and id, that fails the balance check.
   void check_tree(const Tree& tree, uint32_t complete_depth);
 
  private:
   void add_confounding_entry(uint32_t root_index, const Bytes& entry);
 
   const BinSource& source_;
-  const Settings& settings_;
+  StratumSpan strata_;
   std::map<uint32_t, Bytes> confounding_entries_;  // By node index of the root.
   uint32_t checked_depth_ = 0;
 };

@@ -51,6 +51,7 @@ SampleRanking::SampleRanking(const SearchInput& search, uint32_t level_count, bo
   };
   scale_minimum(settings_.tree->min_leaf_rows, TreeSettings().min_leaf_rows);
   scale_minimum(settings_.min_treatment_rows, Settings().min_treatment_rows);
+  strata_ = replace_settings({search.strata.begin(), search.strata.end()}, settings_);
   coarse_columns_.reserve(search.features.size());
   for (const ManifestColumn* feature : search.features) {
     const bool has_many_bins = feature->edges.size() >= HistogramShape::kStrideMultiple - 1;
@@ -58,17 +59,21 @@ SampleRanking::SampleRanking(const SearchInput& search, uint32_t level_count, bo
   }
 }
 
-std::unique_ptr<Step> SampleRanking::create_step(ProgressRange progress) {
-  if (!grower_) {
-    return std::make_unique<CounterStep>(kPhase, progress, [this](RowRange shard) {
-      Counters counts(settings_.get_class_count());
-      const std::shared_ptr<const RowClasses> classes = source_.get_classes(shard);
-      for (const uint8_t class_index : *classes) {
-        if (class_index != kFilteredRowClass) ++counts[class_index];
-      }
-      return counts;
-    });
+std::vector<uint64_t> SampleRanking::count_classes(RowRange shard) const {
+  const size_t class_count = settings_.get_class_count();
+  Counters counts(strata_.size() * class_count);
+  const std::shared_ptr<const RowClasses> classes = source_.get_classes(shard);
+  const std::vector<uint8_t> row_strata =
+      source_.has_strata() ? source_.list_strata(shard) : std::vector<uint8_t>(classes->size());
+  for (size_t row = 0; row < classes->size(); ++row) {
+    if ((*classes)[row] != kFilteredRowClass) ++counts[row_strata[row] * class_count + (*classes)[row]];
   }
+  return counts;
+}
+
+std::unique_ptr<Step> SampleRanking::create_step(ProgressRange progress) {
+  if (!grower_)
+    return std::make_unique<CounterStep>(kPhase, progress, [this](RowRange shard) { return count_classes(shard); });
   if (is_noise_ || grower_->get_frontier().empty()) return nullptr;
   return grower_->create_pass(grower_->get_tree(),
                               {.phase = kPhase, .progress = progress, .ranked_depth = level_count_});
@@ -76,14 +81,20 @@ std::unique_ptr<Step> SampleRanking::create_step(ProgressRange progress) {
 
 void SampleRanking::apply_decision(const ResultEntries& decision) {
   if (!grower_) {
-    const auto tree = std::make_shared<const Tree>(CounterStep::read_decision(decision));
-    grower_.emplace(SearchInput{source_, settings_, features_}, level_count_, tree, tree->list_roots());
+    const Counters counts = CounterStep::read_decision(decision);
+    std::vector<ClassCounts> root_counts(strata_.size());
+    for (size_t index = 0; index < strata_.size(); ++index) {
+      root_counts[index] =
+          strata_[index].compact_counts(CountSpan(counts).subspan(index * settings_.get_class_count()));
+    }
+    const auto tree = std::make_shared<const Tree>(std::move(root_counts));
+    grower_.emplace(SearchInput{source_, settings_, strata_, features_}, level_count_, tree, tree->list_roots());
     return;
   }
   const bool is_first_level = (*grower_->get_tree())[grower_->get_frontier().front()].id == kRootNodeId;
   const std::vector<uint32_t> split_nodes = grower_->apply_decision(decision);
   ranking_.add_decision(decision);
-  if (is_first_level) is_noise_ = !is_forced_ && !are_splits_significant(settings_, *grower_->get_tree(), split_nodes);
+  if (is_first_level) is_noise_ = !is_forced_ && !are_splits_significant(strata_, *grower_->get_tree(), split_nodes);
 }
 
 std::vector<uint32_t> SampleRanking::select_candidates() const {

@@ -29,7 +29,11 @@ class SampleRanking {
   [[nodiscard]] std::vector<uint32_t> select_candidates() const;
 
  private:
+  // Returns the class counts of one stratum after another.
+  [[nodiscard]] std::vector<uint64_t> count_classes(RowRange shard) const;
+
   Settings settings_;
+  std::vector<Stratum> strata_;
   uint32_t level_count_;
   bool is_forced_;
   std::vector<ManifestColumn> coarse_columns_;

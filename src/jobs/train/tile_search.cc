@@ -12,10 +12,17 @@ constexpr size_t kMaxOpenClassCount = 8192;
 }  // namespace
 
 template <typename Count>
-void TileSearch::add_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<const Count> histogram) {
-  const Settings& settings = input_.search.settings;
+void TileSearch::score_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<const Count> histogram) {
   const ManifestColumn& feature = *input_.search.features[feature_index];
   const TreeNode& node = (*input_.tree)[node_index];
+  const Settings& settings = input_.search.get_node_settings(node);
+  if (options_.checks_confounding && node.id == kRootNodeId) {
+    if (const auto entry = create_confounding_entry(feature.name, group_bins(feature.kind, histogram))) {
+      const uint64_t key = PassKey{PassEntryKind::kConfounding, node_index}.encode_key();
+      merge_confounding_entry(*entry, entries_.try_emplace(key, *entry).first->second);
+    }
+    if (!can_split_node(settings, *node.counts)) return;
+  }
   if (searchers_.size() * node.counts->size() >= kMaxOpenClassCount && !searchers_.contains(node_index))
     finish_searches();
   SplitSearcher& searcher = searchers_.try_emplace(node_index, settings, *node.counts).first->second;
@@ -24,15 +31,16 @@ void TileSearch::add_histogram(uint32_t feature_index, uint32_t node_index, Hist
     if (gains_.node_gains.empty()) gains_.first_feature_index = feature_index;
     gains_.node_gains[node_index].push_back(estimate_balanced_gain(settings, node, feature.kind, histogram));
   }
-  if (!options_.checks_confounding || node.id != kRootNodeId) return;
-  if (const auto entry = create_confounding_entry(feature.name, group_bins(feature.kind, histogram))) {
-    const uint64_t key = PassKey{PassEntryKind::kConfounding, node_index}.encode_key();
-    merge_confounding_entry(*entry, entries_.try_emplace(key, *entry).first->second);
-  }
 }
 
-template void TileSearch::add_histogram(uint32_t, uint32_t, HistogramView<const uint32_t>);
-template void TileSearch::add_histogram(uint32_t, uint32_t, HistogramView<const uint64_t>);
+template <typename Count>
+void TileSearch::add_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<Count> histogram) {
+  input_.search.strata[(*input_.tree)[node_index].stratum_index].visit_compacted_histogram(
+      histogram, [&](HistogramView<const Count> compacted) { score_histogram(feature_index, node_index, compacted); });
+}
+
+template void TileSearch::add_histogram(uint32_t, uint32_t, HistogramView<uint32_t>);
+template void TileSearch::add_histogram(uint32_t, uint32_t, HistogramView<uint64_t>);
 
 void TileSearch::finish_searches() {
   for (const auto& [node_index, searcher] : searchers_) {
@@ -40,7 +48,7 @@ void TileSearch::finish_searches() {
     if (winners.empty()) continue;
     const Bytes entry = encode_split_entry(winners);
     const auto [merged, is_new] = entries_.try_emplace(PassKey{PassEntryKind::kSplit, node_index}.encode_key(), entry);
-    if (!is_new) merge_split_entry(input_.search.settings, entry, merged->second);
+    if (!is_new) merge_split_entry(input_.search.get_node_settings((*input_.tree)[node_index]), entry, merged->second);
   }
   searchers_.clear();
 }

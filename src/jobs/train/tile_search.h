@@ -15,14 +15,18 @@ class TileSearch {
   // The arguments must outlive the search.
   TileSearch(const PassInput& input, const PassOptions& options) : input_(input), options_(options) {}
 
-  // Every feature of the tile is added in ascending order for each node. Count is uint32_t or uint64_t.
+  // Every feature of the tile is added in ascending order for each node. `histogram` is unchanged on return. Count is
+  // uint32_t or uint64_t.
   template <typename Count>
-  void add_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<const Count> histogram);
+  void add_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<Count> histogram);
 
   // PassEntryKind describes the entries.
   ResultEntries build_entries(uint32_t tile_index);
 
  private:
+  // `histogram` has the classes of the node's stratum.
+  template <typename Count>
+  void score_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<const Count> histogram);
   // Moves the winners of searchers_ to entries_.
   void finish_searches();
 

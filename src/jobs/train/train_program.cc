@@ -49,7 +49,7 @@ class TrainProgram final : public StagedProgram {
                        });
     add_stage([this] { return fingerprints_ ? create_fingerprint_summary() : nullptr; },
               std::bind_front(&TrainProgram::apply_fingerprint, this));
-    for (const Scope scope : {Scope::kGlobal, Scope::kLeaf}) {
+    for (const SearchScope scope : {SearchScope::kAllRows, SearchScope::kRoot, SearchScope::kLeaf}) {
       add_stage([this, scope] { return create_cutoff_step(scope); },
                 [this](const ResultEntries& decision) { cutoffs_->apply_decision(decision); });
     }
@@ -65,18 +65,31 @@ class TrainProgram final : public StagedProgram {
                                    .row_count = freezing_.get_totals().row_count,
                                    .filtered_row_count = freezing_.get_totals().filtered_row_count,
                                    .settings = job.settings,
-                                   .nodes = build_policy_nodes(job.settings, *tree_->get_tree()),
+                                   .nodes = build_policy_nodes(job.settings, strata_, *tree_->get_tree()),
                                    .cutoffs = cutoffs_->list_cutoffs()});
     return output;
   }
 
  private:
+  // Returns the tree of their roots.
+  TreePointer initialize_strata() {
+    strata_ = create_strata(context_.job->settings, freezing_.get_stratum_counts());
+    std::vector<std::string> texts;
+    std::vector<ClassCounts> root_counts;
+    for (const Stratum& stratum : strata_) {
+      if (stratum.text) texts.push_back(*stratum.text);
+      root_counts.push_back(stratum.compact_counts(freezing_.get_stratum_counts().at(stratum.text)));
+    }
+    source_.set_stratum_texts(std::move(texts));
+    return std::make_shared<const Tree>(std::move(root_counts));
+  }
+
   std::unique_ptr<Step> create_tree_step() {
     const Manifest& manifest = freezing_.get_manifest();
     if (!tree_) {
+      const TreePointer roots = initialize_strata();
       fingerprints_.emplace(source_, manifest.select_columns(context_.job->columns));
-      tree_.emplace(source_, manifest, std::make_shared<const Tree>(freezing_.get_totals().class_counts),
-                    parse_speculation(context_.parameters),
+      tree_.emplace(source_, manifest, strata_, roots, parse_speculation(context_.parameters),
                     ProgressRange{get_manifest_progress(context_), kTreeEndProgress});
     }
     reserve_tree_memory(context_, manifest, tree_->get_guess()->size());
@@ -98,10 +111,10 @@ class TrainProgram final : public StagedProgram {
     fingerprints_.reset();
   }
 
-  std::unique_ptr<Step> create_cutoff_step(Scope scope) {
+  std::unique_ptr<Step> create_cutoff_step(SearchScope scope) {
     if (!cutoffs_) {
       reserve_policy_memory(context_, freezing_.get_manifest(), tree_->get_tree()->size());
-      cutoffs_.emplace(source_, freezing_.get_manifest(), tree_->get_tree());
+      cutoffs_.emplace(source_, freezing_.get_manifest(), strata_, tree_->get_tree());
     }
     return cutoffs_->create_step(scope, kTreeEndProgress);
   }
@@ -109,6 +122,7 @@ class TrainProgram final : public StagedProgram {
   FreezeProgram freezing_;
   const JobContext& context_;
   BinSource source_;
+  std::vector<Stratum> strata_;
   std::optional<ShardFingerprints> fingerprints_;  // From the tree's first step until data_fingerprint_ is known.
   std::string data_fingerprint_;
   std::optional<TreeBuilder> tree_;

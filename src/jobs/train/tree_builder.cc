@@ -26,15 +26,15 @@ std::vector<const ManifestColumn*> list_features(const Dataset& dataset, const S
 
 }  // namespace
 
-TreeBuilder::TreeBuilder(const BinSource& source, const Manifest& manifest, const TreePointer& roots,
-                         Speculation speculation, ProgressRange progress)
+TreeBuilder::TreeBuilder(const BinSource& source, const Manifest& manifest, StratumSpan strata,
+                         const TreePointer& roots, Speculation speculation, ProgressRange progress)
     : job_(*source.get_context().job),
       manifest_(manifest),
       features_(list_features(*source.get_context().dataset, job_.settings, manifest)),
       max_depth_(job_.settings.tree ? job_.settings.tree->max_depth : 0),
-      grower_({source, job_.settings, features_}, max_depth_, roots, roots->list_roots()),
-      guesser_({source, job_.settings, features_}, grower_, speculation),
-      randomization_check_(source),
+      grower_({source, job_.settings, strata, features_}, max_depth_, roots, roots->list_roots()),
+      guesser_({source, job_.settings, strata, features_}, grower_, speculation),
+      randomization_check_(source, strata),
       remaining_progress_(progress) {}
 
 ProgressRange TreeBuilder::advance_progress(double share) {

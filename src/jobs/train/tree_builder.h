@@ -19,9 +19,9 @@ struct TreeStatistics {
 // tree is finished, the steps of a guess and one pass. Its tree is a pure function of the decisions. Not thread-safe.
 class TreeBuilder {
  public:
-  // `source` and `manifest` must outlive the builder.
-  TreeBuilder(const BinSource& source, const Manifest& manifest, const TreePointer& roots, Speculation speculation,
-              ProgressRange progress);
+  // `source`, `manifest` and `strata` must outlive the builder.
+  TreeBuilder(const BinSource& source, const Manifest& manifest, StratumSpan strata, const TreePointer& roots,
+              Speculation speculation, ProgressRange progress);
 
   // Returns the next step that precedes a pass, or null.
   std::unique_ptr<Step> create_preparation_step();

@@ -51,7 +51,7 @@ uint32_t TreeGrower::get_complete_depth() const {
 }
 
 bool TreeGrower::is_searched(const TreeNode& node) const {
-  return node.get_depth() < max_depth_ && can_split_node(search_.settings, *node.counts);
+  return node.get_depth() < max_depth_ && can_split_node(search_.get_node_settings(node), *node.counts);
 }
 
 bool TreeGrower::is_retained(const TreeNode& node) const {
@@ -99,8 +99,16 @@ std::vector<SiblingSet> TreeGrower::list_sibling_sets(const Tree& guess) const {
   return sibling_sets;
 }
 
+void TreeGrower::add_unsearched_roots(std::vector<SiblingSet>& sibling_sets) const {
+  for (const uint32_t index : tree_->list_roots()) {
+    if (is_searched((*tree_)[index]) || search_.strata[index].treatments.size() == 1) continue;
+    sibling_sets.push_back({.leaves = {index}, .searched_nodes = {{index, {0, 1}}}});
+  }
+}
+
 std::unique_ptr<Step> TreeGrower::create_pass(TreePointer guess, PassOptions options) {
   std::vector<SiblingSet> sibling_sets = list_sibling_sets(*guess);
+  if (options.checks_confounding && !guess_) add_unsearched_roots(sibling_sets);
   guess_ = std::move(guess);
   counted_row_count_ = 0;
   bool retains_node = false;
@@ -130,10 +138,11 @@ std::vector<uint32_t> TreeGrower::apply_decision(const ResultEntries& decision) 
     const auto [guess_index, node_index] = proven_nodes.front();
     const auto entry = decision.find(PassKey{PassEntryKind::kSplit, guess_index}.encode_key());
     if (entry == decision.end()) continue;
-    std::optional<Split> winner = select_split(search_.settings, decode_split_entry(entry->second));
+    const TreeNode& guessed_node = (*guess_)[guess_index];
+    std::optional<Split> winner =
+        select_split(search_.get_node_settings(guessed_node), decode_split_entry(entry->second));
     if (!winner) continue;
     const NodeSplit split = convert_split(*features_by_name_.at(winner->feature_index), *winner);
-    const TreeNode& guessed_node = (*guess_)[guess_index];
     for (const uint32_t side : {0, 1}) {
       const uint32_t child_index = tree_->size() + 2 * splits.size() + side;
       if (guessed_node.split && guessed_node.split->has_same_rule(split)) {

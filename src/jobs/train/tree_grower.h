@@ -40,6 +40,8 @@ class TreeGrower {
   [[nodiscard]] bool is_retained(const TreeNode& node) const;
   [[nodiscard]] std::vector<SiblingSet> list_sibling_sets(const Tree& guess) const;
   void add_subtree(const Tree& guess, uint32_t node_index, SiblingSet& siblings) const;
+  // A stratum that cannot be split still needs the confounding check.
+  void add_unsearched_roots(std::vector<SiblingSet>& sibling_sets) const;
 
   SearchInput search_;
   std::vector<const ManifestColumn*> features_by_name_;  // Null for a feature that is not searched.

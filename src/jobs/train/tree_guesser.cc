@@ -31,7 +31,7 @@ TreeGuesser::TreeGuesser(const SearchInput& search, const TreeGrower& grower, Sp
 }
 
 bool TreeGuesser::is_predictable(const Tree& tree, std::span<const uint32_t> split_nodes) const {
-  return is_forced_ ? !split_nodes.empty() : are_splits_significant(search_.settings, tree, split_nodes);
+  return is_forced_ ? !split_nodes.empty() : are_splits_significant(search_.strata, tree, split_nodes);
 }
 
 // One column's histograms of a guessed subtree travel in one tile, and a merger holds those of many members.
@@ -51,8 +51,8 @@ void TreeGuesser::start_guess(std::span<const uint32_t> feature_indices) {
   ++guess_count_;
   candidates_.clear();
   for (const uint32_t index : feature_indices) candidates_.push_back(search_.features[index]);
-  candidate_grower_.emplace(SearchInput{search_.source, search_.settings, candidates_}, max_depth_, grower_.get_tree(),
-                            grower_.get_frontier());
+  candidate_grower_.emplace(SearchInput{search_.source, search_.settings, search_.strata, candidates_}, max_depth_,
+                            grower_.get_tree(), grower_.get_frontier());
 }
 
 std::unique_ptr<Step> TreeGuesser::create_step(ProgressRange progress) {

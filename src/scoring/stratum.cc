@@ -1,0 +1,60 @@
+#include "scoring/stratum.h"
+
+namespace exactsplit {
+namespace {
+
+Settings restrict_settings(const Settings& settings, std::span<const uint32_t> treatments) {
+  Settings result{.format = settings.format,
+                  .treatment = settings.treatment,
+                  .payoffs = {},
+                  .features = settings.features,
+                  .min_treatment_rows = settings.min_treatment_rows,
+                  .tree = settings.tree};
+  result.treatment.values.clear();
+  for (const uint32_t treatment : treatments) {
+    result.treatment.values.push_back(settings.treatment.values[treatment]);
+    result.payoffs.push_back(settings.payoffs[treatment]);
+  }
+  return result;
+}
+
+}  // namespace
+
+ClassCounts Stratum::compact_counts(CountSpan declared_counts) const {
+  ClassCounts counts;
+  for (const uint32_t treatment : treatments) {
+    counts.insert(counts.end(), {declared_counts[2 * treatment], declared_counts[2 * treatment + 1]});
+  }
+  return counts;
+}
+
+ClassCounts Stratum::expand_counts(CountSpan counts, uint32_t declared_class_count) const {
+  ClassCounts declared_counts(declared_class_count);
+  for (size_t index = 0; index < counts.size(); ++index) {
+    declared_counts[2 * treatments.at(index / 2) + index % 2] = counts[index];
+  }
+  return declared_counts;
+}
+
+std::vector<Stratum> create_strata(const Settings& settings, const StratumCounts& counts) {
+  std::vector<Stratum> strata;
+  for (const auto& [text, class_counts] : counts) {
+    strata.push_back({.text = text, .treatments = {0}});
+    for (uint32_t treatment = 1; treatment < settings.get_treatment_count(); ++treatment) {
+      if (count_treatment_rows(class_counts, treatment) > 0) strata.back().treatments.push_back(treatment);
+    }
+  }
+  return replace_settings(std::move(strata), settings);
+}
+
+std::vector<Stratum> replace_settings(std::vector<Stratum> strata, const Settings& settings) {
+  std::map<std::vector<uint32_t>, std::shared_ptr<const Settings>> settings_by_treatments;
+  for (Stratum& stratum : strata) {
+    std::shared_ptr<const Settings>& shared_settings = settings_by_treatments[stratum.treatments];
+    if (!shared_settings) shared_settings = std::make_shared<Settings>(restrict_settings(settings, stratum.treatments));
+    stratum.settings = shared_settings;
+  }
+  return strata;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "encoding/histogram_view.h"
+#include "scoring/class_counts.h"
+
+namespace exactsplit {
+
+// Counts over the declared treatments, by stratum text. A job without strata has one entry, without a text.
+using StratumCounts = std::map<std::optional<std::string>, ClassCounts>;
+
+// Rows whose treatments were randomized with the same probabilities. They are scored as a job that declares only the
+// treatments that they have. Immutable.
+struct Stratum {
+  std::optional<std::string> text;
+  std::vector<uint32_t> treatments;          // The ascending declared indices of its treatments.
+  std::shared_ptr<const Settings> settings;  // For scoring, over `treatments`. Without cutoffs.
+
+  // Convert counts from the declared treatments to the stratum's, and back.
+  [[nodiscard]] ClassCounts compact_counts(CountSpan declared_counts) const;
+  [[nodiscard]] ClassCounts expand_counts(CountSpan counts, uint32_t declared_class_count) const;
+
+  // Calls `visit` with a view of the stratum's classes of `histogram`, which is permuted until it returns.
+  template <typename Count, typename Visitor>
+  void visit_compacted_histogram(HistogramView<Count> histogram, const Visitor& visit) const {
+    const size_t cell_count = 2 * histogram.shape.get_stride();
+    const auto swap_treatment = [&](size_t index) {
+      Count* cells = histogram.counts + index * cell_count;
+      if (treatments[index] == index) return;
+      std::swap_ranges(cells, cells + cell_count, histogram.counts + treatments[index] * cell_count);
+    };
+    for (size_t index = 0; index < treatments.size(); ++index) swap_treatment(index);
+    visit(HistogramView<const Count>{{settings->get_class_count(), histogram.shape.bin_count}, histogram.counts});
+    for (size_t index = treatments.size(); index > 0; --index) swap_treatment(index - 1);
+  }
+};
+
+using StratumSpan = std::span<const Stratum>;
+
+// Returns the strata in byte order. Each has the control and the treatments with rows in `counts`.
+std::vector<Stratum> create_strata(const Settings& settings, const StratumCounts& counts);
+
+// Returns `strata` under other `settings` with the same declared treatments.
+std::vector<Stratum> replace_settings(std::vector<Stratum> strata, const Settings& settings);
+
+}  // namespace exactsplit

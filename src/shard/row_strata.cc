@@ -1,0 +1,126 @@
+#include "shard/row_strata.h"
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+
+#include "cache/cache.h"
+#include "input/dataset.h"
+#include "model/job.h"
+#include "shard/row_classes.h"
+
+namespace exactsplit {
+namespace {
+
+// Bounds the texts in memory when every row has a distinct value, and lets idle threads share a shard.
+constexpr uint64_t kChunkRows = uint64_t{1} << 18;
+
+struct StrataChunk {
+  std::vector<uint8_t> codes;  // By row, the index in `texts`. Meaningless with more than kMaxStratumCount texts.
+  std::vector<std::string> texts;
+  Bytes summary;
+};
+
+using StrataChunks = std::vector<StrataChunk>;
+
+// Returns the codes of the texts that a StrataSummary keeps.
+std::vector<uint32_t> list_summarized_codes(const TextColumn& column, std::span<const uint8_t> classes) {
+  std::vector<uint8_t> has_rows(column.texts.size());
+  for (size_t row = 0; row < classes.size(); ++row) {
+    if (classes[row] != kFilteredRowClass) has_rows[column.codes[row]] = 1;
+  }
+  std::vector<uint32_t> codes;
+  for (uint32_t code = 0; code < has_rows.size(); ++code) {
+    if (has_rows[code] != 0) codes.push_back(code);
+  }
+  const size_t code_count = std::min<size_t>(codes.size(), kMaxStratumCount + 1);
+  std::ranges::partial_sort(codes, codes.begin() + code_count, {},
+                            [&](uint32_t code) { return std::string_view(column.texts[code]); });
+  codes.resize(code_count);
+  return codes;
+}
+
+StrataChunk read_chunk(const JobContext& context, RowRange rows, std::span<const uint8_t> classes) {
+  const Settings& settings = context.job->settings;
+  const TextColumn column = context.dataset->read_texts(settings.treatment.strata.value(), rows);
+  StrataChunk chunk{.codes = std::vector<uint8_t>(rows.size())};
+  StrataSummary summary{settings.get_class_count()};
+  std::vector<uint8_t> chunk_codes(column.texts.size());
+  std::vector<uint64_t*> code_counts(column.texts.size());
+  for (const uint32_t code : list_summarized_codes(column, classes)) {
+    chunk_codes[code] = static_cast<uint8_t>(chunk.texts.size());
+    chunk.texts.push_back(column.texts[code]);
+    code_counts[code] = summary.counts.try_emplace(column.texts[code], summary.class_count).first->second.data();
+  }
+  for (size_t row = 0; row < classes.size(); ++row) {
+    const uint32_t code = column.codes[row];
+    chunk.codes[row] = chunk_codes[code];
+    if (classes[row] != kFilteredRowClass && code_counts[code] != nullptr) ++code_counts[code][classes[row]];
+  }
+  chunk.summary = summary.encode_summary();
+  return chunk;
+}
+
+SizedObject<const StrataChunks> read_chunks(const JobContext& context, RowRange shard) {
+  const std::shared_ptr<const RowClasses> classes = get_row_classes(context, shard);
+  const auto chunks = std::make_shared<StrataChunks>((shard.size() + kChunkRows - 1) / kChunkRows);
+  context.task_runner->run_parallel(chunks->size(), [&](size_t index) {
+    const uint64_t offset = index * kChunkRows;
+    const RowRange rows{shard.begin + offset, std::min(shard.end, shard.begin + offset + kChunkRows)};
+    (*chunks)[index] = read_chunk(context, rows, std::span(*classes).subspan(offset, rows.size()));
+  });
+  uint64_t size_bytes = shard.size();
+  for (const StrataChunk& chunk : *chunks) size_bytes += 2 * chunk.summary.size() + std::span(chunk.texts).size_bytes();
+  return {chunks, size_bytes};
+}
+
+std::shared_ptr<const StrataChunks> get_chunks(const JobContext& context, RowRange shard) {
+  const CacheKey key{fmt::format("strata/{}/{}-{}/{}", compute_row_class_digest(context), shard.begin, shard.end,
+                                 context.job->settings.treatment.strata.value())};
+  return context.cache->find_or_create_object<const StrataChunks>(key, [&] { return read_chunks(context, shard); });
+}
+
+}  // namespace
+
+Bytes StrataSummary::encode_summary() const {
+  ByteWriter writer;
+  for (const auto& [text, class_counts] : counts | std::views::take(kMaxStratumCount + 1)) {
+    writer.write_string(text);
+    for (const uint64_t count : class_counts) writer.write_varint(count);
+  }
+  return writer.take_bytes();
+}
+
+void StrataSummary::add_encoded_summary(ByteView encoded) {
+  for (ByteReader reader(encoded); !reader.is_at_end();) {
+    ClassCounts& class_counts = counts.try_emplace(std::string(reader.read_string()), class_count).first->second;
+    for (uint64_t& count : class_counts) count += reader.read_varint();
+  }
+}
+
+Bytes summarize_row_strata(const JobContext& context, RowRange shard) {
+  StrataSummary summary{context.job->settings.get_class_count()};
+  const std::shared_ptr<const StrataChunks> chunks = get_chunks(context, shard);
+  for (const StrataChunk& chunk : *chunks) summary.add_encoded_summary(chunk.summary);
+  return summary.encode_summary();
+}
+
+std::vector<uint8_t> list_row_strata(const JobContext& context, RowRange shard, std::span<const std::string> texts) {
+  const std::shared_ptr<const StrataChunks> chunks = get_chunks(context, shard);
+  std::vector<uint8_t> row_strata(shard.size());
+  auto output = row_strata.begin();
+  for (const StrataChunk& chunk : *chunks) {
+    std::array<uint8_t, kMaxStratumCount> indices{};
+    for (size_t code = 0; code < chunk.texts.size(); ++code) {
+      const auto match = std::ranges::equal_range(texts, chunk.texts[code]);
+      if (match.empty()) {
+        throw_internal("cannot route rows {} to {}: a stratum was not counted", shard.begin, shard.end - 1);
+      }
+      indices[code] = match.begin() - texts.begin();
+    }
+    output = std::ranges::transform(chunk.codes, output, [&](uint8_t code) { return indices[code]; }).out;
+  }
+  return row_strata;
+}
+
+}  // namespace exactsplit
