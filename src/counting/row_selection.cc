@@ -18,7 +18,8 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 template <typename Value>
 size_t compress_values(const uint8_t* mask, size_t first_row, std::span<const Value> values, Value* output) {
-  const hn::CappedTag<Value, 32> tag;
+  // Older targets compress more than eight 16-bit lanes slowly.
+  const hn::CappedTag<Value, HWY_TARGET <= HWY_AVX3_DL || sizeof(Value) != 2 ? 32 : 8> tag;
   const auto load_bits = [=](size_t index) {
     uint64_t bits = 0;
     std::memcpy(&bits, mask + (first_row + index) / 8, sizeof(bits));
@@ -28,9 +29,9 @@ size_t compress_values(const uint8_t* mask, size_t first_row, std::span<const Va
   size_t index = 0;
   for (; index + hn::Lanes(tag) <= values.size(); index += hn::Lanes(tag)) {
     const uint64_t bits = load_bits(index);
-    const auto lanes = hn::LoadMaskBits(tag, reinterpret_cast<const uint8_t*>(&bits));
-    hn::StoreU(hn::Compress(hn::LoadU(tag, &values[index]), lanes), tag, output + count);
-    count += hn::CountTrue(tag, lanes);
+    hn::StoreU(hn::CompressBits(hn::LoadU(tag, &values[index]), reinterpret_cast<const uint8_t*>(&bits)), tag,
+               output + count);
+    count += hwy::PopCount(bits & ((uint64_t{1} << hn::Lanes(tag)) - 1));
   }
   for (; index < values.size(); ++index) {
     output[count] = values[index];

@@ -68,7 +68,7 @@ void merge_packed_segments(SegmentReader& reader, size_t stride, uint64_t row_co
   const std::span<Count> counts = buffer.get_span(stride);
   std::ranges::fill(counts, 0);
   reader.add_segments(counts);
-  append_segment<Count>(counts, row_count, output);
+  append_segment<Count>(counts, row_count, output, CountCode::kRice);
 }
 
 // Adds `inputs` to `sum`. `initialize_class` sets the counts of each class first, while they fit in the L1 cache.

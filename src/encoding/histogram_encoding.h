@@ -17,7 +17,7 @@ namespace exactsplit {
 void encode_histogram(HistogramView<const uint32_t> histogram, Bytes& output);
 void encode_histogram(HistogramView<const uint64_t> histogram, Bytes& output);
 
-// Encodes the sum of `inputs`. Counts have 64 bits.
+// Encodes the sum of `inputs` in few bytes, for sending. Counts have 64 bits.
 void merge_histograms(HistogramShape shape, std::span<const ByteView> inputs, Bytes& output);
 
 // Overwrites `sum`, padding included, with the sum of `inputs`. Throws kInternal if the total of a class does not fit

@@ -9,6 +9,7 @@
 
 #include "encoding/bit_packing.h"
 #include "encoding/reductions.h"
+#include "encoding/rice_coding.h"
 #include "encoding/scratch_buffer.h"
 
 namespace exactsplit {
@@ -16,23 +17,12 @@ namespace {
 
 constexpr uint32_t kWordBits = 32;
 
-template <typename Count>
-std::span<Count> get_block(std::span<Count> counts, size_t first_cell) {
-  return counts.subspan(first_cell, std::min(kBlockValueCount, counts.size() - first_cell));
-}
-
 // Returns the bit width of the block.
 uint32_t append_block_header(uint64_t minimum, uint64_t maximum, Bytes& output) {
   const uint32_t bit_width = std::bit_width(maximum - minimum);
   append_varint(minimum, output);
   output.push_back(static_cast<char>(bit_width));
   return bit_width;
-}
-
-void append_packed_words(std::span<const uint32_t> words, uint32_t base, uint32_t bit_width, Bytes& output) {
-  alignas(kStripeSize) std::array<std::byte, get_packed_size(kBlockValueCount, kWordBits)> packed;
-  pack_count_block(words, base, bit_width, packed.data());
-  output.append(reinterpret_cast<const char*>(packed.data()), get_packed_size(words.size(), bit_width));
 }
 
 void append_block(std::span<const uint32_t> counts, Bytes& output) {
@@ -97,19 +87,35 @@ void add_bin_list(ByteView bins, std::span<Count> counts) {
   }
 }
 
+void add_rice_segment(ByteReader& reader, std::span<uint32_t> counts) { add_rice_code(reader, counts); }
+
+void add_rice_segment(ByteReader& reader, std::span<uint64_t> counts) {
+  std::vector<uint32_t> narrow_counts(counts.size());
+  add_rice_code(reader, narrow_counts);
+  std::ranges::transform(counts, narrow_counts, counts.begin(), std::plus());
+}
+
 }  // namespace
 
 template <typename Count>
-void append_segment(std::span<const Count> counts, uint64_t row_count, Bytes& output) {
+void append_segment(std::span<const Count> counts, uint64_t row_count, Bytes& output, CountCode code) {
   append_varint(row_count, output);
   if (row_count == 0) return;
   if (is_bin_list(row_count, counts.size())) return append_sparse_counts(counts, row_count, output);
+  if constexpr (std::is_same_v<Count, uint32_t>) {
+    if (code == CountCode::kRice && row_count <= kMaxRiceCodedSum) {
+      output.push_back(static_cast<char>(CountCode::kRice));
+      return append_rice_code(counts, output);
+    }
+  }
+  output.push_back(static_cast<char>(CountCode::kPacked));
   for (size_t cell = 0; cell < counts.size(); cell += kBlockValueCount) append_block(get_block(counts, cell), output);
 }
 
 template <typename Count>
 void add_segment(ByteReader& reader, uint64_t row_count, std::span<Count> counts) {
   if (is_bin_list(row_count, counts.size())) return add_bin_list(reader.read_raw(row_count * sizeof(uint16_t)), counts);
+  if (reader.read_fixed<uint8_t>() == static_cast<uint8_t>(CountCode::kRice)) return add_rice_segment(reader, counts);
   for (size_t cell = 0; cell < counts.size(); cell += kBlockValueCount) {
     const auto base = static_cast<Count>(reader.read_varint());
     const uint32_t bit_width = reader.read_fixed<uint8_t>();
@@ -121,8 +127,8 @@ void add_segment(ByteReader& reader, uint64_t row_count, std::span<Count> counts
   }
 }
 
-template void append_segment(std::span<const uint32_t>, uint64_t, Bytes&);
-template void append_segment(std::span<const uint64_t>, uint64_t, Bytes&);
+template void append_segment(std::span<const uint32_t>, uint64_t, Bytes&, CountCode);
+template void append_segment(std::span<const uint64_t>, uint64_t, Bytes&, CountCode);
 template void add_segment(ByteReader&, uint64_t, std::span<uint32_t>);
 template void add_segment(ByteReader&, uint64_t, std::span<uint64_t>);
 

@@ -7,13 +7,17 @@
 #include "common/bytes.h"
 
 // A segment is the counts of one class of a histogram, and an encoded histogram is its segments in class order.
-// A segment starts with its row count as a varint, which selects the form of the rest:
+// A segment starts with its row count as a varint, which selects a bin list or else a CountCode (1 byte):
 //   Bin list: the uint16 bin of each row, in any order.
 //   Packed:   for each block of 512 cells of the stride, the least count (varint), the bit width of the differences
 //             from it (1 byte), their packed low 32 bits, and their packed high bits (bit_packing.h).
+//   Rice:     see rice_coding.h.
 // The encoding is exchanged between workers of one release, and is never stored. All functions are thread-safe.
 // Count is uint32_t or uint64_t, and `counts` has one element for each cell of the stride.
 namespace exactsplit {
+
+// Rice codes take about one bit less for each cell, and several times as long. They are for counts that are sent.
+enum class CountCode : uint8_t { kPacked, kRice };
 
 // At this row count, both forms take about 2 bits a cell.
 constexpr size_t get_max_list_size(size_t stride) { return 32 + stride / 8; }
@@ -46,9 +50,10 @@ inline void append_bins(std::span<const uint16_t> bins, Bytes& output) {
   output.append(reinterpret_cast<const char*>(bins.data()), bins.size_bytes());
 }
 
-// Appends the segment of `counts`, whose sum is `row_count`.
+// Appends the segment of `counts`, whose sum is `row_count`. Counts that are too large for `code` are packed.
 template <typename Count>
-void append_segment(std::span<const Count> counts, uint64_t row_count, Bytes& output);
+void append_segment(std::span<const Count> counts, uint64_t row_count, Bytes& output,
+                    CountCode code = CountCode::kPacked);
 
 // Reads the part of a segment that follows its `row_count`, and adds it to `counts`. Throws kInternal if it is
 // malformed.
