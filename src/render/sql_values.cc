@@ -34,12 +34,15 @@ constexpr std::string_view kTextFormat =
 constexpr std::string_view kNormalizedTextFormat =
     R"(if(lower({0}) IN ('true', 'false'), lower({0}), regexp_replace({0}, '^(-?[0-9]+)\.0+$', '\1')))";
 
+// A failed cast and translate are slow, so most texts avoid both. A number begins with a character below ':'.
 constexpr std::string_view kFoldedSpellingFormat = R"(CASE
-      WHEN lower({0}) IN ('true', 'false') THEN if(lower({0}) = 'true', '1.0', '0.0')
+      WHEN strlen({0}) > length({0}) THEN translate({0}, 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz')
+      WHEN {0} > ':' THEN CASE WHEN strlen({0}) > 5 OR lower({0}) NOT IN ('true', 'false') THEN lower({0})
+        ELSE if(strlen({0}) = 4, '1.0', '0.0') END
       WHEN abs(TRY_CAST({0} AS DOUBLE)) < 1e15 AND NOT contains({0}, '_')
         THEN CAST(TRY_CAST({0} AS DOUBLE) + DOUBLE '0' AS VARCHAR)
       WHEN {0} SIMILAR TO '[0-9]+' THEN ltrim({0}, '0')
-      ELSE translate({0}, 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz') END)";
+      ELSE lower({0}) END)";
 
 std::string format_list(const auto& values, auto format_value) {
   return fmt::to_string(fmt::join(values | std::views::transform(format_value), ", "));
