@@ -76,8 +76,24 @@ void apply_numeric_condition(const Dataset& dataset, const FilterCondition& cond
   });
 }
 
-void check_text_order(const FilterCondition& condition, std::span<const std::string> texts) {
-  if (condition.comparison == Comparison::kEqual || condition.comparison == Comparison::kNotEqual) return;
+// An export that reads a code as a number removes its leading zeros.
+void check_leading_zeros(const FilterCondition& condition, std::span<const std::string> texts) {
+  if (condition.text.find_first_not_of("0123456789") != std::string::npos) return;
+  const auto remove_zeros = [](std::string_view text) {
+    return text.substr(std::min(text.find_first_not_of('0'), text.size() - 1));
+  };
+  for (const std::string& text : texts) {
+    if (text.empty() || text == condition.text || remove_zeros(text) != remove_zeros(condition.text)) continue;
+    throw_invalid_input(
+        "cannot filter column {}: its value {} differs from the filter's {} only in leading zeros; spell both alike, "
+        "or give the filter a JSON number",
+        quote_text(condition.column), quote_excerpt(text), quote_excerpt(condition.text));
+  }
+}
+
+void check_text_comparison(const FilterCondition& condition, std::span<const std::string> texts) {
+  if (condition.comparison == Comparison::kEqual || condition.comparison == Comparison::kNotEqual)
+    return check_leading_zeros(condition, texts);
   const TextOrderCheck check(condition.text);
   for (const std::string& text : texts) {
     if (!check.is_misleading(text)) continue;
@@ -93,7 +109,7 @@ void apply_text_condition(const Dataset& dataset, const FilterCondition& conditi
   FilterCondition normalized = condition;
   normalized.text = dataset.get_cell_rules(condition.column).normalize_category(condition.text);
   const TextColumn column = dataset.read_texts(condition.column, rows);
-  if (dataset.get_reader_version() > 1) check_text_order(normalized, column.texts);
+  if (dataset.get_reader_version() > 1) check_text_comparison(normalized, column.texts);
   std::vector<uint8_t> masks;
   masks.reserve(column.texts.size());
   for (const std::string& text : column.texts) masks.push_back(normalized.accepts_text(text) ? 0 : kFilteredRowClass);

@@ -167,3 +167,10 @@ def test_orders_codes_as_bytes(cluster, tmp_path, codes):
     job = create_filtered_job(("code", ">=", codes[1]))
     job_path = write_job(tmp_path, job, [create_table(ROW_COUNT, code=list(codes) * 2000)])
     assert json.loads(cluster.compute_policy(job_path))["row_count"] == 4000
+
+
+@pytest.mark.parametrize("operator", ["==", "!="])
+def test_refuses_code_that_lost_its_leading_zeros(cluster, tmp_path, operator):
+    table = create_table(ROW_COUNT, zip=[2134, 10001] * 3000)
+    job_path = write_job(tmp_path, create_filtered_job(("zip", operator, "02134")), [table])
+    assert "only in leading zeros" in cluster.read_refusal(job_path)
