@@ -5,7 +5,6 @@ The servers run on --server-cores, and exactsplit on the cores of this process. 
 """
 
 import contextlib
-import json
 import multiprocessing
 import os
 import re
