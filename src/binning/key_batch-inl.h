@@ -10,6 +10,8 @@
 #include <hwy/highway.h>
 
 #include <array>
+#include <bit>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 
@@ -52,22 +54,36 @@ class FloatKeys {
 class DoubleKeys {
  public:
   DoubleKeys(const double* values, size_t count) {
-    const hn::CappedTag<double, kMaxLaneCount> tag;
-    const hn::Rebind<float, decltype(tag)> float_tag;
-    const hn::Rebind<int32_t, decltype(tag)> key_tag;
-    const auto narrow_mask = [&](hn::Mask<decltype(tag)> mask) HWY_ATTR {
-      return hn::VecFromMask(key_tag, hn::RebindMask(key_tag, hn::DemoteMaskTo(float_tag, tag, mask)));
-    };
-    for (size_t index = 0; index < count; index += hn::Lanes(tag)) {
-      hwy::Prefetch(values + index + kBatchSize);
-      const auto exact = hn::LoadU(tag, values + index);
-      const auto nearest = hn::DemoteTo(float_tag, exact);
-      const auto above = narrow_mask(hn::Gt(hn::PromoteTo(tag, nearest), exact));
-      const auto below = narrow_mask(hn::Lt(hn::PromoteTo(tag, nearest), exact));
-      const auto bits = hn::BitCast(key_tag, nearest);
-      hn::Store(hn::IfNegativeThenElse(bits, hn::Sub(bits, above), hn::Add(bits, above)), key_tag, &bits_[index]);
-      hn::Store(hn::Or(above, below), key_tag, &rounded_[index]);
+#if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
+    // DemoteTo of these targets makes infinity finite.
+    for (size_t index = 0; index < count; ++index) {
+      const auto nearest = static_cast<float>(values[index]);
+      bits_[index] = std::bit_cast<int32_t>(nearest > values[index] ? std::nextafter(nearest, -HUGE_VALF) : nearest);
+      rounded_[index] = std::islessgreater(nearest, values[index]) ? -1 : 0;
     }
+#else
+    const hn::Repartition<double, KeyTag> tag;
+    const hn::RebindToFloat<KeyTag> float_tag;
+    const hn::Half<decltype(float_tag)> half_tag;
+    const auto join_masks = [&](hn::Mask<decltype(tag)> low, hn::Mask<decltype(tag)> high) HWY_ATTR {
+      return hn::VecFromMask(kKeyTag, hn::RebindMask(kKeyTag, hn::OrderedDemote2MasksTo(float_tag, tag, low, high)));
+    };
+    for (size_t index = 0; index < count; index += hn::Lanes(kKeyTag)) {
+      hwy::Prefetch(values + index + kBatchSize);
+      hwy::Prefetch(values + index + kBatchSize + hn::Lanes(tag));
+      const auto low = hn::LoadU(tag, values + index);
+      const auto high = hn::LoadU(tag, values + index + hn::Lanes(tag));
+      const auto narrow_low = hn::DemoteTo(half_tag, low);
+      const auto narrow_high = hn::DemoteTo(half_tag, high);
+      const auto nearest_low = hn::PromoteTo(tag, narrow_low);
+      const auto nearest_high = hn::PromoteTo(tag, narrow_high);
+      const KeyVector above = join_masks(hn::Gt(nearest_low, low), hn::Gt(nearest_high, high));
+      const KeyVector below = join_masks(hn::Lt(nearest_low, low), hn::Lt(nearest_high, high));
+      const KeyVector bits = hn::BitCast(kKeyTag, hn::Combine(float_tag, narrow_high, narrow_low));
+      hn::Store(hn::IfNegativeThenElse(bits, hn::Sub(bits, above), hn::Add(bits, above)), kKeyTag, &bits_[index]);
+      hn::Store(hn::Or(above, below), kKeyTag, &rounded_[index]);
+    }
+#endif
   }
 
   [[nodiscard]] HWY_INLINE KeyVector load_bits(size_t index) const { return hn::Load(kKeyTag, &bits_[index]); }

@@ -2,78 +2,63 @@
 
 #include <algorithm>
 
-// Encoding: one byte with the number of trailing zero bits that all single keys share, then a token for each child.
-// A child's distance is from the previous child of its parent, or from the parent's first key, in units of the child's
-// size (single keys: of the shared zero bits). Its depth is the number of bits that it adds to the parent's prefix, or
-// 0 for a single key. The token holds the flags and min(distance, kDistanceEscape). The depth follows if it differs
-// from the previous child's, and then the rest of the distance as a varint.
+#include "quantile/integer_encoding.h"
+
+// Encoding: one byte with the number of trailing zero bits that all single keys share, and three packed arrays: each
+// parent's number of children, their shift, and the number of units that each child skips in its parent. A unit has the
+// size of the child, or for single keys, of the shared zero bits.
 namespace exactsplit {
-namespace {
 
-constexpr uint8_t kLastChildFlag = 0x80;
-constexpr uint8_t kNewDepthFlag = 0x40;
-constexpr uint64_t kDistanceEscape = 0x3F;
-
-int count_shared_zero_bits(std::span<const KeyInterval> children) {
+void write_subintervals(std::span<const KeyInterval> parents, std::span<const Subinterval> children,
+                        ByteWriter& writer) {
   uint64_t used_bits = kZeroKey;
-  for (const KeyInterval& child : children) used_bits |= child.bit_count == 0 ? child.first_key : 0;
-  return std::countr_zero(used_bits);
-}
+  for (const Subinterval& child : children) used_bits |= child.shift == 0 ? child.first_key : 0;
+  const int zero_bit_count = std::countr_zero(used_bits);
 
-}  // namespace
-
-Bytes encode_subintervals(std::span<const KeyInterval> parents, std::span<const KeyInterval> children) {
-  ByteWriter writer;
-  const int zero_bit_count = count_shared_zero_bits(children);
+  std::vector<uint64_t> child_counts(parents.size());
+  std::vector<uint64_t> shifts(parents.size());
+  std::vector<uint64_t> gaps;
+  gaps.reserve(children.size());
+  uint64_t position = 0;
+  for (const Subinterval& child : children) {
+    const int unit_shift = child.shift == 0 ? zero_bit_count : child.shift;
+    if (child_counts[child.parent_index]++ == 0) position = parents[child.parent_index].first_key >> unit_shift;
+    shifts[child.parent_index] = child.shift;
+    gaps.push_back((child.first_key >> unit_shift) - position);
+    position += gaps.back() + 1;
+  }
   writer.write_fixed<uint8_t>(zero_bit_count);
-  int previous_depth = 0;
-  for (const KeyInterval& parent : parents) {
-    uint64_t previous_key = parent.first_key;
-    for (bool is_last = false; !is_last; children = children.subspan(1)) {
-      const KeyInterval& child = children[0];
-      is_last = children.size() == 1 || children[1].first_key > parent.get_last_key();
-      const int depth = child.bit_count == 0 ? 0 : parent.bit_count - child.bit_count;
-      const uint64_t distance = (child.first_key - previous_key) >> (depth == 0 ? zero_bit_count : child.bit_count);
-      writer.write_fixed<uint8_t>((is_last ? kLastChildFlag : 0) | (depth != previous_depth ? kNewDepthFlag : 0) |
-                                  std::min(distance, kDistanceEscape));
-      if (depth != previous_depth) writer.write_fixed<uint8_t>(depth);
-      if (distance >= kDistanceEscape) writer.write_varint(distance - kDistanceEscape);
-      previous_depth = depth;
-      previous_key = child.first_key;
-    }
-  }
-  return writer.take_bytes();
+  for (const auto* array : {&child_counts, &shifts, &gaps}) write_packed_array(*array, writer);
 }
 
-std::vector<KeyInterval> decode_subintervals(std::span<const KeyInterval> parents, ByteView encoded) {
-  ByteReader reader(encoded);
-  const int zero_bit_count = reader.read_fixed<uint8_t>();
-  std::vector<KeyInterval> children;
-  children.reserve(parents.size());
-  int depth = 0;
-  for (const KeyInterval& parent : parents) {
-    uint64_t key = parent.first_key;
-    for (uint8_t token = 0; (token & kLastChildFlag) == 0;) {
-      token = reader.read_fixed<uint8_t>();
-      if ((token & kNewDepthFlag) != 0) depth = reader.read_fixed<uint8_t>();
-      uint64_t distance = token & kDistanceEscape;
-      if (distance == kDistanceEscape) distance += reader.read_varint();
-      const int bit_count = depth == 0 ? 0 : parent.bit_count - depth;
-      const int unit_shift = depth == 0 ? zero_bit_count : bit_count;
-      if (unit_shift < 0 || unit_shift > 63 || distance > (parent.get_last_key() - key) >> unit_shift) {
-        throw_internal("cannot decode subinterval: distance={} with unit_shift={} exceeds the parent's bit_count={}",
-                       distance, unit_shift, parent.bit_count);
+std::vector<Subinterval> read_subintervals(std::span<const KeyInterval> parents, size_t max_count, ByteReader& reader) {
+  const int zero_bit_count = reader.read_fixed<uint8_t>() % 64;
+  std::vector<uint64_t> child_counts(parents.size());
+  std::vector<uint64_t> shifts(parents.size());
+  read_packed_array(reader, child_counts);
+  read_packed_array(reader, shifts);
+  size_t total_count = 0;
+  for (const uint64_t child_count : child_counts) total_count += std::min<uint64_t>(child_count, max_count + 1);
+  if (total_count > max_count) throw_internal("cannot decode subintervals: there are more than {}", max_count);
+  std::vector<uint64_t> gaps(total_count);
+  read_packed_array(reader, gaps);
+
+  std::vector<Subinterval> children(total_count);
+  size_t child_index = 0;
+  for (uint32_t parent_index = 0; parent_index < parents.size(); ++parent_index) {
+    const auto shift = static_cast<int>(shifts[parent_index] % 64);
+    const int unit_shift = shift == 0 ? zero_bit_count : shift;
+    uint64_t position = parents[parent_index].first_key >> unit_shift;
+    const uint64_t end_position = (parents[parent_index].last_key >> unit_shift) + 1;
+    for (const size_t end = child_index + child_counts[parent_index]; child_index < end; ++child_index, ++position) {
+      if (gaps[child_index] >= end_position - position) {
+        throw_internal("cannot decode subinterval: gap={}, expected less than {}", gaps[child_index],
+                       end_position - position);
       }
-      key += distance << unit_shift;
-      if (std::countr_zero(key) < bit_count || (!children.empty() && key <= children.back().get_last_key())) {
-        throw_internal("cannot decode subinterval: first_key={} is unaligned or overlaps the previous subinterval",
-                       key);
-      }
-      children.push_back({key, bit_count});
+      position += gaps[child_index];
+      children[child_index] = {parent_index, shift, position << unit_shift};
     }
   }
-  if (!reader.is_at_end())
-    throw_internal("cannot decode subintervals: {} trailing bytes", reader.get_remaining().size());
   return children;
 }
 

@@ -2,61 +2,20 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
-#include <functional>
-#include <numeric>
 
-#include "quantile/quantile_kernels.h"
+#include "quantile/integer_encoding.h"
 
-// Encoding: the bucket count as a varint. If it is not 0, a format byte and blocks of up to kBlockSize buckets follow.
+// Encoding: the bucket count as a varint. If it is not 0, a format byte, the first key and blocks of buckets follow.
 // The format byte holds the unit shift, plus kExactFlag if the histogram's shift is 0 instead of the unit shift.
 // A block is two packed arrays: the number of empty units before each bucket, and each bucket's count minus 1.
-// A packed array is one byte with the bit width, and the elements at that width.
 namespace exactsplit {
 namespace {
 
 using Bucket = KeyHistogram::Bucket;
+using Block = std::array<uint64_t, kPackedBlockSize>;
 
 constexpr uint8_t kExactFlag = 0x80;
-constexpr size_t kBlockSize = 64;
-// Wider elements are stored with 64 bits, so that each element lies within 8 bytes.
-constexpr int kMaxUnalignedWidth = 56;
-
-using Block = std::array<uint64_t, kBlockSize>;
-using PackedBlock = std::array<char, 1 + sizeof(Block) + sizeof(uint64_t)>;
-
-void write_packed_array(std::span<const uint64_t> elements, ByteWriter& writer) {
-  int width = std::bit_width(std::reduce(elements.begin(), elements.end(), uint64_t{0}, std::bit_or{}));
-  if (width > kMaxUnalignedWidth) width = 64;
-  PackedBlock bytes;
-  bytes[0] = static_cast<char>(width);
-  size_t bit_count = 8;
-  uint64_t word = 0;
-  for (const uint64_t element : elements.first(width == 0 ? 0 : elements.size())) {
-    word |= element << bit_count % 8;
-    std::memcpy(&bytes[bit_count / 8], &word, sizeof(word));
-    word = width == 64 ? 0 : word >> (bit_count % 8 + width) / 8 * 8;
-    bit_count += width;
-  }
-  writer.write_raw({bytes.data(), (bit_count + 7) / 8});
-}
-
-void read_packed_array(ByteReader& reader, std::span<uint64_t> elements) {
-  const size_t width = reader.read_fixed<uint8_t>();
-  if (width > 64) throw_internal("cannot decode key histogram: bit_width={}, expected at most 64", width);
-  if (width == 0) {
-    std::ranges::fill(elements, 0);
-    return;
-  }
-  PackedBlock bytes;
-  const size_t size = reader.read_raw((elements.size() * width + 7) / 8).copy(bytes.data(), sizeof(Block));
-  std::memset(&bytes[size], 0, sizeof(uint64_t));
-  for (size_t index = 0; index < elements.size(); ++index) {
-    uint64_t word = 0;
-    std::memcpy(&word, &bytes[index * width / 8], sizeof(word));
-    elements[index] = (word >> index * width % 8) & (~uint64_t{0} >> (64 - width));
-  }
-}
+constexpr uint8_t kShiftMask = 0x3F;
 
 // Returns the smallest shift that leaves at most `max_bucket_count` distinct keys among the ascending get_key(i).
 template <typename GetKey>
@@ -98,33 +57,20 @@ class BucketAppender {
 
 template <typename Value>
 void KeyHistogram::assign_values(std::span<const Value> sorted_values) {
-  shift_ = 0;
-  const size_t sample_size = max_bucket_count_ + max_bucket_count_ / 2;
-  if (sorted_values.size() <= sample_size) {
-    BucketAppender appender(resize_buckets(sorted_values.size()));
-    uint64_t count = 0;
-    for (const Value value : sorted_values) appender.append_bucket(convert_to_key(value), ++count);
-    bucket_count_ = appender.get_bucket_count();
-  } else {
-    // The shift of a sample is at most that of all values, and usually equal to it.
-    const uint64_t fixed_point_stride = (uint64_t{sorted_values.size()} << 32) / sample_size;
-    shift_ = find_smallest_shift(sample_size, max_bucket_count_, [&](size_t index) {
-      return convert_to_key(sorted_values[index * fixed_point_stride >> 32]);
-    });
-    find_run_ends(sorted_values, shift_, run_ends_);
-    const uint64_t key_mask = ~uint64_t{0} << shift_;
-    std::ranges::transform(run_ends_, resize_buckets(run_ends_.size()), [&](uint32_t end) {
-      return Bucket{convert_to_key(sorted_values[end - 1]) & key_mask, end};
-    });
-  }
-  enforce_bucket_limit();
+  const auto get_key = [&](size_t index) { return convert_to_key(sorted_values[index]); };
+  const size_t value_count = sorted_values.size();
+  shift_ = value_count <= max_bucket_count_ ? 0 : find_smallest_shift(value_count, max_bucket_count_, get_key);
+  const uint64_t key_mask = ~uint64_t{0} << shift_;
+  BucketAppender appender(resize_buckets(std::min(value_count, max_bucket_count_)));
+  for (size_t index = 0; index < value_count; ++index) appender.append_bucket(get_key(index) & key_mask, index + 1);
+  bucket_count_ = appender.get_bucket_count();
 }
 
 template void KeyHistogram::assign_values(std::span<const float>);
 template void KeyHistogram::assign_values(std::span<const double>);
 
-void KeyHistogram::assign_buckets(int shift, std::vector<Bucket> buckets) {
-  shift_ = shift;
+void KeyHistogram::assign_keys(std::vector<Bucket> buckets) {
+  shift_ = 0;
   bucket_count_ = buckets.size();
   storage_ = std::move(buckets);
   enforce_bucket_limit();
@@ -157,9 +103,9 @@ void KeyHistogram::assign_sum(const KeyHistogram& left, const KeyHistogram& righ
   enforce_bucket_limit();
 }
 
-void KeyHistogram::assign_encoded(KeyInterval interval, ByteReader& reader) {
+void KeyHistogram::assign_encoded(ByteReader& reader) {
   const uint64_t bucket_count = reader.read_varint();
-  const size_t max_count = std::min(max_bucket_count_, reader.get_remaining().size() / 2 * kBlockSize);
+  const size_t max_count = std::min(max_bucket_count_, reader.get_remaining().size() / 4 * kPackedBlockSize);
   if (bucket_count > max_count) {
     throw_internal("cannot decode key histogram: bucket_count={}, expected at most {}", bucket_count, max_count);
   }
@@ -168,19 +114,15 @@ void KeyHistogram::assign_encoded(KeyInterval interval, ByteReader& reader) {
   if (buckets.empty()) return;
 
   const auto format = reader.read_fixed<uint8_t>();
-  const int unit_shift = format & ~kExactFlag;
-  if (unit_shift >= interval.bit_count) {
-    throw_internal("cannot decode key histogram: unit_shift={}, expected less than {}", unit_shift, interval.bit_count);
-  }
+  const int unit_shift = format & kShiftMask;
   if ((format & kExactFlag) == 0) shift_ = unit_shift;
-  const uint64_t unit_count =
-      ((std::min(interval.get_last_key(), kInvalidKey - 1) - interval.first_key) >> unit_shift) + 1;
-  uint64_t position = 0;
+  const uint64_t unit_count = ((kInvalidKey - 1) >> unit_shift) + 1;
+  uint64_t position = reader.read_fixed<uint64_t>() >> unit_shift;
   uint64_t cumulative_count = 0;
   Block gaps;
   Block counts;
-  for (size_t begin = 0; begin < buckets.size(); begin += kBlockSize) {
-    const size_t block_size = std::min(kBlockSize, buckets.size() - begin);
+  for (size_t begin = 0; begin < buckets.size(); begin += kPackedBlockSize) {
+    const size_t block_size = std::min(kPackedBlockSize, buckets.size() - begin);
     read_packed_array(reader, {gaps.data(), block_size});
     read_packed_array(reader, {counts.data(), block_size});
     for (size_t index = 0; index < block_size; ++index, ++position) {
@@ -190,26 +132,27 @@ void KeyHistogram::assign_encoded(KeyInterval interval, ByteReader& reader) {
       }
       position += gaps[index];
       cumulative_count += counts[index] + 1;
-      buckets[begin + index] = {interval.first_key + (position << unit_shift), cumulative_count};
+      buckets[begin + index] = {position << unit_shift, cumulative_count};
     }
   }
 }
 
-void KeyHistogram::encode_buckets(KeyInterval interval, ByteWriter& writer) const {
+void KeyHistogram::encode_buckets(ByteWriter& writer) const {
   writer.write_varint(bucket_count_);
   if (bucket_count_ == 0) return;
   int unit_shift = shift_;
   if (shift_ == 0) {
-    uint64_t used_bits = uint64_t{1} << (interval.bit_count - 1);
+    uint64_t used_bits = kZeroKey;
     for (const Bucket& bucket : get_buckets()) used_bits |= bucket.first_key;
     unit_shift = std::countr_zero(used_bits);
   }
   writer.write_fixed<uint8_t>(unit_shift | (shift_ == 0 ? kExactFlag : 0));
-  Bucket previous{interval.first_key - (uint64_t{1} << unit_shift), 0};
+  writer.write_fixed(storage_[0].first_key);
+  Bucket previous{storage_[0].first_key - (uint64_t{1} << unit_shift), 0};
   Block gaps;
   Block counts;
-  for (size_t begin = 0; begin < bucket_count_; begin += kBlockSize) {
-    const size_t block_size = std::min(kBlockSize, bucket_count_ - begin);
+  for (size_t begin = 0; begin < bucket_count_; begin += kPackedBlockSize) {
+    const size_t block_size = std::min(kPackedBlockSize, bucket_count_ - begin);
     for (size_t index = 0; index < block_size; ++index) {
       const Bucket bucket = storage_[begin + index];
       gaps[index] = (bucket.first_key - previous.first_key - 1) >> unit_shift;

@@ -9,7 +9,7 @@
 
 namespace exactsplit {
 
-// Counts the keys of one interval in aligned buckets of 2^shift keys. `shift` is the smallest for which at most
+// Counts keys in aligned buckets of 2^shift keys. `shift` is the smallest for which at most
 // `max_bucket_count` buckets are not empty, so the histogram depends only on the multiset of keys, not on how it was
 // merged. With a shift of 0 it lists the distinct keys. Not thread-safe.
 class KeyHistogram {
@@ -26,17 +26,17 @@ class KeyHistogram {
   template <typename Value>
   void assign_values(std::span<const Value> sorted_values);
 
-  // `buckets` are the non-empty ones at `shift`. There are more than max_bucket_count of them unless `shift` is 0.
-  void assign_buckets(int shift, std::vector<Bucket> buckets);
+  // `buckets` are the distinct keys in ascending order.
+  void assign_keys(std::vector<Bucket> buckets);
 
   // Neither argument is this histogram.
   void assign_sum(const KeyHistogram& left, const KeyHistogram& right);
 
-  // Reads what encode_buckets wrote. Throws kInternal if it is malformed or leaves `interval`.
-  void assign_encoded(KeyInterval interval, ByteReader& reader);
+  // Reads what encode_buckets wrote. Throws kInternal if it is malformed.
+  void assign_encoded(ByteReader& reader);
 
-  // Writes about one byte for each bucket.
-  void encode_buckets(KeyInterval interval, ByteWriter& writer) const;
+  // Writes about two bytes for each bucket.
+  void encode_buckets(ByteWriter& writer) const;
 
   // Returns the non-empty buckets in ascending order.
   [[nodiscard]] std::span<const Bucket> get_buckets() const { return {storage_.data(), bucket_count_}; }

@@ -1,10 +1,7 @@
 #pragma once
 
-#include <algorithm>
 #include <bit>
 #include <cstdint>
-#include <limits>
-#include <type_traits>
 
 // Order-preserving 64-bit keys of numbers. A key is 2^63 plus or minus the bits of the magnitude, so -0 equals 0, and
 // the key keeps the trailing zero bits of the value: at least 29 for a float32, which encodings then omit.
@@ -25,28 +22,13 @@ constexpr double convert_from_key(uint64_t key) {
   return std::bit_cast<double>(key >= kZeroKey ? key - kZeroKey : 0 - key);
 }
 
-// Returns the greatest float or double whose key is at most `key`, or NaN if there is none.
-template <typename Value>
-Value round_key_down(uint64_t key) {
-  const double bound =
-      convert_from_key(std::clamp<uint64_t>(key, 1, convert_to_key(std::numeric_limits<double>::infinity())));
-  if constexpr (std::is_same_v<Value, double>) {
-    return bound;
-  } else {
-    const auto nearest = static_cast<float>(bound);
-    const auto bits = std::bit_cast<int32_t>(nearest);
-    return nearest > bound ? std::bit_cast<float>(bits < 0 ? bits + 1 : bits - 1) : nearest;
-  }
-}
+// The number of trailing zero bits in the key of every float32.
+inline constexpr int kFloat32KeyShift = 29;
 
-// The 2^bit_count keys that begin at `first_key`, which is a multiple of that number. bit_count is 0 to 64.
+// Includes both keys.
 struct KeyInterval {
   uint64_t first_key = 0;
-  int bit_count = 64;
-
-  [[nodiscard]] constexpr uint64_t get_last_key() const {
-    return bit_count == 0 ? first_key : first_key | (~uint64_t{0} >> (64 - bit_count));
-  }
+  uint64_t last_key = kInvalidKey - 1;
 };
 
 }  // namespace exactsplit

@@ -5,16 +5,20 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "quantile/quantile_selection.h"
+#include "quantile/search_state.h"
+#include "quantile/value_reader.h"
 
 namespace exactsplit {
 
 // Finds the exact bin edges of one numeric column whose values are spread over shards (journal/exact-freezing.md).
 //
-// The state is a list of key intervals that contain the target ranks, at first one interval of all keys. In each round
-// the shards' KeyHistograms of every interval are summed, and the decision replaces each interval with its buckets that
-// contain a target rank. A bucket of one key is an edge. The state depends only on the decisions, and a decision only
-// on the multiset of values. Const methods are thread-safe. Malformed partials and decisions throw kInternal.
+// The first round fits a grid to a sample. The second counts all values in its cells, and selects the cells that
+// contain a target rank. Later rounds narrow those key intervals from the few values in them, until each is one key: an
+// edge. If the sample has few distinct values, the second round tries to list them all instead.
+//
+// In each round, every shard calls compute_shard_partial with get_state(). The state depends only on the decisions, and
+// a decision only on the rows, not on the shards. Const methods are thread-safe. Malformed partials and decisions throw
+// kInternal.
 class QuantileSearch {
  public:
   // `shard_row_count` is the typical size of a shard. It is equal on all workers, and does not affect the edges.
@@ -23,33 +27,25 @@ class QuantileSearch {
   // The partials of a single-round search list every distinct value, so they are as large as the column.
   static QuantileSearch create_single_round(uint32_t max_bins);
 
-  // Returns one shard's partial for the first round. `values` and `scratch` are as in quantile_selection.h. Value may
-  // differ between shards.
-  template <typename Value>
-  [[nodiscard]] Bytes compute_first_partial(std::span<const Value> values, std::span<Value> scratch) const;
-
-  // Returns one shard's partial for a later round, from its candidates for the intervals of this or an earlier round.
-  template <typename Value>
-  [[nodiscard]] Bytes compute_partial(Candidates<Value> candidates) const;
+  [[nodiscard]] const SearchState& get_state() const { return state_; }
 
   [[nodiscard]] Bytes merge_partials(std::span<const ByteView> partials) const;
 
-  // The one or more `partials` together cover all values.
+  // The one or more `partials` together cover all rows.
   [[nodiscard]] Bytes compute_decision(std::span<const ByteView> partials) const;
 
   // Returns the decision of a single-round search from all of its values, without partials.
-  template <typename Value>
-  [[nodiscard]] Bytes compute_single_round_decision(std::span<const Value> values, std::span<Value> scratch) const;
+  [[nodiscard]] Bytes compute_single_round_decision(NumericValueSpan values) const;
 
   void apply_decision(ByteView decision);
 
   // Returns the approximate size of this round's partial over `row_count` rows.
   [[nodiscard]] uint64_t estimate_partial_bytes(uint64_t row_count) const;
 
-  [[nodiscard]] std::span<const KeyInterval> get_intervals() const { return intervals_; }
-  [[nodiscard]] bool is_first_round() const { return round_index_ == 0; }
-  [[nodiscard]] int get_round_index() const { return round_index_; }
-  [[nodiscard]] bool is_finished() const { return intervals_.empty(); }
+  // Returns the approximate number of candidates among `row_count` rows.
+  [[nodiscard]] uint64_t estimate_candidate_count(uint64_t row_count) const;
+
+  [[nodiscard]] bool is_finished() const { return state_.intervals.empty(); }
 
   // Returns the greatest value of a finished search before take_edges, or 0 if the column has no values.
   [[nodiscard]] double get_max_value() const { return found_values_.empty() ? 0 : found_values_.back(); }
@@ -58,15 +54,11 @@ class QuantileSearch {
   [[nodiscard]] std::vector<double> take_edges();
 
  private:
-  QuantileSearch(uint32_t max_bins, size_t first_bucket_count)
-      : max_bins_(max_bins), first_bucket_count_(first_bucket_count) {}
+  explicit QuantileSearch(SearchState state) : state_(std::move(state)) {}
 
-  [[nodiscard]] size_t get_max_bucket_count() const;
+  void replace_intervals(std::span<const Subinterval> children);
 
-  uint32_t max_bins_;
-  size_t first_bucket_count_;
-  int round_index_ = 0;
-  std::vector<KeyInterval> intervals_{KeyInterval{}};
+  SearchState state_;
   std::vector<double> found_values_;  // Ascending. The largest value of the column is a target, but not an edge.
 };
 

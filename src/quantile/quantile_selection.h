@@ -4,46 +4,36 @@
 #include <span>
 #include <vector>
 
-#include "quantile/quantile_histogram.h"
-#include "quantile/quantile_keys.h"
+#include "common/bytes.h"
+#include "common/range_set.h"
+#include "quantile/value_grid.h"
+#include "quantile/value_reader.h"
 
-// Order statistics of one shard's unsorted values, usually without sorting all of them. Value is float or double, and
-// NaN is ignored. `values` has fewer than 2^31 elements. `scratch` has the same size and does not overlap it.
-// All functions are thread-safe.
+// Order statistics of one shard's unsorted values. NaN is ignored. All functions are thread-safe.
 namespace exactsplit {
 
-// The number of a shard's values that are less than `key` and are not among its candidates.
-struct OmittedCount {
-  uint64_t key;
-  uint64_t value_count;
-};
+// Returns the ascending rows of `shard` that belong to the sample of a column of `row_count` rows.
+std::vector<RowRange> list_sample_rows(uint64_t row_count, RowRange shard);
 
-// The values of a shard that lie in a list of intervals, and possibly others.
-template <typename Value>
+std::vector<double> sort_values(const ValueReader& read_values);
+
+// The values of a shard that lie in a list of grid cells.
 struct Candidates {
-  std::span<const Value> sorted_values;
-  std::span<const OmittedCount> omitted_counts;  // For the first key of each interval, and then for kInvalidKey.
+  NumericValueSpan sorted_values;
+  // For each of the cells, the number of other values that are less than it. Then the number of all other values.
+  std::span<const uint32_t> omitted_counts;
 };
 
-template <typename Value>
-KeyHistogram build_key_histogram(std::span<const Value> values, size_t max_bucket_count, std::span<Value> scratch);
+// Returns the storage of the candidates in the ascending `cells`. Its last byte is the size of a value.
+// `cell_counts` is the result of count_cell_values.
+Bytes select_candidates(const ValueGrid& grid, const ValueReader& read_values, std::span<const uint32_t> cell_counts,
+                        std::span<const uint32_t> cells);
 
-// Returns the candidates for the ascending `intervals`, which refer to `scratch` and `omitted_counts`.
-template <typename Value>
-Candidates<Value> select_candidates(std::span<const Value> values, std::span<const KeyInterval> intervals,
-                                    std::span<Value> scratch, std::vector<OmittedCount>& omitted_counts);
+// `storage` is the result of select_candidates for `cell_count` cells, at an address that is a multiple of 8.
+Candidates view_candidates(ByteView storage, size_t cell_count);
 
-// Returns the distinct keys at the target ranks, in ascending order.
-template <typename Value>
-std::vector<KeyInterval> select_target_keys(std::span<const Value> values, uint32_t max_bins, std::span<Value> scratch);
-
-// Returns the smallest target rank ceil(j * value_count / max_bins) that is greater than `rank`. Ranks start at 1.
-inline uint64_t find_next_target_rank(uint64_t rank, uint64_t value_count, uint64_t max_bins) {
-  return ((rank * max_bins / value_count + 1) * value_count + max_bins - 1) / max_bins;
-}
-
-// Returns the geometric mean of its arguments. With a small multiple of that many buckets, the cost of the buckets
-// equals the cost of sorting those that contain a target.
-size_t compute_balanced_bucket_count(uint64_t value_count, uint64_t target_count);
+// Returns in ascending order the keys of all distinct values if there are at most `max_bins`, or else the distinct keys
+// at the target ranks.
+std::vector<uint64_t> select_target_keys(NumericValueSpan values, uint32_t max_bins);
 
 }  // namespace exactsplit

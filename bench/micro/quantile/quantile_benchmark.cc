@@ -6,6 +6,8 @@
 
 #include "micro/roofline.h"
 #include "quantile/quantile_search.h"
+#include "quantile/quantile_selection.h"
+#include "quantile/shard_partial.h"
 
 namespace exactsplit {
 namespace {
@@ -32,29 +34,28 @@ template <typename Value>
 void benchmark_quantile_single_round(benchmark::State& state) {
   std::mt19937_64 random(1);
   const auto values = generate_values<Value>(state.range(0), static_cast<Distribution>(state.range(1)), random);
-  std::vector<Value> scratch(values.size());
   const QuantileSearch search = QuantileSearch::create_single_round(kMaxBins);
   run_against_limit(state, values.size(), kTwoPassLimit,
-                    [&] { benchmark::DoNotOptimize(search.compute_single_round_decision<Value>(values, scratch)); });
+                    [&] { benchmark::DoNotOptimize(search.compute_single_round_decision(std::span(values))); });
 }
 
 template <typename Value>
 struct Shard {
-  Bytes compute_partial(const QuantileSearch& search, std::span<Value> scratch) {
-    if (search.is_first_round()) {
-      omitted_counts.clear();
-      return search.compute_first_partial<Value>(values, scratch);
-    }
-    if (omitted_counts.empty()) {
-      const auto selected = select_candidates<Value>(values, search.get_intervals(), scratch, omitted_counts);
-      candidate_values.assign(selected.sorted_values.begin(), selected.sorted_values.end());
-    }
-    return search.compute_partial<Value>({candidate_values, omitted_counts});
+  Bytes compute_partial(const SearchState& state, uint64_t row_count, uint64_t shard_index) {
+    const RowRange shard{shard_index * values.size(), (shard_index + 1) * values.size()};
+    const auto read_values = [&](const ValueConsumer& consume) {
+      const bool is_sample = state.round_kind == RoundKind::kSample;
+      for (const RowRange rows : is_sample ? list_sample_rows(row_count, shard) : std::vector{shard}) {
+        consume(std::span<const Value>(values).subspan(rows.begin - shard.begin, rows.size()));
+      }
+    };
+    ShardPartial result = compute_shard_partial(state, read_values, summary);
+    if (!result.summary.empty()) summary = std::move(result.summary);
+    return result.partial;
   }
 
   std::vector<Value> values;
-  std::vector<Value> candidate_values;
-  std::vector<OmittedCount> omitted_counts;
+  Bytes summary;
 };
 
 // All rounds for one column. The arguments are workers, shards of a worker and rows of a shard.
@@ -64,15 +65,19 @@ void benchmark_quantile_rounds(benchmark::State& state) {
   std::vector<Shard<Value>> shards(state.range(0) * state.range(1));
   for (Shard<Value>& shard : shards)
     shard.values = generate_values<Value>(state.range(2), Distribution::kNormal, random);
-  std::vector<Value> scratch(state.range(2));
+  const uint64_t shard_row_count = state.range(2);
+  const uint64_t row_count = shards.size() * shard_row_count;
   std::vector<Bytes> worker_partials(state.range(0));
   std::vector<Bytes> shard_partials(state.range(1));
-  run_against_limit(state, shards.size() * scratch.size(), kTwoPassLimit, [&] {
+  run_against_limit(state, row_count, kTwoPassLimit, [&] {
     state.counters = {{"rounds", 0}, {"worker_bytes", 0}, {"decision_bytes", 0}};
-    for (auto search = QuantileSearch::create_multi_round(kMaxBins, scratch.size()); !search.is_finished();) {
-      auto shard = shards.begin();
+    for (auto search = QuantileSearch::create_multi_round(kMaxBins, shard_row_count); !search.is_finished();) {
+      size_t shard_index = 0;
       for (Bytes& worker_partial : worker_partials) {
-        for (Bytes& partial : shard_partials) partial = (shard++)->compute_partial(search, scratch);
+        for (Bytes& partial : shard_partials) {
+          partial = shards[shard_index].compute_partial(search.get_state(), row_count, shard_index);
+          ++shard_index;
+        }
         const std::vector<ByteView> views(shard_partials.begin(), shard_partials.end());
         worker_partial = views.size() == 1 ? shard_partials[0] : search.merge_partials(views);
       }
@@ -83,7 +88,7 @@ void benchmark_quantile_rounds(benchmark::State& state) {
       state.counters["worker_bytes"] += worker_partials[0].size();
       state.counters["decision_bytes"] += decision.size();
     }
-    state.counters["candidates"] = shards[0].candidate_values.size();
+    state.counters["summary_bytes"] = shards[0].summary.size();
   });
 }
 

@@ -28,9 +28,15 @@ class CategoricalFreezer : public ColumnFreezer {
   CategoricalFreezer(const JobContext& context, const std::string& column_name)
       : context_(context), column_name_(column_name) {}
 
+  [[nodiscard]] uint64_t estimate_memory_bytes() const override {
+    return estimate_partial_bytes(estimate_worker_row_count(context_));
+  }
+
   [[nodiscard]] uint64_t estimate_partial_bytes(uint64_t row_count) const override {
     return 4 * std::min<uint64_t>(row_count, kMaxEdgeCount);
   }
+
+  [[nodiscard]] ColumnReads list_reads(RowRange shard) const override { return {{column_name_, shard}}; }
 
   [[nodiscard]] Bytes compute_partial(RowRange shard) const override {
     const std::vector<std::string> texts = read_shard_categories(context_, column_name_, shard);

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "input/column_read.h"
 #include "jobs/freeze/freezer.h"
 #include "model/manifest.h"
 
@@ -15,7 +16,14 @@ class ColumnFreezer {
  public:
   virtual ~ColumnFreezer() = default;
 
+  // Returns the memory that a worker holds for the column during this round. It is equal on all workers.
+  [[nodiscard]] virtual uint64_t estimate_memory_bytes() const = 0;
+  // Returns whether this round needs the scratch memory of MemoryDemand::has_quantile_search.
+  [[nodiscard]] virtual bool has_quantile_search() const { return false; }
+  // Returns the cost of this round for `row_count` rows, as the number of cells whose read costs as much.
+  [[nodiscard]] virtual uint64_t estimate_task_cost(uint64_t row_count) const { return row_count; }
   [[nodiscard]] virtual uint64_t estimate_partial_bytes(uint64_t row_count) const = 0;
+  [[nodiscard]] virtual ColumnReads list_reads(RowRange shard) const = 0;
   [[nodiscard]] virtual Bytes compute_partial(RowRange shard) const = 0;
   [[nodiscard]] virtual Bytes merge_partials(std::span<const ByteView> partials) const = 0;
   [[nodiscard]] virtual Bytes compute_decision(std::span<const ByteView> partials) const = 0;
@@ -32,8 +40,8 @@ std::unique_ptr<ColumnFreezer> create_numeric_freezer(const JobContext& context,
 // Returns the rows of one worker if they are spread evenly, and at least 1.
 uint64_t estimate_worker_row_count(const JobContext& context);
 
-// Returns how many columns may be between their first and last round.
-size_t compute_max_active_column_count(const JobContext& context);
+// Returns whether numeric values stay in memory between rounds, because that costs less than reading them again.
+bool should_hold_values(const JobContext& context);
 
 // Returns whether numeric columns are frozen in one round, which caches nothing. That is so for inputs that usually fit
 // in one shard. It does not depend on the actual shards, because a decision must be the same under every plan.

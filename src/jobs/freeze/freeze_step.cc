@@ -1,31 +1,41 @@
 #include "jobs/freeze/freeze_step.h"
 
 #include <algorithm>
+#include <iterator>
 #include <vector>
 
 namespace exactsplit {
 namespace {
 
-// A tile has enough cells to amortize its messages, unless that would leave threads idle.
-size_t compute_tile_column_count(const JobContext& context, size_t column_count) {
-  constexpr uint64_t kTileCellCount = uint64_t{1} << 19;
-  constexpr uint64_t kMinTilesPerThread = 4;
-  const uint64_t min_tile_count = kMinTilesPerThread * context.cluster.worker_count * context.cluster.thread_count;
-  return std::max<uint64_t>(
-      1, std::min(kTileCellCount / estimate_worker_row_count(context), column_count / min_tile_count));
+// Returns the columns of each tile. A tile costs enough to amortize its messages, unless that would leave threads idle.
+std::vector<std::span<const ActiveColumn>> group_columns(const JobContext& context,
+                                                         std::span<const ActiveColumn> columns) {
+  constexpr uint64_t kMaxTileCost = uint64_t{1} << 19;
+  constexpr uint64_t kMinTilesPerThread = 16;
+  const uint64_t max_column_count = columns.size() / (kMinTilesPerThread * context.cluster.thread_count);
+  std::vector<std::span<const ActiveColumn>> tiles;
+  uint64_t tile_cost = 0;
+  for (const ActiveColumn& column : columns) {
+    const uint64_t cost = column.freezer->estimate_task_cost(estimate_worker_row_count(context));
+    if (tiles.empty() || tiles.back().size() >= max_column_count || tile_cost + cost > kMaxTileCost) {
+      tiles.emplace_back(&column, 0);
+      tile_cost = 0;
+    }
+    tiles.back() = {tiles.back().data(), &column + 1};
+    tile_cost += cost;
+  }
+  return tiles;
 }
 
 // A tile's partial is the length-prefixed partial of each of its columns.
 class FreezeStep : public Step {
  public:
-  FreezeStep(const JobContext& context, std::span<const ActiveColumn> columns, StepLayout layout)
-      : layout_(std::move(layout)) {
-    const size_t tile_column_count = compute_tile_column_count(context, columns.size());
-    for (size_t begin = 0; begin < columns.size(); begin += tile_column_count) {
-      // Starting at a column index rotates the owners from one block of columns to the next.
-      TileLayout tile{.group_index = static_cast<uint32_t>(columns[0].column_index + tile_columns_.size())};
-      tile_columns_.push_back(columns.subspan(begin, std::min(tile_column_count, columns.size() - begin)));
-      for (const ActiveColumn& column : tile_columns_.back()) {
+  FreezeStep(const JobContext& context, std::span<const ActiveColumn> columns, uint32_t first_group_index,
+             StepLayout layout)
+      : layout_(std::move(layout)), tile_columns_(group_columns(context, columns)) {
+    for (const std::span<const ActiveColumn> tile_columns : tile_columns_) {
+      TileLayout tile{.group_index = static_cast<uint32_t>(first_group_index + layout_.tiles.size())};
+      for (const ActiveColumn& column : tile_columns) {
         tile.partial_bytes += column.freezer->estimate_partial_bytes(estimate_worker_row_count(context));
       }
       layout_.tiles.push_back(tile);
@@ -33,6 +43,14 @@ class FreezeStep : public Step {
   }
 
   [[nodiscard]] StepLayout get_layout() const override { return layout_; }
+
+  [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
+    ColumnReads reads;
+    for (const ActiveColumn& column : tile_columns_.at(tile_index)) {
+      std::ranges::move(column.freezer->list_reads(shard), std::back_inserter(reads));
+    }
+    return reads;
+  }
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
     ByteWriter writer;
@@ -75,8 +93,8 @@ class FreezeStep : public Step {
 }  // namespace
 
 std::unique_ptr<Step> create_freeze_step(const JobContext& context, std::span<const ActiveColumn> columns,
-                                         StepLayout layout) {
-  return std::make_unique<FreezeStep>(context, columns, std::move(layout));
+                                         uint32_t first_group_index, StepLayout layout) {
+  return std::make_unique<FreezeStep>(context, columns, first_group_index, std::move(layout));
 }
 
 }  // namespace exactsplit

@@ -8,12 +8,12 @@
 namespace exactsplit {
 
 struct ActiveColumn {
-  uint32_t column_index = 0;  // In Job::columns. It is the key of the column's entry in the decision.
+  uint32_t column_index = 0;  // In storage order. It is the key of the column's entry in the decision.
   std::unique_ptr<ColumnFreezer> freezer;
 };
 
 // Returns the step that runs one round of each of `columns`, which must outlive it. It adds the tiles to `layout`.
 std::unique_ptr<Step> create_freeze_step(const JobContext& context, std::span<const ActiveColumn> columns,
-                                         StepLayout layout);
+                                         uint32_t first_group_index, StepLayout layout);
 
 }  // namespace exactsplit

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <vector>
 
+#include "input/dataset.h"
 #include "jobs/freeze/freeze_step.h"
 #include "jobs/memory_demand.h"
 #include "model/job.h"
@@ -11,50 +12,63 @@
 namespace exactsplit {
 namespace {
 
-// Returns enough columns to occupy all threads and amortize a step's latency. The values of further columns would need
-// new pages, instead of reusing those of finished columns.
-uint64_t compute_saturating_column_count(const JobContext& context) {
-  constexpr uint64_t kColumnsPerThread = 2;
-  constexpr uint64_t kStepCellsPerThread = uint64_t{1} << 23;
-  const ClusterShape& cluster = context.cluster;
-  return cluster.thread_count *
-         std::max(kColumnsPerThread * cluster.worker_count, kStepCellsPerThread / estimate_worker_row_count(context));
+// Returns how many columns a step starts at most: enough to occupy all threads and to amortize the step's latency,
+// which grows with the cluster. Further columns would need new pages, instead of reusing those of finished columns.
+size_t compute_max_new_column_count(const JobContext& context) {
+  // Bound the size of a decision.
+  constexpr uint64_t kMaxSingleRoundTargets = uint64_t{1} << 23;
+  constexpr uint64_t kMaxNewTargets = uint64_t{1} << 20;
+  const uint64_t max_bins = context.job->max_bins;
+  if (is_single_round_freeze(context)) return kMaxSingleRoundTargets / max_bins;
+
+  const uint64_t cells_per_thread = uint64_t{should_hold_values(context) ? 8U : 32U} << 20;
+  const auto latency_factor = static_cast<uint64_t>(std::sqrt(context.cluster.worker_count));
+  const uint64_t cell_count = context.cluster.thread_count * cells_per_thread * latency_factor;
+  return std::min(cell_count / estimate_worker_row_count(context) + 1, kMaxNewTargets / max_bins);
+}
+
+std::vector<uint32_t> sort_columns_by_storage_order(const JobContext& context) {
+  std::vector<std::string> names(context.job->columns.size());
+  std::ranges::transform(context.job->columns, names.begin(), &JobColumn::name);
+  return context.dataset->sort_by_storage_order(names);
+}
+
+// Spreads the columns from `first_new_index` on evenly among the others, whose computation then overlaps their reads.
+std::vector<ActiveColumn> interleave_new_columns(std::vector<ActiveColumn> columns, size_t first_new_index) {
+  std::vector<ActiveColumn> interleaved(columns.size());
+  size_t old_index = 0;
+  size_t new_index = first_new_index;
+  for (size_t index = 0; index < columns.size(); ++index) {
+    const bool is_old = old_index < (index + 1) * first_new_index / columns.size();
+    interleaved[index] = std::move(columns[is_old ? old_index++ : new_index++]);
+  }
+  return interleaved;
 }
 
 }  // namespace
 
-size_t compute_max_active_column_count(const JobContext& context) {
-  // Bound the size of a decision, and the search state that every worker holds.
-  constexpr uint64_t kMaxSingleRoundTargets = uint64_t{1} << 23;
-  constexpr uint64_t kMaxActiveTargets = uint64_t{1} << 20;
-
-  const uint64_t max_bins = context.job->max_bins;
-  const uint64_t affordable_target_count = context.cluster.cache_bytes / get_bytes_per_freeze_target(context);
-  if (is_single_round_freeze(context)) {
-    return std::max<uint64_t>(1, std::min(kMaxSingleRoundTargets, affordable_target_count) / max_bins);
-  }
-
-  const uint64_t target_count = std::min(kMaxActiveTargets, affordable_target_count);
-  const uint64_t cached_value_count = context.cluster.cache_bytes * 3 / 4 / sizeof(double);
-  return std::max<uint64_t>(1, std::min({cached_value_count / estimate_worker_row_count(context),
-                                         target_count / max_bins, compute_saturating_column_count(context)}));
-}
-
-// A finished column is replaced at once, so a column that needs more rounds than the others adds no steps.
+// Each step starts some columns and continues all unfinished ones, so the rounds of a column add few steps.
 class Freezer::Implementation {
  public:
   Implementation(const JobContext& context, FrozenColumnCallback on_frozen_column)
       : context_(context),
         on_frozen_column_(std::move(on_frozen_column)),
+        column_order_(sort_columns_by_storage_order(context)),
         frozen_columns_(context.job->columns.size()) {}
 
   std::unique_ptr<Step> create_step(double progress_begin, double progress_end) {
     reserve_memory();
     StepLayout layout{.phase = "freeze"};
     layout.progress_begin = std::lerp(progress_begin, progress_end, compute_started_fraction());
+    const size_t first_new_index = active_columns_.size();
     start_columns();
+    if (should_hold_values(context_))
+      active_columns_ = interleave_new_columns(std::move(active_columns_), first_new_index);
     layout.progress_end = std::lerp(progress_begin, progress_end, compute_started_fraction());
-    return active_columns_.empty() ? nullptr : create_freeze_step(context_, active_columns_, std::move(layout));
+    if (active_columns_.empty()) return nullptr;
+    auto step = create_freeze_step(context_, active_columns_, tile_count_, std::move(layout));
+    tile_count_ += step->get_layout().tiles.size();
+    return step;
   }
 
   void apply_decision(const ResultEntries& decision) {
@@ -75,20 +89,27 @@ class Freezer::Implementation {
 
  private:
   void reserve_memory() {
-    MemoryDemand demand{
-        .unfrozen_column_count = frozen_columns_.size() - started_column_count_ + active_columns_.size(),
-        .has_quantile_search = !active_columns_.empty()};
+    MemoryDemand demand{.unfrozen_column_count =
+                            frozen_columns_.size() - started_column_count_ + active_columns_.size()};
+    for (const ActiveColumn& column : active_columns_)
+      demand.has_quantile_search |= column.freezer->has_quantile_search();
     for (const ManifestColumn& column : frozen_columns_) demand.add_column(column);
     if (demand.unfrozen_column_count > 0) reserve_job_memory(context_, demand);
   }
 
   void start_columns() {
-    const size_t max_count = compute_max_active_column_count(context_);
-    while (active_columns_.size() < max_count && started_column_count_ < frozen_columns_.size()) {
-      const JobColumn& column = context_.job->columns[started_column_count_];
+    // The rest of the cache holds the edges, the row classes and the queues of reads and writes.
+    const uint64_t max_memory_bytes = context_.cluster.cache_bytes / 8 * 5;
+    uint64_t memory_bytes = 0;
+    for (const ActiveColumn& column : active_columns_) memory_bytes += column.freezer->estimate_memory_bytes();
+    const size_t end = std::min(started_column_count_ + compute_max_new_column_count(context_), frozen_columns_.size());
+    while (started_column_count_ < end) {
+      const JobColumn& column = context_.job->columns[column_order_[started_column_count_]];
       auto freezer = column.kind == ColumnKind::kNumeric
                          ? create_numeric_freezer(context_, column.name, on_frozen_column_)
                          : create_categorical_freezer(context_, column.name);
+      memory_bytes += freezer->estimate_memory_bytes();
+      if (memory_bytes > max_memory_bytes && !active_columns_.empty()) return;
       active_columns_.push_back({started_column_count_++, std::move(freezer)});
     }
   }
@@ -99,9 +120,11 @@ class Freezer::Implementation {
 
   const JobContext& context_;
   const FrozenColumnCallback on_frozen_column_;
+  const std::vector<uint32_t> column_order_;  // Indices into Job::columns.
   std::vector<ManifestColumn> frozen_columns_;
   std::vector<ActiveColumn> active_columns_;
   uint32_t started_column_count_ = 0;
+  uint32_t tile_count_ = 0;  // Of all steps so far. Numbering the groups by it rotates the owners.
 };
 
 Freezer::Freezer(const JobContext& context, FrozenColumnCallback on_frozen_column)

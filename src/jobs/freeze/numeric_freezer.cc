@@ -1,14 +1,16 @@
 #include <algorithm>
-#include <mutex>
 #include <vector>
 
 #include "cache/cache.h"
 #include "input/dataset.h"
 #include "jobs/freeze/column_freezer.h"
+#include "jobs/freeze/shard_buffers.h"
 #include "jobs/freeze/shard_values.h"
 #include "model/job.h"
 #include "quantile/edge_widening.h"
 #include "quantile/quantile_search.h"
+#include "quantile/quantile_selection.h"
+#include "quantile/shard_partial.h"
 
 namespace exactsplit {
 namespace {
@@ -22,25 +24,8 @@ QuantileSearch create_search(const JobContext& context) {
                                             std::min(estimate_worker_row_count(context), context.cluster.shard_rows));
 }
 
-// Returns whether the cache has room for the values and candidates of the active columns, and for all bins.
-bool can_keep_values(const JobContext& context) {
-  const uint64_t column_count = context.job->columns.size();
-  const uint64_t active_count = std::min(compute_max_active_column_count(context), column_count);
-  const uint64_t row_bytes = active_count * 2 * sizeof(double) + column_count * sizeof(uint16_t);
-  return estimate_worker_row_count(context) <= context.cluster.cache_bytes / row_bytes;
-}
-
-// Returns function(values, scratch) for the values of `value_buffer` and as much scratch memory.
-template <typename Function>
-Bytes visit_with_scratch(JobCache& cache, const Buffer& value_buffer, Function function) {
-  Buffer scratch = cache.allocate_buffer(value_buffer.size());
-  return std::visit(
-      [&]<typename Value>(std::span<const Value> values) { return function(values, scratch.get_span<Value>()); },
-      view_values(value_buffer));
-}
-
-// The cache holds a shard's values from the first round to the second, and from then on its candidates. With a
-// FrozenColumnCallback and enough memory, it holds the values until the last round.
+// Holds a shard's summary until the last round. If should_hold_values, it also holds the shard's values until its
+// candidates are selected, or with a FrozenColumnCallback until the last round.
 class NumericFreezer : public ColumnFreezer {
  public:
   NumericFreezer(const JobContext& context, const std::string& column_name,
@@ -49,18 +34,57 @@ class NumericFreezer : public ColumnFreezer {
         column_name_(column_name),
         on_frozen_column_(on_frozen_column),
         is_single_round_(is_single_round_freeze(context)),
-        keeps_values_(on_frozen_column && can_keep_values(context)),
-        search_(create_search(context)) {}
+        holds_values_(should_hold_values(context)),
+        search_(create_search(context)),
+        values_(*context.cache, fmt::format("freeze/{:?}/values/", column_name)),
+        summaries_(*context.cache, fmt::format("freeze/{:?}/summary/", column_name)) {}
+
+  [[nodiscard]] uint64_t estimate_memory_bytes() const override {
+    constexpr uint64_t kStateBytesPerTarget = 128;
+    const uint64_t state_bytes = kStateBytesPerTarget * context_.job->max_bins;
+    if (is_single_round_) return state_bytes;
+    const uint64_t row_count = estimate_worker_row_count(context_);
+    const uint64_t value_count = search_.estimate_candidate_count(row_count) + (holds_values_ ? row_count : 0);
+    return state_bytes + value_count * (search_.get_state().unit_shift == 0 ? sizeof(double) : sizeof(float));
+  }
+
+  [[nodiscard]] bool has_quantile_search() const override { return get_round_kind() >= RoundKind::kGrid; }
+
+  [[nodiscard]] uint64_t estimate_task_cost(uint64_t row_count) const override {
+    constexpr uint64_t kSampleCost = uint64_t{1} << 15;
+    return get_round_kind() == RoundKind::kSample && !holds_values_ ? kSampleCost : row_count;
+  }
 
   [[nodiscard]] uint64_t estimate_partial_bytes(uint64_t row_count) const override {
     const bool expects_decision = is_single_round_ && context_.cluster.worker_count == 1;
     return search_.estimate_partial_bytes(expects_decision ? context_.job->max_bins : row_count);
   }
 
+  [[nodiscard]] ColumnReads list_reads(RowRange shard) const override {
+    const bool has_candidates = candidate_round_count_ > 0 && summaries_.contains_shard(shard);
+    if (has_candidates || values_.contains_shard(shard)) return {};
+    const std::vector<RowRange> ranges = list_needed_rows(shard);
+    if (should_load_shard(ranges)) return {{column_name_, shard}};
+    ColumnReads reads;
+    for (const RowRange rows : ranges) reads.push_back({column_name_, rows});
+    return reads;
+  }
+
   [[nodiscard]] Bytes compute_partial(RowRange shard) const override {
     if (is_single_round_ && shard.size() == context_.dataset->get_row_count())
       return decide_from_all_rows(shard) + kDecisionTag;
-    return (search_.is_first_round() ? compute_first_partial(shard) : compute_later_partial(shard)) + kSumTag;
+    const SharedBuffer summary = summaries_.find_buffer(shard);
+    SharedBuffer values;
+    ShardPartial result = compute_shard_partial(
+        search_.get_state(), [&](const ValueConsumer& consume) { read_values(shard, values, consume); },
+        summary ? ByteView(summary->get_span<char>().data(), summary->size()) : ByteView());
+    if (!needs_values_later()) values_.erase_buffer(shard);
+    if (!result.summary.empty()) {
+      Buffer buffer = context_.cache->allocate_buffer(result.summary.size());
+      std::ranges::copy(result.summary, buffer.get_span<char>().data());
+      summaries_.store_buffer(shard, std::move(buffer));
+    }
+    return std::move(result.partial) + kSumTag;
   }
 
   [[nodiscard]] Bytes merge_partials(std::span<const ByteView> partials) const override {
@@ -73,11 +97,13 @@ class NumericFreezer : public ColumnFreezer {
   }
 
   std::optional<ManifestColumn> apply_decision(ByteView decision) override {
+    holds_values_ = needs_values_later();
+    if (get_round_kind() > RoundKind::kGrid) ++candidate_round_count_;
     search_.apply_decision(decision);
     if (!search_.is_finished()) return std::nullopt;
     ManifestColumn column = take_column(search_);
-    if (keeps_values_) report_cached_values(column);
-    context_.cache->erase_entries_with_prefix({make_key_prefix(), CacheScope::kJob});
+    for (const RowRange shard : summaries_.list_shards()) summaries_.erase_buffer(shard);
+    release_values(column);
     return column;
   }
 
@@ -99,84 +125,56 @@ class NumericFreezer : public ColumnFreezer {
     return create_numeric_column(column_name_, std::move(edges));
   }
 
-  [[nodiscard]] std::string make_key_prefix() const { return fmt::format("freeze/{:?}/", column_name_); }
+  [[nodiscard]] RoundKind get_round_kind() const { return search_.get_state().round_kind; }
 
-  [[nodiscard]] CacheKey make_cache_key(std::string_view content, RowRange shard, int round_index) const {
-    return {fmt::format("{}{}/{}-{}/{}", make_key_prefix(), content, shard.begin, shard.end, round_index),
-            CacheScope::kJob};
+  [[nodiscard]] bool needs_values_later() const {
+    return holds_values_ && (on_frozen_column_ || get_round_kind() <= RoundKind::kGrid);
   }
 
   [[nodiscard]] SharedBuffer load_values(RowRange shard) const {
-    const CacheKey key = make_cache_key("values", shard, 0);
-    if (SharedBuffer cached = context_.cache->find_buffer(key)) {
-      if (!search_.is_first_round() && !keeps_values_) context_.cache->erase_entry(key);
-      return cached;
-    }
+    if (SharedBuffer values = values_.find_buffer(shard)) return values;
     Buffer buffer = read_shard_values(context_, column_name_, shard);
-    mask_filtered_rows(context_, shard, buffer);
-    const bool is_worth_caching =
-        search_.is_first_round() && !is_single_round_ && !context_.dataset->is_random_access();
-    if (!is_worth_caching) return std::make_shared<Buffer>(std::move(buffer));
-    SharedBuffer values = context_.cache->insert_buffer(key, std::move(buffer), SpillPolicy::kNever);
-    const std::scoped_lock lock(mutex_);
-    cached_shards_.push_back(shard);
-    return values;
+    if (needs_values_later()) return values_.store_buffer(shard, std::move(buffer));
+    return std::make_shared<Buffer>(std::move(buffer));
   }
 
-  void report_cached_values(const ManifestColumn& column) const {
-    context_.task_runner->run_parallel(cached_shards_.size(), [&](size_t index) {
-      const CacheKey key = make_cache_key("values", cached_shards_[index], 0);
-      const SharedBuffer values = context_.cache->find_buffer(key);
-      context_.cache->erase_entry(key);
-      if (values) on_frozen_column_(cached_shards_[index], column, view_values(*values));
-    });
+  [[nodiscard]] std::vector<RowRange> list_needed_rows(RowRange shard) const {
+    if (get_round_kind() != RoundKind::kSample) return {shard};
+    return list_sample_rows(context_.dataset->get_row_count(), shard);
   }
 
-  [[nodiscard]] Bytes compute_first_partial(RowRange shard) const {
-    return visit_with_scratch(*context_.cache, *load_values(shard), [&](auto values, auto scratch) {
-      return search_.compute_first_partial(values, scratch);
-    });
+  [[nodiscard]] bool should_load_shard(std::span<const RowRange> needed_rows) const {
+    // A read of a few rows may decode as much as a read of the shard.
+    constexpr size_t kMaxSeparateReadCount = 8;
+    return should_hold_values(context_) || needed_rows.size() > kMaxSeparateReadCount;
   }
 
-  [[nodiscard]] Bytes compute_later_partial(RowRange shard) const {
-    for (int round_index = search_.get_round_index(); round_index > 0; --round_index) {
-      const SharedBuffer values = context_.cache->find_buffer(make_cache_key("candidates", shard, round_index));
-      const SharedBuffer omitted =
-          values ? context_.cache->find_buffer(make_cache_key("omitted", shard, round_index)) : nullptr;
-      if (!omitted) continue;
-      const auto compute_from_candidates = [&]<typename Value>(std::span<const Value> sorted_values) {
-        return search_.compute_partial<Value>({sorted_values, omitted->get_span<OmittedCount>()});
-      };
-      return std::visit(compute_from_candidates, view_values(*values));
+  // Passes the values that this round needs to `consume`. `values` keeps a loaded shard for the task's next call.
+  void read_values(RowRange shard, SharedBuffer& values, const ValueConsumer& consume) const {
+    const std::vector<RowRange> ranges = list_needed_rows(shard);
+    if (!should_load_shard(ranges)) {
+      for (const RowRange rows : ranges) read_kept_values(context_, column_name_, shard, rows, consume);
+      return;
     }
-    return compute_partial_from_new_candidates(shard);
+    if (!values) values = load_values(shard);
+    for (const RowRange rows : ranges) {
+      std::visit([&](auto span) { consume(span.subspan(rows.begin - shard.begin, rows.size())); },
+                 view_values(*values));
+    }
   }
 
-  [[nodiscard]] Bytes compute_partial_from_new_candidates(RowRange shard) const {
-    JobCache& cache = *context_.cache;
-    return visit_with_scratch(cache, *load_values(shard), [&](auto values, auto scratch) {
-      std::vector<OmittedCount> omitted_counts;
-      const auto candidates = select_candidates(values, search_.get_intervals(), scratch, omitted_counts);
-      Buffer omitted = cache.allocate_buffer(candidates.omitted_counts.size_bytes());
-      std::ranges::copy(omitted_counts, omitted.get_span<OmittedCount>().begin());
-      cache.insert_buffer(make_cache_key("omitted", shard, search_.get_round_index()), std::move(omitted),
-                          SpillPolicy::kAllowed);
-      cache.insert_buffer(make_cache_key("candidates", shard, search_.get_round_index()),
-                          copy_values(cache, candidates.sorted_values), SpillPolicy::kAllowed);
-      return search_.compute_partial(candidates);
+  void release_values(const ManifestColumn& column) {
+    const std::vector<RowRange> shards = values_.list_shards();
+    context_.task_runner->run_parallel(shards.size(), [&](size_t index) {
+      const SharedBuffer values = on_frozen_column_ ? values_.find_buffer(shards[index]) : nullptr;
+      if (values) on_frozen_column_(shards[index], column, view_values(*values));
+      values_.erase_buffer(shards[index]);
     });
   }
 
   [[nodiscard]] Bytes decide_from_all_rows(RowRange shard) const {
     const Buffer all_values = read_shard_values(context_, column_name_, shard);
-    std::optional<Buffer> kept_values;
-    if (!context_.job->settings.filter.empty()) {
-      kept_values = copy_values(*context_.cache, view_values(all_values));
-      mask_filtered_rows(context_, shard, *kept_values);
-    }
-    Bytes decision = visit_with_scratch(
-        *context_.cache, kept_values ? *kept_values : all_values,
-        [&](auto values, auto scratch) { return search_.compute_single_round_decision(values, scratch); });
+    Bytes decision = search_.compute_single_round_decision(view_values(all_values));
     if (on_frozen_column_) {
       QuantileSearch finished_search = search_;
       finished_search.apply_decision(decision);
@@ -189,10 +187,11 @@ class NumericFreezer : public ColumnFreezer {
   const std::string& column_name_;
   const FrozenColumnCallback& on_frozen_column_;
   const bool is_single_round_;
-  const bool keeps_values_;
+  bool holds_values_;
+  int candidate_round_count_ = 0;  // Finished rounds after the grid was counted.
   QuantileSearch search_;
-  mutable std::mutex mutex_;
-  mutable std::vector<RowRange> cached_shards_;  // Guarded by mutex_ while tasks run.
+  mutable ShardBuffers values_;
+  mutable ShardBuffers summaries_;
 };
 
 }  // namespace
@@ -204,6 +203,13 @@ std::unique_ptr<ColumnFreezer> create_numeric_freezer(const JobContext& context,
 
 uint64_t estimate_worker_row_count(const JobContext& context) {
   return context.dataset->get_row_count() / context.cluster.worker_count + 1;
+}
+
+bool should_hold_values(const JobContext& context) {
+  // An input with more cells in a byte decodes about as fast as values are copied to memory and back.
+  constexpr uint64_t kMaxCellsPerStoredByte = 64;
+  const uint64_t cell_count = context.dataset->get_row_count() * context.job->columns.size();
+  return !is_single_round_freeze(context) && context.dataset->get_stored_bytes() >= cell_count / kMaxCellsPerStoredByte;
 }
 
 bool is_single_round_freeze(const JobContext& context) {

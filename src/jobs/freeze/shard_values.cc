@@ -1,6 +1,7 @@
 #include "jobs/freeze/shard_values.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 #include "cache/cache.h"
@@ -28,9 +29,26 @@ void visit_mutable_values(Buffer& buffer, Visitor visitor) {
 
 }  // namespace
 
+void read_kept_values(const JobContext& context, const std::string& column_name, RowRange shard, RowRange rows,
+                      const ValueConsumer& consume) {
+  const auto row_classes = context.job->settings.filter.empty() ? nullptr : get_row_classes(context, shard);
+  context.dataset->read_numbers(column_name, rows, [&](uint64_t offset, NumericBatch batch) {
+    const auto consume_masked = [&]<typename Value>(std::span<const Value> values) {
+      const uint8_t* classes = row_classes->data() + (rows.begin - shard.begin) + offset;
+      std::array<Value, kMaxBatchRows> masked;
+      std::transform(values.begin(), values.end(), classes, masked.begin(), [](Value value, uint8_t row_class) {
+        return row_class == kFilteredRowClass ? std::numeric_limits<Value>::quiet_NaN() : value;
+      });
+      consume(std::span<const Value>(masked.data(), values.size()));
+    };
+    row_classes ? std::visit(consume_masked, batch) : consume(batch);
+  });
+}
+
 Buffer read_shard_values(const JobContext& context, const std::string& column_name, RowRange shard) {
   Buffer buffer = allocate_values<float>(*context.cache, shard.size());
-  context.dataset->read_numbers(column_name, shard, [&](uint64_t offset, NumericBatch batch) {
+  size_t offset = 0;
+  read_kept_values(context, column_name, shard, shard, [&](NumericValueSpan batch) {
     if (holds_float32(buffer) && std::holds_alternative<std::span<const double>>(batch)) {
       Buffer widened = allocate_values<double>(*context.cache, shard.size());
       std::copy_n(buffer.get_span<float>().begin(), offset, widened.get_span<double>().begin());
@@ -40,32 +58,14 @@ Buffer read_shard_values(const JobContext& context, const std::string& column_na
       std::visit([&](auto batch_values) { std::copy_n(batch_values.data(), batch_values.size(), &values[offset]); },
                  batch);
     });
+    offset += std::visit(std::ranges::size, batch);
   });
   return buffer;
-}
-
-Buffer copy_values(JobCache& cache, NumericValueSpan values) {
-  const auto copy_span = [&]<typename Value>(std::span<const Value> source) {
-    Buffer buffer = allocate_values<Value>(cache, source.size());
-    std::copy_n(source.data(), source.size(), buffer.get_span<Value>().data());
-    return buffer;
-  };
-  return std::visit(copy_span, values);
 }
 
 NumericValueSpan view_values(const Buffer& value_buffer) {
   if (holds_float32(value_buffer)) return value_buffer.get_span<float>();
   return value_buffer.get_span<double>();
-}
-
-void mask_filtered_rows(const JobContext& context, RowRange shard, Buffer& value_buffer) {
-  if (context.job->settings.filter.empty()) return;
-  const auto row_classes = get_row_classes(context, shard);
-  visit_mutable_values(value_buffer, [&]<typename Value>(std::span<Value> values) {
-    std::ranges::transform(values, *row_classes, values.begin(), [](Value value, uint8_t row_class) {
-      return row_class == kFilteredRowClass ? std::numeric_limits<Value>::quiet_NaN() : value;
-    });
-  });
 }
 
 std::vector<std::string> read_shard_categories(const JobContext& context, const std::string& column_name,

@@ -14,6 +14,13 @@
 namespace exactsplit {
 namespace {
 
+const DriverOptions kFaultOptions{.worker_count = 3,
+                                  .shard_count = 5,
+                                  .thread_count = 2,
+                                  .reshard_probability = 0.3,
+                                  .restart_probability = 0.2,
+                                  .repeat_probability = 0.3};
+
 // One worker that only freezes. Its output is the manifest's digest.
 class FreezeOnlyProgram : public JobProgram {
  public:
@@ -27,7 +34,7 @@ class FreezeOnlyProgram : public JobProgram {
   JobOutput build_output() override {
     if (context_.job->settings.filter.empty()) {
       EXPECT_EQ(cache_.get_statistics().memory_bytes + cache_.get_statistics().disk_bytes,
-              cache_.get_statistics().reserved_bytes);
+                cache_.get_statistics().reserved_bytes);
     }
     return {freezer_.take_manifest().compute_digest()};
   }
@@ -139,20 +146,27 @@ TEST_F(FreezerTest, ReturnsExactManifestForAnyCacheWhenWorkersRestartAndShardsCh
   use_synthetic_input(100'000);
   const std::string expected_digest = compute_expected_digest();
   const TemporaryDirectory spill_directory;
-  cluster_.cache_bytes = 1 << 20;
+  cluster_.cache_bytes = 200 << 10;
   for (const CacheOptions& options : {CacheOptions{64 << 20}, {0}, {100 << 10, 64 << 20, spill_directory.get_path()}}) {
     cache_options_ = options;
-    EXPECT_EQ(freeze_manifest({.worker_count = 3,
-                               .shard_count = 5,
-                               .thread_count = 2,
-                               .reshard_probability = 0.3,
-                               .restart_probability = 0.2,
-                               .repeat_probability = 0.3}),
-              expected_digest);
+    EXPECT_EQ(freeze_manifest(kFaultOptions), expected_digest);
   }
   for (const StepLayout& layout : layouts_) EXPECT_LE(layout.tiles.size(), 2);
   EXPECT_EQ(layouts_.front().progress_begin, 0.25);
   EXPECT_EQ(layouts_.back().progress_end, 0.75);
+}
+
+TEST_F(FreezerTest, HoldsOrSpillsValuesOfFilesWhenWorkersRestartAndShardsChange) {
+  std::string content = "a,b,y\n";
+  for (uint64_t row = 0; row < 100'000; ++row) content += fmt::format("{}.1,{},0\n", row * row % 99'991, row % 7);
+  write_file("a.csv", content);
+  job_.columns = {{"a"}, {"b"}};
+  const std::string expected_digest = compute_expected_digest();
+  const TemporaryDirectory spill_directory;
+  for (const CacheOptions& options : {CacheOptions{64 << 20}, {0}, {100 << 10, 64 << 20, spill_directory.get_path()}}) {
+    cache_options_ = options;
+    EXPECT_EQ(freeze_manifest(kFaultOptions), expected_digest);
+  }
 }
 
 TEST_F(FreezerTest, IgnoresFilteredRows) {

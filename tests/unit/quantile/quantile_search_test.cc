@@ -9,7 +9,8 @@
 #include <map>
 #include <random>
 
-#include "quantile/quantile_buckets.h"
+#include "quantile/quantile_selection.h"
+#include "quantile/shard_partial.h"
 #include "unit/quantile/quantile_fixture.h"
 
 namespace exactsplit {
@@ -49,6 +50,11 @@ const std::map<std::string, std::function<double(Random&)>> kDistributions = {
     {"special", draw_special_value},
     {"256 values", [](Random& random) { return static_cast<double>(random() % 2 == 0 ? 7 : random() % 256); }},
     {"257 values", [](Random& random) { return static_cast<double>(random() % 2 == 0 ? 7 : random() % 257); }},
+    {"heavy infinity", [](Random& random) { return random() % 2 == 0 ? -Limits::infinity() : draw_normal(random); }},
+    {"near heavy value", [](Random& random) { return random() % 2 == 0 ? 3 : 3 + 1e-7 * draw_normal(random); }},
+    {"rare values", [](Random& random) { return random() % 130 == 0 ? draw_normal(random) : 1; }},
+    {"cents", [](Random& random) { return std::round(3000 * draw_normal(random)) / 100; }},
+    {"flags", [](Random& random) { return random() % 9 == 0 ? Limits::quiet_NaN() : random() % 2; }},
     {"constant", [](Random&) { return -2.5; }},
     {"missing", [](Random&) { return Limits::quiet_NaN(); }},
 };
@@ -60,26 +66,28 @@ std::vector<double> draw_values(const std::string& distribution, size_t value_co
   return values;
 }
 
-std::vector<double> sort_values(std::span<const double> values) {
-  std::vector<double> sorted(values.size());
-  sorted.resize(sort_present_values<double>(values, sorted).size());
-  return sorted;
+// Passes the values of `rows` to `consume`, as float32 if `may_narrow` and that is lossless.
+void read_rows(std::span<const double> values, RowRange rows, bool may_narrow, const ValueConsumer& consume) {
+  const auto wide_values = values.subspan(rows.begin, rows.size());
+  const std::vector<float> narrow_values(wide_values.begin(), wide_values.end());
+  const auto is_float32 = [](double value) { return std::isnan(value) || static_cast<float>(value) == value; };
+  may_narrow&& std::ranges::all_of(wide_values, is_float32) ? consume(std::span(narrow_values)) : consume(wide_values);
 }
 
-// Selects the candidates for the intervals of `earlier_search`.
-template <typename Value>
-Bytes compute_shard_partial(const QuantileSearch& search, const QuantileSearch& earlier_search,
-                            std::span<const Value> values) {
-  std::vector<Value> scratch(values.size());
-  if (search.is_first_round()) return search.compute_first_partial<Value>(values, scratch);
-  std::vector<OmittedCount> omitted_counts;
-  return search.compute_partial(
-      select_candidates<Value>(values, earlier_search.get_intervals(), scratch, omitted_counts));
+// The two halves of the shard may have different types.
+ShardPartial compute_partial(const QuantileSearch& search, std::span<const double> values, RowRange shard,
+                             ByteView summary = {}) {
+  const uint64_t middle = shard.begin + shard.size() / 2;
+  const auto ranges = search.get_state().round_kind == RoundKind::kSample
+                          ? list_sample_rows(values.size(), shard)
+                          : std::vector<RowRange>{{shard.begin, middle}, {middle, shard.end}};
+  const auto read_values = [&](const ValueConsumer& consume) {
+    for (const RowRange rows : ranges) read_rows(values, rows, rows.begin % 3 != 1, consume);
+  };
+  return compute_shard_partial(search.get_state(), read_values, summary);
 }
 
 QuantileSearch create_search(uint32_t max_bins) { return QuantileSearch::create_multi_round(max_bins, 10'000); }
-
-bool is_float32(double value) { return std::isnan(value) || static_cast<float>(value) == value; }
 
 struct SearchTrace {
   std::vector<double> edges;
@@ -87,24 +95,17 @@ struct SearchTrace {
   size_t merged_partial_bytes = 0;
 };
 
-// Odd shards use float32 if that is lossless. Shard 2 selects its candidates again in each round, as after a cache
-// miss.
+// Shard 2 loses its summary after each round.
 SearchTrace run_search(std::span<const double> values, size_t shard_count, QuantileSearch search) {
   SearchTrace trace;
-  QuantileSearch second_round_search = search;
+  std::vector<Bytes> summaries(shard_count);
   while (!search.is_finished()) {
-    if (trace.decisions.size() == 1) second_round_search = search;
     std::vector<Bytes> partials;
     for (size_t index = 0; index < shard_count; ++index) {
-      const auto shard =
-          values.first((index + 1) * values.size() / shard_count).subspan(index * values.size() / shard_count);
-      const QuantileSearch& earlier_search = index == 2 ? search : second_round_search;
-      if (index % 2 == 1 && std::ranges::all_of(shard, is_float32)) {
-        partials.push_back(
-            compute_shard_partial<float>(search, earlier_search, std::vector<float>(shard.begin(), shard.end())));
-      } else {
-        partials.push_back(compute_shard_partial(search, earlier_search, shard));
-      }
+      const RowRange shard{index * values.size() / shard_count, (index + 1) * values.size() / shard_count};
+      const auto [partial, summary] = compute_partial(search, values, shard, summaries[index]);
+      partials.push_back(partial);
+      if (index != 2 && !summary.empty()) summaries[index] = summary;
     }
     const std::vector<ByteView> views(partials.begin(), partials.end());
     const Bytes merged = search.merge_partials(views);
@@ -121,7 +122,9 @@ void expect_exact_edges_for_any_layout(const std::vector<double>& values, uint32
   const SearchTrace trace = run_search(values, 7, create_search(max_bins));
   EXPECT_EQ(trace.edges, compute_expected_edges(values, max_bins));
   EXPECT_EQ(run_search(values, 2, create_search(max_bins)).decisions, trace.decisions);
-  EXPECT_EQ(run_search(sort_values(values), 3, create_search(max_bins)).decisions, trace.decisions);
+  EXPECT_EQ(run_search(sort_values(create_value_reader(std::span(values))), 3, create_search(max_bins)).edges,
+            trace.edges);
+  EXPECT_LE(trace.decisions.size(), 8);
 }
 
 TEST(QuantileSearchTest, FindsExactEdgesWithEqualDecisionsForAnyLayout) {
@@ -153,6 +156,19 @@ TEST(QuantileSearchTest, FindsExactEdgesOfRandomMixtures) {
   }
 }
 
+TEST(QuantileSearchTest, FindsExactEdgesWhenSampleIsFromAnotherDistribution) {
+  for (const auto& [sample_name, sample_distribution] : kDistributions) {
+    QuantileSearch search = create_search(256);
+    search.apply_decision(run_search(draw_values(sample_name, 500), 1, search).decisions.front());
+    for (const auto& [name, distribution] : kDistributions) {
+      SCOPED_TRACE(fmt::format("sample={}, distribution={}", sample_name, name));
+      // That many distinct values exceed the limit of a kDistinct round.
+      const auto values = draw_values(name, sample_name == "constant" ? 40'000 : 3000);
+      EXPECT_EQ(run_search(values, 2 + name.size() % 2, search).edges, compute_expected_edges(values, 256));
+    }
+  }
+}
+
 TEST(QuantileSearchTest, FindsExactEdgesForLargestMaxBins) {
   expect_exact_edges_for_any_layout(draw_values("heavy value", 500'000), 65'535);
 }
@@ -162,7 +178,7 @@ TEST(QuantileSearchTest, FindsExactEdgesOnEveryInstructionSet) {
     hwy::SetSupportedTargetsForTest(target);
     for (const auto& [name, distribution] : kDistributions) {
       SCOPED_TRACE(fmt::format("target={}, distribution={}", hwy::TargetName(target), name));
-      expect_exact_edges_for_any_layout(draw_values(name, 30'011), 100);
+      EXPECT_NO_THROW(expect_exact_edges_for_any_layout(draw_values(name, 30'011), 100));
     }
   }
   hwy::SetSupportedTargetsForTest(0);
@@ -176,12 +192,11 @@ TEST(QuantileSearchTest, ReturnsEqualSingleRoundDecisionsWithAndWithoutPartials)
       const QuantileSearch search = QuantileSearch::create_single_round(256);
       const SearchTrace trace = run_search(values, 3, search);
       EXPECT_EQ(trace.edges, compute_expected_edges(values, 256));
-      std::vector<double> scratch(value_count);
-      EXPECT_EQ(trace.decisions, std::vector{search.compute_single_round_decision<double>(values, scratch)});
-      if (!std::ranges::all_of(values, is_float32)) continue;
-      const std::vector<float> narrow_values(values.begin(), values.end());
-      std::vector<float> narrow_scratch(value_count);
-      EXPECT_EQ(trace.decisions[0], search.compute_single_round_decision<float>(narrow_values, narrow_scratch));
+      for (const bool may_narrow : {false, true}) {
+        read_rows(values, {0, value_count}, may_narrow, [&](NumericValueSpan span) {
+          EXPECT_EQ(trace.decisions, std::vector{search.compute_single_round_decision(span)});
+        });
+      }
     }
   }
 }
@@ -193,10 +208,10 @@ TEST(QuantileSearchTest, ReturnsPositiveZeroForNegativeZero) {
 }
 
 TEST(QuantileSearchTest, FindsExactEdgesOf40BillionValues) {
-  const auto values = sort_values(draw_values("heavy value", 40'000));
+  const auto values = draw_values("heavy value", 40'000);
   QuantileSearch search = create_search(256);
   while (!search.is_finished()) {
-    Bytes partial = compute_shard_partial<double>(search, search, values);
+    Bytes partial = compute_partial(search, values, {0, values.size()}).partial;
     for (int doubling = 0; doubling < 20; ++doubling)
       partial = search.merge_partials(std::array<ByteView, 2>{partial, partial});
     search.apply_decision(search.compute_decision(std::array<ByteView, 1>{partial}));
@@ -209,28 +224,33 @@ TEST(QuantileSearchTest, BoundsRoundsAndBytesForLargeColumn) {
   constexpr uint32_t kMaxBins = 1024;
   const SearchTrace trace =
       run_search(draw_values("float32", 2'000'000), 2, QuantileSearch::create_multi_round(kMaxBins, 1'000'000));
-  EXPECT_LE(trace.decisions.size(), 3);
-  EXPECT_LT(trace.merged_partial_bytes, 200 * kMaxBins);
+  EXPECT_LE(trace.decisions.size(), 4);
+  EXPECT_LT(trace.merged_partial_bytes, 100 * kMaxBins);
   size_t decision_bytes = 0;
   for (const Bytes& decision : trace.decisions) decision_bytes += decision.size();
-  EXPECT_LT(decision_bytes, 2 * kMaxBins * trace.decisions.size());
+  EXPECT_LT(decision_bytes, 4 * kMaxBins);
 }
 
 TEST(QuantileSearchTest, RejectsTruncatedPartialsAndDecisions) {
-  const QuantileSearch search = create_search(16);
-  const Bytes partial = compute_shard_partial<double>(search, search, sort_values(draw_values("float64", 50)));
-  const Bytes decision = search.compute_decision(std::array<ByteView, 1>{partial});
-  for (size_t size = 0; size < partial.size(); ++size) {
-    EXPECT_THROW(std::ignore = search.compute_decision(std::array{ByteView(partial).substr(0, size)}), Error);
-  }
-  for (size_t size = 1; size < decision.size(); ++size) {
-    EXPECT_THROW(QuantileSearch(search).apply_decision(ByteView(decision).substr(0, size)), Error);
+  const std::vector<double> values = draw_values("float64", 20'000);
+  for (QuantileSearch search = create_search(16); !search.is_finished();) {
+    const Bytes partial = compute_partial(search, values, {0, values.size()}).partial;
+    const Bytes decision = search.compute_decision(std::array<ByteView, 1>{partial});
+    for (size_t size = 0; size < partial.size(); size += 1 + size / 16) {
+      EXPECT_THROW(std::ignore = search.compute_decision(std::array{ByteView(partial).substr(0, size)}), Error);
+    }
+    for (size_t size = 0; size < decision.size(); ++size) {
+      EXPECT_THROW(QuantileSearch(search).apply_decision(ByteView(decision).substr(0, size)), Error);
+    }
+    search.apply_decision(decision);
   }
 }
 
 TEST(QuantileSearchTest, RejectsValuesThatChangeBetweenRounds) {
   QuantileSearch search = create_search(16);
-  search.apply_decision(run_search(draw_values("float64", 50'000), 1, search).decisions.front());
+  const SearchTrace trace = run_search(draw_values("float64", 50'000), 1, search);
+  search.apply_decision(trace.decisions[0]);
+  search.apply_decision(trace.decisions[1]);
   EXPECT_THROW(run_search(draw_values("constant", 50'000), 1, search), Error);
 }
 
