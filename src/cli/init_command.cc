@@ -28,6 +28,7 @@ struct InitOptions {
   std::string positive_label;
   std::string treatment_column;
   std::string control;
+  std::string strata_column;
   FeatureOptions features;
   fs::path output_path;
 };
@@ -100,7 +101,16 @@ Draft draft_treatment(const InitOptions& options, const nlohmann::json& descript
   std::vector<std::string> values = list_class_values(
       description.at("treatments"), fmt::format("treatment column {:?}", options.treatment_column), kMaxTreatmentCount);
   move_selection_to_front(values, options.control, "control", "--control");
-  return {{"column", options.treatment_column}, {"values", values}};
+  Draft treatment = {{"column", options.treatment_column}, {"values", values}};
+  if (options.strata_column.empty()) return treatment;
+  const auto is_strata_column = [&](const nlohmann::json& column) {
+    return column.at("name") == options.strata_column;
+  };
+  if (std::ranges::none_of(description.at("columns"), is_strata_column)) {
+    throw_refused("the input has no column {}; names are case-sensitive", quote_text(options.strata_column));
+  }
+  treatment["strata"] = options.strata_column;
+  return treatment;
 }
 
 // Paths below the job file's directory become relative, so that the directory can be moved.
@@ -139,6 +149,7 @@ void draft_features(ClusterClient& client, const InitOptions& options, nlohmann:
   }
   std::set<std::string> reserved_columns = {options.label_column};
   if (!options.treatment_column.empty()) reserved_columns.insert(options.treatment_column);
+  if (!options.strata_column.empty()) reserved_columns.insert(options.strata_column);
   FeatureSelection selection(description, reserved_columns, features);
   if (!selection.get_candidates().empty()) {
     job["input"].erase("filter");
@@ -157,6 +168,12 @@ void draft_job(const InitOptions& options) {
   if (options.treatment_column.empty() && !options.control.empty()) throw_refused("--control requires --treatment");
   if (options.treatment_column == options.label_column)
     throw_refused("--label and --treatment must name different columns");
+  if (options.treatment_column.empty() && !options.strata_column.empty())
+    throw_refused("--strata requires --treatment");
+  if (!options.strata_column.empty() &&
+      (options.strata_column == options.label_column || options.strata_column == options.treatment_column)) {
+    throw_refused("--strata must name a column other than those of --label and --treatment");
+  }
   if (fs::is_regular_file(options.output_path)) {
     throw_refused("cannot write {}: it exists; remove it or name another file", options.output_path.string());
   }
@@ -184,6 +201,7 @@ void add_init_command(CommandLine parent) {
   command.add_option("--positive", options->positive_label, "The positive label. Default: 1 or true, else a prompt");
   command.add_option("--treatment", options->treatment_column, "Column with the treatment, if there is one");
   command.add_option("--control", options->control, "The control's value in that column. Default: a prompt");
+  command.add_option("--strata", options->strata_column, "Column within whose values the treatments were randomized");
   command.add_repeated_option("--exclude", options->features.excluded_columns, "Column that is no feature. Repeatable");
   command.add_repeated_option("--categorical", options->features.categorical_columns,
                               "Column that is a categorical feature. Repeatable");

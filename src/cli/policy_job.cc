@@ -15,6 +15,7 @@ namespace {
 void add_policy_columns(const Policy& policy, std::map<std::string, bool>& is_text_by_column) {
   const Settings& settings = policy.settings;
   if (settings.treatment.column) is_text_by_column[*settings.treatment.column] = true;
+  if (settings.treatment.strata) is_text_by_column[*settings.treatment.strata] = true;
   for (const CutoffSettings& cutoff : settings.cutoffs) is_text_by_column[cutoff.score] = false;
   for (const PolicyNode& node : policy.nodes) {
     if (node.split) is_text_by_column[node.split->feature] = node.split->category.has_value();

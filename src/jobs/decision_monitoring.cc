@@ -88,6 +88,7 @@ Json monitor_decisions(const Policy& policy, const PolicyRouter& router, const D
       for (const std::string& constraint : list_violations(cutoff, counts.scopes[index], counts.selections[index])) {
         violations.push_back(
             {{"cutoff", cutoff.name}, {"node", policy.cutoffs[index].node}, {"constraint", constraint}});
+        if (const auto& stratum = policy.cutoffs[index].stratum) violations.back()["stratum"] = *stratum;
       }
     }
   }

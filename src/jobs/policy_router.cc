@@ -15,8 +15,8 @@ namespace {
 // The ascending offsets of a node's rows.
 using RowOffsets = std::vector<uint32_t>;
 
-uint32_t get_node_index(const Policy& policy, uint32_t node_id) {
-  return policy.find_node(node_id) - policy.nodes.data();
+uint32_t get_node_index(const Policy& policy, uint32_t node_id, const std::optional<std::string>& stratum) {
+  return policy.find_node(node_id, stratum) - policy.nodes.data();
 }
 
 // Divides a node's rows between its children while the feature's values arrive in row order.
@@ -122,6 +122,7 @@ PolicyRouter::PolicyRouter(const Policy& policy, SpellingVariants spelling_varia
     : policy_(policy), spelling_variants_(spelling_variants) {
   for (uint32_t index = 0; index < policy.nodes.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];
+    root_indices_.push_back(node.id == 1 ? index : root_indices_.back());
     if (!node.split) continue;
     nodes_by_pass_[{std::bit_width(node.id), node.split->feature, node.split->category.has_value()}].push_back(index);
   }
@@ -132,14 +133,46 @@ PolicyRouter::PolicyRouter(const Policy& policy, SpellingVariants spelling_varia
       rule_ranges_.push_back({index, index});
     }
     ++rule_ranges_.back().end;
-    rule_indices_.back()[get_node_index(policy, rule.node)] = index;
+    if (policy.settings.treatment.strata && !rule.stratum) continue;
+    uint32_t node_index = get_node_index(policy, rule.node, rule.stratum);
+    // The rule of a root applies to all nodes of its stratum.
+    do {
+      rule_indices_.back()[node_index++] = index;
+    } while (rule.node == 1 && node_index < policy.nodes.size() && policy.nodes[node_index].id != 1);
   }
+}
+
+std::vector<uint32_t> PolicyRouter::find_roots(const Dataset& dataset, RowRange rows,
+                                               std::span<const uint8_t> classes) const {
+  const std::string& column_name = policy_.settings.treatment.strata.value();
+  const TextColumn column = dataset.read_texts(column_name, rows);
+  std::vector<const PolicyNode*> roots_by_code(column.texts.size());
+  std::ranges::transform(column.texts, roots_by_code.begin(),
+                         [&](const std::string& text) { return policy_.find_node(1, text); });
+  std::vector<uint32_t> roots(rows.size());
+  for (size_t offset = 0; offset < roots.size(); ++offset) {
+    if (classes[offset] == kFilteredRowClass) continue;
+    const PolicyNode* root = roots_by_code[column.codes[offset]];
+    if (root == nullptr) {
+      const RowLocation location = dataset.locate_row(rows.begin + offset);
+      throw_refused(
+          "cannot route {}, row_index={}: column {} has the value {}, which is no stratum of the policy; correct the "
+          "rows or exclude them with --filter",
+          location.uri, location.row_index, quote_text(column_name), quote_excerpt(column.texts[column.codes[offset]]));
+    }
+    roots[offset] = root - policy_.nodes.data();
+  }
+  return roots;
 }
 
 std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange rows,
                                                std::span<const uint8_t> classes) const {
   std::vector<RowOffsets> rows_by_node(policy_.nodes.size());
   rows_by_node[0] = list_unfiltered_offsets(classes);
+  if (policy_.settings.treatment.strata) {
+    const std::vector<uint32_t> roots = find_roots(dataset, rows, classes);
+    for (const uint32_t offset : std::exchange(rows_by_node[0], {})) rows_by_node[roots[offset]].push_back(offset);
+  }
   for (const auto& [pass, node_indices] : nodes_by_pass_) {
     const auto& [depth, feature, is_categorical] = pass;
     std::vector<NodePartition> partitions;
@@ -154,7 +187,7 @@ std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange 
       partition_by_threshold(dataset, feature, rows, partitions);
     }
     for (const NodePartition& partition : partitions) {
-      const uint32_t left_index = get_node_index(policy_, 2 * partition.node->id);
+      const uint32_t left_index = get_node_index(policy_, 2 * partition.node->id, partition.node->stratum);
       rows_by_node[left_index].assign(partition.rows.begin(), partition.rows.begin() + partition.left_count);
       rows_by_node[left_index + 1].assign(partition.right_rows.begin(),
                                           partition.right_rows.begin() + partition.right_count);
@@ -169,7 +202,8 @@ std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange 
 
 std::vector<std::string> PolicyRouter::list_read_columns() const {
   std::vector<std::string> names;
-  names.reserve(nodes_by_pass_.size() + policy_.settings.cutoffs.size());
+  names.reserve(1 + nodes_by_pass_.size() + policy_.settings.cutoffs.size());
+  if (policy_.settings.treatment.strata) names.push_back(*policy_.settings.treatment.strata);
   for (const auto& [pass, node_indices] : nodes_by_pass_) names.push_back(std::get<std::string>(pass));
   for (const CutoffSettings& cutoff : policy_.settings.cutoffs) names.push_back(cutoff.score);
   return names;

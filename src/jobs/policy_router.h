@@ -32,15 +32,21 @@ class PolicyRouter {
   // `policy` comes from parse_policy, and must outlive the router.
   PolicyRouter(const Policy& policy, SpellingVariants spelling_variants);
 
+  // Returns the node index of the root of each of `rows`, or 0 if it is filtered. Throws kRefused for a stratum that
+  // the policy lacks. Requires treatment.strata.
+  [[nodiscard]] std::vector<uint32_t> find_roots(const Dataset& dataset, RowRange rows,
+                                                 std::span<const uint8_t> classes) const;
+
   // Returns the node index of the leaf of each of `rows`. Reads each feature once for each level that splits on it, and
-  // throws as those reads do, or kRefused for a spelling variant. A row whose element of `classes` is
-  // kFilteredRowClass gets the index 0.
+  // throws as those reads do, or kRefused for a spelling variant or an unknown stratum. A row whose element of
+  // `classes` is kFilteredRowClass gets the index 0.
   [[nodiscard]] std::vector<uint32_t> route_rows(const Dataset& dataset, RowRange rows,
                                                  std::span<const uint8_t> classes) const;
 
   // Returns the column of each read of route_rows, and then each cutoff's score.
   [[nodiscard]] std::vector<std::string> list_read_columns() const;
 
+  [[nodiscard]] uint32_t get_root_index(uint32_t node_index) const { return root_indices_[node_index]; }
   // Returns the index in policy.cutoffs of the rule of settings.cutoffs[cutoff_index] for the rows of a leaf.
   [[nodiscard]] uint32_t get_rule_index(size_t cutoff_index, uint32_t leaf_node_index) const {
     return rule_indices_[cutoff_index][leaf_node_index];
@@ -62,6 +68,7 @@ class PolicyRouter {
   std::map<PassKey, std::vector<uint32_t>> nodes_by_pass_;
   std::vector<std::vector<uint32_t>> rule_indices_;
   std::vector<Range> rule_ranges_;
+  std::vector<uint32_t> root_indices_;  // By node index.
 };
 
 // Returns whether `rule` selects a row with this `score`. NaN is a missing score.

@@ -8,6 +8,7 @@
 
 #include "render/monitoring_text.h"
 #include "render/rule_text.h"
+#include "scoring/class_counts.h"
 
 namespace exactsplit {
 namespace {
@@ -21,7 +22,7 @@ TextTable build_leaf_table(const EvaluationView& evaluation) {
     if (node.split) continue;
     const Json& leaf = evaluation.result.at("leaves").at(table.size() - 1);
     const Json& uplift = leaf.at("uplift").at(node.treatment);
-    table.push_back({leaf.at("id").dump(), leaf.at("row_count").dump(),
+    table.push_back({format_node_id(node), leaf.at("row_count").dump(),
                      format_ratio(leaf.at("row_count"), evaluation.result.at("row_count")),
                      format_ratio(leaf.at("positive_count"), leaf.at("row_count")),
                      format_name(leaf.value("treatment", "")), format_estimate(uplift), format_bounds(uplift)});
@@ -38,8 +39,9 @@ TextTable build_cutoff_table(const EvaluationView& evaluation) {
     const PolicyCutoff& rule = evaluation.policy.cutoffs[index];
     const auto settings = std::ranges::find(evaluation.policy.settings.cutoffs, rule.name, &CutoffSettings::name);
     const Json& result = evaluation.result.at("cutoffs").at(index);
-    table.push_back({format_name(rule.name), std::to_string(rule.node), describe_selection(*settings, rule),
-                     result.at("row_count").dump(), format_ratio(result.at("row_count"), result.at("scope_row_count")),
+    table.push_back({format_name(rule.name), format_node_id(rule.node, rule.stratum),
+                     describe_selection(*settings, rule), result.at("row_count").dump(),
+                     format_ratio(result.at("row_count"), result.at("scope_row_count")),
                      format_ratio(result.at("positive_count"), result.at("row_count")),
                      format_statistic(result.at("value")), describe_violations(result)});
   }
@@ -87,6 +89,15 @@ std::string describe_violations(const Json& selection) {
   return violations.empty() ? "met" : fmt::format("violates {}", fmt::join(violations, ", "));
 }
 
+std::string describe_best_single_treatment(const EvaluationView& evaluation) {
+  const std::string name = evaluation.result.at("value").at("best_single_treatment");
+  const std::vector<std::string>& names = evaluation.policy.settings.treatment.values;
+  const uint32_t treatment = std::ranges::find(names, name) - names.begin();
+  const auto has_treatment = [=](const PolicyNode* root) { return count_treatment_rows(root->counts, treatment) > 0; };
+  return format_name(name) +
+         (std::ranges::all_of(evaluation.policy.list_roots(), has_treatment) ? "" : " where tested");
+}
+
 TextTable build_value_table(const EvaluationView& evaluation) {
   const Json& values = evaluation.result.at("value");
   TextTable table = {
@@ -98,8 +109,7 @@ TextTable build_value_table(const EvaluationView& evaluation) {
   add_row(evaluation.has_treatments() ? "policy" : "all rows", "policy");
   if (!evaluation.has_treatments()) return table;
   add_row("control", "control");
-  add_row(fmt::format("best single treatment ({})", format_name(values.value("best_single_treatment", ""))),
-          "best_single");
+  add_row(fmt::format("best single treatment ({})", describe_best_single_treatment(evaluation)), "best_single");
   add_row("policy - control", "policy_minus_control");
   add_row("policy - best single treatment", "policy_minus_best_single");
   for (const Json& cutoff : evaluation.result.at("cutoff_values")) {

@@ -32,6 +32,8 @@ std::string describe_value_unit(const Settings& settings);
 // Returns "met", or the constraints that a cutoff or a point of its curve violates.
 std::string describe_violations(const nlohmann::json& selection);
 
+// Returns its name, followed by " where tested" if a stratum lacked it in training.
+std::string describe_best_single_treatment(const EvaluationView& evaluation);
 // Returns the value of the policy beside those of the control, the best single treatment and the uplift cutoffs.
 TextTable build_value_table(const EvaluationView& evaluation);
 

@@ -1,11 +1,15 @@
 #include "render/evidence_text.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "render/rule_text.h"
 #include "render/text_table.h"
 #include "scoring/evidence.h"
+#include "scoring/stratum.h"
 #include "scoring/treatment_assignment.h"
 
 namespace exactsplit {
@@ -29,8 +33,20 @@ std::string describe_origin(const Policy& policy, const PolicyNode& node) {
   if (replaced == node.treatment) return "no treatment has enough evidence";
   return fmt::format("{} replaced {} {} at z = {}", format_treatment(policy.settings, node.treatment),
                      format_treatment(policy.settings, replaced),
-                     origin == &node ? "here" : fmt::format("in node {}", origin->id),
+                     origin == &node ? "here" : fmt::format("in node {}", format_node_id(*origin)),
                      format_z_score(policy.settings, origin->counts, {node.treatment, replaced}));
+}
+
+std::string describe_root_evidence(const Policy& policy) {
+  StratumCounts counts;
+  for (const PolicyNode* root : policy.list_roots()) counts[root->stratum] = root->counts;
+  std::set<double> z_scores;
+  for (const Stratum& stratum : create_strata(policy.settings, counts)) {
+    if (stratum.treatments.size() > 1) z_scores.insert(std::sqrt(get_root_squared_z_score(*stratum.settings)));
+  }
+  return fmt::format("z > {:.3g} to replace the control in node 1 ({}{})", fmt::join(z_scores, " or "),
+                     policy.settings.treatment.strata ? "all rows of a stratum" : "all rows",
+                     z_scores.size() > 1 ? "; higher with more treatments there" : "");
 }
 
 }  // namespace
@@ -40,9 +56,9 @@ bool assigns_only_control(const Policy& policy) {
          std::ranges::all_of(policy.nodes, [](const PolicyNode& node) { return node.split || node.treatment == 0; });
 }
 
-std::string describe_required_evidence(const Settings& settings) {
-  const std::string text = fmt::format("A treatment needs z > {:.3g} to replace the control in node 1 (all rows)",
-                                       std::sqrt(get_root_squared_z_score(settings)));
+std::string describe_required_evidence(const Policy& policy) {
+  const Settings& settings = policy.settings;
+  const std::string text = "A treatment needs " + describe_root_evidence(policy);
   if (!settings.tree) return text + ".";
   return fmt::format("{}, and z > {:g} to replace the parent's in any other.", text,
                      round_to_double(settings.tree->min_z_score));
@@ -51,7 +67,14 @@ std::string describe_required_evidence(const Settings& settings) {
 std::string describe_evidence(const Policy& policy, const PolicyNode& node) {
   const Settings& settings = policy.settings;
   const std::string origin = describe_origin(policy, node);
-  if (!has_treatment_rows(node.counts, settings.min_treatment_rows)) return origin + "; too few rows here to change it";
+  const ClassCounts& root_counts = policy.find_node(1, node.stratum)->counts;
+  if (count_treatment_rows(root_counts, 0) == count_rows(root_counts)) return "this stratum had only the control";
+  for (uint32_t treatment = 0; treatment < settings.get_treatment_count(); ++treatment) {
+    if (count_treatment_rows(root_counts, treatment) > 0 &&
+        count_treatment_rows(node.counts, treatment) < settings.min_treatment_rows) {
+      return origin + "; too few rows here to change it";
+    }
+  }
   ClassCounts other_counts = node.counts;
   other_counts[2 * node.treatment] = other_counts[2 * node.treatment + 1] = 0;
   const uint32_t alternative = find_best_treatment(settings, other_counts);
@@ -61,7 +84,7 @@ std::string describe_evidence(const Policy& policy, const PolicyNode& node) {
 
 std::string describe_replaced_treatment(const Policy& policy, const PolicyCutoff& rule) {
   const PolicyNode* node = policy.find_node(rule.node, rule.stratum);
-  if (!rule.treatment || node->split || node->treatment == rule.treatment) return "";
+  if (!rule.treatment || node == nullptr || node->split || node->treatment == rule.treatment) return "";
   return " instead of the leaf's " + format_treatment(policy.settings, node->treatment);
 }
 

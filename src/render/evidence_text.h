@@ -17,7 +17,7 @@ inline constexpr std::string_view kUpliftCutoffText =
 bool assigns_only_control(const Policy& policy);
 
 // Returns a sentence with the z scores that the root and other nodes need to change their treatment.
-std::string describe_required_evidence(const Settings& settings);
+std::string describe_required_evidence(const Policy& policy);
 
 // Returns where the node's treatment was chosen, and why it was kept:
 // `a replaced control in node 2 at z = 7.10; the best alternative here, b, has z = 1.20`. Requires several treatments.

@@ -21,18 +21,20 @@ std::string describe_stability(const Json& entry) {
 }
 
 std::string summarize_violations(const Json& violations) {
-  std::map<std::string, std::vector<uint32_t>> nodes_by_text;
+  std::map<std::string, std::vector<std::string>> nodes_by_text;
   for (const Json& violation : violations) {
     const std::string text = fmt::format("cutoff {} violates {}", format_name(violation.value("cutoff", "")),
                                          violation.value("constraint", ""));
-    nodes_by_text[text].push_back(violation.at("node"));
+    std::optional<std::string> stratum;
+    if (violation.contains("stratum")) stratum = violation.at("stratum").get<std::string>();
+    nodes_by_text[text].push_back(format_node_id(violation.at("node"), stratum));
   }
   std::vector<std::string> texts;
   for (const auto& [text, nodes] : nodes_by_text) {
     texts.push_back(text);
     if (nodes.size() > 1) {
       texts.back() += fmt::format(" in {} of its scopes", nodes.size());
-    } else if (nodes.front() != 1) {
+    } else if (nodes.front() != "1") {
       texts.back() += fmt::format(" in leaf {}", nodes.front());
     }
   }

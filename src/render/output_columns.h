@@ -8,12 +8,14 @@
 // The names of the decision columns that `apply` and the exported SQL produce.
 namespace exactsplit {
 
+// Only with strata. Text: the row's stratum.
+inline constexpr std::string_view kStratumColumn = "stratum";
 // An integer: the id of the row's leaf.
 inline constexpr std::string_view kLeafColumn = "leaf";
 // Text: that leaf's treatment.
 inline constexpr std::string_view kTreatmentColumn = "treatment";
 
-// A boolean that is never null: whether `cutoff` selects the row.
+// A boolean: whether `cutoff` selects the row.
 inline std::string get_cutoff_column(const CutoffSettings& cutoff) { return "cutoff_" + cutoff.name; }
 
 // Only for the objective `uplift`. Text: the treatment for which `cutoff` selects the row, or null if it does not.

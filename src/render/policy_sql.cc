@@ -35,7 +35,7 @@ constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
 )
 SELECT
 {decisions}  r.* EXCLUDE ({derived_columns})
-FROM exactsplit_rows_{joined_level_count} AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf
+FROM exactsplit_rows_{joined_level_count} AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf{stratum_match}
 )";
 
 // Moves each row of a split node to its child.
@@ -44,7 +44,7 @@ constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index
     END, s.missing_goes_left), 0, 1), r.exactsplit_leaf) AS exactsplit_leaf)
   FROM exactsplit_rows_{index} AS r LEFT JOIN (VALUES
     {splits}
-  ) AS s (id, test, threshold, category, missing_goes_left) ON s.id = r.exactsplit_leaf
+  ) AS s ({key_columns}, test, threshold, category, missing_goes_left) ON s.id = r.exactsplit_leaf{stratum_match}
 ))";
 
 constexpr std::string_view kSpellingCheckFormat = R"(CASE WHEN {cell} = {category} THEN {cell}
@@ -79,6 +79,7 @@ void check_name_is_distinct(const std::string& name, const Settings& settings) {
   std::ranges::for_each(settings.filter, check_other_name, &FilterCondition::column);
   check_other_name(settings.label.column);
   if (settings.treatment.column) check_other_name(*settings.treatment.column);
+  if (settings.treatment.strata) check_other_name(*settings.treatment.strata);
 }
 
 // The top of the tree is a nested CASE. All that depends on the leaf is in a joined table, so a row costs O(depth).
@@ -86,10 +87,12 @@ class QueryBuilder {
  public:
   QueryBuilder(const Policy& policy, bool checks_spellings) : policy_(policy), checks_spellings_(checks_spellings) {
     for (const PolicyNode& node : policy.nodes) {
-      if (!node.split) leaf_rows_[node.id] = fmt::format("{}, {}", node.id, format_treatment(node.treatment));
+      if (!node.split)
+        leaf_rows_[&node] = fmt::format("{}, {}", format_node_key(node), format_treatment(node.treatment));
     }
-    append_subtree(1);
+    append_trees();
     for (uint32_t depth = kNestedLevelCount; depth < kMaxTreeDepth; ++depth) add_joined_level(depth);
+    if (has_strata()) add_decision("l.stratum", kStratumColumn);
     add_decision("CAST(l.id AS BIGINT)", kLeafColumn);
     add_decision("l.treatment", kTreatmentColumn);
     for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) add_cutoff(index);
@@ -113,12 +116,25 @@ class QueryBuilder {
         kQueryFormat, fmt::arg("conversions", conversions), fmt::arg("table", fmt::join(table_parts, ".")),
         fmt::arg("tree", tree_), fmt::arg("joined_levels", fmt::join(joined_levels_, "")),
         fmt::arg("joined_level_count", joined_levels_.size()), fmt::arg("filter", filter_.empty() ? "true" : filter_),
-        fmt::arg("leaf_columns", leaf_columns_),
+        fmt::arg("leaf_columns", get_key_columns() + leaf_columns_),
+        fmt::arg("stratum_match", format_stratum_match("l")),
         fmt::arg("leaf_rows", fmt::format("({})", fmt::join(std::views::values(leaf_rows_), "),\n    ("))),
         fmt::arg("decisions", decisions_), fmt::arg("derived_columns", derived_columns));
   }
 
  private:
+  [[nodiscard]] bool has_strata() const { return policy_.settings.treatment.strata.has_value(); }
+
+  // The columns that identify a node in a joined table, and their values.
+  [[nodiscard]] std::string get_key_columns() const { return has_strata() ? "stratum, id" : "id"; }
+  static std::string format_node_key(const PolicyNode& node) {
+    return (node.stratum ? format_sql_text(*node.stratum) + ", " : "") + std::to_string(node.id);
+  }
+
+  [[nodiscard]] std::string format_stratum_match(std::string_view table) const {
+    return has_strata() ? fmt::format(" AND {}.stratum = coalesce(r.{}, '')", table, stratum_alias_) : "";
+  }
+
   // Returns the name of the derived column that holds `column` read as `kind`.
   std::string add_conversion(const std::string& column, ColumnKind kind) {
     std::string alias = quote_sql_identifier(column + (kind == ColumnKind::kNumeric ? " as number" : " as text"));
@@ -168,8 +184,20 @@ class QueryBuilder {
     return treatment ? format_sql_text(policy_.settings.treatment.values[*treatment]) : "CAST(NULL AS VARCHAR)";
   }
 
-  void append_subtree(uint32_t node_id) {
-    const std::optional<PolicySplit>& split = policy_.find_node(node_id)->split;
+  // A row of an unknown stratum gets NULL, which joins no node.
+  void append_trees() {
+    if (!has_strata()) return append_subtree(std::nullopt, 1);
+    stratum_alias_ = add_conversion(*policy_.settings.treatment.strata, ColumnKind::kCategorical);
+    tree_ = fmt::format("CASE coalesce({}, '')", stratum_alias_);
+    for (const PolicyNode* root : policy_.list_roots()) {
+      tree_ += fmt::format("\n    WHEN {} THEN ", format_sql_text(*root->stratum));
+      append_subtree(root->stratum, 1);
+    }
+    tree_ += " END";
+  }
+
+  void append_subtree(const std::optional<std::string>& stratum, uint32_t node_id) {
+    const std::optional<PolicySplit>& split = policy_.find_node(node_id, stratum)->split;
     if (!split || node_id >> kNestedLevelCount != 0) {
       tree_ += std::to_string(node_id);
       return;
@@ -186,9 +214,9 @@ class QueryBuilder {
       tree_ += format_number_comparison(split->feature, tests_right ? ">" : "<=", split->threshold);
     }
     tree_ += line_break + "THEN ";
-    append_subtree(2 * node_id + (tests_right ? 1 : 0));
+    append_subtree(stratum, 2 * node_id + (tests_right ? 1 : 0));
     tree_ += line_break + "ELSE ";
-    append_subtree(2 * node_id + (tests_right ? 0 : 1));
+    append_subtree(stratum, 2 * node_id + (tests_right ? 0 : 1));
     tree_ += " END";
   }
 
@@ -203,14 +231,16 @@ class QueryBuilder {
                                               : add_conversion(split.feature, ColumnKind::kNumeric) + " <= s.threshold";
       const auto [entry, is_new] = test_indices.emplace(test, test_indices.size());
       if (is_new) tests += fmt::format("\n      WHEN {} THEN {}", entry->second, test);
-      splits.push_back(fmt::format("({}, {}, {}, {}, {})", node.id, entry->second, format_sql_number(split.threshold),
-                                   format_sql_text(split.category.value_or("")), split.missing_goes_left));
+      splits.push_back(fmt::format("({}, {}, {}, {}, {})", format_node_key(node), entry->second,
+                                   format_sql_number(split.threshold), format_sql_text(split.category.value_or("")),
+                                   split.missing_goes_left));
     }
     if (splits.empty()) return;
     const size_t index = joined_levels_.size();
-    joined_levels_.push_back(fmt::format(kJoinedLevelFormat, fmt::arg("index", index),
-                                         fmt::arg("next_index", index + 1), fmt::arg("tests", tests),
-                                         fmt::arg("splits", fmt::join(splits, ",\n    "))));
+    joined_levels_.push_back(fmt::format(
+        kJoinedLevelFormat, fmt::arg("index", index), fmt::arg("next_index", index + 1), fmt::arg("tests", tests),
+        fmt::arg("key_columns", get_key_columns()), fmt::arg("stratum_match", format_stratum_match("s")),
+        fmt::arg("splits", fmt::join(splits, ",\n    "))));
   }
 
   void add_decision(std::string_view expression, std::string_view column) {
@@ -226,7 +256,8 @@ class QueryBuilder {
     const std::string selection = fmt::format(
         "l.selects_{0} AND coalesce(r.{1} {2} l.threshold_{0}, r.{1} IS NOT NULL)", index,
         add_conversion(settings.score, ColumnKind::kNumeric), settings.select == Selection::kAbove ? ">" : "<=");
-    add_decision(selection, get_cutoff_column(settings));
+    add_decision(has_strata() ? fmt::format("if(l.id IS NULL, NULL, {})", selection) : selection,
+                 get_cutoff_column(settings));
     if (settings.objective == Objective::kUplift) {
       add_decision(fmt::format("CASE WHEN {} THEN l.treatment_{} END", selection, index),
                    get_cutoff_treatment_column(settings));
@@ -238,10 +269,12 @@ class QueryBuilder {
                                            cutoff.threshold ? format_sql_number(*cutoff.threshold) : "NULL",
                                            format_treatment(cutoff.treatment));
     if (scope == Scope::kLeaf) {
-      leaf_rows_.at(cutoff.node) += values;
+      leaf_rows_.at(policy_.find_node(cutoff.node, cutoff.stratum)) += values;
       return;
     }
-    for (std::string& row : std::views::values(leaf_rows_)) row += values;
+    for (auto& [node, row] : leaf_rows_) {
+      if (!cutoff.stratum || cutoff.stratum == node->stratum) row += values;
+    }
   }
 
   void add_filter_condition(const FilterCondition& condition) {
@@ -266,11 +299,12 @@ class QueryBuilder {
   const Policy& policy_;
   bool checks_spellings_;
   std::map<std::string, std::string> conversions_;  // By the quoted name of the derived column.
+  std::string stratum_alias_;
   std::string tree_;
   std::vector<std::string> joined_levels_;
   std::string filter_;
-  std::string leaf_columns_ = "id, treatment";
-  std::map<uint32_t, std::string> leaf_rows_;  // The values of leaf_columns_, by leaf id.
+  std::string leaf_columns_ = ", treatment";            // After the key columns.
+  std::map<const PolicyNode*, std::string> leaf_rows_;  // The key and the values of leaf_columns_.
   std::string decisions_;
 };
 

@@ -38,28 +38,31 @@ std::string render_summary(const Policy& policy) {
     text += fmt::format("Treatment  {}: {} (the first is the control)\n", format_name(*settings.treatment.column),
                         fmt::join(std::views::transform(settings.treatment.values, format_name), ", "));
   }
+  if (settings.treatment.strata) text += fmt::format("Strata     {}\n", format_name(*settings.treatment.strata));
   return text;
 }
 
-void append_subtree(const Policy& policy, uint32_t node_id, std::string_view condition, std::string& text) {
-  const PolicyNode& node = *policy.find_node(node_id);
-  text.append(2 * std::bit_width(node_id), ' ').append(condition);
+void append_subtree(const Policy& policy, const PolicyNode& node, std::string_view condition, std::string& text) {
+  text.append(2 * std::bit_width(node.id), ' ').append(condition);
   if (!node.split) {
-    text += fmt::format(": leaf {} {}\n", node_id, describe_decision(policy.settings, node.counts, node.treatment));
+    text += fmt::format(": leaf {} {}\n", format_node_id(node),
+                        describe_decision(policy.settings, node.counts, node.treatment));
     return;
   }
   text += '\n';
-  append_subtree(policy, 2 * node_id, describe_branch(*node.split, /*is_left=*/true), text);
-  append_subtree(policy, 2 * node_id + 1, describe_branch(*node.split, /*is_left=*/false), text);
+  append_subtree(policy, *policy.find_node(2 * node.id, node.stratum), describe_branch(*node.split, /*is_left=*/true),
+                 text);
+  append_subtree(policy, *policy.find_node(2 * node.id + 1, node.stratum),
+                 describe_branch(*node.split, /*is_left=*/false), text);
 }
 
 std::string render_leaves(const Policy& policy) {
   const bool has_treatments = policy.settings.get_treatment_count() > 1;
   std::string text = "\nLeaves\n";
-  if (has_treatments) text += fmt::format("  {}\n", describe_required_evidence(policy.settings));
+  if (has_treatments) text += fmt::format("  {}\n", describe_required_evidence(policy));
   for (const PolicyNode& node : policy.nodes) {
     if (node.split) continue;
-    text += fmt::format("  leaf {}: {}\n    {}\n", node.id, describe_rule(policy, node),
+    text += fmt::format("  leaf {}: {}\n    {}\n", format_node_id(node), describe_rule(policy, node),
                         describe_decision(policy.settings, node.counts, node.treatment));
     if (has_treatments) text += fmt::format("    {}\n", describe_evidence(policy, node));
   }
@@ -71,7 +74,8 @@ std::string render_cutoff(const Policy& policy, const CutoffSettings& settings) 
   if (settings.objective == Objective::kUplift) text += fmt::format("  {}\n", kUpliftCutoffText);
   for (const PolicyCutoff& cutoff : policy.cutoffs) {
     if (cutoff.name != settings.name) continue;
-    const std::string scope = settings.scope == Scope::kLeaf ? fmt::format("leaf {}", cutoff.node) : "all rows";
+    const std::string scope = settings.scope == Scope::kLeaf ? "leaf " + format_node_id(cutoff.node, cutoff.stratum)
+                                                             : describe_stratum(policy.settings, cutoff.stratum);
     text += fmt::format("  {}: select {}", scope, describe_selection(settings, cutoff));
     if (cutoff.status == CutoffStatus::kSelected) {
       text += fmt::format(" {}{}, value {:.6g}", describe_decision(policy.settings, cutoff.counts, cutoff.treatment),
@@ -88,7 +92,9 @@ std::string render_policy_text(const Policy& policy) {
   std::string text = render_summary(policy);
   if (assigns_only_control(policy)) text += fmt::format("\n{}\n", kNoEvidenceText);
   text += policy.settings.tree ? fmt::format("\nTree ({})\n", get_name(policy.settings.tree->criterion)) : "\nTree\n";
-  append_subtree(policy, 1, "all rows", text);
+  for (const PolicyNode* root : policy.list_roots()) {
+    append_subtree(policy, *root, describe_stratum(policy.settings, root->stratum), text);
+  }
   text += render_leaves(policy);
   for (const CutoffSettings& settings : policy.settings.cutoffs) text += render_cutoff(policy, settings);
   return text;

@@ -69,6 +69,16 @@ std::string describe_branch(const PolicySplit& split, bool is_left) {
   return fmt::format("{} {} {}{}", feature, is_left ? "<=" : ">", format_number(split.threshold), suffix);
 }
 
+std::string format_node_id(uint32_t id, const std::optional<std::string>& stratum) {
+  return stratum ? fmt::format("{}/{}", format_name(*stratum), id) : std::to_string(id);
+}
+
+std::string describe_stratum(const Settings& settings, const std::optional<std::string>& stratum) {
+  if (!stratum) return "all rows";
+  return format_name(settings.treatment.strata.value()) +
+         (stratum->empty() ? " is missing" : " == " + quote_for_display(*stratum));
+}
+
 const PolicyNode* find_parent(const Policy& policy, const PolicyNode& node) {
   return policy.find_node(node.id / 2, node.stratum);
 }
@@ -80,11 +90,12 @@ std::string describe_rule(const Policy& policy, const PolicyNode& node) {
     const auto implies_branch = [&](const Branch& later) { return later.implies_branch(branch); };
     if (std::ranges::none_of(branches, implies_branch)) branches.push_back(branch);
   }
-  std::string text;
+  std::string text = node.stratum ? describe_stratum(policy.settings, node.stratum) : "";
+  const bool is_conjunction = node.stratum || branches.size() > 1;
   for (const auto& [split, is_left] : std::views::reverse(branches)) {
     const std::string condition = describe_branch(*split, is_left);
     if (!text.empty()) text += " and ";
-    text += branches.size() > 1 && condition.ends_with(kMissingSuffix) ? "(" + condition + ")" : condition;
+    text += is_conjunction && condition.ends_with(kMissingSuffix) ? "(" + condition + ")" : condition;
   }
   return text.empty() ? "all rows" : text;
 }

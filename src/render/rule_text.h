@@ -22,11 +22,18 @@ inline std::string format_treatment(const Settings& settings, size_t treatment) 
 // Returns the condition that sends a row to one child: `income <= 52000 or missing`, `channel != "web"`.
 std::string describe_branch(const PolicySplit& split, bool is_left);
 
+// Returns `5`, or with a stratum `HIGH/5`.
+std::string format_node_id(uint32_t id, const std::optional<std::string>& stratum);
+inline std::string format_node_id(const PolicyNode& node) { return format_node_id(node.id, node.stratum); }
+
+// Returns the rows of a root: `risk == "HIGH"`, `risk is missing`, or without a stratum `all rows`.
+std::string describe_stratum(const Settings& settings, const std::optional<std::string>& stratum);
+
 // Returns null for a root.
 const PolicyNode* find_parent(const Policy& policy, const PolicyNode& node);
 
-// Returns the conjunction of the conditions from the root to `node`, without those that a later one implies, or
-// `all rows`.
+// Returns the conjunction of the stratum and the conditions from the root to `node`, without those that a later one
+// implies, or `all rows`.
 std::string describe_rule(const Policy& policy, const PolicyNode& node);
 
 // Returns the rows that `cutoff` selects: `score > 0.25`, `score is not missing`, `no rows (infeasible)`.

@@ -8,6 +8,7 @@
 #include "input/dataset.h"
 #include "model/job.h"
 #include "shard/row_classes.h"
+#include "step/range_selection.h"
 
 namespace exactsplit {
 namespace {
@@ -63,11 +64,13 @@ StrataChunk read_chunk(const JobContext& context, RowRange rows, std::span<const
 
 SizedObject<const StrataChunks> read_chunks(const JobContext& context, RowRange shard) {
   const std::shared_ptr<const RowClasses> classes = get_row_classes(context, shard);
-  const auto chunks = std::make_shared<StrataChunks>((shard.size() + kChunkRows - 1) / kChunkRows);
+  const std::vector<RowRange> chunk_rows = split_into_chunks({&shard, 1}, kChunkRows);
+  const PlannedReads reads =
+      context.dataset->prefetch_chunks({&context.job->settings.treatment.strata.value(), 1}, chunk_rows);
+  const auto chunks = std::make_shared<StrataChunks>(chunk_rows.size());
   context.task_runner->run_parallel(chunks->size(), [&](size_t index) {
-    const uint64_t offset = index * kChunkRows;
-    const RowRange rows{shard.begin + offset, std::min(shard.end, shard.begin + offset + kChunkRows)};
-    (*chunks)[index] = read_chunk(context, rows, std::span(*classes).subspan(offset, rows.size()));
+    const RowRange rows = chunk_rows[index];
+    (*chunks)[index] = read_chunk(context, rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()));
   });
   uint64_t size_bytes = shard.size();
   for (const StrataChunk& chunk : *chunks) size_bytes += 2 * chunk.summary.size() + std::span(chunk.texts).size_bytes();

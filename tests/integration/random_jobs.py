@@ -36,6 +36,21 @@ def create_random_table(random, row_count, treatments):
     )
 
 
+def create_stratified_table(random, treatments, row_count):
+    """Each stratum has its own effects, and its own treatments and probabilities."""
+    tables = []
+    for spellings, indices in [
+        (["36", "36.0"], [0, 1, 2, 3]),
+        (["", None], [0, 2, 3]),
+        (["False", "false "], [0, 1]),
+        (["élevé"], [0, 3]),
+        (["low"], [0]),
+    ]:
+        table = create_random_table(random, row_count, [treatments[index] for index in indices])
+        tables.append(table.append_column("tier", pa.array(random.choice(spellings, row_count), pa.string())))
+    return pa.concat_tables(tables)
+
+
 def select_value(random, *values):
     return values[random.integers(len(values))]
 

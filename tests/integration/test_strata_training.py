@@ -13,7 +13,7 @@ from random_jobs import (
     convert_to_format_2,
     create_random_filter,
     create_random_job,
-    create_random_table,
+    create_stratified_table,
     select_value,
 )
 from support.jobs import CRITERIA, create_job, create_table, write_job
@@ -34,21 +34,6 @@ def worker(tmp_path_factory):
 def submit_job(worker, job_path, **members):
     job = json.loads(job_path.read_text())
     return worker.submit_job(replace_input(job, **job["input"] | {"paths": [str(job_path.parent / "data")]}), **members)
-
-
-def create_stratified_table(random, treatments, row_count):
-    """Each stratum has its own effects, and its own treatments and probabilities."""
-    tables = []
-    for spellings, indices in [
-        (["36", "36.0"], [0, 1, 2, 3]),
-        (["", None], [0, 2, 3]),
-        (["False", "false "], [0, 1]),
-        (["élevé"], [0, 3]),
-        (["low"], [0]),
-    ]:
-        table = create_random_table(random, row_count, [treatments[index] for index in indices])
-        tables.append(table.append_column("tier", pa.array(random.choice(spellings, row_count), pa.string())))
-    return pa.concat_tables(tables)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))

@@ -101,6 +101,7 @@ std::string describe_score_result(const CutoffSettings& cutoff, const PolicyCuto
 
 std::vector<std::string> list_decision_columns(const Settings& settings, bool has_reasons) {
   std::vector<std::string> names = {std::string(kLeafColumn), std::string(kTreatmentColumn)};
+  if (settings.treatment.strata) names.emplace_back(kStratumColumn);
   for (const CutoffSettings& cutoff : settings.cutoffs) {
     names.push_back(get_cutoff_column(cutoff));
     if (cutoff.objective == Objective::kUplift) names.push_back(get_cutoff_treatment_column(cutoff));
@@ -119,6 +120,11 @@ DecisionFile encode_decision_file(const JobContext& context, const Policy& polic
   for (const KeyColumn& key : columns.keys) table.add_key_column(key, key.read_array(dataset, rows, classes));
 
   const std::vector<uint32_t> leaves = router.route_rows(dataset, rows, classes);
+  if (policy.settings.treatment.strata) {
+    table.add_text_column(
+        kStratumColumn, policy.nodes.size(), [&](size_t offset) { return router.get_root_index(leaves[offset]); },
+        [&](size_t node_index) { return *policy.nodes[node_index].stratum; });
+  }
   table.add_column(kLeafColumn, table.build_array<arrow::Int64Builder>(
                                     [&](size_t offset) { return policy.nodes[leaves[offset]].id; }));
   table.add_treatment_column(kTreatmentColumn, [&](size_t offset) { return policy.nodes[leaves[offset]].treatment; });

@@ -12,6 +12,7 @@
 #include "jobs/evaluate/interval_estimate.h"
 #include "jobs/evaluate/text_sample_step.h"
 #include "jobs/freeze/freezer.h"
+#include "jobs/row_chunks.h"
 #include "jobs/validation/validation_step.h"
 #include "model/job.h"
 #include "model/json_field.h"
@@ -74,6 +75,7 @@ class EvaluateProgram final : public StagedProgram {
     adopt_policy_settings(parameters_.policy, {}, kPercentileCount, context_);
     add_stage([this] { return create_validation_step(context_, kValidationProgress); },
               [this](const ResultEntries& decision) { totals_ = read_validation_decision(context_, decision); });
+    add_stage([this] { return create_stratum_check_step(); }, [](const ResultEntries&) {});
     add_stage([this] { return needs_balance_check() ? create_schema_step(context_) : nullptr; },
               [this](const ResultEntries& decision) {
                 balance_columns_ = list_balance_columns(context_, parameters_.policy, read_schema_decision(decision));
@@ -86,7 +88,8 @@ class EvaluateProgram final : public StagedProgram {
                        kSamplingProgress, curve_edges_);
     add_freezing_stage([this] { return list_balance_names(ColumnKind::kNumeric); }, kPercentileCount,
                        {kValidationProgress, kFreezeProgress}, percentiles_);
-    add_stage([this] { return create_balance_step(); }, check_column_balance_decision);
+    add_stage([this] { return create_balance_step(); },
+              [this](const ResultEntries& decision) { check_column_balance_decision(parameters_.policy, decision); });
     add_stage([this] { return create_counting_step(); },
               [this](const ResultEntries& decision) {
                 counters_ = CounterStep::read_decision(decision);
@@ -140,6 +143,19 @@ class EvaluateProgram final : public StagedProgram {
     return names;
   }
 
+  // Returns the step that refuses an unknown stratum before the confounding check counts by stratum.
+  [[nodiscard]] std::unique_ptr<Step> create_stratum_check_step() const {
+    if (!needs_balance_check() || !parameters_.policy.settings.treatment.strata) return nullptr;
+    const PolicyRouter router(parameters_.policy, parameters_.spelling_variants);
+    return std::make_unique<CounterStep>("strata", kSamplingProgress, [this, router](RowRange shard) -> Counters {
+      visit_classified_chunks(context_, shard, {&parameters_.policy.settings.treatment.strata.value(), 1},
+                              [&](RowRange rows, std::span<const uint8_t> classes) {
+                                std::ignore = router.find_roots(*context_.dataset, rows, classes);
+                              });
+      return {0};
+    });
+  }
+
   std::unique_ptr<Step> create_sampling_step() {
     std::set<std::string> names = list_balance_names(ColumnKind::kCategorical);
     names.insert(parameters_.group_columns.begin(), parameters_.group_columns.end());
@@ -180,7 +196,8 @@ class EvaluateProgram final : public StagedProgram {
       binners.push_back(kind == ColumnKind::kNumeric ? ColumnBinner(name, percentiles_.find_column(name)->edges)
                                                      : ColumnBinner(name, text_samples_.at(name)));
     }
-    return create_column_balance_step(context_, std::move(binners), {kFreezeProgress, kBalanceProgress});
+    return create_column_balance_step(context_, parameters_.policy, std::move(binners),
+                                      {kFreezeProgress, kBalanceProgress});
   }
 
   std::unique_ptr<Step> create_counting_step() {

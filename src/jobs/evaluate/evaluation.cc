@@ -20,15 +20,18 @@ Json convert_to_pairs(CountSpan counts) {
   return pairs;
 }
 
-// Estimates the mean payoff of all rows under an assignment of treatments. Each stratum pools the leaves to which the
-// policy assigns one treatment: a single leaf of a holdout often has no row of some treatment.
+// Estimates the mean payoff of all rows under an assignment of treatments. Each group pools the leaves of one stratum
+// to which the policy assigns one treatment: a single leaf of a holdout often has no row of some treatment.
 class ValueEstimator {
  public:
-  explicit ValueEstimator(const Settings& settings) : settings_(settings) {}
+  explicit ValueEstimator(const Policy& policy) : policy_(policy), settings_(policy.settings) {}
 
-  void add_rows(uint32_t assigned_treatment, CountSpan counts) {
+  void add_rows(const std::optional<std::string>& stratum, uint32_t assigned_treatment, CountSpan counts) {
     accumulate_counts(counts, total_counts_);
-    if (count_rows(counts) > 0) accumulate_counts(counts, strata_[assigned_treatment]);
+    if (count_rows(counts) == 0) return;
+    const PolicyNode* root = policy_.find_node(1, stratum);
+    accumulate_counts(counts, stratum_counts_[root]);
+    accumulate_counts(counts, groups_[{root, assigned_treatment}]);
   }
 
   [[nodiscard]] Json describe_values() const {
@@ -42,6 +45,11 @@ class ValueEstimator {
   }
 
  private:
+  // A stratum gets the control instead of a treatment that it lacked in training.
+  static uint32_t restrict_treatment(const PolicyNode* root, uint32_t treatment) {
+    return count_treatment_rows(root->counts, treatment) > 0 ? treatment : 0;
+  }
+
   [[nodiscard]] Rational get_weight(CountSpan counts) const {
     return divide_counts(count_rows(counts), count_rows(total_counts_));
   }
@@ -49,39 +57,59 @@ class ValueEstimator {
   // Without a `treatment` for all rows, each row gets the policy's.
   [[nodiscard]] IntervalEstimate estimate_value(std::optional<uint32_t> treatment) const {
     IntervalEstimate value(settings_);
-    for (const auto& [assigned, counts] : strata_)
-      value.add_mean_payoff(get_weight(counts), counts, treatment.value_or(assigned));
+    for (const auto& [key, counts] : groups_) {
+      const auto [root, assigned] = key;
+      value.add_mean_payoff(get_weight(counts), counts, treatment ? restrict_treatment(root, *treatment) : assigned);
+    }
     return value;
   }
 
   [[nodiscard]] IntervalEstimate estimate_gain(uint32_t baseline) const {
     IntervalEstimate gain(settings_);
-    for (const auto& [assigned, counts] : strata_) gain.add_difference(get_weight(counts), counts, assigned, baseline);
+    for (const auto& [key, counts] : groups_) {
+      const auto [root, assigned] = key;
+      gain.add_difference(get_weight(counts), counts, assigned, restrict_treatment(root, baseline));
+    }
     return gain;
   }
 
-  // A treatment that is absent from a stratum competes with its mean over all rows.
+  // Weights the treatment's mean payoff in each stratum, or else over all rows.
+  [[nodiscard]] Rational compute_pooled_value(uint32_t treatment) const {
+    Rational value = 0;
+    for (const auto& [root, counts] : stratum_counts_) {
+      const uint32_t restricted = restrict_treatment(root, treatment);
+      value += get_weight(counts) * (count_treatment_rows(counts, restricted) > 0
+                                         ? compute_mean_payoff(settings_.payoffs, counts, restricted)
+                                         : compute_mean_payoff(settings_.payoffs, total_counts_, treatment));
+    }
+    return value;
+  }
+
+  // A treatment that is absent from a group competes with its pooled value.
   [[nodiscard]] uint32_t find_best_treatment() const {
     std::map<Rational, uint32_t> treatments_by_value;
     for (uint32_t treatment = 0; treatment < settings_.get_treatment_count(); ++treatment) {
       if (count_treatment_rows(total_counts_, treatment) == 0) continue;
-      const Rational pooled_value = compute_mean_payoff(settings_.payoffs, total_counts_, treatment);
+      const Rational pooled_value = compute_pooled_value(treatment);
       treatments_by_value.try_emplace(estimate_value(treatment).get_sum().value_or(pooled_value), treatment);
     }
     return treatments_by_value.rbegin()->second;
   }
 
+  const Policy& policy_;
   const Settings& settings_;
   ClassCounts total_counts_;
-  std::map<uint32_t, ClassCounts> strata_;
+  std::map<const PolicyNode*, ClassCounts> stratum_counts_;               // By root.
+  std::map<std::pair<const PolicyNode*, uint32_t>, ClassCounts> groups_;  // By root and assigned treatment.
 };
 
 // Returns the values of the assignment that gives the selected rows their rule's treatment, and all others the control.
 Json describe_cutoff_values(const Policy& policy, const DecisionCounts& counts, Range rule_indices) {
-  ValueEstimator estimator(policy.settings);
+  ValueEstimator estimator(policy);
   for (size_t index = rule_indices.begin; index < rule_indices.end; ++index) {
-    estimator.add_rows(policy.cutoffs[index].treatment.value_or(0), counts.selections[index]);
-    estimator.add_rows(0, subtract_counts(counts.scopes[index], counts.selections[index]));
+    const PolicyCutoff& rule = policy.cutoffs[index];
+    estimator.add_rows(rule.stratum, rule.treatment.value_or(0), counts.selections[index]);
+    estimator.add_rows(rule.stratum, 0, subtract_counts(counts.scopes[index], counts.selections[index]));
   }
   Json values = estimator.describe_values();
   values["name"] = policy.cutoffs[rule_indices.begin].name;
@@ -99,6 +127,7 @@ Json describe_leaf(const Settings& settings, const PolicyNode& node, CountSpan c
     uplift.add_difference(1, counts, treatment, 0);
     leaf["uplift"].push_back(uplift.convert_to_json());
   }
+  if (node.stratum) leaf["stratum"] = *node.stratum;
   return leaf;
 }
 
@@ -161,6 +190,7 @@ struct RuleEvaluator {
                    {"node", rule.node},
                    {"scope_row_count", count_rows(scope_counts)},
                    {"counts", convert_to_pairs(counts)}});
+    if (rule.stratum) result["stratum"] = *rule.stratum;
     return result;
   }
 };
@@ -170,11 +200,11 @@ struct RuleEvaluator {
 Json build_evaluation(const Policy& policy, const PolicyCounter& counter, const Counters& counters, bool has_curves) {
   const DecisionCounts counts = counter.get_decision_counts(counters);
   Json evaluation = {{"counts", convert_to_pairs(counts.total)}, {"cutoffs", Json::array()}};
-  ValueEstimator estimator(policy.settings);
+  ValueEstimator estimator(policy);
   for (size_t index = 0; index < policy.nodes.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];
     if (node.split) continue;
-    estimator.add_rows(node.treatment, counts.leaves[index]);
+    estimator.add_rows(node.stratum, node.treatment, counts.leaves[index]);
     evaluation["leaves"].push_back(describe_leaf(policy.settings, node, counts.leaves[index]));
   }
   evaluation["value"] = estimator.describe_values();

@@ -5,27 +5,31 @@
 #include "model/job.h"
 #include "scoring/confounding.h"
 #include "shard/row_classes.h"
+#include "shard/row_strata.h"
 #include "step/counter_step.h"
 
 namespace exactsplit {
 namespace {
 
 constexpr size_t kCoarseGroupCount = 16;
-constexpr uint64_t kConfoundingKey = 0;
 
-// One tile for each column. Its partial sums are Counters by bin and class.
+// One tile for each column. Its partial sums are Counters by stratum, bin and class. Entries are keyed by stratum
+// index.
 class ColumnBalanceStep final : public Step {
  public:
-  ColumnBalanceStep(const JobContext& context, std::vector<ColumnBinner> binners, ProgressRange progress)
+  ColumnBalanceStep(const JobContext& context, const Policy& policy, std::vector<ColumnBinner> binners,
+                    ProgressRange progress)
       : context_(context),
         class_count_(context.job->settings.get_class_count()),
         binners_(std::move(binners)),
-        progress_(progress) {}
+        progress_(progress) {
+    for (const PolicyNode* root : policy.list_roots()) stratum_texts_.push_back(root->stratum.value_or(""));
+  }
 
   [[nodiscard]] StepLayout get_layout() const override {
     StepLayout layout{.phase = "confounding", .progress_begin = progress_.begin, .progress_end = progress_.end};
     for (uint32_t index = 0; index < binners_.size(); ++index) {
-      const uint64_t counter_count = binners_[index].get_bin_count() * class_count_;
+      const uint64_t counter_count = stratum_texts_.size() * binners_[index].get_bin_count() * class_count_;
       layout.tiles.push_back({.group_index = index, .partial_bytes = counter_count * sizeof(uint32_t)});
     }
     return layout;
@@ -34,12 +38,16 @@ class ColumnBalanceStep final : public Step {
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
     const ColumnBinner& binner = binners_[task.tile_index];
     const auto classes = get_row_classes(context_, shard);
-    Counters counters(binner.get_bin_count() * class_count_);
+    const std::vector<uint8_t> row_strata =
+        stratum_texts_.size() > 1 ? list_row_strata(context_, shard, stratum_texts_) : std::vector<uint8_t>();
+    Counters counters(stratum_texts_.size() * binner.get_bin_count() * class_count_);
     binner.read_bins(*context_.dataset, shard, [&](uint64_t offset, std::span<const uint16_t> bins) {
       const size_t class_count = class_count_;
+      const size_t bin_count = binner.get_bin_count();
       for (const uint16_t bin : bins) {
+        const size_t first_bin = row_strata.empty() ? 0 : row_strata[offset] * bin_count;
         const uint8_t row_class = (*classes)[offset++];
-        if (row_class != kFilteredRowClass) ++counters[bin * class_count + row_class];
+        if (row_class != kFilteredRowClass) ++counters[(first_bin + bin) * class_count + row_class];
       }
     });
     return encode_counters(counters);
@@ -53,21 +61,16 @@ class ColumnBalanceStep final : public Step {
     return encode_counters(sum_encoded_counters(partials));
   }
 
-  // Single bins reveal an imbalance in a few values, and few groups of adjacent bins a gradual one.
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
-    const ColumnBinner& binner = binners_[task.tile_index];
     const Counters counters = sum_encoded_counters(partials);
-    const size_t missing_bin = binner.get_bin_count() - 1;
-    for (const size_t group_count : {kCoarseGroupCount, missing_bin}) {
-      std::vector<ClassCounts> groups(group_count + 1);
-      for (size_t bin = 0; bin <= missing_bin; ++bin) {
-        accumulate_counts(std::span(counters).subspan(bin * class_count_, class_count_),
-                          groups[bin * group_count / missing_bin]);
+    const size_t stride = counters.size() / stratum_texts_.size();
+    TileResult result;
+    for (size_t index = 0; index < stratum_texts_.size(); ++index) {
+      if (auto entry = check_column(binners_[task.tile_index], std::span(counters).subspan(index * stride))) {
+        result.entries[index] = *std::move(entry);
       }
-      if (auto entry = create_confounding_entry(binner.get_name(), groups))
-        return {.entries = {{kConfoundingKey, *entry}}};
     }
-    return {};
+    return result;
   }
 
   void merge_entry(uint64_t /*key*/, ByteView entry, Bytes& merged) const override {
@@ -75,10 +78,24 @@ class ColumnBalanceStep final : public Step {
   }
 
  private:
+  // Single bins reveal an imbalance in a few values, and few groups of adjacent bins a gradual one.
+  [[nodiscard]] std::optional<Bytes> check_column(const ColumnBinner& binner, CountSpan counters) const {
+    const size_t missing_bin = binner.get_bin_count() - 1;
+    for (const size_t group_count : {kCoarseGroupCount, missing_bin}) {
+      std::vector<ClassCounts> groups(group_count + 1);
+      for (size_t bin = 0; bin <= missing_bin; ++bin) {
+        accumulate_counts(counters.subspan(bin * class_count_, class_count_), groups[bin * group_count / missing_bin]);
+      }
+      if (auto entry = create_confounding_entry(binner.get_name(), groups)) return entry;
+    }
+    return std::nullopt;
+  }
+
   const JobContext& context_;
   size_t class_count_;
   std::vector<ColumnBinner> binners_;
   ProgressRange progress_;
+  std::vector<std::string> stratum_texts_;  // One element without strata.
 };
 
 void check_groups(const std::vector<ClassCounts>& groups, std::string_view grouping) {
@@ -151,21 +168,31 @@ void apply_column_kind_decision(const ResultEntries& decision, BalanceColumns& c
   }
 }
 
-std::unique_ptr<Step> create_column_balance_step(const JobContext& context, std::vector<ColumnBinner> binners,
-                                                 ProgressRange progress) {
-  return binners.empty() ? nullptr : std::make_unique<ColumnBalanceStep>(context, std::move(binners), progress);
+std::unique_ptr<Step> create_column_balance_step(const JobContext& context, const Policy& policy,
+                                                 std::vector<ColumnBinner> binners, ProgressRange progress) {
+  return binners.empty() ? nullptr : std::make_unique<ColumnBalanceStep>(context, policy, std::move(binners), progress);
 }
 
-void check_column_balance_decision(const ResultEntries& decision) {
-  if (decision.contains(kConfoundingKey)) throw_confounding_error(decision.at(kConfoundingKey), "--no-balance-check");
+void check_column_balance_decision(const Policy& policy, const ResultEntries& decision) {
+  if (decision.empty()) return;
+  const auto& [stratum_index, entry] = *decision.begin();
+  throw_confounding_error(entry, "--no-balance-check", policy.list_roots().at(stratum_index)->stratum);
 }
 
 void check_decision_balance(const Policy& policy, const DecisionCounts& counts) {
-  check_groups(counts.leaves, "the policy's leaf");
+  std::map<std::optional<std::string>, std::vector<ClassCounts>> leaves_by_stratum;
+  for (size_t index = 0; index < policy.nodes.size(); ++index) {
+    leaves_by_stratum[policy.nodes[index].stratum].push_back(counts.leaves[index]);
+  }
+  for (const auto& [stratum, leaves] : leaves_by_stratum) {
+    check_groups(leaves, "the policy's leaf" + format_stratum_suffix(stratum));
+  }
   for (size_t index = 0; index < policy.cutoffs.size(); ++index) {
     const PolicyCutoff& rule = policy.cutoffs[index];
+    if (policy.settings.treatment.strata && !rule.stratum) continue;  // Treatment shares differ between strata.
     check_groups({counts.selections[index], subtract_counts(counts.scopes[index], counts.selections[index])},
-                 fmt::format("the selection of cutoff {} in node {}", quote_text(rule.name), rule.node));
+                 fmt::format("the selection of cutoff {} in node {}{}", quote_text(rule.name), rule.node,
+                             format_stratum_suffix(rule.stratum)));
   }
 }
 

@@ -24,13 +24,15 @@ std::unique_ptr<Step> create_column_kind_step(const JobContext& context, const B
                                               ProgressRange progress);
 void apply_column_kind_decision(const ResultEntries& decision, BalanceColumns& columns);
 
-// Returns the step that finds the most confounded column, or null if there are no `binners`.
-std::unique_ptr<Step> create_column_balance_step(const JobContext& context, std::vector<ColumnBinner> binners,
-                                                 ProgressRange progress);
+// Returns the step that finds the most confounded column of each stratum, or null if there are no `binners`. `policy`
+// must have the stratum of every row.
+std::unique_ptr<Step> create_column_balance_step(const JobContext& context, const Policy& policy,
+                                                 std::vector<ColumnBinner> binners, ProgressRange progress);
 // Throws kRefused if there is one.
-void check_column_balance_decision(const ResultEntries& decision);
+void check_column_balance_decision(const Policy& policy, const ResultEntries& decision);
 
-// Throws kRefused if the treatment is confounded with the leaves, or with the selection of a cutoff within its scope.
+// Throws kRefused if the treatment is confounded with the leaves of a stratum, or with the selection of a cutoff within
+// its scope.
 void check_decision_balance(const Policy& policy, const DecisionCounts& counts);
 
 }  // namespace exactsplit

@@ -75,13 +75,17 @@ Markup render_strategy_table(const Json& rule) {
       {"Threshold", "Rows", "Selection rate", "Cumulative rate", "Marginal rate", "Objective", "Constraints"}, rows);
 }
 
+std::string describe_scope(const Settings& settings, const PolicyCutoff& rule) {
+  if (rule.node != 1) return "Leaf " + format_node_id(rule.node, rule.stratum);
+  return rule.stratum ? describe_stratum(settings, rule.stratum) : "All rows";
+}
+
 Markup render_rule(const Policy& policy, const CutoffSettings& cutoff, const PolicyCutoff& rule, const Json& result) {
   const std::string treatment = rule.treatment ? " for " + format_treatment(policy.settings, *rule.treatment) : "";
   return format_markup(R"(<section><h3>{}: <b>{}</b> selects {} of {} rows{}{} <span class="violation">{}</span></h3>)"
                        R"(<div class="strategy"><div>{}</div>{}</div></section>)"
                        "\n",
-                       rule.node == 1 ? "All rows" : fmt::format("Leaf {}", rule.node),
-                       describe_selection(cutoff, rule),
+                       describe_scope(policy.settings, rule), describe_selection(cutoff, rule),
                        format_ratio(result.at("row_count"), result.at("scope_row_count")),
                        result.at("scope_row_count").dump(), treatment, describe_replaced_treatment(policy, rule),
                        result.at("violations").empty() ? "" : describe_violations(result),

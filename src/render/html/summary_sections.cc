@@ -33,7 +33,7 @@ Markup render_verdict(const EvaluationView& evaluation) {
     findings.emplace_back(kNoEvidenceText);
   } else if (evaluation.has_treatments()) {
     const Json& values = result.at("value");
-    const std::string best_single = "giving everyone " + format_name(values.value("best_single_treatment", ""));
+    const std::string best_single = "giving everyone " + describe_best_single_treatment(evaluation);
     findings.push_back(
         fmt::format("The policy's tree {}.", describe_difference(values.at("policy_minus_control"), "the control")));
     findings.push_back(fmt::format("It {}.", describe_difference(values.at("policy_minus_best_single"), best_single)));
@@ -82,6 +82,12 @@ Markup render_settings(const EvaluationView& evaluation, const std::vector<std::
   if (settings.treatment.column) {
     add_entry("Treatment", fmt::format("column {}; {} is the control", format_name(*settings.treatment.column),
                                        format_treatment(settings, 0)));
+  }
+  if (settings.treatment.strata) {
+    add_entry(
+        "Strata",
+        fmt::format("column {}; treatments are compared within each stratum, and strata are weighted by their rows",
+                    format_name(*settings.treatment.strata)));
   }
   std::vector<std::string> payoffs;
   payoffs.reserve(settings.payoffs.size());

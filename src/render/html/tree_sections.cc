@@ -54,7 +54,7 @@ class TreeRenderer {
   [[nodiscard]] Markup render_diagram() const {
     Markup rows;
     for (const PolicyNode& node : policy_.nodes) {
-      if (node.id == 1) append_diagram_rows(node, "all rows", {}, rows);
+      if (node.id == 1) append_diagram_rows(node, describe_stratum(policy_.settings, node.stratum), {}, rows);
     }
     return format_markup(
         R"(<h2 id="tree">Tree</h2><p>Read from left to right. Each box is a node, with its id and its rounded condition.</p>)"
@@ -68,7 +68,7 @@ class TreeRenderer {
     Markup introduction;
     if (evaluation_.has_treatments()) {
       header.insert(header.end(), {"Treatment", "Positive under it", "Positive under control", "Evidence in training"});
-      introduction = format_markup("<p>{}</p>", describe_required_evidence(policy_.settings));
+      introduction = format_markup("<p>{}</p>", describe_required_evidence(policy_));
     } else {
       header.emplace_back("Positive");
     }
@@ -83,8 +83,8 @@ class TreeRenderer {
       }
       rows += format_markup(R"(<tr id="node-{}"><td>{}</td><td class="text rule">{}</td><td>{}</td>{}</tr>)"
                             "\n",
-                            get_index(*node), node->id, describe_rule(policy_, *node), result->at("row_count").dump(),
-                            cells);
+                            get_index(*node), format_node_id(*node), describe_rule(policy_, *node),
+                            result->at("row_count").dump(), cells);
     }
     return format_markup(R"(<h2 id="leaves">Leaves</h2>{}{})", introduction, render_table(header, rows));
   }
@@ -106,7 +106,7 @@ class TreeRenderer {
         for (uint32_t treatment = begin; treatment < end; ++treatment) {
           cells += render_uplift_cell(result->at("uplift").at(treatment), treatment == node->treatment);
         }
-        rows += format_markup("<tr><td>{}</td>{}</tr>\n", node->id, cells);
+        rows += format_markup("<tr><td>{}</td>{}</tr>\n", format_node_id(*node), cells);
       }
       tables += render_table(header, rows);
     }
@@ -139,7 +139,7 @@ class TreeRenderer {
     if (!node.split) {
       rows += format_markup(R"(<tr>{}<td><a href="#node-{}">Leaf {}</a></td>{}<td>{}</td></tr>)"
                             "\n",
-                            cells, get_index(node), node.id, render_treatment_cell(node),
+                            cells, get_index(node), format_node_id(node), render_treatment_cell(node),
                             format_ratio(row_count, evaluation_.result.at("row_count")));
       return;
     }
