@@ -34,14 +34,14 @@ bool is_transient(const S3Error& error) {
   const int status = static_cast<int>(error.GetResponseCode());
   if (status == 501) return false;
   // Below 300, the connection failed. 409 reports a concurrent conditional write.
-  return status < 300 || status >= 500 || status == 408 || status == 409 || status == 429 ||
+  return status < 300 || status >= 500 || status == 408 || status == 409 || status == 429 || status == 499 ||
          error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT;
 }
 
 bool is_denial(const S3Error& error) {
   const int status = static_cast<int>(error.GetResponseCode());
   const std::string& name = error.GetExceptionName();  // Empty for HEAD, whose response has no body.
-  return status == 401 || status == 403 ||
+  return status == 401 || status == 403 || status == 407 ||
          (status == 400 && (name.empty() || name.starts_with("KMS.") || name.find("Token") != std::string::npos ||
                             name.find("Expired") != std::string::npos));
 }

@@ -71,6 +71,7 @@ def job(near_tie_case):
         (r"\w+ \S*/store/manifests/", 400, "ExpiredToken"),
         (r"HEAD \S*/input/", 400, "ExpiredToken"),
         (r"GET \S*/input/", 400, "ExpiredToken"),
+        (r"GET \S*/input/", 407, "ProxyAuthenticationRequired"),
     ],
 )
 def test_job_succeeds_after_temporary_rejection(deployment, rejecter, job, near_tie_case, pattern, status, code):
