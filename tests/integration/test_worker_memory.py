@@ -87,6 +87,24 @@ def test_analysis_of_large_policy_is_refused_or_stays_within_limit(deployment, k
     assert json.loads(run_at_lowest_limit(deployment, job, kind=kind, parameters=parameters))["row_count"] == 50_000
 
 
+def test_many_files_are_refused_or_stay_within_limit(deployment):
+    directory = deployment.directory / "input"
+    directory.mkdir()
+    for index in range(15_000):
+        (directory / f"{index}.csv").write_text(f"x,y\n{index},{index % 2}\n")
+    job = {"input": {"paths": [str(directory)]}, "label": {"column": "y"}}
+    assert json.loads(run_at_lowest_limit(deployment, job))["row_count"] == 15_000
+
+
+def test_large_cited_manifest_is_refused_or_stays_within_limit(deployment):
+    edges = [(index + 1) ** 0.5 for index in range(4095)]
+    columns = [{"name": f"f{index:04}", "kind": "numeric", "edges": edges} for index in range(1000)]
+    with start_checked_worker(deployment, 4096) as worker:
+        digest = worker.request_document("/v1/manifests", {"format": 1, "columns": columns})["digest"]
+    job = deployment.generate_job() | {"manifest": digest, "cutoffs": []}
+    assert json.loads(run_at_lowest_limit(deployment, job))["row_count"] == 6000
+
+
 def test_concurrent_readers_of_large_outcomes_stay_within_limit(deployment):
     job = create_deep_job(deployment, 20_000, 64, 6, 300)
     with start_checked_worker(deployment, 300) as worker, ThreadPoolExecutor(48) as executor:

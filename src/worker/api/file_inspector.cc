@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <future>
 
+#include "cache/memory_limit.h"
 #include "common/canonical_json.h"
 #include "common/io_task_runner.h"
 #include "input/inventory/column_order.h"
@@ -48,6 +49,20 @@ void check_local_paths_have_files(const JobInput& input, const std::vector<Input
   }
 }
 
+// Each file has several copies of its inventory entry, a reader and cache entries.
+void check_inventory_memory(const std::vector<std::string>& uris, uint64_t memory_limit) {
+  constexpr uint64_t kBytesPerFile = 3072;
+  constexpr uint64_t kUriCopyCount = 8;
+  constexpr uint64_t kNegligibleBytes = 8 * kMebibyte;
+  uint64_t size_bytes = 0;
+  for (const std::string& uri : uris) size_bytes += kBytesPerFile + kUriCopyCount * uri.size();
+  const uint64_t sufficient_limit = compute_sufficient_memory_limit(size_bytes);
+  if (size_bytes <= kNegligibleBytes || sufficient_limit <= memory_limit) return;
+  throw_refused(
+      "cannot pin the input: its {} files need --memory-limit {}MiB on each worker; raise the limit, or merge files",
+      uris.size(), sufficient_limit / kMebibyte);
+}
+
 }  // namespace
 
 // A queue of files from which this worker's threads and the peers take work.
@@ -60,15 +75,17 @@ struct FileInspector::Inspection {
 };
 
 FileInspector::FileInspector(WorkerDirectory& worker_directory, PeerClient peer_client,
-                             std::filesystem::path data_directory)
+                             std::filesystem::path data_directory, uint64_t memory_limit)
     : worker_directory_(worker_directory),
       peer_client_(std::move(peer_client)),
-      data_directory_(std::move(data_directory)) {}
+      data_directory_(std::move(data_directory)),
+      memory_limit_(memory_limit) {}
 
 Inventory FileInspector::build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const {
   const Job job = parse_job(job_document);
   Inspection inspection{job_document, job.input.csv,
                         list_input_files(select_paths(job, /*is_local=*/false), {}, job.input.reader_version)};
+  check_inventory_memory(inspection.uris, memory_limit_);
   std::vector<InputFile> files = inspect_shared_files(inspection, task_runner);
   std::vector<std::string> column_order = read_column_order(files, job.input);
   std::vector<std::string> unreachable_addresses;
@@ -170,6 +187,7 @@ Bytes FileInspector::serve_inspection(const nlohmann::json& request) const {
         request.contains("uris")
             ? request.at("uris").get<std::vector<std::string>>()
             : list_input_files(select_paths(job, /*is_local=*/true), data_directory_, job.input.reader_version);
+    check_inventory_memory(uris, memory_limit_);
     IoTaskRunner task_runner;
     response["files"] = inspect_files(uris, job.input.csv, data_directory_, task_runner);
   } catch (const Error& error) {

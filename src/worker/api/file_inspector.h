@@ -18,7 +18,8 @@ class WorkerDirectory;
 class FileInspector {
  public:
   // `worker_directory` must outlive the inspector.
-  FileInspector(WorkerDirectory& worker_directory, PeerClient peer_client, std::filesystem::path data_directory);
+  FileInspector(WorkerDirectory& worker_directory, PeerClient peer_client, std::filesystem::path data_directory,
+                uint64_t memory_limit = UINT64_MAX);
 
   // Adds the route on which this worker inspects files for others. The inspector must outlive the serving of requests.
   void add_routes(HttpServer& server) const;
@@ -42,6 +43,7 @@ class FileInspector {
   WorkerDirectory& worker_directory_;
   const PeerClient peer_client_;
   const std::filesystem::path data_directory_;
+  const uint64_t memory_limit_;
 };
 
 }  // namespace exactsplit

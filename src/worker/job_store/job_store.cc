@@ -223,7 +223,7 @@ void JobStore::clean_up_jobs() {
     try {
       if (!load_outcome(job_id)) continue;  // Also the barrier: the outcome must be durable before the entry goes.
       for (const StoreEntry& entry : store_.list(get_job_prefix(job_id) + "steps/")) store_.remove(entry.key);
-      store_.remove(index_prefix_ + kIndexVersionPrefix + job_id);
+      store_.remove((index_prefix_ + kIndexVersionPrefix).append(job_id));
       store_.remove(index_prefix_ + job_id);
     } catch (const Error& error) {
       log_debug(job_id, "cleanup skipped: {}", error.what());

@@ -46,10 +46,10 @@ class Worker {
         transport_(format_address({parse_address(options.listen_address).host, options.peer_port}), credentials_),
         options_(resolve_options(options, server_.get_port(), transport_.get_port())),
         peer_client_(credentials_, options_.failure_timeout),
-        object_relay_(*store_, peer_client_, options_.memory_limit / kServiceCacheDivisor),
+        object_relay_(*store_, peer_client_, options_.memory_limit / kServiceCacheDivisor, options_.memory_limit),
         job_store_(*store_, object_relay_, pool_id_),
         worker_directory_(*store_, pool_id_, options_.identity),
-        file_inspector_(worker_directory_, peer_client_, options_.data_directory),
+        file_inspector_(worker_directory_, peer_client_, options_.data_directory, options_.memory_limit),
         inventory_service_(*store_, object_relay_, file_inspector_, options_.memory_limit / kServiceCacheDivisor) {
     configure_heap(options_.memory_limit);
     set_digest_cache_directory(options_.cache_directory);

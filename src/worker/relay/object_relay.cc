@@ -1,5 +1,6 @@
 #include "worker/relay/object_relay.h"
 
+#include "cache/memory_limit.h"
 #include "common/hash.h"
 #include "model/manifest_encoding.h"
 #include "store/store.h"
@@ -16,6 +17,8 @@ const std::string kRoutePrefix = "/internal/objects/";
 // A downstream worker can learn of a job just before this worker starts its own fetch.
 constexpr std::chrono::milliseconds kOwnFetchTimeout{250};
 constexpr std::chrono::seconds kUpstreamRetryDelay{10};
+// A manifest of this fraction of --memory-limit always fits, so each imported one can be read.
+constexpr uint64_t kSmallManifestDivisor = 7;
 
 }  // namespace
 
@@ -23,8 +26,12 @@ std::string append_checksum(const std::string& store_key, uint64_t checksum) {
   return fmt::format("{}@{:016x}", store_key, checksum);
 }
 
-ObjectRelay::ObjectRelay(Store& store, PeerClient peer_client, uint64_t cache_bytes)
-    : store_(store), peer_client_(std::move(peer_client)), objects_(cache_bytes), manifests_(cache_bytes) {}
+ObjectRelay::ObjectRelay(Store& store, PeerClient peer_client, uint64_t cache_bytes, uint64_t memory_limit)
+    : store_(store),
+      peer_client_(std::move(peer_client)),
+      memory_limit_(memory_limit),
+      objects_(cache_bytes),
+      manifests_(cache_bytes) {}
 
 void ObjectRelay::add_routes(HttpServer& server) {
   for (const std::string directory : {"records/", "inventories/", "manifests/"}) {
@@ -124,7 +131,13 @@ HttpResponse ObjectRelay::serve_object(const std::string& key) {
 std::shared_ptr<const Manifest> ObjectRelay::load_manifest(const std::string& digest,
                                                            const std::optional<WorkerIdentity>& upstream) {
   const std::string key = get_manifest_key(digest);
-  const bool is_stored = upstream || store_.contains(key);  // The caches outlive a restore of the store.
+  const std::optional<uint64_t> stored_size = upstream ? std::nullopt : store_.get_size(key);
+  const bool is_stored = upstream || stored_size;  // The caches outlive a restore of the store.
+  if (const uint64_t size = stored_size.value_or(0);
+      size > memory_limit_ / kSmallManifestDivisor && compute_sufficient_memory_limit(size) > memory_limit_) {
+    throw_refused("cannot load manifest={}: its {} bytes need --memory-limit {}MiB", digest, size,
+                  compute_sufficient_memory_limit(size) / kMebibyte);
+  }
   if (auto manifest = manifests_.find(key); manifest && is_stored) return manifest;
   const auto bytes = is_stored ? fetch_object(key, upstream) : nullptr;
   if (!bytes) {

@@ -29,7 +29,7 @@ std::string append_checksum(const std::string& store_key, uint64_t checksum);
 class ObjectRelay {
  public:
   // `store` must outlive the relay. `cache_bytes` bounds the cached objects, and separately the decoded manifests.
-  ObjectRelay(Store& store, PeerClient peer_client, uint64_t cache_bytes);
+  ObjectRelay(Store& store, PeerClient peer_client, uint64_t cache_bytes, uint64_t memory_limit = UINT64_MAX);
 
   // Adds the route from which downstream workers fetch. The relay must outlive the serving of requests.
   void add_routes(HttpServer& server);
@@ -41,7 +41,8 @@ class ObjectRelay {
   // Caches an object that is durable in the store, for this worker and its downstream workers.
   void cache_object(const std::string& key, Bytes bytes);
 
-  // Returns the stored manifest, decoded once for all jobs. Throws kRefused if the store lacks it.
+  // Returns the stored manifest, decoded once for all jobs. Throws kRefused if the store lacks it, or if it is too
+  // large for `memory_limit`.
   std::shared_ptr<const Manifest> load_manifest(const std::string& digest,
                                                 const std::optional<WorkerIdentity>& upstream);
 
@@ -58,6 +59,7 @@ class ObjectRelay {
 
   Store& store_;
   const PeerClient peer_client_;
+  const uint64_t memory_limit_;
   LruCache<Bytes> objects_;
   LruCache<Manifest> manifests_;
   std::mutex decode_mutex_;
