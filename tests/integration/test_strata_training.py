@@ -5,7 +5,6 @@ import json
 import os
 
 import numpy as np
-import pyarrow as pa
 import pytest
 from deployment import Deployment, replace_input
 from random_jobs import (
