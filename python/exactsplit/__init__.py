@@ -3,6 +3,7 @@
 from .client import Client
 from .delta import list_delta_files
 from .errors import ExactsplitError, RefusedError, UnavailableError
+from .iceberg import list_iceberg_files
 from .local import apply_policy, evaluate_policy, run_local_job
 from .results import Evaluation, JobResult, JobStatus, Policy, load_policy
 
@@ -18,6 +19,7 @@ __all__ = [
     "apply_policy",
     "evaluate_policy",
     "list_delta_files",
+    "list_iceberg_files",
     "load_policy",
     "run_local_job",
 ]

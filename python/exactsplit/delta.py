@@ -10,7 +10,7 @@ from urllib.parse import unquote
 import pyarrow as pa
 
 from .errors import RefusedError, UnavailableError
-from .jobs import PathArgument
+from .jobs import PathArgument, convert_hadoop_uri
 
 if TYPE_CHECKING:
     from deltalake import DeltaTable
@@ -70,7 +70,7 @@ def _check_features(table: "DeltaTable") -> None:
 def _resolve_path(table_uri: str, path: str) -> str:
     """The log's paths are percent-encoded, and are absolute in a shallow clone."""
     uri = path if re.match(r"/|[a-z][a-z0-9]*:/", path) else f"{table_uri.rstrip('/')}/{path}"
-    return unquote(re.sub("^s3[an]://", "s3://", re.sub("^file:(//)?", "", uri)))
+    return unquote(convert_hadoop_uri(uri))
 
 
 def _check_partitions(table: "DeltaTable", paths: list[str], actions: pa.Table) -> None:

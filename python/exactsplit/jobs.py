@@ -76,3 +76,8 @@ def _create_object(members: list[tuple[str, Any]]) -> dict[str, Any]:
             raise ValueError(f"duplicate key {key!r}")
         document[key] = value
     return document
+
+
+def convert_hadoop_uri(uri: str) -> str:
+    """Returns a file:, s3a:// or s3n:// URI as an element of `input.paths`."""
+    return re.sub("^s3[an]://", "s3://", re.sub("^file:(//)?", "", uri))
