@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "input/parquet/hadoop_lz4.h"
+#include "input/parquet/snappy_decoder.h"
 #include "input/parquet/thrift_reader.h"
 
 namespace exactsplit {
@@ -18,6 +19,7 @@ using parquet::ParquetException;
 constexpr uint64_t kTypicalHeaderBytes = 1024;
 // Reading this far past a page fetches the next header with the same system call.
 constexpr uint64_t kReadAheadBytes = 8192;
+constexpr int32_t kSnappyCodec = 1;
 // Parquet's deprecated codec LZ4. Most writers mean Hadoop's stream format by it, but some mean raw LZ4.
 constexpr int32_t kAmbiguousLz4Codec = 5;
 
@@ -139,8 +141,12 @@ void PageReader::advance_position(uint64_t size) {
 ByteSpan PageReader::decompress_bytes(ByteSpan bytes, int64_t expected_size) {
   // A version 2 page of only nulls may have no compressed stream.
   if (expected_size <= 0) return bytes.first(0);
-  if (!codec_) codec_ = create_codec(chunk_.codec);
   const std::span<uint8_t> output = uncompressed_bytes_.allocate_span<uint8_t>(expected_size);
+  if (chunk_.codec == kSnappyCodec) {
+    if (decompress_snappy(bytes, output)) return output;
+    throw ParquetException("a page is no Snappy block of ", expected_size, " bytes");
+  }
+  if (!codec_) codec_ = create_codec(chunk_.codec);
   if (chunk_.codec == kAmbiguousLz4Codec && try_decompress_hadoop_lz4(*codec_, bytes, output)) return output;
   PARQUET_ASSIGN_OR_THROW(const int64_t size,
                           codec_->Decompress(bytes.size(), bytes.data(), expected_size, output.data()));

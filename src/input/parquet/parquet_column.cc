@@ -62,14 +62,15 @@ class ChunkReader {
 
   // `rows` count from the page's first row.
   void read_page(const PageHeader& header, const PageContent& content, Range rows) {
-    if (is_nullable_ && !decode_validity(content.definition_levels, rows.end, validity_)) {
+    const bool has_nulls = is_nullable_ && !begins_with_valid_run(content.definition_levels, rows.end);
+    if (has_nulls && !decode_validity(content.definition_levels, rows.end, validity_)) {
       throw parquet::ParquetException("invalid definition levels");
     }
     decoder_->start_page(header, content.values);
     for (size_t row = 0; row < rows.end; row += kMaxBatchRows) {
       PageBatch batch{.row_count = std::min(kMaxBatchRows, rows.end - row)};
       batch.skipped_row_count = std::clamp(rows.begin, row, row + batch.row_count) - row;
-      batch.valid_count = is_nullable_ ? count_valid_rows(&validity_[row / 8], batch.row_count) : batch.row_count;
+      batch.valid_count = has_nulls ? count_valid_rows(&validity_[row / 8], batch.row_count) : batch.row_count;
       if (batch.valid_count < batch.row_count) batch.validity = &validity_[row / 8];
       decoder_->decode_batch(batch);
     }

@@ -14,6 +14,9 @@ inline constexpr size_t kExpansionPadding = 16;
 // has an invalid run.
 [[nodiscard]] bool decode_validity(std::span<const uint8_t> encoded, size_t row_count, std::vector<uint8_t>& bitmap);
 
+// Returns whether the first run of such levels marks at least `row_count` rows as not null.
+bool begins_with_valid_run(std::span<const uint8_t> encoded, size_t row_count);
+
 // Returns the number of set bits among the first `row_count` bits of a padded `bitmap`.
 size_t count_valid_rows(const uint8_t* bitmap, size_t row_count);
 

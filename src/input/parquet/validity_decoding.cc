@@ -69,6 +69,11 @@ bool decode_any_run(std::span<const uint8_t>& encoded, size_t row_count, BitAppe
 
 }  // namespace
 
+bool begins_with_valid_run(std::span<const uint8_t> encoded, size_t row_count) {
+  const uint64_t header = decode_run_header(encoded);
+  return (header & 1) == 0 && header >> 1 >= row_count && !encoded.empty() && encoded.front() == 1;
+}
+
 bool decode_validity(std::span<const uint8_t> encoded, size_t row_count, std::vector<uint8_t>& bitmap) {
   bitmap.resize(row_count / 8 + kExpansionPadding);
   BitAppender appender(bitmap.data());

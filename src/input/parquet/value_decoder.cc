@@ -196,9 +196,13 @@ size_t decode_int32_deltas(parquet::Int64Decoder& decoder, std::span<int32_t> va
 template <typename PhysicalType>
 class TypedValueDecoder final : public ValueDecoder {
  public:
-  TypedValueDecoder(const ParquetColumnType& type, ColumnSink& sink) : type_(type), converter_(type, sink) {}
+  TypedValueDecoder(const ParquetColumnType& type, ColumnSink& sink)
+      : type_(type), is_numeric_(sink.is_numeric()), converter_(type, sink) {}
 
-  void start_chunk() override { dictionary_ = {}; }
+  void start_chunk() override {
+    dictionary_ = {};
+    float_dictionary_.clear();
+  }
 
   void load_dictionary(int value_count, std::span<const uint8_t> values) override {
     if (!dictionary_.empty()) throw parquet::ParquetException("a column chunk has two dictionary pages");
@@ -212,13 +216,20 @@ class TypedValueDecoder final : public ValueDecoder {
     }
     start_values(parquet::Encoding::PLAIN, value_count, values);
     decode_values(dictionary_);
+    if constexpr (std::signed_integral<Value> || std::is_same_v<Value, double>) {
+      if (type_.kind == ParquetKind::kSigned || type_.kind == ParquetKind::kFloat) narrow_dictionary();
+    }
     is_dictionary_published_ = false;
   }
 
   void start_page(const PageHeader& header, std::span<const uint8_t> values) override {
     has_indices_ = header.has_dictionary_indices();
+    has_bits_ = std::is_same_v<Value, bool> && is_numeric_ && header.encoding == parquet::Encoding::PLAIN;
     if (has_indices_) {
       index_decoder_.start_page(values, dictionary_.size());
+    } else if (has_bits_) {
+      plain_numbers_ = values;
+      bit_offset_ = 0;
     } else {
       start_values(header.encoding, header.value_count, values);
       is_dictionary_published_ = false;
@@ -229,8 +240,10 @@ class TypedValueDecoder final : public ValueDecoder {
     if constexpr (BinaryValue<Value>) {
       if (type_.kind == ParquetKind::kText && has_indices_) return decode_text_indices(batch);
     }
+    if (has_bits_) return decode_bits(batch);
+    if (has_indices_ && !float_dictionary_.empty()) return decode_float_indices(batch);
     const std::span<Value> values(values_.data(), batch.valid_count);
-    has_indices_ ? look_up_values(values) : decode_values(values);
+    has_indices_ ? look_up_values<Value>(dictionary_, values) : decode_values(values);
     if (batch.skipped_row_count < batch.row_count) converter_.append_values(std::span<const Value>(values), batch);
   }
 
@@ -279,14 +292,47 @@ class TypedValueDecoder final : public ValueDecoder {
     }
   }
 
-  void look_up_values(std::span<Value> values) {
+  template <typename Element>
+  void look_up_values(std::span<const Element> dictionary, std::span<Element> values) {
     const std::span<const uint32_t> indices = index_decoder_.decode_indices(values.size());
     size_t position = 0;
-    if constexpr (std::is_same_v<Value, float>) position = look_up_in_registers(dictionary_, indices, values.data());
-    const Value* dictionary = dictionary_.data();
+    if constexpr (std::is_same_v<Element, float>) position = look_up_in_registers(dictionary, indices, values.data());
     const size_t count = values.size();
 #pragma GCC unroll 8
     for (; position < count; ++position) values[position] = dictionary[indices[position]];
+  }
+
+  // Converts the dictionary once, instead of each row's value, if float32 holds all of it exactly.
+  void narrow_dictionary() {
+    constexpr Value kMaxMagnitude = 1 << std::numeric_limits<float>::digits;
+    const auto is_exact = [](Value value) {
+      return value >= -kMaxMagnitude && value <= kMaxMagnitude &&
+             static_cast<Value>(static_cast<float>(value)) == value;
+    };
+    if (dictionary_.size() <= kMaxBatchRows && std::ranges::all_of(dictionary_, is_exact)) {
+      float_dictionary_.assign(dictionary_.begin(), dictionary_.end());
+    }
+  }
+
+  void decode_float_indices(const PageBatch& batch) {
+    alignas(64) BatchArray<float> numbers;
+    look_up_values<float>(float_dictionary_, {numbers.data(), batch.valid_count});
+    converter_.append_values(std::span<const float>(numbers.data(), batch.valid_count), batch);
+  }
+
+  // Booleans are a bitmap that selects between 1 and 0.
+  void decode_bits(const PageBatch& batch) {
+    constexpr size_t kCapacity = kMaxBatchRows + 8 + kExpansionPadding;
+    static const std::vector<float> ones(kCapacity, 1);
+    const size_t bit_count = bit_offset_ + batch.valid_count;
+    if (bit_count > 8 * plain_numbers_.size()) throw parquet::ParquetException("a page has too few booleans");
+    std::array<uint8_t, kCapacity / 8 + kExpansionPadding> bitmap{};
+    std::ranges::copy(plain_numbers_.first((bit_count + 7) / 8), bitmap.begin());
+    alignas(64) std::array<float, kCapacity> numbers;
+    expand_values(ones.data(), bitmap.data(), 0.0F, {numbers.data(), bit_count});
+    converter_.append_values(std::span<const float>(&numbers[bit_offset_], batch.valid_count), batch);
+    plain_numbers_ = plain_numbers_.subspan(bit_count / 8);
+    bit_offset_ = bit_count % 8;
   }
 
   // Keeps the dictionary form, so that the sink converts each distinct text once.
@@ -297,11 +343,15 @@ class TypedValueDecoder final : public ValueDecoder {
   }
 
   ParquetColumnType type_;
+  bool is_numeric_;
+  bool has_bits_ = false;  // Whether decode_bits reads the current page from plain_numbers_.
+  size_t bit_offset_ = 0;
   bool has_indices_ = false;  // Whether the current page is dictionary-encoded.
   bool is_dictionary_published_ = false;
   std::vector<uint8_t> dictionary_page_;
   PooledBuffer dictionary_values_;
   std::span<Value> dictionary_;
+  std::vector<float> float_dictionary_;     // Empty, or equal to dictionary_.
   std::span<const uint8_t> plain_numbers_;  // The page's remaining values, if decoder_ is null.
   std::optional<parquet::ColumnDescriptor> descriptor_;
   std::unique_ptr<parquet::TypedDecoder<PhysicalType>> decoder_;

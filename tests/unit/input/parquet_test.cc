@@ -110,6 +110,28 @@ TEST_F(ParquetTest, ReadsRangesAcrossPagesAndRowGroups) {
   }
 }
 
+TEST_F(ParquetTest, ReadsBooleansWhoseBatchesEndInsideAByte) {
+  std::minstd_rand random(1);
+  Numbers expected;
+  std::string json;
+  for (size_t row = 0; row < 5 * kMaxBatchRows; ++row) {
+    const size_t choice = random() % 3;
+    expected.push_back(choice == 2 ? std::nullopt : std::optional<double>(choice));
+    json += std::array{",false", ",true", ",null"}[choice];
+  }
+  write_file("a.parquet", encode_parquet({{"x", parse_array(arrow::boolean(), "[" + json.substr(1) + "]")}}));
+  const RowRange rows{4099, expected.size()};
+  EXPECT_EQ(read_numbers(open_dataset(), "x", rows), slice_rows(expected, rows));
+}
+
+TEST_F(ParquetTest, KeepsDictionaryValuesThatFloat32CannotHold) {
+  write_file("a.parquet", encode_parquet({{"x", parse_array(arrow::int64(), "[1, -16777216, 2, 16777217]")},
+                                          {"y", parse_array(arrow::float64(), "[0.5, -0.0, 0.5, 0.1]")}},
+                                         parquet::WriterProperties::Builder().max_row_group_length(2)->build()));
+  EXPECT_EQ(read_numbers(open_dataset(), "x"), (Numbers{1, -16777216, 2, 16777217}));
+  EXPECT_EQ(read_numbers(open_dataset(), "y"), (Numbers{0.5, 0, 0.5, 0.1}));
+}
+
 TEST_F(ParquetTest, ReadsDeltaAndByteStreamEncodings) {
   check_random_ranges(arrow::float32(),
                       PropertiesBuilder().disable_dictionary()->encoding(parquet::Encoding::BYTE_STREAM_SPLIT));
