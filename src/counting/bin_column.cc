@@ -93,17 +93,23 @@ std::span<const uint16_t> BinColumnView::read_chunk(size_t first_row, BinChunk& 
 }
 
 void BinColumnView::gather_bins(std::span<const uint32_t> rows, uint16_t* bins) const {
+  constexpr size_t kPrefetchDistance = 48;
   constexpr uint32_t kWordBits = 16;
   constexpr uint32_t kLaneCount = kStripeSize / sizeof(uint16_t);
   const auto* words = reinterpret_cast<const uint16_t*>(data_ + kHeaderSize);
-  std::ranges::transform(rows, bins, [words, bit_width = bit_width_](uint32_t row) {
-    // A block fills whole words, so each lane is one bit stream through all blocks.
-    const uint16_t* lane = words + row % kLaneCount;
-    const uint32_t first_bit = row / kLaneCount * bit_width;
-    const uint32_t low_word = lane[first_bit / kWordBits * kLaneCount];
-    const uint32_t high_word = lane[(first_bit + bit_width - 1) / kWordBits * kLaneCount];
-    return ((low_word | high_word << kWordBits) >> (first_bit % kWordBits)) & ((1U << bit_width) - 1);
-  });
+  const uint32_t bit_width = bit_width_;
+  // A block fills whole words, so each lane is one bit stream through all blocks.
+  const auto find_word = [=](uint32_t row, uint32_t bit_index) {
+    return words + row % kLaneCount + (row / kLaneCount * bit_width + bit_index) / kWordBits * kLaneCount;
+  };
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const uint32_t later_row = rows[std::min(index + kPrefetchDistance, rows.size() - 1)];
+    hwy::Prefetch(find_word(later_row, 0));
+    hwy::Prefetch(find_word(later_row, bit_width - 1));
+    const uint32_t row = rows[index];
+    const uint32_t bits = *find_word(row, 0) | uint32_t{*find_word(row, bit_width - 1)} << kWordBits;
+    bins[index] = (bits >> (row / kLaneCount * bit_width % kWordBits)) & ((1U << bit_width) - 1);
+  }
 }
 
 }  // namespace exactsplit

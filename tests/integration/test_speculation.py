@@ -12,7 +12,6 @@ from support.jobs import CRITERIA, write_job
 from support.reference import run_reference
 from wide_jobs import FEATURE_GENERATORS, create_wide_job, create_wide_table
 
-
 ROW_COUNT = 16 * 1280
 IS_SAMPLED = np.arange(ROW_COUNT) % 1280 <= 40
 
