@@ -230,6 +230,8 @@ void QuantileSearch::replace_intervals(std::span<const Subinterval> children) {
   const auto previous_count = std::ssize(found_values_);
   std::vector<KeyInterval> intervals;
   std::vector<uint32_t> interval_cells;
+  intervals.reserve(children.size());
+  interval_cells.reserve(children.size());
   for (const Subinterval& child : children) {
     const KeyInterval keys = state_.get_keys(child, state_.unit_shift);
     if (keys.first_key > keys.last_key) {

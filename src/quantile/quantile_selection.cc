@@ -16,10 +16,10 @@ namespace {
 
 template <typename Value>
 Bytes store_candidates(const ValueGrid& grid, const ValueReader& read_values, std::span<const uint32_t> cells,
-                       size_t value_count, std::span<const uint32_t> omitted_counts) {
-  Bytes storage(value_count * sizeof(Value) + omitted_counts.size_bytes() + 1, sizeof(Value));
+                       size_t value_count, std::span<const CellRank> cell_ranks) {
+  Bytes storage(value_count * sizeof(Value) + cell_ranks.size_bytes() + 1, sizeof(Value));
   sort_cell_values<Value>(grid, read_values, cells, {reinterpret_cast<Value*>(storage.data()), value_count});
-  std::memcpy(&storage[value_count * sizeof(Value)], omitted_counts.data(), omitted_counts.size_bytes());
+  std::memcpy(&storage[value_count * sizeof(Value)], cell_ranks.data(), cell_ranks.size_bytes());
   return storage;
 }
 
@@ -87,26 +87,27 @@ std::vector<double> sort_values(const ValueReader& read_values) {
 
 Bytes select_candidates(const ValueGrid& grid, const ValueReader& read_values, std::span<const uint32_t> cell_counts,
                         std::span<const uint32_t> cells) {
-  std::vector<uint32_t> omitted_counts(cells.size() + 1);
+  std::vector<CellRank> cell_ranks(cells.size() + 1);
   uint32_t value_count = 0;
   uint32_t omitted_count = 0;
   auto next_count = cell_counts.begin();
   for (size_t index = 0; index < cells.size(); ++index) {
     const auto count = cell_counts.begin() + cells[index];
-    omitted_counts[index] = omitted_count = std::accumulate(next_count, count, omitted_count);
+    omitted_count = std::accumulate(next_count, count, omitted_count);
+    cell_ranks[index] = {value_count, omitted_count};
     value_count += *count;
     next_count = count + 1;
   }
-  omitted_counts.back() = std::accumulate(next_count, cell_counts.end() - 1, omitted_count);
+  cell_ranks.back() = {value_count, std::accumulate(next_count, cell_counts.end() - 1, omitted_count)};
   const auto store = cell_counts.back() == 0 ? store_candidates<float> : store_candidates<double>;
-  return store(grid, read_values, cells, value_count, omitted_counts);
+  return store(grid, read_values, cells, value_count, cell_ranks);
 }
 
 Candidates view_candidates(ByteView storage, size_t cell_count) {
-  const ByteView values = storage.substr(0, storage.size() - 1 - (cell_count + 1) * sizeof(uint32_t));
-  const auto omitted_counts = view_elements<uint32_t>(storage.substr(values.size()));
-  if (storage.back() == sizeof(float)) return {view_elements<float>(values), omitted_counts};
-  return {view_elements<double>(values), omitted_counts};
+  const ByteView values = storage.substr(0, storage.size() - 1 - (cell_count + 1) * sizeof(CellRank));
+  const auto cell_ranks = view_elements<CellRank>(storage.substr(values.size()));
+  if (storage.back() == sizeof(float)) return {view_elements<float>(values), cell_ranks};
+  return {view_elements<double>(values), cell_ranks};
 }
 
 std::vector<uint64_t> select_target_keys(NumericValueSpan values, uint32_t max_bins) {

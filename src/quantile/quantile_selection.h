@@ -17,11 +17,16 @@ std::vector<RowRange> list_sample_rows(uint64_t row_count, RowRange shard);
 
 std::vector<double> sort_values(const ValueReader& read_values);
 
+// The numbers of a shard's values that are less than a grid cell.
+struct CellRank {
+  uint32_t candidate_count;
+  uint32_t omitted_count;
+};
+
 // The values of a shard that lie in a list of grid cells.
 struct Candidates {
   NumericValueSpan sorted_values;
-  // For each of the cells, the number of other values that are less than it. Then the number of all other values.
-  std::span<const uint32_t> omitted_counts;
+  std::span<const CellRank> cell_ranks;  // For each of the cells, and then the totals.
 };
 
 // Returns the storage of the candidates in the ascending `cells`. Its last byte is the size of a value.

@@ -1,9 +1,6 @@
 #include "quantile/shard_partial.h"
 
-#include <hwy/cache_control.h>
-
 #include <array>
-#include <cmath>
 
 #include "quantile/grid_kernels.h"
 #include "quantile/integer_encoding.h"
@@ -15,60 +12,49 @@ namespace {
 
 // The last byte of a summary that holds cell counts.
 constexpr char kCellCountsTag = 'C';
-constexpr size_t kPrefetchDistance = 512;
 
-// Returns the index of the first of `sorted_values` from `index` on that is not `is_before`.
-template <typename Value, typename Predicate>
-size_t skip_values(std::span<const Value> sorted_values, size_t index, Predicate is_before) {
-  constexpr size_t kRadix = 8;
-  constexpr size_t kBlockSize = kRadix * kRadix;
-  while (index + kBlockSize <= sorted_values.size() && is_before(sorted_values[index + kBlockSize - 1])) {
-    index += kBlockSize;
+// Returns the `sorted_values` whose keys lie in `interval`.
+template <typename Value>
+std::span<const Value> find_values(std::span<const Value> sorted_values, KeyInterval interval) {
+  const auto is_before = [&](size_t index) { return convert_to_key(sorted_values[index]) < interval.first_key; };
+  const auto is_not_after = [&](size_t index) { return convert_to_key(sorted_values[index]) <= interval.last_key; };
+  if (sorted_values.empty() || (!is_before(0) && is_not_after(sorted_values.size() - 1))) return sorted_values;
+  // Two binary searches advance together and without branches.
+  size_t begin = 0;
+  size_t end = 0;
+  for (size_t count = sorted_values.size() + 1; count > 1; count -= count / 2) {
+    const size_t step = count / 2;
+    begin += step & -static_cast<size_t>(is_before(begin + step - 1));
+    end += step & -static_cast<size_t>(is_not_after(end + step - 1));
   }
-  if (index + kBlockSize > sorted_values.size())
-    return index + std::ranges::count_if(sorted_values.subspan(index), is_before);
-  // The comparisons of one stride do not wait for each other, and need no branch.
-  for (const size_t stride : {kRadix, size_t{1}}) {
-    size_t count = 0;
-    for (size_t digit = 1; digit < kRadix; ++digit)
-      count += is_before(sorted_values[index + digit * stride - 1]) ? 1 : 0;
-    index += count * stride;
-  }
-  return index;
+  return sorted_values.subspan(begin, end - begin);
 }
 
 // Returns the candidates in each interval, and sets the first elements of `counts` to the numbers of values between
 // the intervals.
 template <typename Value>
 std::vector<std::span<const Value>> find_interval_values(const SearchState& state, std::span<const Value> sorted_values,
-                                                         std::span<const uint32_t> omitted_counts,
+                                                         std::span<const CellRank> cell_ranks,
                                                          std::span<uint32_t> counts) {
   std::vector<std::span<const Value>> interval_values(state.intervals.size());
-  size_t prefetched_count = 0;
-  size_t end = 0;
   size_t end_rank = 0;
   for (size_t index = 0; index < state.intervals.size(); ++index) {
-    for (; prefetched_count < std::min(end + kPrefetchDistance, sorted_values.size()); prefetched_count += 8) {
-      hwy::Prefetch(&sorted_values[prefetched_count]);
-    }
-    const double first = convert_from_key(std::max(state.intervals[index].first_key, convert_to_key(-HUGE_VAL)));
-    const double last = convert_from_key(std::min(state.intervals[index].last_key, convert_to_key(HUGE_VAL)));
-    const size_t begin = skip_values(sorted_values, end, [first](double value) { return value < first; });
-    end = skip_values(sorted_values, end, [last](double value) { return value <= last; });
-    const uint32_t omitted_count = omitted_counts[state.interval_cells[index]];
-    counts[index] = begin + omitted_count - end_rank;
-    end_rank = end + omitted_count;
-    interval_values[index] = sorted_values.subspan(begin, end - begin);
+    const auto [begin, omitted_count] = cell_ranks[state.interval_cells[index]];
+    const size_t end = cell_ranks[state.interval_cells[index] + 1].candidate_count;
+    interval_values[index] = find_values(sorted_values.subspan(begin, end - begin), state.intervals[index]);
+    const size_t rank = interval_values[index].data() - sorted_values.data() + omitted_count;
+    counts[index] = rank - end_rank;
+    end_rank = rank + interval_values[index].size();
   }
-  counts[state.intervals.size()] = sorted_values.size() + omitted_counts.back() - end_rank;
+  counts[state.intervals.size()] = sorted_values.size() + cell_ranks.back().omitted_count - end_rank;
   return interval_values;
 }
 
 template <typename Value>
 Bytes compute_subdivide_partial(const SearchState& state, std::span<const Value> sorted_values,
-                                std::span<const uint32_t> omitted_counts) {
+                                std::span<const CellRank> cell_ranks) {
   std::vector<uint32_t> counts(state.compute_count_array_size());
-  const auto interval_values = find_interval_values(state, sorted_values, omitted_counts, counts);
+  const auto interval_values = find_interval_values(state, sorted_values, cell_ranks, counts);
   const int part_bit_count = state.get_part_bit_count();
   uint32_t* part_counts = &counts[state.intervals.size() + 1];
   for (size_t index = 0; index < state.intervals.size(); ++index) {
@@ -85,10 +71,10 @@ Bytes compute_subdivide_partial(const SearchState& state, std::span<const Value>
 
 template <typename Value>
 Bytes compute_list_partial(const SearchState& state, std::span<const Value> sorted_values,
-                           std::span<const uint32_t> omitted_counts) {
+                           std::span<const CellRank> cell_ranks) {
   const size_t interval_count = state.intervals.size();
   std::vector<uint32_t> counts(state.compute_count_array_size());
-  const auto interval_values = find_interval_values(state, sorted_values, omitted_counts, counts);
+  const auto interval_values = find_interval_values(state, sorted_values, cell_ranks, counts);
   std::ranges::transform(interval_values, &counts[interval_count + 1], std::ranges::size);
   ByteWriter writer;
   write_count_array(counts, writer);
@@ -108,8 +94,8 @@ Bytes compute_list_partial(const SearchState& state, std::span<const Value> sort
 Bytes compute_candidate_partial(const SearchState& state, ByteView candidate_storage) {
   const Candidates candidates = view_candidates(candidate_storage, state.candidate_cells.size());
   const auto compute_partial = [&](auto values) {
-    return state.round_kind == RoundKind::kList ? compute_list_partial(state, values, candidates.omitted_counts)
-                                                : compute_subdivide_partial(state, values, candidates.omitted_counts);
+    return state.round_kind == RoundKind::kList ? compute_list_partial(state, values, candidates.cell_ranks)
+                                                : compute_subdivide_partial(state, values, candidates.cell_ranks);
   };
   return std::visit(compute_partial, candidates.sorted_values);
 }
@@ -147,7 +133,9 @@ ShardPartial compute_shard_partial(const SearchState& state, const ValueReader& 
   if (state.round_kind == RoundKind::kDistinct) return {compute_distinct_partial(state, read_values)};
   if (state.round_kind == RoundKind::kGrid) return compute_grid_partial(state, read_values);
   if (state.requested_cell_count == 0) {
-    return {compute_list_partial<double>(state, sort_values(read_values), std::array{0U, 0U})};
+    const std::vector<double> values = sort_values(read_values);
+    const std::array<CellRank, 2> cell_ranks{{{0, 0}, {static_cast<uint32_t>(values.size()), 0}}};
+    return {compute_list_partial<double>(state, values, cell_ranks)};
   }
   if (!summary.empty() && summary.back() != kCellCountsTag) return {compute_candidate_partial(state, summary)};
 

@@ -35,7 +35,7 @@ int64_t get_segment_key(const ValueGrid& grid, int64_t rank) { return grid.min_k
 
 // Returns the first 64-bit key of a cell before the split. That of a cell without numbers exceeds the key of infinity.
 uint64_t get_first_key(const ValueGrid& grid, uint32_t cell) {
-  const auto rank = std::ranges::count_if(grid.first_cells, [cell](uint32_t first) { return first <= cell; }) - 1;
+  const auto rank = std::ranges::upper_bound(grid.first_cells, cell) - grid.first_cells.begin() - 1;
   int64_t key = get_segment_key(grid, rank);
   key += int64_t{cell - grid.first_cells[rank]} << grid.cell_shifts[get_segment(grid, key)];
   key = cell == 0 ? -kInfinityKey : std::max(key + (key > 0 ? grid.zero_gap : -grid.zero_gap), -kInfinityKey);

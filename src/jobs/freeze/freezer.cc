@@ -72,6 +72,8 @@ class Freezer::Implementation {
   }
 
   void apply_decision(const ResultEntries& decision) {
+    // They keep their memory until all bins are inserted, which would otherwise take it from the next columns.
+    std::vector<std::unique_ptr<ColumnFreezer>> finished_freezers(active_columns_.size());
     context_.task_runner->run_parallel(active_columns_.size(), [&](size_t index) {
       ActiveColumn& column = active_columns_[index];
       const auto entry = decision.find(column.column_index);
@@ -79,7 +81,7 @@ class Freezer::Implementation {
         throw_internal("cannot apply freeze decision: no entry for column_index={}", column.column_index);
       if (auto frozen_column = column.freezer->apply_decision(entry->second)) {
         frozen_columns_[column.column_index] = std::move(*frozen_column);
-        column.freezer.reset();
+        finished_freezers[index] = std::move(column.freezer);
       }
     });
     std::erase_if(active_columns_, [](const ActiveColumn& column) { return !column.freezer; });

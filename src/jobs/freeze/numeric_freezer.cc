@@ -102,8 +102,7 @@ class NumericFreezer : public ColumnFreezer {
     search_.apply_decision(decision);
     if (!search_.is_finished()) return std::nullopt;
     ManifestColumn column = take_column(search_);
-    for (const RowRange shard : summaries_.list_shards()) summaries_.erase_buffer(shard);
-    release_values(column);
+    if (on_frozen_column_) report_held_values(column);
     return column;
   }
 
@@ -163,12 +162,11 @@ class NumericFreezer : public ColumnFreezer {
     }
   }
 
-  void release_values(const ManifestColumn& column) {
+  void report_held_values(const ManifestColumn& column) const {
     const std::vector<RowRange> shards = values_.list_shards();
     context_.task_runner->run_parallel(shards.size(), [&](size_t index) {
-      const SharedBuffer values = on_frozen_column_ ? values_.find_buffer(shards[index]) : nullptr;
+      const SharedBuffer values = values_.find_buffer(shards[index]);
       if (values) on_frozen_column_(shards[index], column, view_values(*values));
-      values_.erase_buffer(shards[index]);
     });
   }
 

@@ -4,6 +4,10 @@
 
 namespace exactsplit {
 
+ShardBuffers::~ShardBuffers() {
+  for (const RowRange shard : list_shards()) erase_buffer(shard);
+}
+
 SharedBuffer ShardBuffers::store_buffer(RowRange shard, Buffer buffer) {
   erase_buffer(shard);
   Entry entry;

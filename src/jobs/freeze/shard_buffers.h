@@ -17,6 +17,9 @@ class ShardBuffers {
  public:
   // `cache` must outlive this object. No other key of the job begins with `key_prefix`.
   ShardBuffers(JobCache& cache, std::string key_prefix) : cache_(cache), key_prefix_(std::move(key_prefix)) {}
+  ShardBuffers(const ShardBuffers&) = delete;
+  ShardBuffers& operator=(const ShardBuffers&) = delete;
+  ~ShardBuffers();
 
   // Replaces the buffer of `shard`, and returns the content of `buffer` in all cases.
   SharedBuffer store_buffer(RowRange shard, Buffer buffer);
