@@ -27,6 +27,40 @@ struct PreparedStep {
   std::function<void(uint64_t key, ByteView entry, Bytes& merged)> merge_entry;  // See Step::merge_entry.
 };
 
+// `seconds` are task times divided by the thread count.
+
+struct TileComputed {
+  uint32_t tile_index = 0;
+  std::vector<Bytes> partials;  // Empty if there was no shard to compute.
+  double seconds = 0;           // Without the time in which the tasks waited for input.
+};
+
+struct TileMerged {
+  uint32_t tile_index = 0;
+  Bytes partial;
+};
+
+struct TileFinalized {
+  uint32_t tile_index = 0;
+  TileResult result;
+};
+
+struct StolenTaskComputed {
+  uint32_t tile_index = 0;
+  Bytes partial;
+  double seconds = 0;
+};
+
+struct ShardStateExported {
+  RowRange shard;
+  Bytes state;
+};
+
+struct ShardStateImported {};
+
+using TaskResult =
+    std::variant<TileComputed, TileMerged, TileFinalized, StolenTaskComputed, ShardStateExported, ShardStateImported>;
+
 struct Admission {
   wire::Capacity capacity;
   RangeSet readable_rows;
@@ -41,7 +75,8 @@ struct StoreSnapshot {
   bool has_crashed_reader = false;
 };
 
-// Actions that a Participant asks its host to perform. Each comment names the method that takes the reply.
+// Actions that a Participant asks its host to perform. Each comment names the method that takes the reply, or the
+// TaskResult for handle_task_result.
 
 // `peer` may be this worker.
 struct SendMessage {
@@ -54,6 +89,7 @@ struct SendMessage {
 struct BeginEpoch {
   PlanPointer plan;
   Slot slot = 0;
+  std::vector<RowRange> shards;  // Of this member's rows.
 };
 
 // Create the step that follows `decisions`. Reply: handle_step_prepared.
@@ -62,20 +98,41 @@ struct PrepareStep {
   DecisionLog decisions;
 };
 
-// Compute partial sums over all of this member's rows. Reply: handle_tile_computed.
+// Compute partial sums over this member's shards. Reply: TileComputed.
 struct ComputeTile {
   StepToken token;
   TileTask task;
+  RangeSet skipped_shards;  // Indices in BeginEpoch::shards.
 };
 
-// Reply: handle_tile_merged.
+// Compute partial sums over another member's shard. Reply: StolenTaskComputed for each task.
+struct ComputeStolenTasks {
+  StepToken token;
+  RowRange shard;
+  std::vector<TileTask> tasks;
+};
+
+// Reply: ShardStateExported.
+struct ExportShardState {
+  StepToken token;
+  RowRange shard;
+};
+
+// Reply: ShardStateImported.
+struct ImportShardState {
+  StepToken token;
+  RowRange shard;
+  Bytes state;
+};
+
+// Reply: TileMerged.
 struct MergeTile {
   StepToken token;
   TileTask task;
   std::vector<Bytes> partials;
 };
 
-// Reply: handle_tile_finalized.
+// Reply: TileFinalized.
 struct FinalizeTile {
   StepToken token;
   TileTask task;
@@ -114,9 +171,9 @@ struct StoreOutcome {
   std::optional<Error> error;
 };
 
-using Action =
-    std::variant<SendMessage, BeginEpoch, PrepareStep, ComputeTile, MergeTile, FinalizeTile, RequestAdmission,
-                 ReleaseAdmission, LoadStoreSnapshot, StorePlan, StoreCheckpoints, RecordStatistics, StoreOutcome>;
+using Action = std::variant<SendMessage, BeginEpoch, PrepareStep, ComputeTile, ComputeStolenTasks, ExportShardState,
+                            ImportShardState, MergeTile, FinalizeTile, RequestAdmission, ReleaseAdmission,
+                            LoadStoreSnapshot, StorePlan, StoreCheckpoints, RecordStatistics, StoreOutcome>;
 using ActionQueue = std::vector<Action>;
 
 }  // namespace exactsplit

@@ -59,7 +59,8 @@ void Participant::drain_worker() {
 
 void Participant::handle_tick(Seconds elapsed) {
   const Timeouts timeouts = state_.get_timeouts();
-  state_.now += std::min(elapsed, timeouts.get_heartbeat_interval());
+  elapsed = std::min(elapsed, timeouts.get_heartbeat_interval());
+  state_.now += elapsed;
   proposer_->advance_time();
   if (pending_error_ && state_.now >= *error_store_time_) {
     state_.actions.emplace_back(StoreOutcome{std::exchange(pending_error_, std::nullopt)});
@@ -69,16 +70,30 @@ void Participant::handle_tick(Seconds elapsed) {
   if (has_no_successor || is_unused) status_ = Status::kDetached;
   if (!links_) return;
   monitor_decisions();
-  if (state_.now - heartbeat_time_ < timeouts.get_heartbeat_interval()) return;
-  heartbeat_time_ = state_.now;
-  links_->send_heartbeats(sequencer_->get_load(), state_.now);
-  monitor_peers();
-  monitor_own_load();
+  sequencer_->advance_time(elapsed);
+  const bool is_heartbeat_due = state_.now - heartbeat_time_ >= timeouts.get_heartbeat_interval();
+  if (is_heartbeat_due) {
+    send_heartbeats();
+    monitor_own_load();
+  }
+  monitor_peers(is_heartbeat_due);
 }
 
-void Participant::monitor_peers() {
+void Participant::send_heartbeats() {
+  heartbeat_time_ = state_.now;
+  relayed_request_urgency_.reset();
+  wire::Heartbeat heartbeat;
+  *heartbeat.mutable_load() = sequencer_->get_load();
+  if (const TileReducer* reducer = get_reducer()) {
+    heartbeat.set_backlog_seconds(static_cast<float>(reducer->estimate_backlog()));
+  }
+  links_->send_heartbeats(state_.history.get_step_index(), std::move(heartbeat), state_.now);
+}
+
+void Participant::monitor_peers(bool is_heartbeat_due) {
   // The request is repeated, because it may be lost and its receiver may fail.
-  if (has_epoch_failed_ || !links_->list_suspects(state_.now).empty()) restart_epoch();
+  if (has_epoch_failed_ ? is_heartbeat_due : !links_->list_suspects(state_.now).empty()) restart_epoch();
+  if (!links_->list_slow_peers(state_.now).empty()) request_eviction();
 }
 
 // Asks for a new plan if this member delays the others.
@@ -88,15 +103,17 @@ void Participant::monitor_own_load() {
   const bool has_completed_task = std::exchange(observed_task_seconds_, task_seconds) != task_seconds;
   if (has_completed_task) links_->record_activity();
   if (has_completed_task || !sequencer_->has_pending_task()) task_completion_time_ = state_.now;
-  if (state_.now < next_load_request_time_ || links_->get_peer_count() == 0) return;
+  if (links_->get_peer_count() == 0) return;
   std::vector<const wire::Load*> loads = links_->list_loads();
   loads.push_back(&sequencer_->get_load());
   const std::vector<double> relative =
       compute_relative_loads(loads, state_.get_timeouts().get_tolerated_lag(state_.plan->get_member_count()));
-  const bool is_slowest = !relative.empty() && relative.back() >= compute_rebalance_load(*state_.plan, relative) &&
-                          relative.back() == std::ranges::max(relative);
-  if (!is_slowest && !is_stalled()) return;
-  next_load_request_time_ = state_.now + state_.get_timeouts().get_tolerated_lag(state_.plan->get_member_count());
+  if (is_stalled() || (!relative.empty() && relative.back() >= kEvictionLoad)) request_eviction();
+}
+
+void Participant::request_eviction() {
+  if (state_.now < next_eviction_request_time_) return;
+  next_eviction_request_time_ = state_.now + state_.get_timeouts().failure / 3;
   request_plan(false);
 }
 
@@ -125,23 +142,44 @@ void Participant::monitor_completion() {
 
 // Asks the first unsuspected member for a plan. For a required plan, this member also proposes after a delay.
 void Participant::request_plan(bool is_required) {
+  const size_t rank = send_replan_request(is_required);
+  if (!is_required) return;
+  proposer_->schedule_proposal(state_.get_timeouts().get_proposal_delay(rank), ProposalPurpose::kRequired);
+}
+
+// The request travels along the grid, so that the first member does not get a connection from every other.
+size_t Participant::send_replan_request(bool is_required) {
   const std::vector<Incarnation> suspects = links_->list_suspects(state_.now, 0.5);
+  const std::vector<Incarnation> slow_peers = links_->list_slow_peers(state_.now);
   std::vector<Slot> predecessors;
   for (const Slot slot : state_.plan->get_topology().get_members()) {
     if (slot == links_->get_slot()) break;
     const Incarnation member = state_.plan->get_member(slot).incarnation();
-    if (!std::ranges::binary_search(suspects, member) && !state_.terminated_workers.contains(member)) {
+    if (!std::ranges::binary_search(suspects, member) && !std::ranges::binary_search(slow_peers, member) &&
+        !state_.terminated_workers.contains(member)) {
       predecessors.push_back(slot);
     }
   }
   wire::Message message;
   message.set_epoch(state_.get_epoch());
   message.mutable_replan_request()->set_is_required(is_required);
-  const Slot receiver = predecessors.empty() ? links_->get_slot() : predecessors.front();
+  Slot receiver = predecessors.empty() ? links_->get_slot() : predecessors.front();
+  if (const auto neighbor = std::ranges::find_first_of(predecessors, links_->list_peers());
+      neighbor != predecessors.end()) {
+    message.mutable_replan_request()->set_is_relayed(*neighbor != receiver);
+    receiver = *neighbor;
+  }
   state_.actions.emplace_back(SendMessage{state_.plan->get_identity(receiver), std::move(message)});
-  if (is_required) {
-    proposer_->schedule_proposal(state_.get_timeouts().get_proposal_delay(predecessors.size()),
-                                 ProposalPurpose::kRequired);
+  return predecessors.size();
+}
+
+void Participant::handle_replan_request(const wire::ReplanRequest& request) {
+  if (!request.is_relayed()) {
+    proposer_->schedule_proposal(
+        0, request.is_required() ? ProposalPurpose::kRequired : ProposalPurpose::kEvictStragglers);
+  } else if (relayed_request_urgency_ < request.is_required()) {
+    relayed_request_urgency_ = request.is_required();
+    send_replan_request(request.is_required());
   }
 }
 
@@ -170,11 +208,14 @@ void Participant::learn_plan(const PlanPointer& plan) {
   }
   has_epoch_failed_ = is_draining_;
   epoch_start_time_ = task_completion_time_ = state_.now;
-  state_.actions.emplace_back(BeginEpoch{plan, *slot});
+  const ParticipantOptions& options = state_.options;
+  MemberResources resources{plan->list_shards(*slot, options.shard_rows), readable_rows_, options.shard_rows,
+                            options.thread_count};
+  state_.actions.emplace_back(BeginEpoch{plan, *slot, resources.shards});
   links_ =
       std::make_unique<PeerLinks>(plan, *slot, state_.get_timeouts(), state_.now, previous_links.get(), state_.actions);
-  sequencer_ =
-      std::make_unique<StepSequencer>(*links_, state_.history, state_.actions, state_.options.collect_statistics);
+  sequencer_ = std::make_unique<StepSequencer>(*links_, state_.history, state_.actions, std::move(resources),
+                                               options.collect_statistics);
   for (ReceivedMessage& received : std::exchange(early_messages_, {})) handle_epoch_message(std::move(received));
 }
 
@@ -190,18 +231,18 @@ void Participant::handle_message(ReceivedMessage received) {
   if ((message.has_sync() || message.has_plan_announcement()) && message.epoch() > state_.get_epoch()) {
     learn_plan(std::make_shared<const Plan>(std::exchange(received.payload, {})));
   }
-  if (message.has_poll()) {
+  if (message.relay_targets_size() != 0) {
+    poll_relay_.forward_request(received.sender, std::move(received.message));
+  } else if (message.has_poll()) {
     handle_poll(received);
   } else if (message.has_poll_reply()) {
-    proposer_->handle_poll_reply(received.sender.incarnation, message.poll_reply());
+    handle_poll_reply(received.sender.incarnation, message.poll_reply());
   } else if (message.has_poll_cancellation()) {
     if (!links_) state_.actions.emplace_back(ReleaseAdmission{});
   } else if (message.has_job_finished()) {
     finish_job();
   } else if (message.has_replan_request()) {
-    if (!links_ || message.epoch() != state_.get_epoch()) return;
-    const bool is_required = message.replan_request().is_required();
-    proposer_->schedule_proposal(0, is_required ? ProposalPurpose::kRequired : ProposalPurpose::kBalanceLoad);
+    if (links_ && message.epoch() == state_.get_epoch()) handle_replan_request(message.replan_request());
   } else if (!message.has_plan_announcement()) {
     handle_epoch_message(std::move(received));
   }
@@ -210,17 +251,27 @@ void Participant::handle_message(ReceivedMessage received) {
 void Participant::handle_epoch_message(ReceivedMessage received) {
   const wire::Message& message = received.message;
   if (message.epoch() > state_.get_epoch()) {
-    if (!message.has_heartbeat()) early_messages_.push_back(std::move(received));
-    return;
+    return message.has_heartbeat() ? answer_early_heartbeat(received.sender)
+                                   : early_messages_.push_back(std::move(received));
   }
   if (!links_) return;
   links_->record_message(received.sender.incarnation, message, state_.now);
-  if (!message.has_heartbeat()) {
-    if (is_from_plan(message, *state_.plan)) sequencer_->handle_message(std::move(received));
-  } else if (message.epoch() < state_.get_epoch() &&
-             state_.now - epoch_start_time_ > state_.get_timeouts().failure / 2) {
+  if (is_from_plan(message, *state_.plan)) {
+    sequencer_->handle_message(std::move(received));
+  } else if (message.has_heartbeat() && message.epoch() < state_.get_epoch() &&
+             (message.heartbeat().needs_plan() || state_.now - epoch_start_time_ > state_.get_timeouts().failure / 2)) {
     announce_plan(received.sender);  // The sender was evicted, or the plan did not reach it.
   }
+}
+
+// Shows that this worker is alive, and gets the plan if a member above it in the decision tree has failed.
+void Participant::answer_early_heartbeat(const WorkerIdentity& sender) {
+  wire::Message reply;
+  reply.set_epoch(state_.get_epoch());
+  reply.mutable_heartbeat()->set_needs_plan(state_.now >= next_plan_request_time_);
+  if (reply.heartbeat().needs_plan())
+    next_plan_request_time_ = state_.now + state_.get_timeouts().get_heartbeat_interval();
+  state_.actions.emplace_back(SendMessage{sender, std::move(reply)});
 }
 
 void Participant::handle_poll(const ReceivedMessage& received) {
@@ -230,18 +281,25 @@ void Participant::handle_poll(const ReceivedMessage& received) {
   pending_polls_.emplace_back(received.sender, received.message.poll().poll_id());
 }
 
+void Participant::handle_poll_reply(Incarnation sender, const wire::PollReply& reply) {
+  if (reply.responder() == 0) poll_relay_.forward_reply(sender, reply);
+  proposer_->handle_poll_reply(reply.responder() == 0 ? sender : reply.responder(), reply);
+}
+
 void Participant::handle_admission(const std::optional<Admission>& admission) {
   wire::Message message;
   wire::PollReply& reply = *message.mutable_poll_reply();
   if (is_draining_ || !admission) {
     reply.set_status(is_draining_ ? wire::PollReply::DRAINING : wire::PollReply::BUSY);
   } else {
+    readable_rows_ = admission->readable_rows;
     *reply.mutable_capacity() = admission->capacity;
     *reply.mutable_readable_rows() = encode_range_set(admission->readable_rows);
   }
   if (links_) {
     // Workers that fail together are noticed up to a heartbeat interval apart, and should leave in one epoch.
     for (const Incarnation suspect : links_->list_suspects(state_.now, 0.5)) reply.add_suspects(suspect);
+    for (const Incarnation peer : links_->list_slow_peers(state_.now)) reply.add_slow_peers(peer);
     reply.set_is_stalled(is_stalled());
     *reply.mutable_load() = sequencer_->get_load();
   }
@@ -286,19 +344,8 @@ void Participant::handle_step_prepared(StepToken token, PreparedStep step) {
   if (auto* sequencer = record_task_completion()) sequencer->handle_step_prepared(token, std::move(step));
 }
 
-void Participant::handle_tile_computed(StepToken token, uint32_t tile_index, std::vector<Bytes> partials,
-                                       Seconds seconds) {
-  if (auto* sequencer = record_task_completion()) {
-    sequencer->handle_tile_computed(token, tile_index, std::move(partials), seconds);
-  }
-}
-
-void Participant::handle_tile_merged(StepToken token, uint32_t tile_index, Bytes partial) {
-  if (auto* sequencer = record_task_completion()) sequencer->handle_tile_merged(token, tile_index, std::move(partial));
-}
-
-void Participant::handle_tile_finalized(StepToken token, uint32_t tile_index, const TileResult& result) {
-  if (auto* sequencer = record_task_completion()) sequencer->handle_tile_finalized(token, tile_index, result);
+void Participant::handle_task_result(StepToken token, TaskResult result) {
+  if (auto* sequencer = record_task_completion()) sequencer->handle_task_result(token, std::move(result));
 }
 
 }  // namespace exactsplit

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/membership/poll_relay.h"
 #include "protocol/membership/proposer.h"
 #include "protocol/reduction/step_sequencer.h"
 
@@ -49,10 +50,7 @@ class Participant {
   void handle_snapshot(const std::optional<StoreSnapshot>& snapshot);
   void handle_plan_stored(const PlanPointer& winning_plan);
   void handle_step_prepared(StepToken token, PreparedStep step);
-  // `partials` is empty if the member has no rows. `seconds` is their task time divided by the thread count.
-  void handle_tile_computed(StepToken token, uint32_t tile_index, std::vector<Bytes> partials, Seconds seconds);
-  void handle_tile_merged(StepToken token, uint32_t tile_index, Bytes partial);
-  void handle_tile_finalized(StepToken token, uint32_t tile_index, const TileResult& result);
+  void handle_task_result(StepToken token, TaskResult result);
 
   [[nodiscard]] Status get_status() const { return status_; }
   [[nodiscard]] const ParticipantState& get_state() const { return state_; }
@@ -66,12 +64,19 @@ class Participant {
   void learn_plan(const PlanPointer& plan);
   void announce_plan(const WorkerIdentity& peer);
   void handle_epoch_message(ReceivedMessage received);
+  void answer_early_heartbeat(const WorkerIdentity& sender);
   void handle_poll(const ReceivedMessage& received);
-  void monitor_peers();
+  void handle_poll_reply(Incarnation sender, const wire::PollReply& reply);
+  void handle_replan_request(const wire::ReplanRequest& request);
+  void send_heartbeats();
+  void monitor_peers(bool is_heartbeat_due);
   void monitor_own_load();
   void monitor_decisions();
   void monitor_completion();
   void request_plan(bool is_required);
+  void request_eviction();
+  // Returns the number of unsuspected members before this one.
+  size_t send_replan_request(bool is_required);
   // Notes that a task completed. Returns null unless this worker is a member.
   StepSequencer* record_task_completion();
   [[nodiscard]] bool is_stalled() const;
@@ -80,6 +85,8 @@ class Participant {
   Status status_ = Status::kActive;
   bool is_draining_ = false;
   std::optional<Proposer> proposer_;  // Always set. Replaced with each plan.
+  PollRelay poll_relay_{state_.actions};
+  RangeSet readable_rows_;  // As of the last poll.
   std::vector<std::pair<WorkerIdentity, uint64_t>> pending_polls_;
   std::vector<ReceivedMessage> early_messages_;  // Of an epoch whose plan has not arrived.
   std::optional<Error> pending_error_;
@@ -87,6 +94,7 @@ class Participant {
   std::optional<Seconds> completion_time_;
   bool is_storing_output_ = false;
   Seconds poll_time_ = 0;
+  Seconds next_plan_request_time_ = 0;
   uint32_t checkpoint_count_ = 0;
   Seconds checkpoint_time_ = 0;
 
@@ -98,7 +106,9 @@ class Participant {
   Seconds heartbeat_time_ = 0;
   Seconds task_completion_time_ = 0;
   Seconds observed_task_seconds_ = 0;
-  Seconds next_load_request_time_ = 0;
+  Seconds next_eviction_request_time_ = 0;
+  // Whether the most urgent request that was relayed since the last heartbeat was for a required plan.
+  std::optional<bool> relayed_request_urgency_;
 };
 
 }  // namespace exactsplit

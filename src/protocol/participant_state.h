@@ -13,6 +13,8 @@ struct ParticipantOptions {
   std::string job_id;
   WorkerIdentity identity;
   uint32_t radix = 32;
+  uint32_t thread_count = 1;
+  uint64_t shard_rows = UINT64_MAX;
   Timeouts timeouts;
   std::function<wire::MemberStatistics()> collect_statistics = [] { return wire::MemberStatistics(); };
 };

@@ -15,9 +15,10 @@ struct TileLayout {
   uint32_t group_index = 0;
   // Estimated size of one worker's encoded partial sum. Flow control charges this many bytes of credit for the tile.
   uint64_t partial_bytes = 0;
+  // The tile uses state that the other tiles build for each shard (see Step::export_shard_state), so its tasks are not
+  // stolen. Only a step's last tile may set it.
+  bool reads_shard_state = false;
 };
-
-inline constexpr uint32_t kMaxStateStepDistance = 2;
 
 // The tiles of one step, in their global order. Every worker must derive the same layout.
 struct StepLayout {
@@ -26,13 +27,11 @@ struct StepLayout {
   // Estimated fractions of the job that are complete before and after this step.
   double progress_begin = 0;
   double progress_end = 0;
-  // The owner state that the tiles use is from this many steps earlier: 1 to kMaxStateStepDistance.
-  uint32_t state_step_distance = 1;
 };
 
 struct TileTask {
   uint32_t tile_index = 0;
-  // True if the owner finalized every tile of this group with retained_state set, state_step_distance steps earlier.
+  // True if the owner finalized every tile of this group with retained_state set, in the previous step.
   // All workers get the same value, but it may differ when the tile is repeated in a later epoch. The tile's result
   // must not differ.
   bool owner_has_state = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <cstddef>
 
@@ -19,12 +20,24 @@ struct Timeouts {
 
   [[nodiscard]] Seconds get_heartbeat_interval() const { return failure / 6; }
   // Among hundreds of machines, the first packet to a peer can take seconds.
-  [[nodiscard]] Seconds get_first_contact_timeout() const { return 4 * failure; }
+  [[nodiscard]] Seconds get_first_contact_timeout(size_t member_count) const {
+    return failure * (4 + static_cast<double>(member_count) / 250);
+  }
+  // A longer interval between two messages of a peer is an interruption. The constant covers late ticks.
+  [[nodiscard]] Seconds get_max_message_interval() const {
+    return get_heartbeat_interval() + std::max(0.3, failure / 10);
+  }
+  // A peer is slow if a message arrives this long after the heartbeat that announced it.
+  [[nodiscard]] Seconds get_max_delivery_delay() const { return failure * 2 / 3; }
+  // With less work left than this, a member finishes before a thief could help it.
+  [[nodiscard]] Seconds get_min_stealable_backlog() const { return failure / 8; }
   // Applies to a message that heartbeats have announced, and to a worker that completes none of its tasks.
   [[nodiscard]] Seconds get_stall_timeout() const { return 20 * failure; }
   [[nodiscard]] Seconds get_poll_timeout(size_t target_count) const {
     return failure * (1 + static_cast<double>(target_count) / 100);
   }
+  // A poll waits this long for a worker that its peers suspect.
+  [[nodiscard]] Seconds get_suspect_reply_timeout() const { return failure / 12; }
   // A worker waits this long for room before it answers a queued job's poll.
   [[nodiscard]] Seconds get_busy_reply_delay() const { return failure / 3; }
   // A polled worker keeps its admission for this long without a plan.
@@ -33,10 +46,10 @@ struct Timeouts {
   }
   // A polled worker keeps its participant for this long without a plan.
   [[nodiscard]] Seconds get_standby_timeout() const { return 20 * failure; }
-  // A member asks for a new plan when it has lost this much time to its peers, which is more than an epoch costs. In a
-  // large plan an epoch costs more, and chance alone makes some member lag.
+  // A very slow member is evicted when it has lost this much time to its peers, which is more than an epoch costs. In a
+  // large plan an epoch costs more.
   [[nodiscard]] Seconds get_tolerated_lag(size_t member_count) const {
-    return failure * (0.5 + static_cast<double>(member_count) / 720);
+    return failure * (0.5 + static_cast<double>(member_count) / 3600);
   }
   // A member waits this long for the `rank` unsuspected members before it to propose a plan.
   [[nodiscard]] Seconds get_proposal_delay(size_t rank) const {

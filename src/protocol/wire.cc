@@ -9,6 +9,8 @@ wire::Range encode_range(Range range) {
   return encoded;
 }
 
+Range decode_range(const wire::Range& encoded) { return {encoded.begin(), encoded.end()}; }
+
 wire::RangeSet encode_range_set(const RangeSet& set) {
   wire::RangeSet encoded;
   for (const Range& range : set.get_ranges()) *encoded.add_ranges() = encode_range(range);
@@ -17,7 +19,7 @@ wire::RangeSet encode_range_set(const RangeSet& set) {
 
 RangeSet decode_range_set(const wire::RangeSet& encoded) {
   RangeSet set;
-  for (const wire::Range& range : encoded.ranges()) set.insert(Range{range.begin(), range.end()});
+  for (const wire::Range& range : encoded.ranges()) set.insert(decode_range(range));
   return set;
 }
 
@@ -29,6 +31,14 @@ wire::Entries encode_entries(const ResultEntries& entries) {
     entry.set_value(value);
   }
   return encoded;
+}
+
+wire::Member encode_identity(const WorkerIdentity& identity) {
+  wire::Member member;
+  member.set_incarnation(identity.incarnation);
+  member.set_api_address(identity.api_address);
+  member.set_peer_address(identity.peer_address);
+  return member;
 }
 
 WorkerIdentity decode_identity(const wire::Member& member) {
@@ -46,7 +56,8 @@ ResultEntries decode_decision(ByteView bytes) {
 }
 
 bool is_bulk_message(const wire::Message& message) {
-  return message.has_partial() || message.has_report() || message.has_start();
+  return message.has_partial() || message.has_report() || message.has_start() || message.has_stolen_partial() ||
+         message.has_shard_state();
 }
 
 bool can_create_participant(const wire::Message& message) {

@@ -9,9 +9,11 @@ namespace exactsplit {
 
 // Conversions between native types and their Protocol Buffers forms.
 wire::Range encode_range(Range range);
+Range decode_range(const wire::Range& encoded);
 wire::RangeSet encode_range_set(const RangeSet& set);
 RangeSet decode_range_set(const wire::RangeSet& encoded);
 wire::Entries encode_entries(const ResultEntries& entries);
+wire::Member encode_identity(const WorkerIdentity& identity);
 WorkerIdentity decode_identity(const wire::Member& member);
 
 // Parses a serialized wire::Entries. Throws kInternal if `bytes` is malformed.

@@ -1,9 +1,10 @@
 #include "shard/shard_fingerprints.h"
 
 #include <algorithm>
+#include <cstring>
 #include <mutex>
 #include <shared_mutex>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "common/hash.h"
 #include "input/dataset.h"
@@ -63,24 +64,67 @@ class ShardFingerprints::RowSums {
   // Returns the lock that a thread holds while it reads columns and passes them to add_column.
   [[nodiscard]] std::shared_lock<std::shared_mutex> begin_addition() { return std::shared_lock(addition_mutex_); }
 
-  // Waits for the additions in progress, and returns those of `columns` that are not added.
-  [[nodiscard]] std::vector<const ManifestColumn*> list_absent_columns(std::vector<const ManifestColumn*> columns) {
+  // Waits for the additions in progress, ends imports, and returns those of `columns` whose multiplicity is not 1.
+  [[nodiscard]] std::vector<const ManifestColumn*> list_incorrect_columns(std::vector<const ManifestColumn*> columns) {
     const std::scoped_lock lock(addition_mutex_);
-    std::erase_if(columns, [&](const ManifestColumn* column) { return column_names_.contains(column->name); });
+    accepts_imports_ = false;
+    std::erase_if(columns, [&](const ManifestColumn* column) { return multiplicities_[column->name] == 1; });
     return columns;
   }
 
-  // Does nothing if another call has added `column`.
+  // Makes the multiplicity of `column` 1. The sums are linear in the key, so a negative factor subtracts the column.
   void add_column(const ManifestColumn& column, BinColumn bins) {
     const uint64_t key = compute_fingerprint_key(column.name);
     std::unique_lock lock(batch_mutex_);
-    if (!column_names_.insert(column.name).second) return;
-    batch_.columns.push_back({key, bins.view});
+    const uint64_t factor = 1 - std::exchange(multiplicities_[column.name], 1);
+    if (factor == 0) return;
+    batch_.columns.push_back({factor * key, bins.view});
     batch_.buffers.push_back(std::move(bins.buffer));
     if (batch_.columns.size() < batch_size_) return;
     const Batch batch = std::exchange(batch_, {});
     lock.unlock();
     add_batch(batch);
+  }
+
+  // Waits for the additions in progress, and encodes what the columns have added to `initial`.
+  Bytes encode_difference(const RowSums& initial) {
+    const std::scoped_lock lock(addition_mutex_);
+    add_batch(std::exchange(batch_, {}));
+    ByteWriter writer;
+    for (const auto& [name, multiplicity] : multiplicities_) {
+      writer.write_string(name);
+      writer.write_fixed(multiplicity);
+    }
+    Bytes encoded = writer.take_bytes();
+    encoded.insert(0, sums_.size_bytes(), '\0');
+    char* const output = encoded.data();
+    for (size_t row = 0; row < sums_.size(); ++row) {
+      const uint64_t difference = sums_[row] - initial.sums_[row];
+      std::memcpy(output + row * sizeof(difference), &difference, sizeof(difference));
+    }
+    return encoded;
+  }
+
+  void add_difference(ByteView encoded) {
+    if (encoded.size() < sums_.size_bytes()) {
+      throw_internal("cannot import row sums of {} bytes: expected at least {}", encoded.size(), sums_.size_bytes());
+    }
+    std::vector<std::pair<std::string, uint64_t>> multiplicities;
+    for (ByteReader reader(encoded.substr(sums_.size_bytes())); !reader.is_at_end();) {
+      const ByteView name = reader.read_string();
+      multiplicities.emplace_back(name, reader.read_fixed<uint64_t>());
+    }
+    const auto addition_lock = begin_addition();
+    if (!accepts_imports_) return;
+    stripes_.visit_stripes([&](Range rows) {
+      for (size_t row = rows.begin; row < rows.end; ++row) {
+        uint64_t difference = 0;
+        std::memcpy(&difference, encoded.data() + row * sizeof(difference), sizeof(difference));
+        sums_[row] += difference;
+      }
+    });
+    const std::scoped_lock lock(batch_mutex_);
+    for (const auto& [name, multiplicity] : multiplicities) multiplicities_[name] += multiplicity;
   }
 
   // Waits for the additions in progress. Every column must have been passed to add_column.
@@ -109,7 +153,9 @@ class ShardFingerprints::RowSums {
   std::shared_mutex addition_mutex_;
   std::mutex batch_mutex_;
   Batch batch_;
-  std::unordered_set<std::string> column_names_;  // Of those in the sums, in batch_, or being added.
+  // By column name: how often it is in the sums, in batch_, or being added.
+  std::unordered_map<std::string, uint64_t> multiplicities_;
+  bool accepts_imports_ = true;
 };
 
 ShardFingerprints::ShardFingerprints(const BinSource& source, std::vector<const ManifestColumn*> columns)
@@ -134,6 +180,24 @@ SizedObject<ShardFingerprints::RowSums> ShardFingerprints::create_row_sums(RowRa
   return {std::make_shared<RowSums>(std::move(buffer), batch_size), size_bytes};
 }
 
+std::shared_ptr<ShardFingerprints::RowSums> ShardFingerprints::find_or_create_row_sums(RowRange shard) const {
+  return context_.cache->find_or_create_object<RowSums>(source_.get_state_key(kRowSumsType, shard),
+                                                        [&] { return create_row_sums(shard); });
+}
+
+Bytes ShardFingerprints::export_row_sums(RowRange shard) const {
+  const CacheKey key = source_.get_state_key(kRowSumsType, shard);
+  const auto row_sums = context_.cache->find_object<RowSums>(key);
+  if (!row_sums) return {};
+  context_.cache->erase_entry(key);
+  return row_sums->encode_difference(*create_row_sums(shard).object);
+}
+
+void ShardFingerprints::import_row_sums(RowRange shard, ByteView encoded) const {
+  if (context_.cache->contains_entry(get_fingerprint_key(shard))) return;
+  find_or_create_row_sums(shard)->add_difference(encoded);
+}
+
 ColumnObserver ShardFingerprints::create_observer(RowRange shard) const {
   if (columns_.size() <= kMaxRereadColumnCount || context_.cache->contains_entry(get_fingerprint_key(shard))) return {};
   struct Addition {
@@ -141,8 +205,7 @@ ColumnObserver ShardFingerprints::create_observer(RowRange shard) const {
     std::shared_lock<std::shared_mutex> lock;
   };
   const auto addition = std::make_shared<Addition>();
-  addition->row_sums = context_.cache->find_or_create_object<RowSums>(source_.get_state_key(kRowSumsType, shard),
-                                                                      [&] { return create_row_sums(shard); });
+  addition->row_sums = find_or_create_row_sums(shard);
   addition->lock = addition->row_sums->begin_addition();
   return [addition](const ManifestColumn& column, BinColumn bins) {
     addition->row_sums->add_column(column, std::move(bins));
@@ -153,10 +216,10 @@ Fingerprint ShardFingerprints::compute_fingerprint(RowRange shard) const {
   const auto create_fingerprint = [&]() -> SizedObject<const Fingerprint> {
     auto row_sums = context_.cache->find_object<RowSums>(source_.get_state_key(kRowSumsType, shard));
     if (!row_sums) row_sums = create_row_sums(shard).object;
-    const std::vector<const ManifestColumn*> absent_columns = row_sums->list_absent_columns(columns_);
-    context_.task_runner->run_parallel(absent_columns.size(), [&](size_t index) {
+    const std::vector<const ManifestColumn*> incorrect_columns = row_sums->list_incorrect_columns(columns_);
+    context_.task_runner->run_parallel(incorrect_columns.size(), [&](size_t index) {
       const auto lock = row_sums->begin_addition();
-      row_sums->add_column(*absent_columns[index], source_.get_column(shard, *absent_columns[index]));
+      row_sums->add_column(*incorrect_columns[index], source_.get_column(shard, *incorrect_columns[index]));
     });
     const Fingerprint fingerprint =
         row_sums->compute_fingerprint(*source_.get_classes(shard), context_.job->settings.get_class_count());

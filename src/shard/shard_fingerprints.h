@@ -10,8 +10,8 @@
 namespace exactsplit {
 
 // Computes the data fingerprints of shards, which the cache keeps for later jobs. Each shard's row sums are cached
-// together with the set of columns that they cover, so a column is added exactly once although tasks repeat and entries
-// are evicted. Methods throw as Dataset's reads do. Thread-safe.
+// together with the multiplicity of each column in them, so a column counts exactly once although tasks repeat or run
+// on other workers, and entries are evicted. Methods throw as Dataset's reads do. Thread-safe.
 class ShardFingerprints {
  public:
   // `source` and the job's `columns` must outlive this object.
@@ -23,7 +23,12 @@ class ShardFingerprints {
   // Returns an observer that adds columns to the row sums of `shard`, or an empty one if that would save no time.
   [[nodiscard]] ColumnObserver create_observer(RowRange shard) const;
 
-  // Reads the columns that no observer has added, and returns the fingerprint of `shard`.
+  // Removes and returns the row sums of `shard`, or nothing if there are none. They have 8 bytes for each row.
+  [[nodiscard]] Bytes export_row_sums(RowRange shard) const;
+  // Adds another worker's row sums. They are ignored once compute_fingerprint has begun.
+  void import_row_sums(RowRange shard, ByteView encoded) const;
+
+  // Reads the columns that were not added exactly once, and returns the fingerprint of `shard`.
   [[nodiscard]] Fingerprint compute_fingerprint(RowRange shard) const;
 
  private:
@@ -31,6 +36,7 @@ class ShardFingerprints {
 
   [[nodiscard]] CacheKey get_fingerprint_key(RowRange shard) const;
   [[nodiscard]] SizedObject<RowSums> create_row_sums(RowRange shard) const;
+  [[nodiscard]] std::shared_ptr<RowSums> find_or_create_row_sums(RowRange shard) const;
 
   const BinSource& source_;
   const JobContext& context_;

@@ -34,6 +34,12 @@ class Step {
   // ahead of the task, so that the bytes are fetched early and with few requests. A wrong list costs only time.
   [[nodiscard]] virtual ColumnReads list_reads(uint32_t /*tile_index*/, RowRange /*shard*/) const { return {}; }
 
+  // Any worker that can read a shard may compute some of its tiles. If a tile sets TileLayout::reads_shard_state, such
+  // a worker then removes and returns the state that those tasks have built, and the shard's member imports it. A state
+  // may be lost, late or duplicated, or cover a task that the member also ran. None of that may change a result.
+  virtual Bytes export_shard_state(RowRange /*shard*/) { return {}; }
+  virtual void import_shard_state(RowRange /*shard*/, ByteView /*state*/) {}
+
   // Returns the encoded sum of two or more `partials`, which cover disjoint rows and have no particular order.
   virtual Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) = 0;
 

@@ -12,6 +12,7 @@ class ExtendedStep final : public Step {
     TileLayout tile = summary_->get_layout().tiles.front();
     // A group of its own, because a tile that retains nothing would invalidate the owner state of its group.
     tile.group_index = std::ranges::max(layout_.tiles, {}, &TileLayout::group_index).group_index + 1;
+    tile.reads_shard_state = true;
     layout_.tiles.push_back(tile);
   }
 
@@ -25,6 +26,10 @@ class ExtendedStep final : public Step {
     return tile_index + 1 < layout_.tiles.size() ? step_->list_reads(tile_index, shard)
                                                  : summary_->list_reads(0, shard);
   }
+
+  Bytes export_shard_state(RowRange shard) override { return summary_->export_shard_state(shard); }
+
+  void import_shard_state(RowRange shard, ByteView state) override { summary_->import_shard_state(shard, state); }
 
   Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) override {
     return select_step(task).merge_partials(task, partials);

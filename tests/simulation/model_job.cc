@@ -24,12 +24,12 @@ PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
   PreparedStep step{.merge_entry = [](uint64_t /*key*/, ByteView entry, Bytes& merged) {
     if (entry > merged) merged = entry;
   }};
-  step.layout.state_step_distance = 1 + mix_bits(compute_state(decisions)) % kMaxStateStepDistance;
   const uint32_t tile_count = decisions.size() == step_count
                                   ? 0
                                   : min_tile_count + compute_state(decisions) % (max_tile_count - min_tile_count + 1);
   for (uint32_t index = 0; index < tile_count; ++index)
     step.layout.tiles.push_back({index % group_count, kPartialBytes});
+  if (tile_count != 0) step.layout.tiles.back().reads_shard_state = decisions.size() % 2 == 1;
   return step;
 }
 

@@ -14,29 +14,30 @@ namespace production {
 
 namespace {
 
-enum class Check { kNone, kPlan, kRowCoverage, kTileCoverage };
+enum class Check { kNone, kPlan, kRowCoverage, kTileCoverage, kStolenTask };
 Check disabled_check = Check::kNone;
 
-size_t count_wrong_results(Check check) {
+bool find_wrong_result(Check check, uint64_t seed_count = 300) {
   disabled_check = check;
-  size_t wrong_result_count = 0;
-  for (uint64_t seed = 0; seed < 300; ++seed) {
+  for (uint64_t seed = 0; seed < seed_count; ++seed) {
     try {
       run_with_random_faults(create_random_options(seed));
-    } catch (const SafetyViolation&) {
-      ++wrong_result_count;
+    } catch (const SafetyViolation& violation) {
+      fmt::println("seed={}: {}", seed, violation.what());
+      return true;
     } catch (const std::exception&) {
       EXPECT_NE(check, Check::kNone) << "seed=" << seed;  // One of the remaining checks stopped the job.
     }
   }
-  fmt::println("{} of 300 seeds gave a wrong result", wrong_result_count);
-  return wrong_result_count;
+  return false;
 }
 
-TEST(MutationTest, FindsNoWrongResultWithAllChecks) { EXPECT_EQ(count_wrong_results(Check::kNone), 0); }
-TEST(MutationTest, FindsWrongResultWithoutPlanCheck) { EXPECT_GT(count_wrong_results(Check::kPlan), 0); }
-TEST(MutationTest, FindsWrongResultWithoutRowCoverage) { EXPECT_GT(count_wrong_results(Check::kRowCoverage), 0); }
-TEST(MutationTest, FindsWrongResultWithoutTileCoverage) { EXPECT_GT(count_wrong_results(Check::kTileCoverage), 0); }
+TEST(MutationTest, FindsNoWrongResultWithAllChecks) { EXPECT_FALSE(find_wrong_result(Check::kNone)); }
+// Row coverage also rejects most sums of another plan, so few seeds give a wrong result.
+TEST(MutationTest, FindsWrongResultWithoutPlanCheck) { EXPECT_TRUE(find_wrong_result(Check::kPlan, 6000)); }
+TEST(MutationTest, FindsWrongResultWithoutRowCoverage) { EXPECT_TRUE(find_wrong_result(Check::kRowCoverage)); }
+TEST(MutationTest, FindsWrongResultWithoutTileCoverage) { EXPECT_TRUE(find_wrong_result(Check::kTileCoverage)); }
+TEST(MutationTest, FindsWrongResultWithoutStolenTaskCheck) { EXPECT_TRUE(find_wrong_result(Check::kStolenTask)); }
 
 }  // namespace
 
@@ -44,12 +45,20 @@ bool is_from_plan(const wire::Message& message, const Plan& plan) {
   return disabled_check == Check::kPlan || production::exactsplit::is_from_plan(message, plan);
 }
 
-bool are_rows_disjoint(const RangeSet& merged_slots, const RangeSet& added_slots) {
-  return disabled_check == Check::kRowCoverage || production::exactsplit::are_rows_disjoint(merged_slots, added_slots);
+bool is_task_pending(const RangeSet& pending_rows, RowRange shard) {
+  return disabled_check == Check::kStolenTask || production::exactsplit::is_task_pending(pending_rows, shard);
 }
 
-bool covers_all_rows(const RangeSet& merged_slots, const Plan& plan) {
-  return disabled_check == Check::kRowCoverage || production::exactsplit::covers_all_rows(merged_slots, plan);
+bool is_first_partial(const RangeSet& merged_senders, Slot sender) {
+  return disabled_check == Check::kRowCoverage || production::exactsplit::is_first_partial(merged_senders, sender);
+}
+
+bool are_rows_disjoint(const RangeSet& merged_rows, const RangeSet& added_rows) {
+  return disabled_check == Check::kRowCoverage || production::exactsplit::are_rows_disjoint(merged_rows, added_rows);
+}
+
+bool covers_all_rows(const RangeSet& merged_rows, const Plan& plan) {
+  return disabled_check == Check::kRowCoverage || production::exactsplit::covers_all_rows(merged_rows, plan);
 }
 
 bool covers_all_tiles(const RangeSet& finished_tiles, const RangeSet& required_tiles) {

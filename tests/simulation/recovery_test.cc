@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "protocol/membership/load.h"
 #include "simulation/simulated_cluster.h"
 #include "simulation/simulated_worker.h"
 
@@ -94,25 +93,6 @@ TEST(RecoveryTest, EvictsAWorkerThatIsTenTimesSlower) {
   cluster->workers[3]->slowdown = 10;
   EXPECT_TRUE(cluster->run_until([&] { return get_row_share(*cluster, 3) == 0; }, 5));
   EXPECT_EQ(cluster->get_latest_plan()->get_member_count(), 24);
-}
-
-TEST(RecoveryTest, GivesHalfTheRowsToAWorkerOfHalfTheSpeed) {
-  const auto cluster = start_job(25);
-  cluster->workers[3]->slowdown = 2;
-  ASSERT_TRUE(cluster->run_until_outcome(60));
-  EXPECT_NEAR(get_row_share(*cluster, 3) / get_row_share(*cluster, 4), 0.5, 0.15);
-  EXPECT_LE(cluster->store.plans.size(), 3);
-}
-
-TEST(RecoveryTest, RebalancesAgainOnlyForAnOutlier) {
-  const std::vector<double> steady_loads = {0.98, 0.99, 1, 1.01, 1.8};
-  const std::vector<double> noisy_loads = {0.7, 0.8, 1, 1.25, 1.8};
-  const auto cluster = start_job(25);
-  EXPECT_LT(compute_rebalance_load(*cluster->get_latest_plan(), noisy_loads), 1.8);
-  cluster->workers[3]->slowdown = 2;
-  ASSERT_TRUE(cluster->run_until_outcome(60));
-  EXPECT_LT(compute_rebalance_load(*cluster->get_latest_plan(), steady_loads), 1.8);
-  EXPECT_GT(compute_rebalance_load(*cluster->get_latest_plan(), noisy_loads), 1.8);
 }
 
 TEST(RecoveryTest, AddsARestartedWorkerAtALaterStep) {

@@ -12,6 +12,7 @@ constexpr Seconds kLeaseTimeout = 8;
 SimulatedCluster::SimulatedCluster(const SimulationOptions& simulation_options)
     : options(simulation_options),
       workers(options.machine_count),
+      contacts(options.machine_count),
       random_(options.seed),
       expected_decisions_(options.job.compute_expected_decisions()),
       is_silent_(options.machine_count) {
@@ -62,6 +63,10 @@ void SimulatedCluster::start_machine(size_t machine) {
 void SimulatedCluster::send_message(const SimulatedWorker& sender, SendMessage action) {
   const size_t from = machines_[sender.identity.incarnation];
   const bool is_remote = action.peer != sender.identity;
+  const size_t to = machines_[action.peer.incarnation];
+  if (contacts[from].insert(to).second) contacts[to].insert(from);
+  if (action.message.has_stolen_partial()) ++returned_task_count;
+  const Seconds queue_delay = is_bulk_message(action.message) ? workers[from]->reserve_uplink() : 0;
   if (is_remote && draw_number() < network.loss_probability) {
     if (draw_number() < 0.9) workers[from]->report_connection_failure(action.peer.incarnation, false);
     return;
@@ -69,7 +74,7 @@ void SimulatedCluster::send_message(const SimulatedWorker& sender, SendMessage a
   const auto message =
       std::make_shared<ReceivedMessage>(sender.identity, std::move(action.message), std::move(action.payload));
   do {
-    schedule_event(draw_number(is_remote && draw_number() < network.delay_probability ? 6 : 0.002),
+    schedule_event(queue_delay + draw_number(is_remote && draw_number() < network.delay_probability ? 6 : 0.002),
                    [this, receiver = action.peer.incarnation, message] { deliver_message(receiver, message); });
   } while (draw_number() < network.duplicate_probability);
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "protocol/participant.h"
@@ -26,6 +27,7 @@ struct SimulationOptions {
   ModelJob job;
   Seconds tile_seconds = 0.05;  // For one tile of an equal share of the rows.
   size_t replica_count = 0;     // Machines that can read each row. 0 means all.
+  uint32_t shards_per_machine = 3;
 };
 
 struct NetworkConditions {
@@ -76,6 +78,10 @@ class SimulatedCluster {
   size_t decision_count = 0;
   size_t computed_tile_count = 0;
   size_t finalized_tile_count = 0;
+  size_t stolen_task_count = 0;
+  size_t returned_task_count = 0;
+  size_t missing_state_count = 0;          // Tasks whose shard state a tile needed and its member lacked.
+  std::vector<std::set<size_t>> contacts;  // By machine: those that it has exchanged a message with.
 
  private:
   void deliver_message(Incarnation receiver, const std::shared_ptr<ReceivedMessage>& message);

@@ -38,6 +38,30 @@ void SimulatedWorker::schedule_reply(Seconds delay, Event reply) {
   });
 }
 
+void SimulatedWorker::schedule_result(Seconds delay, StepToken token, TaskResult result) {
+  schedule_reply(delay, [token, result = std::move(result)](Participant& participant) {
+    participant.handle_task_result(token, result);
+  });
+}
+
+void SimulatedWorker::enqueue_task(uint32_t tile_index, ComputeTask task) {
+  queued_tasks_.emplace(tile_index, std::move(task));
+  if (!is_computing_) run_next_task();
+}
+
+void SimulatedWorker::run_next_task() {
+  is_computing_ = !queued_tasks_.empty();
+  if (!is_computing_) return;
+  ComputeTask task = std::move(queued_tasks_.extract(queued_tasks_.begin()).mapped());
+  schedule_result(task.seconds, task.token, std::move(task.result));
+  schedule_event(task.seconds, [this] { run_next_task(); });
+}
+
+Seconds SimulatedWorker::reserve_uplink() {
+  uplink_end_time_ = std::max(uplink_end_time_, cluster_.now) + bulk_message_seconds;
+  return uplink_end_time_ - cluster_.now;
+}
+
 // A request takes effect even if its sender crashes or times out.
 void SimulatedWorker::schedule_store_request(const std::function<Event(bool)>& request) {
   ++cluster_.store.request_count;
@@ -90,7 +114,13 @@ void SimulatedWorker::report_connection_failure(Incarnation peer, bool is_termin
 void SimulatedWorker::update_participant(const Event& event, bool may_create) {
   if (!participant_) {
     if (!may_create || is_draining_) return;
-    participant_ = std::make_shared<Participant>(ParticipantOptions{"job", identity, cluster_.options.radix});
+    const SimulationOptions& options = cluster_.options;
+    participant_ = std::make_shared<Participant>(ParticipantOptions{
+        .job_id = "job",
+        .identity = identity,
+        .radix = options.radix,
+        .shard_rows = options.job.row_count / options.machine_count / options.shards_per_machine + 1});
+    queued_tasks_.clear();
     retained_tiles_.clear();
   }
   event(*participant_);
@@ -103,12 +133,13 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
 void SimulatedWorker::perform_action(SendMessage& action) { cluster_.send_message(*this, std::move(action)); }
 
 void SimulatedWorker::perform_action(const BeginEpoch& action) {
-  rows_ = action.plan->list_rows(action.slot);
-  compute_end_time_ = 0;
+  shards_ = action.shards;
+  queued_tasks_.clear();
 }
 
 void SimulatedWorker::perform_action(const PrepareStep& action) {
   cluster_.check_decisions(action.decisions);
+  if (std::exchange(step_index_, action.token.step_index) != action.token.step_index) shard_states_.clear();
   state_ = ModelJob::compute_state(action.decisions);
   const PreparedStep step = cluster_.options.job.prepare_step(action.decisions);
   layouts_[action.token.step_index] = step.layout;
@@ -117,31 +148,61 @@ void SimulatedWorker::perform_action(const PrepareStep& action) {
   });
 }
 
-void SimulatedWorker::perform_action(const ComputeTile& action) {
+Bytes SimulatedWorker::compute_partial(const TileTask& task, RowRange shard, Seconds& seconds) {
   const SimulationOptions& options = cluster_.options;
-  std::vector<Bytes> partials;
-  double share = 0;
+  const double share =
+      static_cast<double>(shard.size() * options.machine_count) / static_cast<double>(options.job.row_count);
+  seconds += options.tile_seconds * share * slowdown * (0.95 + cluster_.draw_number(0.1));
+  shard_states_[shard].insert(task.tile_index);
+  return ModelJob::compute_partial(state_, task, shard);
+}
+
+void SimulatedWorker::perform_action(const ComputeTile& action) {
   ++cluster_.computed_tile_count;
-  for (const RowRange& range : rows_) {
-    partials.push_back(ModelJob::compute_partial(state_, action.task, range));
-    share += static_cast<double>(range.size() * options.machine_count) / static_cast<double>(options.job.row_count);
+  TileComputed result{action.task.tile_index};
+  const std::vector<TileLayout>& tiles = layouts_.at(step_index_).tiles;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    if (action.skipped_shards.contains(index)) continue;
+    result.partials.push_back(compute_partial(action.task, shards_[index], result.seconds));
+    if (tiles[result.tile_index].reads_shard_state) {
+      cluster_.missing_state_count += tiles.size() - shard_states_[shards_[index]].size();
+    }
   }
-  const Seconds seconds = options.tile_seconds * share * slowdown * (0.95 + cluster_.draw_number(0.1));
-  compute_end_time_ = std::max(compute_end_time_, cluster_.now) + seconds;
-  schedule_reply(compute_end_time_ - cluster_.now, [=](Participant& participant) {
-    participant.handle_tile_computed(action.token, action.task.tile_index, partials, seconds);
-  });
+  enqueue_task(action.task.tile_index, {action.token, result.seconds, std::move(result)});
+}
+
+void SimulatedWorker::perform_action(const ComputeStolenTasks& action) {
+  if (!RangeSet(action.shard).compute_difference(list_readable_rows()).empty()) {
+    throw SafetyViolation(
+        fmt::format("machine={} cannot read the stolen rows {}", machine_, RangeSet(action.shard).to_string()));
+  }
+  for (const TileTask& task : action.tasks) {
+    ++cluster_.stolen_task_count;
+    StolenTaskComputed result{task.tile_index};
+    result.partial = compute_partial(task, action.shard, result.seconds);
+    enqueue_task(task.tile_index, {action.token, result.seconds, std::move(result)});
+  }
+}
+
+void SimulatedWorker::perform_action(const ExportShardState& action) {
+  const Bytes state = encode_range_set(std::exchange(shard_states_[action.shard], {})).SerializeAsString();
+  schedule_result(cluster_.draw_number(0.02), action.token, ShardStateExported{action.shard, state});
+}
+
+void SimulatedWorker::perform_action(const ImportShardState& action) {
+  wire::RangeSet tiles;
+  if (tiles.ParseFromString(action.state)) shard_states_[action.shard].insert(decode_range_set(tiles));
+  schedule_result(cluster_.draw_number(0.02), action.token, ShardStateImported{});
 }
 
 void SimulatedWorker::perform_action(const MergeTile& action) {
-  schedule_reply(cluster_.draw_number(0.005), [action](Participant& participant) {
-    participant.handle_tile_merged(action.token, action.task.tile_index, ModelJob::merge_partials(action.partials));
-  });
+  schedule_result(cluster_.draw_number(0.005), action.token,
+                  TileMerged{action.task.tile_index, ModelJob::merge_partials(action.partials)});
 }
 
 void SimulatedWorker::perform_action(const FinalizeTile& action) {
   const uint32_t step_index = action.token.step_index;
-  const uint32_t state_step_index = step_index - layouts_.at(step_index).state_step_distance;
+  const uint32_t state_step_index = step_index - 1;
   const uint32_t group_index = layouts_.at(step_index).tiles[action.task.tile_index].group_index;
   for (uint32_t index = 0; action.task.owner_has_state && index < layouts_.at(state_step_index).tiles.size(); ++index) {
     if (layouts_.at(state_step_index).tiles[index].group_index == group_index &&
@@ -153,21 +214,24 @@ void SimulatedWorker::perform_action(const FinalizeTile& action) {
                           cluster_.draw_number() < 0.9};
   if (result.retained_state) retained_tiles_.emplace(step_index, action.task.tile_index);
   ++cluster_.finalized_tile_count;
-  schedule_reply(cluster_.draw_number(0.02), [action, result](Participant& participant) {
-    participant.handle_tile_finalized(action.token, action.task.tile_index, result);
-  });
+  schedule_result(cluster_.draw_number(0.02), action.token, TileFinalized{action.task.tile_index, result});
+}
+
+RangeSet SimulatedWorker::list_readable_rows() const {
+  const SimulationOptions& options = cluster_.options;
+  if (options.replica_count == 0) return RangeSet({0, options.job.row_count});
+  RangeSet rows;
+  for (size_t replica = 0; replica < options.replica_count; ++replica) {
+    const size_t file = (machine_ + replica) % options.machine_count;
+    rows.insert(Range{options.job.row_count * file / options.machine_count,
+                      options.job.row_count * (file + 1) / options.machine_count});
+  }
+  return rows;
 }
 
 void SimulatedWorker::perform_action(const RequestAdmission& /*action*/) {
-  const SimulationOptions& options = cluster_.options;
-  Admission admission;
-  admission.capacity.set_credit_bytes(options.window_tile_count * ModelJob::kPartialBytes);
-  if (options.replica_count == 0) admission.readable_rows.insert(Range{0, options.job.row_count});
-  for (size_t replica = 0; replica < options.replica_count; ++replica) {
-    const size_t file = (machine_ + replica) % options.machine_count;
-    admission.readable_rows.insert(Range{options.job.row_count * file / options.machine_count,
-                                         options.job.row_count * (file + 1) / options.machine_count});
-  }
+  Admission admission{.readable_rows = list_readable_rows()};
+  admission.capacity.set_credit_bytes(cluster_.options.window_tile_count * ModelJob::kPartialBytes);
   schedule_reply(0, [admission](Participant& participant) { participant.handle_admission(admission); });
 }
 

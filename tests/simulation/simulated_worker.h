@@ -18,14 +18,23 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void receive_message(std::shared_ptr<ReceivedMessage> received);
   void report_connection_failure(Incarnation peer, bool is_terminated);
   void drain_worker();
+  // Queues one bulk message, and returns the time until it has been sent.
+  Seconds reserve_uplink();
   [[nodiscard]] const Participant* get_participant() const { return participant_.get(); }
 
   const WorkerIdentity identity;
   Seconds pause_end_time = 0;
   double slowdown = 1;
+  Seconds bulk_message_seconds = 0;
 
  private:
   using Event = std::function<void(Participant&)>;
+
+  struct ComputeTask {
+    StepToken token;
+    Seconds seconds = 0;
+    TaskResult result;
+  };
 
   // Runs `event` after `delay` and any pause, unless the worker has crashed.
   template <typename Function>
@@ -34,6 +43,13 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void schedule_reply(Seconds delay, Event reply);
   // Calls `request` after the store's latency. Its argument is false if the caller must see a timeout.
   void schedule_store_request(const std::function<Event(bool is_answered)>& request);
+  void schedule_result(Seconds delay, StepToken token, TaskResult result);
+  // One thread runs the tasks, those of the lowest tile first.
+  void enqueue_task(uint32_t tile_index, ComputeTask task);
+  void run_next_task();
+  // Returns the partial sum, and adds its time to `seconds`.
+  Bytes compute_partial(const TileTask& task, RowRange shard, Seconds& seconds);
+  [[nodiscard]] RangeSet list_readable_rows() const;
   void handle_tick();
   void update_participant(const Event& event, bool may_create);
 
@@ -41,6 +57,9 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void perform_action(const BeginEpoch& action);
   void perform_action(const PrepareStep& action);
   void perform_action(const ComputeTile& action);
+  void perform_action(const ComputeStolenTasks& action);
+  void perform_action(const ExportShardState& action);
+  void perform_action(const ImportShardState& action);
   void perform_action(const MergeTile& action);
   void perform_action(const FinalizeTile& action);
   void perform_action(const RequestAdmission& action);
@@ -56,9 +75,13 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   bool is_draining_ = false;
   Seconds tick_time_;
   Seconds next_scan_time_ = 0;
-  Seconds compute_end_time_ = 0;
+  Seconds uplink_end_time_ = 0;
+  std::multimap<uint32_t, ComputeTask> queued_tasks_;
+  bool is_computing_ = false;
   std::shared_ptr<Participant> participant_;
-  std::vector<RowRange> rows_;
+  std::vector<RowRange> shards_;
+  uint32_t step_index_ = 0;
+  std::map<RowRange, RangeSet> shard_states_;  // The step's tiles that were computed over each shard.
   uint64_t state_ = 0;
   std::map<uint32_t, StepLayout> layouts_;                  // By step index.
   std::set<std::pair<uint32_t, uint32_t>> retained_tiles_;  // Step index and tile index.

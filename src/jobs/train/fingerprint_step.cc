@@ -24,6 +24,10 @@ class FingerprintStep final : public SummaryStep {
     return encode_fingerprint(fingerprints_.compute_fingerprint(shard));
   }
 
+  Bytes export_shard_state(RowRange shard) override { return fingerprints_.export_row_sums(shard); }
+
+  void import_shard_state(RowRange shard, ByteView state) override { fingerprints_.import_row_sums(shard, state); }
+
   Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
     Fingerprint sum;
     for (const ByteView partial : partials) sum += decode_fingerprint(partial);

@@ -1,7 +1,6 @@
 #include "protocol/membership/load.h"
 
 #include <algorithm>
-#include <cmath>
 #include <limits>
 
 namespace exactsplit {
@@ -20,17 +19,6 @@ double compute_median(std::vector<double> values) {
   const auto median = values.begin() + (std::ssize(values) - 1) / 2;
   std::ranges::nth_element(values, median);
   return *median;
-}
-
-// Returns about the maximum of `member_count` log-normal loads with the median deviation of `relative_loads`.
-double estimate_chance_maximum(std::span<const double> relative_loads, size_t member_count) {
-  constexpr double kStandardDeviationPerMedianDeviation = 1.48;
-  std::vector<double> deviation_factors;
-  for (const double load : relative_loads) {
-    if (load > 0) deviation_factors.push_back(std::max(load, 1 / load));
-  }
-  return std::pow(compute_median(deviation_factors),
-                  kStandardDeviationPerMedianDeviation * std::sqrt(2 * std::log(member_count)));
 }
 
 struct MemberTimes {
@@ -88,16 +76,6 @@ std::vector<double> compute_relative_loads(std::span<const wire::Load* const> lo
     return std::min(member.total / median_total, kMaxMeanToMedianRatio * compute_median(member.bucket_ratios));
   });
   return values;
-}
-
-double compute_rebalance_load(const Plan& plan, std::span<const double> relative_loads) {
-  // Workers on one host share its cores, so moving rows between them gains nothing.
-  if (plan.get_colocated_count() == plan.get_member_count()) return kEvictionLoad;
-  const uint32_t rebalance_count = plan.get_content().rebalance_count();
-  // A member that reads moved rows from files looks slow for a step. A rising threshold keeps them from moving on.
-  double load = plan.get_content().job().has_random_access() ? 1.1 : 1.15 + 0.5 * rebalance_count;
-  if (rebalance_count > 0) load = std::max(load, estimate_chance_maximum(relative_loads, plan.get_member_count()));
-  return std::min(kEvictionLoad, load);
 }
 
 }  // namespace exactsplit

@@ -41,8 +41,4 @@ std::vector<double> compute_relative_loads(std::span<const wire::Load* const> lo
 // A member with this relative load is evicted, because even its share of the merging would delay the job.
 inline constexpr double kEvictionLoad = 4;
 
-// Returns the relative load from which moving rows is worth the loss of their cached bins. After the first
-// rebalancing, it also exceeds what the spread of `relative_loads` would give some member by chance.
-double compute_rebalance_load(const Plan& plan, std::span<const double> relative_loads);
-
 }  // namespace exactsplit

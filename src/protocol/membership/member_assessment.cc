@@ -1,17 +1,13 @@
 #include "protocol/membership/member_assessment.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
+#include <map>
 
 #include "protocol/membership/load.h"
 
 namespace exactsplit {
 namespace {
-
-// Part of a measured difference is noise, and the rows that move cost more than the cached ones that stay.
-// By the number of earlier corrections, after which more of it is noise (journal/load-balancing.md).
-constexpr std::array kCorrectionExponents = {0.8, 0.4, 0.3};
 
 using Members = std::map<Incarnation, const wire::PollReply*>;
 using FailedLink = std::pair<Incarnation, Incarnation>;
@@ -49,22 +45,17 @@ void assess_links(const Plan& previous, const Members& members, MemberAssessment
   assessment.disconnected = cover_links(std::move(repeated_failures));
 }
 
-// Moves weights toward rows per second, with the same sum as before.
-void measure_weights(const Plan& previous, const std::map<Incarnation, double>& relative_loads,
-                     MemberAssessment& assessment) {
-  const double exponent =
-      kCorrectionExponents[std::min<size_t>(previous.get_content().rebalance_count(), kCorrectionExponents.size() - 1)];
-  double total_weight = 0;
-  double total_rate = 0;
-  for (const auto& [member, relative_load] : relative_loads) {
-    const Slot slot = *previous.find_slot(member);
-    const double rate = static_cast<double>(previous.count_rows(slot)) / std::pow(relative_load, exponent);
-    if (rate == 0) continue;
-    assessment.measured_weights[member] = rate;
-    total_rate += rate;
-    total_weight += previous.get_member(slot).weight();
+void assess_slow_reports(const Plan& previous, const Members& members, MemberAssessment& assessment) {
+  std::map<Incarnation, size_t> report_counts;
+  for (const auto& [member, reply] : members) {
+    for (const Incarnation peer : reply->slow_peers()) ++report_counts[peer];
   }
-  for (auto& [member, weight] : assessment.measured_weights) weight *= total_weight / total_rate;
+  const size_t quorum = compute_slow_report_quorum(previous.get_member_count());
+  std::erase_if(report_counts, [quorum](const auto& entry) { return entry.second < quorum; });
+  // If many members are slow, the network is, and evictions would not help.
+  constexpr size_t kMinMembersPerSlowMember = 16;
+  if (report_counts.size() > 1 + previous.get_member_count() / kMinMembersPerSlowMember) return;
+  for (const auto& [peer, report_count] : report_counts) assessment.stragglers.insert(peer);
 }
 
 void assess_loads(const PlanRequest& request, const Members& members, MemberAssessment& assessment) {
@@ -73,26 +64,18 @@ void assess_loads(const PlanRequest& request, const Members& members, MemberAsse
     loads.push_back(&reply->load());
     if (reply->is_stalled()) assessment.stragglers.insert(member);
   }
-  std::map<Incarnation, double> relative_loads;
-  bool is_uneven = false;
   auto member = members.begin();
-  const std::vector<double> member_loads = compute_relative_loads(loads, request.tolerated_lag);
-  const double rebalance_load = compute_rebalance_load(*request.previous, member_loads);
-  for (const double relative_load : member_loads) {
-    if (relative_load >= kEvictionLoad) {
-      assessment.stragglers.insert(member->first);
-    } else if (relative_load > 0) {
-      relative_loads[member->first] = relative_load;
-      is_uneven |= relative_load >= rebalance_load;
-    }
+  for (const double relative_load : compute_relative_loads(loads, request.tolerated_lag)) {
+    if (relative_load >= kEvictionLoad) assessment.stragglers.insert(member->first);
     ++member;
   }
-  if (2 * assessment.stragglers.size() > members.size()) assessment.stragglers.clear();
-  // A straggler is found from a few buckets, which are too few to measure the others.
-  if (is_uneven && assessment.stragglers.empty()) measure_weights(*request.previous, relative_loads, assessment);
 }
 
 }  // namespace
+
+size_t compute_slow_report_quorum(size_t member_count) {
+  return std::max<size_t>(2, static_cast<size_t>(std::cbrt(member_count)) - 1);
+}
 
 MemberAssessment assess_members(const PlanRequest& request) {
   MemberAssessment assessment;
@@ -103,6 +86,8 @@ MemberAssessment assess_members(const PlanRequest& request) {
   }
   assess_links(*request.previous, members, assessment);
   assess_loads(request, members, assessment);
+  assess_slow_reports(*request.previous, members, assessment);
+  if (2 * assessment.stragglers.size() > members.size()) assessment.stragglers.clear();
   return assessment;
 }
 

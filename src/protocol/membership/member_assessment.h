@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "protocol/membership/plan_builder.h"
@@ -12,8 +11,10 @@ struct MemberAssessment {
   std::set<Incarnation> failed_link_ends;  // Both ends of each failed link between two candidates.
   std::set<Incarnation> disconnected;      // One end of each such link with an end that was on a failed link before.
   std::set<Incarnation> stragglers;        // Stalled or very slow. Never more than half of the members.
-  std::map<Incarnation, double> measured_weights;  // Empty unless rows should be rebalanced.
 };
+
+// Returns how many members must name a peer as slow for its eviction. One row of a grid of three dimensions suffices.
+size_t compute_slow_report_quorum(size_t member_count);
 
 MemberAssessment assess_members(const PlanRequest& request);
 

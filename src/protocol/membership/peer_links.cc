@@ -1,8 +1,15 @@
 #include "protocol/membership/peer_links.h"
 
 #include <algorithm>
+#include <climits>
 
 namespace exactsplit {
+namespace {
+
+// Each second without an interruption cancels this many seconds of earlier ones.
+constexpr double kInterruptionDecayRate = 0.5;
+
+}  // namespace
 
 PeerLinks::PeerLinks(PlanPointer plan, Slot slot, Timeouts timeouts, Seconds now, const PeerLinks* previous,
                      ActionQueue& actions)
@@ -10,7 +17,9 @@ PeerLinks::PeerLinks(PlanPointer plan, Slot slot, Timeouts timeouts, Seconds now
       slot_(slot),
       timeouts_(timeouts),
       actions_(actions),
-      reduction_links_(plan_->get_content().slots_size()) {
+      reduction_links_(plan_->get_content().slots_size()),
+      contacted_slots_(reduction_links_.size() / CHAR_BIT + 1),
+      contact_time_(now) {
   const auto add_neighbors = [this](const TreeLinks& tree) {
     if (tree.parent) links_[plan_->get_member(*tree.parent).incarnation()].slot = *tree.parent;
     for (const Slot child : tree.children) links_[plan_->get_member(child).incarnation()].slot = child;
@@ -33,19 +42,28 @@ const TreeLinks& PeerLinks::get_reduction_links(uint32_t group_index) const {
 
 const TreeLinks& PeerLinks::get_decision_links() const { return plan_->get_topology().get_decision_links(slot_); }
 
+std::vector<Slot> PeerLinks::list_peers() const {
+  std::vector<Slot> slots;
+  slots.reserve(links_.size());
+  for (const auto& [peer, link] : links_) slots.push_back(link.slot);
+  return slots;
+}
+
 void PeerLinks::send_message(Slot peer, uint32_t step_index, wire::Message message, Bytes payload) {
   message.set_step_index(step_index);
   message.set_sequence_number(++links_.at(plan_->get_member(peer).incarnation()).sent_count);
   enqueue_message(peer, std::move(message), std::move(payload));
 }
 
-void PeerLinks::send_heartbeats(const wire::Load& load, Seconds now) {
+void PeerLinks::send_heartbeats(uint32_t step_index, wire::Heartbeat heartbeat, Seconds now) {
+  heartbeat.set_activity_count(activity_count_);
+  heartbeat.mutable_contacted_slots()->assign(contacted_slots_.begin(), contacted_slots_.end());
   for (const auto& [peer, link] : links_) {
+    heartbeat.set_last_sequence_number(link.sent_count);
+    heartbeat.set_suspects_receiver(is_silent(link, now, 1));
     wire::Message message;
-    message.mutable_heartbeat()->set_last_sequence_number(link.sent_count);
-    message.mutable_heartbeat()->set_suspects_receiver(now - link.heard_time > get_silence_timeout(link));
-    *message.mutable_heartbeat()->mutable_load() = load;
-    message.mutable_heartbeat()->set_activity_count(activity_count_);
+    message.set_step_index(step_index);
+    *message.mutable_heartbeat() = heartbeat;
     enqueue_message(link.slot, std::move(message), {});
   }
 }
@@ -60,17 +78,42 @@ void PeerLinks::record_message(Incarnation sender, const wire::Message& message,
   const auto entry = links_.find(sender);
   if (entry == links_.end()) return;
   Link& link = entry->second;
-  link.has_received_message = true;
-  link.heard_time = now;
+  record_arrival(link, now);
   if (message.epoch() != plan_->get_epoch()) return;
-  if (message.sequence_number() != 0 || !link.has_outstanding_message()) link.delivery_time = now;
-  if (message.sequence_number() != 0) link.received_sequence_numbers.insert(message.sequence_number());
-  if (message.has_heartbeat()) {
-    link.announced_count = std::max(link.announced_count, message.heartbeat().last_sequence_number());
-    link.is_suspected_by_peer = message.heartbeat().suspects_receiver();
-    link.load = message.heartbeat().load();
-    activity_count_ = std::max(activity_count_, message.heartbeat().activity_count());
+  if (message.sequence_number() == link.get_lowest_missing_number() || link.announcements.empty()) {
+    link.delivery_time = now;
   }
+  link.received_sequence_numbers.insert(message.sequence_number());
+  if (message.has_heartbeat()) record_heartbeat(link, message.heartbeat(), now);
+  while (!link.announcements.empty() && link.announcements.front().first < link.get_lowest_missing_number()) {
+    link.announcements.pop_front();
+  }
+}
+
+void PeerLinks::record_arrival(Link& link, Seconds now) {
+  const Seconds interval = now - std::exchange(link.heard_time, now);
+  const bool was_interrupted = link.has_received_message && interval > timeouts_.get_max_message_interval();
+  link.interruption_seconds =
+      std::max(0.0, link.interruption_seconds + (was_interrupted ? interval : -kInterruptionDecayRate * interval));
+  link.has_received_message = true;
+  add_contacted_slots(link.slot / CHAR_BIT, 1U << link.slot % CHAR_BIT, now);
+}
+
+void PeerLinks::record_heartbeat(Link& link, const wire::Heartbeat& heartbeat, Seconds now) {
+  if (link.announcements.empty() || link.announcements.back().first < heartbeat.last_sequence_number()) {
+    link.announcements.emplace_back(heartbeat.last_sequence_number(), now);
+  }
+  link.is_suspected_by_peer = heartbeat.suspects_receiver();
+  link.load = heartbeat.load();
+  activity_count_ = std::max(activity_count_, heartbeat.activity_count());
+  for (size_t index = 0; index < std::min(contacted_slots_.size(), heartbeat.contacted_slots().size()); ++index) {
+    add_contacted_slots(index, heartbeat.contacted_slots()[index], now);
+  }
+}
+
+void PeerLinks::add_contacted_slots(size_t byte_index, uint8_t bits, Seconds now) {
+  if ((bits & ~contacted_slots_[byte_index]) != 0) contact_time_ = now;
+  contacted_slots_[byte_index] |= bits;
 }
 
 bool PeerLinks::record_connection_failure(Incarnation peer) {
@@ -78,19 +121,44 @@ bool PeerLinks::record_connection_failure(Incarnation peer) {
   return entry != links_.end() && !std::exchange(entry->second.was_reset, true);
 }
 
-Seconds PeerLinks::get_silence_timeout(const Link& link) const {
-  return link.has_received_message ? timeouts_.failure : timeouts_.get_first_contact_timeout();
+// One connection may take long to open. But a peer that has reached no member, while no other is still making its first
+// contact, has probably failed.
+bool PeerLinks::is_silent(const Link& link, Seconds now, double timeout_fraction) const {
+  const Seconds silence = (now - link.heard_time) / timeout_fraction;
+  if (link.has_received_message) return silence > timeouts_.failure;
+  const bool has_contact = (contacted_slots_[link.slot / CHAR_BIT] >> link.slot % CHAR_BIT & 1) != 0;
+  const bool is_isolated = !has_contact && (now - contact_time_) / timeout_fraction > timeouts_.failure * 2 / 3;
+  return silence > (is_isolated ? timeouts_.failure - timeouts_.get_heartbeat_interval()
+                                : timeouts_.get_first_contact_timeout(plan_->get_member_count()));
 }
 
 std::vector<Incarnation> PeerLinks::list_suspects(Seconds now, double timeout_fraction) const {
   std::vector<Incarnation> suspects;
   for (const auto& [peer, link] : links_) {
-    const bool is_silent = now - link.heard_time > timeout_fraction * get_silence_timeout(link);
     const bool is_stalled =
-        link.has_outstanding_message() && now - link.delivery_time > timeout_fraction * timeouts_.get_stall_timeout();
-    if (link.was_reset || link.is_suspected_by_peer || is_silent || is_stalled) suspects.push_back(peer);
+        !link.announcements.empty() && now - link.delivery_time > timeout_fraction * timeouts_.get_stall_timeout();
+    if (link.was_reset || link.is_suspected_by_peer || is_stalled || is_silent(link, now, timeout_fraction)) {
+      suspects.push_back(peer);
+    }
   }
   return suspects;
+}
+
+std::vector<Incarnation> PeerLinks::list_slow_peers(Seconds now) const {
+  std::vector<Incarnation> slow_peers;
+  for (const auto& [peer, link] : links_) {
+    const Seconds silence = now - link.heard_time;
+    const bool is_interrupted = link.has_received_message && silence > timeouts_.get_max_message_interval();
+    const bool is_often_interrupted =
+        link.interruption_seconds > 0 && link.interruption_seconds + (is_interrupted ? silence : 0) > timeouts_.failure;
+    // A pause also delays messages, but says nothing about the peer's bandwidth.
+    const bool is_late =
+        !link.announcements.empty() && link.heard_time - link.announcements.front().second - link.interruption_seconds >
+                                           timeouts_.get_max_delivery_delay();
+    if (is_often_interrupted || is_late) slow_peers.push_back(peer);
+  }
+  if (2 * slow_peers.size() > links_.size()) slow_peers.clear();
+  return slow_peers;
 }
 
 std::vector<const wire::Load*> PeerLinks::list_loads() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -21,10 +22,13 @@ class PeerLinks {
   [[nodiscard]] const TreeLinks& get_reduction_links(uint32_t group_index) const;
   [[nodiscard]] const TreeLinks& get_decision_links() const;
   [[nodiscard]] size_t get_peer_count() const { return links_.size(); }
+  [[nodiscard]] std::vector<Slot> list_peers() const;
+  [[nodiscard]] const Timeouts& get_timeouts() const { return timeouts_; }
 
   // Sends a message that must arrive. If it does not, the link fails at one of its ends.
   void send_message(Slot peer, uint32_t step_index, wire::Message message, Bytes payload = {});
-  void send_heartbeats(const wire::Load& load, Seconds now);
+  // Adds the state of each link to `heartbeat`.
+  void send_heartbeats(uint32_t step_index, wire::Heartbeat heartbeat, Seconds now);
 
   void record_message(Incarnation sender, const wire::Message& message, Seconds now);
   // Returns whether `peer` is a neighbor whose link had not been reset before.
@@ -32,6 +36,9 @@ class PeerLinks {
 
   // Returns the peers whose link was reset, or has waited for `timeout_fraction` of its timeout, in order.
   [[nodiscard]] std::vector<Incarnation> list_suspects(Seconds now, double timeout_fraction = 1) const;
+  // Returns the peers that are interrupted again and again, or whose messages arrive late. Returns none if most are,
+  // because the cause is then at this member.
+  [[nodiscard]] std::vector<Incarnation> list_slow_peers(Seconds now) const;
   // Returns the load in each peer's last heartbeat.
   [[nodiscard]] std::vector<const wire::Load*> list_loads() const;
 
@@ -47,16 +54,23 @@ class PeerLinks {
     bool was_reset = false;
     bool is_suspected_by_peer = false;
     Seconds heard_time = 0;
-    Seconds delivery_time = 0;  // When a sequenced message last arrived, or none was outstanding.
+    Seconds interruption_seconds = 0;  // A decaying sum of the finished interruptions.
+    Seconds delivery_time = 0;         // When the lowest outstanding message last arrived, or none was outstanding.
     uint64_t sent_count = 0;
-    uint64_t announced_count = 0;
-    RangeSet received_sequence_numbers;
+    RangeSet received_sequence_numbers{{0, 1}};
+    // The last sequence number and the time of each heartbeat that announced a message that is still outstanding.
+    std::deque<std::pair<uint64_t, Seconds>> announcements;
     wire::Load load;
 
-    [[nodiscard]] bool has_outstanding_message() const { return received_sequence_numbers.size() < announced_count; }
+    [[nodiscard]] uint64_t get_lowest_missing_number() const {
+      return received_sequence_numbers.get_ranges().front().end;
+    }
   };
 
-  [[nodiscard]] Seconds get_silence_timeout(const Link& link) const;
+  void record_arrival(Link& link, Seconds now);
+  void record_heartbeat(Link& link, const wire::Heartbeat& heartbeat, Seconds now);
+  void add_contacted_slots(size_t byte_index, uint8_t bits, Seconds now);
+  [[nodiscard]] bool is_silent(const Link& link, Seconds now, double timeout_fraction) const;
   void enqueue_message(Slot peer, wire::Message message, Bytes payload);
 
   PlanPointer plan_;
@@ -65,6 +79,8 @@ class PeerLinks {
   ActionQueue& actions_;
   std::vector<TreeLinks> reduction_links_;  // By owner slot.
   std::map<Incarnation, Link> links_;
+  std::vector<uint8_t> contacted_slots_;  // See wire::Heartbeat.
+  Seconds contact_time_;                  // When contacted_slots_ last grew.
   uint64_t activity_count_ = 0;
 };
 

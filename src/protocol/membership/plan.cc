@@ -65,6 +65,16 @@ std::vector<RowRange> Plan::list_rows(Slot slot) const {
   return rows;
 }
 
+std::vector<RowRange> Plan::list_shards(Slot slot, uint64_t shard_rows) const {
+  std::vector<RowRange> shards;
+  for (RowRange range : list_rows(slot)) {
+    for (; !range.empty(); range.begin = shards.back().end) {
+      shards.push_back({range.begin, range.begin + std::min(range.size(), shard_rows)});
+    }
+  }
+  return shards;
+}
+
 uint64_t Plan::count_rows(Slot slot) const {
   uint64_t row_count = 0;
   for (const RowRange& range : list_rows(slot)) row_count += range.size();

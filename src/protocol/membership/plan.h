@@ -31,6 +31,8 @@ class Plan {
   [[nodiscard]] const wire::Member& get_member(Slot slot) const { return content_.slots(static_cast<int>(slot)); }
   [[nodiscard]] WorkerIdentity get_identity(Slot slot) const { return decode_identity(get_member(slot)); }
   [[nodiscard]] std::vector<RowRange> list_rows(Slot slot) const;
+  // Shards are cut from the beginning of each range, so giving up a range's last rows changes only its last shard.
+  [[nodiscard]] std::vector<RowRange> list_shards(Slot slot, uint64_t shard_rows) const;
   [[nodiscard]] uint64_t count_rows(Slot slot) const;
   // Returns the members in rank order.
   [[nodiscard]] std::vector<WorkerIdentity> list_members() const;

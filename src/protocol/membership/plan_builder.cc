@@ -13,8 +13,6 @@ namespace {
 constexpr uint64_t kMinRowsPerWorker = 65'536;
 constexpr uint64_t kMinCellsPerWorker = 4'000'000;
 constexpr uint32_t kMaxBackoffExponent = 16;
-// A straggler is probably still slow at the next steps, whereas a restarted worker is probably healthy.
-constexpr uint32_t kStragglerBackoffIncrement = 4;
 
 using Grid = std::vector<const PlanCandidate*>;  // By slot. Null is a vacancy.
 
@@ -68,10 +66,9 @@ class PlanBuilder {
     }
     // Rows that may have crashed their reader go to one survivor, so that they cannot crash all of them.
     const bool is_quarantined = request_.has_crashed_reader && previous_ != nullptr;
-    const bool is_rebalanced = !assessment_.measured_weights.empty();
-    RangeSet unreachable_rows = assign_rows(
-        request_.job.row_count(), holders,
-        {.may_move_rows = !is_quarantined && (is_rebalanced || joined_count_ > 0), .may_spread_rows = !is_quarantined});
+    RangeSet unreachable_rows =
+        assign_rows(request_.job.row_count(), holders,
+                    {.may_move_rows = !is_quarantined && joined_count_ > 0, .may_spread_rows = !is_quarantined});
     if (!unreachable_rows.empty()) return {.unreachable_rows = std::move(unreachable_rows)};
 
     plan_ = previous_ != nullptr ? previous_->get_content() : create_first_plan(request_);
@@ -81,10 +78,6 @@ class PlanBuilder {
     if (previous_ != nullptr) record_evictions();
     if (joined_count_ > 0) reasons_.push_back(fmt::format("{} joined", joined_count_));
     const bool changes_assignment = has_moved_rows_ || !reasons_.empty();
-    if (is_rebalanced && has_moved_rows_) {
-      plan_.set_rebalance_count(plan_.rebalance_count() + 1);
-      reasons_.emplace_back("rows balanced by measured rate");
-    }
     if (reasons_.empty()) reasons_.emplace_back("a connection or a task failed");
     plan_.set_reason(fmt::format("{}", fmt::join(reasons_, "; ")));
     return {.plan = std::make_shared<const Plan>(plan_.SerializeAsString()), .changes_assignment = changes_assignment};
@@ -103,9 +96,6 @@ class PlanBuilder {
       ++joined_count_;
       return holder;
     }
-    const auto measured = assessment_.measured_weights.find(member.identity.incarnation);
-    holder.weight =
-        measured != assessment_.measured_weights.end() ? measured->second : previous_->get_member(*slot).weight();
     holder.rows = previous_->list_rows(*slot);
     return holder;
   }
@@ -116,9 +106,7 @@ class PlanBuilder {
     for (const PlanCandidate* candidate : grid_) {
       wire::Member& member = *plan_.add_slots();
       if (candidate == nullptr) continue;
-      member.set_incarnation(candidate->identity.incarnation);
-      member.set_api_address(candidate->identity.api_address);
-      member.set_peer_address(candidate->identity.peer_address);
+      member = encode_identity(candidate->identity);
       member.set_weight(holder->weight);
       for (const RowRange& range : holder->rows) *member.add_rows() = encode_range(range);
       if (const auto slot = find_previous_slot(*candidate))
@@ -137,8 +125,11 @@ class PlanBuilder {
       const auto known =
           std::ranges::find(*plan_.mutable_evictions(), worker.api_address, &wire::Eviction::api_address);
       wire::Eviction& eviction = known != plan_.mutable_evictions()->end() ? *known : *plan_.add_evictions();
-      const uint32_t exponent =
-          std::min(kMaxBackoffExponent, eviction.backoff_exponent() + (is_straggler ? kStragglerBackoffIncrement : 1));
+      const uint32_t exponent = std::min(kMaxBackoffExponent, eviction.backoff_exponent() + 1);
+      // A process that is slow or fails twice will probably do so again, whereas a restarted one is probably healthy.
+      eviction.set_is_final(is_straggler || assessment_.disconnected.contains(worker.incarnation) ||
+                            eviction.incarnation() == worker.incarnation);
+      eviction.set_incarnation(worker.incarnation);
       eviction.set_api_address(worker.api_address);
       eviction.set_backoff_exponent(exponent);
       eviction.set_rejoin_step_index(request_.step_index + (1U << (exponent - 1)));

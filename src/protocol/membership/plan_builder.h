@@ -34,7 +34,7 @@ struct PlanProposal {
 size_t compute_useful_worker_count(const wire::JobSummary& job);
 
 // Builds the plan that follows request.previous. It omits stragglers and one end of each link that failed twice in a
-// row, unless their rows have no other reader, and balances rows by measured rate if the loads are uneven.
+// row, unless their rows have no other reader.
 PlanProposal build_plan(const PlanRequest& request);
 
 }  // namespace exactsplit

@@ -6,6 +6,12 @@
 #include "common/hash.h"
 
 namespace exactsplit {
+namespace {
+
+// Fewer new workers gain less than a new epoch and the moving of rows cost.
+constexpr size_t kMaxMembersPerNewWorker = 32;
+
+}  // namespace
 
 void Proposer::schedule_proposal(Seconds delay, ProposalPurpose purpose) {
   purpose_ = is_idle() ? purpose : std::max(purpose_, purpose);
@@ -48,8 +54,10 @@ std::vector<WorkerIdentity> Proposer::list_leased_members(const StoreSnapshot& s
 // Prefers the same workers for the same input (rendezvous hashing), because they may have its bins cached.
 std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) const {
   std::set<std::string_view> backed_off_addresses;
+  std::set<Incarnation> excluded_workers = state_.terminated_workers;
   if (state_.plan && blocker_.kind != PlanBlocker::Kind::kRowsUnreachable) {
     for (const wire::Eviction& eviction : state_.plan->get_content().evictions()) {
+      if (eviction.is_final()) excluded_workers.insert(eviction.incarnation());
       if (eviction.rejoin_step_index() > state_.history.get_step_index()) {
         backed_off_addresses.insert(eviction.api_address());
       }
@@ -58,7 +66,7 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
   std::vector<WorkerIdentity> workers = snapshot_.leased_workers;
   std::erase_if(workers, [&](const WorkerIdentity& worker) {
     return (state_.plan && state_.plan->find_slot(worker.incarnation)) ||
-           state_.terminated_workers.contains(worker.incarnation) || backed_off_addresses.contains(worker.api_address);
+           excluded_workers.contains(worker.incarnation) || backed_off_addresses.contains(worker.api_address);
   });
   const uint64_t seed = compute_checksum(snapshot_.job.inventory_digest());
   std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
@@ -79,20 +87,25 @@ void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
       state_.is_member() ? state_.plan->list_members() : std::vector<WorkerIdentity>();
   std::erase_if(targets, [this](const auto& member) { return state_.terminated_workers.contains(member.incarnation); });
   // Adding workers moves rows, so a recovery in the middle of a step adds them only if it cannot do without.
-  if (!is_required() || targets.empty() || blocker_.kind == PlanBlocker::Kind::kRowsUnreachable) {
+  if (purpose_ == ProposalPurpose::kAddWorkers || targets.empty() ||
+      blocker_.kind == PlanBlocker::Kind::kRowsUnreachable) {
     const size_t available_count = std::ranges::count_if(
         targets, [this](const WorkerIdentity& member) { return !unavailable_workers_.contains(member.incarnation); });
     const std::vector<WorkerIdentity> new_workers = select_new_workers(available_count);
-    if (new_workers.empty() && purpose_ == ProposalPurpose::kAddWorkers) {
+    if (new_workers.size() * kMaxMembersPerNewWorker <= available_count && purpose_ == ProposalPurpose::kAddWorkers) {
       phase_ = Phase::kIdle;
       return;
     }
     std::ranges::copy(new_workers, std::back_inserter(targets));
   }
   wire::Poll request;
-  request.set_poll_id(mix_bits(std::bit_cast<uint64_t>(state_.now)) + state_.get_epoch());
+  request.set_poll_id(mix_bits(std::bit_cast<uint64_t>(state_.now) + mix_bits(state_.options.identity.incarnation)) +
+                      state_.get_epoch());
   *request.mutable_job() = snapshot.job;
-  poll_.emplace(std::move(request), targets, state_.get_timeouts(), state_.now, state_.actions);
+  poll_.emplace(std::move(request),
+                group_poll_targets(std::move(targets), state_.plan.get(), state_.options.identity.incarnation,
+                                   state_.options.radix),
+                PollOptions{state_.get_timeouts(), state_.options.radix, is_required()}, state_.now, state_.actions);
   phase_ = Phase::kPolling;
   advance_time();
 }
@@ -103,7 +116,7 @@ void Proposer::handle_store_failure() {
 }
 
 void Proposer::handle_poll_reply(Incarnation sender, const wire::PollReply& reply) {
-  if (poll_) poll_->record_reply(sender, reply);
+  if (poll_) poll_->record_reply(sender, reply, state_.now);
   advance_time();
 }
 
@@ -127,8 +140,8 @@ bool Proposer::check_majority() {
 
   if (!first_minority_time_) first_minority_time_ = state_.now;
   const Timeouts timeouts = state_.get_timeouts();
-  const Seconds delay = timeouts.get_first_contact_timeout() + timeouts.get_proposal_delay(members.size()) +
-                        2 * timeouts.get_poll_timeout(members.size());
+  const Seconds delay = timeouts.get_first_contact_timeout(members.size()) +
+                        timeouts.get_proposal_delay(members.size()) + 2 * timeouts.get_poll_timeout(members.size());
   return state_.now - *first_minority_time_ >= (has_first_member ? delay : 3 * delay);
 }
 

@@ -18,9 +18,9 @@ struct PlanBlocker {
 
 // In increasing urgency.
 enum class ProposalPurpose {
-  kAddWorkers,   // One attempt, which ends without a poll if the store lists no new worker.
-  kBalanceLoad,  // One attempt, which writes a plan only if it changes the members or their rows.
-  kRequired,     // Retried until there is a newer plan.
+  kAddWorkers,       // One attempt, which ends without a poll if the store lists too few new workers.
+  kEvictStragglers,  // One attempt, which writes a plan only if it changes the members or their rows.
+  kRequired,         // Retried until there is a newer plan.
 };
 
 // Tries to write the plan that follows the latest known one: read the store, poll the workers, put the plan.

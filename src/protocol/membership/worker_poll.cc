@@ -2,46 +2,131 @@
 
 #include <algorithm>
 
-namespace exactsplit {
+#include "protocol/membership/member_assessment.h"
 
-WorkerPoll::WorkerPoll(wire::Poll request, const std::vector<WorkerIdentity>& targets, Timeouts timeouts, Seconds now,
-                       ActionQueue& actions)
-    : timeouts_(timeouts),
-      send_time_(now),
-      suspect_deadline_(now + timeouts.get_heartbeat_interval()),
-      deadline_(now + timeouts.get_poll_timeout(targets.size())),
-      actions_(actions) {
-  *request_.mutable_poll() = std::move(request);
-  for (const WorkerIdentity& target : targets) pending_.emplace(target.incarnation, target);
+namespace exactsplit {
+namespace {
+
+// Appends the rows of a grid, each beginning in the proposer's column. An empty identity is a vacancy.
+void append_grid_rows(const std::vector<WorkerIdentity>& grid, Incarnation proposer, uint32_t radix,
+                      std::vector<PollGroup>& groups) {
+  const size_t side_length = compute_side_length(radix, grid.size());
+  const size_t proposer_slot = std::ranges::find(grid, proposer, &WorkerIdentity::incarnation) - grid.begin();
+  for (size_t row_begin = 0; row_begin < grid.size(); row_begin += side_length) {
+    PollGroup group;
+    for (size_t offset = 0; offset < side_length; ++offset) {
+      const size_t slot = row_begin + (proposer_slot + offset) % side_length;
+      if (slot < grid.size() && grid[slot].incarnation != 0) group.push_back(grid[slot]);
+    }
+    if (!group.empty()) groups.push_back(std::move(group));
+  }
 }
 
-void WorkerPoll::record_reply(Incarnation sender, const wire::PollReply& reply) {
+}  // namespace
+
+std::vector<PollGroup> group_poll_targets(std::vector<WorkerIdentity> targets, const Plan* plan, Incarnation proposer,
+                                          uint32_t radix) {
+  std::ranges::sort(targets, {}, &WorkerIdentity::api_address);
+  std::vector<WorkerIdentity> members(plan != nullptr ? plan->get_content().slots_size() : 0);
+  std::vector<WorkerIdentity> new_workers;
+  for (WorkerIdentity& target : targets) {
+    const std::optional<Slot> slot = plan != nullptr ? plan->find_slot(target.incarnation) : std::nullopt;
+    (slot ? members[*slot] : new_workers.emplace_back()) = std::move(target);
+  }
+  std::vector<PollGroup> groups;
+  append_grid_rows(members, proposer, radix, groups);
+  append_grid_rows(new_workers, proposer, radix, groups);
+  return groups;
+}
+
+WorkerPoll::WorkerPoll(wire::Poll request, std::vector<PollGroup> groups, PollOptions options, Seconds now,
+                       ActionQueue& actions)
+    : options_(options), start_time_(now), reply_time_(now), actions_(actions) {
+  *request_.mutable_poll() = std::move(request);
+  for (PollGroup& group : groups) {
+    for (const WorkerIdentity& target : group) pending_.emplace(target.incarnation, target);
+    groups_.push_back({std::move(group)});
+  }
+}
+
+void WorkerPoll::record_reply(Incarnation sender, const wire::PollReply& reply, Seconds now) {
   const auto target = pending_.find(sender);
   if (target == pending_.end() || reply.poll_id() != request_.poll().poll_id()) return;
   replies_.emplace(sender, PlanCandidate{target->second, reply});
   pending_.erase(target);
+  reply_time_ = now;
   suspects_.insert(reply.suspects().begin(), reply.suspects().end());
+  if (options_.waits_for_slow_workers) return;
+  for (const Incarnation peer : reply.slow_peers()) {
+    if (++slow_report_counts_[peer] >= compute_slow_report_quorum(replies_.size() + pending_.size())) {
+      suspects_.insert(peer);
+    }
+  }
+}
+
+bool WorkerPoll::is_finished(Seconds now) const {
+  const Timeouts& timeouts = options_.timeouts;
+  if (pending_.empty() || now - start_time_ >= timeouts.get_poll_timeout(replies_.size() + pending_.size()))
+    return true;
+  // Many missing replies suggest a slow network, and a few suggest failed workers.
+  constexpr size_t kMinRepliesPerMissingReply = 8;
+  if (replies_.size() >= kMinRepliesPerMissingReply * pending_.size() && now - reply_time_ >= timeouts.failure) {
+    return true;
+  }
+  return now - start_time_ >= timeouts.get_suspect_reply_timeout() &&
+         std::ranges::all_of(pending_, [this](const auto& target) { return suspects_.contains(target.first); });
+}
+
+bool WorkerPoll::can_relay(const WorkerIdentity& worker) const {
+  const auto reply = replies_.find(worker.incarnation);
+  if (reply != replies_.end()) return reply->second.reply.status() != wire::PollReply::DRAINING;
+  return pending_.contains(worker.incarnation) && !suspects_.contains(worker.incarnation);
+}
+
+bool WorkerPoll::replace_relay(Group& group) const {
+  for (size_t attempt = 0; attempt < group.workers.size(); ++attempt) {
+    group.relay_index = (group.relay_index + 1) % group.workers.size();
+    if (can_relay(group.workers[group.relay_index])) return true;
+  }
+  return false;
 }
 
 bool WorkerPoll::advance_time(Seconds now) {
-  const auto is_suspect = [this](const auto& target) { return suspects_.contains(target.first); };
-  if (pending_.empty() || now >= deadline_ || (now >= suspect_deadline_ && std::ranges::all_of(pending_, is_suspect))) {
-    return true;
-  }
-  if (now >= send_time_) {
-    send_time_ = now + 2 * timeouts_.get_heartbeat_interval();
-    for (const auto& [incarnation, target] : pending_) actions_.emplace_back(SendMessage{target, request_});
+  if (is_finished(now)) return true;
+  const bool is_repeated = send_time_ && now - *send_time_ >= 2 * options_.timeouts.get_heartbeat_interval();
+  const bool is_due = !send_time_ || is_repeated;
+  if (is_due) send_time_ = now;
+  for (Group& group : groups_) {
+    const bool has_failed_relay =
+        pending_.size() + replies_.size() > options_.max_direct_count && !can_relay(group.workers[group.relay_index]);
+    const bool has_new_relay = (is_repeated || has_failed_relay) && replace_relay(group);
+    if (is_due || has_new_relay) send_to_group(group, request_, /*includes_responders=*/false);
   }
   return false;
+}
+
+void WorkerPoll::send_to_group(const Group& group, wire::Message message, bool includes_responders) const {
+  const WorkerIdentity& relay = group.workers[group.relay_index];
+  const bool is_direct =
+      pending_.size() + (includes_responders ? replies_.size() : 0) <= options_.max_direct_count || !can_relay(relay);
+  for (const WorkerIdentity& worker : group.workers) {
+    if (!pending_.contains(worker.incarnation) && !(includes_responders && replies_.contains(worker.incarnation))) {
+      continue;
+    }
+    if (is_direct) {
+      actions_.emplace_back(SendMessage{worker, message});
+    } else {
+      *message.add_relay_targets() = encode_identity(worker);
+    }
+  }
+  if (message.relay_targets_size() != 0) actions_.emplace_back(SendMessage{relay, std::move(message)});
 }
 
 void WorkerPoll::send_cancellations(bool is_plan_proposed) const {
   wire::Message message;
   message.mutable_poll_cancellation();
   // A paused worker reads the poll when it resumes.
-  for (const auto& [incarnation, target] : pending_) actions_.emplace_back(SendMessage{target, message});
-  if (is_plan_proposed) return;
-  for (const auto& [incarnation, candidate] : replies_) actions_.emplace_back(SendMessage{candidate.identity, message});
+  for (const Group& group : groups_) send_to_group(group, message, !is_plan_proposed);
 }
 
 }  // namespace exactsplit

@@ -9,14 +9,27 @@
 
 namespace exactsplit {
 
+// Workers that are polled through one of them, the relay. The first is the preferred relay.
+using PollGroup = std::vector<WorkerIdentity>;
+
+// Divides `targets` by the rows of the grid of `plan`, and those that are not in it by the rows of the grid that they
+// would form, so that a poll uses the connections that the job needs anyway. `plan` may be null.
+std::vector<PollGroup> group_poll_targets(std::vector<WorkerIdentity> targets, const Plan* plan, Incarnation proposer,
+                                          uint32_t radix);
+
+struct PollOptions {
+  Timeouts timeouts;
+  size_t max_direct_count = 32;        // Up to this many unanswered targets are polled without relays.
+  bool waits_for_slow_workers = true;  // For those that the replies name as slow_peers.
+};
+
 // One round of asking workers whether they can be members of the next plan. Not thread-safe.
 class WorkerPoll {
  public:
   // `actions` must outlive the poll.
-  WorkerPoll(wire::Poll request, const std::vector<WorkerIdentity>& targets, Timeouts timeouts, Seconds now,
-             ActionQueue& actions);
+  WorkerPoll(wire::Poll request, std::vector<PollGroup> groups, PollOptions options, Seconds now, ActionQueue& actions);
 
-  void record_reply(Incarnation sender, const wire::PollReply& reply);
+  void record_reply(Incarnation sender, const wire::PollReply& reply, Seconds now);
   void remove_target(Incarnation target) { pending_.erase(target); }
 
   // Repeats unanswered requests when that is due. Returns true if there is no reply left that is worth waiting for.
@@ -29,15 +42,29 @@ class WorkerPoll {
   [[nodiscard]] const std::map<Incarnation, WorkerIdentity>& get_pending_targets() const { return pending_; }
 
  private:
+  struct Group {
+    PollGroup workers;
+    size_t relay_index = 0;
+  };
+
+  [[nodiscard]] bool is_finished(Seconds now) const;
+  [[nodiscard]] bool can_relay(const WorkerIdentity& worker) const;
+  // Selects the next worker that can relay, and returns whether there is one.
+  bool replace_relay(Group& group) const;
+  // Sends `message` to the group's unanswered targets, and with `includes_responders` to those that replied.
+  void send_to_group(const Group& group, wire::Message message, bool includes_responders) const;
+
   wire::Message request_;
-  Timeouts timeouts_;
-  Seconds send_time_;
-  Seconds suspect_deadline_;
-  Seconds deadline_;
+  PollOptions options_;
+  Seconds start_time_;
+  Seconds reply_time_;
+  std::optional<Seconds> send_time_;
   ActionQueue& actions_;
+  std::vector<Group> groups_;
   std::map<Incarnation, WorkerIdentity> pending_;
   std::map<Incarnation, PlanCandidate> replies_;
   std::set<Incarnation> suspects_;
+  std::map<Incarnation, size_t> slow_report_counts_;
 };
 
 }  // namespace exactsplit

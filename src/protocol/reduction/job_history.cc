@@ -8,8 +8,8 @@ void JobHistory::add_decision(uint32_t step_index, const Bytes& decision) {
   finished_tiles_ = {};
   entries_.clear();
   unretained_tiles_.clear();
-  std::erase_if(retained_groups_,
-                [this](const auto& entry) { return entry.first + kMaxStateStepDistance < get_step_index(); });
+  stolen_shards_.clear();
+  std::erase_if(retained_groups_, [this](const auto& entry) { return entry.first + 1 < get_step_index(); });
 }
 
 void JobHistory::add_decisions(const wire::Decisions& decisions) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/actions.h"
 
@@ -15,8 +16,10 @@ class JobHistory {
   [[nodiscard]] uint32_t get_step_index() const { return static_cast<uint32_t>(decisions_.size()); }
   [[nodiscard]] const RangeSet& get_finished_tiles() const { return finished_tiles_; }
   [[nodiscard]] const ResultEntries& get_entries() const { return entries_; }
-  // By step index, for the current step and the kMaxStateStepDistance before it.
+  // By step index, for the current step and the one before it.
   [[nodiscard]] const std::map<uint32_t, RangeSet>& get_retained_groups() const { return retained_groups_; }
+  // The other members' shards of which this member holds the current step's state.
+  [[nodiscard]] std::set<RowRange>& get_stolen_shards() { return stolen_shards_; }
 
   // Appends the decision if `step_index` is the first undecided step, and ignores it otherwise.
   void add_decision(uint32_t step_index, const Bytes& decision);
@@ -35,6 +38,7 @@ class JobHistory {
   ResultEntries entries_;
   std::map<uint32_t, RangeSet> unretained_tiles_;  // By group index. Filled with the step's first retained tile.
   std::map<uint32_t, RangeSet> retained_groups_;
+  std::set<RowRange> stolen_shards_;
 };
 
 }  // namespace exactsplit

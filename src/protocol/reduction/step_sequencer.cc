@@ -6,9 +6,13 @@
 
 namespace exactsplit {
 
-StepSequencer::StepSequencer(PeerLinks& links, JobHistory& history, ActionQueue& actions,
+StepSequencer::StepSequencer(PeerLinks& links, JobHistory& history, ActionQueue& actions, MemberResources resources,
                              const std::function<wire::MemberStatistics()>& collect_statistics)
-    : links_(links), history_(history), actions_(actions), collect_statistics_(collect_statistics) {
+    : links_(links),
+      history_(history),
+      actions_(actions),
+      context_{links, history, actions, std::move(resources)},
+      collect_statistics_(collect_statistics) {
   wire::Message message;
   message.mutable_sync()->set_decision_count(history_.get_step_index());
   for (const Slot child : links_.get_decision_links().children) {
@@ -52,11 +56,10 @@ void StepSequencer::handle_tile_message(ReceivedMessage received) {
   const wire::Message& message = received.message;
   if (message.step_index() < history_.get_step_index()) return;
   if (!reducer_ || message.step_index() > history_.get_step_index()) {
-    early_messages_.push_back(std::move(received));
-  } else if (message.has_partial()) {
-    reducer_->handle_partial(message.partial(), std::move(received.payload));
-  } else if (message.has_credit()) {
-    reducer_->handle_credit(message.credit().tile_index());
+    if (!message.has_heartbeat()) early_messages_.push_back(std::move(received));
+  } else {
+    reducer_->handle_message(*links_.get_plan().find_slot(received.sender.incarnation), message,
+                             std::move(received.payload));
   }
 }
 
@@ -66,24 +69,17 @@ void StepSequencer::handle_step_prepared(StepToken token, PreparedStep step) {
   advance_state();
 }
 
-void StepSequencer::handle_tile_computed(StepToken token, uint32_t tile_index, std::vector<Bytes> partials,
-                                         Seconds seconds) {
+void StepSequencer::handle_task_result(StepToken token, TaskResult result) {
   if (token != get_token()) return;
-  reducer_->handle_computed(tile_index, std::move(partials), seconds);
+  if (const auto* finalized = std::get_if<TileFinalized>(&result)) {
+    history_.add_own_result(*step_, finalized->tile_index, finalized->result);
+  }
+  reducer_->handle_result(std::move(result));
   advance_state();
 }
 
-void StepSequencer::handle_tile_merged(StepToken token, uint32_t tile_index, Bytes partial) {
-  if (token != get_token()) return;
-  reducer_->handle_merged(tile_index, std::move(partial));
-  advance_state();
-}
-
-void StepSequencer::handle_tile_finalized(StepToken token, uint32_t tile_index, const TileResult& result) {
-  if (token != get_token()) return;
-  history_.add_own_result(*step_, tile_index, result);
-  reducer_->handle_finalized(tile_index);
-  advance_state();
+void StepSequencer::advance_time(Seconds elapsed) {
+  if (reducer_) reducer_->advance_time(elapsed);
 }
 
 bool StepSequencer::has_pending_task() const { return !step_ || (reducer_ && reducer_->has_pending_task()); }
@@ -97,7 +93,6 @@ void StepSequencer::advance_state() {
   if (state_ != State::kRunning || !prepare_step()) return;
   if (step_->layout.tiles.empty()) {
     state_ = State::kComplete;
-
     return;
   }
   if (!reducer_) start_reduction();
@@ -142,7 +137,7 @@ void StepSequencer::start_reduction() {
     // The root holds the results of the tiles that earlier epochs finished.
     required_tiles_ = required_tiles_.compute_difference(decode_range_set(start_.finished_tiles()));
   }
-  reducer_.emplace(get_token(), step_->layout, start_, links_, load_meter_, actions_);
+  reducer_.emplace(get_token(), step_->layout, start_, context_);
   for (ReceivedMessage& received : std::exchange(early_messages_, {})) handle_tile_message(std::move(received));
 }
 

@@ -22,22 +22,21 @@ struct ReceivedMessage {
 // Not thread-safe.
 class StepSequencer {
  public:
-  // The arguments must outlive the sequencer.
-  StepSequencer(PeerLinks& links, JobHistory& history, ActionQueue& actions,
+  // The referenced objects must outlive the sequencer.
+  StepSequencer(PeerLinks& links, JobHistory& history, ActionQueue& actions, MemberResources resources,
                 const std::function<wire::MemberStatistics()>& collect_statistics);
 
-  // Takes a Sync, Report, Start, Partial or Credit of this epoch, in any order and any number of times.
+  // Takes the messages of this epoch, in any order and any number of times.
   void handle_message(ReceivedMessage received);
   void handle_step_prepared(StepToken token, PreparedStep step);
-  void handle_tile_computed(StepToken token, uint32_t tile_index, std::vector<Bytes> partials, Seconds seconds);
-  void handle_tile_merged(StepToken token, uint32_t tile_index, Bytes partial);
-  void handle_tile_finalized(StepToken token, uint32_t tile_index, const TileResult& result);
+  void handle_task_result(StepToken token, TaskResult result);
+  void advance_time(Seconds elapsed);
 
   // Returns null between steps.
   [[nodiscard]] const TileReducer* get_reducer() const { return reducer_ ? &*reducer_ : nullptr; }
   [[nodiscard]] bool has_pending_task() const;
   [[nodiscard]] bool is_complete() const { return state_ == State::kComplete; }
-  [[nodiscard]] const wire::Load& get_load() const { return load_meter_.get_load(); }
+  [[nodiscard]] const wire::Load& get_load() const { return context_.load_meter.get_load(); }
 
  private:
   enum class State { kSynchronizing, kAwaitingStart, kRunning, kComplete };
@@ -57,6 +56,7 @@ class StepSequencer {
   PeerLinks& links_;
   JobHistory& history_;
   ActionQueue& actions_;
+  EpochContext context_;
   const std::function<wire::MemberStatistics()>& collect_statistics_;
   State state_ = State::kSynchronizing;
   std::map<Slot, uint32_t> decision_counts_;  // How many decisions each neighbor is known to hold.
@@ -65,7 +65,6 @@ class StepSequencer {
   std::optional<PreparedStep> step_;
   wire::Start start_;
   RangeSet required_tiles_;
-  LoadMeter load_meter_{links_.get_plan().get_epoch()};
   std::optional<TileReducer> reducer_;
   std::vector<ReceivedMessage> early_messages_;
 };

@@ -5,44 +5,74 @@
 #include "protocol/reduction/coverage.h"
 
 namespace exactsplit {
+namespace {
 
-TileReducer::TileReducer(StepToken token, const StepLayout& layout, const wire::Start& start, PeerLinks& links,
-                         LoadMeter& load_meter, ActionQueue& actions)
-    : token_(token),
-      links_(links),
-      actions_(actions),
-      tiles_(list_tiles(layout, start)),
-      load_meter_(load_meter),
-      unsent_count_(std::ranges::count_if(tiles_, [](const Tile& tile) { return tile.links->parent.has_value(); })) {
-  load_meter_.begin_step(tiles_.size());
-  start_tiles();
-}
-
-std::vector<TileReducer::Tile> TileReducer::list_tiles(const StepLayout& layout, const wire::Start& start) const {
+std::vector<ScheduledTile> list_unfinished_tiles(StepToken token, const StepLayout& layout, const wire::Start& start) {
   const RangeSet finished_tiles = decode_range_set(start.finished_tiles());
-  const auto retained = start.retained_groups().find(token_.step_index - layout.state_step_distance);
+  const auto retained = start.retained_groups().find(token.step_index - 1);
   const RangeSet retained_groups =
       retained == start.retained_groups().end() ? RangeSet() : decode_range_set(retained->second);
-  std::vector<Tile> tiles;
+  std::vector<ScheduledTile> tiles;
   for (uint32_t tile_index = 0; tile_index < layout.tiles.size(); ++tile_index) {
     if (finished_tiles.contains(tile_index)) continue;
-    const auto& [group_index, partial_bytes] = layout.tiles[tile_index];
-    const TreeLinks& links = links_.get_reduction_links(group_index);
-    tiles.push_back({.task = {tile_index, retained_groups.contains(group_index)},
-                     .credit_bytes = partial_bytes,
-                     .links = &links,
-                     .missing_input_count = links.children.size() + 1});
+    const TileLayout& tile = layout.tiles[tile_index];
+    tiles.push_back({{tile_index, retained_groups.contains(tile.group_index)}, tile});
   }
   return tiles;
 }
 
-TileReducer::Tile* TileReducer::find_tile(uint32_t tile_index) {
-  const auto tile =
-      std::ranges::lower_bound(tiles_, tile_index, {}, [](const Tile& element) { return element.task.tile_index; });
-  return tile != tiles_.end() && tile->task.tile_index == tile_index ? &*tile : nullptr;
+}  // namespace
+
+TileReducer::TileReducer(StepToken token, const StepLayout& layout, const wire::Start& start, EpochContext& context)
+    : token_(token),
+      links_(context.links),
+      actions_(context.actions),
+      load_meter_(context.load_meter),
+      tasks_(token, list_unfinished_tiles(token, layout, start), context.resources, links_.get_peer_count() != 0,
+             actions_),
+      granter_(tasks_, links_, actions_),
+      stealer_(tasks_, links_, context.history.get_stolen_shards(), actions_) {
+  for (size_t position = 0; position < tasks_.get_tile_count(); ++position) {
+    const ScheduledTile& tile = tasks_.get_tile(position);
+    const TreeLinks& links = links_.get_reduction_links(tile.layout.group_index);
+    tiles_.push_back({.task = tile.task,
+                      .credit_bytes = tile.layout.partial_bytes,
+                      .links = &links,
+                      .missing_input_count = links.children.size() + 1});
+    if (links.parent) ++unsent_count_;
+  }
+  load_meter_.begin_step(tiles_.size());
+  advance_tiles();
 }
 
-void TileReducer::start_tiles() {
+bool TileReducer::has_pending_task() const {
+  return pending_merge_count_ != 0 || tasks_.has_running_task() || granter_.has_running_task() ||
+         stealer_.has_running_task();
+}
+
+TileReducer::Tile* TileReducer::find_tile(uint32_t tile_index) {
+  const std::optional<size_t> position = tasks_.find_position(tile_index);
+  return position ? &tiles_[*position] : nullptr;
+}
+
+void TileReducer::advance_time(Seconds elapsed) {
+  tasks_.advance_time(elapsed);
+  granter_.advance_time(elapsed);
+  stealer_.advance_time(elapsed);
+  advance_tiles();
+}
+
+void TileReducer::advance_tiles() {
+  advance_window();
+  tasks_.start_tasks(granter_.has_shard_state());
+  granter_.close_if_nearly_finished();
+  while (auto finished = tasks_.take_finished_tile()) {
+    add_input(tiles_[finished->first], links_.get_slot(), std::move(finished->second));
+  }
+  stealer_.start_requests();
+}
+
+void TileReducer::advance_window() {
   for (; window_begin_ < window_end_ && tiles_[window_begin_].is_acknowledged; ++window_begin_) {
     window_bytes_ -= tiles_[window_begin_].credit_bytes;
   }
@@ -51,70 +81,104 @@ void TileReducer::start_tiles() {
     const Tile& tile = tiles_[window_end_];
     if (window_end_ > window_begin_ && window_bytes_ + tile.credit_bytes > credit_bytes) break;
     window_bytes_ += tile.credit_bytes;
-    ++pending_task_count_;
-    actions_.emplace_back(ComputeTile{token_, tile.task});
   }
+  tasks_.set_window_end(window_end_);
 }
 
-void TileReducer::handle_partial(const wire::Partial& partial, Bytes payload) {
+void TileReducer::handle_message(Slot sender, const wire::Message& message, Bytes payload) {
+  if (message.has_partial()) {
+    handle_partial(sender, message.partial(), std::move(payload));
+  } else if (message.has_credit()) {
+    if (Tile* tile = find_tile(message.credit().tile_index())) tile->is_acknowledged = true;
+  } else if (message.has_heartbeat()) {
+    stealer_.record_backlog(sender, message.heartbeat().backlog_seconds());
+  } else if (message.has_steal_request()) {
+    granter_.handle_request(sender, message.steal_request());
+  } else if (message.has_steal_reply()) {
+    stealer_.handle_reply(message.steal_reply());
+  } else if (message.has_stolen_partial()) {
+    const wire::StolenPartial& partial = message.stolen_partial();
+    tasks_.add_stolen_result(partial.position(), decode_range(partial.shard()), std::move(payload));
+  } else if (message.has_shard_state_request()) {
+    stealer_.handle_state_request(sender);
+  } else if (message.has_shard_state()) {
+    granter_.handle_shard_state(sender, message.shard_state(), std::move(payload));
+  }
+  advance_tiles();
+}
+
+void TileReducer::handle_partial(Slot sender, const wire::Partial& partial, Bytes payload) {
   Tile* tile = find_tile(partial.tile_index());
   if (tile == nullptr) return;
-  std::vector<Bytes> partials;
-  if (partial.has_rows()) partials.push_back(std::move(payload));
-  add_input(*tile, decode_range_set(partial.slots()), std::move(partials));
+  PartialSums sums{decode_range_set(partial.rows())};
+  if (!sums.rows.empty()) sums.partials.push_back(std::move(payload));
+  add_input(*tile, sender, std::move(sums));
 }
 
-void TileReducer::handle_computed(uint32_t tile_index, std::vector<Bytes> partials, Seconds seconds) {
-  --pending_task_count_;
-  Tile* tile = find_tile(tile_index);
-  load_meter_.record_tile(tile - tiles_.data(), seconds);
-  add_input(*tile, RangeSet({links_.get_slot(), links_.get_slot() + 1}), std::move(partials));
+void TileReducer::handle_result(TaskResult result) {
+  std::visit([this](auto& alternative) { apply_result(std::move(alternative)); }, result);
+  advance_tiles();
 }
 
-void TileReducer::add_input(Tile& tile, const RangeSet& slots, std::vector<Bytes> partials) {
-  if (tile.missing_input_count == 0 || !are_rows_disjoint(tile.slots, slots)) return;
-  tile.slots.insert(slots);
-  std::ranges::move(partials, std::back_inserter(tile.partials));
+void TileReducer::apply_result(TileComputed result) {
+  const size_t position = *tasks_.find_position(result.tile_index);
+  load_meter_.record_tile(position, tasks_.add_own_result(position, std::move(result)));
+}
+
+void TileReducer::apply_result(TileMerged result) {
+  --pending_merge_count_;
+  send_partial(*find_tile(result.tile_index), std::move(result.partial));
+}
+
+void TileReducer::apply_result(const TileFinalized& result) {
+  --pending_merge_count_;
+  Tile& tile = *find_tile(result.tile_index);
+  send_credits(tile);
+  tile.is_acknowledged = true;
+}
+
+void TileReducer::apply_result(StolenTaskComputed result) {
+  stealer_.handle_task_computed(*tasks_.find_position(result.tile_index), std::move(result.partial), result.seconds);
+}
+
+void TileReducer::apply_result(ShardStateExported result) {
+  stealer_.handle_state_exported(result.shard, std::move(result.state));
+}
+
+void TileReducer::apply_result(ShardStateImported /*result*/) { granter_.handle_state_imported(); }
+
+void TileReducer::add_input(Tile& tile, Slot sender, PartialSums sums) {
+  if (tile.missing_input_count == 0 || !is_first_partial(tile.senders, sender)) return;
+  if (!are_rows_disjoint(tile.sums.rows, sums.rows)) {
+    throw_internal("cannot merge tile_index={}: the sum from slot={} repeats rows {}", tile.task.tile_index, sender,
+                   sums.rows.compute_intersection(tile.sums.rows).to_string());
+  }
+  tile.senders.insert(sender);
+  tile.sums.rows.insert(sums.rows);
+  std::ranges::move(sums.partials, std::back_inserter(tile.sums.partials));
   if (--tile.missing_input_count != 0) return;
 
-  partials = std::exchange(tile.partials, {});
+  std::vector<Bytes> partials = std::exchange(tile.sums.partials, {});
   if (!tile.links->parent) {
-    if (!covers_all_rows(tile.slots, links_.get_plan())) {
-      throw_internal("cannot finalize tile_index={}: merged slots={}, expected {}", tile.task.tile_index,
-                     tile.slots.to_string(), links_.get_plan().get_topology().get_member_set().to_string());
+    if (!covers_all_rows(tile.sums.rows, links_.get_plan())) {
+      throw_internal("cannot finalize tile_index={}: merged rows {}, expected row_count={}", tile.task.tile_index,
+                     tile.sums.rows.to_string(), links_.get_plan().get_content().job().row_count());
     }
-    ++pending_task_count_;
+    ++pending_merge_count_;
     actions_.emplace_back(FinalizeTile{token_, tile.task, std::move(partials)});
   } else if (partials.size() > 1) {
-    ++pending_task_count_;
+    ++pending_merge_count_;
     actions_.emplace_back(MergeTile{token_, tile.task, std::move(partials)});
   } else {
-    send_partial(tile, partials.empty() ? std::nullopt : std::optional(std::move(partials.front())));
+    send_partial(tile, partials.empty() ? Bytes() : std::move(partials.front()));
   }
 }
 
-void TileReducer::handle_merged(uint32_t tile_index, Bytes partial) {
-  --pending_task_count_;
-  send_partial(*find_tile(tile_index), std::move(partial));
-}
-
-void TileReducer::handle_finalized(uint32_t tile_index) {
-  --pending_task_count_;
-  send_credits(*find_tile(tile_index));
-  handle_credit(tile_index);
-}
-
-void TileReducer::handle_credit(uint32_t tile_index) {
-  if (Tile* tile = find_tile(tile_index)) tile->is_acknowledged = true;
-  start_tiles();
-}
-
-void TileReducer::send_partial(Tile& tile, std::optional<Bytes> partial) {
+void TileReducer::send_partial(Tile& tile, Bytes partial) {
   wire::Message message;
   message.mutable_partial()->set_tile_index(tile.task.tile_index);
-  message.mutable_partial()->set_has_rows(partial.has_value());
-  *message.mutable_partial()->mutable_slots() = encode_range_set(std::exchange(tile.slots, {}));
-  links_.send_message(*tile.links->parent, token_.step_index, std::move(message), std::move(partial).value_or(""));
+  *message.mutable_partial()->mutable_rows() = encode_range_set(std::exchange(tile.sums.rows, {}));
+  links_.send_message(*tile.links->parent, token_.step_index, std::move(message), std::move(partial));
   --unsent_count_;
   send_credits(tile);
 }

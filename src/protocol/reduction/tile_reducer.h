@@ -3,9 +3,20 @@
 #include <vector>
 
 #include "protocol/membership/load.h"
-#include "protocol/membership/peer_links.h"
+#include "protocol/reduction/job_history.h"
+#include "protocol/reduction/task_granter.h"
+#include "protocol/reduction/task_stealer.h"
 
 namespace exactsplit {
+
+// What the steps of one epoch share on one member.
+struct EpochContext {
+  PeerLinks& links;
+  JobHistory& history;
+  ActionQueue& actions;
+  MemberResources resources;
+  LoadMeter load_meter{links.get_plan().get_epoch()};
+};
 
 // Moves one member's partial sums up the reduction trees of one step's unfinished tiles, in one epoch.
 //
@@ -14,22 +25,22 @@ namespace exactsplit {
 // cannot deadlock, and a merger receives only tiles within one window of its lowest unmerged tile. Not thread-safe.
 class TileReducer {
  public:
-  // The last three arguments must outlive the reducer. `start` lists the tiles to skip and the retained groups.
-  TileReducer(StepToken token, const StepLayout& layout, const wire::Start& start, PeerLinks& links,
-              LoadMeter& load_meter, ActionQueue& actions);
+  // `context` must outlive the reducer. `start` lists the tiles to skip and the retained groups.
+  TileReducer(StepToken token, const StepLayout& layout, const wire::Start& start, EpochContext& context);
+  TileReducer(const TileReducer&) = delete;
+  TileReducer& operator=(const TileReducer&) = delete;
 
-  // Duplicates, and tiles that this epoch skips, are ignored.
-  void handle_partial(const wire::Partial& partial, Bytes payload);
-  void handle_credit(uint32_t tile_index);
-
-  void handle_computed(uint32_t tile_index, std::vector<Bytes> partials, Seconds seconds);
-  void handle_merged(uint32_t tile_index, Bytes partial);
-  void handle_finalized(uint32_t tile_index);
+  // Takes a Heartbeat, a Partial, a Credit or a message of task stealing. Duplicates, and tiles that this epoch skips,
+  // are ignored.
+  void handle_message(Slot sender, const wire::Message& message, Bytes payload);
+  void handle_result(TaskResult result);
+  void advance_time(Seconds elapsed);
 
   // True when every tile that another member owns has been sent toward it.
   [[nodiscard]] bool has_sent_all_tiles() const { return unsent_count_ == 0; }
   [[nodiscard]] size_t get_unacknowledged_count() const { return tiles_.size() - window_begin_; }
-  [[nodiscard]] bool has_pending_task() const { return pending_task_count_ != 0; }
+  [[nodiscard]] bool has_pending_task() const;
+  [[nodiscard]] Seconds estimate_backlog() const { return granter_.estimate_backlog(); }
 
  private:
   struct Tile {
@@ -38,27 +49,39 @@ class TileReducer {
     const TreeLinks* links = nullptr;
     size_t missing_input_count = 0;
     bool is_acknowledged = false;
-    RangeSet slots;
-    std::vector<Bytes> partials;
+    RangeSet senders;
+    PartialSums sums;
   };
 
-  [[nodiscard]] std::vector<Tile> list_tiles(const StepLayout& layout, const wire::Start& start) const;
+  void apply_result(TileComputed result);
+  void apply_result(TileMerged result);
+  void apply_result(const TileFinalized& result);
+  void apply_result(StolenTaskComputed result);
+  void apply_result(ShardStateExported result);
+  void apply_result(ShardStateImported result);
+
   Tile* find_tile(uint32_t tile_index);
-  void start_tiles();
-  void add_input(Tile& tile, const RangeSet& slots, std::vector<Bytes> partials);
-  void send_partial(Tile& tile, std::optional<Bytes> partial);
+  // Starts the tasks and sends the sums that the last event has made possible.
+  void advance_tiles();
+  void advance_window();
+  void handle_partial(Slot sender, const wire::Partial& partial, Bytes payload);
+  void add_input(Tile& tile, Slot sender, PartialSums sums);
+  void send_partial(Tile& tile, Bytes partial);
   void send_credits(const Tile& tile);
 
   StepToken token_;
   PeerLinks& links_;
   ActionQueue& actions_;
-  std::vector<Tile> tiles_;  // In tile order.
   LoadMeter& load_meter_;
+  TileTasks tasks_;
+  TaskGranter granter_;
+  TaskStealer stealer_;
+  std::vector<Tile> tiles_;  // By position.
   size_t window_begin_ = 0;
   size_t window_end_ = 0;
   uint64_t window_bytes_ = 0;
-  size_t unsent_count_;
-  size_t pending_task_count_ = 0;
+  size_t unsent_count_ = 0;
+  size_t pending_merge_count_ = 0;  // Includes finalizations.
 };
 
 }  // namespace exactsplit

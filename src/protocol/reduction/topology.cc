@@ -16,15 +16,14 @@ std::vector<uint32_t> list_powers(uint32_t base, size_t slot_count) {
   return powers;
 }
 
-// Returns the smallest side length that needs no more dimensions than `radix` does.
+}  // namespace
+
 uint32_t compute_side_length(uint32_t radix, size_t slot_count) {
   auto side = static_cast<uint32_t>(std::clamp<size_t>(slot_count, 2, radix));
   const size_t power_count = list_powers(side, slot_count).size();
   while (side > 2 && list_powers(side - 1, slot_count).size() == power_count) --side;
   return side;
 }
-
-}  // namespace
 
 Topology::Topology(std::vector<bool> is_occupied, uint32_t radix)
     : is_occupied_(std::move(is_occupied)),

@@ -17,6 +17,9 @@ struct TreeLinks {
   std::vector<Slot> children;
 };
 
+// Returns the grid's smallest side length that needs no more dimensions than `radix` does.
+uint32_t compute_side_length(uint32_t radix, size_t slot_count);
+
 // Arranges slots in a grid with at most `radix` slots in each dimension, and derives the reduction tree of each tile
 // owner and the decision tree. Immutable.
 class Topology {

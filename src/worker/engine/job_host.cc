@@ -29,6 +29,8 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
       participant_({.job_id = job_id,
                     .identity = resources.options.identity,
                     .radix = resources.options.reduction_radix,
+                    .thread_count = resources.memory_budget.get_thread_count(),
+                    .shard_rows = resources.memory_budget.get_shard_rows(),
                     .timeouts = {std::chrono::duration<double>(resources.options.failure_timeout).count()},
                     .collect_statistics = [this] { return collect_statistics(); }}),
       admission_(job_id, admission_queue, resources.memory_budget, loader_->get_cache(),

@@ -9,7 +9,6 @@
 #include "input/dataset.h"
 #include "input/inventory/inventory.h"
 #include "jobs/memory_demand.h"
-#include "model/json_memory.h"
 #include "model/policy.h"
 #include "worker/api/inventory_service.h"
 #include "worker/job_store/job_store.h"
@@ -57,9 +56,7 @@ std::shared_ptr<const JobRecord> JobLoader::keep_record(const std::shared_ptr<co
   const std::lock_guard lock(mutex_);
   if (record_) return record_;
   record_ = record;
-  // As much again for the Job and the Dataset.
-  const uint64_t size_bytes =
-      2 * (estimate_json_memory(record->job_document.dump()) + estimate_json_memory(record->parameters.dump()));
+  const uint64_t size_bytes = estimate_record_memory(*record);
   cache_.resize_state_reservation(size_bytes);
   queued_record_charge_ = resources_.memory_budget.charge_queued_record(size_bytes);
   return record_;
@@ -132,7 +129,6 @@ wire::JobSummary JobLoader::summarize_job() {
   const Dataset& dataset = load_dataset(summary.inventory_digest());
   summary.set_record_checksum(record->checksum);
   summary.set_row_count(dataset.get_row_count());
-  summary.set_has_random_access(dataset.is_random_access());
   summary.set_column_count(job->columns.size());
   summary.set_max_state_bytes(
       estimate_max_state_bytes(record->kind, record->parameters, *job, dataset.get_row_count()));

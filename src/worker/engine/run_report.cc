@@ -64,6 +64,7 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
                        {"input_request_count", worker.input_request_count()},
                        {"input_wait_seconds", worker.input_wait_seconds()},
                        {"task_seconds", worker.task_seconds()},
+                       {"stolen_task_seconds", worker.stolen_task_seconds()},
                        {"process_cpu_seconds", worker.process_cpu_seconds()}});
   }
   return {{"worker_count", plan_ ? plan_->get_member_count() : 0},

@@ -26,6 +26,12 @@ struct StepExecutor::TileAccumulator {
   double seconds = 0;
 };
 
+struct StepExecutor::StolenBatch {
+  ComputeStolenTasks action;
+  std::mutex mutex;
+  std::optional<PlannedReads> reads;
+};
+
 StepExecutor::StepExecutor(EngineResources& resources, std::shared_ptr<JobLoader> loader, ExecutorCallbacks callbacks)
     : resources_(resources), loader_(std::move(loader)), callbacks_(std::move(callbacks)) {}
 
@@ -62,6 +68,7 @@ void StepExecutor::submit_task(StepToken token, const TileTask& task, RowRange s
 void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
   statistics.set_task_seconds(task_seconds_);
   statistics.set_input_wait_seconds(input_wait_seconds_);
+  statistics.set_stolen_task_seconds(stolen_task_seconds_);
   if (const Dataset* dataset = loader_->find_dataset()) {
     statistics.set_input_bytes_read(dataset->get_read_counters().byte_count);
     statistics.set_input_request_count(dataset->get_read_counters().request_count);
@@ -70,17 +77,15 @@ void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
 
 void StepExecutor::cancel_tasks() { ++generation_; }
 
-// Shards are cut from the beginning of each range, so giving up a range's last rows changes only its last shard.
+void StepExecutor::post_result(StepToken token, TaskResult result) const {
+  callbacks_.post_reply([token, result = std::move(result)](Participant& participant) mutable {
+    participant.handle_task_result(token, std::move(result));
+  });
+}
+
 void StepExecutor::start_action(const BeginEpoch& action) {
   epoch_ = action;
-  std::vector<RowRange> shards;
-  const uint64_t shard_rows = resources_.memory_budget.get_shard_rows();
-  for (const RowRange& range : action.plan->list_rows(action.slot)) {
-    for (uint64_t begin = range.begin; begin < range.end; begin += shard_rows) {
-      shards.push_back({begin, std::min(range.end, begin + shard_rows)});
-    }
-  }
-  shards_ = std::make_shared<const std::vector<RowRange>>(std::move(shards));
+  shards_ = std::make_shared<const std::vector<RowRange>>(action.shards);
 }
 
 void StepExecutor::start_action(PrepareStep action) {
@@ -133,16 +138,16 @@ void StepExecutor::advance_program(const DecisionLog& decisions) {
 }
 
 void StepExecutor::start_action(const ComputeTile& action) {
-  if (shards_->empty()) {
-    callbacks_.post_reply([action](Participant& participant) {
-      participant.handle_tile_computed(action.token, action.task.tile_index, {}, 0);
-    });
-  }
   const auto accumulator = std::make_shared<TileAccumulator>(shards_, generation_.load());
-  accumulator->pending_shard_count = shards_->size();
+  accumulator->pending_shard_count = shards_->size() - action.skipped_shards.size();
+  if (accumulator->pending_shard_count == 0) post_result(action.token, TileComputed{action.task.tile_index});
   if (const std::lock_guard lock(read_plan_mutex_); read_plan_) {
     accumulator->read_plan = read_plan_;
-    read_plan_->skip_tasks({next_tile_index_ * shards_->size(), action.task.tile_index * shards_->size()});
+    const uint64_t first_task_index = action.task.tile_index * shards_->size();
+    read_plan_->skip_tasks({next_tile_index_ * shards_->size(), first_task_index});
+    for (const Range& indices : action.skipped_shards.get_ranges()) {
+      read_plan_->skip_tasks({first_task_index + indices.begin, first_task_index + indices.end});
+    }
   }
   next_tile_index_ = action.task.tile_index + 1;
   for (uint32_t index = 0; index < resources_.memory_budget.get_thread_count(); ++index) {
@@ -152,7 +157,8 @@ void StepExecutor::start_action(const ComputeTile& action) {
 
 // A task submits the next one when it starts, so the queue's memory does not grow with the shard count.
 void StepExecutor::submit_next_shard(const ComputeTile& action, const std::shared_ptr<TileAccumulator>& accumulator) {
-  const size_t index = accumulator->next_shard_index++;
+  size_t index = accumulator->next_shard_index++;
+  while (action.skipped_shards.contains(index)) index = accumulator->next_shard_index++;
   if (index >= accumulator->shards->size()) return;
   const RowRange shard = (*accumulator->shards)[index];
   submit_task(action.token, action.task, shard, [=, this] {
@@ -166,6 +172,7 @@ void StepExecutor::submit_next_shard(const ComputeTile& action, const std::share
 void StepExecutor::compute_shard(const ComputeTile& action, size_t shard_index, TileAccumulator& accumulator) {
   const RowRange shard = (*accumulator.shards)[shard_index];
   const Stopwatch stopwatch;
+  const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
   Bytes partial;
   {
     const ReadingScope scope(loader_->get_job_id(), shard);
@@ -186,31 +193,62 @@ void StepExecutor::compute_shard(const ComputeTile& action, size_t shard_index, 
     lock.lock();
     accumulator.partials.push_back(std::move(merged));
   }
-  accumulator.seconds += stopwatch.get_seconds() / resources_.memory_budget.get_thread_count();
+  const double wait_seconds = InputWaitScope::get_thread_seconds() - initial_wait_seconds;
+  accumulator.seconds += (stopwatch.get_seconds() - wait_seconds) / resources_.memory_budget.get_thread_count();
   if (--accumulator.pending_shard_count != 0) return;
-  callbacks_.post_reply([action, partials = std::move(accumulator.partials),
-                         seconds = accumulator.seconds](Participant& participant) mutable {
-    participant.handle_tile_computed(action.token, action.task.tile_index, std::move(partials), seconds);
+  post_result(action.token, TileComputed{action.task.tile_index, std::move(accumulator.partials), accumulator.seconds});
+}
+
+void StepExecutor::start_action(ComputeStolenTasks action) {
+  const auto batch = std::make_shared<StolenBatch>(std::move(action));
+  for (const TileTask& task : batch->action.tasks) {
+    submit_task(batch->action.token, task, batch->action.shard, [=, this] { compute_stolen_task(*batch, task); });
+  }
+}
+
+void StepExecutor::compute_stolen_task(StolenBatch& batch, const TileTask& task) {
+  const RowRange shard = batch.action.shard;
+  const Stopwatch stopwatch;
+  const ReadingScope scope(loader_->get_job_id(), shard);
+  if (const std::lock_guard lock(batch.mutex); !batch.reads) {
+    ColumnReads reads;
+    for (const TileTask& batch_task : batch.action.tasks) {
+      std::ranges::move(step_->list_reads(batch_task.tile_index, shard), std::back_inserter(reads));
+    }
+    batch.reads = context_->dataset->prefetch_reads(reads);
+  }
+  StolenTaskComputed result{task.tile_index, step_->compute_partial(task, shard)};
+  result.seconds = stopwatch.get_seconds() / resources_.memory_budget.get_thread_count();
+  stolen_task_seconds_ += result.seconds;
+  post_result(batch.action.token, std::move(result));
+}
+
+// Another member waits for shard state, so it has the priority of the first tile.
+void StepExecutor::start_action(const ExportShardState& action) {
+  submit_task(action.token, {}, action.shard, [this, action] {
+    post_result(action.token, ShardStateExported{action.shard, step_->export_shard_state(action.shard)});
   });
+}
+
+void StepExecutor::start_action(ImportShardState action) {
+  submit_task(action.token, {}, action.shard,
+              [this, token = action.token, shard = action.shard, state = std::move(action.state)] {
+                step_->import_shard_state(shard, state);
+                post_result(token, ShardStateImported{});
+              });
 }
 
 void StepExecutor::start_action(MergeTile action) {
   submit_task(action.token, action.task, {},
               [this, token = action.token, task = action.task, partials = std::move(action.partials)] {
-                Bytes merged = step_->merge_partials(task, list_views(partials));
-                callbacks_.post_reply([token, task, merged = std::move(merged)](Participant& participant) mutable {
-                  participant.handle_tile_merged(token, task.tile_index, std::move(merged));
-                });
+                post_result(token, TileMerged{task.tile_index, step_->merge_partials(task, list_views(partials))});
               });
 }
 
 void StepExecutor::start_action(FinalizeTile action) {
   submit_task(action.token, action.task, {},
               [this, token = action.token, task = action.task, partials = std::move(action.partials)] {
-                callbacks_.post_reply(
-                    [token, task, result = step_->finalize_tile(task, list_views(partials))](Participant& participant) {
-                      participant.handle_tile_finalized(token, task.tile_index, result);
-                    });
+                post_result(token, TileFinalized{task.tile_index, step_->finalize_tile(task, list_views(partials))});
               });
 }
 

@@ -29,6 +29,9 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   void start_action(const BeginEpoch& action);
   void start_action(PrepareStep action);
   void start_action(const ComputeTile& action);
+  void start_action(ComputeStolenTasks action);
+  void start_action(const ExportShardState& action);
+  void start_action(ImportShardState action);
   void start_action(MergeTile action);
   void start_action(FinalizeTile action);
   void cancel_tasks();
@@ -41,12 +44,15 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
 
  private:
   struct TileAccumulator;
+  struct StolenBatch;
 
   // Returns a function that runs `work` under `mutex` unless it is outdated by then, and posts its error.
   template <typename Lock>
   std::function<void()> guard_task(typename Lock::mutex_type& mutex, StepToken token, RowRange shard,
                                    std::function<void()> work);
   void submit_task(StepToken token, const TileTask& task, RowRange shard, std::function<void()> work);
+  void post_result(StepToken token, TaskResult result) const;
+  void compute_stolen_task(StolenBatch& batch, const TileTask& task);
   void submit_next_shard(const ComputeTile& action, const std::shared_ptr<TileAccumulator>& accumulator);
   void compute_shard(const ComputeTile& action, size_t shard_index, TileAccumulator& accumulator);
   PreparedStep prepare_step(const BeginEpoch& epoch, const std::shared_ptr<const std::vector<RowRange>>& shards,
@@ -62,6 +68,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::atomic<uint64_t> generation_ = 0;  // Increases whenever earlier tasks become outdated.
   std::atomic<double> task_seconds_ = 0;
   std::atomic<double> input_wait_seconds_ = 0;
+  std::atomic<double> stolen_task_seconds_ = 0;
   uint32_t next_tile_index_ = 0;  // Earlier tiles of the step have started, or were finished in an earlier epoch.
 
   std::mutex read_plan_mutex_;

@@ -62,9 +62,7 @@ TileResult ProgramDriver::run_tile(const Steps& steps, const TileTask& task, uin
 std::vector<TileResult> ProgramDriver::run_tiles(const Steps& steps, const StepLayout& layout) {
   std::vector<TileTask> tasks;
   std::vector<bool> is_repeated;
-  const std::set<uint32_t> stateful_groups =
-      stateful_groups_.empty() ? std::set<uint32_t>()
-                               : stateful_groups_.at(stateful_groups_.size() - layout.state_step_distance);
+  const std::set<uint32_t> stateful_groups = stateful_groups_.empty() ? std::set<uint32_t>() : stateful_groups_.back();
   for (uint32_t index = 0; index < layout.tiles.size(); ++index) {
     tasks.push_back({index, stateful_groups.contains(layout.tiles[index].group_index)});
     stateful_tile_count_ += tasks.back().owner_has_state ? 1 : 0;

@@ -57,6 +57,33 @@ TEST(ShardFingerprintsTest, AddsEachColumnOnceWhenTasksRepeatOrAreMissing) {
   }
 }
 
+TEST(ShardFingerprintsTest, CountsEachColumnOnceWhenImportedSumsOverlapOrRepeat) {
+  const RowRange shard{100, 30'000};
+  for (const size_t own_column_count : {0, 5, 26}) {
+    for (const size_t import_count : {1, 3}) {
+      const FingerprintWorker thief;
+      thief.add_first_columns(shard, 11);
+      const Bytes row_sums = thief.fingerprints->export_row_sums(shard);
+      EXPECT_GT(row_sums.size(), shard.size() * sizeof(uint64_t));
+      EXPECT_EQ(thief.fingerprints->export_row_sums(shard), "");
+
+      const FingerprintWorker victim;
+      victim.add_first_columns(shard, own_column_count);
+      for (size_t index = 0; index < import_count; ++index) victim.fingerprints->import_row_sums(shard, row_sums);
+      victim.add_first_columns(shard, 2);
+      EXPECT_EQ(victim.compute_fingerprint(shard), FingerprintWorker().compute_fingerprint(shard));
+    }
+  }
+}
+
+TEST(ShardFingerprintsTest, UsesImportedSumsInsteadOfReadingTheirColumns) {
+  const FingerprintWorker thief;
+  thief.add_first_columns({0, 9'000}, 11);
+  const FingerprintWorker victim;
+  victim.fingerprints->import_row_sums({1, 9'001}, thief.fingerprints->export_row_sums({0, 9'000}));
+  EXPECT_NE(victim.compute_fingerprint({1, 9'001}), FingerprintWorker().compute_fingerprint({1, 9'001}));
+}
+
 TEST(ShardFingerprintsTest, ObservesNoColumnOfShardWithCachedFingerprint) {
   const FingerprintWorker worker;
   std::ignore = worker.compute_fingerprint({0, 9'000});

@@ -13,7 +13,7 @@ TEST(PeerLinksTest, ActivityCountGrowsOnIdleMemberOnlyWhilePeerCompletesTasks) {
   PeerLinks idle_member(plan, 0, {}, 0, nullptr, actions);
   PeerLinks busy_member(plan, 1, {}, 0, nullptr, actions);
   const auto deliver_heartbeat = [&](PeerLinks& sender, PeerLinks& receiver) {
-    sender.send_heartbeats({}, 0);
+    sender.send_heartbeats(0, {}, 0);
     receiver.record_message(plan->get_identity(sender.get_slot()).incarnation,
                             std::get<SendMessage>(actions.back()).message, 0);
   };

@@ -10,32 +10,37 @@ namespace {
 // Slot 0 owns the only tile, and has computed its own partial sum.
 class TileReducerTest : public testing::Test {
  protected:
-  TileReducerTest() { reducer_.handle_computed(0, {"slot 0"}, 0); }
+  TileReducerTest() { reducer_.handle_result(TileComputed{0, {"slot 0"}}); }
 
-  void deliver_partial(Slot slot) {
-    wire::Partial partial;
-    partial.set_has_rows(true);
-    *partial.mutable_slots() = encode_range_set(RangeSet({slot, slot + 1}));
-    reducer_.handle_partial(partial, fmt::format("slot {}", slot));
+  void deliver_partial(Slot slot, RowRange rows) {
+    wire::Message message;
+    *message.mutable_partial()->mutable_rows() = encode_range_set(RangeSet(rows));
+    reducer_.handle_message(slot, message, fmt::format("slot {}", slot));
   }
 
   ActionQueue actions_;
   PeerLinks links_{create_plan_of_three_equal_shards(), 0, {}, 0, nullptr, actions_};
-  LoadMeter load_meter_{1};
-  TileReducer reducer_{{1, 0}, {.tiles = {TileLayout()}}, {}, links_, load_meter_, actions_};
+  JobHistory history_;
+  EpochContext context_{links_, history_, actions_, {.shards = {{0, 100}}}};
+  TileReducer reducer_{{1, 0}, {.tiles = {TileLayout()}}, {}, context_};
 };
 
 TEST_F(TileReducerTest, DoesNotScoreWhenOneShardArrivesTwiceAndAnEqualOneIsDropped) {
-  deliver_partial(1);
-  deliver_partial(1);
+  deliver_partial(1, {100, 200});
+  deliver_partial(1, {100, 200});
   EXPECT_FALSE(std::holds_alternative<FinalizeTile>(actions_.back()));
-  deliver_partial(2);
+  deliver_partial(2, {200, 300});
   EXPECT_THAT(std::get<FinalizeTile>(actions_.back()).partials, testing::ElementsAre("slot 0", "slot 1", "slot 2"));
 }
 
-TEST_F(TileReducerTest, RefusesToScoreASumThatCoversOtherSlots) {
-  deliver_partial(1);
-  EXPECT_THROW(deliver_partial(7), Error);
+TEST_F(TileReducerTest, RefusesToScoreASumThatCoversOtherRows) {
+  deliver_partial(1, {100, 200});
+  EXPECT_THROW(deliver_partial(2, {201, 301}), Error);
+}
+
+TEST_F(TileReducerTest, RefusesToMergeRowsThatBothVictimAndThiefCounted) {
+  deliver_partial(1, {100, 250});
+  EXPECT_THROW(deliver_partial(2, {200, 300}), Error);
 }
 
 TEST(PlanTest, RejectsRowsThatOverlapAlthoughTheirTotalIsRight) {

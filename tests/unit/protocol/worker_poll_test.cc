@@ -8,8 +8,8 @@ namespace {
 TEST(WorkerPollTest, CancelsForSilentWorkerWhetherOrNotPlanFollows) {
   const auto list_cancelled_workers = [](bool is_plan_proposed) {
     ActionQueue actions;
-    WorkerPoll poll({}, {{1, "a:1", "a:2"}, {2, "b:1", "b:2"}}, {}, 0, actions);
-    poll.record_reply(1, {});
+    WorkerPoll poll({}, {PollGroup{{1, "a:1", "a:2"}, {2, "b:1", "b:2"}}}, {}, 0, actions);
+    poll.record_reply(1, {}, 0);
     poll.send_cancellations(is_plan_proposed);
     std::vector<Incarnation> workers;
     for (const Action& action : actions) {

@@ -1,0 +1,181 @@
+// Bounds the simulated time that slow and stalling members cost, and the connections that polls open.
+
+#include <gtest/gtest.h>
+
+#include "simulation/simulated_cluster.h"
+#include "simulation/simulated_worker.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr Seconds kFaultTime = 3;
+constexpr Seconds kMaxLostTime = 4;
+
+// Two steps of 10 s, with a credit window of 2 s. The second uses shard state.
+SimulationOptions create_options(size_t machine_count = 49) {
+  return {.machine_count = machine_count,
+          .window_tile_count = 40,
+          .job = {.row_count = 4'000'000'000,
+                  .step_count = 2,
+                  .min_tile_count = 200,
+                  .max_tile_count = 200,
+                  .group_count = 200}};
+}
+
+Seconds measure_job(SimulatedCluster& cluster) {
+  EXPECT_TRUE(cluster.run_until_outcome(200));
+  return cluster.now;
+}
+
+Seconds measure_lost_time(SimulatedCluster& cluster) {
+  SimulatedCluster healthy_cluster(cluster.options);
+  const Seconds lost_time = measure_job(cluster) - measure_job(healthy_cluster);
+  fmt::println("lost {:.2f} s in {} epochs; {} tasks stolen, {} returned", lost_time, cluster.store.plans.size(),
+               cluster.stolen_task_count, cluster.returned_task_count);
+  return lost_time;
+}
+
+void stall_in_bursts(SimulatedCluster& cluster, size_t machine) {
+  cluster.workers[machine]->pause_end_time = cluster.now + 2.25;
+  cluster.schedule_event(2.5, [&cluster, machine] { stall_in_bursts(cluster, machine); });
+}
+
+void alternate_speed(SimulatedCluster& cluster, size_t machine) {
+  cluster.workers[machine]->slowdown = cluster.draw_number() < 0.5 ? 0.75 : 1.5;  // The mean speed is 1.
+  cluster.schedule_event(cluster.draw_number(10), [&cluster, machine] { alternate_speed(cluster, machine); });
+}
+
+size_t count_max_contacts(const SimulatedCluster& cluster) {
+  return std::ranges::max(cluster.contacts, {}, &std::set<size_t>::size).size();
+}
+
+TEST(StealingTest, StealsNothingAmongEqualMembers) {
+  SimulatedCluster cluster(create_options(25));
+  measure_job(cluster);
+  EXPECT_EQ(cluster.stolen_task_count, 0);
+}
+
+TEST(StealingTest, BalancesAMemberOfHalfTheSpeedWithoutANewPlan) {
+  for (const size_t replica_count : {0, 3}) {
+    SimulationOptions options = create_options(25);
+    options.replica_count = replica_count;
+    SimulatedCluster cluster(options);
+    cluster.workers[3]->slowdown = 2;
+    // Without stealing it loses 20 s. Three members that share its rows perfectly lose 4 s.
+    EXPECT_LT(measure_lost_time(cluster), replica_count == 0 ? 2 : 6);
+    EXPECT_EQ(cluster.store.plans.size(), 1);
+    EXPECT_EQ(cluster.missing_state_count, 0);
+  }
+}
+
+TEST(StealingTest, StealsNothingWithoutReplicas) {
+  SimulationOptions options = create_options(9);
+  options.replica_count = 1;
+  SimulatedCluster cluster(options);
+  cluster.workers[3]->slowdown = 2;
+  measure_job(cluster);
+  EXPECT_EQ(cluster.stolen_task_count, 0);
+}
+
+TEST(StealingTest, BalancesAStepThatFitsInTheCreditWindow) {
+  SimulationOptions options = create_options(25);
+  options.window_tile_count = 200;
+  SimulatedCluster cluster(options);
+  cluster.workers[3]->slowdown = 2;
+  EXPECT_LT(measure_lost_time(cluster), 3);
+  EXPECT_EQ(cluster.returned_task_count, cluster.stolen_task_count);
+  EXPECT_EQ(cluster.missing_state_count, 0);
+}
+
+TEST(StealingTest, FollowsSpeedsThatChangeWithinAStep) {
+  SimulatedCluster cluster(create_options());
+  for (size_t machine = 0; machine < cluster.workers.size(); ++machine) alternate_speed(cluster, machine);
+  EXPECT_LT(measure_lost_time(cluster), 3);
+  EXPECT_EQ(cluster.store.plans.size(), 1);
+  EXPECT_EQ(cluster.missing_state_count, 0);
+}
+
+TEST(StealingTest, ReturnsShardStateOfAnEarlierEpoch) {
+  SimulatedCluster cluster(create_options(25));
+  cluster.run_until([&] { return cluster.decision_count == 1; }, 60);
+  cluster.workers[3]->slowdown = 2;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.finalized_tile_count > 320; }, 60));
+  ASSERT_GT(cluster.stolen_task_count, 0);
+  cluster.workers[5]->report_connection_failure(cluster.workers[6]->identity.incarnation, /*is_terminated=*/false);
+  measure_job(cluster);
+  EXPECT_EQ(cluster.store.plans.size(), 2);
+  EXPECT_EQ(cluster.missing_state_count, 0);
+}
+
+// The parameter is the machine that fails: the root, a relay of the root's polls, or a leaf.
+class StragglerTest : public testing::TestWithParam<size_t> {
+ protected:
+  void expect_one_timely_eviction() {
+    EXPECT_LT(measure_lost_time(cluster_), kMaxLostTime);
+    EXPECT_LE(cluster_.store.plans.size(), 2);
+    EXPECT_EQ(cluster_.get_latest_plan()->get_member_count(), 48);
+  }
+
+  SimulatedCluster cluster_{create_options()};
+  SimulatedWorker& worker_ = *cluster_.workers[GetParam()];
+};
+
+TEST_P(StragglerTest, EvictsAPausedMember) {
+  cluster_.run_until_outcome(kFaultTime);
+  worker_.pause_end_time = cluster_.now + 6;
+  expect_one_timely_eviction();
+}
+
+TEST_P(StragglerTest, EvictsAMemberThatPausesBeforeItsFirstMessage) {
+  cluster_.run_until([&] { return !cluster_.store.plans.empty(); }, 60);
+  worker_.pause_end_time = 1000;
+  expect_one_timely_eviction();
+}
+
+TEST_P(StragglerTest, OmitsAWorkerThatPausesBeforeThePoll) {
+  worker_.pause_end_time = 1000;
+  expect_one_timely_eviction();
+}
+
+TEST_P(StragglerTest, EvictsAMemberThatStallsInBursts) {
+  cluster_.run_until_outcome(kFaultTime);
+  stall_in_bursts(cluster_, GetParam());
+  expect_one_timely_eviction();
+}
+
+TEST_P(StragglerTest, EvictsAMemberThatComputesSlowly) {
+  cluster_.run_until_outcome(kFaultTime);
+  worker_.slowdown = 10;
+  expect_one_timely_eviction();
+}
+
+TEST_P(StragglerTest, EvictsAMemberThatSendsSlowly) {
+  cluster_.run_until_outcome(kFaultTime);
+  worker_.bulk_message_seconds = 1;
+  expect_one_timely_eviction();
+}
+
+INSTANTIATE_TEST_SUITE_P(Machines, StragglerTest, testing::Values(0, 7, 47));
+
+TEST(EvictionTest, DoesNotReadmitAMemberThatSendsSlowly) {
+  SimulationOptions options = create_options(9);
+  options.job = {
+      .row_count = 1'000'000, .step_count = 40, .min_tile_count = 20, .max_tile_count = 20, .group_count = 20};
+  SimulatedCluster cluster(options);
+  cluster.workers[3]->bulk_message_seconds = 1;
+  measure_job(cluster);
+  EXPECT_EQ(cluster.store.plans.size(), 2);
+}
+
+TEST(PollTest, ContactsFewWorkersToPlanAndToReplaceATenthOfThem) {
+  SimulatedCluster cluster(create_options(400));
+  cluster.run_until_outcome(1);
+  EXPECT_LE(count_max_contacts(cluster), 40);  // A row, a column, and the root.
+  for (size_t machine = 0; machine < 400; machine += 11) cluster.crash_machine(machine, /*is_silent=*/true);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.store.plans.size() == 2; }, kMaxLostTime));
+  EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 363);
+  EXPECT_LE(count_max_contacts(cluster), 100);
+}
+
+}  // namespace
+}  // namespace exactsplit
