@@ -66,6 +66,15 @@ def test_parquet_on_s3_is_fetched_once_in_merged_requests(job_path, environment)
     assert report["input_request_count"] <= 6 * len(FEATURES) / 4
 
 
+def test_freezing_shares_its_reads_with_the_job(job_path, environment, tmp_path):
+    job = json.loads(upload_job(job_path, environment).read_text())
+    del job["manifest"]
+    policy, report = run_job(write_job(tmp_path, job), environment)
+    assert policy == run_job(job_path)[0]
+    assert report["input_bytes_read"] == pytest.approx((job_path.parent / "data/a.parquet").stat().st_size, rel=0.03)
+    assert report["input_request_count"] <= 6 * len(FEATURES) / 4
+
+
 def test_csv_on_s3_is_fetched_once_by_the_tasks(tmp_path, environment):
     job_path = write_job(tmp_path, create_job(), csv_tables=[create_table(30_000, seed) for seed in range(2)])
     policy, report = run_job(upload_job(job_path, environment), environment)
