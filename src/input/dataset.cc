@@ -260,15 +260,19 @@ PlannedReads Dataset::prefetch_chunks(std::span<const std::string> column_names,
 }
 
 bool Dataset::needs_fetch(const ColumnReads& reads) const {
-  RowRange checked_rows;
-  return std::ranges::any_of(reads, [&](const ColumnRead& read) {
-    return std::exchange(checked_rows, read.rows) != read.rows &&
-           implementation_->parquet_source_.needs_fetch(implementation_->split_rows(read.rows));
-  });
+  RangeSet rows;
+  for (const ColumnRead& read : reads) rows.insert(read.rows);
+  // Visits every range, so that the footers of adjacent reads are fetched together.
+  return std::ranges::count_if(rows.get_ranges(), [this](RowRange range) {
+           return implementation_->parquet_source_.needs_fetch(implementation_->split_rows(range));
+         }) > 0;
 }
 
 PlannedReads Dataset::plan_reads(const ColumnReads& reads) const {
-  PlannedReads result{.positions = {get_read_pipeline().get_end_position()}};
+  const bool is_needed = needs_fetch(reads);
+  const uint64_t position = get_read_pipeline().get_end_position();
+  PlannedReads result{.positions = {position, position}};
+  if (!is_needed) return result;
   for (const ColumnRead& read : reads) {
     auto registration = implementation_->parquet_source_.plan_read(read, implementation_->split_rows(read.rows));
     if (registration.use_count() > 0) result.registrations.push_back(std::move(registration));

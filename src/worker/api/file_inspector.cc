@@ -103,12 +103,24 @@ Inventory FileInspector::build_inventory(const nlohmann::json& job_document, Tas
 
 std::vector<InputFile> FileInspector::inspect_shared_files(Inspection& inspection, TaskRunner& task_runner) const {
   const size_t file_count = inspection.uris.size();
+  // S3 needs more requests in flight than there are cores.
+  const bool is_remote = file_count > 0 && inspection.uris.back().starts_with(kS3Scheme);
+  const size_t request_count = std::min<size_t>(8 * task_runner.get_thread_count(), 32);
+  IoTaskRunner file_runner(request_count);
+  IoTaskRunner block_runner(request_count / std::clamp<size_t>(file_count, 1, request_count));
   const auto inspect_missing_file = [&](size_t index) {
     if (index >= file_count || !inspection.files[index].uri.empty()) return;
-    inspection.files[index] = inspect_file(inspection.uris[index], inspection.csv_options, {}, task_runner);
+    // This loop throws once the job has ended.
+    task_runner.run_parallel(1, [&](size_t) {
+      inspection.files[index] =
+          inspect_file(inspection.uris[index], inspection.csv_options, {}, is_remote ? block_runner : task_runner);
+    });
   };
-  std::packaged_task<void()> own_share(
-      [&] { task_runner.run_parallel(file_count, [&](size_t) { inspect_missing_file(inspection.next_index++); }); });
+  std::packaged_task<void()> own_share([&] {
+    (is_remote ? file_runner : task_runner).run_parallel(file_count, [&](size_t) {
+      inspect_missing_file(inspection.next_index++);
+    });
+  });
   const std::shared_future<void> own_result = own_share.get_future();
   auto peer_result = std::async(std::launch::async, [&, own_result] {
     if (own_result.wait_for(kSharingDelay) == std::future_status::timeout && 2 * inspection.next_index < file_count) {
