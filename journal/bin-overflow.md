@@ -55,3 +55,16 @@ This was not timed apart from the second design of binning.md.
 
 We did not stream generated bins into the counters. Counting took 17,500 profile samples in one of eight concurrent workers
 and 17,900 in a worker alone, so it does not wait for the buffer between them.
+
+## One rule for all input
+
+Selective generation and `spill_generated_bins` were removed after 26346e0, because no file could use them. A worker now
+caches bins if they all fit in memory, or if the input's stored bytes are at least an eighth of theirs. Otherwise, and for
+whatever exceeds the disk, it reads the input again and bins only the counted rows.
+
+Realistic 48M x 120 Parquet in memory-backed storage, 2 threads, 3 GiB, one run each on a busy machine:
+
+| | Wall time | CPU time | A level below the root |
+|---|---|---|---|
+| Spill | 27.8 s | 39 s | 2.8 to 3.2 s |
+| Read again (`--disk-limit 0`) | 54.2 s | 64 s | 5.8 to 9.7 s |

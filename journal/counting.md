@@ -1,17 +1,47 @@
 # Counting
 
+## Row order and 8-bit counters
+
+**Problem.** A [guessed tree](speculation.md) needs all rows counted by 32 nodes at once. The first design, below, sorted
+every column by class (0.5 ns a cell), and had four counting paths.
+
+Columns now stay in row order. A bit mask selects the counted rows, each has a 16-bit table index, and one loop increments
+8-bit counters and logs their overflows. Segments with few rows are still copied as lists.
+
+Nanoseconds a cell in a stand-alone loop, on six threads of a busy machine, 8 segments for each node. Medians of 30 runs:
+
+| Variant | 1 node | 8 nodes | 32 nodes |
+|---|---|---|---|
+| **8-bit counters** | **0.90** | **1.32** | **1.44** |
+| In huge pages | 0.90 | 1.35 | 1.40 |
+| With a prefetch of each counter | 1.09 | 1.41 | 1.33 |
+| Without the overflow branch, which is wrong | 0.84 | 1.27 | 1.33 |
+| 16-bit counters | 1.04 | 1.31 | 1.65 |
+| 32-bit counters | 1.17 | 1.49 | 1.83 |
+| Scatter by segment, then count in the L1 cache | 1.35 | 1.67 | 1.50 |
+| 8-bit counters, with the bins in the L1 cache | 0.94 | 1.30 | 1.35 |
+
+I first blamed memory bandwidth and then the TLB. Neither matters: the cost appears as soon as the counters leave the L1
+cache, which two hardware threads share. On a quieter core the product takes 0.52 for the root and 0.90 for 32 nodes, with
+encoding. Frequent bins and 2-bin columns cost 0.52 to 0.54 without any special case, because the rows' classes already
+spread them over several counters.
+
+Compressing sixteen 16-bit lanes took 2.5 ns a counted cell with AVX2, and eight lanes take 1.5.
+
+## The first design (26346e0)
+
 **Problem.** A depth-6 tree counts each cell about three times. In the design probe, the root cost 0.36 ns a cell, but row
 lists for 16 nodes cost 1.4 ns a counted cell, because each list sweeps the column again. A bin with 30% of the rows doubled
 the root's time. The limit is one increment a cycle (0.34 ns). The method is that of [binning.md](binning.md): compare
 figures within a table row only.
 
-## Design
+### Design
 
 Rows are sorted by class, so one (class, node) segment has 16 KB of counters. Columns are bit-packed at the width of their
 greatest bin. A column is unpacked in chunks of 8,192 positions, and all nodes count from a chunk while it is in the L1
 cache, through 16-bit offsets. A segment with few rows is never counted: its bins are its encoding.
 
-## Selecting the rows of several nodes
+### Selecting the rows of several nodes
 
 A stand-alone loop with the column in cache and 40% of the rows selected. Nanoseconds a counted cell, median of 1,500
 interleaved runs.
@@ -26,7 +56,7 @@ interleaved runs.
 
 We expected the compression to win, and 8-bit counters to win at 16 nodes. Neither did. The scalar loop also needs no AVX-512.
 
-## Each change
+### Each change
 
 Nanoseconds a counted cell with encoding, 2 million rows, 4,097 bins, columns in DRAM. Level 5 counts 16 nodes.
 
@@ -52,7 +82,7 @@ bytes, or 25% in a column without missing values (12 bits), so columns are alway
 | 2 bins: one SIMD comparison a bin instead of increments | 1.92 | 0.12 |
 | 8 bins: the same. At 0.037 ns a bin, it stops paying above 8 | 0.76 | 0.30 |
 
-## Result
+### Result
 
 Means of two runs on the loaded machine, AVX-512.
 
@@ -65,14 +95,14 @@ Means of two runs on the loaded machine, AVX-512.
 At level 10 the runs are too short for the chunked pass, and bins are read by random access. Copying a partition, splitting it
 and listing a child takes 8 to 15 ns a row, much of it in page faults. A SIMD partition gained only 15% (15.7 to 13.3 ns).
 
-## Fingerprint
+### Fingerprint
 
 A row's state is linear in its bins, so a cell costs one multiplication and one addition, and columns commute. The 8-byte row
 sums dominate the memory traffic: 0.41 ns a cell with one column a call, 0.16 with 8 and 0.13 with 32 (1.8, 0.52 and 0.30
 while other jobs saturated DRAM). With 8 columns a call, adding four in registers gave 0.68 to 0.50, and prefetching inside
 the loop, row sums included, instead of in bursts gave 0.21 to 0.16.
 
-## Below the root, with coarse bins
+### Below the root, with coarse bins
 
 After [screening](screening.md), this loop took 60% of the cached job. Many vCPUs are hardware threads, and with a busy
 sibling each indexed load costs 0.3 ns, so the number of memory operations decides. Nanoseconds a counted cell on busy cores:

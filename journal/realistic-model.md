@@ -50,11 +50,12 @@ each of the first 8 factors, out of 2,000 features. The two models draw differen
 | Generator, 2 | 100 million | 15.3 | 11.3 (10.6 to 12.1) | 6.0 (4.8 to 11.5) | 8.8 (3.9 to 151) |
 | Generator, 1 | 500 million | 12.9 | 11.8 (10.9 to 12.6) | 4.8 (3.6 to 10.6) | 4.0 (2.3 to 8.5) |
 | Generator, 2 | 500 million | 16.3 | 9.7 (9.3 to 10.0) | 4.9 (2.3 to 7.0) | 3.7 (1.7 to 13.5) |
+| Generator, 1, all 2,000 features in 4,096 bins | 4 billion | 12.9 | 11.9 (11.1 to 12.7) | 4.5 (3.0 to 8.7) | 2.9 (1.7 to 5.4) |
 | NumPy, 1 | Limit | 18.7 | 8.5 (7.6 to 9.4) | 3.9 (2.5 to 7.9) | 2.4 (0.8 to 7.1) |
 | NumPy, 2 | Limit | 17.3 | 7.7 (6.7 to 8.7) | 3.9 (2.4 to 6.6) | 2.4 (1.2 to 4.4) |
 | NumPy, 3 | Limit | 15.1 | 12.2 (11.6 to 12.8) | 4.5 (2.9 to 6.7) | 2.7 (1.1 to 4.3) |
 
-Noise adds to every gain, less as the rows increase. At 500 million rows all 63 gains are from 1.7e-6 to 1.6e-5.
+Noise adds to every gain, less as the rows increase. At 4 billion rows all 63 gains are from 1.6e-6 to 1.3e-5.
 
 The models also agree where noise decides. Their own jobs on 1 million rows x 150 features, with the seeds 1, 2 and 3:
 

@@ -1,5 +1,7 @@
 # Screening features in coarse bins
 
+Screening was removed after 26346e0. It discarded almost nothing on weak effects: see [speculation.md](speculation.md).
+
 **Problem.** A depth-6 tree has 63 x 16 x 4,096 counters for each feature, however few rows a worker holds. Encoding,
 sending, merging and scoring them took a fifth of the cached 2M x 1,000 job and most of the 16-process job. On 25
 machines, level 5 took 20 s where level 1, with as many rows, took 9. Each of those loops had already been tuned.
