@@ -300,9 +300,4 @@ void Dataset::read_cells(const std::string& column_name, RowRange rows, ColumnSi
   implementation_->read_column(column_name, rows, sink);
 }
 
-bool Dataset::is_random_access() const {
-  return implementation_->sources_.size() == 1 &&
-         implementation_->inventory_->files.front().uri.starts_with("synthetic://loans?");
-}
-
 }  // namespace exactsplit

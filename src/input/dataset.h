@@ -102,9 +102,6 @@ class Dataset {
   // Passes the cells of `rows` to `sink` as the files store them.
   void read_cells(const std::string& column_name, RowRange rows, ColumnSink& sink) const;
 
-  // Returns whether the input is a single synthetic:// input.
-  [[nodiscard]] bool is_random_access() const;
-
  private:
   class Implementation;
   std::shared_ptr<Implementation> implementation_;

@@ -299,7 +299,9 @@ void Participant::handle_admission(const std::optional<Admission>& admission) {
   if (links_) {
     // Workers that fail together are noticed up to a heartbeat interval apart, and should leave in one epoch.
     for (const Incarnation suspect : links_->list_suspects(state_.now, 0.5)) reply.add_suspects(suspect);
-    for (const Incarnation peer : links_->list_slow_peers(state_.now)) reply.add_slow_peers(peer);
+    for (const Incarnation peer : links_->list_slow_peers(state_.now, state_.get_timeouts().get_heartbeat_interval())) {
+      reply.add_slow_peers(peer);
+    }
     reply.set_is_stalled(is_stalled());
     *reply.mutable_load() = sequencer_->get_load();
   }

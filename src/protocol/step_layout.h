@@ -18,6 +18,8 @@ struct TileLayout {
   // The tile uses state that the other tiles build for each shard (see Step::export_shard_state), so its tasks are not
   // stolen. Only a step's last tile may set it.
   bool reads_shard_state = false;
+  // False if a task costs much more without what the shard's member has kept from earlier steps.
+  bool is_stealable = true;
 };
 
 // The tiles of one step, in their global order. Every worker must derive the same layout.

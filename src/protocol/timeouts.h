@@ -27,8 +27,11 @@ struct Timeouts {
   [[nodiscard]] Seconds get_max_message_interval() const {
     return get_heartbeat_interval() + std::max(0.3, failure / 10);
   }
-  // A peer is slow if a message arrives this long after the heartbeat that announced it.
-  [[nodiscard]] Seconds get_max_delivery_delay() const { return failure * 2 / 3; }
+  // A peer is slow if the next of the messages that it has announced takes this long to arrive.
+  [[nodiscard]] Seconds get_max_transfer_time() const { return failure * 2 / 3; }
+  // The same for any of them. The sender with the least bandwidth queues a whole credit window, however small its
+  // deficit.
+  [[nodiscard]] Seconds get_max_queue_time() const { return 3 * failure; }
   // With less work left than this, a member finishes before a thief could help it.
   [[nodiscard]] Seconds get_min_stealable_backlog() const { return failure / 8; }
   // Applies to a message that heartbeats have announced, and to a worker that completes none of its tasks.

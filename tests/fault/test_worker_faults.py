@@ -76,6 +76,17 @@ def test_job_finishes_after_accepting_worker_is_killed(tmp_path, near_tie_case):
             cluster.wait_for_epoch_after(1)
 
 
+def test_job_is_adopted_before_lease_of_killed_acceptor_expires(tmp_path, near_tie_case, file_faults):
+    with FaultCluster(tmp_path) as cluster, ThreadPoolExecutor() as executor:
+        *_, acceptor = cluster.add_nodes(3, launcher=file_faults.launcher)
+        with file_faults.enable_fault(*STORE_POINTS["after_inventory"]):
+            job = executor.submit(cluster.submit_job, near_tie_case, acceptor)
+            file_faults.wait_for_injection("stop_after_link")
+            acceptor.stop_process()
+        cluster.wait_for_outcome(job.result())
+        assert f"{acceptor.address} fails its health check" in cluster.read_logs()
+
+
 def test_result_survives_restart_of_all_workers_after_acknowledgment(tmp_path, near_tie_case):
     with FaultCluster(tmp_path) as cluster:
         nodes = cluster.add_nodes(3)

@@ -52,9 +52,10 @@ void assess_slow_reports(const Plan& previous, const Members& members, MemberAss
   }
   const size_t quorum = compute_slow_report_quorum(previous.get_member_count());
   std::erase_if(report_counts, [quorum](const auto& entry) { return entry.second < quorum; });
-  // If many members are slow, the network is, and evictions would not help.
+  // If many members are slow, at once or in turn, the network is, and evictions would not help.
   constexpr size_t kMinMembersPerSlowMember = 16;
-  if (report_counts.size() > 1 + previous.get_member_count() / kMinMembersPerSlowMember) return;
+  const size_t evicted_count = std::ranges::count_if(previous.get_content().evictions(), &wire::Eviction::is_final);
+  if (evicted_count + report_counts.size() > 1 + previous.get_member_count() / kMinMembersPerSlowMember) return;
   for (const auto& [peer, report_count] : report_counts) assessment.stragglers.insert(peer);
 }
 

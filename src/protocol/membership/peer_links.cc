@@ -144,18 +144,22 @@ std::vector<Incarnation> PeerLinks::list_suspects(Seconds now, double timeout_fr
   return suspects;
 }
 
-std::vector<Incarnation> PeerLinks::list_slow_peers(Seconds now) const {
+bool PeerLinks::has_low_bandwidth(const Link& link, Seconds tolerance) const {
+  if (link.announcements.empty()) return false;
+  // A pause also delays messages, but says nothing about bandwidth.
+  const Seconds end_time = link.heard_time - link.interruption_seconds + tolerance;
+  return end_time - link.delivery_time > timeouts_.get_max_transfer_time() ||
+         end_time - link.announcements.front().second > timeouts_.get_max_queue_time();
+}
+
+std::vector<Incarnation> PeerLinks::list_slow_peers(Seconds now, Seconds tolerance) const {
   std::vector<Incarnation> slow_peers;
   for (const auto& [peer, link] : links_) {
-    const Seconds silence = now - link.heard_time;
+    const Seconds silence = now - link.heard_time + tolerance;
     const bool is_interrupted = link.has_received_message && silence > timeouts_.get_max_message_interval();
     const bool is_often_interrupted =
         link.interruption_seconds > 0 && link.interruption_seconds + (is_interrupted ? silence : 0) > timeouts_.failure;
-    // A pause also delays messages, but says nothing about the peer's bandwidth.
-    const bool is_late =
-        !link.announcements.empty() && link.heard_time - link.announcements.front().second - link.interruption_seconds >
-                                           timeouts_.get_max_delivery_delay();
-    if (is_often_interrupted || is_late) slow_peers.push_back(peer);
+    if (is_often_interrupted || has_low_bandwidth(link, tolerance)) slow_peers.push_back(peer);
   }
   if (2 * slow_peers.size() > links_.size()) slow_peers.clear();
   return slow_peers;

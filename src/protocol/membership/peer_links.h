@@ -37,8 +37,8 @@ class PeerLinks {
   // Returns the peers whose link was reset, or has waited for `timeout_fraction` of its timeout, in order.
   [[nodiscard]] std::vector<Incarnation> list_suspects(Seconds now, double timeout_fraction = 1) const;
   // Returns the peers that are interrupted again and again, or whose messages arrive late. Returns none if most are,
-  // because the cause is then at this member.
-  [[nodiscard]] std::vector<Incarnation> list_slow_peers(Seconds now) const;
+  // because the cause is then at this member. `tolerance` shortens the timeouts.
+  [[nodiscard]] std::vector<Incarnation> list_slow_peers(Seconds now, Seconds tolerance = 0) const;
   // Returns the load in each peer's last heartbeat.
   [[nodiscard]] std::vector<const wire::Load*> list_loads() const;
 
@@ -70,6 +70,7 @@ class PeerLinks {
   void record_arrival(Link& link, Seconds now);
   void record_heartbeat(Link& link, const wire::Heartbeat& heartbeat, Seconds now);
   void add_contacted_slots(size_t byte_index, uint8_t bits, Seconds now);
+  [[nodiscard]] bool has_low_bandwidth(const Link& link, Seconds tolerance) const;
   [[nodiscard]] bool is_silent(const Link& link, Seconds now, double timeout_fraction) const;
   void enqueue_message(Slot peer, wire::Message message, Bytes payload);
 

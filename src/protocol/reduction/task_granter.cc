@@ -15,7 +15,8 @@ constexpr Seconds kReceiveTimePerByte = 8e-9;
 }  // namespace
 
 Seconds TaskGranter::estimate_backlog() const {
-  const Seconds backlog = is_closed_ ? 0 : tasks_.estimate_duration(tasks_.get_runnable_positions());
+  if (is_closed_ || !tasks_.has_stealable_tile()) return 0;
+  const Seconds backlog = tasks_.estimate_duration(tasks_.get_runnable_positions());
   return backlog < links_.get_timeouts().get_min_stealable_backlog() ? 0 : backlog;
 }
 

@@ -16,6 +16,8 @@ constexpr size_t kWholeTileInterval = 16;
 constexpr Seconds kSpeedDecayTime = 1;
 constexpr Seconds kMinMeasuredTime = 0.1;
 
+bool is_stealable(const TileLayout& tile) { return tile.is_stealable && !tile.reads_shard_state; }
+
 }  // namespace
 
 TileTasks::TileTasks(StepToken token, const std::vector<ScheduledTile>& tiles, const MemberResources& resources,
@@ -29,6 +31,7 @@ TileTasks::TileTasks(StepToken token, const std::vector<ScheduledTile>& tiles, c
   for (const ScheduledTile& tile : tiles) {
     tiles_.push_back({.schedule = tile, .own_row_count = row_count});
     uses_shard_state_ |= tile.layout.reads_shard_state;
+    if (is_stealable(tile.layout)) stealable_end_ = tiles_.size();
   }
 }
 
@@ -92,8 +95,7 @@ Seconds TileTasks::estimate_duration(Range positions) const {
 bool TileTasks::can_give_task(size_t position, size_t shard_index) const {
   const Tile& tile = tiles_.at(position);
   if (position % kWholeTileInterval == 0 && window_end_ < tiles_.size()) return false;
-  return position >= next_position_ && !tile.schedule.layout.reads_shard_state &&
-         !tile.given_shards.contains(shard_index);
+  return position >= next_position_ && is_stealable(tile.schedule.layout) && !tile.given_shards.contains(shard_index);
 }
 
 void TileTasks::give_task(size_t position, size_t shard_index, bool is_returned) {

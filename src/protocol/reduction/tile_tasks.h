@@ -47,6 +47,7 @@ class TileTasks {
   [[nodiscard]] Range get_runnable_positions() const { return {next_position_, window_end_}; }
   [[nodiscard]] bool has_running_task() const { return running_tile_count_ != 0; }
   [[nodiscard]] bool uses_shard_state() const { return uses_shard_state_; }
+  [[nodiscard]] bool has_stealable_tile() const { return next_position_ < stealable_end_; }
 
   void set_window_end(size_t position) { window_end_ = position; }
   // A tile that reads shard state starts only if `has_shard_state`.
@@ -90,6 +91,7 @@ class TileTasks {
   size_t max_running_task_count_;
   std::vector<Tile> tiles_;
   bool uses_shard_state_ = false;
+  size_t stealable_end_ = 0;  // The position after the last stealable tile.
   size_t next_position_ = 0;
   size_t window_end_ = 0;
   size_t running_tile_count_ = 0;

@@ -229,7 +229,12 @@ void JobEngine::start_job(const std::string& job_id, uint64_t record_checksum) {
 
 void JobEngine::stop_job(const JobRecord& record) {
   implementation_->stop_job(record.id);
-  for (const WorkerIdentity& member : load_members(record)) implementation_->send_job_finished(member, record.id);
+  // The members tell each other.
+  constexpr size_t kMaxNotifiedCount = 32;
+  const std::vector<WorkerIdentity> members = load_members(record);
+  for (size_t index = 0; index < members.size(); index += 1 + (members.size() - 1) / kMaxNotifiedCount) {
+    implementation_->send_job_finished(members[index], record.id);
+  }
 }
 
 std::optional<JobProgress> JobEngine::get_progress(const std::string& job_id) const {

@@ -15,6 +15,7 @@ namespace exactsplit {
 class InventoryService;
 class JobStore;
 class ObjectRelay;
+class PeerClient;
 class Store;
 class Transport;
 class WorkerDirectory;
@@ -39,6 +40,7 @@ struct EngineServices {
   ObjectRelay& object_relay;
   InventoryService& inventory_service;
   Transport& transport;
+  const PeerClient& peer_client;
 };
 
 struct JobProgress {

@@ -12,6 +12,7 @@
 #include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
 #include "worker/relay/object_relay.h"
+#include "worker/relay/peer_client.h"
 
 namespace exactsplit {
 namespace {
@@ -74,6 +75,16 @@ void JobScanner::check_job_is_supported(const JobRecord& record) const {
   validate_request(record.kind, record.parameters, job, manifest.get());
 }
 
+bool JobScanner::is_healthy(const WorkerIdentity& worker) const {
+  try {
+    std::ignore = services_.peer_client.send_request(worker, {.path = "/healthz"});
+    return true;
+  } catch (const Error& error) {
+    log_info({}, "accepting worker {} fails its health check: {}", worker.api_address, error.what());
+    return false;
+  }
+}
+
 void JobScanner::scan_job(const std::string& job_id, size_t scan_count) {
   const auto record = services_.job_store.load_record(job_id);
   if (!record) return;
@@ -87,7 +98,9 @@ void JobScanner::scan_job(const std::string& job_id, size_t scan_count) {
   const bool is_plan_overdue = !plan && scan_count >= kMaxScansWithoutPlan && std::has_single_bit(scan_count);
   // A responsible worker may not know the job, if a put that seemed to fail took effect.
   if (is_responsible(identity_)) return adopt_job_(*record);
-  if (!is_plan_overdue && std::ranges::any_of(workers, is_responsible)) return;
+  // Members monitor each other, but nothing else would notice a failed acceptor before its lease expires.
+  const auto responsible = std::ranges::find_if(workers, is_responsible);
+  if (!is_plan_overdue && responsible != workers.end() && (plan || is_healthy(*responsible))) return;
   // The jobs of many lost workers may not fit together. Those that do not stay in the store until a later scan.
   const uint64_t size_bytes = estimate_record_memory(*record);
   if (size_bytes > kMaxSmallRecordBytes && memory_budget_.is_queue_full()) return;

@@ -24,6 +24,7 @@ class JobScanner {
   void run_scans(const std::stop_token& stop_token);
   void scan_jobs();
   void scan_job(const std::string& job_id, size_t scan_count);
+  [[nodiscard]] bool is_healthy(const WorkerIdentity& worker) const;
   void check_job_is_supported(const JobRecord& record) const;
 
   EngineServices services_;

@@ -55,8 +55,8 @@ class Worker {
     set_digest_cache_directory(options_.cache_directory);
     configure_logging(options.log_level, options_.identity.api_address);
     worker_directory_.acquire_lease();
-    const EngineServices services{*store_,       job_store_,         worker_directory_,
-                                  object_relay_, inventory_service_, transport_};
+    const EngineServices services{*store_,    job_store_,  worker_directory_, object_relay_, inventory_service_,
+                                  transport_, peer_client_};
     engine_ = std::make_unique<JobEngine>(options_, services);
     api_ = std::make_unique<ApiContext>(options_, credentials_.cluster_id, options.pool_name, services, *engine_,
                                         peer_client_);
