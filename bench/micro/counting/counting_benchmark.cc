@@ -87,6 +87,7 @@ void measure_fingerprint(benchmark::State& state) {
   constexpr size_t kBatchSize = 8;
   const Shard shard({});
   std::vector<FingerprintColumn> columns;
+  columns.reserve(shard.columns.size());
   for (const PackedColumn& column : shard.columns) columns.push_back({0x9E3779B97F4A7C15, column.view});
   std::vector<uint64_t> row_sums(kRowCount);
   run_against_limit(state, kColumnCount * kRowCount, {0, shard.get_bytes_per_bin() + 1, "memory"}, [&] {
