@@ -7,6 +7,7 @@
 #include <aws/s3/model/PutObjectRequest.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <mutex>
 #include <random>
@@ -38,12 +39,16 @@ bool is_transient(const S3Error& error) {
          error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT;
 }
 
+// Servers report expired tokens, disabled keys and rejected signatures with the status 400, under many codes. Only
+// these codes depend on nothing but the location.
+constexpr auto kInvalidLocationCodes =
+    std::to_array<std::string_view>({"InvalidBucketName", "InvalidObjectName", "InvalidURI", "KeyTooLongError",
+                                     "XMinioInvalidObjectName", "XMinioInvalidResourceName"});
+
 bool is_denial(const S3Error& error) {
   const int status = static_cast<int>(error.GetResponseCode());
-  const std::string& name = error.GetExceptionName();  // Empty for HEAD, whose response has no body.
   return status == 401 || status == 403 || status == 407 ||
-         (status == 400 && (name.empty() || name.starts_with("KMS.") || name.find("Token") != std::string::npos ||
-                            name.find("Expired") != std::string::npos));
+         (status == 400 && std::ranges::count(kInvalidLocationCodes, error.GetExceptionName()) == 0);
 }
 
 // Returns the region that a redirect or a rejected signature names, or an empty string.

@@ -71,6 +71,7 @@ def job(near_tie_case):
         (r"\w+ \S*/store/manifests/", 400, "ExpiredToken"),
         (r"HEAD \S*/input/", 400, "ExpiredToken"),
         (r"GET \S*/input/", 400, "ExpiredToken"),
+        (r"GET \S*/input/", 400, "AuthorizationHeaderMalformed"),
         (r"GET \S*/input/", 407, "ProxyAuthenticationRequired"),
     ],
 )

@@ -125,6 +125,14 @@ TEST_F(S3FaultTest, ReportsRepeatedDenialAsUnavailable) {
   EXPECT_EQ(take_requests().size(), 3);
 }
 
+TEST_F(S3FaultTest, RefusesStatus400OnlyForInvalidLocation) {
+  const ScriptedResponse unknown_error{400, "<Error><Code>VendorSpecific</Code></Error>"};
+  start_server({{400, "<Error><Code>InvalidBucketName</Code></Error>"}, unknown_error, unknown_error, unknown_error});
+  const auto read_object = [&] { return client_->get_object({"bucket", "key"}); };
+  EXPECT_THAT(read_object, throws_error(ErrorKind::kRefused, "HTTP status 400"));
+  EXPECT_THAT(read_object, throws_error(ErrorKind::kUnavailable, "HTTP status 400"));
+}
+
 TEST_F(S3FaultTest, RemembersTheRegionOfEachBucket) {
   start_server(
       {{.status = 301, .headers = {{"x-amz-bucket-region", "eu-north-1"}}},
