@@ -65,6 +65,13 @@ bool has_code_name(const std::string& name) {
   return pattern.matches_name(name);
 }
 
+bool has_quantity_name(const std::string& name) {
+  static const NamePattern pattern(
+      " (amount|amt|balance|bal|income|salary|price|cost|limit|payment|principal|debt|revenue|total|count|cnt|quantity"
+      R"(|qty|score|days|months|years|cents|usd|eur|gbp)( \d+)? $)");
+  return pattern.matches_name(name);
+}
+
 bool has_date_name(const std::string& name) {
   static const NamePattern pattern(" (date|datetime|timestamp|(created|updated) at) $");
   static const NamePattern quantity_pattern(" (to|since|from|until|has|on|by) ");
@@ -106,19 +113,24 @@ std::vector<std::string> ColumnStatistics::list_formatted_numbers() const {
 }
 
 std::string ColumnStatistics::find_unit() const {
-  static const std::regex pattern(R"([-+]?(?:0|[1-9]\d*)(?:\.\d+)? *([^\d\s.,+-]+))");
+  // Without the two decimals, a text such as "A12" is a code.
+  static const std::regex currency_pattern(R"(-?([^\d\s.,'+-]+) *-?\d[\d .,]*[.,]\d\d)");
+  static const std::regex suffix_pattern(R"([-+]?(?:0|[1-9]\d*)(?:\.\d+)? *([^\d\s.,+-]+))");
   if (text_examples.size() < kMinUnitExampleCount) return "";
   std::string unit;
   for (const std::string& text : text_examples) {
     std::smatch match;
-    if (!std::regex_match(text, match, pattern) || (!unit.empty() && match[1] != unit)) return "";
+    const bool has_unit =
+        std::regex_match(text, match, suffix_pattern) || std::regex_match(text, match, currency_pattern);
+    if (!has_unit || (!unit.empty() && match[1] != unit)) return "";
     unit = match[1];
   }
   return unit;
 }
 
 bool ColumnStatistics::is_categorical() const {
-  if (fraction_count == 0 && (has_leading_zeros || has_identifier_name(name) || has_code_name(name))) return true;
+  const bool has_padded_codes = has_leading_zeros && !has_quantity_name(name);
+  if (fraction_count == 0 && (has_padded_codes || has_identifier_name(name) || has_code_name(name))) return true;
   if (text_count < number_count) return false;
   if (invalid_text_count > 0) return true;
   const auto is_placeholder = [](const std::string& text) {

@@ -28,7 +28,8 @@ struct ColumnStatistics {
   // Returns the examples that are numbers under some input.csv option, such as "13.5%".
   [[nodiscard]] std::vector<std::string> list_formatted_numbers() const;
 
-  // Returns the suffix that many examples, and all of them, append to a number, such as "months". Else it is empty.
+  // Returns the unit that many examples, and all of them, add to a number, as in "17 months" or "R12.50". Else it is
+  // empty.
   [[nodiscard]] std::string find_unit() const;
 
   // If not, the column is a quantity, even if it has texts.

@@ -30,12 +30,14 @@ bool contains_name(const std::vector<std::string>& names, const std::string& nam
         column.text_count + column.number_count,
         fmt::join(column.text_examples | std::views::take(kMaxListedValueCount) | std::views::transform(quote_text),
                   ", "));
-    if (const std::string unit = column.find_unit(); !unit.empty() && column.list_formatted_numbers().empty())
+    if (const std::string unit = column.find_unit(); !unit.empty() && column.list_formatted_numbers().empty()) {
       units.insert(unit);
+      for (std::string text : column.text_examples)
+        formatted_numbers.push_back(text.erase(text.find(unit), unit.size()));
+    }
     std::ranges::copy(column.list_formatted_numbers(), std::back_inserter(formatted_numbers));
   }
-  if (auto format = suggest_number_format(formatted_numbers);
-      format && (!formatted_numbers.empty() || !units.empty())) {
+  if (auto format = suggest_number_format(formatted_numbers); format && !formatted_numbers.empty()) {
     format->symbols.insert(format->symbols.end(), units.begin(), units.end());
     message += fmt::format("\nif that is the number format of the CSV files, pass --csv '{}'",
                            encode_csv_syntax({*format}).dump());

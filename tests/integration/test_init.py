@@ -112,6 +112,7 @@ def draft_job(run_init, *options):
 def test_distinguishes_numbers_from_codes(tmp_path, run_init, file_argument):
     numeric = {"sas": ["1", "2", "."], "mysql": ["1.5", "\\N", "\\N"], "term": ["36", "48", "60"]}
     numeric["bureau_score"] = ["000", "640", "815"]
+    numeric["LOAN_AMT"] = ["0001250", "0000900", "0020000"]
     codes = {"area": ["02134", "10001", "94110"], "zip_code": [10001, 60601, 94110], "grade": ["A", "B", "1"]}
     table = create_table(**{name: values * 400 for name, values in (numeric | codes).items()})
     write_job(tmp_path, {}, **{file_argument: [table]})
@@ -155,6 +156,7 @@ def test_names_csv_options_that_read_formatted_numbers(cluster, tmp_path, run_in
 
 def test_stops_at_numbers_with_unit_or_frequent_placeholder(tmp_path, run_init):
     columns = {"tenure": [f"{index % 30} months" for index in range(ROW_COUNT)], "arrears": list("12---") * 240}
+    columns["fee"] = [f"R{index % 30 * 112.5:,.2f}" for index in range(ROW_COUNT)]
     write_job(tmp_path, {}, csv_tables=[create_table(**columns, term=["3 years", "5 years"] * 600)])
     message = run_init("--label", "accepted", exit_code=2).stderr
     assert re.findall(r"(\w+): \d+ of 1200 values", message) == sorted(columns)
