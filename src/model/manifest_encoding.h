@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -21,8 +22,9 @@ Manifest decode_untrusted_manifest(ByteView bytes);
 
 // The text of `manifest export` and `manifest import`:
 // {"columns": [{"edges": ["0.5", ...] | "categories": [...], "kind", "name"}], "format": 1}.
+// Export has one chunk for each column and one for the end, and then returns nothing.
 // Import also accepts edges that are JSON numbers, and throws kRefused with the JSON path.
-std::string export_manifest_json(const Manifest& manifest);
+std::optional<std::string> export_manifest_json(const Manifest& manifest, size_t chunk_index);
 Manifest import_manifest_json(std::string_view text);
 
 }  // namespace exactsplit

@@ -38,14 +38,12 @@ ManifestColumn parse_column(const JsonField& field) {
 
 }  // namespace
 
-std::string export_manifest_json(const Manifest& manifest) {
-  std::string text = R"({"columns":[)";
-  for (const ManifestColumn& column : manifest.columns) {
-    text += &column == manifest.columns.data() ? "\n" : ",\n";
-    text += encode_canonical_json(convert_column_to_json(column));
-  }
-  text += "\n],\"format\":1}\n";
-  return text;
+std::optional<std::string> export_manifest_json(const Manifest& manifest, size_t chunk_index) {
+  if (chunk_index > manifest.columns.size()) return std::nullopt;
+  const std::string prefix = chunk_index == 0 ? "{\"columns\":[\n" : "\n";
+  if (chunk_index == manifest.columns.size()) return prefix + "],\"format\":1}\n";
+  return prefix + encode_canonical_json(convert_column_to_json(manifest.columns[chunk_index])) +
+         (chunk_index + 1 < manifest.columns.size() ? "," : "");
 }
 
 Manifest import_manifest_json(std::string_view text) {

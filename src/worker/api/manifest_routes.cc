@@ -39,26 +39,29 @@ HttpResponse show_manifest(ApiContext& context, const HttpRequest& request) {
   return create_json_response({{"digest", manifest->compute_digest()}, {"format", 1}, {"columns", columns}});
 }
 
-// An encoder's buffer may be copied once as it grows.
-std::shared_ptr<void> reserve_export_memory(ApiContext& context, const Manifest& manifest, uint64_t bytes_per_edge) {
-  uint64_t size_bytes = 0;
-  for (const ManifestColumn& column : manifest.columns) {
-    size_bytes += column.get_edge_count() * bytes_per_edge;
-    for (const std::string& category : column.categories) size_bytes += category.size();
-  }
-  return reserve_request_memory(context, 2 * size_bytes);
+uint64_t estimate_column_bytes(const ManifestColumn& column, uint64_t bytes_per_edge) {
+  uint64_t size_bytes = column.get_edge_count() * bytes_per_edge;
+  for (const std::string& category : column.categories) size_bytes += category.size();
+  return size_bytes;
 }
 
 HttpResponse export_manifest(ApiContext& context, const HttpRequest& request) {
-  constexpr uint64_t kTextBytesPerEdge = 24;
+  constexpr uint64_t kTextBytesPerEdge = 40;
+  constexpr uint64_t kChunkCopyCount = 4;  // As a JSON value, as text, with its framing, and the previous chunk.
   const auto manifest = find_manifest(context, request);
-  auto reservation = reserve_export_memory(context, *manifest, kTextBytesPerEdge);
-  return {.body = export_manifest_json(*manifest), .reservation = std::move(reservation)};
+  uint64_t max_chunk_bytes = 0;
+  for (const ManifestColumn& column : manifest->columns)
+    max_chunk_bytes = std::max(max_chunk_bytes, estimate_column_bytes(column, kTextBytesPerEdge));
+  return {.read_chunk = [manifest, index = size_t{0}]() mutable { return export_manifest_json(*manifest, index++); },
+          .reservation = reserve_request_memory(context, kChunkCopyCount * max_chunk_bytes)};
 }
 
 HttpResponse export_encoded_manifest(ApiContext& context, const HttpRequest& request) {
   const auto manifest = find_manifest(context, request);
-  auto reservation = reserve_export_memory(context, *manifest, sizeof(double));
+  uint64_t size_bytes = 0;
+  for (const ManifestColumn& column : manifest->columns) size_bytes += estimate_column_bytes(column, sizeof(double));
+  // The encoder's buffer may be copied once as it grows.
+  auto reservation = reserve_request_memory(context, 2 * size_bytes);
   return {.body = encode_manifest(*manifest),
           .content_type = "application/octet-stream",
           .reservation = std::move(reservation)};

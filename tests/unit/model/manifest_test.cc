@@ -67,7 +67,9 @@ TEST(ManifestTest, RoundTripsRandomEdgesInBothEncodings) {
   }
   const Manifest manifest = create_manifest(columns);
   EXPECT_EQ(decode_manifest(encode_manifest(manifest)), manifest);
-  EXPECT_EQ(import_manifest_json(export_manifest_json(manifest)), manifest);
+  std::string text;
+  for (size_t index = 0; const auto chunk = export_manifest_json(manifest, index); ++index) text += *chunk;
+  EXPECT_EQ(import_manifest_json(text), manifest);
 }
 
 TEST(ManifestTest, RejectsEveryTruncationAndCorruptByte) {
