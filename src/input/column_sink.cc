@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "common/canonical_json.h"
 #include "input/csv/formatted_number.h"
@@ -15,6 +16,10 @@
 
 namespace exactsplit {
 namespace {
+
+// No value is -0.
+constexpr auto kNoNumberBits = std::bit_cast<uint64_t>(-0.0);
+constexpr uint64_t kHashTableEntryBytes = 80;
 
 std::string suggest_remedy(const std::string& text) {
   const std::optional<NumberFormat> format = suggest_number_format({&text, 1});
@@ -87,15 +92,20 @@ double NumberSink::convert_text(std::string_view text, uint64_t row_offset) cons
 
 TextSink::TextSink(size_t expected_row_count, CellRules rules) : rules_(std::move(rules)) {
   codes_.reserve(expected_row_count);
-  recent_numbers_.fill({std::bit_cast<uint64_t>(-0.0), kNoCode});  // No value is -0.
+  recent_numbers_.fill({kNoNumberBits, kNoCode});
 }
 
 TextColumn TextSink::take_column() {
-  TextColumn column{std::move(codes_), std::vector<std::string>(codes_by_text_.size())};
+  TextColumn column{std::exchange(codes_, {}), std::vector<std::string>(codes_by_text_.size())};
   while (!codes_by_text_.empty()) {
     auto entry = codes_by_text_.extract(codes_by_text_.begin());
     column.texts[entry.mapped()] = std::move(entry.key());
   }
+  taken_row_count_ += column.codes.size();
+  text_bytes_ = 0;
+  codes_by_number_bits_.clear();
+  recent_numbers_.fill({kNoNumberBits, kNoCode});
+  std::ranges::fill(dictionary_codes_, kNoCode);
   return column;
 }
 
@@ -126,7 +136,7 @@ void TextSink::append_indices(std::span<const uint32_t> indices) {
       const std::string_view text = trim_text(dictionary_[index]);
       if (!is_valid_utf8(text)) {
         throw InvalidValueError(
-            code - codes_.begin(),
+            taken_row_count_ + (code - codes_.begin()),
             fmt::format("value {} is not valid UTF-8; for CSV, set input.csv.encoding, such as \"windows-1252\"",
                         quote_excerpt(text)));
       }
@@ -138,7 +148,9 @@ void TextSink::append_indices(std::span<const uint32_t> indices) {
 
 uint32_t TextSink::intern_text(std::string_view text) {
   std::string category = rules_.is_missing_text(text) ? "" : rules_.normalize_category(text);
-  return codes_by_text_.try_emplace(std::move(category), codes_by_text_.size()).first->second;
+  const auto [entry, is_new] = codes_by_text_.try_emplace(std::move(category), codes_by_text_.size());
+  if (is_new) text_bytes_ += kHashTableEntryBytes + entry->first.size();
+  return entry->second;
 }
 
 uint32_t TextSink::intern_number(double value) {

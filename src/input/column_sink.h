@@ -85,7 +85,10 @@ class TextSink final : public ColumnSink {
  public:
   explicit TextSink(size_t expected_row_count, CellRules rules = {});
 
+  // Returns the rows that were appended since the previous call.
   [[nodiscard]] TextColumn take_column();
+  // Returns the approximate memory of their distinct texts.
+  [[nodiscard]] uint64_t get_text_bytes() const { return text_bytes_; }
 
   [[nodiscard]] bool is_numeric() const override { return false; }
   void append_numbers(NumericBatch values) override;
@@ -99,6 +102,8 @@ class TextSink final : public ColumnSink {
   uint32_t intern_number(double value);
 
   CellRules rules_;
+  uint64_t taken_row_count_ = 0;
+  uint64_t text_bytes_ = 0;
   std::vector<uint32_t> codes_;
   std::unordered_map<std::string, uint32_t> codes_by_text_;
   std::unordered_map<uint64_t, uint32_t> codes_by_number_bits_;

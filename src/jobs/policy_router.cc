@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "common/canonical_json.h"
+#include "input/text_batches.h"
 #include "input/value_text.h"
 #include "shard/row_classes.h"
 
@@ -26,6 +27,12 @@ struct NodePartition {
   RowOffsets right_rows = RowOffsets(rows.size());
   size_t left_count = 0;
   size_t right_count = 0;
+
+  // Returns the rows that consume_rows would consume next.
+  [[nodiscard]] std::span<const uint32_t> get_pending_rows(uint64_t end_offset) const {
+    const auto pending_rows = std::span(rows).subspan(left_count + right_count);
+    return {pending_rows.begin(), std::ranges::lower_bound(pending_rows, end_offset)};
+  }
 
   template <typename Predicate>
   void consume_rows(uint64_t end_offset, Predicate goes_left) {
@@ -66,35 +73,37 @@ std::string fold_spelling(std::string text) {
   return number ? text.erase(0, text.find_first_not_of('0')) : text;
 }
 
-// Throws kRefused if a row goes right only because of the spelling of its category.
-void check_spellings(const Dataset& dataset, RowRange rows, const TextColumn& column,
+// Throws kRefused if a row of `batch` goes right only because of the spelling of its category.
+void check_spellings(const Dataset& dataset, RowRange rows, uint64_t first_offset, const TextColumn& batch,
                      std::span<const NodePartition> partitions) {
   std::multimap<std::string, const NodePartition*> partitions_by_spelling;
   for (const NodePartition& partition : partitions) {
     partitions_by_spelling.emplace(fold_spelling(*partition.node->split->category), &partition);
   }
-  for (uint32_t code = 0; code < column.texts.size(); ++code) {
-    const auto [first, last] = partitions_by_spelling.equal_range(fold_spelling(column.texts[code]));
+  for (uint32_t code = 0; code < batch.texts.size(); ++code) {
+    const auto [first, last] = partitions_by_spelling.equal_range(fold_spelling(batch.texts[code]));
     for (const auto& [spelling, partition] : std::ranges::subrange(first, last)) {
       const PolicySplit& split = *partition->node->split;
-      if (column.texts[code] == split.category) continue;
-      const auto offset = std::ranges::find(partition->rows, code, [&](uint32_t row) { return column.codes[row]; });
-      if (offset == partition->rows.end()) continue;
+      if (batch.texts[code] == split.category) continue;
+      const std::span<const uint32_t> offsets = partition->get_pending_rows(first_offset + batch.codes.size());
+      const auto offset =
+          std::ranges::find(offsets, code, [&](uint32_t row) { return batch.codes[row - first_offset]; });
+      if (offset == offsets.end()) continue;
       const RowLocation location = dataset.locate_row(rows.begin + *offset);
       throw_refused(
           "cannot route {}, row_index={}: column {} has the value {}, but the policy spells its category {}; spell the "
           "values as in training, or pass --distinct-spellings if these are different categories",
-          location.uri, location.row_index, quote_text(split.feature), quote_excerpt(column.texts[code]),
+          location.uri, location.row_index, quote_text(split.feature), quote_excerpt(batch.texts[code]),
           quote_excerpt(*split.category));
     }
   }
 }
 
-void partition_by_category(const TextColumn& column, std::span<NodePartition> partitions) {
+void partition_by_category(uint64_t first_offset, const TextColumn& batch, std::span<NodePartition> partitions) {
   for (NodePartition& partition : partitions) {
     const PolicySplit& split = *partition.node->split;
-    partition.consume_rows(column.codes.size(), [&](uint32_t offset) {
-      const std::string& text = column.texts[column.codes[offset]];
+    partition.consume_rows(first_offset + batch.codes.size(), [&](uint32_t offset) {
+      const std::string& text = batch.texts[batch.codes[offset - first_offset]];
       return text.empty() ? split.missing_goes_left : text == *split.category;
     });
   }
@@ -180,9 +189,10 @@ std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange 
       partitions.push_back({&policy_.nodes[index], std::exchange(rows_by_node[index], {})});
     }
     if (is_categorical) {
-      const TextColumn column = dataset.read_texts(feature, rows);
-      if (spelling_variants_ == SpellingVariants::kRefuse) check_spellings(dataset, rows, column, partitions);
-      partition_by_category(column, partitions);
+      read_text_batches(dataset, feature, rows, [&](uint64_t offset, const TextColumn& batch) {
+        if (spelling_variants_ == SpellingVariants::kRefuse) check_spellings(dataset, rows, offset, batch, partitions);
+        partition_by_category(offset, batch, partitions);
+      });
     } else {
       partition_by_threshold(dataset, feature, rows, partitions);
     }

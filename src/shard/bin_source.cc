@@ -6,6 +6,7 @@
 #include "binning/categorical_binner.h"
 #include "binning/numeric_binner.h"
 #include "input/dataset.h"
+#include "input/text_batches.h"
 #include "model/job.h"
 #include "shard/row_strata.h"
 
@@ -142,7 +143,9 @@ void BinSource::bin_input(RowRange shard, const ManifestColumn& column, const Ro
         bin_numbers(*binner, batch, first_row + offset, selection, consume);
       });
     } else {
-      bin_texts(column, context_.dataset->read_texts(column.name, range), first_row, selection, consume);
+      read_text_batches(*context_.dataset, column.name, range, [&](uint64_t offset, const TextColumn& batch) {
+        bin_texts(column, batch, first_row + offset, selection, consume);
+      });
     }
     first_row += range.size();
   }

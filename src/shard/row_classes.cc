@@ -7,8 +7,8 @@
 #include "cache/cache.h"
 #include "common/canonical_json.h"
 #include "common/hash.h"
-#include "input/column_sink.h"
 #include "input/dataset.h"
+#include "input/text_batches.h"
 #include "input/value_text.h"
 #include "model/job.h"
 #include "model/text.h"
@@ -20,7 +20,7 @@
 namespace exactsplit {
 namespace {
 
-// Bounds the texts in memory when every row has a distinct label, and lets idle threads share a shard.
+// Lets idle threads share a shard.
 constexpr uint64_t kChunkRows = uint64_t{1} << 18;
 constexpr uint8_t kUnknownIndex = 255;
 
@@ -30,38 +30,9 @@ struct ClassifiedShard {
 };
 
 // The label or treatment column of a chunk, matched against the declared values.
-class ClassColumn {
- public:
-  ClassColumn(TextColumn column, std::span<const std::string> declared_values)
-      : column_(std::move(column)), unknown_occurrences_(column_.texts.size()) {
-    for (const std::string& text : column_.texts) {
-      const auto match = std::ranges::find(declared_values, normalize_class_text(text));
-      value_indices_.push_back(match == declared_values.end() ? kUnknownIndex : match - declared_values.begin());
-    }
-  }
-
-  // Returns the index of the row's value among the declared values, or kUnknownIndex.
-  [[nodiscard]] uint8_t get_value_index(size_t offset) const { return value_indices_[column_.codes[offset]]; }
-
-  void record_if_unknown(size_t offset, uint64_t row) {
-    if (get_value_index(offset) != kUnknownIndex) return;
-    UnknownValues::Occurrences& occurrences = unknown_occurrences_[column_.codes[offset]];
-    ++occurrences.row_count;
-    occurrences.first_row = std::min(occurrences.first_row, row);
-  }
-
-  [[nodiscard]] UnknownValues collect_unknown_values() const {
-    UnknownValues values;
-    for (size_t code = 0; code < column_.texts.size(); ++code) {
-      if (unknown_occurrences_[code].row_count > 0) values.add_value(column_.texts[code], unknown_occurrences_[code]);
-    }
-    return values;
-  }
-
- private:
-  TextColumn column_;
-  std::vector<uint8_t> value_indices_;                           // By code.
-  std::vector<UnknownValues::Occurrences> unknown_occurrences_;  // By code.
+struct ClassColumn {
+  std::vector<uint8_t> value_indices;  // For each row, an index among the declared values, or kUnknownIndex.
+  UnknownValues unknown_values;        // Of the rows that pass the filter.
 };
 
 void apply_numeric_condition(const Dataset& dataset, const FilterCondition& condition, RowRange rows,
@@ -108,24 +79,36 @@ void apply_text_condition(const Dataset& dataset, const FilterCondition& conditi
                           std::span<uint8_t> classes) {
   FilterCondition normalized = condition;
   normalized.text = dataset.get_cell_rules(condition.column).normalize_category(condition.text);
-  const TextColumn column = dataset.read_texts(condition.column, rows);
-  if (dataset.get_reader_version() > 1) check_text_comparison(normalized, column.texts);
-  std::vector<uint8_t> masks;
-  masks.reserve(column.texts.size());
-  for (const std::string& text : column.texts) masks.push_back(normalized.accepts_text(text) ? 0 : kFilteredRowClass);
-  for (size_t offset = 0; offset < classes.size(); ++offset) classes[offset] |= masks[column.codes[offset]];
+  read_text_batches(dataset, condition.column, rows, [&](uint64_t offset, const TextColumn& batch) {
+    if (dataset.get_reader_version() > 1) check_text_comparison(normalized, batch.texts);
+    std::vector<uint8_t> masks;
+    masks.reserve(batch.texts.size());
+    for (const std::string& text : batch.texts) masks.push_back(normalized.accepts_text(text) ? 0 : kFilteredRowClass);
+    for (const uint32_t code : batch.codes) classes[offset++] |= masks[code];
+  });
 }
 
 // Applies no CellRules, so that an error names unknown values as the files spell them.
-TextColumn read_class_texts(const Dataset& dataset, const std::string& column_name, RowRange rows) {
-  TextSink sink(rows.size());
-  dataset.read_cells(column_name, rows, sink);
-  return sink.take_column();
-}
-
-TextColumn read_treatments(const Dataset& dataset, const TreatmentSettings& treatment, RowRange rows) {
-  if (treatment.column) return read_class_texts(dataset, *treatment.column, rows);
-  return {.codes = std::vector<uint32_t>(rows.size()), .texts = treatment.values};
+ClassColumn read_class_column(const Dataset& dataset, const std::string& column_name,
+                              std::span<const std::string> declared_values, RowRange rows,
+                              std::span<const uint8_t> classes) {
+  ClassColumn column{std::vector<uint8_t>(rows.size())};
+  read_text_batches(dataset, column_name, rows, CellRules{}, [&](uint64_t offset, const TextColumn& batch) {
+    std::vector<uint8_t> indices_by_code;
+    for (const std::string& text : batch.texts) {
+      const auto match = std::ranges::find(declared_values, normalize_class_text(text));
+      indices_by_code.push_back(match == declared_values.end() ? kUnknownIndex : match - declared_values.begin());
+    }
+    std::ranges::transform(batch.codes, column.value_indices.data() + offset,
+                           [indices = indices_by_code.data()](uint32_t code) { return indices[code]; });
+    if (std::ranges::count(indices_by_code, kUnknownIndex) == 0) return;
+    for (const uint32_t code : batch.codes) {
+      if (indices_by_code[code] == kUnknownIndex && classes[offset] != kFilteredRowClass)
+        column.unknown_values.add_value(batch.texts[code], {.row_count = 1, .first_row = rows.begin + offset});
+      ++offset;
+    }
+  });
+  return column;
 }
 
 // Fills `classes`, which starts as zeros, for the chunk `rows`.
@@ -133,26 +116,26 @@ ClassSummary classify_chunk(const JobContext& context, RowRange rows, std::span<
   const Settings& settings = context.job->settings;
   const Dataset& dataset = *context.dataset;
   mark_filtered_rows(context, rows, classes);
-  ClassColumn labels(read_class_texts(dataset, settings.label.column, rows), settings.label.values);
-  ClassColumn treatments(read_treatments(dataset, settings.treatment, rows), settings.treatment.values);
+  const ClassColumn labels = read_class_column(dataset, settings.label.column, settings.label.values, rows, classes);
+  const ClassColumn treatments = settings.treatment.column ? read_class_column(dataset, *settings.treatment.column,
+                                                                               settings.treatment.values, rows, classes)
+                                                           : ClassColumn{std::vector<uint8_t>(rows.size())};
 
   ClassSummary summary(settings.get_class_count());
   for (size_t offset = 0; offset < classes.size(); ++offset) {
-    const uint8_t label = labels.get_value_index(offset);
-    const uint8_t treatment = treatments.get_value_index(offset);
+    const uint8_t label = labels.value_indices[offset];
+    const uint8_t treatment = treatments.value_indices[offset];
     if (classes[offset] == kFilteredRowClass) {
       ++summary.filtered_row_count;
     } else if (label == kUnknownIndex || treatment == kUnknownIndex) {
       ++summary.invalid_row_count;
-      labels.record_if_unknown(offset, rows.begin + offset);
-      treatments.record_if_unknown(offset, rows.begin + offset);
     } else {
       classes[offset] = 2 * treatment + label;
       ++summary.class_counts[2 * treatment + label];
     }
   }
-  summary.unknown_labels = labels.collect_unknown_values();
-  summary.unknown_treatments = treatments.collect_unknown_values();
+  summary.unknown_labels = labels.unknown_values;
+  summary.unknown_treatments = treatments.unknown_values;
   return summary;
 }
 

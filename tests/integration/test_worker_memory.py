@@ -8,8 +8,12 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
-from deployment import Deployment
+from deployment import Deployment, replace_input
 from support.jobs import generate_job
 from support.program import wait_until
 
@@ -96,13 +100,60 @@ def test_many_files_are_refused_or_stay_within_limit(deployment):
     assert json.loads(run_at_lowest_limit(deployment, job))["row_count"] == 15_000
 
 
-def test_large_cited_manifest_is_refused_or_stays_within_limit(deployment):
-    edges = [(index + 1) ** 0.5 for index in range(4095)]
+def import_large_manifest(deployment):
+    """Returns the digest and the document."""
+    edges = [str((index + 0.1) ** 0.5) for index in range(4095)]
     columns = [{"name": f"f{index:04}", "kind": "numeric", "edges": edges} for index in range(1000)]
+    manifest = {"format": 1, "columns": columns}
     with start_checked_worker(deployment, 4096) as worker:
-        digest = worker.request_document("/v1/manifests", {"format": 1, "columns": columns})["digest"]
+        return worker.request_document("/v1/manifests", manifest)["digest"], manifest
+
+
+def test_large_cited_manifest_is_refused_or_stays_within_limit(deployment):
+    digest, _ = import_large_manifest(deployment)
     job = deployment.generate_job() | {"manifest": digest, "cutoffs": []}
     assert json.loads(run_at_lowest_limit(deployment, job))["row_count"] == 6000
+
+
+def test_export_of_large_manifest_stays_within_limit(deployment):
+    digest, manifest = import_large_manifest(deployment)
+    with start_checked_worker(deployment, 160) as worker:
+        is_equal = worker.request_document(f"/v1/manifests/{digest}/export") == manifest
+    assert is_equal
+
+
+def test_distinct_long_texts_stay_within_limit(deployment):
+    row_count = 1_100_000
+    notes = pc.utf8_lpad(pa.array(np.arange(row_count)).cast(pa.string()), 200, "n")
+    last_note = notes[-1].as_py()
+    path = deployment.directory / "notes.parquet"
+    parities = np.arange(row_count) % 2
+    pq.write_table(pa.table({"x": parities, "y": parities, "note": notes}), path)
+    job = {"input": {"paths": [str(path)]}, "label": {"column": "y"}, "features": ["x"]}
+    note_filter = [{"column": "note", "op": "!=", "value": last_note}]
+    note_job = job | {"features": ["note"], "categorical": ["note"], "tree": {"criterion": "gini", "max_depth": 1}}
+
+    def train_on_category(category):
+        training_path = deployment.directory / f"{category[0]}.parquet"
+        training_notes = [*notes[:60_000].to_pylist(), *[category] * 6000]
+        pq.write_table(pa.table({"y": [0] * 60_000 + [1] * 6000, "note": training_notes}), training_path)
+        return {"policy": json.loads(worker.run_job(replace_input(note_job, paths=[str(training_path)])))}
+
+    def get_error(job, **members):
+        return worker.wait_for_outcome(worker.submit_job(job, **members))["error"]
+
+    with start_checked_worker(deployment, 256) as worker:
+        policy = json.loads(worker.run_job(replace_input(job, filter=note_filter)))
+        assert policy["filtered_row_count"] == 1
+        assert "65534" in get_error(note_job)
+        assert "row_index=1000000" in get_error(job | {"label": {"column": "note"}})
+        error = get_error(note_job, kind="evaluate", parameters=train_on_category(last_note.upper()))
+        assert f"row_index={row_count - 1}:" in error
+        output_path = deployment.directory / "decisions"
+        parameters = train_on_category(last_note) | {"keys": ["x"], "output": str(output_path)}
+        worker.run_job(note_job, kind="apply", parameters=parameters)
+    leaves = pq.read_table(output_path)["leaf"].to_numpy()
+    assert np.flatnonzero(leaves != leaves[0]).tolist() == [row_count - 1]
 
 
 def test_concurrent_readers_of_large_outcomes_stay_within_limit(deployment):

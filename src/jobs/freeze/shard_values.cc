@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <unordered_set>
 
 #include "cache/cache.h"
 #include "input/dataset.h"
+#include "input/text_batches.h"
 #include "model/job.h"
 #include "shard/row_classes.h"
 
@@ -70,19 +72,20 @@ NumericValueSpan view_values(const Buffer& value_buffer) {
 
 std::vector<std::string> read_shard_categories(const JobContext& context, const std::string& column_name,
                                                RowRange shard) {
-  TextColumn column = context.dataset->read_texts(column_name, shard);
-  if (!context.job->settings.filter.empty()) {
-    const auto row_classes = get_row_classes(context, shard);
-    std::vector<uint8_t> is_used(column.texts.size());
-    for (size_t row = 0; row < shard.size(); ++row) {
-      if ((*row_classes)[row] != kFilteredRowClass) is_used[column.codes[row]] = 1;
+  const auto row_classes = context.job->settings.filter.empty() ? nullptr : get_row_classes(context, shard);
+  std::unordered_set<std::string> categories;
+  read_text_batches(*context.dataset, column_name, shard, [&](uint64_t offset, const TextColumn& batch) {
+    std::vector<uint8_t> is_used(batch.texts.size(), row_classes ? 0 : 1);
+    for (size_t row = 0; row_classes && row < batch.codes.size(); ++row) {
+      if ((*row_classes)[offset + row] != kFilteredRowClass) is_used[batch.codes[row]] = 1;
     }
-    for (size_t code = 0; code < is_used.size(); ++code) {
-      if (is_used[code] == 0) column.texts[code].clear();
+    for (size_t code = 0; code < is_used.size() && categories.size() <= kMaxEdgeCount; ++code) {
+      if (is_used[code] != 0 && !batch.texts[code].empty()) categories.insert(batch.texts[code]);
     }
-  }
-  std::erase(column.texts, "");
-  return std::move(column.texts);
+  });
+  std::vector<std::string> texts(categories.size());
+  for (std::string& text : texts) text = std::move(categories.extract(categories.begin()).value());
+  return texts;
 }
 
 }  // namespace exactsplit

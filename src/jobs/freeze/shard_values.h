@@ -20,7 +20,8 @@ Buffer read_shard_values(const JobContext& context, const std::string& column_na
 
 NumericValueSpan view_values(const Buffer& value_buffer);
 
-// Returns the distinct non-empty texts of the rows that input.filter keeps, in no particular order.
+// Returns the distinct non-empty texts of the rows that input.filter keeps, in no particular order. Of more than
+// kMaxEdgeCount, it returns only kMaxEdgeCount + 1.
 std::vector<std::string> read_shard_categories(const JobContext& context, const std::string& column_name,
                                                RowRange shard);
 
