@@ -1,27 +1,38 @@
 #include "cache/page_pool.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
-#include <fstream>
+#include <algorithm>
 #include <random>
-#include <string>
+#include <set>
 
 #include "unit/cache/cache_fixture.h"
 
 namespace exactsplit {
 namespace {
 
-// Returns the resident size of the mappings with MADV_HUGEPAGE, which excludes the heap and sanitizer memory.
-uint64_t measure_resident_pool_bytes() {
-  std::ifstream mappings("/proc/self/smaps");
-  uint64_t total_bytes = 0;
-  uint64_t mapping_bytes = 0;
-  for (std::string line; std::getline(mappings, line);) {
-    if (line.starts_with("Rss:")) mapping_bytes = std::stoull(line.substr(4)) << 10;
-    if (line.starts_with("VmFlags:") && line.find(" hg") != std::string::npos) total_bytes += mapping_bytes;
+// Measures only the pages that buffers have used, which excludes the heap and sanitizer memory.
+class PageTracker {
+ public:
+  void add_buffer(const SharedBuffer& buffer) {
+    if (reinterpret_cast<uintptr_t>(buffer->data()) % page_bytes_ != 0) return;  // It is on the heap.
+    for (size_t offset = 0; offset < buffer->size(); offset += page_bytes_) pages_.insert(buffer->data() + offset);
   }
-  return total_bytes;
-}
+
+  [[nodiscard]] uint64_t measure_resident_bytes() const {
+    return page_bytes_ * std::ranges::count_if(pages_, is_page_resident);
+  }
+
+ private:
+  static bool is_page_resident(const std::byte* page) {
+    unsigned char flags = 0;
+    return mincore(const_cast<std::byte*>(page), 1, &flags) == 0 && (flags & 1) != 0;
+  }
+
+  size_t page_bytes_ = round_up_to_pages(1);
+  std::set<const std::byte*> pages_;
+};
 
 TEST(PagePoolTest, BoundsResidentMemoryWhenLargeBuffersAndReservationReplaceSmallBuffers) {
   constexpr uint64_t kMebibyte = 1 << 20;
@@ -30,17 +41,19 @@ TEST(PagePoolTest, BoundsResidentMemoryWhenLargeBuffersAndReservationReplaceSmal
   Cache cache({.memory_bytes = kBudgetBytes});
   JobCache job(cache);
   std::mt19937_64 random(1);
+  PageTracker tracker;
   for (uint64_t index = 0; index < kSmallBufferCount; ++index) {
-    insert_filled_buffer(job, make_key("small", index), index, random() % (kMebibyte / 8));
+    tracker.add_buffer(insert_filled_buffer(job, make_key("small", index), index, random() % (kMebibyte / 8)));
   }
-  if (measure_resident_pool_bytes() == 0) GTEST_SKIP() << "the kernel has no transparent huge pages";
+  EXPECT_GT(tracker.measure_resident_bytes(), kBudgetBytes / 2);
   for (uint64_t index = 0; index < kSmallBufferCount; index += 2) job.erase_entry(make_key("small", index));
-  for (uint64_t index = 0; index < 100; ++index) insert_filled_buffer(job, make_key("large", index), index, kMebibyte);
-  EXPECT_LT(measure_resident_pool_bytes(), kBudgetBytes + 10 * kMebibyte);
+  for (uint64_t index = 0; index < 100; ++index)
+    tracker.add_buffer(insert_filled_buffer(job, make_key("large", index), index, kMebibyte));
+  EXPECT_LT(tracker.measure_resident_bytes(), kBudgetBytes + 10 * kMebibyte);
 
   const auto reservation = job.try_reserve(kBudgetBytes * 3 / 4);
   ASSERT_TRUE(reservation);
-  EXPECT_LT(measure_resident_pool_bytes(), kBudgetBytes / 4 + 10 * kMebibyte);
+  EXPECT_LT(tracker.measure_resident_bytes(), kBudgetBytes / 4 + 10 * kMebibyte);
 }
 
 TEST(PagePoolTest, JoinsAndReusesFreedPages) {
