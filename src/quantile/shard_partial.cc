@@ -69,6 +69,18 @@ Bytes compute_subdivide_partial(const SearchState& state, std::span<const Value>
   return writer.take_bytes();
 }
 
+// Returns the concatenation of `parts`, which are ascending parts of one array. Copies them only if they have gaps.
+template <typename Value>
+std::span<const Value> join_values(std::span<const std::span<const Value>> parts, std::vector<Value>& storage) {
+  size_t value_count = 0;
+  for (const auto part : parts) value_count += part.size();
+  const std::span<const Value> whole(parts.front().data(), parts.back().data() + parts.back().size());
+  if (whole.size() == value_count) return whole;
+  storage.clear();
+  for (const auto part : parts) storage.insert(storage.end(), part.begin(), part.end());
+  return storage;
+}
+
 template <typename Value>
 Bytes compute_list_partial(const SearchState& state, std::span<const Value> sorted_values,
                            std::span<const CellRank> cell_ranks) {
@@ -81,11 +93,8 @@ Bytes compute_list_partial(const SearchState& state, std::span<const Value> sort
   KeyHistogram histogram(state.max_bucket_count);
   std::vector<Value> group_values;
   for (size_t begin = 0; begin < interval_count; begin += SearchState::kGroupIntervalCount) {
-    group_values.clear();
-    for (size_t index = begin; index < std::min(begin + SearchState::kGroupIntervalCount, interval_count); ++index) {
-      group_values.insert(group_values.end(), interval_values[index].begin(), interval_values[index].end());
-    }
-    histogram.assign_values<Value>(group_values);
+    const size_t group_size = std::min(SearchState::kGroupIntervalCount, interval_count - begin);
+    histogram.assign_values(join_values<Value>(std::span(interval_values).subspan(begin, group_size), group_values));
     histogram.encode_buckets(writer);
   }
   return writer.take_bytes();

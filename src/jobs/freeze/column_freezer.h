@@ -11,6 +11,9 @@
 
 namespace exactsplit {
 
+// Whether a worker other than a shard's member may compute its partial in the current round.
+enum class Stealing { kForbidden, kAllowed, kTransfersState };
+
 // The rounds that freeze one column. The methods have the contracts of their counterparts in Step and JobProgram.
 class ColumnFreezer {
  public:
@@ -27,6 +30,11 @@ class ColumnFreezer {
   [[nodiscard]] virtual Bytes compute_partial(RowRange shard) const = 0;
   [[nodiscard]] virtual Bytes merge_partials(std::span<const ByteView> partials) const = 0;
   [[nodiscard]] virtual Bytes compute_decision(std::span<const ByteView> partials) const = 0;
+
+  [[nodiscard]] virtual Stealing get_stealing() const { return Stealing::kAllowed; }
+  // These two are called only with Stealing::kTransfersState. An empty state is none.
+  [[nodiscard]] virtual Bytes export_shard_state(RowRange /*shard*/) const { return {}; }
+  virtual void import_shard_state(RowRange /*shard*/, ByteView /*state*/) const {}
 
   // Returns the column if `decision` is its last.
   virtual std::optional<ManifestColumn> apply_decision(ByteView decision) = 0;

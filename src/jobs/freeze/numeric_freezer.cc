@@ -24,6 +24,10 @@ QuantileSearch create_search(const JobContext& context) {
                                             std::min(estimate_worker_row_count(context), context.cluster.shard_rows));
 }
 
+ByteView view_summary(const SharedBuffer& summary) {
+  return summary ? ByteView(summary->get_span<char>().data(), summary->size()) : ByteView();
+}
+
 // Holds a shard's summary until the last round. If should_hold_values, it also holds the shard's values until its
 // candidates are selected, or with a FrozenColumnCallback until the last round.
 class NumericFreezer : public ColumnFreezer {
@@ -77,13 +81,9 @@ class NumericFreezer : public ColumnFreezer {
     SharedBuffer values;
     ShardPartial result = compute_shard_partial(
         search_.get_state(), [&](const ValueConsumer& consume) { read_values(shard, values, consume); },
-        summary ? ByteView(summary->get_span<char>().data(), summary->size()) : ByteView());
+        view_summary(summary));
     if (!needs_values_later()) values_.erase_buffer(shard);
-    if (!result.summary.empty()) {
-      Buffer buffer = context_.cache->allocate_buffer(result.summary.size());
-      std::ranges::copy(result.summary, buffer.get_span<char>().data());
-      summaries_.store_buffer(shard, std::move(buffer));
-    }
+    store_summary(shard, result.summary);
     return std::move(result.partial) + kSumTag;
   }
 
@@ -95,6 +95,21 @@ class NumericFreezer : public ColumnFreezer {
     const std::vector<ByteView> contents = remove_tags(partials);
     return partials[0].ends_with(kDecisionTag) ? Bytes(contents[0]) : search_.compute_decision(contents);
   }
+
+  // Held values and candidates cost about as much to send as to compute again.
+  [[nodiscard]] Stealing get_stealing() const override {
+    if (is_single_round_) return Stealing::kAllowed;
+    if (holds_values_ || get_round_kind() > RoundKind::kGrid) return Stealing::kForbidden;
+    return get_round_kind() == RoundKind::kGrid ? Stealing::kTransfersState : Stealing::kAllowed;
+  }
+
+  [[nodiscard]] Bytes export_shard_state(RowRange shard) const override {
+    const SharedBuffer summary = summaries_.find_buffer(shard);
+    summaries_.erase_buffer(shard);
+    return Bytes(view_summary(summary));
+  }
+
+  void import_shard_state(RowRange shard, ByteView state) const override { store_summary(shard, state); }
 
   std::optional<ManifestColumn> apply_decision(ByteView decision) override {
     holds_values_ = needs_values_later();
@@ -128,6 +143,13 @@ class NumericFreezer : public ColumnFreezer {
 
   [[nodiscard]] bool needs_values_later() const {
     return holds_values_ && (on_frozen_column_ || get_round_kind() <= RoundKind::kGrid);
+  }
+
+  void store_summary(RowRange shard, ByteView summary) const {
+    if (summary.empty()) return;
+    Buffer buffer = context_.cache->allocate_buffer(summary.size());
+    std::ranges::copy(summary, buffer.get_span<char>().data());
+    summaries_.store_buffer(shard, std::move(buffer));
   }
 
   [[nodiscard]] SharedBuffer load_values(RowRange shard) const {

@@ -151,7 +151,9 @@ TEST_F(FreezerTest, ReturnsExactManifestForAnyCacheWhenWorkersRestartAndShardsCh
     cache_options_ = options;
     EXPECT_EQ(freeze_manifest(kFaultOptions), expected_digest);
   }
-  for (const StepLayout& layout : layouts_) EXPECT_LE(layout.tiles.size(), 2);
+  for (const StepLayout& layout : layouts_) {
+    EXPECT_LE(std::ranges::count(layout.tiles, false, &TileLayout::reads_shard_state), 2);
+  }
   EXPECT_EQ(layouts_.front().progress_begin, 0.25);
   EXPECT_EQ(layouts_.back().progress_end, 0.75);
 }
@@ -167,6 +169,38 @@ TEST_F(FreezerTest, HoldsOrSpillsValuesOfFilesWhenWorkersRestartAndShardsChange)
     cache_options_ = options;
     EXPECT_EQ(freeze_manifest(kFaultOptions), expected_digest);
   }
+}
+
+TEST_F(FreezerTest, TransfersCellCountsOfStolenTasksToShardMember) {
+  use_synthetic_input(100'000);
+  Dataset dataset = open_dataset();
+  const JobContext context{
+      .job = std::make_shared<Job>(job_), .cluster = {.worker_count = 2}, .dataset = &dataset, .task_runner = &runner_};
+  FreezeOnlyProgram member(context, cache_options_, {});
+  FreezeOnlyProgram thief(context, cache_options_, {});
+  const RowRange shard{0, dataset.get_row_count()};
+  size_t state_bytes = 0;
+  while (auto step = member.create_step()) {
+    auto thief_step = thief.create_step();
+    ResultEntries decision;
+    TileTask task;
+    for (const TileLayout& tile : step->get_layout().tiles) {
+      if (tile.reads_shard_state) {
+        const Bytes state = thief_step->export_shard_state(shard);
+        state_bytes += state.size() - thief_step->export_shard_state(shard).size();
+        step->import_shard_state(shard, state);
+      }
+      const Bytes partial = (tile.is_stealable ? thief_step : step)->compute_partial(task, shard);
+      decision.merge(step->finalize_tile(task, std::array<ByteView, 1>{partial}).entries);
+      ++task.tile_index;
+    }
+    step.reset();
+    thief_step.reset();
+    member.apply_decision(decision);
+    thief.apply_decision(decision);
+  }
+  EXPECT_GT(state_bytes, 0);
+  EXPECT_EQ(member.build_output().result, compute_expected_digest());
 }
 
 TEST_F(FreezerTest, IgnoresFilteredRows) {
