@@ -89,14 +89,18 @@ void CsvSource::plan_blocks(Range block_indices) {
       const Block& block = blocks_[index];
       const std::shared_ptr<const FileReader> reader = files_.find_prefetch_reader(block.file_index);
       const CsvDialect& dialect = files_.get_inventory().files[block.file_index].csv->dialect;
-      if (!reader || needs_decoding(*reader, dialect.syntax.encoding) || cache_.contains_entry(create_key(index, 0)))
-        continue;
-      planned_reads_[&block] = pipeline_.plan_read({{reader, block.bytes}});
+      if (!reader || cache_.contains_entry(create_key(index, 0))) continue;
+      if (!needs_decoding(*reader, dialect.syntax.encoding)) {
+        planned_reads_[&block] = pipeline_.plan_read({{reader, block.bytes}});
+      }
       if (file_indices.empty() || file_indices.back() != block.file_index) file_indices.push_back(block.file_index);
     }
   }
   const InputWaitScope scope;
-  IoTaskRunner().run_parallel(file_indices.size(), [&](size_t index) { headers_.get_object(file_indices[index]); });
+  // Loading the header of a compressed file decompresses all of it.
+  IoTaskRunner(4 * task_runner_.get_thread_count()).run_parallel(file_indices.size(), [&](size_t index) {
+    headers_.get_object(file_indices[index]);
+  });
 }
 
 std::unique_ptr<ReadPipeline::Read> CsvSource::take_planned_read(const Block& block) {

@@ -44,6 +44,11 @@ class GzipIndex::Decompressor {
     return destination.size() - stream_.avail_out;
   }
 
+  // A hint: decompression will end soon after `checkpoint`.
+  void expect_end_near(const Decompressor& checkpoint) {
+    expected_input_end_ = checkpoint.input_offset_ + kBufferBytes / 2;
+  }
+
   // Discards `size` bytes, or the rest of the content. Returns their number.
   uint64_t skip_bytes(const FileReader& reader, uint64_t size) {
     Bytes scratch(std::min(size, kBufferBytes), '\0');
@@ -57,7 +62,8 @@ class GzipIndex::Decompressor {
   static constexpr uint64_t kBufferBytes = uint64_t{256} << 10;
 
   void refill_input(const FileReader& reader) {
-    input_.resize(std::min(std::max<uint64_t>(kBufferBytes, reader.get_efficient_read_size()),
+    const uint64_t expected_size = expected_input_end_ - std::min(input_offset_, expected_input_end_);
+    input_.resize(std::min(std::max(kBufferBytes, std::min<uint64_t>(expected_size, reader.get_efficient_read_size())),
                            reader.get_size() - input_offset_));
     reader.read_into(input_offset_, input_);
     input_offset_ += input_.size();
@@ -68,6 +74,7 @@ class GzipIndex::Decompressor {
   z_stream stream_{};
   Bytes input_;
   uint64_t input_offset_ = 0;
+  uint64_t expected_input_end_ = UINT64_MAX;
   bool is_between_members_ = false;
 };
 
@@ -89,7 +96,9 @@ uint64_t GzipIndex::estimate_memory_bytes() const {
 
 void GzipIndex::read_content(const FileReader& reader, uint64_t offset, std::span<char> destination) const {
   if (destination.empty()) return;
-  Decompressor decompressor(*checkpoints_[offset / kMaxCsvBlockStride]);
+  const size_t index = offset / kMaxCsvBlockStride;
+  Decompressor decompressor(*checkpoints_[index]);
+  if (index + 1 < checkpoints_.size()) decompressor.expect_end_near(*checkpoints_[index + 1]);
   decompressor.skip_bytes(reader, offset % kMaxCsvBlockStride);
   if (decompressor.read_into(reader, destination) < destination.size())
     reader.throw_invalid("the gzip stream is shorter than its index");

@@ -38,8 +38,11 @@ struct FileMetadata {
 
 Bytes read_footer_bytes(const FileReader& reader) {
   const uint64_t trailer_offset = std::max(reader.get_size(), kTrailerBytes) - kTrailerBytes;
-  // Usually saves a second request.
-  const uint64_t guessed_size = reader.is_remote() ? std::min(trailer_offset / 128, uint64_t{512} << 10) : 0;
+  // A guess saves a second request. The files of one input have similar footers.
+  thread_local uint64_t last_footer_size = 0;
+  const uint64_t likely_size =
+      std::max(last_footer_size + last_footer_size / 8, std::min(trailer_offset / 128, uint64_t{512} << 10));
+  const uint64_t guessed_size = reader.is_remote() ? std::min(trailer_offset, likely_size) : 0;
   const uint64_t tail_offset = trailer_offset - guessed_size;
   const Bytes tail = reader.read_bytes(tail_offset, reader.get_size() - tail_offset);
   const ByteView trailer = ByteView(tail).substr(guessed_size);
@@ -53,6 +56,7 @@ Bytes read_footer_bytes(const FileReader& reader) {
   const uint64_t max_footer_size = std::min(trailer_offset, kMaxFooterBytes);
   if (footer_size > max_footer_size)
     throw parquet::ParquetException("footer_size=", footer_size, ", expected at most ", max_footer_size);
+  last_footer_size = std::min<uint64_t>(footer_size, uint64_t{1} << 20);
   const uint64_t known_size = std::min<uint64_t>(footer_size, guessed_size);
   Bytes footer(footer_size, '\0');
   reader.read_into(trailer_offset - footer_size, std::span(footer).first(footer_size - known_size));

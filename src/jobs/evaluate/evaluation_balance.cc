@@ -170,7 +170,15 @@ void apply_column_kind_decision(const ResultEntries& decision, BalanceColumns& c
 
 std::unique_ptr<Step> create_column_balance_step(const JobContext& context, const Policy& policy,
                                                  std::vector<ColumnBinner> binners, ProgressRange progress) {
-  return binners.empty() ? nullptr : std::make_unique<ColumnBalanceStep>(context, policy, std::move(binners), progress);
+  if (binners.empty()) return nullptr;
+  std::vector<std::string> names(binners.size());
+  std::ranges::transform(binners, names.begin(), &ColumnBinner::get_name);
+  std::vector<ColumnBinner> sorted_binners;
+  sorted_binners.reserve(binners.size());
+  for (const uint32_t index : context.dataset->sort_by_storage_order(names)) {
+    sorted_binners.push_back(std::move(binners[index]));
+  }
+  return std::make_unique<ColumnBalanceStep>(context, policy, std::move(sorted_binners), progress);
 }
 
 void check_column_balance_decision(const Policy& policy, const ResultEntries& decision) {

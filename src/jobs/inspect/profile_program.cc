@@ -20,7 +20,11 @@ ColumnProfile merge_profiles(std::span<const ByteView> partials) {
 // One tile for each of the job's columns. A decision entry is the JSON of that column's statistics.
 class ProfileStep final : public Step {
  public:
-  explicit ProfileStep(const JobContext& context) : context_(context) {}
+  explicit ProfileStep(const JobContext& context) : context_(context) {
+    std::vector<std::string> names(context.job->columns.size());
+    std::ranges::transform(context.job->columns, names.begin(), &JobColumn::name);
+    column_indices_ = context.dataset->sort_by_storage_order(names);
+  }
 
   [[nodiscard]] StepLayout get_layout() const override {
     constexpr uint64_t kBytesPerSampleEntry = 10;
@@ -51,7 +55,7 @@ class ProfileStep final : public Step {
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
     nlohmann::json statistics = merge_profiles(partials).convert_to_json();
     statistics["name"] = get_column_name(task);
-    return {.entries = {{task.tile_index, statistics.dump()}}};
+    return {.entries = {{column_indices_[task.tile_index], statistics.dump()}}};
   }
 
  private:
@@ -69,10 +73,11 @@ class ProfileStep final : public Step {
   }
 
   [[nodiscard]] const std::string& get_column_name(const TileTask& task) const {
-    return context_.job->columns[task.tile_index].name;
+    return context_.job->columns[column_indices_[task.tile_index]].name;
   }
 
   const JobContext& context_;
+  std::vector<uint32_t> column_indices_;  // By tile.
 };
 
 class ProfileProgram final : public StagedProgram {

@@ -26,6 +26,7 @@ const std::string kRoute = "/internal/inspections";
 // An inspection that is less than half done after this delay is shared. So cached and small files involve no peer.
 constexpr milliseconds kSharingDelay{150};
 constexpr milliseconds kMaxListingAge{5000};
+constexpr size_t kMaxRequestCount = 32;
 constexpr size_t kMaxPeerCount = 128;
 constexpr size_t kMaxBatchSize = 1024;
 // An inspection can take minutes, so its response starts with a space at this interval to show that the peer is alive.
@@ -103,9 +104,11 @@ Inventory FileInspector::build_inventory(const nlohmann::json& job_document, Tas
 
 std::vector<InputFile> FileInspector::inspect_shared_files(Inspection& inspection, TaskRunner& task_runner) const {
   const size_t file_count = inspection.uris.size();
-  // S3 needs more requests in flight than there are cores.
+  // S3 needs more requests in flight than there are cores. A CSV block needs megabytes, unlike most footers.
   const bool is_remote = file_count > 0 && inspection.uris.back().starts_with(kS3Scheme);
-  const size_t request_count = std::min<size_t>(8 * task_runner.get_thread_count(), 32);
+  const size_t request_count = is_remote && inspection.uris.back().ends_with(".parquet")
+                                   ? kMaxRequestCount
+                                   : std::min(8 * task_runner.get_thread_count(), kMaxRequestCount);
   IoTaskRunner file_runner(request_count);
   IoTaskRunner block_runner(request_count / std::clamp<size_t>(file_count, 1, request_count));
   const auto inspect_missing_file = [&](size_t index) {
