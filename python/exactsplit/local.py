@@ -66,7 +66,7 @@ def evaluate_policy(
     `options` are further arguments of `exactsplit evaluate`. The other arguments are those of run_local_job.
     """
     with _create_directory() as directory:
-        arguments = ["evaluate", *_write_inputs(policy, data, options, directory), "--json"]
+        arguments = ["evaluate", *_write_inputs(policy, data, options, directory, has_all_features=True), "--json"]
         process = run_program(program, [*arguments, *_format_options(worker_count, store), *options])
         return Evaluation(json.loads(process.stdout))
 
@@ -86,7 +86,11 @@ def apply_policy(
     """
     with _create_directory() as directory:
         output_directory = directory / "decisions"
-        arguments = ["apply", *_write_inputs(policy, data, options, directory), f"--key={ROW_INDEX_COLUMN}"]
+        arguments = [
+            "apply",
+            *_write_inputs(policy, data, options, directory, has_all_features=False),
+            f"--key={ROW_INDEX_COLUMN}",
+        ]
         arguments += [f"--output={output_directory}", *_format_options(worker_count, store)]
         run_program(program, [*arguments, *options])
         decisions = pd.read_parquet(output_directory, engine="pyarrow")
@@ -105,17 +109,28 @@ def _format_options(worker_count: int, store: PathArgument | None) -> list[str]:
 
 
 def _write_inputs(
-    policy: Policy | PathArgument, data: pd.DataFrame, options: Sequence[str], directory: Path
+    policy: Policy | PathArgument,
+    data: pd.DataFrame,
+    options: Sequence[str],
+    directory: Path,
+    *,
+    has_all_features: bool,
 ) -> list[str]:
-    """Writes the policy, and the columns that it uses or that `options` name. Returns the two paths."""
+    """Writes the policy, and the columns that it uses or that `options` name. Returns the two paths.
+
+    `has_all_features` adds the features without a split, which the confounding check reads.
+    """
     try:
         policy = policy if isinstance(policy, Policy) else load_policy(policy)
         settings = policy.document["settings"]
         column_names = set(iterate_column_names([policy.document["nodes"], settings | {"features": []}]))
+        checked_names = set(settings["features"] if has_all_features else [])
     except (KeyError, OSError, TypeError, ValueError) as error:
         raise RefusedError(f"cannot load the policy: {type(error).__name__}: {error}") from error
     for name in map(str, getattr(data, "columns", [])):
-        if any(name in option and re.search(rf"(?<![\w-]){re.escape(name)}(?![\w-])", option) for option in options):
+        if name in checked_names or any(
+            name in option and re.search(rf"(?<![\w-]){re.escape(name)}(?![\w-])", option) for option in options
+        ):
             column_names.add(name)
     columns = convert_frame(data, column_names, settings) | {ROW_INDEX_COLUMN: pa.array(np.arange(len(data)))}
     policy_path, data_path = directory / "policy.json", directory / "data"

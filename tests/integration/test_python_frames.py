@@ -100,6 +100,18 @@ def test_evaluation_equals_that_of_command_line(policy, tmp_path):
     assert evaluation.cutoffs.row_count.tolist() == [(table["x"].to_numpy() > policy.cutoffs.threshold[0]).sum()]
 
 
+def test_evaluation_refuses_confounding_by_feature_without_split(data):
+    policy = train_policy(data, tree={"max_depth": 0}, cutoffs=[])
+    control, *_, treatment = policy.document["settings"]["treatment"]["values"]
+    is_changed = data.x > 0
+    confounded = data.assign(
+        offer=data.offer.mask(is_changed & (data.offer == control), treatment),
+        accepted=is_changed.astype(int),
+    )
+    with pytest.raises(RefusedError, match='"x"'):
+        evaluate_policy(policy, confounded, program=PROGRAM, options=OPTIONS)
+
+
 def test_decisions_keep_order_and_duplicate_index_across_parts(data):
     policy = train_policy(data.dropna(), tree={"max_depth": 1})
     random = np.random.default_rng(2)
