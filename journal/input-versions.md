@@ -19,4 +19,26 @@ Details that decide correctness:
 - Descriptors stay open for a job, up to a quarter of the process's limit. 10,000 files under a limit of 512 descriptors
   gave the policy of the same rows in one file.
 
-Not done: content digests are remembered in memory only, so a restarted worker hashes its `local://` files again.
+## Digests of `local://` files
+
+A worker records each digest on disk, under the file's path, size, inode, mtime and ctime. It first syncs the file: after a
+power loss, unsynced content could differ under the same metadata. It uses the records only from a directory that no other
+user can write to, because the default is in `/var/tmp`.
+
+New files still cost one pass. These ways to avoid it were considered and not built:
+
+| Option | Why not |
+|---|---|
+| Hash only the footer | Two files with equal statistics and other values would count as replicas |
+| Pin a file without replicas by its metadata | A copy on a replacement worker, or a restored backup, could no longer be recognized |
+| Hash during the job's own reads | Jobs cite the inventory's digest before they read, and read only some columns, out of order |
+
+## Which files are the rows
+
+Listing and reading rules had to change, and old bundles must replay. Making `verify` pass the bundle's file list would have
+covered listing, but not partition values, and not `--input`. So an inventory records a reader version, which also keeps
+cache keys right. The old rules cost a few branches.
+
+A partition value has no type. A rule for single values would turn the versions `1.1` and `1.10` into one category, so the type
+is inferred from all values of the column. `_temporary` is refused even beside `_SUCCESS`, which an interrupted append leaves
+from the previous write.

@@ -20,6 +20,8 @@ same 1.2 GB of count traffic as one of 6.67M nearly does, but the disks could no
 
 ## Reading ahead
 
+This design, last in commit e3fb1a7, was replaced by [planned reads](read-pipeline.md).
+
 The dataset detects that a shard's columns are read in ascending order, and background threads read the chunks of up to
 8 further columns into pool pages with direct I/O, within 1/32 of the cache. Callers give no hint, so freezing benefits
 too. Each background read checks the file's version, and a failed one is repeated by its consumer. Two defects appeared

@@ -58,3 +58,34 @@ Each read visited all earlier page headers, so reading a row group in pieces was
 position for each 262,144 rows of a chunk that it reads in part, and after a jump loads the dictionary only for a page that
 needs it. `evaluate` on one row group of 67M rows fell from 3.68-3.83 s to 0.69-0.70 s, the new page reader included. A
 piece is still decoded from the start of its page, which matters for a writer that puts millions of rows in one page.
+
+## Realistic files
+
+Random floats do not compress, so the benchmarks above hid Snappy. Zeros, sentinels and rounded doubles give one short copy
+every few values, and libsnappy then took 55% of decoding realistic float32 files and 75% of float64 files with dictionaries.
+Its conda-forge build also calls its 64-byte copy through the PLT. Prototypes, in GB/s of output on a loaded machine, two runs:
+
+| Decoder | Doubles rounded to cents | float32, 31% zeros | float32, 15% sentinels |
+|---|---|---|---|
+| libsnappy 1.2.2 | 0.5, 0.3 | 0.4, 0.7 | 0.9, 1.1 |
+| One element an iteration, without branches (one run) | 0.7 | 1.3 | 2.3 |
+| A copy and the literal after it in each iteration | 1.1, 1.2 | 2.0, 2.7 | 3.7, 3.8 |
+| The same, with each pair's size precomputed by SIMD (chosen) | 1.3, 2.4 | 2.2, 3.8 | 3.4, 4.8 |
+| The same, with 16-byte instead of 64-byte literal copies | 1.7, 2.6 | 1.4, 1.8 | 1.5, 1.7 |
+| The chosen one, with copies deferred until 1 KiB of literals is written | 1.0, 1.8 | 1.6, 2.2 | 2.6, 3.1 |
+
+I expected failed store forwarding to dominate, and deferring to win. The chain of dependent loads between tags mattered more.
+A test compares the decoder with libsnappy on valid, truncated and mutated blocks.
+
+Whole reads from the page cache, ns a cell, in the quietest of three alternating runs. The others were up to 1.6x slower.
+
+| Change | Column | Before | After |
+|---|---|---|---|
+| Snappy | float32 with zeros / with sentinels | 7.1 / 3.9 | 1.8 / 1.5 |
+| Snappy | float64 dictionaries in 32,000-row groups: cents / zeros | 16.5 / 12.6 | 5.4 / 4.3 |
+| A small dictionary becomes float32 once | int32 counts / int64 scores | 1.0 / 1.5 | 0.4 / 0.9 |
+| Booleans expand from their bits | Flags | 0.7 | 0.3 |
+| No bitmap for pages without nulls, and no `cachestat` for each read | Incompressible float32 | 0.86 | 0.74 |
+| All | Realistic float32 files / the float64 files | 2.4 / 8.6 | 1.0 / 3.1 |
+
+The float32 files' floor is the kernel's copy, about 0.3 ns a cell. Doubles need one Snappy pair each, at least six cycles.

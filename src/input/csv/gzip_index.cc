@@ -44,10 +44,8 @@ class GzipIndex::Decompressor {
     return destination.size() - stream_.avail_out;
   }
 
-  // A hint: decompression will end soon after `checkpoint`.
-  void expect_end_near(const Decompressor& checkpoint) {
-    expected_input_end_ = checkpoint.input_offset_ + kBufferBytes / 2;
-  }
+  // Limits how far the next reads exceed what is needed.
+  void set_expected_input_size(uint64_t size) { expected_input_end_ = input_offset_ + size; }
 
   // Discards `size` bytes, or the rest of the content. Returns their number.
   uint64_t skip_bytes(const FileReader& reader, uint64_t size) {
@@ -96,9 +94,9 @@ uint64_t GzipIndex::estimate_memory_bytes() const {
 
 void GzipIndex::read_content(const FileReader& reader, uint64_t offset, std::span<char> destination) const {
   if (destination.empty()) return;
-  const size_t index = offset / kMaxCsvBlockStride;
-  Decompressor decompressor(*checkpoints_[index]);
-  if (index + 1 < checkpoints_.size()) decompressor.expect_end_near(*checkpoints_[index + 1]);
+  Decompressor decompressor(*checkpoints_[offset / kMaxCsvBlockStride]);
+  const double fraction = static_cast<double>(offset % kMaxCsvBlockStride + destination.size()) / content_size_;
+  decompressor.set_expected_input_size(static_cast<uint64_t>(1.125 * fraction * reader.get_size()));
   decompressor.skip_bytes(reader, offset % kMaxCsvBlockStride);
   if (decompressor.read_into(reader, destination) < destination.size())
     reader.throw_invalid("the gzip stream is shorter than its index");
