@@ -3,8 +3,7 @@
 #include <string>
 
 #include "common/range_set.h"
-#include "input/column_values.h"
-#include "model/cell_rules.h"
+#include "input/column_sink.h"
 
 namespace exactsplit {
 
@@ -13,8 +12,31 @@ class Dataset;
 // `offset` is the index of the batch's first row among the requested rows. Each batch has its own codes.
 using TextConsumer = std::function<void(uint64_t offset, const TextColumn& batch)>;
 
-// Reads as Dataset::read_texts does, but ends a batch when its distinct texts take 8 MiB, so that memory does not grow
-// with their number. Calls `consume` in row order, on the calling thread.
+// Converts cells as TextSink does, but ends a batch when its distinct texts take 8 MiB, so that memory does not grow
+// with their number. Not thread-safe.
+class TextBatchSink final : public ColumnSink {
+ public:
+  // `consume` must outlive the sink.
+  TextBatchSink(size_t expected_row_count, CellRules rules, const TextConsumer& consume);
+
+  [[nodiscard]] bool is_numeric() const override { return false; }
+  void append_numbers(NumericBatch values) override;
+  void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override;
+  void append_indices(std::span<const uint32_t> indices) override;
+
+  // Must be called after the last cell.
+  void flush_batch();
+
+ private:
+  template <typename Cell, typename Method>
+  void append_parts(std::span<const Cell> cells, Method append_part);
+
+  TextSink sink_;
+  const TextConsumer& consume_;
+  uint64_t row_offset_ = 0;
+};
+
+// Reads a column through a TextBatchSink. Calls `consume` in row order, on the calling thread.
 void read_text_batches(const Dataset& dataset, const std::string& column_name, RowRange rows,
                        const TextConsumer& consume);
 

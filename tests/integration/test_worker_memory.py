@@ -128,9 +128,11 @@ def test_distinct_long_texts_stay_within_limit(deployment):
     last_note = notes[-1].as_py()
     path = deployment.directory / "notes.parquet"
     parities = np.arange(row_count) % 2
-    pq.write_table(pa.table({"x": parities, "y": parities, "note": notes}), path)
+    offers = np.random.default_rng(0).integers(2, size=row_count)
+    pq.write_table(pa.table({"x": parities, "y": parities, "offer": offers, "note": notes}), path)
     job = {"input": {"paths": [str(path)]}, "label": {"column": "y"}, "features": ["x"]}
-    note_filter = [{"column": "note", "op": "!=", "value": last_note}]
+    filtered_job = replace_input(job, filter=[{"column": "note", "op": "!=", "value": last_note}])
+    filtered_job["treatment"] = {"column": "offer", "values": ["0", "1"]}
     note_job = job | {"features": ["note"], "categorical": ["note"], "tree": {"criterion": "gini", "max_depth": 1}}
 
     def train_on_category(category):
@@ -143,8 +145,9 @@ def test_distinct_long_texts_stay_within_limit(deployment):
         return worker.wait_for_outcome(worker.submit_job(job, **members))["error"]
 
     with start_checked_worker(deployment, 256) as worker:
-        policy = json.loads(worker.run_job(replace_input(job, filter=note_filter)))
-        assert policy["filtered_row_count"] == 1
+        policy = json.loads(worker.run_job(filtered_job))
+        evaluation = json.loads(worker.run_job(filtered_job, kind="evaluate", parameters={"policy": policy}))
+        assert policy["filtered_row_count"] == evaluation["filtered_row_count"] == 1
         assert "65534" in get_error(note_job)
         assert "row_index=1000000" in get_error(job | {"label": {"column": "note"}})
         error = get_error(note_job, kind="evaluate", parameters=train_on_category(last_note.upper()))
@@ -154,6 +157,37 @@ def test_distinct_long_texts_stay_within_limit(deployment):
         worker.run_job(note_job, kind="apply", parameters=parameters)
     leaves = pq.read_table(output_path)["leaf"].to_numpy()
     assert np.flatnonzero(leaves != leaves[0]).tolist() == [row_count - 1]
+
+
+def test_balance_check_of_many_strata_is_refused_or_stays_within_limit(deployment):
+    row_count = 400_000
+    random = np.random.default_rng(0)
+    value_counts = {"y": 2, "offer": 32, "tier": 128} | dict.fromkeys("abcdef", 1000)
+    columns = {
+        name: pa.array(random.integers(count, size=row_count)).cast(pa.string()) for name, count in value_counts.items()
+    }
+    path = deployment.directory / "strata.parquet"
+    pq.write_table(pa.table(columns), path)
+    job = {
+        "input": {"paths": [str(path)]},
+        "label": {"column": "y"},
+        "features": list("abcdef"),
+        "max_bins": 4,
+        "min_treatment_rows": 1,
+    }
+    job["input"]["filter"] = [{"column": name, "op": "!=", "value": "none"} for name in job["features"]]
+    job["treatment"] = {
+        "column": "offer",
+        "values": list(map(str, range(32))),
+        "strata": "tier",
+        "check_balance": False,
+    }
+    with start_checked_worker(deployment, 1024) as worker:
+        parameters = {"policy": json.loads(worker.run_job(job))}
+    assert (
+        json.loads(run_at_lowest_limit(deployment, job, kind="evaluate", parameters=parameters))["row_count"]
+        == row_count
+    )
 
 
 def test_concurrent_readers_of_large_outcomes_stay_within_limit(deployment):

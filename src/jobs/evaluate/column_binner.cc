@@ -31,12 +31,13 @@ void ColumnBinner::read_bins(const Dataset& dataset, RowRange rows, const BinCon
     });
   }
   for (const RowRange chunk : split_into_chunks({&rows, 1}, kRoutingChunkRows)) {
-    const TextColumn column = read_grouping_texts(dataset, name_, chunk);
-    std::vector<uint16_t> bins_by_code(column.texts.size());
-    std::ranges::transform(column.texts, bins_by_code.begin(), std::bind_front(&ColumnBinner::find_text_bin, this));
-    bins.resize(chunk.size());
-    std::ranges::transform(column.codes, bins.begin(), [&](uint32_t code) { return bins_by_code[code]; });
-    consume(chunk.begin - rows.begin, bins);
+    read_grouping_texts(dataset, name_, chunk, [&](uint64_t offset, const TextColumn& batch) {
+      std::vector<uint16_t> bins_by_code(batch.texts.size());
+      std::ranges::transform(batch.texts, bins_by_code.begin(), std::bind_front(&ColumnBinner::find_text_bin, this));
+      bins.resize(batch.codes.size());
+      std::ranges::transform(batch.codes, bins.begin(), [&](uint32_t code) { return bins_by_code[code]; });
+      consume(chunk.begin - rows.begin + offset, bins);
+    });
   }
 }
 

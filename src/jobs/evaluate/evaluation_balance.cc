@@ -1,7 +1,9 @@
 #include "jobs/evaluate/evaluation_balance.h"
 
+#include "cache/cache.h"
 #include "common/canonical_json.h"
 #include "jobs/inspect/column_profile.h"
+#include "jobs/memory_demand.h"
 #include "model/job.h"
 #include "scoring/confounding.h"
 #include "shard/row_classes.h"
@@ -24,6 +26,12 @@ class ColumnBalanceStep final : public Step {
         binners_(std::move(binners)),
         progress_(progress) {
     for (const PolicyNode* root : policy.list_roots()) stratum_texts_.push_back(root->stratum.value_or(""));
+    MemoryDemand demand;
+    for (const ColumnBinner& binner : binners_) {
+      demand.edge_count += binner.get_bin_count();
+      demand.max_bin_count = std::max<uint32_t>(demand.max_bin_count, stratum_texts_.size() * binner.get_bin_count());
+    }
+    reserve_job_memory(context, demand);
   }
 
   [[nodiscard]] StepLayout get_layout() const override {
@@ -40,7 +48,10 @@ class ColumnBalanceStep final : public Step {
     const auto classes = get_row_classes(context_, shard);
     const std::vector<uint8_t> row_strata =
         stratum_texts_.size() > 1 ? list_row_strata(context_, shard, stratum_texts_) : std::vector<uint8_t>();
-    Counters counters(stratum_texts_.size() * binner.get_bin_count() * class_count_);
+    Buffer buffer = context_.cache->allocate_scratch_buffer(stratum_texts_.size() * binner.get_bin_count() *
+                                                            class_count_ * sizeof(uint64_t));
+    const std::span<uint64_t> counters = buffer.get_span<uint64_t>();
+    std::ranges::fill(counters, 0);
     binner.read_bins(*context_.dataset, shard, [&](uint64_t offset, std::span<const uint16_t> bins) {
       const size_t class_count = class_count_;
       const size_t bin_count = binner.get_bin_count();
@@ -50,26 +61,27 @@ class ColumnBalanceStep final : public Step {
         if (row_class != kFilteredRowClass) ++counters[(first_bin + bin) * class_count + row_class];
       }
     });
-    return encode_counters(counters);
+    ByteWriter writer;
+    for (const uint64_t counter : counters) writer.write_varint(counter);
+    return writer.take_bytes();
   }
 
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
     return {{binners_[tile_index].get_name(), shard}};
   }
 
-  Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
-    return encode_counters(sum_encoded_counters(partials));
+  Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) override {
+    Bytes merged;
+    visit_stratum_sums(task, partials,
+                       [&](size_t /*index*/, const Counters& sums) { merged += encode_counters(sums); });
+    return merged;
   }
 
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
-    const Counters counters = sum_encoded_counters(partials);
-    const size_t stride = counters.size() / stratum_texts_.size();
     TileResult result;
-    for (size_t index = 0; index < stratum_texts_.size(); ++index) {
-      if (auto entry = check_column(binners_[task.tile_index], std::span(counters).subspan(index * stride))) {
-        result.entries[index] = *std::move(entry);
-      }
-    }
+    visit_stratum_sums(task, partials, [&](size_t index, const Counters& sums) {
+      if (auto entry = check_column(binners_[task.tile_index], sums)) result.entries[index] = *std::move(entry);
+    });
     return result;
   }
 
@@ -78,6 +90,19 @@ class ColumnBalanceStep final : public Step {
   }
 
  private:
+  // Holds the counters of only one stratum at a time.
+  void visit_stratum_sums(const TileTask& task, std::span<const ByteView> partials,
+                          const std::function<void(size_t stratum_index, const Counters&)>& visit_sums) const {
+    std::vector<ByteReader> readers(partials.begin(), partials.end());
+    for (size_t index = 0; index < stratum_texts_.size(); ++index) {
+      Counters sums(binners_[task.tile_index].get_bin_count() * class_count_);
+      for (ByteReader& reader : readers) {
+        for (uint64_t& sum : sums) sum += reader.read_varint();
+      }
+      visit_sums(index, sums);
+    }
+  }
+
   // Single bins reveal an imbalance in a few values, and few groups of adjacent bins a gradual one.
   [[nodiscard]] std::optional<Bytes> check_column(const ColumnBinner& binner, CountSpan counters) const {
     const size_t missing_bin = binner.get_bin_count() - 1;

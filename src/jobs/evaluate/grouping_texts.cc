@@ -5,14 +5,14 @@
 #include <algorithm>
 #include <numeric>
 
-#include "input/column_sink.h"
+#include "input/dataset.h"
 
 namespace exactsplit {
 namespace {
 
 class GroupingTextSink final : public ColumnSink {
  public:
-  explicit GroupingTextSink(TextSink& sink) : sink_(sink) {}
+  explicit GroupingTextSink(ColumnSink& sink) : sink_(sink) {}
 
   [[nodiscard]] bool is_numeric() const override { return false; }
   [[nodiscard]] bool accepts_timestamps() const override { return true; }
@@ -40,17 +40,18 @@ class GroupingTextSink final : public ColumnSink {
     return entry->second;
   }
 
-  TextSink& sink_;
+  ColumnSink& sink_;
   std::unordered_map<int64_t, std::string> texts_by_hour_;
 };
 
 }  // namespace
 
-TextColumn read_grouping_texts(const Dataset& dataset, const std::string& column_name, RowRange rows) {
-  TextSink text_sink(rows.size(), dataset.get_cell_rules(column_name));
+void read_grouping_texts(const Dataset& dataset, const std::string& column_name, RowRange rows,
+                         const TextConsumer& consume) {
+  TextBatchSink text_sink(rows.size(), dataset.get_cell_rules(column_name), consume);
   GroupingTextSink sink(text_sink);
   dataset.read_cells(column_name, rows, sink);
-  return text_sink.take_column();
+  text_sink.flush_batch();
 }
 
 }  // namespace exactsplit

@@ -79,14 +79,15 @@ class TextSampleStep final : public SummaryStep {
   [[nodiscard]] Bytes sample_chunk(RowRange rows, std::span<const uint8_t> classes) const {
     TextSampler sampler;
     for (const std::string& name : columns_) {
-      const TextColumn column = read_grouping_texts(*context_.dataset, name, rows);
-      std::vector<uint8_t> is_used(column.texts.size());
-      for (size_t offset = 0; offset < classes.size(); ++offset) {
-        if (classes[offset] != kFilteredRowClass) is_used[column.codes[offset]] = 1;
-      }
-      for (size_t code = 0; code < is_used.size(); ++code) {
-        if (is_used[code] != 0) sampler.add_text(name, column.texts[code]);
-      }
+      read_grouping_texts(*context_.dataset, name, rows, [&](uint64_t offset, const TextColumn& batch) {
+        std::vector<uint8_t> is_used(batch.texts.size());
+        for (const uint32_t code : batch.codes) {
+          if (classes[offset++] != kFilteredRowClass) is_used[code] = 1;
+        }
+        for (size_t code = 0; code < is_used.size(); ++code) {
+          if (is_used[code] != 0) sampler.add_text(name, batch.texts[code]);
+        }
+      });
     }
     return sampler.encode_samples();
   }
