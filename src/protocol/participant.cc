@@ -84,7 +84,9 @@ void Participant::send_heartbeats() {
   relayed_request_urgency_.reset();
   wire::Heartbeat heartbeat;
   *heartbeat.mutable_load() = sequencer_->get_load();
-  if (const TileReducer* reducer = get_reducer()) {
+  // Stolen tasks would delay the evidence for this member's eviction.
+  const bool seems_too_slow = compute_latest_relative_load(heartbeat.load(), links_->list_loads()) >= kEvictionLoad;
+  if (const TileReducer* reducer = get_reducer(); reducer != nullptr && !seems_too_slow) {
     heartbeat.set_backlog_seconds(static_cast<float>(reducer->estimate_backlog()));
   }
   links_->send_heartbeats(state_.history.get_step_index(), std::move(heartbeat), state_.now);

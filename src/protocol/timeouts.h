@@ -52,7 +52,7 @@ struct Timeouts {
   // A very slow member is evicted when it has lost this much time to its peers, which is more than an epoch costs. In a
   // large plan an epoch costs more.
   [[nodiscard]] Seconds get_tolerated_lag(size_t member_count) const {
-    return failure * (0.5 + static_cast<double>(member_count) / 3600);
+    return failure * (0.5 + static_cast<double>(member_count) / 1800);
   }
   // A member waits this long for the `rank` unsuspected members before it to propose a plan.
   [[nodiscard]] Seconds get_proposal_delay(size_t rank) const {

@@ -56,18 +56,19 @@ void assess_slow_reports(const Plan& previous, const Members& members, MemberAss
   constexpr size_t kMinMembersPerSlowMember = 16;
   const size_t evicted_count = std::ranges::count_if(previous.get_content().evictions(), &wire::Eviction::is_final);
   if (evicted_count + report_counts.size() > 1 + previous.get_member_count() / kMinMembersPerSlowMember) return;
-  for (const auto& [peer, report_count] : report_counts) assessment.stragglers.insert(peer);
+  for (const auto& [peer, report_count] : report_counts)
+    assessment.stragglers.emplace(peer, "pauses often or sends too slowly");
 }
 
 void assess_loads(const PlanRequest& request, const Members& members, MemberAssessment& assessment) {
   std::vector<const wire::Load*> loads;
   for (const auto& [member, reply] : members) {
     loads.push_back(&reply->load());
-    if (reply->is_stalled()) assessment.stragglers.insert(member);
+    if (reply->is_stalled()) assessment.stragglers.emplace(member, "completes no task");
   }
   auto member = members.begin();
   for (const double relative_load : compute_relative_loads(loads, request.tolerated_lag)) {
-    if (relative_load >= kEvictionLoad) assessment.stragglers.insert(member->first);
+    if (relative_load >= kEvictionLoad) assessment.stragglers.emplace(member->first, "computes too slowly");
     ++member;
   }
 }

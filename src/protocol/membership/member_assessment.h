@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <set>
+#include <string_view>
 
 #include "protocol/membership/plan_builder.h"
 
@@ -10,7 +12,7 @@ namespace exactsplit {
 struct MemberAssessment {
   std::set<Incarnation> failed_link_ends;  // Both ends of each failed link between two candidates.
   std::set<Incarnation> disconnected;      // One end of each such link with an end that was on a failed link before.
-  std::set<Incarnation> stragglers;        // Stalled or very slow. Never more than half of the members.
+  std::map<Incarnation, std::string_view> stragglers;  // With the evidence. Never more than half of the members.
 };
 
 // Returns how many members must name a peer as slow for its eviction. One row of a grid of three dimensions suffices.

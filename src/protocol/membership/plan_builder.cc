@@ -121,7 +121,8 @@ class PlanBuilder {
     for (const WorkerIdentity& worker : previous_->list_members()) {
       if (members.contains(worker.incarnation)) continue;
       const bool is_straggler = assessment_.stragglers.contains(worker.incarnation);
-      reasons_.push_back(fmt::format("{} {}", worker.api_address, is_straggler ? "is too slow" : "left"));
+      reasons_.push_back(fmt::format("{} {}", worker.api_address,
+                                     is_straggler ? assessment_.stragglers.at(worker.incarnation) : "left"));
       const auto known =
           std::ranges::find(*plan_.mutable_evictions(), worker.api_address, &wire::Eviction::api_address);
       wire::Eviction& eviction = known != plan_.mutable_evictions()->end() ? *known : *plan_.add_evictions();

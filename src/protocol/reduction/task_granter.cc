@@ -6,9 +6,10 @@
 namespace exactsplit {
 namespace {
 
-// Each thief first builds a shard's classes and row routing. Its shard state also costs the victim time to receive.
+// Each thief first builds a shard's classes and row routing.
 constexpr ptrdiff_t kMaxActiveThiefCount = 12;
-constexpr ptrdiff_t kMaxActiveThiefCountWithState = 6;
+// The part of its backlog that a member may spend on receiving shard states.
+constexpr double kMaxImportShare = 0.2;
 // The CPU time of receiving a partial sum through TLS on a virtual network.
 constexpr Seconds kReceiveTimePerByte = 8e-9;
 
@@ -24,6 +25,16 @@ Seconds TaskGranter::estimate_backlog() const {
 bool TaskGranter::has_tasks_for_known_thief() const {
   return !is_closed_ && tasks_.estimate_duration(tasks_.get_runnable_positions()) >=
                             links_.get_timeouts().get_min_stealable_backlog() / 3;
+}
+
+Seconds TaskGranter::estimate_import_time(size_t added_state_count) const {
+  size_t state_count = added_state_count;
+  for (const auto& [slot, thief] : thieves_) state_count += thief.awaited_states.size();
+  return static_cast<double>(state_count) * links_.get_timeouts().get_min_stealable_backlog() / 4;
+}
+
+bool TaskGranter::may_add_shard_state() const {
+  return estimate_import_time(1) <= kMaxImportShare * estimate_backlog();
 }
 
 bool TaskGranter::is_active(const Thief& thief) const {
@@ -76,14 +87,15 @@ wire::StealReply TaskGranter::grant_tasks(Thief& thief, const wire::StealRequest
   const auto active_count =
       std::ranges::count_if(thieves_ | std::views::values, [this](const Thief& other) { return is_active(other); });
   const bool has_tasks = thief.shard_indices.empty() ? estimate_backlog() > 0 : has_tasks_for_known_thief();
-  const ptrdiff_t max_count = tasks_.uses_shard_state() ? kMaxActiveThiefCountWithState : kMaxActiveThiefCount;
-  if (!has_tasks || (!is_active(thief) && active_count >= max_count)) return {};
+  if (!has_tasks || (!is_active(thief) && active_count >= kMaxActiveThiefCount)) return {};
   const std::vector<size_t> shard_indices = rank_shards(thief, request);
   for (const bool is_returned : {false, true}) {
     for (const size_t shard_index : shard_indices) {
+      const RowRange shard = tasks_.get_resources().shards[shard_index];
+      const bool adds_state = tasks_.uses_shard_state() && !thief.awaited_states.contains(shard);
+      if (adds_state && !may_add_shard_state()) continue;
       const RangeSet positions = give_tasks(request, shard_index, is_returned);
       if (positions.empty()) continue;
-      const RowRange shard = tasks_.get_resources().shards[shard_index];
       thief.grant_time = now_;
       thief.shard_indices.insert(shard_index);
       if (tasks_.uses_shard_state()) thief.awaited_states[shard] = request.request_id();
@@ -110,7 +122,7 @@ void TaskGranter::handle_request(Slot thief_slot, const wire::StealRequest& requ
 void TaskGranter::close_if_nearly_finished() {
   const Range runnable = tasks_.get_runnable_positions();
   if (is_closed_ || runnable.end < tasks_.get_tile_count() || has_shard_state()) return;
-  if (runnable.size() > 1 && has_tasks_for_known_thief()) return;
+  if (runnable.size() > 1 && tasks_.estimate_duration(runnable) > estimate_import_time(0)) return;
   is_closed_ = true;
   wire::Message message;
   message.mutable_shard_state_request();

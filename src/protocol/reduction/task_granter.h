@@ -40,6 +40,8 @@ class TaskGranter {
   };
 
   [[nodiscard]] bool has_tasks_for_known_thief() const;
+  [[nodiscard]] Seconds estimate_import_time(size_t added_state_count) const;
+  [[nodiscard]] bool may_add_shard_state() const;
   [[nodiscard]] bool is_active(const Thief& thief) const;
   // Returns the indices of the shards that the thief can compute, the most suitable first.
   [[nodiscard]] std::vector<size_t> rank_shards(const Thief& thief, const wire::StealRequest& request) const;

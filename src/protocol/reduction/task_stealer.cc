@@ -30,12 +30,24 @@ void TaskStealer::record_backlog(Slot peer, Seconds backlog) {
   }
 }
 
+void TaskStealer::advance_time(Seconds elapsed) {
+  now_ += elapsed;
+  if (is_idle()) idle_seconds_ += elapsed;
+}
+
+// A further shard costs its classes and row routing, and perhaps the transfer of its state. A member with tiles left
+// pays that only after it has been idle for longer, so that brief waits do not cause more work than they lose.
+bool TaskStealer::may_open_shard() const {
+  if (tasks_.get_runnable_positions().begin == tasks_.get_tile_count()) return true;
+  return idle_seconds_ >= links_.get_timeouts().get_min_stealable_backlog() * (tasks_.uses_shard_state() ? 2 : 0.5);
+}
+
 void TaskStealer::start_requests() {
   std::erase_if(latest_grants_, [this](const auto& entry) {
     const auto& [shard, grant] = entry;
     const bool is_in_use =
         requested_victim_ == grant.victim || (batch_.pending_task_count != 0 && batch_.shard == shard);
-    const bool is_due = closed_victims_.contains(grant.victim) || now_ - grant.time > links_.get_timeouts().failure;
+    const bool is_due = closed_victims_.contains(grant.victim) || now_ - grant.time > 2 * links_.get_timeouts().failure;
     if (is_in_use || !is_due) return false;
     export_state(shard, grant);
     return true;
@@ -70,12 +82,14 @@ uint32_t TaskStealer::choose_batch_size(Slot victim) const {
 }
 
 void TaskStealer::request_tasks() {
-  // An earlier victim is preferred, because this member has the classes and row routing of one of its shards.
-  const Slot victim = std::ranges::max_element(backlogs_, {}, [this](const auto& entry) {
-                        return entry.second * (victims_.contains(entry.first) ? 2 : 1);
-                      })->first;
+  const auto get_priority = [this](const std::pair<const Slot, Seconds>& entry) {
+    const bool has_open_shard = !open_rows_.compute_intersection(collect_rows(links_.get_plan(), entry.first)).empty();
+    return std::pair(has_open_shard, entry.second);
+  };
+  const Slot victim = std::ranges::max_element(backlogs_, {}, get_priority)->first;
   const MemberResources& resources = tasks_.get_resources();
-  const RangeSet readable_rows = resources.readable_rows.compute_intersection(collect_rows(links_.get_plan(), victim));
+  const RangeSet readable_rows = (may_open_shard() ? resources.readable_rows : open_rows_)
+                                     .compute_intersection(collect_rows(links_.get_plan(), victim));
   if (readable_rows.empty()) return record_backlog(victim, 0);
 
   const Range held_positions = select_held_positions();
@@ -100,7 +114,8 @@ void TaskStealer::handle_reply(const wire::StealReply& reply) {
   if (positions.empty()) return record_backlog(victim, 0);
 
   batch_ = {victim, decode_range(reply.shard()), reply.is_returned(), positions.size(), positions.size()};
-  victims_.insert(victim);
+  if (!open_rows_.contains(batch_.shard.begin)) idle_seconds_ = 0;
+  open_rows_.insert(batch_.shard);
   if (tasks_.uses_shard_state()) {
     stolen_shards_.insert(batch_.shard);
     latest_grants_[batch_.shard] = {victim, request_id_, now_};
@@ -129,6 +144,7 @@ void TaskStealer::handle_task_computed(size_t position, Bytes partial, Seconds s
 
 void TaskStealer::export_state(RowRange shard, const Grant& grant) {
   exports_[shard] = grant;
+  open_rows_ = open_rows_.compute_difference(RangeSet(shard));
   actions_.emplace_back(ExportShardState{tasks_.get_token(), shard});
 }
 

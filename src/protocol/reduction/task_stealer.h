@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <optional>
 #include <set>
@@ -24,7 +25,7 @@ class TaskStealer {
   void handle_state_request(Slot victim) { closed_victims_.insert(victim); }
   void handle_task_computed(size_t position, Bytes partial, Seconds seconds);
   void handle_state_exported(RowRange shard, Bytes state);
-  void advance_time(Seconds elapsed) { now_ += elapsed; }
+  void advance_time(Seconds elapsed);
 
   // Exports the shard states that are due, and asks for tasks if the member is idle.
   void start_requests();
@@ -47,6 +48,8 @@ class TaskStealer {
   };
 
   void export_state(RowRange shard, const Grant& grant);
+  [[nodiscard]] bool is_idle() const { return !has_running_task() && !tasks_.has_running_task(); }
+  [[nodiscard]] bool may_open_shard() const;
   void request_tasks();
   // Returns the positions after the credit window for which there is memory to keep stolen results.
   [[nodiscard]] Range select_held_positions() const;
@@ -57,8 +60,9 @@ class TaskStealer {
   std::set<RowRange>& stolen_shards_;
   ActionQueue& actions_;
   Seconds now_ = 0;
-  std::map<Slot, Seconds> backlogs_;  // Positive.
-  std::set<Slot> victims_;
+  std::map<Slot, Seconds> backlogs_;                                 // Positive.
+  Seconds idle_seconds_ = std::numeric_limits<Seconds>::infinity();  // Since a shard was last opened.
+  RangeSet open_rows_;  // Of the stolen shards, except those whose state was exported.
   std::set<Slot> closed_victims_;
   uint32_t request_id_ = 0;
   std::optional<Slot> requested_victim_;

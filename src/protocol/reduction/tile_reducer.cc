@@ -122,7 +122,8 @@ void TileReducer::handle_result(TaskResult result) {
 
 void TileReducer::apply_result(TileComputed result) {
   const size_t position = *tasks_.find_position(result.tile_index);
-  load_meter_.record_tile(position, tasks_.add_own_result(position, std::move(result)));
+  load_meter_.record_tile(position, tasks_.has_given_task(position) ? std::nullopt : std::optional(result.seconds));
+  tasks_.add_own_result(position, std::move(result.partials));
 }
 
 void TileReducer::apply_result(TileMerged result) {

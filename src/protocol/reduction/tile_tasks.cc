@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/membership/load.h"
 #include "protocol/reduction/coverage.h"
 
 namespace exactsplit {
@@ -11,8 +12,6 @@ namespace {
 // Enough to keep the threads busy until the protocol's thread starts further tasks.
 constexpr size_t kRunningTasksPerThread = 4;
 constexpr size_t kMinRunningTileCount = 2;
-// A member keeps these tiles whole, so that stealing cannot hide that it is too slow even for its share of the merging.
-constexpr size_t kWholeTileInterval = 16;
 constexpr Seconds kSpeedDecayTime = 1;
 constexpr Seconds kMinMeasuredTime = 0.1;
 
@@ -57,7 +56,7 @@ void TileTasks::start_tasks(bool has_shard_state) {
   }
 }
 
-Seconds TileTasks::add_own_result(size_t position, TileComputed result) {
+void TileTasks::add_own_result(size_t position, std::vector<Bytes> partials) {
   Tile& tile = tiles_[position];
   --running_tile_count_;
   running_task_count_ -= count_own_tasks(tile);
@@ -65,11 +64,8 @@ Seconds TileTasks::add_own_result(size_t position, TileComputed result) {
   for (size_t index = 0; index < resources_.shards.size(); ++index) {
     if (!tile.given_shards.contains(index)) tile.sums.rows.insert(resources_.shards[index]);
   }
-  std::ranges::move(result.partials, std::back_inserter(tile.sums.partials));
+  std::ranges::move(partials, std::back_inserter(tile.sums.partials));
   computed_positions_.insert(position);
-  if (!tile.given_shards.empty()) return std::ranges::min(whole_tile_seconds_);
-  std::shift_left(whole_tile_seconds_.begin(), whole_tile_seconds_.end(), 1);
-  return whole_tile_seconds_.back() = result.seconds;
 }
 
 void TileTasks::advance_time(Seconds elapsed) {
@@ -94,7 +90,7 @@ Seconds TileTasks::estimate_duration(Range positions) const {
 
 bool TileTasks::can_give_task(size_t position, size_t shard_index) const {
   const Tile& tile = tiles_.at(position);
-  if (position % kWholeTileInterval == 0 && window_end_ < tiles_.size()) return false;
+  if (is_load_probe(position, tiles_.size()) && window_end_ < tiles_.size()) return false;
   return position >= next_position_ && is_stealable(tile.schedule.layout) && !tile.given_shards.contains(shard_index);
 }
 

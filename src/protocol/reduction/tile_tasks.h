@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <set>
 #include <vector>
@@ -52,8 +51,8 @@ class TileTasks {
   void set_window_end(size_t position) { window_end_ = position; }
   // A tile that reads shard state starts only if `has_shard_state`.
   void start_tasks(bool has_shard_state);
-  // Returns how long all of the member's shards took for the tile, or a low estimate if it gave some away.
-  Seconds add_own_result(size_t position, TileComputed result);
+  void add_own_result(size_t position, std::vector<Bytes> partials);
+  [[nodiscard]] bool has_given_task(size_t position) const { return !tiles_[position].given_shards.empty(); }
 
   // Measures the member's recent speed.
   void advance_time(Seconds elapsed);
@@ -98,7 +97,6 @@ class TileTasks {
   size_t running_task_count_ = 0;
   std::set<size_t> computed_positions_;  // Of the unfinished tiles whose own tasks have finished.
   Range held_positions_;
-  std::array<Seconds, 3> whole_tile_seconds_{};  // Of the latest tiles of which no task was given away.
   // Exponentially decaying sums.
   double recent_row_count_ = 0;
   Seconds recent_seconds_ = 0;
