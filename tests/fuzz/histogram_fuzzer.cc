@@ -20,11 +20,14 @@ void decode_and_subtract(HistogramShape shape, ByteView encoded) {
 }
 
 void unpack_column(uint32_t bin_count, ByteReader& reader) {
-  std::vector<uint16_t> bins(reader.read_fixed<uint16_t>());
+  const uint32_t row_count = reader.read_fixed<uint16_t>();
   const ByteView remaining = reader.get_remaining();
   const std::span<const std::byte> bytes = std::as_bytes(std::span(remaining));
   const std::vector<std::byte> aligned_bytes(bytes.begin(), bytes.end());
-  unpack_bins(view_packed_bins(aligned_bytes, bins.size(), bin_count), 0, bins);
+  const BinColumnView column(aligned_bytes, row_count, bin_count);
+  alignas(64) BinChunk bins;
+  for (uint32_t row = 0; row < row_count; row += kChunkRowCount) column.read_chunk(row, bins);
+  if (row_count > 0) column.gather_bins(std::array{0U, row_count - 1}, bins.data());
 }
 
 void run_decoder(ByteReader reader) {
