@@ -15,7 +15,7 @@ Bytes encode_x(std::string_view json) { return encode_parquet({{"x", parse_array
 
 TEST(InventoryTest, EncodesPermanentFormat1InUriOrder) {
   const Inventory inventory = assemble_inventory(
-      {{"/b.csv", "v1", 12, 2, CsvLayout{{';', ','}, 0, 4, {{8, 2}}}}, {"/a", "v2", 50, 0, {}, {"x"}}},
+      {{"/b.csv", "v1", 12, 2, CsvLayout{{';', {{','}}}, 0, 4, {{8, 2}}}}, {"/a", "v2", 50, 0, {}, {"x"}}},
       {.reader_version = 1});
   const Bytes expected =
       R"({"files":[{"column_names":["x"],"row_count":0,"size_bytes":50,"uri":"/a","version":"v2"},)"

@@ -79,6 +79,8 @@ class ReadPipelineTest : public testing::Test {
 TEST_F(ReadPipelineTest, FetchesEachRowGroupWithOneRequestForShuffledAndRepeatedColumns) {
   create_pipeline(uint64_t{1} << 30);
   plan_columns(17, 2);
+  // As Dataset::prefetch_reads does. Otherwise the requests' boundaries would depend on which thread starts first.
+  pipeline_->prefetch_from(0);
   consume_all_reads(FourThreadRunner());
   EXPECT_EQ(counters_->request_count, kGroupCount);
   EXPECT_EQ(counters_->byte_count, content_.size());
