@@ -55,10 +55,10 @@ test: test-unit test-end-to-end
 test-unit: build-all
 	ctest --preset $(PRESET) --parallel $(JOBS)
 
-# Each of these tests starts several processes.
+# Each of these tests starts several processes, which mostly wait. The slow tests are adjacent.
 test-end-to-end: build
 	scripts/check_sanitizer_reports.sh $(BUILD_DIRECTORY)/sanitizer_reports \
-	  pytest --numprocesses $$((($(JOBS) + 3) / 4)) $(PYTEST_OPTIONS) tests/integration tests/fault
+	  pytest --numprocesses $$((($(JOBS) + 1) / 2)) --dist worksteal $(PYTEST_OPTIONS) tests/integration tests/fault
 
 build-fuzzers:
 	$(MAKE) build-all PRESET=clang
