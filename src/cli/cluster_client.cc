@@ -100,6 +100,11 @@ HttpResponse ClusterClient::send_to_current_worker(const HttpRequest& request, m
   if (!connection_)
     connection_ = std::make_unique<HttpClient>(addresses_[failure_count_ % addresses_.size()], credentials_);
   HttpResponse response = connection_->send_request(request, timeout);
+  // A worker of another cluster may have taken the port of a worker that ended.
+  if (response.status == 401 && has_reached_worker_) {
+    throw_unavailable("cannot authenticate at {}: it expects other credentials",
+                      addresses_[failure_count_ % addresses_.size()]);
+  }
   has_reached_worker_ = true;
   check_response(response);
   return response;

@@ -10,7 +10,7 @@ import pyarrow.fs
 import pytest
 from deployment import Deployment, replace_input, send_request
 from s3_servers import ACCESS_KEY, BUCKET, run_minio, run_unconditional_server
-from support.program import run_command, wait_until
+from support.program import run_command, start_command, wait_until
 
 
 @pytest.fixture
@@ -180,3 +180,17 @@ def test_worker_serves_again_after_store_outage(deployment):
     wait_until(lambda: "cannot renew the lease" in worker.log_path.read_text())
     moved_store.rename(deployment.store)
     assert json.loads(worker.run_job(**submission))["row_count"] == 6000
+
+
+def test_client_fails_over_past_worker_of_another_cluster(deployment, tmp_path_factory):
+    first, second = deployment.start_worker(), deployment.start_worker()
+    job_path = deployment.directory / "job.json"
+    job_path.write_text(json.dumps(deployment.generate_long_job()))
+    with Deployment(tmp_path_factory.mktemp("other")) as other_deployment:
+        addresses = f"{first.address},{other_deployment.start_worker().address},{second.address}"
+        client = start_command("run", job_path, "--cluster", addresses, env=deployment.environment)
+        deployment.callback(client.kill)
+        (job,) = wait_until(lambda: second.request_document("/v1/jobs")["jobs"])
+        first.process.kill()
+        deployment.read_output("cancel", job["id"], "--cluster", second.address)
+        assert "cancel" in client.communicate()[1]

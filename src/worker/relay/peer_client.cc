@@ -15,7 +15,10 @@ void PeerClient::download_response(const WorkerIdentity& peer, const HttpRequest
                                    const std::function<void(ByteView)>& write_chunk,
                                    std::chrono::milliseconds processing_time) const {
   HttpClient client(peer.api_address, credentials_, {.connect_timeout = timeout_});
-  check_response(client.download_response(request, write_chunk, timeout_ + processing_time));
+  const HttpResponse response = client.download_response(request, write_chunk, timeout_ + processing_time);
+  if (response.status == 401)
+    throw_unavailable("cannot reach worker={}: another cluster has its address", peer.api_address);
+  check_response(response);
 }
 
 }  // namespace exactsplit
