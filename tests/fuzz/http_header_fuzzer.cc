@@ -1,3 +1,4 @@
+#include <array>
 #include <cstdlib>
 
 #include "common/error.h"
@@ -26,9 +27,9 @@ void parse_in_segments(ByteView bytes, size_t segment_size) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string text(reinterpret_cast<const char*>(data), size);
   const std::string request_line = "POST /v1/jobs HTTP/1.1\r\n";
-  for (const std::string& header :
-       {text, "GET /" + text + " HTTP/1.1", request_line + text, request_line + "Content-Length: " + text,
-        request_line + "Transfer-Encoding: " + text}) {
+  const std::array headers = {text, "GET /" + text + " HTTP/1.1", request_line + text,
+                              request_line + "Content-Length: " + text, request_line + "Transfer-Encoding: " + text};
+  for (const std::string& header : headers) {
     for (const size_t segment_size : {3, 1 << 16}) exactsplit::parse_in_segments(header + "\r\n\r\n", segment_size);
   }
   return 0;
