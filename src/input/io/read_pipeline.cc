@@ -158,7 +158,11 @@ ByteView ReadPipeline::Read::take_extent(const FileReader& reader, uint64_t offs
   if (taken_count_ == extents_.size()) return {};
   const ExtentMap::iterator extent = extents_[taken_count_];
   const Range bytes = extent->second.bytes;
-  if (bytes.begin != offset || extent->second.reader->get_uri() != reader.get_uri()) return {};
+  // A file is opened again after an error, and then the planned reader's descriptor may be stale.
+  const FileReader& planned_reader = *extent->second.reader;
+  const bool is_same_file =
+      reader.is_remote() ? planned_reader.get_uri() == reader.get_uri() : &planned_reader == &reader;
+  if (bytes.begin != offset || !is_same_file) return {};
   pipeline_.prefetch_from(extent->second.position);
   {
     const std::lock_guard lock(pipeline_.mutex_);
