@@ -1,0 +1,57 @@
+# One read pipeline
+
+**Problem.** Each column chunk was one blocking GET on a compute thread. Realistic 1M x 1,000 rows (3.0 GiB, 24 row groups)
+on MinIO behind 30 ms of latency took 424 s on two cores, against 6.7 s from memory. A chunk has 130 KB, so the limits are
+the number of requests, the bytes in flight, and then the CPU time to receive them.
+
+## Design
+
+| Choice | Alternative, and why not |
+|---|---|
+| Steps list their reads, and the executor plans beyond its credit window | Predicting the next columns (last in e3fb1a7) cannot know skipped tiles, cached columns or samples. The credit window alone holds too few columns to merge. |
+| Extents that are near both in the file and in time share a request | Fetching whole row groups and spilling them needs no order, but writes and reads every byte again. Not built. |
+| The inventory records the stored column order, and tiles follow it | Real columns are not sorted by name. In name order, neighbors in the file merge only if most of the input fits in memory. |
+| Tiles are not interleaved for S3 input | Interleaving spreads the reduction's traffic, but strides through 128 columns. The cost of dropping it was not measured on a large cluster. |
+| A shard's extent is a prefix of its chunk, and overlapping extents share a request | Page offsets need a page index, which many files lack. Workers that share a row group therefore each fetch its beginning. |
+| Reservations only grow until the plan ends | With one for each request, cached bins would fill each gap and be evicted again |
+| Files in the page cache bypass the pipeline | A synchronous read lands in the CPU's cache, and a background read does not |
+| The consumer repeats a failed request whole | Falling back to single chunks would turn a short outage into hundreds of sequential GETs |
+
+Tasks go column by column over all of a worker's rows, so every row group needs its next request at the same time. Two such
+sets of requests are held. The request size is therefore at most a twelfth of the cache, divided by the number of row groups.
+
+## Results
+
+The job above with a stored manifest, from `bench/s3_input.py`'s servers, on a loaded machine. First touches of memory moved
+single runs by up to 2x. All policies equal that of 0.2.0.
+
+| `--memory-limit` | Seconds from memory | Seconds from S3 | MiB a GET | Bytes fetched |
+|---|---|---|---|---|
+| 6 GiB | 3.7, 2.4, 3.2, 2.9, 2.2 | 5.1, 4.3, 4.9, 4.4, 4.4 | 3.5 | 1.002x |
+| 1 GiB, before the first change below | 4.5, 7.5 | 6.6, 6.8 | 2.4 | 1.002x |
+
+| Change | Gain |
+|---|---|
+| Inspecting objects on I/O threads, and fetching a task's footers together | Inventory 0.48 to 0.31 s, validation 0.28 to 0.16 s |
+| A receive buffer of 128 KiB instead of 16 KiB in libcurl | 1% of CPU time, for 40 lines. I expected 5%. Not kept. |
+| Guessing a footer's size from the previous one, and 32 inspections at once | 500 files of 1,000 rows: 6,007 to 4,570 requests, inventory 3.5 to 1.4 s |
+| Sizing gzip reads by the compression ratio | 7.0 to 4.6 times the bytes of 40 small files |
+
+Other inputs of 200 columns, in one or two runs each, as a multiple of the time from memory:
+
+| Input | Time | MiB a GET |
+|---|---|---|
+| Shuffled columns, 32 row groups, limit 1 GiB / 256 MiB | 2.0x / 2.1x | 1.4 / 0.4 |
+| 500 Parquet files of 1,000 rows | 4.5x | 0.15 |
+| One CSV file | 1.6x | 4.0 |
+| 40 gzip CSV files | 2.0x | 0.9 |
+
+Three machines of two cores each read 9.6 GB of cold worker-local Parquet under a 1 GiB limit, once with each version. Tasks
+waited 0.1 to 0.2 s for input. With faster decoding and other changes included, the root level fell from 12.0 to 9.4 s. Hashing
+with read-ahead took the inventory from 11.1 to 5.9 s. SHA-256 now bounds it: the disks alone need 2.8 to 4.7 s.
+
+## Remaining gap
+
+S3 costs 0.4 s of sequential round trips before counting, and about two core-seconds for TCP, libcurl's copy and the first
+touch of the buffers. TLS would add to that, and was not measured. Only a client that receives
+into the destination could remove the copy.
