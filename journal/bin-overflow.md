@@ -59,8 +59,10 @@ and 17,900 in a worker alone, so it does not wait for the buffer between them.
 ## One rule for all input
 
 Selective generation and `spill_generated_bins` were removed after 26346e0, because no file could use them. A worker now
-caches bins if they all fit in memory, or if the input's stored bytes are at least an eighth of theirs. Otherwise, and for
+caches bins if they fit in a quarter of the cache, or if the input's stored bytes are at least an eighth of theirs. Otherwise, and for
 whatever exceeds the disk, it reads the input again and bins only the counted rows.
+
+With the whole cache as the limit, a guessed job whose 5 GB of bins just fitted spent 51% of its time in new pages.
 
 Realistic 48M x 120 Parquet in memory-backed storage, 2 threads, 3 GiB, one run each on a busy machine:
 

@@ -23,13 +23,13 @@ uint64_t choose_binner_cache_bytes(const JobContext& context) {
   return std::min(context.job->columns.size() * kBytesPerColumn, cluster.cache_bytes / 64);
 }
 
-// Bins that overflow memory cost disk traffic, which pays only if reading the input again would move a comparable
-// number of bytes (journal/bin-overflow.md).
+// Many bins cost new pages or disk traffic, which pays only if reading the input again would move a comparable number
+// of bytes (journal/bin-overflow.md).
 bool is_caching_cheaper(const JobContext& context) {
   constexpr double kTypicalBytesPerBin = 1.25;
   constexpr double kInputByteCost = 8;  // Of fetching and decoding, relative to a spilled byte.
   const double bin_bytes = kTypicalBytesPerBin * context.job->columns.size() * context.dataset->get_row_count();
-  return bin_bytes / context.cluster.worker_count <= context.cluster.cache_bytes ||
+  return bin_bytes / context.cluster.worker_count <= context.cluster.cache_bytes / 4.0 ||
          bin_bytes <= kInputByteCost * context.dataset->get_stored_bytes();
 }
 
