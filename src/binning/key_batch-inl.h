@@ -53,7 +53,7 @@ class FloatKeys {
 // A batch of float64 values, each rounded down to float32.
 class DoubleKeys {
  public:
-  DoubleKeys(const double* values, size_t count) {
+  DoubleKeys(const double* values, size_t count) : values_(values) {
 #if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
     // DemoteTo of these targets makes infinity finite.
     for (size_t index = 0; index < count; ++index) {
@@ -69,8 +69,6 @@ class DoubleKeys {
       return hn::VecFromMask(kKeyTag, hn::RebindMask(kKeyTag, hn::OrderedDemote2MasksTo(float_tag, tag, low, high)));
     };
     for (size_t index = 0; index < count; index += hn::Lanes(kKeyTag)) {
-      hwy::Prefetch(values + index + kBatchSize);
-      hwy::Prefetch(values + index + kBatchSize + hn::Lanes(tag));
       const auto low = hn::LoadU(tag, values + index);
       const auto high = hn::LoadU(tag, values + index + hn::Lanes(tag));
       const auto narrow_low = hn::DemoteTo(half_tag, low);
@@ -86,7 +84,11 @@ class DoubleKeys {
 #endif
   }
 
-  [[nodiscard]] HWY_INLINE KeyVector load_bits(size_t index) const { return hn::Load(kKeyTag, &bits_[index]); }
+  [[nodiscard]] HWY_INLINE KeyVector load_bits(size_t index) const {
+    hwy::Prefetch(values_ + index + kBatchSize);
+    hwy::Prefetch(values_ + index + kBatchSize + kMaxLaneCount / 2);
+    return hn::Load(kKeyTag, &bits_[index]);
+  }
   [[nodiscard]] HWY_INLINE KeyMask is_rounded(size_t index) const {
     return hn::MaskFromVec(hn::Load(kKeyTag, &rounded_[index]));
   }
@@ -94,6 +96,7 @@ class DoubleKeys {
  private:
   HWY_ALIGN std::array<int32_t, kBatchSize> bits_;
   HWY_ALIGN std::array<int32_t, kBatchSize> rounded_;  // -1 if the value is not a float32, else 0.
+  const double* values_;
 };
 
 }  // namespace exactsplit::HWY_NAMESPACE

@@ -117,20 +117,27 @@ class CellCopier {
     const KeyVector frequent_cell = hn::Set(kKeyTag, grid_.frequent_cell);
     HWY_ALIGN BatchIndices word_indices;
     HWY_ALIGN BatchIndices bits;
-    for (size_t index = 0; index < kBatchSize; index += kLaneCount) {
-      const LocatedValues located = locate_values(grid_, inputs, index);
+    HWY_ALIGN BatchIndices selected_indices;
+    const ValueGrid grid = grid_;  // A local copy stays in registers.
+    const uint32_t* const bitmap = bitmap_.data();
+    size_t count = 0;
+    const auto locate_vector = [&](size_t index) HWY_ATTR {
+      const LocatedValues located = locate_values(grid, inputs, index);
       const KeyVector cells = hn::IfThenElse(located.is_other, located.cells,
                                              hn::IfThenElse(located.is_frequent, frequent_cell, unused_cell));
       hn::Store(hn::ShiftRight<5>(cells), kKeyTag, &word_indices[index]);
       hn::Store(hn::Shl(hn::Set(kKeyTag, 1), hn::And(cells, hn::Set(kKeyTag, 31))), kKeyTag, &bits[index]);
-    }
-    HWY_ALIGN BatchIndices selected_indices;
-    const uint32_t* const bitmap = bitmap_.data();
-    size_t count = 0;
-    for (size_t index = 0; index < kBatchSize; index += kLaneCount) {
+    };
+    const auto select_vector = [&](size_t index) HWY_ATTR {
       const auto words = load_table_entries(hn::RebindToUnsigned<KeyTag>(), bitmap, &word_indices[index]);
       const KeyMask is_selected = hn::TestBit(hn::BitCast(kKeyTag, words), hn::Load(kKeyTag, &bits[index]));
       count += append_lanes(hn::Iota(kKeyTag, index), is_selected, &selected_indices[count]);
+    };
+    // The loads of one vector overlap the arithmetic of a later one.
+    constexpr size_t kLag = 4 * kLaneCount;
+    for (size_t index = 0; index < kBatchSize + kLag; index += kLaneCount) {
+      if (index < kBatchSize) locate_vector(index);
+      if (index >= kLag) select_vector(index - kLag);
     }
     value_count_ += count;
     if (value_count_ > output_.size()) return;
