@@ -9,9 +9,11 @@ plan.
 
 All figures are from a 32-vCPU Zen 5 virtual machine that ran other builds at the same time. One binary varied by up to
 2x between runs. Pairs marked "paired" ran concurrently on one core and compare CPU time, which repeats within a few
-percent. Commands: `search_benchmark --benchmark_filter=quantile` and `exactsplit manifest freeze`.
+percent. Commands: `quantile_benchmark` and `exactsplit manifest freeze`.
 
-## Design
+## First design: each shard fits its own buckets
+
+Release 0.2.0 has it, and its last commit is bd20a92.
 
 Values map to 64-bit keys. The state of a column is a list of key intervals that contain target ranks. In each round a
 shard sends one `KeyHistogram` for each interval: counts in aligned buckets, at the finest resolution that leaves at most
@@ -30,7 +32,7 @@ it is the list of distinct values.
   are binned before they are freed. The round count is chosen from the cluster shape, not from the actual shards: choosing it
   from the shards would let two plans decide one step differently.
 
-## Options
+### Options
 
 Nanoseconds a cell for normal float32 values. "Single" is one 2M-row shard. "Rounds" is all rounds for shards of 1.67M
 rows, four on each of 25 workers (6 workers in the paired runs).
@@ -59,7 +61,7 @@ Wrong guesses:
 - Branch mispredictions were blamed for the cost of the byte tokens. The branch-free encoding takes the same time, and was
   kept only because it sends 31% less.
 
-## Result
+### Result
 
 The final microbenchmarks, one run each: single 1.5 ns (1.9 with one value on 30% of rows, 1.0 with about 100 distinct
 values, 3.6 for float64), and rounds 7.9 ns (13.5 for float64). One counter store a cycle in two passes would be 0.7 ns.
@@ -76,7 +78,7 @@ generation and validation included.
 | 20M x 10, 65,535 bins | 2 x 2 | 3.3 s | 41 | 409 MiB | 9 MiB |
 | 1 billion x 1, and 2 scores; 512 MiB limit | 1 x 4 | 21.9 s | 24 | 408 MiB | |
 
-## Faster passes
+### Faster passes
 
 | Change (paired) | Before | After | Kept |
 |---|---|---|---|
@@ -97,9 +99,85 @@ The phase that reads, freezes and bins 2M x 1,000 values on 16 threads fell from
 Not tried: the selection pass of a single round could also write the bins of the buckets without a target. We estimate
 5% of that job. It would have to guess which edges are equal before it sorts them.
 
+## Second design: one grid for all shards
+
+The first design took 102 s for 4 billion x 2,000 values on 600 two-core machines, longer than the tree. Each shard counted
+its values twice, sorted a quarter of them and merged sparse histograms. All of that followed from having no common buckets.
+
+| Round | A shard sends | Decision at 4 billion rows |
+|---|---|---|
+| Sample | Its part of at most 8,192 rows, chosen by row number | 35 bytes: a grid of 1.5 x sqrt(shard rows x max_bins) cells |
+| Grid | The count of each cell (first pass) | 1.5 to 2.5 KB: the cells with a target |
+| Subdivide | The counts in 16 parts of each such cell (second pass, which sorts their values: the candidates) | 2.2 to 2.4 KB |
+| List | The candidates in the selected parts | 2.0 to 3.3 KB: the edges |
+
+- The grid has 16 segments with their own cell width, so it fits in two registers. The most frequent value has a cell of
+  its own and is never a candidate.
+- If the sample has few distinct values, the second round hashes all values and usually finishes the column.
+- The owner repeats Subdivide while many values remain and their number halves. List uses the first design's adaptive
+  histograms, so any distribution terminates.
+- Decisions hold no ranks, because the root sends each byte about 50 times. Ranks would add about 26 bits a target to the
+  present 13. A shard keeps its cell counts for one step instead, and a thief returns them to the shard's member.
+- Each step starts new columns and continues the others. By the limits in the code, 600 workers need 11 steps instead of
+  about 70.
+- The values of files are held until the last round and then binned, also when that spills earlier bins. The first design
+  did so only if all bins fit in memory, and otherwise read the files again.
+
+### Each change
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| The shared grid, on 25 workers with four shards of 1.67M rows (paired) | rounds 8.0, 8.5; 212 KB sent and 16.6 KB decided a column | 3.0, 2.8; 178 KB and 8.3 KB | yes |
+| The same on 16 shards of 62,500 rows (paired) | rounds 47, 40; 96 KB | 12, 10; 37 KB | yes |
+| The same grid for one shard, so that there is one set of kernels (paired) | single 1.99, 2.10 | 2.38, 2.51 | yes |
+| Overlap the selection pass's loads with the arithmetic of a later vector (paired) | single 2.38, 2.51 | 2.21, 2.45 | yes |
+| Prefetch float64 values during the search, not the conversion (paired) | single 3.43, 3.34 | 3.35, 3.24 | yes |
+| Find an interval's candidates from its cell's offset, not by a scan (shared core) | rounds 8.37, 8.65 | 8.11, 8.54 | yes |
+| 32-bit counters instead of bytes with a carry (shared core) | single 6.07, 6.91 | 6.60, 7.35 | no |
+| Compute the next batch's cells inside the increment loop (standalone probe, medians) | 1.40 | 1.33 | no: it cannot skip NaN and the frequent value |
+| Gather instructions for the bitmap (probe) | 0.90 | 1.41 | no |
+| Subdivide from 16 instead of 32 values a target | no difference in the profile | | no: one more round |
+| Free a finished column's values only after all bins of the step are inserted (2 workers, 700 MiB) | page clearing 3.9% and 15.6% of samples | 1.1% | yes |
+
+Figures marked "shared core" are wall times of three processes on one core.
+
+Rejected by calculation:
+
+- **Brackets from a sample**, to need only one pass. A sample of one eighth of 4 billion rows has a rank error of 1.8e-5.
+  Brackets of 4.5 standard errors around 4,096 targets then hold 66% of all values.
+- **Listing all candidates after the grid.** It saves a round, but an owner would receive about 150M float64 values.
+- **Binning inside the selection pass** of a single round. The two passes are 9.1% and 7.7% of a job on 2M x 1,000 Parquet
+  values, and we estimate a gain of 5%. Equal and widened edges would invalidate the bins.
+
+Wrong guesses:
+
+- We expected a pass to cost 0.4 ns. It costs 0.6 ns, and 0.9 ns on a busy core. Computing the cells is 40% of that.
+- The segment encoding needs arrays in multiples of 64, not 16. Only the test with 200 workers noticed the over-read.
+
+### Result
+
+`manifest freeze`, 0.2.0 and then this design, with equal digests. One run each, at a load average of 40 to 60.
+
+| Input | Workers x threads | CPU seconds | Peak MiB | MiB sent |
+|---|---|---|---|---|
+| `loans`, 5,000 x 2,000 | 1 x 6 | 0.47 to 0.50 | 92 to 73 | |
+| `loans`, 1M x 500 | 16 x 1 | 23.7 to 9.6 | 121 to 157 | 586 to 249 |
+| `loans`, 26.7M x 300 | 4 x 2 | 70.9 to 31.9 | | |
+| `loans`, 400M x 6 | 1 x 16 | 21.8 to 10.7 | 3,047 to 738 | |
+| `loans`, 20M x 10, 65,535 bins | 2 x 2 | 5.6 to 2.4 | 428 to 227 | 17 to 15 |
+| Realistic Parquet, 2M x 1,000 | 1 x 16 | 7.5 to 4.8 | 347 to 251 | |
+| Realistic Parquet, 48M x 120 | 1 x 8 | 43.8 to 17.5 | 1,052 to 1,126 | |
+| Mixed-type Parquet, 2M x 300 | 4 x 2 | 10.5 to 4.9 | 207 to 497 | 109 to 67 |
+
+The Parquet rows include faster decoding, which is the whole gain of the single shard.
+
+On 25 two-core machines, 166,666,667 x 2,000 values of `loans` took 32.8 s without stealing and 33.5 s with it, against 73 s
+for 0.2.0 in an earlier run. Steps of 0.7 s leave little to steal. The realistic model took 33.1 s. Freezing and binning
+1.5M x 2,000 worker-local Parquet values a worker took 25.3 s under a limit of 1 GiB, and the tree read no input.
+
 ## Remaining costs
 
-- A shard of 62,500 rows has 15 rows for each target, so fixed costs for each interval dominate: 35 ns a cell.
-- Round 2 counts the values again. Keeping the counters of round 1 would save one of the four passes.
-- With 65,535 bins and `--memory-limit 128MiB`, a worker peaked at 131 MiB. With `MALLOC_MMAP_THRESHOLD_=131072` it
-  peaked at 112 MiB, so the excess is freed memory that glibc retains. With 256 MiB it peaked at 180 MiB.
+- The two passes and generation are 55% of the CPU time for `loans`.
+- The grid has the resolution of float32. A float64 column of a narrower relative range, such as identifiers near 10^12,
+  is sorted whole.
+- Only the Sample and Grid rounds of generated rows can be stolen. With files, freezing waits for the slowest worker.
