@@ -8,18 +8,21 @@ set(malloc_tunables GLIBC_TUNABLES=glibc.malloc.tcache_count=65535:glibc.malloc.
 add_executable(simulation_test random_faults_test.cc recovery_test.cc straggler_test.cc)
 target_link_libraries(simulation_test PRIVATE exactsplit_simulator)
 
-# Divides the simulation tests that match FILTER among the tests NAME_0 to NAME_<SHARD_COUNT - 1>.
+# Divides the simulation tests that match FILTER among SHARD_COUNT tests, named NAME_<index % 8>_<index / 8>.
 function(add_simulation_shards name shard_count filter)
   math(EXPR last_index "${shard_count} - 1")
   foreach(shard_index RANGE ${last_index})
-    add_test(NAME ${name}_${shard_index} COMMAND simulation_test --gtest_filter=${filter})
-    set_tests_properties(${name}_${shard_index} PROPERTIES LABELS simulation
+    math(EXPR remainder "${shard_index} % 8")
+    math(EXPR quotient "${shard_index} / 8")
+    set(test_name ${name}_${remainder}_${quotient})
+    add_test(NAME ${test_name} COMMAND simulation_test --gtest_filter=${filter})
+    set_tests_properties(${test_name} PROPERTIES LABELS simulation
       ENVIRONMENT "${malloc_tunables};GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${shard_index}")
   endforeach()
 endfunction()
 
-# The asan preset runs simulation_0, in which one ThousandWorkerTest would take several minutes.
-add_simulation_shards(simulation 8 -*ThousandWorkerTest*)
+# The asan preset runs simulation_0_*, in which one ThousandWorkerTest would take several minutes.
+add_simulation_shards(simulation 32 -*ThousandWorkerTest*)
 add_simulation_shards(simulation_thousand_workers 3 *ThousandWorkerTest*)
 
 add_executable(mutation_test mutation_test.cc)
