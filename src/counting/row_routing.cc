@@ -51,7 +51,7 @@ HWY_EXPORT(look_up_nodes);
 
 ColumnRouter::ColumnRouter(std::vector<RoutingRule> rules, uint32_t bin_count)
     : rules_(std::move(rules)), missing_bin_(bin_count - 1) {
-  constexpr size_t kMaxComparedRuleCount = 16;
+  constexpr size_t kMaxComparedRuleCount = 8;
   if (rules_.size() <= kMaxComparedRuleCount) return;
   std::ranges::sort(rules_, {}, &RoutingRule::node_index);
   const uint32_t first_index = rules_.front().node_index;

@@ -3,6 +3,7 @@
 #include <hwy/base.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
@@ -20,12 +21,31 @@ size_t get_block_row_count(const SegmentInput& input) {
   return std::max(size_t{1} << 16, hwy::RoundUpTo(count_segments(input), kWordBits));
 }
 
-// Returns count_segments(input) for a row that is not counted.
+inline uint32_t find_histogram_index(const SegmentInput& input, size_t row) {
+  return input.histogram_indices[input.row_nodes.empty() ? 0 : input.row_nodes[row]];
+}
+
+// Requires a counted row.
 inline size_t find_segment(const SegmentInput& input, size_t row) {
-  const uint64_t histogram_index = input.histogram_indices[input.row_nodes.empty() ? 0 : input.row_nodes[row]];
-  const uint64_t class_index = input.row_classes[row];
-  const uint64_t filtered_offset = uint64_t{class_index >= input.class_count} << 32;
-  return std::min(histogram_index * input.class_count + class_index + filtered_offset, count_segments(input));
+  return size_t{find_histogram_index(input, row)} * input.class_count + input.row_classes[row];
+}
+
+// Returns a bit for each of up to kWordBits rows, which is set if the row is counted.
+inline uint64_t find_counted_rows(const SegmentInput& input, size_t first_row, size_t row_count) {
+  std::array<uint8_t, kWordBits> flags{};
+  const auto class_count = static_cast<uint8_t>(input.class_count);
+  for (size_t index = 0; index < row_count; ++index) {
+    flags[index] = find_histogram_index(input, first_row + index) != kUncountedNode ? 1 : 0;
+  }
+  for (size_t index = 0; index < row_count; ++index)
+    flags[index] &= input.row_classes[first_row + index] < class_count ? 1 : 0;
+  // The product gathers the lowest bits of eight bytes in its highest byte.
+  constexpr uint64_t kMultiplier = 0x0102040810204080;
+  uint64_t word = 0;
+  for (const uint64_t bytes : std::bit_cast<std::array<uint64_t, kWordBits / 8>>(flags)) {
+    word = word >> 8 | bytes * kMultiplier >> 56 << 56;
+  }
+  return word;
 }
 
 }  // namespace
@@ -38,27 +58,21 @@ RowSegments::RowSegments(const SegmentInput& input)
 size_t RowSegments::estimate_memory_size(const SegmentInput& input) {
   const size_t row_count = input.row_classes.size();
   const size_t listed_count = std::min(row_count, count_segments(input) * get_max_list_size(input.max_stride));
-  return row_count * sizeof(uint16_t) + row_count / 4 + listed_count * sizeof(ListedRow) +
+  return row_count * sizeof(uint16_t) + row_count / 2 + listed_count * sizeof(ListedRow) +
          count_segments(input) * sizeof(Segment);
 }
 
 void RowSegments::select_block(const SegmentInput& shared_input, size_t block_index) {
   const SegmentInput input = shared_input;  // The stores cannot alias a copy.
-  const size_t segment_count = count_segments(input);
   const size_t end_row = std::min(input.row_classes.size(), (block_index + 1) * get_block_row_count(input));
-  // Uncounted rows increment several spare elements, so that the increments do not depend on each other.
-  std::vector<uint32_t> counts(segment_count + kWordBits);
+  std::vector<uint32_t> counts(count_segments(input));
   std::vector<uint64_t> mask;
   mask.reserve(get_block_row_count(input) / kWordBits);
   for (size_t first_row = block_index * get_block_row_count(input); first_row < end_row; first_row += kWordBits) {
-    uint64_t word = 0;
-    for (size_t bit = std::min(kWordBits, end_row - first_row); bit-- > 0;) {
-      const size_t segment = find_segment(input, first_row + bit);
-      const uint64_t is_counted = segment < segment_count ? 1 : 0;
-      ++counts[segment + (bit & (is_counted - 1))];
-      word = 2 * word + is_counted;
+    mask.push_back(find_counted_rows(input, first_row, std::min(kWordBits, end_row - first_row)));
+    for (uint64_t word = mask.back(); word != 0; word &= word - 1) {
+      ++counts[find_segment(input, first_row + std::countr_zero(word))];
     }
-    mask.push_back(word);
   }
   blocks_[block_index] = {std::move(mask), std::move(counts)};
 }

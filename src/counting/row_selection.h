@@ -34,7 +34,7 @@ class RowSelection {
   void read_bins(const BinColumnView& column, const BinConsumer& consume) const;
 
  private:
-  [[nodiscard]] bool is_sparse() const { return selected_count_ < row_count_ / 64; }
+  [[nodiscard]] bool is_sparse() const { return selected_count_ < row_count_ / 24; }
 
   std::vector<uint64_t> mask_;
   size_t row_count_ = 0;

@@ -120,7 +120,7 @@ TEST_P(CountingTest, SelectsValuesFromAnyFirstRow) {
 
 TEST_P(CountingTest, RoutesRowsByRangesCategoriesAndMissingValues) {
   constexpr uint16_t kMissingBin = 9;
-  for (const uint32_t rule_count : {1, 16, 17, 40}) {
+  for (const uint32_t rule_count : {1, 8, 9, 40}) {
     const std::vector<uint16_t> bins = generate_bins(5001, kMissingBin + 1, random_);
     std::vector<uint32_t> row_nodes(bins.size());
     for (uint32_t& node : row_nodes) node = random_() % 100;
