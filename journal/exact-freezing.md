@@ -136,6 +136,7 @@ its values twice, sorted a quarter of them and merged sparse histograms. All of 
 | 32-bit counters instead of bytes with a carry (shared core) | single 6.07, 6.91 | 6.60, 7.35 | no |
 | Compute the next batch's cells inside the increment loop (standalone probe, medians) | 1.40 | 1.33 | no: it cannot skip NaN and the frequent value |
 | Gather instructions for the bitmap (probe) | 0.90 | 1.41 | no |
+| Start 3M instead of 8M held values a thread in each step (4M x 100, 16 threads, 5 runs) | 0.20 to 1.33 s, 1,640 MiB | 0.22 to 0.33 s, 1,143 MiB | yes |
 | Subdivide from 16 instead of 32 values a target | no difference in the profile | | no: one more round |
 | Free a finished column's values only after all bins of the step are inserted (2 workers, 700 MiB) | page clearing 3.9% and 15.6% of samples | 1.1% | yes |
 

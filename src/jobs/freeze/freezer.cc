@@ -21,8 +21,8 @@ size_t compute_max_new_column_count(const JobContext& context) {
   const uint64_t max_bins = context.job->max_bins;
   if (is_single_round_freeze(context)) return kMaxSingleRoundTargets / max_bins;
 
-  const uint64_t cells_per_thread = uint64_t{should_hold_values(context) ? 8U : 32U} << 20;
-  const auto latency_factor = static_cast<uint64_t>(std::sqrt(context.cluster.worker_count));
+  const uint64_t cells_per_thread = uint64_t{should_hold_values(context) ? 3U : 12U} << 20;
+  const auto latency_factor = static_cast<uint64_t>(3 * std::sqrt(context.cluster.worker_count)) - 2;
   const uint64_t cell_count = context.cluster.thread_count * cells_per_thread * latency_factor;
   return std::min(cell_count / estimate_worker_row_count(context) + 1, kMaxNewTargets / max_bins);
 }
