@@ -1,5 +1,7 @@
 # Balancing rows by measured rate
 
+This is the design of release 0.2.0 (26346e0). [Task stealing](task-stealing.md) replaced it.
+
 **Problem.** On 25 virtual machines with 6.67M x 2,000 generated rows each and no balancing, the workers' task times
 ranged from 48 to 113 s, with a median of 71 s. The job took 118.7 s. Speeds also drift, because hosts are shared.
 
@@ -54,7 +56,7 @@ Limiting a member's share to 1.05x to 1.2x gained nothing. The surprise was that
 a machine that was fast gets more rows and then turns slow. On 600 real machines the chosen policy took 3 or 4 epochs
 instead of 8 to 10. Its gain in time was not measured apart from screening.
 
-## Next bottleneck
+## What it could not do
 
 On 600 machines the median worker's tasks take 47 to 48 s, against 45 to 46 s on 25. The loss of efficiency is waiting:
 each level ends within 0.7 s of its slowest worker's tasks, which take 1.15x to 1.7x the median's. No division of rows
@@ -70,4 +72,4 @@ before it waited for workers.
 The next attempt gave the digest of the 600-machine runs. Its first job spent 27 s before counting: 11 s until the first plan,
 and 15 s until a failed connection or task led to a second. The second job on the same workers spent 0.7 s. That
 network delays the first packets between many machines by seconds, and the one-core proposer makes 2,000 TLS handshakes.
-We did not separate the two causes. Polling through a tree would remove the second.
+We did not separate the two causes. [Polling through relays](stragglers.md#a-cold-start-of-1000-workers) removes the second.

@@ -9,7 +9,7 @@ seconds rather than a level.
 |---|---|---|
 | How do finished tiles survive an epoch? | Results are a map in which each key keeps its best entry, with the set of tiles that it covers. That merge is idempotent, so a new epoch just collects everything that any member holds | Disjoint tile sets, as for rows: a parent and its child both hold the child's results, so each would have to be kept by tile |
 | How does a member catch up? | It replays the decisions, which one round over the decision tree delivers | Reading checkpoints: they are asynchronous, and a slow store must not delay counting |
-| How does a proposer learn who is alive? | It polls every member directly. The first plan, recovery, rejoining, admission and rebalancing all use that one poll | Gossip over the grid: no new connections, but a second mechanism for every case without a grid. The cost of the poll is W control connections at the proposer |
+| How does a proposer learn who is alive? | It polls every member, at first directly and now [through relays](stragglers.md). The first plan, recovery, rejoining, admission and evictions all use that one poll | Gossip over the grid: no new connections, but a second mechanism for every case without a grid. |
 | What is a credit? | A byte window over the global tile order, returned by the parent's merge | Credits for each edge, with room reserved for the lowest tile: the same bound with more state |
 | Who merges for a vacant slot? | A different member of its grid row for each owner | The next neighbor: as many new connections, but it merges twice as much, and four times beside three vacancies |
 | How does the manifest travel? | Each member streams it over HTTP from its parent in the decision tree | As a step's decision: it would be sent and checkpointed again for every job, even when cached |
@@ -33,3 +33,7 @@ workers at once, it has no clients, and it requires progress only after all faul
 ## Mutation test
 
 Seeds of 300 that gave a wrong decision when one check was disabled: plan check 7, row coverage 98, tile coverage 299, none 0.
+
+Since partial sums list rows instead of slots, row coverage also stops most sums of another plan. Without the plan check,
+17 of 300 seeds now end in an error, and the first wrong decision comes after about 700. Without the check for
+duplicate results of stolen tasks, 14 of 300 seeds gave a wrong decision.

@@ -64,9 +64,12 @@ void SimulatedCluster::send_message(const SimulatedWorker& sender, SendMessage a
   const size_t from = machines_[sender.identity.incarnation];
   const bool is_remote = action.peer != sender.identity;
   const size_t to = machines_[action.peer.incarnation];
-  if (contacts[from].insert(to).second) contacts[to].insert(from);
+  const auto [contact, is_new] = contacts[from].try_emplace(to, now);
+  if (is_new && is_remote && network.max_connect_time > 0) contact->second += draw_number(network.max_connect_time);
+  if (is_new) contacts[to][from] = contact->second;
   if (action.message.has_stolen_partial()) ++returned_task_count;
-  const Seconds queue_delay = is_bulk_message(action.message) ? workers[from]->reserve_uplink() : 0;
+  const Seconds queue_delay =
+      std::max(contact->second - now, is_bulk_message(action.message) ? workers[from]->reserve_uplink() : 0);
   if (is_remote && draw_number() < network.loss_probability) {
     if (draw_number() < 0.9) workers[from]->report_connection_failure(action.peer.incarnation, false);
     return;

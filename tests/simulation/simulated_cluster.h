@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <random>
-#include <set>
 #include <vector>
 
 #include "protocol/participant.h"
@@ -35,6 +34,7 @@ struct NetworkConditions {
   double delay_probability = 0;  // Of a delay of up to 6 s, which also reorders messages and outlasts epochs.
   double loss_probability = 0;   // Most losses are reported to the sender as a reset.
   std::function<bool(size_t from, size_t to)> is_blocked;
+  Seconds max_connect_time = 0;
 };
 
 struct SimulatedStore {
@@ -80,8 +80,9 @@ class SimulatedCluster {
   size_t finalized_tile_count = 0;
   size_t stolen_task_count = 0;
   size_t returned_task_count = 0;
-  size_t missing_state_count = 0;          // Tasks whose shard state a tile needed and its member lacked.
-  std::vector<std::set<size_t>> contacts;  // By machine: those that it has exchanged a message with.
+  size_t missing_state_count = 0;  // Tasks whose shard state a tile needed and its member lacked.
+  // By machine: those that it has exchanged a message with, and when their connection opened.
+  std::vector<std::map<size_t, Seconds>> contacts;
 
  private:
   void deliver_message(Incarnation receiver, const std::shared_ptr<ReceivedMessage>& message);

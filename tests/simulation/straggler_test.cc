@@ -46,7 +46,7 @@ void alternate_speed(SimulatedCluster& cluster, size_t machine) {
 }
 
 size_t count_max_contacts(const SimulatedCluster& cluster) {
-  return std::ranges::max(cluster.contacts, {}, &std::set<size_t>::size).size();
+  return std::ranges::max(cluster.contacts, {}, [](const auto& contacts) { return contacts.size(); }).size();
 }
 
 TEST(StealingTest, StealsNothingAmongEqualMembers) {
@@ -165,6 +165,18 @@ TEST(EvictionTest, DoesNotReadmitAMemberThatSendsSlowly) {
   cluster.workers[3]->bulk_message_seconds = 1;
   measure_job(cluster);
   EXPECT_EQ(cluster.store.plans.size(), 2);
+}
+
+TEST(PollTest, StartsWithAllWorkersInOneEpochWhenConnectionsOpenSlowly) {
+  for (const Seconds max_connect_time : {3, 10}) {
+    SimulationOptions options = create_options(196);
+    options.job.min_tile_count = options.job.max_tile_count = 20;
+    SimulatedCluster cluster(options);
+    cluster.network.max_connect_time = max_connect_time;
+    measure_job(cluster);
+    EXPECT_EQ(cluster.store.plans.size(), 1);
+    EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), options.machine_count);
+  }
 }
 
 TEST(PollTest, ContactsFewWorkersToPlanAndToReplaceATenthOfThem) {

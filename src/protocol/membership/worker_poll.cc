@@ -1,6 +1,7 @@
 #include "protocol/membership/worker_poll.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "protocol/membership/member_assessment.h"
 
@@ -96,10 +97,12 @@ bool WorkerPoll::advance_time(Seconds now) {
   const bool is_repeated = send_time_ && now - *send_time_ >= 2 * options_.timeouts.get_heartbeat_interval();
   const bool is_due = !send_time_ || is_repeated;
   if (is_due) send_time_ = now;
+  // Each new relay opens further connections, which would slow a congested network even more.
+  const bool is_relay_overdue = is_repeated && std::has_single_bit(++repeat_count_);
   for (Group& group : groups_) {
     const bool has_failed_relay =
         pending_.size() + replies_.size() > options_.max_direct_count && !can_relay(group.workers[group.relay_index]);
-    const bool has_new_relay = (is_repeated || has_failed_relay) && replace_relay(group);
+    const bool has_new_relay = (is_relay_overdue || has_failed_relay) && replace_relay(group);
     if (is_due || has_new_relay) send_to_group(group, request_, /*includes_responders=*/false);
   }
   return false;

@@ -59,6 +59,7 @@ class WorkerPoll {
   Seconds start_time_;
   Seconds reply_time_;
   std::optional<Seconds> send_time_;
+  uint32_t repeat_count_ = 0;
   ActionQueue& actions_;
   std::vector<Group> groups_;
   std::map<Incarnation, WorkerIdentity> pending_;
