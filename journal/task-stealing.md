@@ -1,0 +1,50 @@
+# Task stealing
+
+**Problem.** A machine's speed changes 2x within seconds, and each step ends with its slowest member, whose tasks took
+1.15x to 1.7x the median's on 600 machines. [Moving rows](load-balancing.md) cannot follow that. With one long pass it also
+discards routing and row sums: it made five useless epochs in one job on 25 machines.
+
+## Where a stolen result goes
+
+| Option | Cost for one column of 2M rows | Decision |
+|---|---|---|
+| Return it to the victim | About 0.6 MB, or 5 ms at each end, against 5 to 10 ms to compute it (estimated from 16 core-seconds a GB) | Only in a step's last credit window, or when the thief has no room to keep it, and only if computing takes longer than receiving |
+| Add it to the thief's own partial sum | No traffic. It needs coverage by rows instead of slots, and tiles that the thief has not sent | Chosen. The victim gains one window later |
+| Let victim and thief race | Impossible once a result is inside the thief's sum | Not built. Every tile waits for the thief's own rows anyway |
+
+## 25 two-core machines
+
+`loans`, 6.67M x 2,000 a worker, cold. Each figure is one run, and equal runs differ by about 5%. All gave one digest.
+
+| Design | Seconds | The pass: seconds, median and slowest tasks | Median GB sent |
+|---|---|---|---|
+| Moving rows by rate, on other machines and an earlier build | 50 | | |
+| Any idle member steals from any neighbor (a4524e0). One healthy member was [evicted](stragglers.md) | 49.0 | 42.6, 36.5, 39.0 | 1.37 |
+| A thief opens another shard only after 0.75 s of idling, and a victim takes on thieves one by one | 44.3 | 37.8, 32.3, 35.9 | 1.14 |
+| The same with twice the credit window | 46.3 | 39.8, 32.2, 36.8 | 1.14 |
+
+The wrong guess was that an idle member's time is free. Members idle in many short waits, and each wait opened a shard:
+0.3 core-seconds for its routing, and 16 MB of row sums to return. That cost about as much as the stolen tasks. A larger
+window gained nothing: the slowest member falls further behind before anyone helps, and the step's end waits for it.
+
+## The simulator
+
+Seconds lost in two steps of 10 s, with one of 25 members at half speed. No stealing would lose 20, and perfect balance 0.4.
+Opening a shard is free here.
+
+| Change, in order | Lost |
+|---|---|
+| First version | 2.8 |
+| Known thieves continue until the backlog is 0.13 s | 2.4 |
+| Return tasks from near the front of the victim's window, for earlier relief (rejected) | 3.7 |
+| Four instead of eight started tasks for each thread | 2.0 |
+| Up to 12 thieves instead of 6 in steps without shard state | 1.6 |
+| The idling rule above | 3.4 |
+| No idling rule for a thief that has finished, and as many thieves as a fifth of the backlog pays for | 3.0 |
+| No idling rule for a thief's first shard | 1.4 |
+
+## Next bottleneck
+
+The pass still takes 5.5 s longer than its median tasks. Sending and merging take about 40% of a machine and cannot be stolen.
+The slowest member ends up to one window behind, where results must be returned. A window that shrinks toward the end might
+help, but two merge stages need a part of it. Steps under a second, and steps of one tile, are not balanced.
