@@ -37,3 +37,4 @@ The manifest is no suspect: it passes through a tree with a fan-out of at most 6
 the simulator starts with all workers in one epoch. That needed a poll that continues while replies still arrive: with a fixed
 deadline, the second hop left out 82 of 196 workers. 1,000 processes on one machine, without TLS, finish validation 0.5 s after
 their root learns of the job.
+270 one-core machines counted after 2.8 s, in one epoch. About 30 of them had frozen a manifest just before.

@@ -43,8 +43,16 @@ Opening a shard is free here.
 | No idling rule for a thief that has finished, and as many thieves as a fifth of the backlog pays for | 3.0 |
 | No idling rule for a thief's first shard | 1.4 |
 
+## 270 one-core machines
+
+With all changes above and 4M x 2,000 a worker, one run took 80.9 s in one epoch. The pass took 65.5 s, and its median and
+slowest tasks 48.9 and 56.0 s. Two further runs exceeded their limits of 90 and 100 s, and their logs were lost. Both had twice
+the machines' memory as their limit, and began 5 s into a restart of all workers. Workers join only between steps, so the pass
+may have lacked members. The same restart in the simulator, and the second run's three pauses among 100 processes, did not hang.
+
 ## Next bottleneck
 
-The pass still takes 5.5 s longer than its median tasks. Sending and merging take about 40% of a machine and cannot be stolen.
+The pass still takes 5.5 s longer than its median tasks on 25 machines, and 17 s on 270.
+Sending and merging take about 40% of a machine and cannot be stolen.
 The slowest member ends up to one window behind, where results must be returned. A window that shrinks toward the end might
 help, but two merge stages need a part of it. Steps under a second, and steps of one tile, are not balanced.
