@@ -51,6 +51,7 @@ class HttpServer::Implementation {
   asio::awaitable<void> accept_connections() {
     while (acceptor_.is_open()) {
       auto [error, socket] = co_await acceptor_.async_accept(asio::as_tuple);
+      if (!acceptor_.is_open()) break;
       if (error) {
         spdlog::debug("cannot accept an HTTP connection: {}", error.message());
         if (error == asio::error::no_descriptors) evict_connection();
