@@ -10,7 +10,14 @@ void configure_heap(uint64_t memory_limit) {
   // By default, glibc raises the mmap threshold up to this size, and lets each arena keep twice as much.
   constexpr uint64_t kDefaultMaxThreshold = 32 * kMebibyte;
   const uint64_t threshold = memory_limit / 128;
-  if (threshold >= kDefaultMaxThreshold) return;
+  if (threshold >= kDefaultMaxThreshold) {
+    // Without padding, a new arena grows by one mprotect call for each page, which blocks other threads' page faults.
+    mallopt(M_TOP_PAD, static_cast<int>(8 * kMebibyte));
+    // Setting any parameter stops glibc from raising the thresholds.
+    mallopt(M_MMAP_THRESHOLD, static_cast<int>(kDefaultMaxThreshold));
+    mallopt(M_TRIM_THRESHOLD, static_cast<int>(2 * kDefaultMaxThreshold));
+    return;
+  }
   mallopt(M_MMAP_THRESHOLD, static_cast<int>(threshold));
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(threshold));
   mallopt(M_ARENA_MAX, static_cast<int>(1 + memory_limit / (64 * kMebibyte)));

@@ -5,8 +5,8 @@
 // Bounds the freed memory that malloc keeps resident, which no budget counts. Thread-safe.
 namespace exactsplit {
 
-// Scales the free memory that each malloc arena keeps, and the number of arenas, to a low `memory_limit`. Call it
-// before starting threads.
+// Scales the free memory that each malloc arena keeps, and the number of arenas, to a low `memory_limit`. With a
+// high one, arenas grow in larger steps. Call it before starting threads.
 void configure_heap(uint64_t memory_limit);
 
 // Returns free heap pages to the kernel if `freed_bytes` is a large part of `cache_bytes`. Otherwise they stay, because
