@@ -7,6 +7,9 @@
 #include <bit>
 #include <mutex>
 #include <new>
+#include <vector>
+
+#include "common/io_task_runner.h"
 
 namespace exactsplit {
 namespace {
@@ -15,6 +18,18 @@ constexpr uint64_t kHugePageBytes = uint64_t{2} << 20;
 constexpr uint64_t kMaxRegionBytes = uint64_t{64} << 20;
 
 uint64_t round_up(uint64_t size, uint64_t unit) { return (size + unit - 1) / unit * unit; }
+
+// munmap frees about 100 GiB/s, on one thread. Unlike it, madvise calls run in parallel.
+void discard_pages(FreeExtentSet extents) {
+  constexpr uint64_t kBytesPerThread = uint64_t{256} << 20;
+  IoTaskRunner task_runner(std::min(extents.get_total_size() / kBytesPerThread, IoTaskRunner::kDefaultThreadCount));
+  if (task_runner.get_thread_count() < 2) return;
+  std::vector<Range> ranges;
+  while (extents.get_total_size() > 0) ranges.push_back(extents.take_longest_range(kMaxRegionBytes));
+  task_runner.run_parallel(ranges.size(), [&](size_t index) {
+    madvise(std::bit_cast<void*>(ranges[index].begin), ranges[index].size(), MADV_DONTNEED);
+  });
+}
 
 }  // namespace
 
@@ -25,7 +40,10 @@ size_t round_up_to_pages(size_t size) {
 
 PagePool::PagePool(uint64_t budget_bytes) : max_fragment_bytes_(std::max(budget_bytes / 32, kHugePageBytes)) {}
 
-PagePool::~PagePool() { unmap_free_pages(0); }
+PagePool::~PagePool() {
+  discard_pages(free_extents_);
+  unmap_free_pages(0);
+}
 
 std::byte* PagePool::allocate_pages(size_t size) {
   const std::lock_guard lock(mutex_);

@@ -56,6 +56,20 @@ TEST(PagePoolTest, BoundsResidentMemoryWhenLargeBuffersAndReservationReplaceSmal
   EXPECT_LT(tracker.measure_resident_bytes(), kBudgetBytes / 4 + 10 * kMebibyte);
 }
 
+TEST(PagePoolTest, KeepsAdjacentPagesWhenLargePoolIsDestroyed) {
+  PagePool other_pool(0);
+  std::vector<Buffer> other_buffers;
+  {
+    PagePool pool(0);
+    std::vector<Buffer> buffers;
+    for (int index = 0; index < 3; ++index) {
+      buffers.emplace_back(pool, size_t{200} << 20);
+      std::ranges::fill(other_buffers.emplace_back(other_pool, size_t{2} << 20).get_span<uint64_t>(), 1);
+    }
+  }
+  for (const Buffer& buffer : other_buffers) EXPECT_EQ(std::ranges::count(buffer.get_span<uint64_t>(), 0), 0);
+}
+
 TEST(PagePoolTest, JoinsAndReusesFreedPages) {
   PagePool pool(0);
   Buffer first(pool, 100'000);
