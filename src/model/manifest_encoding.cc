@@ -13,6 +13,7 @@
 #include <cstring>
 
 #include "common/hash.h"
+#include "common/io_task_runner.h"
 
 namespace exactsplit {
 namespace {
@@ -140,12 +141,24 @@ ManifestColumn decode_manifest_column(ByteView bytes) {
 }
 
 Bytes encode_manifest(const Manifest& manifest) {
+  constexpr size_t kColumnsPerThread = 64;
+  IoTaskRunner task_runner(
+      std::min(1 + manifest.columns.size() / kColumnsPerThread, IoTaskRunner::kDefaultThreadCount));
+  std::vector<Bytes> columns(manifest.columns.size());
+  task_runner.run_parallel(columns.size(), [&](size_t index) {
+    ByteWriter writer;
+    writer.write_string(encode_manifest_column(manifest.columns[index]));
+    columns[index] = writer.take_bytes();
+  });
   ByteWriter writer;
   writer.write_raw(kMagic);
   writer.write_fixed(kFormat);
   writer.write_varint(manifest.columns.size());
-  for (const ManifestColumn& column : manifest.columns) writer.write_string(encode_manifest_column(column));
   Bytes bytes = writer.take_bytes();
+  size_t size = bytes.size() + sizeof(uint64_t);
+  for (const Bytes& column : columns) size += column.size();
+  bytes.reserve(size);
+  for (const Bytes& column : columns) bytes += column;
   writer.write_fixed(compute_checksum(bytes));
   bytes += writer.take_bytes();
   return bytes;

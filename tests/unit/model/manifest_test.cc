@@ -72,6 +72,19 @@ TEST(ManifestTest, RoundTripsRandomEdgesInBothEncodings) {
   EXPECT_EQ(import_manifest_json(text), manifest);
 }
 
+TEST(ManifestTest, KeepsColumnOrderWhenSeveralThreadsEncode) {
+  std::vector<ManifestColumn> columns;
+  ByteWriter expected_columns;
+  for (int index = 1000; index < 1300; ++index) {
+    columns.push_back(create_numeric_column(std::to_string(index), {0.5, index / 3.0}));
+    expected_columns.write_string(encode_manifest_column(columns.back()));
+  }
+  const Manifest manifest = create_manifest(columns);
+  const Bytes bytes = encode_manifest(manifest);
+  EXPECT_NE(bytes.find(expected_columns.take_bytes()), Bytes::npos);
+  EXPECT_EQ(decode_manifest(bytes), manifest);
+}
+
 TEST(ManifestTest, RejectsEveryTruncationAndCorruptByte) {
   const Bytes bytes = encode_manifest(create_small_manifest());
   for (size_t index = 0; index < bytes.size(); ++index) {
