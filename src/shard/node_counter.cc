@@ -12,6 +12,7 @@ namespace exactsplit {
 namespace {
 
 constexpr std::string_view kSegmentsType = "segments";
+constexpr size_t kBlocksPerThread = 4;
 
 struct SharedSegments {
   explicit SharedSegments(const SegmentInput& input) : segments(input) {}
@@ -77,7 +78,10 @@ std::shared_ptr<const RowSegments> NodeCounter::get_segments(RowRange shard, con
     return {std::make_shared<SharedSegments>(input), RowSegments::estimate_memory_size(input)};
   };
   state = nodes.is_shared ? cache.find_or_create_object<SharedSegments>(key, create_state) : create_state().object;
-  state->build_segments(input);
+  // No other task helps with unshared segments, so idle threads do.
+  const size_t thread_count = nodes.is_shared ? 1 : 1 + state->segments.get_block_count() / kBlocksPerThread;
+  source_.get_context().task_runner->run_parallel(thread_count,
+                                                  [&](size_t /*index*/) { state->build_segments(input); });
   return {state, &state->segments};
 }
 

@@ -128,10 +128,18 @@ class ShardFingerprints::RowSums {
   }
 
   // Waits for the additions in progress. Every column must have been passed to add_column.
-  Fingerprint compute_fingerprint(const RowClasses& classes, uint32_t class_count) {
+  Fingerprint compute_fingerprint(const RowClasses& classes, uint32_t class_count, TaskRunner& task_runner) {
     const std::scoped_lock lock(addition_mutex_);
     add_batch(std::exchange(batch_, {}));
-    return finish_fingerprint(sums_, classes, class_count);
+    std::vector<Fingerprint> stripe_fingerprints(stripes_.get_stripe_count());
+    task_runner.run_parallel(stripe_fingerprints.size(), [&](size_t index) {
+      const Range rows = stripes_.get_stripe_rows(index);
+      stripe_fingerprints[index] = finish_fingerprint(sums_.subspan(rows.begin, rows.size()),
+                                                      std::span(classes).subspan(rows.begin, rows.size()), class_count);
+    });
+    Fingerprint fingerprint;
+    for (const Fingerprint& stripe_fingerprint : stripe_fingerprints) fingerprint += stripe_fingerprint;
+    return fingerprint;
   }
 
  private:
@@ -221,8 +229,8 @@ Fingerprint ShardFingerprints::compute_fingerprint(RowRange shard) const {
       const auto lock = row_sums->begin_addition();
       row_sums->add_column(*incorrect_columns[index], source_.get_column(shard, *incorrect_columns[index]));
     });
-    const Fingerprint fingerprint =
-        row_sums->compute_fingerprint(*source_.get_classes(shard), context_.job->settings.get_class_count());
+    const Fingerprint fingerprint = row_sums->compute_fingerprint(
+        *source_.get_classes(shard), context_.job->settings.get_class_count(), *context_.task_runner);
     return {std::make_shared<Fingerprint>(fingerprint), sizeof(Fingerprint)};
   };
   return *context_.cache->find_or_create_object<const Fingerprint>(get_fingerprint_key(shard), create_fingerprint);
