@@ -20,12 +20,15 @@ namespace exactsplit {
 namespace {
 
 namespace fs = std::filesystem;
+using S3Probes = std::vector<std::future<std::vector<S3ObjectInfo>>>;
 
 constexpr size_t kMaxListedEntryCount = 2'000'000;
 
 std::string append_slash(const std::string& prefix) {
   return prefix.empty() || prefix.ends_with('/') ? prefix : prefix + '/';
 }
+
+std::string get_bucket_uri(const std::string& bucket) { return fmt::format("{}{}/", kS3Scheme, bucket); }
 
 bool is_permanent(const fs::filesystem_error& error) {
   const int code = error.code().value();
@@ -226,6 +229,22 @@ class FileLister {
     ancestors_.pop_back();
   }
 
+  // Lists the directories that would mark an ancestor of `root`, except those that an earlier call listed.
+  S3Probes start_s3_probes(const S3Location& root) {
+    S3Probes probes;
+    for (const std::string& candidate : list_marker_candidates(get_bucket_uri(root.bucket), root.key)) {
+      probes.push_back(std::async(std::launch::async, &S3Client::probe_prefix, &get_s3_client(),
+                                  S3Location{root.bucket, candidate + '/'}));
+    }
+    return probes;
+  }
+
+  void finish_s3_probes(const std::string& bucket, S3Probes probes) {
+    for (auto& probe : probes) {
+      for (const S3ObjectInfo& object : probe.get()) markers_.add_entry(get_bucket_uri(bucket) + object.key);
+    }
+  }
+
   void add_s3_path(const std::string& path) {
     S3Client& client = get_s3_client();
     const S3Location location = parse_s3_uri(path);
@@ -234,7 +253,10 @@ class FileLister {
     has_content_ = true;
     // A policy that covers only KEY/* denies this request.
     if (may_be_object && client.probe_object(location).value_or(S3ObjectInfo()).size > 0) return add_s3_file(path);
+    // The root of a pattern is known only after the listing.
+    S3Probes probes = has_wildcard(root) ? S3Probes() : start_s3_probes({location.bucket, root});
     std::vector<S3ObjectInfo> objects = client.list_objects({location.bucket, root});
+    finish_s3_probes(location.bucket, std::move(probes));
     std::string pattern;
     if (objects.empty() && has_wildcard(root)) {
       root.resize(root.rfind('/', root.find_first_of(kWildcardCharacters)) + 1);
@@ -248,15 +270,8 @@ class FileLister {
 
   // `objects` are all objects under `root`.
   void add_s3_objects(const S3Location& root, const PathPattern& pattern, const std::vector<S3ObjectInfo>& objects) {
-    const std::string bucket_uri = fmt::format("{}{}/", kS3Scheme, root.bucket);
-    std::vector<std::future<std::vector<S3ObjectInfo>>> probes;
-    for (const std::string& candidate : list_marker_candidates(bucket_uri, root.key)) {
-      probes.push_back(std::async(std::launch::async, &S3Client::probe_prefix, &get_s3_client(),
-                                  S3Location{root.bucket, candidate + '/'}));
-    }
-    for (auto& probe : probes) {
-      for (const S3ObjectInfo& object : probe.get()) markers_.add_entry(bucket_uri + object.key);
-    }
+    const std::string bucket_uri = get_bucket_uri(root.bucket);
+    finish_s3_probes(root.bucket, start_s3_probes(root));
     used_directories_.insert(bucket_uri + root.key);
     has_content_ = false;
     for (const S3ObjectInfo& object : objects) {
