@@ -2,9 +2,9 @@
 
 namespace exactsplit {
 
-void JobHistory::add_decision(uint32_t step_index, const Bytes& decision) {
+void JobHistory::add_decision(uint32_t step_index, Bytes decision) {
   if (step_index != get_step_index()) return;
-  decisions_.push_back(std::make_shared<const Bytes>(decision));
+  decisions_.push_back(std::make_shared<const Bytes>(std::move(decision)));
   finished_tiles_ = {};
   entries_.clear();
   unretained_tiles_.clear();

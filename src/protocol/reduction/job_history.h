@@ -22,7 +22,7 @@ class JobHistory {
   [[nodiscard]] std::set<RowRange>& get_stolen_shards() { return stolen_shards_; }
 
   // Appends the decision if `step_index` is the first undecided step, and ignores it otherwise.
-  void add_decision(uint32_t step_index, const Bytes& decision);
+  void add_decision(uint32_t step_index, Bytes decision);
   void add_decisions(const wire::Decisions& decisions);
   [[nodiscard]] wire::Decisions encode_decisions(uint32_t first_step_index) const;
 
