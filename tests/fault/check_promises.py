@@ -20,7 +20,8 @@ from promise_check.workload import load_cases
 
 
 def run_preparation(options):
-    sys.path.append(str(Path(__file__).resolve().parents[1]))
+    tests_directory = Path(__file__).resolve().parents[1]
+    sys.path += [str(tests_directory), str(tests_directory / "integration")]
     from promise_check.preparation import prepare_workload  # Imports NumPy and pyarrow.
 
     prepare_workload(options.directory, options.long_rows)

@@ -1,10 +1,11 @@
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 from file_faults import FileFaults
 from promise_check.near_tie import create_near_tie_table
-from promise_check.preparation import prepare_workload, split_evenly, write_layout
+from promise_check.preparation import split_evenly, write_layout
 from promise_check.workload import Case
 from support.reference import run_reference
 
@@ -34,5 +35,6 @@ def file_faults(file_fault_library, tmp_path):
 @pytest.fixture(scope="session")
 def workload_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("workload")
-    prepare_workload(directory, long_row_count=1_500_000)
+    command = [sys.executable, Path(__file__).with_name("check_promises.py"), "prepare", directory]
+    subprocess.run([*command, "--long-rows", "1500000"], check=True)
     return directory

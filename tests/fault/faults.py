@@ -6,6 +6,7 @@ import signal
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from fault_cluster import FAILURE_TIMEOUT
 from proxy import PARTIAL, REPORT
@@ -34,6 +35,33 @@ def pause_node(node):
 
 
 NODE_FAULTS = [kill_node, restart_node, pause_node]
+
+
+@contextlib.contextmanager
+def throttle_process(process):
+    """Lets the process run for a twentieth of the time, in pauses too short to count as interruptions."""
+    stop_event = threading.Event()
+
+    def alternate_signals():
+        while not stop_event.wait(0.01):
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(0.19)
+            process.send_signal(signal.SIGCONT)
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(alternate_signals)
+        try:
+            yield
+        finally:
+            stop_event.set()
+
+
+@contextlib.contextmanager
+def throttle_nodes(nodes):
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            stack.enter_context(throttle_process(node.worker.process))
+        yield
 
 
 @contextlib.contextmanager
@@ -150,6 +178,10 @@ def delay_reports(frame):
 
 def count_checkpoints(cluster):
     return len(list(cluster.store.glob("jobs/*/steps/[!.]*")))
+
+
+def duplicate_frame(frame):
+    frame.payload.extend(frame.prefix + frame.header + frame.payload)
 
 
 def flip_bit(data, bit_index):

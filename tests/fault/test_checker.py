@@ -6,9 +6,9 @@ import pytest
 from promise_check.checker import find_violations
 
 NODES = [
-    {"counts": [[6, 4]], "split": {"feature": "x"}},
-    {"counts": [[5, 1]], "split": None},
-    {"counts": [[1, 3]], "split": None},
+    {"id": 1, "counts": [[6, 4]], "split": {"feature": "x"}},
+    {"id": 2, "counts": [[5, 1]], "split": None},
+    {"id": 3, "counts": [[1, 3]], "split": None},
 ]
 
 
@@ -127,6 +127,11 @@ def test_requires_refusal_that_names_unknown_values(event, expected_promises):
 def test_accepts_refusal_only_if_it_names_faulty_file(error, expected_promises):
     events = create_history([create_status("refused", error=error)], faulty_file="a.csv")
     assert find_promises(events) == expected_promises
+
+
+@pytest.mark.parametrize(("fingerprint", "expected_promises"), [("f", set()), ("g", {"fingerprint"})])
+def test_compares_fingerprint_with_expected_one(fingerprint, expected_promises):
+    assert find_promises(create_history([SUCCESS], fingerprint=fingerprint)) == expected_promises
 
 
 @pytest.mark.parametrize("events", [[], [{"type": "audit", "job_count": 0}], create_history([SUCCESS])[:-1]])

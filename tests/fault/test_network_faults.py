@@ -4,12 +4,8 @@ import itertools
 
 import pytest
 from fault_cluster import FaultCluster
-from faults import flip_bit, intercept_frames, run_job_with_partition
+from faults import duplicate_frame, flip_bit, intercept_frames, run_job_with_partition
 from proxy import PARTIAL, REPORT
-
-
-def duplicate_frame(frame):
-    frame.payload.extend(frame.prefix + frame.header + frame.payload)
 
 
 def drop_frame(frame):

@@ -12,14 +12,23 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from fault_cluster import FAILURE_TIMEOUT, FaultCluster
-from faults import flip_bit, intercept_frames, partition_network, pause_node, restart_node, stop_nodes, unmount_store
+from faults import (
+    flip_bit,
+    intercept_frames,
+    partition_network,
+    pause_node,
+    restart_node,
+    stop_nodes,
+    throttle_nodes,
+    unmount_store,
+)
 from promise_check.preparation import create_synthetic_case
 from promise_check.workload import Case, load_cases
 from proxied_minio import ProxiedMinio
 from s3_servers import BUCKET
 
 WORKER_COUNT = 5
-JOB_COUNT = 125  # For each configuration.
+JOB_COUNT = 194  # For each configuration.
 RECOVERED_JOB_COUNT = 10
 CONFIGURATIONS = [
     ("direct", "directory", "shared"),
@@ -46,6 +55,7 @@ def create_faults(cluster, generator):
     faults = {
         "restart": lambda: restart_node(generator.choice(nodes)),
         "pause": lambda: pause_node(generator.choice(nodes)),
+        "throttle": lambda: throttle_nodes(generator.sample(nodes, 3)),
         "drain": lambda: stop_nodes([generator.choice(nodes)], signal.SIGTERM),
         "kill_some": lambda: stop_nodes([cluster.nodes[address] for address in select_addresses()]),
         "kill_all": lambda: stop_nodes(nodes),

@@ -1,10 +1,15 @@
 """The store is restored from an older backup under running workers, or some of its objects are unreadable."""
 
+import contextlib
 import shutil
 
 import pytest
 from deployment import Deployment
-from fault_cluster import PORTS, PUBLIC_HOST
+from fault_cluster import PORTS, PUBLIC_HOST, FaultCluster
+from faults import pause_node
+from promise_check.history import HistoryWriter
+from promise_check.load import LoadGenerator
+from promise_check.workload import load_cases
 from support.program import wait_until
 
 
@@ -61,6 +66,32 @@ def test_job_that_is_unfinished_in_backup_finishes_again(tmp_path, near_tie_case
         assert (deployment.store / "outcomes" / get_job_id(job_path)).exists()
         assert (deployment.store / "inventories" / outcome["inventory"]).exists()
         assert (deployment.store / "manifests" / outcome["details"]["manifest"]).exists()
+
+
+def test_promises_hold_for_jobs_of_backup_that_is_restored_under_load(tmp_path, workload_directory):
+    cases = load_cases(workload_directory).values()
+
+    def wait_for_more_outcomes():
+        outcome_count = len(cluster.load.final_responses)
+        wait_until(lambda: len(cluster.load.final_responses) >= outcome_count + 5)
+
+    with FaultCluster(tmp_path) as cluster:
+        nodes = cluster.add_nodes(3)
+        cluster.load.start_submitters(8, cases, len(nodes))
+        wait_for_more_outcomes()
+        with contextlib.ExitStack() as stack, cluster.client.history.lock:
+            for node in nodes:
+                stack.enter_context(pause_node(node))
+            backup_directory, backup_history = copy_store(cluster), cluster.history_path.read_bytes()
+        wait_for_more_outcomes()
+        restore_store(cluster, backup_directory)
+        cluster.load.stop_threads()
+        # A restore keeps only the promises that were made before the backup.
+        cluster.history_path.write_bytes(backup_history)
+        cluster.client.history = HistoryWriter(cluster.history_path)
+        cluster.load = LoadGenerator(cluster.client, seed=1)
+        cluster.load.start_submitters(8, cases, len(nodes))
+        wait_for_more_outcomes()
 
 
 def truncate_file(path):

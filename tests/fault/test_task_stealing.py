@@ -1,15 +1,11 @@
 """Two of three workers are slow, which is too many to evict, so the third computes some of their tasks."""
 
-import contextlib
 import json
-import signal
-import threading
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow.fs
 import pytest
 from deployment import Deployment, replace_input
+from faults import throttle_process
 from s3_servers import ACCESS_KEY, BUCKET, run_minio
 from support.jobs import generate_job
 
@@ -20,25 +16,6 @@ FEATURE_COUNT = 400
 @pytest.fixture(scope="module")
 def job_directory(tmp_path_factory):
     return generate_job(tmp_path_factory.mktemp("loans"), ROW_COUNT, FEATURE_COUNT, "--files", 3).parent
-
-
-@contextlib.contextmanager
-def throttle_process(process):
-    """Lets the process run for a twentieth of the time, in pauses too short to count as interruptions."""
-    stop_event = threading.Event()
-
-    def alternate_signals():
-        while not stop_event.wait(0.01):
-            process.send_signal(signal.SIGSTOP)
-            time.sleep(0.19)
-            process.send_signal(signal.SIGCONT)
-
-    with ThreadPoolExecutor() as executor:
-        executor.submit(alternate_signals)
-        try:
-            yield
-        finally:
-            stop_event.set()
 
 
 def assert_stealing_keeps_result(deployment, job, *options):

@@ -30,6 +30,10 @@ class JobHistory:
     def list_documents(self, state):
         return [response["document"] for response in self.responses if get_state(response) == state]
 
+    def list_reports(self):
+        responses = (response for response in self.responses if response["operation"] == "report")
+        return [response["document"] for response in responses if response["status"] == 200]
+
     def list_operations(self, event_type):
         return [event["operation"] for event in self.events if event["type"] == event_type]
 
@@ -62,9 +66,10 @@ def check_exact_result(job):
 def check_row_count(job):
     row_counts = {document["details"].get("row_count") for document in job.list_documents("succeeded")}
     for policy in filter(None, map(parse_policy, job.results.values())):
+        roots = [node for node in policy["nodes"] if node["id"] == 1]  # One for each stratum.
         leaves = [node for node in policy["nodes"] if node["split"] is None]
         row_counts.add(policy["row_count"])
-        for nodes in (policy["nodes"][:1], leaves):
+        for nodes in (roots, leaves):
             row_counts.add(sum(sum(counts) for node in nodes for counts in node["counts"]))
     expected = job.expected["submission"]["job"]["input"]["expected_row_count"]
     for row_count in row_counts - {expected}:
@@ -155,6 +160,8 @@ def check_fingerprints(jobs):
     """Jobs with one expected policy read the same rows, in different layouts."""
     fingerprints = defaultdict(set)
     for job in jobs:
+        if expected_fingerprint := job.expected.get("fingerprint"):
+            fingerprints[job.expected["policy_digest"]].add(expected_fingerprint)
         for document in job.list_documents("succeeded"):
             fingerprints[job.expected["policy_digest"]].add(document["details"].get("data_fingerprint"))
     for digest, values in fingerprints.items():
@@ -189,6 +196,18 @@ def find_violations(events):
     return violations + [Violation("audit", "", message) for message in check_audit(events)]
 
 
+def summarize_reports(jobs):
+    """Counts the jobs that used each mechanism. A report covers only what its job's last root observed."""
+    job_counts = Counter()
+    for report in (report for job in jobs for report in job.list_reports()[:1]):
+        job_counts["new_epoch"] += report["epochs"] > 1
+        job_counts["stolen_tasks"] += any(worker["stolen_task_seconds"] > 0 for worker in report["workers"])
+        has_guess = any(phase["name"] == "guess" for phase in report["phases"])
+        job_counts["guess"] += has_guess
+        job_counts["repaired_guess"] += has_guess and report["passes"] > 1
+    return job_counts
+
+
 def summarize_history(events):
     finished_jobs = [job for job in group_jobs(events).values() if job.final_responses]
     responses = [event for event in events if event["type"] == "response"]
@@ -200,6 +219,7 @@ def summarize_history(events):
         "finished_job_count": len(finished_jobs),
         "states": Counter(get_state(job.final_responses[0]) for job in finished_jobs),
         "observed_recovery_count": len(recovered_request_ids),
+        "succeeded_jobs_with": summarize_reports(finished_jobs),
         "max_job_seconds": round(max(durations, default=0), 1),
         "responses": Counter(str(response["status"] or "connection_error") for response in responses),
     }

@@ -22,6 +22,7 @@ ROUTES = {
     "status": ("GET", "/v1/jobs/{}"),
     "wait": ("GET", "/v1/jobs/{}?wait_ms=1000"),
     "result": ("GET", "/v1/jobs/{}/result"),
+    "report": ("GET", "/v1/jobs/{}/report"),
 }
 
 
@@ -112,6 +113,7 @@ class RecordingClient:
             case=case.name,
             submission=submission,
             policy_digest=case.policy and self.history.append_text(case.policy.encode()),
+            fingerprint=case.fingerprint,
             unknown_values=case.unknown_values,
             faulty_file=case.faulty_file,
         )

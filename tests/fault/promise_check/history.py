@@ -1,7 +1,8 @@
 """The history file: one JSON event a line. Every event has `type` and `time`, so all must come from one machine.
 
 text       `digest`, `text`: a policy, which other events cite by its SHA-256
-job        `request_id`, `case`, `submission`, `policy_digest`, `unknown_values`, `faulty_file`: a job's first event
+job        `request_id`, `case`, `submission`, `policy_digest`, `fingerprint`, `unknown_values`, `faulty_file`:
+           a job's first event
 request    `request_id`, `operation`: precedes a POST, which may take effect although no response is recorded
 response   `request_id`, `operation`, `address`, `start_time`, `status`, and `document` or, for a result, `digest`.
            `status` is null after a connection error or a socket timeout

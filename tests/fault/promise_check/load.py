@@ -86,12 +86,14 @@ class LoadGenerator(contextlib.AbstractContextManager):
 
 
 def audit_jobs(client):
-    """Waits for every acknowledged job in the client's history, and reads its result. Submits nothing."""
+    """Waits for every acknowledged job in the client's history, and reads its result and report. Submits nothing."""
 
     def audit_job(request_id, job_id):
         with contextlib.suppress(TimeoutError):  # The history has the event.
-            client.wait_for_outcome(Job(request_id, job_id))
-            client.retry_request("result", Job(request_id, job_id))
+            job = Job(request_id, job_id)
+            if get_state(client.wait_for_outcome(job)) == "succeeded":
+                client.retry_request("report", job)
+            client.retry_request("result", job)
 
     acknowledgments = filter(is_acknowledgment, read_events(client.history.path))
     job_ids = {event["request_id"]: event["document"]["id"] for event in acknowledgments}

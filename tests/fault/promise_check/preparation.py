@@ -6,13 +6,15 @@ from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+from deployment import Deployment
 from support.jobs import generate_job, replace_values, write_job
 from support.program import run_command
 from support.reference import run_reference
 from wide_jobs import create_features_with_missing_values, create_wide_job, create_wide_table
 
 from promise_check.near_tie import JOB, ROW_COUNT, create_near_tie_table
-from promise_check.workload import INDEX_NAME
+from promise_check.strata import STRATIFIED_JOB, create_stratified_table
+from promise_check.workload import INDEX_NAME, load_cases
 
 # The row indices of each unknown value, by column.
 UNKNOWN_VALUES = {
@@ -54,13 +56,28 @@ def write_valid_cases(directory, table):
     return {name: {"job": job, "policy": policy} for name, job in jobs.items()}
 
 
-def write_invalid_case(directory, name, table, column_names):
+def write_invalid_case(directory, name, table, column_names, job=JOB):
     row_counts = {}
     for column_name in column_names:
         for value, rows in UNKNOWN_VALUES[column_name].items():
             table = replace_values(table, column_name, dict.fromkeys(rows, value))
             row_counts[value] = len(rows)
-    return {name: {"job": write_layout(directory, name, tables=split_evenly(table, 6)), "unknown_values": row_counts}}
+    job = write_layout(directory, name, job, len(table), tables=split_evenly(table, 6))
+    return {name: {"job": job, "unknown_values": row_counts}}
+
+
+def write_stratified_cases(directory):
+    table = create_stratified_table()
+    shuffled_parts = split_evenly(table.take(np.random.default_rng(5).permutation(len(table))), 5)
+    layouts = {
+        "strata": {"tables": split_evenly(table, 7)},
+        "strata_with_guess": {"tables": shuffled_parts[:4], "csv_tables": shuffled_parts[4:]},
+    }
+    jobs = {name: write_layout(directory, name, STRATIFIED_JOB, len(table), **files) for name, files in layouts.items()}
+    policy = run_reference(directory / "strata/job.json")
+    cases = {name: {"job": job, "policy": policy} for name, job in jobs.items()}
+    cases["strata_with_guess"]["parameters"] = {"speculation": True}
+    return cases | write_invalid_case(directory, "strata_with_unknown_treatments", table, ["offer"], STRATIFIED_JOB)
 
 
 def write_wide_case(directory, name, copy_count):
@@ -76,16 +93,37 @@ def write_wide_case(directory, name, copy_count):
     }
 
 
-def create_synthetic_case(row_count, feature_count, uses_reference):
+def create_synthetic_case(row_count, feature_count, uses_reference, **tree_members):
     with tempfile.TemporaryDirectory() as directory:
         job_path = generate_job(Path(directory) / "synthetic", row_count, feature_count, "--job-only")
         job = json.loads(job_path.read_text())
         if not uses_reference:
+            job["tree"] |= tree_members
+            job_path.write_text(json.dumps(job))
             return {"job": job, "policy": run_on_one_worker(job_path)}
         job["tree"]["max_depth"] = 2
         job_path = generate_job(Path(directory) / "files", row_count, feature_count)
         job_path.write_text(json.dumps(job | {"input": {"paths": ["data"]}}))
         return {"job": job, "policy": run_reference(job_path)}
+
+
+def create_stealable_case():
+    """Returns a case with strata and generated rows, whose tasks other members can steal in freezing too."""
+    with tempfile.TemporaryDirectory() as directory:
+        job_path = generate_job(Path(directory), 600_000, 400, "--job-only", "--model", "realistic")
+        job = json.loads(job_path.read_text()) | {"max_bins": 256}
+        job["tree"]["max_depth"] = 2
+        job["treatment"]["strata"] = "f0011"  # A Boolean feature.
+        job_path.write_text(json.dumps(job))
+        return {"job": job, "policy": run_on_one_worker(job_path)}
+
+
+def compute_fingerprints(cases):
+    """Returns the data fingerprint of each valid case by name, from one worker without faults or guesses."""
+    with tempfile.TemporaryDirectory() as directory, Deployment(Path(directory)) as deployment:
+        worker = deployment.start_worker()
+        statuses = {case.name: worker.wait_for_outcome(worker.submit_job(case.job)) for case in cases if case.policy}
+    return {name: status["details"]["data_fingerprint"] for name, status in statuses.items()}
 
 
 def prepare_workload(directory, long_row_count):
@@ -96,6 +134,13 @@ def prepare_workload(directory, long_row_count):
     cases |= write_invalid_case(directory, "unknown_labels_and_treatments", table, ["accepted", "offer"])
     cases |= write_wide_case(directory, "wide", copy_count=1)
     cases |= write_wide_case(directory, "wide_with_ties", copy_count=18)
+    cases |= write_stratified_cases(directory)
+    cases["synthetic_wide"] = create_stealable_case()
+    cases["synthetic_wide_with_guess"] = cases["synthetic_wide"] | {"parameters": {"speculation": True}}
     cases["synthetic_short"] = create_synthetic_case(200_000, 6, uses_reference=True)
     cases["synthetic_long"] = create_synthetic_case(long_row_count, 20, uses_reference=False)
+    cases["synthetic_auto"] = create_synthetic_case(1_000_000, 20, uses_reference=False, criterion="auto")
+    (directory / INDEX_NAME).write_text(json.dumps(cases))
+    for name, fingerprint in compute_fingerprints(load_cases(directory).values()).items():
+        cases[name]["fingerprint"] = fingerprint
     (directory / INDEX_NAME).write_text(json.dumps(cases))

@@ -13,6 +13,7 @@ class Case:
     name: str
     job: dict
     parameters: dict | None = field(default=None, kw_only=True)
+    fingerprint: str | None = field(default=None, kw_only=True)
     policy: str | None = None
     unknown_values: dict | None = None
     faulty_file: str | None = None  # A refusal that names this input file is correct too.
