@@ -81,12 +81,18 @@ def kill_all_nodes(cluster):
 
 
 @contextlib.contextmanager
-def unmount_store(cluster):
+def remove_store(cluster):
     moved_store = cluster.store.rename(cluster.directory / "unmounted")
-    cluster.store.mkdir()  # The empty mount point.
     yield
-    cluster.store.rename(tempfile.mkdtemp(dir=cluster.directory))
     moved_store.rename(cluster.store)
+
+
+@contextlib.contextmanager
+def unmount_store(cluster):
+    with remove_store(cluster):
+        cluster.store.mkdir()  # The empty mount point.
+        yield
+        cluster.store.rename(tempfile.mkdtemp(dir=cluster.directory))
 
 
 @contextlib.contextmanager

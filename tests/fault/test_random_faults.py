@@ -17,6 +17,7 @@ from faults import (
     intercept_frames,
     partition_network,
     pause_node,
+    remove_store,
     restart_node,
     stop_nodes,
     throttle_nodes,
@@ -84,7 +85,7 @@ def test_promises_hold_under_random_faults(tmp_path, workload_directory, seed, n
             faults = {"store_outage": server.requests.drop_messages, "lost_responses": server.responses.drop_messages}
         else:
             cluster = FaultCluster(tmp_path, network)
-            faults = {"store_outage": lambda: unmount_store(cluster)}
+            faults = {"store_outage": lambda: unmount_store(cluster), "absent_store": lambda: remove_store(cluster)}
         stack.enter_context(cluster)
         cluster.add_nodes(WORKER_COUNT, "--data-directory", workload_directory, "--reduction-radix", 2 + seed % 4)
         cases = load_cases(workload_directory, is_local=input_kind == "local")

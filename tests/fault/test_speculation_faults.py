@@ -1,5 +1,7 @@
 """Faults hit the steps of a guess and of its proof. FaultCluster checks every promise at the end of each test."""
 
+import re
+
 import pytest
 from fault_cluster import FaultCluster
 from faults import (
@@ -14,7 +16,7 @@ from faults import (
 )
 from promise_check.workload import load_cases
 from proxy import PARTIAL, REPORT
-from support.program import count_phase_steps, wait_until
+from support.program import wait_until
 
 # The phase, the message type and the step_offset.
 STEP_POINTS = {
@@ -63,4 +65,6 @@ def test_proof_resumes_from_checkpoints_of_guess(tmp_path, wide_case, restarted_
         for node in nodes:
             node.start_process()
         cluster.wait_for_outcome(job)
-        assert count_phase_steps("".join(node.worker.log_path.read_text() for node in nodes))["sample"] == 0
+        logs = "".join(node.worker.log_path.read_text() for node in nodes)
+        step_indices = set(map(int, re.findall(r"step_index=(\d+) begins", logs)))
+        assert min(step_indices - {0}) == delivered_frame.get_step_index()

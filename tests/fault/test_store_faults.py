@@ -7,12 +7,13 @@ import time
 import pytest
 from deployment import Deployment
 from fault_cluster import FaultCluster
-from faults import partition_network, suspend_job, unmount_store
+from faults import partition_network, remove_store, suspend_job, unmount_store
 from file_faults import FileFaults
 from promise_check.history import get_state
 from support.program import wait_until
 
 WRITE_FAULTS = ["full_disk", "sync_error", "blocked_sync"]
+STORE_OUTAGES = {"absent": remove_store, "unmounted": unmount_store}
 
 
 @pytest.mark.parametrize("kills_member", [False, True])
@@ -60,13 +61,15 @@ def test_isolated_member_does_not_report_finished_job_as_unfinished(tmp_path, ne
 
 
 @pytest.mark.parametrize("kills_worker", [False, True])
-@pytest.mark.parametrize("outage", ["unmounted", "full_disk"])
+@pytest.mark.parametrize("outage", ["absent", "unmounted", "full_disk"])
 def test_job_is_saved_after_store_outage(tmp_path, near_tie_case, file_faults, outage, kills_worker):
     with FaultCluster(tmp_path, "proxy") as cluster, contextlib.ExitStack() as outage_stack:
         killed, survivor, _ = cluster.add_nodes(3, launcher=file_faults.launcher)
         with suspend_job(cluster, near_tie_case, "level 1") as (job, _):
             outage_stack.enter_context(
-                unmount_store(cluster) if outage == "unmounted" else file_faults.enable_fault(outage, "*/store/*")
+                STORE_OUTAGES[outage](cluster)
+                if outage in STORE_OUTAGES
+                else file_faults.enable_fault(outage, "*/store/*")
             )
             if kills_worker:
                 killed.stop_process()

@@ -87,6 +87,14 @@ TEST_F(ReadPipelineTest, FetchesEachRowGroupWithOneRequestForShuffledAndRepeated
   EXPECT_TRUE(wait_until([this] { return cache_->get_statistics().reserved_bytes == 0; }));
 }
 
+TEST_F(ReadPipelineTest, FetchesEachByteOnceWhicheverThreadStartsFirst) {
+  create_pipeline(uint64_t{1} << 30);
+  plan_columns(17, 2);
+  consume_all_reads(FourThreadRunner());
+  EXPECT_EQ(counters_->byte_count, content_.size());
+  EXPECT_TRUE(wait_until([this] { return cache_->get_statistics().reserved_bytes == 0; }));
+}
+
 TEST_F(ReadPipelineTest, MergesFewerColumnsWhenMemoryIsShort) {
   create_pipeline(uint64_t{16} << 20);
   plan_columns(1);
