@@ -33,3 +33,19 @@ on a cluster.
 Merging meets the goal of 0.05 ns a cell at low counts (the limit is 0.021, one 64-byte vector a cycle). Encoding and decoding a
 whole view miss it by 2x: the view exceeds the L1 cache, and encoding reads it for the total and the block ranges before
 packing. Counting skips the total. Not tried: patched exceptions, which would recover part of the extra bit.
+
+## Rice codes for merged counts
+
+A [guessed pass](speculation.md) sends all bins of 32 nodes, twice the bytes of screening. Merged counts therefore use a Rice
+code whose unary parts are stored by planes, so that SIMD compression and expansion code 16 counts at a time. It stays within
+0.45 bits of the entropy, where bit packing exceeds it by about 1.1. Partial sums that stay on a worker remain bit-packed.
+
+`loans` on 25 two-core machines, 6.67M x 2,000 each, one cold run each:
+
+| Code | Median GB sent | Seconds | Process CPU seconds |
+|---|---|---|---|
+| Bit packing (as in 0654126) | 1.51 | 42.1 | 48.8 |
+| Rice | 1.13 | 42.2 | 50.1 |
+
+I expected to save 3 s, and saved none: coding takes 6% of a machine, which is what the smaller traffic frees. The Rice code
+stays because it sends a quarter less at equal time. On a network that costs less CPU time, bit packing would win.
