@@ -47,13 +47,22 @@ def suspend_steal(cluster, case, cites_manifest, body_field):
             if frame is frames[0]:
                 release_event.wait()
 
+    def run_job_until_frame():
+        with throttle_nodes(nodes[1:]):
+            job = cluster.submit_job(case, nodes[0])
+            wait_until(lambda: frames or (cluster.store / "outcomes" / job.job_id).exists())
+        return job
+
     nodes = cluster.add_nodes(3)
     case = cite_manifest(cluster, case) if cites_manifest else case
     with intercept_frames(cluster, block_first_frame), contextlib.ExitStack() as stack:
         stack.callback(release_event.set)
-        with throttle_nodes(nodes[1:]):
-            job = cluster.submit_job(case, nodes[0])
-            wait_until(lambda: frames)
+        job = run_job_until_frame()
+        # Stealing depends on measured speeds, so a job may end without it. The restart empties the caches.
+        while not frames:
+            for node in nodes:
+                node.restart_process()
+            job = run_job_until_frame()
         yield frames[0]
     cluster.wait_for_outcome(job)
 
