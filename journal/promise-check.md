@@ -32,13 +32,17 @@ ends with an audit and that check. The second group needs a particular fault, so
 | Repeated internal errors give `failed` and no result | `test_store_faults.py` |
 | Progress under constant failures | `test_random_faults.py` |
 
-Release 0.2.0 adds these promises. Its random load also submits two screened jobs.
-
 | Promise | File in `tests/` |
 |---|---|
-| Screening never changes a policy, also with ties and a full list of features | `integration/test_screening.py`, `unit/steps/screening_test.cc` |
-| Coarse bounds contain the exact gain, and are equal on every instruction set | `unit/search/split_property_test.cc` |
-| Promises 1 to 4 hold for worker faults, partitions and checkpoints in both steps of a screened level | `fault/test_screening_faults.py` |
+| A stolen task counts once, and the fingerprint and the edges stay the same, if the thief or the victim fails, or if a returned count or state is duplicated or corrupted | `fault/test_stealing_faults.py`, `fault/test_task_stealing.py` |
+| A guess changes only time: faults, partitions and checkpoints in the sample, the guess, its proof and a repair | `fault/test_speculation_faults.py` |
+| Promises 1 to 4 hold for format 2 with strata, and in each of the four rounds of freezing files | `fault/test_strata_faults.py` |
+| A job is planned although its proposer or a relay fails within the poll | `fault/test_poll_faults.py` |
+| Nothing is acknowledged into an empty mount point | `fault/test_store_mount.py` |
+| After a restore, also under load, the backup's jobs end exactly, and a reused request id gets its own policy. An unreadable object affects only its job | `fault/test_store_restore.py` |
+| A job waits while S3 denies access | `fault/test_s3_denial.py` |
+| Queued jobs start in order of submission | `integration/test_admission.py` |
+| A straggler costs under 4 s of simulated time | `simulation/straggler_test.cc` |
 | A plan has one release; a job survives a rolling upgrade with the same result; any worker answers for any job | `fault/test_upgrade.py` |
 | Stored outcomes and bundles of 0.1.0 stay valid | `integration/test_golden_files.py` |
 | SIGTERM ends a worker within 20 s although a store call is blocked | `fault/test_shutdown.py` |
@@ -46,9 +50,13 @@ Release 0.2.0 adds these promises. Its random load also submits two screened job
 | A job whose edges and histograms exceed `--memory-limit` is refused, and stays within the limit that the error names | `integration/test_memory_limit.py` |
 | `verify` exits with 2 if its rerun is refused for a reason other than its rows | `fault/test_command_faults.py` |
 | A completed task on any worker is progress for `--timeout` | `fault/test_command_faults.py`, `unit/protocol/peer_links_test.cc` |
-| Rows are balanced a second time only for an outlier | `simulation/recovery_test.cc` |
 | `apply` copies date, time and timestamp keys exactly | `integration/test_apply.py` |
 | A client warns if `--workers` exceeds the cluster's size | `integration/test_command_line.py` |
+
+The random load has 17 cases: five layouts of a near tie, two of a job with strata, two wide jobs with guesses, three
+with unknown values, and five with generated rows. Expected policies come from the reference implementation, except for
+four generated cases that are too large for it. Those, and all expected fingerprints, come from one worker without
+faults. The audit reads each run report, and counts the jobs with steals and guesses.
 
 ## Decisions
 
@@ -63,7 +71,78 @@ Release 0.2.0 adds these promises. Its random load also submits two screened job
 - **The recorder never calls fsync**, which on a shared file system could commit the writes that a power loss should drop.
 - **Several machines use `local://`**, because copies of a file have different inodes, and so different versions.
 
-## Findings
+## Release 0.3.0
+
+A model that wrote none of the product made this check. All runs in the table have the same `src/`.
+
+| Commit | Run | Tests passed | Jobs under load and faults | Succeeded, refused, cancelled | Succeeded with a new epoch, steals, a guess | Violations | Longest job |
+|---|---|---|---|---|---|---|---|
+| 1b1756e | 12 machines | | 271 | 199, 38, 34 | 36, 36, 65 | 0 | 91 s |
+| 1b1756e | All of `tests/fault/`, seeds 9100 to 9104 | 429 of 430 | 1,268 | 961, 210, 97 | 281, 125, 245 | 0 | 27 s |
+| 82800cb | All of `tests/fault/`, seeds 9200 to 9204 | 430 of 430 | 1,403 | 1,066, 255, 82 | 229, 82, 266 | 0 | 20 s |
+| 82800cb | Low memory | | 248 | 220, 0, 28 | 111, 84, 114 | 0 | 29 s |
+
+The failed test is explained under "Wrong guesses". All simulations passed at 82800cb.
+
+**12 machines** of one core each: 10 workers with a reduction radix of 4 and mutual TLS, a default MinIO, and the clients.
+Seven submitters ran for 170 s. Besides the 17 cases, they submitted four of them from S3 and jobs of 7 to 9.5 million
+generated rows with 400 features. The faults followed a fixed schedule: a competing process on two workers, an even split,
+a one-way partition, a three-way partition, three workers cut off from the store, a paused machine, and five power
+losses: of one worker, of the store, and three of all workers with the store. No worker exited by itself.
+
+**Low memory:** four runs of 120 s with 4 workers of 256 or 384 MiB, on 1.5 million rows and 100 features from files or
+generated, with and without strata. Two or three workers were throttled before each of 89 faults. The proxy counted 449
+stolen batches whose results the thief kept, 530 that it returned, and 100 returned shard states.
+
+**Admission order:** with five running and three queued jobs on three workers, the queued jobs started in order after a
+worker was killed, paused or restarted, and after all were restarted. One run each.
+
+### Findings
+
+No run returned a wrong policy, fingerprint, row count or refusal, or lost an acknowledged job or outcome.
+
+| Finding | Action |
+|---|---|
+| "Clients of either release work with both" was false. Clients and workers of 0.2.0 refuse the key `format`. Without it, the accepting worker's release decides between format 1 and 2, so a 0.2.0 client cannot get format 1 from upgraded workers | Documented |
+| If another member takes over the save, the run report has no `workers`, and 0 for the figures derived from them: 4 of 216 jobs under S3 outages | Documented |
+| After all three workers restarted, resumed jobs ran on one or two of them, because workers join only between steps | None: it costs only time |
+| `check_promises.py prepare` failed with an import error, because only its function was tested | Fixed. The tests now run the command |
+| The near tie and the wide jobs have under 65,536 rows, so they freeze in one round, and use format 1 | The job with strata has 72,000 rows and format 2 |
+
+With the real 0.2.0 as `EXACTSPLIT_OTHER_RELEASE`, 7 of the 11 tests of `test_upgrade.py` fail. Five send it `format`, and
+pass in a copy that omits the key. Two expect it to resume a later release's job, which `docs/deployment.md` excludes.
+
+### Wrong guesses
+
+- A throttled worker was expected to cause steals in any job. With 600,000 rows, 120 features and no split, 15 of 937 jobs
+  had one. With 400 features and two levels, 78 of 967 did. Only counting them showed this.
+- Two throttled members of three were thought too many to evict. At a load average near 70 both were evicted before the
+  awaited message, so one new test failed without injecting its fault. Its job succeeded. Since 82800cb the test submits
+  jobs until the message is sent, and checks them all.
+- The checker first required the report's rows to sum to the input's. That found the empty reports, and was then removed:
+  promise 2 concerns the policy and the status, whose row counts are still checked.
+- A dropped message of a thief gave the right result in three tests, but each took over 20 s. The committed test corrupts
+  the message instead, which starts a new epoch at once.
+
+### Review of the tests changed since 26346e0
+
+Every restored check passed at its first run.
+
+| Change | As strict? | Action |
+|---|---|---|
+| e3fb1a7 replaced the fault tests of screening with those of guesses: 7 points instead of 5 | Yes, except that a resumed job could repeat its checkpointed guess | The first step after step 0 must be the first without a checkpoint |
+| fc46273 made `unmount_store` leave an empty mount point | Stricter for that fault, but the outage tests no longer had an absent directory | They and the random faults have both |
+| 7448e4e starts the read pipeline before its test's threads | No: threads no longer raced for the first request. The old request count was wrong for such a race | A second test keeps the race, and requires that each byte is fetched once |
+| 62e88bd lets the mutation of the plan check search 6,000 seeds, not 300, and stops each search at its first wrong result | Yes for its purpose: the simulation runs those 6,000 seeds, so it detects that defect. The first is seed 334 | None |
+| 62e88bd deleted two tests of rebalancing, with that feature | Yes: a member of half the speed must now cost under 2 s and no new plan | None |
+| A simulated worker has three shards and a task queue, and an owner's state is always from the previous step | Yes: both follow the protocol, and stolen rows have a further safety check | None |
+| `StragglerTest` went from 100 to 49 machines before its first commit | Yes: all 18 cases also pass with 100, losing at most 3.74 s | None |
+| c896a95 divides the simulation into 32 CTest shards | Yes: the ASan preset selects the same eighth | None |
+| Expected policies always come from the reference, the near tie pins format 1, and the upgrade fixture asserts two releases | Yes | None |
+
+## Releases 0.1.0 and 0.2.0
+
+### Findings
 
 No run returned a wrong policy, row count or refusal.
 
@@ -78,7 +157,7 @@ No run returned a wrong policy, row count or refusal.
 Commit 099ff61 addressed these. The repeated check showed one more hang: the plan's only member could not `fsync`, kept
 its lease, and retried the save while two other workers were idle. Commit cb0e84f fixed it.
 
-## Wrong guesses
+### Wrong guesses
 
 - The first tests named phases `level0`, not `level 0`. They failed instead of passing without a fault, because each
   asserts its injection.
@@ -86,7 +165,7 @@ its lease, and retried the save while two other workers were idle. Commit cb0e84
   test now requires that the checkpointed root level is not repeated.
 - A root without the store was expected to block new plans too. The logs showed that another member writes them.
 
-## Review of changed tests
+### Review of changed tests
 
 A second model, which had written neither the product nor these tests, read every change to an existing file of
 `tests/fault/` and `tests/integration/`. Every restored check passed at its first run, so no change had hidden a defect.
@@ -130,7 +209,7 @@ A fourth model, also no author of the product or tests, read the changes from 64
 | A simulated owner's state is from one or two steps earlier, not always one | The safety check requires the tiles of the step that the layout names, as the protocol now does |
 | The 1,000-worker simulations have their own CTest shards | The two filters are complementary, so the release preset runs every test. The ASan shard had 5 tests and none of these at 644adad too |
 
-## Results
+### Results
 
 | Commit | Run | Tests passed | Jobs under random faults | Succeeded, refused, cancelled | Violations | Longest job |
 |---|---|---|---|---|---|---|
@@ -149,7 +228,7 @@ the store, three power losses of all 13 machines under load, and two destroyed m
 The product's author, also a model, made that run. The other runs used one shared machine: 32 cores for
 00816ef, and 16 for the rest.
 
-At dc38043, the other files in the table for 0.2.0 and all simulations also passed, each run once in the release build.
+At dc38043, the tests of that release's other promises and all simulations also passed, each run once in the release build.
 So did the 10 tests of `test_upgrade.py` with the real 0.1.0 executable as `EXACTSPLIT_OTHER_RELEASE`.
 
 ## Not covered
@@ -159,7 +238,7 @@ So did the 10 tests of `test_upgrade.py` with the real 0.1.0 executable as `EXAC
   Hangs are detected after the last restart, and by the single-fault tests.
 - A seed fixes the faults and the clients' choices, not the interleaving. `EXACTSPLIT_FAULT_SEED` selects other seeds.
 - `apply` has no test under power loss, or with faults of an S3 output. The random load submits only training jobs.
-- Upgrades: by default, as in CI, the other release is the same code with another version number. No test has a command-line
+- Upgrades: by default, as in CI, the other release is the same code with another version number. No committed test has a command-line
   client of the other release, `local://` input or random faults with two releases, or asserts a worker's `release` field or
   the restart from the first step. Workers are replaced while the job tries to save, not within a level.
 - Shutdown: the test allows 25 s for the promised 20 s, and blocks `fsync` in a directory store, not an S3 request.
@@ -167,5 +246,11 @@ So did the 10 tests of `test_upgrade.py` with the real 0.1.0 executable as `EXAC
   over is tested only for a full disk and a failed or blocked `fsync`.
 - Memory refusals are tested on one worker without faults, and not in `verify`. The example limits in `docs/cli.md` have no test.
 - No test asserts that repeated work is not progress for `--timeout`.
-- The screened jobs that are compared with the reference are small, so none has the 512 coarse bins of 2^26 rows or more.
-  No test asserts that screening ends when a level has too many (feature, node) pairs for the cache.
+- Guesses were forced by `speculation`. No job under faults had the 2^26 rows from which it guesses by default, and no
+  check on machines had more than 10 workers, so relays and evictions at hundreds of members are only simulated here.
+- `test_stealing_faults.py` holds only messages that a thief returns. Faults during stolen tasks whose results the thief
+  keeps are covered by the simulation and by the run with low memory, whose script is not committed.
+- Admission order under faults was checked once, without a committed test.
+- Restores were tested only in a directory store. Crash records do not name their job record, so two reader crashes of a
+  job that a restore lost could refuse a job that reuses its request id. That follows from the source, and was not reproduced.
+- `test_task_stealing.py` requires a steal in its first job, so the evictions described above could fail it under overload.
