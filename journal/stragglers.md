@@ -38,3 +38,4 @@ the simulator starts with all workers in one epoch. That needed a poll that cont
 deadline, the second hop left out 82 of 196 workers. 1,000 processes on one machine, without TLS, finish validation 0.5 s after
 their root learns of the job.
 270 one-core machines counted after 2.8 s, in one epoch. About 30 of them had frozen a manifest just before.
+From a cold start, 600 two-core machines counted after 2.6 s, and 1,000 one-core machines after 3.8 s.

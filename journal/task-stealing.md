@@ -56,3 +56,9 @@ The pass still takes 5.5 s longer than its median tasks on 25 machines, and 17 s
 Sending and merging take about 40% of a machine and cannot be stolen.
 The slowest member ends up to one window behind, where results must be returned. A window that shrinks toward the end might
 help, but two merge stages need a part of it. Steps under a second, and steps of one tile, are not balanced.
+
+At full size the pass exceeds its median tasks by 12 to 14 s on 600 machines, and by 25 to 53 s on 1,000. One pass sends twice
+the bytes of six screened levels. A machine spends 23% of it on increments, 13% on binning, 6% on the Rice code, 5% on generating
+rows, and about 25% in the kernel and the tunnel. Fewer bytes for each row are therefore the next gain.
+
+Healthy but overloaded members are still evicted as slow: three of 1,000 in one run, and one or two of 25 beside 20 analysts.
