@@ -62,3 +62,7 @@ the bytes of six screened levels. A machine spends 23% of it on increments, 13% 
 rows, and about 25% in the kernel and the tunnel. Fewer bytes for each row are therefore the next gain.
 
 Healthy but overloaded members are still evicted as slow: three of 1,000 in one run, and one or two of 25 beside 20 analysts.
+
+Small jobs beside a large one are slower than in 0.2.0. A depth-3 job with a stored manifest takes 0.5 to 0.7 s on 25 idle
+machines and 1.4 to 2.3 s during the pass, although its tasks take under 0.2 s on every worker. Each of its steps waits 0.1 to
+0.6 s. The cause is not isolated: the suspects are the pass's longer tasks, which are not preempted, and its queued frames.
