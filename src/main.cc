@@ -1,7 +1,7 @@
 // libexec/exactsplit: the complete program.
 
-#include "cli/commands.h"
-#include "cli/worker_process.h"
+#include "cli/commands/commands.h"
+#include "cli/local/worker_process.h"
 
 std::filesystem::path exactsplit::get_complete_program_path() {
   return std::filesystem::read_symlink("/proc/self/exe");

@@ -4,7 +4,7 @@
 #include <set>
 #include <string>
 
-#include "protocol/reduction/job_history.h"
+#include "protocol/job_history.h"
 #include "protocol/timeouts.h"
 
 namespace exactsplit {

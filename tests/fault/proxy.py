@@ -6,7 +6,7 @@ import struct
 import threading
 from dataclasses import dataclass
 
-FRAME_PREFIX = struct.Struct("<4sII12x")  # See src/net/frame.cc.
+FRAME_PREFIX = struct.Struct("<4sII12x")  # See src/net/peer/frame.cc.
 # Field numbers of Message in proto/protocol.proto.
 EPOCH = 2
 STEP_INDEX = 4

@@ -1,4 +1,4 @@
-#include "net/frame.h"
+#include "net/peer/frame.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace exactsplit;

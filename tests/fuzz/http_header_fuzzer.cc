@@ -2,7 +2,7 @@
 #include <cstdlib>
 
 #include "common/error.h"
-#include "net/http_header.h"
+#include "net/http/http_header.h"
 
 namespace exactsplit {
 namespace {

@@ -1,6 +1,6 @@
-#include "scoring/confounding.h"
-#include "scoring/cutoff_search.h"
-#include "scoring/split_entry.h"
+#include "scoring/cutoff/cutoff_search.h"
+#include "scoring/randomization/confounding.h"
+#include "scoring/split/split_entry.h"
 #include "unit/scoring/search_fixture.h"
 
 // The first byte selects a criterion, under which two entries are merged, or else another decoder.

@@ -5,7 +5,7 @@
 #include <semaphore>
 
 #include "net/address.h"
-#include "net/transport.h"
+#include "net/peer/transport.h"
 
 namespace exactsplit {
 namespace {

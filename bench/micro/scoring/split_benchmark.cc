@@ -6,9 +6,9 @@
 #include "micro/roofline.h"
 #include "micro/simd_targets.h"
 #include "model/enum_names.h"
-#include "scoring/criteria.h"
-#include "scoring/cutoff_search.h"
-#include "scoring/split_searcher.h"
+#include "scoring/cutoff/cutoff_search.h"
+#include "scoring/split/criteria.h"
+#include "scoring/split/split_searcher.h"
 #include "unit/scoring/search_fixture.h"
 
 namespace exactsplit {

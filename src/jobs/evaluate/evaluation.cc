@@ -6,7 +6,7 @@
 #include "common/canonical_json.h"
 #include "jobs/decision_monitoring.h"
 #include "jobs/evaluate/interval_estimate.h"
-#include "scoring/cutoff_objective.h"
+#include "scoring/cutoff/cutoff_objective.h"
 #include "scoring/payoff_table.h"
 
 namespace exactsplit {

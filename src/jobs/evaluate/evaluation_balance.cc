@@ -5,7 +5,7 @@
 #include "jobs/inspect/column_profile.h"
 #include "jobs/memory_demand.h"
 #include "model/job.h"
-#include "scoring/confounding.h"
+#include "scoring/randomization/confounding.h"
 #include "shard/row_classes.h"
 #include "shard/row_strata.h"
 #include "step/counter_step.h"

@@ -6,8 +6,8 @@
 #include "jobs/train/column_step.h"
 #include "jobs/train/policy_nodes.h"
 #include "model/job.h"
-#include "scoring/balance.h"
-#include "scoring/cutoff_search.h"
+#include "scoring/cutoff/cutoff_search.h"
+#include "scoring/randomization/balance.h"
 
 namespace exactsplit {
 namespace {

@@ -3,8 +3,8 @@
 #include "encoding/histogram_encoding.h"
 #include "encoding/segment_encoding.h"
 #include "jobs/train/tile_search.h"
-#include "scoring/confounding.h"
-#include "scoring/split_entry.h"
+#include "scoring/randomization/confounding.h"
+#include "scoring/split/split_entry.h"
 
 namespace exactsplit {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "scoring/criteria.h"
+#include "scoring/split/criteria.h"
 #include "scoring/treatment_assignment.h"
 
 namespace exactsplit {

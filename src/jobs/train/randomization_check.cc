@@ -6,8 +6,8 @@
 #include "jobs/train/pass_step.h"
 #include "jobs/train/policy_nodes.h"
 #include "model/job.h"
-#include "scoring/balance.h"
-#include "scoring/confounding.h"
+#include "scoring/randomization/balance.h"
+#include "scoring/randomization/confounding.h"
 
 namespace exactsplit {
 

@@ -1,7 +1,7 @@
 #include "jobs/train/tile_search.h"
 
-#include "scoring/confounding.h"
-#include "scoring/split_entry.h"
+#include "scoring/randomization/confounding.h"
+#include "scoring/split/split_entry.h"
 
 namespace exactsplit {
 namespace {

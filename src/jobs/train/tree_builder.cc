@@ -4,7 +4,7 @@
 
 #include "input/dataset.h"
 #include "model/job.h"
-#include "scoring/confounding.h"
+#include "scoring/randomization/confounding.h"
 
 namespace exactsplit {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <deque>
 
-#include "scoring/split_entry.h"
-#include "scoring/split_searcher.h"
+#include "scoring/split/split_entry.h"
+#include "scoring/split/split_searcher.h"
 
 namespace exactsplit {
 namespace {

@@ -5,7 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "protocol/reduction/topology.h"
+#include "protocol/topology.h"
 #include "protocol/wire.h"
 
 namespace exactsplit {

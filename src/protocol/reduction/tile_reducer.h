@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "protocol/job_history.h"
 #include "protocol/membership/load.h"
-#include "protocol/reduction/job_history.h"
 #include "protocol/reduction/task_granter.h"
 #include "protocol/reduction/task_stealer.h"
 

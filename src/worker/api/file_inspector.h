@@ -6,7 +6,7 @@
 
 #include "common/task_runner.h"
 #include "input/inventory/inventory.h"
-#include "net/http_server.h"
+#include "net/http/http_server.h"
 #include "worker/relay/peer_client.h"
 
 namespace exactsplit {

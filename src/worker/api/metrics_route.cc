@@ -4,7 +4,7 @@
 #include <prometheus/text_serializer.h>
 #include <sys/resource.h>
 
-#include "net/transport.h"
+#include "net/peer/transport.h"
 #include "worker/api/handler.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"

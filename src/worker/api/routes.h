@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "net/http_server.h"
+#include "net/http/http_server.h"
 #include "worker/engine/job_engine.h"
 
 namespace exactsplit {

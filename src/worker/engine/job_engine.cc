@@ -5,7 +5,7 @@
 #include <map>
 
 #include "common/release.h"
-#include "net/transport.h"
+#include "net/peer/transport.h"
 #include "worker/engine/crash_reporter.h"
 #include "worker/engine/job_host.h"
 #include "worker/engine/job_scanner.h"

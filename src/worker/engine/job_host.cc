@@ -2,7 +2,7 @@
 
 #include "common/release.h"
 #include "input/dataset.h"
-#include "net/transport.h"
+#include "net/peer/transport.h"
 #include "worker/engine/outcome_writer.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"

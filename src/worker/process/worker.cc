@@ -10,7 +10,7 @@
 #include "common/release.h"
 #include "input/inventory/content_digest.h"
 #include "net/address.h"
-#include "net/transport.h"
+#include "net/peer/transport.h"
 #include "store/store.h"
 #include "worker/api/file_inspector.h"
 #include "worker/api/inventory_service.h"

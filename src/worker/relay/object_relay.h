@@ -11,7 +11,7 @@
 #include "common/bytes.h"
 #include "common/worker_identity.h"
 #include "model/manifest.h"
-#include "net/http_server.h"
+#include "net/http/http_server.h"
 #include "worker/lru_cache.h"
 #include "worker/relay/peer_client.h"
 

@@ -1,6 +1,6 @@
 #include "worker/relay/peer_client.h"
 
-#include "net/http_client.h"
+#include "net/http/http_client.h"
 
 namespace exactsplit {
 

@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "common/worker_identity.h"
-#include "net/credentials.h"
-#include "net/http.h"
+#include "net/http/http.h"
+#include "net/tls/credentials.h"
 
 namespace exactsplit {
 

@@ -1,4 +1,4 @@
-#include "net/credentials.h"
+#include "net/tls/credentials.h"
 
 #include <future>
 

@@ -3,8 +3,8 @@
 #include <list>
 
 #include "common/hash.h"
-#include "net/http_client.h"
-#include "net/http_server.h"
+#include "net/http/http_client.h"
+#include "net/http/http_server.h"
 #include "unit/error_matcher.h"
 #include "unit/net/test_peer.h"
 

@@ -7,9 +7,9 @@
 #include <mutex>
 
 #include "net/address.h"
-#include "net/frame.h"
+#include "net/peer/frame.h"
+#include "net/peer/transport.h"
 #include "net/socket.h"
-#include "net/transport.h"
 
 namespace exactsplit {
 

@@ -1,4 +1,4 @@
-#include "protocol/reduction/topology.h"
+#include "protocol/topology.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "scoring/confounding.h"
+#include "scoring/randomization/confounding.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "scoring/criteria.h"
+#include "scoring/split/criteria.h"
 
 #include <gtest/gtest.h>
 
-#include "scoring/balance.h"
+#include "scoring/randomization/balance.h"
 #include "scoring/treatment_assignment.h"
 #include "unit/error_matcher.h"
 #include "unit/scoring/search_fixture.h"

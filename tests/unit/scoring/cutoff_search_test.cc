@@ -1,8 +1,8 @@
-#include "scoring/cutoff_search.h"
+#include "scoring/cutoff/cutoff_search.h"
 
 #include <gtest/gtest.h>
 
-#include "scoring/cutoff_objective.h"
+#include "scoring/cutoff/cutoff_objective.h"
 #include "unit/error_matcher.h"
 #include "unit/scoring/random_node.h"
 

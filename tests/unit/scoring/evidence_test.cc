@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "scoring/cutoff_objective.h"
+#include "scoring/cutoff/cutoff_objective.h"
 #include "scoring/treatment_assignment.h"
 #include "unit/scoring/random_node.h"
 

@@ -3,8 +3,8 @@
 #include <cmath>
 #include <random>
 
-#include "scoring/logarithm-inl.h"
-#include "scoring/node_constants.h"
+#include "scoring/filter/logarithm-inl.h"
+#include "scoring/filter/node_constants.h"
 
 namespace exactsplit::HWY_NAMESPACE {
 namespace {

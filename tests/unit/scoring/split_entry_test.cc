@@ -1,9 +1,9 @@
-#include "scoring/split_entry.h"
+#include "scoring/split/split_entry.h"
 
 #include <gtest/gtest.h>
 
-#include "scoring/criteria.h"
-#include "scoring/split_searcher.h"
+#include "scoring/split/criteria.h"
+#include "scoring/split/split_searcher.h"
 #include "unit/error_matcher.h"
 #include "unit/scoring/random_node.h"
 

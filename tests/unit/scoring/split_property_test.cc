@@ -3,10 +3,10 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
-#include "scoring/criteria.h"
-#include "scoring/split_filter.h"
-#include "scoring/split_searcher.h"
-#include "scoring/tie_detector.h"
+#include "scoring/filter/split_filter.h"
+#include "scoring/split/criteria.h"
+#include "scoring/split/split_searcher.h"
+#include "scoring/split/tie_detector.h"
 #include "unit/scoring/random_node.h"
 
 namespace exactsplit {

@@ -1,0 +1,150 @@
+#include "cli/client/cluster_client.h"
+
+#include <algorithm>
+#include <ranges>
+#include <thread>
+
+#include "cli/files.h"
+#include "model/text.h"
+#include "net/address.h"
+
+namespace exactsplit {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
+
+// Doubles each time it expires, so a paused worker costs little and a slow store still gets enough time.
+constexpr milliseconds kInitialResponseTimeout{3000};
+constexpr milliseconds kMaxResponseTimeout{60000};
+constexpr milliseconds kFirstContactTimeout{5000};
+constexpr milliseconds kMinRetryDelay{20};
+constexpr milliseconds kMaxRetryDelay{1000};
+constexpr size_t kSufficientAddressCount = 4;
+
+std::vector<std::string> parse_addresses(std::string_view text) {
+  std::vector<std::string> addresses;
+  for (const auto part : std::views::split(text, ',')) {
+    addresses.push_back(format_address(parse_address(std::string(trim_text({part.begin(), part.end()})))));
+  }
+  return addresses;
+}
+
+std::string create_default_store() {
+  create_private_directory(get_home_directory());
+  return get_home_directory() / "store";
+}
+
+}  // namespace
+
+void ClusterOptions::add_connection_options(CommandLine command, Presence cluster_presence) {
+  command.add_option("--cluster", addresses, "HOST:PORT[,...] of one or more running workers", cluster_presence);
+  if (cluster_presence == Presence::kOptional) {
+    command.add_option(
+        "--store", store_uri,
+        "Without --cluster: directory or s3:// URI of the store. Default: ~/.local/state/exactsplit/store");
+  }
+  credentials.add_option(command);
+  command.add_duration_option("--timeout", timeout, "Exit with code 3 after this time without progress");
+}
+
+void ClusterOptions::add_job_options(CommandLine command) {
+  command.add_count_option("--workers", worker_count,
+                           "Number of workers in the plan. Without --cluster they are started on this machine");
+  add_connection_options(command);
+  resources.add_options(command);
+}
+
+ClusterClient::ClusterClient(const ClusterOptions& options)
+    : timeout_(options.timeout), requested_worker_count_(options.worker_count) {
+  WorkerArguments arguments = options.resources.format_arguments();
+  if (!options.store_uri.empty()) arguments["--store"] = options.store_uri;
+  if (!options.addresses.empty()) {
+    for (const std::string& name : arguments | std::views::keys) {
+      fmt::println(stderr, "warning: {} has no effect with --cluster, whose workers have their own setting", name);
+    }
+    addresses_ = parse_addresses(options.addresses);
+    credentials_ = load_credentials(options.credentials.get_path());
+    return;
+  }
+  if (options.store_uri.empty()) arguments["--store"] = create_default_store();
+  arguments["--credentials"] = options.credentials.get_path();
+  credentials_ = options.credentials.load_or_create_file();
+  temporary_cluster_ = std::make_unique<TemporaryCluster>(arguments, std::max(options.worker_count, 1U));
+  addresses_ = temporary_cluster_->ensure_running();
+  requested_worker_count_ = addresses_.size();
+  has_reached_worker_ = true;
+}
+
+void ClusterClient::discover_workers() {
+  if (temporary_cluster_ || addresses_.size() >= kSufficientAddressCount) return;
+  const nlohmann::json response = request_json({.path = "/v1/workers"});
+  failure_count_ %= addresses_.size();
+  for (const nlohmann::json& worker : response.at("workers")) {
+    const std::string address = worker.at("address");
+    if (std::ranges::find(addresses_, address) == addresses_.end()) addresses_.push_back(address);
+  }
+}
+
+void ClusterClient::warn_of_missing_workers() {
+  if (temporary_cluster_ || requested_worker_count_ <= 1) return;
+  const size_t live_count = request_json({.path = "/v1/workers"}).at("workers").size();
+  if (live_count >= requested_worker_count_) return;
+  fmt::println(stderr,
+               "warning: --workers {} exceeds the cluster's {} live workers; the job starts on those and adds workers "
+               "as they join",
+               requested_worker_count_, live_count);
+}
+
+HttpResponse ClusterClient::send_to_current_worker(const HttpRequest& request, milliseconds timeout) {
+  if (!connection_)
+    connection_ = std::make_unique<HttpClient>(addresses_[failure_count_ % addresses_.size()], credentials_);
+  HttpResponse response = connection_->send_request(request, timeout);
+  // A worker of another cluster may have taken the port of a worker that ended.
+  if (response.status == 401 && has_reached_worker_) {
+    throw_unavailable("cannot authenticate at {}: it expects other credentials",
+                      addresses_[failure_count_ % addresses_.size()]);
+  }
+  has_reached_worker_ = true;
+  check_response(response);
+  return response;
+}
+
+Bytes ClusterClient::send_request(const HttpRequest& request, milliseconds processing_time) {
+  const Clock::time_point start_time = Clock::now();
+  milliseconds response_timeout = kInitialResponseTimeout;
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    const Clock::time_point attempt_time = Clock::now();
+    try {
+      return send_to_current_worker(request, processing_time + response_timeout).body;
+    } catch (const Error& error) {
+      if (error.get_kind() != ErrorKind::kUnavailable) throw;
+      if (Clock::now() - attempt_time >= response_timeout)
+        response_timeout = std::min(2 * response_timeout, kMaxResponseTimeout);
+      const bool may_recover = has_reached_worker_ || response_timeout > kInitialResponseTimeout;
+      const std::chrono::duration<double> elapsed = Clock::now() - start_time;
+      if (elapsed >= timeout_ ||
+          (!may_recover && attempt_count >= addresses_.size() && elapsed >= kFirstContactTimeout)) {
+        throw_unavailable("the cluster is unavailable after {:.0f} s: {}", elapsed.count(), error.what());
+      }
+    }
+    connection_.reset();
+    ++failure_count_;
+    if (attempt_count % addresses_.size() == 0) {
+      std::this_thread::sleep_for(
+          std::clamp<Clock::duration>((Clock::now() - start_time) / 4, kMinRetryDelay, kMaxRetryDelay));
+      if (temporary_cluster_) addresses_ = temporary_cluster_->ensure_running();
+    }
+  }
+}
+
+nlohmann::json ClusterClient::request_json(const HttpRequest& request, milliseconds processing_time) {
+  return nlohmann::json::parse(send_request(request, processing_time));
+}
+
+Bytes ClusterClient::send_long_request(const HttpRequest& request) {
+  send_request({.path = "/v1/workers/self"});
+  return send_request(request, timeout_);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/command_line.h"
+#include "cli/local/temporary_cluster.h"
+#include "cli/options/credentials_option.h"
+#include "cli/options/worker_resources.h"
+#include "net/http/http_client.h"
+
+namespace exactsplit {
+
+// Selects the workers that serve a command: those at --cluster, or else temporary ones on --store.
+struct ClusterOptions {
+  std::string addresses;  // HOST:PORT[,...]
+  std::string store_uri;  // Empty: "store" in the home directory.
+  CredentialsOption credentials;
+  std::chrono::milliseconds timeout = std::chrono::minutes(10);
+  uint32_t worker_count = 0;  // 0: one temporary worker, or as many of the cluster's as help the job.
+  WorkerResources resources;
+
+  // Declares --cluster, --credentials and --timeout, and --store unless --cluster is required.
+  void add_connection_options(CommandLine command, Presence cluster_presence = Presence::kOptional);
+  // Declares those, --workers and the resources of temporary workers: for commands that read rows.
+  void add_job_options(CommandLine command);
+};
+
+// A client of the HTTP API that fails over between workers. Every request must be safe to repeat. Not thread-safe.
+class ClusterClient {
+ public:
+  // Starts temporary workers if `options` name no cluster. The destructor stops them.
+  explicit ClusterClient(const ClusterOptions& options);
+
+  [[nodiscard]] std::chrono::milliseconds get_timeout() const { return timeout_; }
+  // Returns the `worker_count` of a submission.
+  [[nodiscard]] uint32_t get_requested_worker_count() const { return requested_worker_count_; }
+
+  // Adds the cluster's other workers as alternatives, if few addresses are known.
+  void discover_workers();
+  // Prints a warning if --workers exceeds the live workers. That is no refusal, because a worker may be restarting.
+  void warn_of_missing_workers();
+
+  // Returns the body of a successful response. Tries another worker after a connection failure, status 503, or no
+  // response within a few seconds more than `processing_time`. Throws the error of any other status, and kUnavailable
+  // after get_timeout(), or after a few seconds if every connection so far was refused.
+  Bytes send_request(const HttpRequest& request, std::chrono::milliseconds processing_time = {});
+  nlohmann::json request_json(const HttpRequest& request, std::chrono::milliseconds processing_time = {});
+
+  // For a request that may take up to get_timeout(): first finds a worker that responds.
+  Bytes send_long_request(const HttpRequest& request);
+
+ private:
+  HttpResponse send_to_current_worker(const HttpRequest& request, std::chrono::milliseconds timeout);
+
+  std::chrono::milliseconds timeout_;
+  uint32_t requested_worker_count_;
+  Credentials credentials_;
+  std::unique_ptr<TemporaryCluster> temporary_cluster_;
+  std::vector<std::string> addresses_;
+  size_t failure_count_ = 0;  // The current worker is addresses_[failure_count_ % addresses_.size()].
+  std::unique_ptr<HttpClient> connection_;
+  bool has_reached_worker_ = false;
+};
+
+}  // namespace exactsplit

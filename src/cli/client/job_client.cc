@@ -1,0 +1,155 @@
+#include "cli/client/job_client.h"
+
+#include "cli/client/job_display.h"
+#include "cli/files.h"
+#include "common/error_json.h"
+#include "common/hash.h"
+#include "model/manifest.h"
+
+namespace exactsplit {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::milliseconds kLongPollDuration{500};
+// A job that is denied access from its start most likely has wrong permissions, so the client reports it early.
+constexpr std::chrono::seconds kAccessDeniedTimeout{10};
+
+// Returns whether the job has succeeded, and throws if it has any other outcome.
+bool check_outcome(const nlohmann::json& status) {
+  const std::string state = status.at("state");
+  if (state == "refused") {
+    throw Error(ErrorKind::kRefused, status.value("error", ""), status.value("cause", ErrorCause::kUnspecified));
+  }
+  if (state == "failed" || state == "cancelled") {
+    throw_internal("job {} has state {}: {}", status.value("id", ""), state, status.value("error", ""));
+  }
+  return state == "succeeded";
+}
+
+// Returns a value that increases when the job advances. A new epoch or a change of state is no progress.
+std::tuple<uint64_t, uint64_t, double, uint64_t> get_position(const nlohmann::json& status) {
+  const nlohmann::json progress = get_progress(status);
+  return {progress.value("step_index", uint64_t{0}), progress.value("finished_tile_count", uint64_t{0}),
+          progress.value("fraction", 0.0), progress.value("activity_count", uint64_t{0})};
+}
+
+}  // namespace
+
+std::string get_job_path(const std::string& job_id, std::string_view suffix) {
+  if (job_id.empty() || job_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    throw_refused("invalid job id {:?}: expected the hexadecimal id that `submit` or `list` prints", job_id);
+  }
+  return fmt::format("/v1/jobs/{}{}", job_id, suffix);
+}
+
+nlohmann::json submit_job(ClusterClient& client, const JobRequest& request) {
+  client.warn_of_missing_workers();
+  const nlohmann::json body = {
+      {"kind", request.kind},
+      {"job", request.job},
+      {"parameters", request.parameters},
+      {"request_id", request.request_id.empty() ? encode_hex(generate_random_bytes(12)) : request.request_id},
+      {"worker_count", client.get_requested_worker_count()}};
+  return client.request_json({.method = "POST", .path = "/v1/jobs", .body = body.dump()});
+}
+
+nlohmann::json wait_for_job(ClusterClient& client, const std::string& job_id) {
+  const HttpRequest request{.path = get_job_path(job_id),
+                            .query = {{"wait_ms", std::to_string(kLongPollDuration.count())}}};
+  ProgressLine progress_line;
+  auto max_position = get_position(nlohmann::json::object());
+  Clock::time_point progress_time = Clock::now();
+  Clock::time_point access_time = progress_time;
+  while (true) {
+    nlohmann::json status = client.request_json(request, kLongPollDuration);
+    if (check_outcome(status)) return status;
+    progress_line.show_status(status);
+    const nlohmann::json progress = get_progress(status);
+    if (progress.value("cause", ErrorCause::kUnspecified) != ErrorCause::kAccessDenied ||
+        progress.value("step_index", 0) != 0) {
+      access_time = Clock::now();
+    } else if (Clock::now() - access_time >= kAccessDeniedTimeout) {
+      throw_unavailable("job {} has been denied access for {} s: {}", job_id, kAccessDeniedTimeout.count(),
+                        progress.value("detail", ""));
+    }
+    if (const auto position = get_position(status); position > max_position) {
+      max_position = position;
+      progress_time = Clock::now();
+    } else if (Clock::now() - progress_time >= client.get_timeout()) {
+      throw_unavailable("job {} made no progress for {} s: {}", job_id,
+                        std::chrono::duration<double>(client.get_timeout()).count(), describe_job_state(status));
+    }
+  }
+}
+
+nlohmann::json run_job(ClusterClient& client, const JobRequest& request) {
+  client.discover_workers();
+  return wait_for_job(client, submit_job(client, request).at("id"));
+}
+
+Bytes fetch_job_result(ClusterClient& client, const nlohmann::json& status) {
+  Bytes result = client.send_request({.path = get_job_path(status.at("id"), "/result")});
+  const std::string expected_digest = status.at("result_digest");
+  if (const std::string digest = compute_sha256(result); digest != expected_digest) {
+    throw_unavailable("cannot download the result: digest={}, expected {}", digest, expected_digest);
+  }
+  return result;
+}
+
+Bytes fetch_job_outcome(ClusterClient& client, const nlohmann::json& status) {
+  return client.send_request({.path = get_job_path(status.at("id"), "/outcome")});
+}
+
+Bytes fetch_encoded_manifest(ClusterClient& client, const std::string& digest) {
+  return client.send_long_request({.path = "/v1/" + get_manifest_key(digest) + "/encoded"});
+}
+
+nlohmann::json request_inventory(ClusterClient& client, const nlohmann::json& job) {
+  const nlohmann::json body = {{"job", job}};
+  return nlohmann::json::parse(
+      client.send_long_request({.method = "POST", .path = "/v1/inventories", .body = body.dump()}));
+}
+
+void write_run_report(ClusterClient& client, const nlohmann::json& status, const std::filesystem::path& path) {
+  if (path.empty()) return;
+  write_output(path, client.request_json({.path = get_job_path(status.at("id"), "/report")}).dump(2) + "\n");
+}
+
+void ResultFiles::add_options(CommandLine command) {
+  command.add_option("--output", output_path, "Write the result to this file instead of standard output");
+  command.add_option("--report", report_path, "Write the run report to this file, as JSON");
+}
+
+void ResultFiles::check_paths(const std::vector<std::string>& input_paths) const {
+  check_output_path(output_path, input_paths);
+  check_output_path(report_path, input_paths);
+  if (!report_path.empty() && report_path == output_path && !std::filesystem::is_other(report_path)) {
+    throw_refused("cannot write {}: it is both --output and --report", report_path.string());
+  }
+}
+
+void ResultFiles::write_files(ClusterClient& client, const nlohmann::json& status) const {
+  const Bytes result = fetch_job_result(client, status);
+  write_run_report(client, status, report_path);
+  write_output(output_path, result);
+}
+
+void JobSelection::add_options(CommandLine command) {
+  command.add_option("JOB_ID", job_id, "The id that `submit` or `list` prints", Presence::kRequired);
+  cluster.add_connection_options(command);
+}
+
+std::shared_ptr<JobStatusOptions> JobStatusOptions::declare_options(CommandLine command) {
+  auto options = std::make_shared<JobStatusOptions>();
+  options->job.add_options(command);
+  command.add_flag("--json", options->prints_json, "Print the job's status as JSON");
+  return options;
+}
+
+void JobStatusOptions::print_response(const std::string& method, std::string_view suffix) const {
+  const HttpRequest request{.method = method, .path = get_job_path(job.job_id, suffix)};
+  print_job_status(ClusterClient(job.cluster).request_json(request), prints_json);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,109 @@
+#include <unistd.h>
+
+#include "audit/bundle.h"
+#include "cli/client/job_client.h"
+#include "cli/client/training_job.h"
+#include "cli/commands/commands.h"
+#include "cli/files.h"
+#include "cli/options/training_filter_options.h"
+#include "common/hash.h"
+#include "render/policy_sql.h"
+#include "worker/job_store/job_record.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr int kMaxListedJobCount = 10000;
+
+struct ExportOptions {
+  std::string source;  // A policy file or a job id.
+  bool exports_sql = false;
+  bool exports_bundle = false;
+  bool has_distinct_spellings = false;
+  TrainingFilterOptions training_filter;
+  std::string table = "input";
+  std::filesystem::path output_path;
+  ClusterOptions cluster;
+
+  [[nodiscard]] bool has_job_id() const { return is_job_id(source) && !std::filesystem::exists(source); }
+};
+
+nlohmann::json get_job_of_policy(ClusterClient& client, const std::string& policy_digest) {
+  if (const auto status = find_job_of_policy(client, policy_digest, kMaxListedJobCount)) return *status;
+  throw_refused(
+      "cannot find a job with policy digest={} among the store's newest {} jobs; give the --store or --cluster that "
+      "ran it, or its job id",
+      policy_digest, kMaxListedJobCount);
+}
+
+nlohmann::json wait_for_train_job(ClusterClient& client, const std::string& job_id) {
+  nlohmann::json status = wait_for_job(client, job_id);
+  if (status.at("kind") != "train") {
+    throw_refused("cannot export job_id={}: kind={}, expected \"train\"", job_id, status.at("kind").dump());
+  }
+  return status;
+}
+
+Bytes load_policy_bytes(const ExportOptions& options) {
+  if (!options.has_job_id()) return read_user_file(options.source);
+  ClusterClient client(options.cluster);
+  return fetch_job_result(client, wait_for_train_job(client, options.source));
+}
+
+void export_sql(const ExportOptions& options) {
+  const Bytes bytes = load_policy_bytes(options);
+  Policy policy = parse_policy(bytes);
+  options.training_filter.check_choice(policy.settings.filter);
+  if (options.training_filter.omits_filter) policy.settings.filter.clear();
+  write_output(options.output_path,
+               fmt::format("-- The decisions of the exactsplit policy {}\n{}", compute_sha256(bytes),
+                           render_policy_sql(policy, options.table, !options.has_distinct_spellings)));
+}
+
+void export_bundle(const ExportOptions& options) {
+  if (options.output_path.empty() && isatty(STDOUT_FILENO) != 0) {
+    throw_refused("cannot write a bundle to a terminal, because it is binary; give --output");
+  }
+  const std::string policy_digest =
+      options.has_job_id() ? "" : compute_sha256(encode_policy(parse_policy(read_user_file(options.source))));
+  ClusterClient client(options.cluster);
+  const nlohmann::json status =
+      policy_digest.empty() ? wait_for_train_job(client, options.source) : get_job_of_policy(client, policy_digest);
+  Bundle bundle{.outcome = fetch_job_outcome(client, status), .policy = fetch_job_result(client, status)};
+  const OutcomeSummary outcome = parse_outcome_summary(bundle.outcome);
+  bundle.inventory = client.send_long_request({.path = "/v1/inventories/" + outcome.inventory_digest});
+  bundle.manifest = fetch_encoded_manifest(client, outcome.manifest_digest);
+  const Bytes bytes = encode_bundle(bundle);
+  write_output(options.output_path, bytes);
+  fmt::println(stderr, "exported job {}\npolicy   {}\nbundle   {}", status.value("id", ""), outcome.policy_digest,
+               compute_sha256(bytes));
+}
+
+void export_policy(const ExportOptions& options) {
+  if (options.exports_sql == options.exports_bundle) throw_refused("expected exactly one of --sql and --bundle");
+  check_output_path(options.output_path, {options.source});
+  if (options.exports_bundle) return export_bundle(options);
+  export_sql(options);
+}
+
+}  // namespace
+
+void add_export_command(CommandLine parent) {
+  const auto options = std::make_shared<ExportOptions>();
+  CommandLine command = parent.add_command("export", "Write a policy as SQL, or its job as a bundle for `verify`",
+                                           "export policy.json --sql --table applicants --output policy.sql\n"
+                                           "  exactsplit export policy.json --bundle --output policy.bundle");
+  command.add_option("SOURCE", options->source, "Policy file or job id", Presence::kRequired);
+  command.add_flag("--sql", options->exports_sql, "Write a DuckDB query that yields each row's decisions");
+  command.add_flag("--bundle", options->exports_bundle,
+                   "Write the job, manifest, inventory, policy and run report from the store as one file");
+  command.add_option("--table", options->table, "With --sql: the table or view that the query reads, as [SCHEMA.]NAME");
+  command.add_flag("--distinct-spellings", options->has_distinct_spellings,
+                   "With --sql: accept values that differ from a category only in case or number notation");
+  options->training_filter.add_options(command);
+  command.add_option("--output", options->output_path, "Write to this file instead of standard output");
+  options->cluster.add_connection_options(command);
+  command.set_action(export_policy, options);
+}
+
+}  // namespace exactsplit

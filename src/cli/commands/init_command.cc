@@ -1,0 +1,217 @@
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <ranges>
+
+#include "cli/client/policy_job.h"
+#include "cli/commands/commands.h"
+#include "cli/files.h"
+#include "cli/init/feature_selection.h"
+#include "common/canonical_json.h"
+#include "input/value_text.h"
+#include "model/job.h"
+#include "model/json_field.h"
+#include "model/text.h"
+#include "shard/class_summary.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+using Draft = nlohmann::ordered_json;
+
+struct InitOptions {
+  InputOptions input;
+  ClusterOptions cluster;
+  std::string label_column;
+  std::string positive_label;
+  std::string treatment_column;
+  std::string control;
+  std::string strata_column;
+  FeatureOptions features;
+  fs::path output_path;
+};
+
+// Refuses two values that differ only in case, or that spell the same number.
+void check_distinct_spellings(const std::map<std::string, uint64_t>& row_counts,
+                              const std::string& column_description) {
+  std::map<std::string, std::string> values_by_key;
+  for (const std::string& value : std::views::keys(row_counts)) {
+    const double number = parse_number(value).value_or(NAN);
+    const std::string key = std::isnan(number) ? convert_to_lower_case(value) : format_number(number);
+    if (const auto [entry, is_new] = values_by_key.emplace(key, value);
+        !is_new && !(std::abs(number) > kMaxJsonInteger)) {
+      throw_refused(
+          "{} has both {:?} and {:?}, which may be one value; correct the rows, or write the job file yourself "
+          "if they differ",
+          column_description, entry->second, value);
+    }
+  }
+}
+
+// Prints the `values` of a "describe" job, and returns the distinct normalized ones.
+std::vector<std::string> list_class_values(const nlohmann::json& values, const std::string& column_description,
+                                           size_t max_value_count) {
+  std::map<std::string, uint64_t> row_counts;
+  for (const nlohmann::json& value : values) {
+    row_counts[normalize_class_text(value.value("value", ""))] += value.at("row_count").get<uint64_t>();
+  }
+  fmt::println(stderr, "{} has these values:", column_description);
+  for (const auto& [value, row_count] : row_counts) fmt::println(stderr, "  {:?}: {} rows", value, row_count);
+  const bool is_truncated = values.size() == UnknownValues::kMaxValueCount;
+  if (row_counts.contains("")) {
+    throw_refused("{} is missing in {} rows; correct them, or exclude them with --filter", column_description,
+                  row_counts.at(""));
+  }
+  check_distinct_spellings(row_counts, column_description);
+  if (is_truncated || row_counts.size() < 2 || row_counts.size() > max_value_count) {
+    throw_refused("{} has {}{} distinct values, expected {}{}", column_description, is_truncated ? "at least " : "",
+                  row_counts.size(), max_value_count > 2 ? "2 to " : "", max_value_count);
+  }
+  const auto names = std::views::keys(row_counts);
+  return {names.begin(), names.end()};
+}
+
+// Moves the value that `answer` names to the front. Asks on a terminal if `answer` is empty.
+void move_selection_to_front(std::vector<std::string>& values, std::string answer, std::string_view role,
+                             std::string_view option) {
+  const auto find_answer = [&] { return std::ranges::find(values, normalize_class_text(answer)); };
+  if (answer.empty() && isatty(STDIN_FILENO) != 0 && isatty(STDERR_FILENO) != 0) {
+    do {
+      fmt::print(stderr, "Which of {} is the {}? ", values, role);
+    } while (std::getline(std::cin, answer) && find_answer() == values.end());
+  }
+  const auto selection = find_answer();
+  if (selection == values.end()) throw_refused("cannot identify the {}: pass {} with one of {}", role, option, values);
+  std::rotate(values.begin(), selection, selection + 1);
+}
+
+Draft draft_label(const InitOptions& options, const nlohmann::json& description) {
+  using Values = std::vector<std::string>;
+  Values values =
+      list_class_values(description.at("labels"), fmt::format("label column {:?}", options.label_column), 2);
+  const bool is_boolean = values == Values{"0", "1"} || values == Values{"false", "true"};
+  move_selection_to_front(values, options.positive_label.empty() && is_boolean ? values[1] : options.positive_label,
+                          "positive label", "--positive");
+  return {{"column", options.label_column}, {"negative", values[1]}, {"positive", values[0]}};
+}
+
+Draft draft_treatment(const InitOptions& options, const nlohmann::json& description) {
+  std::vector<std::string> values = list_class_values(
+      description.at("treatments"), fmt::format("treatment column {:?}", options.treatment_column), kMaxTreatmentCount);
+  move_selection_to_front(values, options.control, "control", "--control");
+  Draft treatment = {{"column", options.treatment_column}, {"values", values}};
+  if (options.strata_column.empty()) return treatment;
+  const auto is_strata_column = [&](const nlohmann::json& column) {
+    return column.at("name") == options.strata_column;
+  };
+  if (std::ranges::none_of(description.at("columns"), is_strata_column)) {
+    throw_refused("the input has no column {}; names are case-sensitive", quote_text(options.strata_column));
+  }
+  treatment["strata"] = options.strata_column;
+  return treatment;
+}
+
+// Paths below the job file's directory become relative, so that the directory can be moved.
+Draft draft_input(const nlohmann::json& input, const fs::path& job_path) {
+  Draft draft = {{"paths", input.at("paths")}};
+  draft.update(input);
+  if (job_path.empty()) return draft;
+  for (Draft& path : draft["paths"]) {
+    const fs::path relative_path =
+        fs::path(path.get<std::string>()).lexically_relative(fs::absolute(job_path).parent_path());
+    if (!relative_path.empty() && *relative_path.begin() != "..") path = relative_path.string();
+  }
+  return draft;
+}
+
+nlohmann::json describe_input(ClusterClient& client, const InitOptions& options, const nlohmann::json& job) {
+  JobRequest request{.kind = "describe", .job = job};
+  if (!options.treatment_column.empty()) {
+    request.parameters["treatment_column"] = options.treatment_column;
+    // CSV is parsed once for all of a job's columns.
+    request.job["features"] = request.job["categorical"] = {options.treatment_column};
+  }
+  nlohmann::json description = compute_json_result(client, request);
+  if (description.at("row_count") == 0)
+    throw_refused("the filter removes all {} rows", description.at("filtered_row_count").dump());
+  return description;
+}
+
+void draft_features(ClusterClient& client, const InitOptions& options, nlohmann::json job,
+                    const nlohmann::json& description, Draft& draft) {
+  FeatureOptions features = options.features;
+  for (std::string& value : features.missing_values) value = normalize_class_text(value);
+  const std::vector<FilterCondition> filter = parse_job(job).settings.filter;
+  for (const FilterCondition& condition : filter) {
+    if (condition.comparison == Comparison::kEqual) features.excluded_columns.push_back(condition.column);
+  }
+  std::set<std::string> reserved_columns = {options.label_column};
+  if (!options.treatment_column.empty()) reserved_columns.insert(options.treatment_column);
+  if (!options.strata_column.empty()) reserved_columns.insert(options.strata_column);
+  FeatureSelection selection(description, reserved_columns, features);
+  if (!selection.get_candidates().empty()) {
+    job["input"].erase("filter");
+    job["label"] = draft.at("label");
+    job["features"] = selection.get_candidates();
+    selection.add_features(compute_json_result(client, {.kind = "profile", .job = job}), draft);
+  }
+  fmt::print(stderr, "{}", selection.describe_skipped_columns());
+  if (!draft.contains("features")) throw_refused("cannot draft a job: the input has no usable feature column");
+  if (!features.missing_values.empty()) draft["missing_values"]["*"] = features.missing_values;
+  fmt::println(stderr, "{} features; categorical: {}", draft.at("features").size(),
+               draft.value("categorical", std::vector<std::string>()));
+}
+
+void draft_job(const InitOptions& options) {
+  if (options.treatment_column.empty() && !options.control.empty()) throw_refused("--control requires --treatment");
+  if (options.treatment_column == options.label_column)
+    throw_refused("--label and --treatment must name different columns");
+  if (options.treatment_column.empty() && !options.strata_column.empty())
+    throw_refused("--strata requires --treatment");
+  if (!options.strata_column.empty() &&
+      (options.strata_column == options.label_column || options.strata_column == options.treatment_column)) {
+    throw_refused("--strata must name a column other than those of --label and --treatment");
+  }
+  if (fs::is_regular_file(options.output_path)) {
+    throw_refused("cannot write {}: it exists; remove it or name another file", options.output_path.string());
+  }
+  check_output_path(options.output_path);
+  const nlohmann::json job = {{"input", options.input.build_input()}, {"label", {{"column", options.label_column}}}};
+  ClusterClient client(options.cluster);
+  const nlohmann::json description = describe_input(client, options, job);
+  Draft draft = {{"format", kLatestResultFormat}, {"input", draft_input(job.at("input"), options.output_path)}};
+  draft["label"] = draft_label(options, description);
+  if (!options.treatment_column.empty()) draft["treatment"] = draft_treatment(options, description);
+  draft["tree"] = {{"max_depth", TreeSettings().max_depth}, {"min_leaf_rows", TreeSettings().min_leaf_rows}};
+  draft["cutoffs"] = Draft::array();
+  draft_features(client, options, job, description, draft);
+  write_output(options.output_path, draft.dump(2) + "\n");
+}
+
+}  // namespace
+
+void add_init_command(CommandLine parent) {
+  const auto options = std::make_shared<InitOptions>();
+  CommandLine command = parent.add_command("init", "Draft a job file from the data",
+                                           "init loans/data --label accepted --treatment offer --output job.json");
+  options->input.add_options(command);
+  command.add_option("--label", options->label_column, "Column with the binary outcome", Presence::kRequired);
+  command.add_option("--positive", options->positive_label, "The positive label. Default: 1 or true, else a prompt");
+  command.add_option("--treatment", options->treatment_column, "Column with the treatment, if there is one");
+  command.add_option("--control", options->control, "The control's value in that column. Default: a prompt");
+  command.add_option("--strata", options->strata_column, "Column within whose values the treatments were randomized");
+  command.add_repeated_option("--exclude", options->features.excluded_columns, "Column that is no feature. Repeatable");
+  command.add_repeated_option("--categorical", options->features.categorical_columns,
+                              "Column that is a categorical feature. Repeatable");
+  command.add_repeated_option("--include", options->features.included_columns,
+                              "Column that is a feature although it would be skipped, such as age. Repeatable");
+  command.add_repeated_option("--missing", options->features.missing_values,
+                              "Value that is missing in every feature, such as -999. Repeatable");
+  command.add_option("--output", options->output_path, "Create this file instead of writing to standard output");
+  options->cluster.add_job_options(command);
+  command.set_action(draft_job, options);
+}
+
+}  // namespace exactsplit

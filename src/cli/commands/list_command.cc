@@ -1,0 +1,41 @@
+#include "cli/client/cluster_client.h"
+#include "cli/client/job_display.h"
+#include "cli/commands/commands.h"
+#include "cli/files.h"
+
+namespace exactsplit {
+namespace {
+
+struct ListOptions {
+  ClusterOptions cluster;
+  uint32_t limit = 100;
+  bool prints_json = false;
+};
+
+void list_jobs(const ListOptions& options) {
+  const nlohmann::json response =
+      ClusterClient(options.cluster)
+          .request_json({.path = "/v1/jobs", .query = {{"limit", std::to_string(options.limit)}}});
+  if (options.prints_json) return print_json(response);
+  static constexpr std::string_view kRowFormat = "{:<24}  {:<20}  {:<8}  {:<9}  {}";
+  print_line(fmt::format(kRowFormat, "ID", "SUBMITTED", "KIND", "STATE", "REQUEST ID"));
+  for (const nlohmann::json& job : response.at("jobs")) {
+    print_line(fmt::format(kRowFormat, job.value("id", ""), format_timestamp(job.at("submission_time_ms")),
+                           job.value("kind", ""), job.value("state", ""),
+                           job.value("request_id", nlohmann::json()).dump()));
+  }
+}
+
+}  // namespace
+
+void add_list_command(CommandLine parent) {
+  const auto options = std::make_shared<ListOptions>();
+  CommandLine command =
+      parent.add_command("list", "List the jobs in the store, newest first", "list --cluster worker-a:7400 --json");
+  options->cluster.add_connection_options(command);
+  command.add_count_option("--limit", options->limit, "Maximum number of jobs");
+  command.add_flag("--json", options->prints_json, "Print JSON");
+  command.set_action(list_jobs, options);
+}
+
+}  // namespace exactsplit

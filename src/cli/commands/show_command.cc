@@ -1,0 +1,21 @@
+#include "cli/commands/commands.h"
+#include "cli/files.h"
+#include "render/policy_text.h"
+
+namespace exactsplit {
+namespace {
+
+void show_policy(const std::filesystem::path& policy_path) {
+  write_output({}, render_policy_text(parse_policy(read_user_file(policy_path))));
+}
+
+}  // namespace
+
+void add_show_command(CommandLine parent) {
+  const auto policy_path = std::make_shared<std::filesystem::path>();
+  CommandLine command = parent.add_command("show", "Print a policy's tree and cutoffs as rules", "show policy.json");
+  command.add_option("POLICY", *policy_path, "Policy file", Presence::kRequired);
+  command.set_action(show_policy, policy_path);
+}
+
+}  // namespace exactsplit

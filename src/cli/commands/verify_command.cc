@@ -1,0 +1,135 @@
+#include <algorithm>
+
+#include "audit/bundle.h"
+#include "audit/differences.h"
+#include "cli/client/job_client.h"
+#include "cli/commands/commands.h"
+#include "cli/files.h"
+#include "common/hash.h"
+#include "input/inventory/inventory.h"
+#include "input/io/file_uri.h"
+#include "model/job.h"
+#include "model/json_field.h"
+#include "model/manifest_encoding.h"
+
+namespace exactsplit {
+namespace {
+
+struct VerifyOptions {
+  std::filesystem::path bundle_path;
+  std::vector<std::string> input_paths;  // Empty: those of the original job.
+  std::string csv_options;               // JSON. Empty: those of the original job.
+  ClusterOptions cluster;
+};
+
+[[noreturn]] void throw_data_mismatch(const std::string& difference) {
+  throw Error(ErrorKind::kMismatch, "the data differs: " + difference);
+}
+
+// Returns the original job with the user's input, and without the keys that refer to the original files.
+nlohmann::json create_rerun_job(const OutcomeSummary& original, const VerifyOptions& options) {
+  nlohmann::json job = original.job_document;
+  nlohmann::json& input = job.at("input");
+  input.erase("inventory");
+  input.erase("expected_row_count");
+  if (!options.input_paths.empty()) input["paths"] = options.input_paths;
+  if (!options.csv_options.empty()) input["csv"] = parse_strict_json(options.csv_options, "--csv");
+  // Too few rows under local:// may mean that a worker is down, so that is a refusal and not a difference.
+  if (std::ranges::any_of(parse_job(job).input.paths, is_local_uri)) {
+    input["expected_row_count"] = original.get_input_row_count();
+  }
+  return resolve_input_paths(std::move(job), std::filesystem::current_path());
+}
+
+// Returns the digest of the job's inventory, after comparing its row count.
+std::string pin_input(ClusterClient& client, const nlohmann::json& job, uint64_t expected_row_count) {
+  nlohmann::json inventory;
+  try {
+    inventory = request_inventory(client, job);
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kRefused) throw;
+    throw_refused("{}\n--input replaces the paths of the original job", error.what());
+  }
+  if (const uint64_t row_count = inventory.at("row_count"); row_count != expected_row_count) {
+    throw_data_mismatch(describe_difference("the input's row_count", expected_row_count, row_count));
+  }
+  return inventory.at("digest");
+}
+
+// The original rows were accepted under the same settings, so a refusal of these rows is a difference.
+nlohmann::json rerun_job(ClusterClient& client, const nlohmann::json& job) {
+  const std::string job_id = submit_job(client, {.job = job}).at("id");
+  try {
+    return wait_for_job(client, job_id);
+  } catch (const Error& error) {
+    if (error.get_cause() != ErrorCause::kInputContent) throw;
+    // A file that got a new version during the rerun may still hold the same rows.
+    nlohmann::json unpinned_job = job;
+    unpinned_job.at("input").erase("inventory");
+    if (request_inventory(client, unpinned_job).at("digest") != job.at("input").at("inventory")) throw;
+    throw_data_mismatch(fmt::format("the original job succeeded, but the rerun was refused: {}", error.what()));
+  }
+}
+
+std::optional<std::string> find_data_difference(ClusterClient& client, ByteView original_manifest,
+                                                const OutcomeSummary& original, const OutcomeSummary& rerun) {
+  if (rerun.row_count != original.row_count) {
+    return describe_difference("the row_count after the filter", original.row_count, rerun.row_count);
+  }
+  if (rerun.manifest_digest != original.manifest_digest) {
+    return describe_manifest_difference(decode_manifest(original_manifest),
+                                        decode_manifest(fetch_encoded_manifest(client, rerun.manifest_digest)));
+  }
+  if (rerun.data_fingerprint != original.data_fingerprint) {
+    return describe_difference("the data fingerprint", fmt::format("{:?}", original.data_fingerprint),
+                               fmt::format("{:?}", rerun.data_fingerprint));
+  }
+  return std::nullopt;
+}
+
+void verify_bundle(const VerifyOptions& options) {
+  const Bytes bytes = read_user_file(options.bundle_path);
+  const Bundle bundle = decode_bundle(bytes);
+  const OutcomeSummary original = parse_outcome_summary(bundle.outcome);
+  nlohmann::json job = create_rerun_job(original, options);
+  job["input"]["reader_version"] = decode_inventory(bundle.inventory).reader_version;
+
+  ClusterClient client(options.cluster);
+  client.discover_workers();
+  const std::string inventory_digest = pin_input(client, job, original.get_input_row_count());
+  job["input"]["inventory"] = inventory_digest;
+  if (job.contains("manifest")) {
+    client.send_long_request({.method = "POST", .path = "/v1/manifests/encoded", .body = bundle.manifest});
+  }
+  const nlohmann::json status = rerun_job(client, job);
+
+  const OutcomeSummary rerun = parse_outcome_summary(fetch_job_outcome(client, status));
+  const Bytes policy = fetch_job_result(client, status);
+  const std::string policy_comparison =
+      policy == bundle.policy ? "the policy is equal"
+                              : "the policy differs: " + describe_policy_difference(bundle.policy, policy);
+  if (const auto difference = find_data_difference(client, bundle.manifest, original, rerun)) {
+    throw_data_mismatch(*difference + "\n" + policy_comparison);
+  }
+  if (policy != bundle.policy) throw Error(ErrorKind::kMismatch, policy_comparison + "\nthe data is equal");
+  print_line(
+      fmt::format("verified: job {} counted the same {} rows and computed the same policy\npolicy   {}\nbundle   {}",
+                  status.value("id", ""), rerun.row_count, rerun.policy_digest, compute_sha256(bytes)));
+}
+
+}  // namespace
+
+void add_verify_command(CommandLine parent) {
+  const auto options = std::make_shared<VerifyOptions>();
+  CommandLine command =
+      parent.add_command("verify", "Rerun a bundle's job, and exit with code 4 if the data or the policy differs",
+                         "verify policy.bundle --input archive/loans --workers 4");
+  command.add_option("BUNDLE", options->bundle_path, "Output of `export --bundle`", Presence::kRequired);
+  command.add_repeated_option("--input", options->input_paths,
+                              "File, directory or URI to read instead of the original paths. Repeatable");
+  command.add_option("--csv", options->csv_options, "JSON object that replaces the job's input.csv, such as {}");
+  options->cluster.add_job_options(command);
+  command.set_action(verify_bundle, options);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,118 @@
+#include "cli/init/feature_selection.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "cli/init/column_statistics.h"
+#include "common/canonical_json.h"
+#include "common/error.h"
+#include "input/csv/formatted_number.h"
+#include "render/rule_text.h"
+
+namespace exactsplit {
+namespace {
+
+bool contains_name(const std::vector<std::string>& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+[[noreturn]] void throw_unreadable_numbers(const std::vector<ColumnStatistics>& columns) {
+  constexpr size_t kMaxListedValueCount = 4;
+  std::string message = "cannot draft a job: numeric columns have values that are not numbers";
+  std::vector<std::string> formatted_numbers;
+  std::set<std::string> units;
+  for (const ColumnStatistics& column : columns) {
+    message += fmt::format(
+        "\n  {}: {} of {} values, such as {}", format_name(column.name), column.text_count,
+        column.text_count + column.number_count,
+        fmt::join(column.text_examples | std::views::take(kMaxListedValueCount) | std::views::transform(quote_text),
+                  ", "));
+    if (const std::string unit = column.find_unit(); !unit.empty() && column.list_formatted_numbers().empty()) {
+      units.insert(unit);
+      for (std::string text : column.text_examples)
+        formatted_numbers.push_back(text.erase(text.find(unit), unit.size()));
+    }
+    std::ranges::copy(column.list_formatted_numbers(), std::back_inserter(formatted_numbers));
+  }
+  if (auto format = suggest_number_format(formatted_numbers); format && !formatted_numbers.empty()) {
+    format->symbols.insert(format->symbols.end(), units.begin(), units.end());
+    message += fmt::format("\nif that is the number format of the CSV files, pass --csv '{}'",
+                           encode_csv_syntax({*format}).dump());
+  }
+  throw_refused(
+      "{}\npass --missing VALUE for a text that means a missing value, or else --categorical COLUMN or "
+      "--exclude COLUMN",
+      message);
+}
+
+}  // namespace
+
+FeatureSelection::FeatureSelection(const nlohmann::json& description, const std::set<std::string>& reserved,
+                                   FeatureOptions options)
+    : options_(std::move(options)) {
+  std::set<std::string> absent_names;
+  for (const auto* names : {&options_.excluded_columns, &options_.included_columns, &options_.categorical_columns})
+    absent_names.insert(names->begin(), names->end());
+  for (const nlohmann::json& column : description.at("columns")) {
+    const std::string name = column.at("name");
+    absent_names.erase(name);
+    if (reserved.contains(name)) continue;
+    if (contains_name(options_.excluded_columns, name)) {
+      skip_reasons_[name] = "--exclude or an equality in the filter names it";
+    } else if (name.empty()) {
+      skip_reasons_[name] = "it has no name";
+    } else if (column.at("type") == "unsupported") {
+      skip_reasons_[name] = "its type is unsupported";
+    } else if (column.at("file_count") != description.at("file_count")) {
+      skip_reasons_[name] = "a file lacks it or has it twice";
+    } else {
+      candidates_.push_back(name);
+      if (column.at("has_leading_zeros")) zero_padded_columns_.insert(name);
+    }
+  }
+  if (!absent_names.empty())
+    throw_refused("the input has no column {}; names are case-sensitive", quote_text(*absent_names.begin()));
+}
+
+void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ordered_json& job) {
+  std::vector<ColumnStatistics> unreadable_columns;
+  for (ColumnStatistics& column : parse_column_statistics(profile)) {
+    column.has_leading_zeros |= zero_padded_columns_.contains(column.name);
+    column.remove_missing_values(options_.missing_values);
+    if (std::string reason = find_skip_reason(column, profile.at("row_count")); !reason.empty()) {
+      skip_reasons_[column.name] = std::move(reason);
+      continue;
+    }
+    if (column.invalid_text_count > 0) {
+      throw_refused(R"(cannot draft a job: column {} is not UTF-8; pass --exclude, or )"
+                    R"(--csv '{{"encoding":NAME}}' with a name such as "windows-1252")",
+                    quote_text(column.name));
+    }
+    job["features"].push_back(column.name);
+    if (contains_name(options_.categorical_columns, column.name) || column.is_categorical()) {
+      job["categorical"].push_back(column.name);
+    } else if (column.text_count > 0) {
+      unreadable_columns.push_back(column);
+    }
+  }
+  if (!unreadable_columns.empty()) throw_unreadable_numbers(unreadable_columns);
+}
+
+std::string FeatureSelection::find_skip_reason(const ColumnStatistics& column, uint64_t row_count) const {
+  if (contains_name(options_.categorical_columns, column.name)) return "";
+  std::string defect = column.find_defect(row_count);
+  if (!defect.empty() || contains_name(options_.included_columns, column.name)) return defect;
+  const std::string reason = column.find_exclusion_reason(row_count);
+  return reason.empty() ? "" : reason + "; --include keeps it";
+}
+
+std::string FeatureSelection::describe_skipped_columns() const {
+  std::string text;
+  for (const auto& [name, reason] : skip_reasons_) text += fmt::format("skipped {}: {}\n", format_name(name), reason);
+  return text;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,156 @@
+#include "cli/local/local_cluster.h"
+
+#include <fmt/ranges.h>
+#include <sys/file.h>
+
+#include <cerrno>
+#include <cstring>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "cli/files.h"
+#include "cli/local/cluster_registration.h"
+#include "cli/options/credentials_option.h"
+#include "cli/options/worker_resources.h"
+#include "common/file.h"
+#include "model/job.h"
+#include "model/json_field.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr const char* kStateFileName = "cluster.json";
+constexpr uint64_t kStateFormat = 1;
+constexpr std::chrono::seconds kStopGracePeriod{10};
+
+std::string read_last_line(const std::filesystem::path& path) {
+  std::ifstream stream(path);
+  std::string last_line;
+  for (std::string line; std::getline(stream, line);) last_line = line;
+  return last_line;
+}
+
+std::string resolve_location(const std::string& location) {
+  if (is_uri(location)) return location;
+  return (std::filesystem::weakly_canonical(std::filesystem::absolute(location)) / "").parent_path();
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const std::filesystem::path& directory, bool may_create)
+    : directory_(std::filesystem::absolute(directory)) {
+  if (!may_create && !std::filesystem::exists(directory_ / kStateFileName)) {
+    throw_refused("cannot find a cluster in {}: expected the --directory of `cluster up`", directory.string());
+  }
+  create_private_directory(directory_);
+  lock_file_.reset(std::fopen((directory_ / "cluster.lock").c_str(), "ae"));
+  if (!lock_file_ || flock(fileno(lock_file_.get()), LOCK_EX) != 0) {
+    throw_refused("cannot lock directory {}: {}", directory.string(), std::strerror(errno));
+  }
+  if (std::filesystem::exists(directory_ / kStateFileName)) load_state();
+}
+
+void LocalCluster::load_state() {
+  const std::string path = directory_ / kStateFileName;
+  const nlohmann::json state = parse_strict_json(read_user_file(path), path);
+  JsonField(state, path).check_format(kStateFormat);
+  state.at("arguments").get_to(arguments_);
+  for (const nlohmann::json& worker : state.at("workers")) {
+    workers_.push_back({worker.at("address"), {worker.at("pid"), worker.at("start_time")}});
+  }
+}
+
+void LocalCluster::save_state() const {
+  nlohmann::json state = {{"format", kStateFormat}, {"arguments", arguments_}};
+  for (const auto& [address, process] : workers_) {
+    state["workers"].push_back({{"address", address}, {"pid", process.pid}, {"start_time", process.start_time}});
+  }
+  replace_file(directory_ / kStateFileName, state.dump(2) + "\n");
+}
+
+void LocalCluster::merge_arguments(const WorkerArguments& arguments) {
+  for (auto [name, value] : arguments) {
+    if (name == "--store" || name == "--credentials") {
+      value = resolve_location(value);
+      if (arguments_.contains(name) && arguments_[name] != value) {
+        throw_refused("invalid {} {}: the cluster in {} uses {}", name, value, directory_.string(), arguments_[name]);
+      }
+    }
+    arguments_[name] = value;
+  }
+  arguments_.emplace("--store", resolve_location(directory_ / "store"));
+  arguments_.emplace("--credentials", resolve_location(CredentialsOption().get_path()));
+}
+
+void LocalCluster::start_workers(uint32_t worker_count, const WorkerArguments& arguments) {
+  if (worker_count == 0) worker_count = std::max<size_t>(workers_.size(), 1);
+  merge_arguments(arguments);
+  const WorkerArguments worker_arguments = add_resource_shares(arguments_, worker_count);
+  register_credentials(CredentialsOption(arguments_["--credentials"]), arguments_["--store"]);
+  stop_workers(worker_count);
+  workers_.resize(worker_count);
+  try {
+    start_stopped_workers(worker_arguments);
+  } catch (const Error&) {
+    save_state();
+    throw;
+  }
+  save_state();
+}
+
+void LocalCluster::start_stopped_workers(WorkerArguments arguments) {
+  std::map<size_t, WorkerProcess> processes;
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    Worker& worker = workers_[index];
+    if (worker.process.is_running() && !worker.address.empty()) continue;
+    stop_processes({&worker.process, 1}, {});  // An interrupted command may have left it without a known address.
+    arguments["--listen"] = worker.address.empty() ? WorkerOptions().listen_address : worker.address;
+    worker.process = processes.try_emplace(index, arguments, get_log_path(index)).first->second.get_identity();
+  }
+  save_state();  // So that `cluster down` finds the processes if this command is interrupted.
+  const auto deadline = std::chrono::steady_clock::now() + kWorkerStartTimeout;
+  bool needs_new_ports = false;
+  for (const auto& [index, process] : processes) {
+    const bool had_address = !workers_[index].address.empty();
+    workers_[index].address = process.wait_for_address(deadline);
+    if (!workers_[index].address.empty()) continue;
+    const ErrorKind kind =
+        process.reap_failed_worker() == ErrorKind::kRefused ? ErrorKind::kRefused : ErrorKind::kUnavailable;
+    const std::string log_path = get_log_path(index);
+    if (!had_address)
+      throw Error(kind,
+                  fmt::format("cannot start worker {}; {} ends with: {}", index, log_path, read_last_line(log_path)));
+    needs_new_ports = true;
+  }
+  if (needs_new_ports) start_stopped_workers(arguments);
+}
+
+void LocalCluster::stop_workers(size_t first_index) const {
+  const auto processes = workers_ | std::views::drop(first_index) | std::views::transform(&Worker::process);
+  stop_processes(std::vector(processes.begin(), processes.end()), kStopGracePeriod);
+}
+
+std::string LocalCluster::format_addresses() const {
+  return fmt::format("{}", fmt::join(workers_ | std::views::transform(&Worker::address), ","));
+}
+
+nlohmann::json LocalCluster::describe_state() const {
+  nlohmann::json state = {{"cluster", format_addresses()},
+                          {"store", arguments_.at("--store")},
+                          {"credentials", arguments_.at("--credentials")}};
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    const auto& [address, process] = workers_[index];
+    state["workers"].push_back({{"address", address},
+                                {"pid", process.pid},
+                                {"running", process.is_running()},
+                                {"log", get_log_path(index).string()}});
+  }
+  return state;
+}
+
+std::filesystem::path LocalCluster::get_log_path(size_t index) const {
+  return directory_ / fmt::format("worker-{}.log", index);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/local/worker_process.h"
+
+namespace exactsplit {
+
+// The long-running workers that `cluster up` starts on this machine. Their directory holds cluster.json, a log for each
+// worker and, by default, the store. An object holds a lock on the directory, so concurrent commands run in turn.
+class LocalCluster {
+ public:
+  // Throws kRefused if `directory` holds no cluster, unless `may_create` is set.
+  LocalCluster(const std::filesystem::path& directory, bool may_create);
+
+  // Starts or stops workers until `worker_count` run; 0 keeps the previous number. A restarted worker keeps its address
+  // if that is free. `arguments` override those of earlier calls, for workers that start from now on.
+  void start_workers(uint32_t worker_count, const WorkerArguments& arguments);
+
+  // Stops the workers from `first_index` on.
+  void stop_workers(size_t first_index = 0) const;
+
+  // Returns the value of --cluster.
+  [[nodiscard]] std::string format_addresses() const;
+
+  // Returns {cluster, store, credentials, workers: [{address, pid, running, log}]}.
+  [[nodiscard]] nlohmann::json describe_state() const;
+
+ private:
+  struct Worker {
+    std::string address;  // Empty until the worker has been ready.
+    ProcessIdentity process;
+  };
+
+  void load_state();
+  void save_state() const;
+  void merge_arguments(const WorkerArguments& arguments);
+  void start_stopped_workers(WorkerArguments arguments);
+  [[nodiscard]] std::filesystem::path get_log_path(size_t index) const;
+
+  std::filesystem::path directory_;
+  std::unique_ptr<FILE, int (*)(FILE*)> lock_file_{nullptr, std::fclose};
+  WorkerArguments arguments_;
+  std::vector<Worker> workers_;
+};
+
+}  // namespace exactsplit

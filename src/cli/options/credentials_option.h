@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+
+#include "cli/command_line.h"
+#include "net/tls/credentials.h"
+
+namespace exactsplit {
+
+// Selects the credentials file: --credentials, else $EXACTSPLIT_CREDENTIALS, else "credentials" in the home directory.
+class CredentialsOption {
+ public:
+  // Reads the environment variable if `path` is empty.
+  explicit CredentialsOption(std::filesystem::path path = {});
+
+  void add_option(CommandLine command);
+
+  [[nodiscard]] bool is_default() const { return path_.empty(); }
+  // Returns an absolute path.
+  [[nodiscard]] std::filesystem::path get_path() const;
+
+  [[nodiscard]] Credentials load_or_create_file() const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace exactsplit

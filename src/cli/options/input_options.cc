@@ -1,0 +1,68 @@
+#include "cli/options/input_options.h"
+
+#include <nlohmann/json.hpp>
+
+#include "cli/files.h"
+#include "input/value_text.h"
+#include "model/job.h"
+#include "model/json_field.h"
+#include "model/text.h"
+
+namespace exactsplit {
+namespace {
+
+nlohmann::json parse_operand(std::string_view text) {
+  if (text.starts_with('"')) return parse_strict_json(text, "--filter value");
+  if (text.find_first_of(" '<=>") != std::string_view::npos) {
+    throw_refused("invalid --filter value {:?}: put such text in double quotes, and repeat --filter for each condition",
+                  text);
+  }
+  const std::optional<double> number = parse_number(text);
+  return number && std::isfinite(*number) ? nlohmann::json(*number) : nlohmann::json(text);
+}
+
+nlohmann::json parse_condition(std::string_view text) {
+  constexpr std::string_view kOperatorCharacters = "=!<>";
+  const size_t operator_begin = text.find_first_of(kOperatorCharacters);
+  const size_t operator_end = text.find_first_not_of(kOperatorCharacters, operator_begin);
+  if (operator_end == std::string_view::npos) {
+    throw_refused("invalid --filter {:?}: expected COLUMN OPERATOR VALUE, such as \"holdout == 1\"", text);
+  }
+  return {{"column", trim_text(text.substr(0, operator_begin))},
+          {"op", text.substr(operator_begin, operator_end - operator_begin)},
+          {"value", parse_operand(trim_text(text.substr(operator_end)))}};
+}
+
+}  // namespace
+
+void InputOptions::add_options(CommandLine command) {
+  command.add_repeated_option("INPUT,--input", paths, "Data files, directories or URIs");
+  command.add_option("--job", job_path,
+                     "Use the `input` object of this JSON file; INPUT and --filter replace its parts");
+  command.add_repeated_option("--filter", conditions,
+                              "Use only rows that meet this condition, such as 'holdout == 1'. Repeatable");
+  command.add_option("--csv", csv_options, R"(JSON object that replaces input.csv, such as {"decimal_separator":","})");
+}
+
+nlohmann::json InputOptions::build_input() const {
+  if (paths.empty() && job_path.empty()) throw_refused("no input: name data files or directories, or pass --job");
+  // Every job has a label, but the validation of its input does not depend on it.
+  nlohmann::json job = {{"label", {{"column", "label"}}}, {"input", nlohmann::json::object()}};
+  nlohmann::json& input = job["input"];
+  if (!job_path.empty()) {
+    const nlohmann::json document = parse_job_document(read_user_file(job_path, kMaxJobBytes));
+    const JsonField field = JsonField(document, "job").get_member("input");
+    if (!field.get_json().is_object()) field.throw_unexpected("an object");
+    input = field.get_json();
+  }
+  if (!paths.empty()) {
+    input["paths"] = paths;
+    for (const char* key : {"expected_row_count", "inventory"}) input.erase(key);
+  }
+  if (!csv_options.empty()) input["csv"] = parse_strict_json(csv_options, "--csv");
+  if (!conditions.empty()) input.erase("filter");
+  for (const std::string& condition : conditions) input["filter"].push_back(parse_condition(condition));
+  return resolve_input_paths(job, paths.empty() ? job_path.parent_path() : "").at("input");
+}
+
+}  // namespace exactsplit

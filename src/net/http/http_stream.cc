@@ -1,0 +1,68 @@
+#include "net/http/http_stream.h"
+
+#include <asio/cancel_after.hpp>
+
+namespace exactsplit {
+namespace {
+
+constexpr std::chrono::seconds kHandshakeTimeout{10};  // Also for the first byte.
+constexpr std::chrono::seconds kTransferTimeout{30};   // For each read and write.
+constexpr std::chrono::seconds kLingerTimeout{1};
+constexpr size_t kDiscardSize = size_t{16} << 10;
+
+}  // namespace
+
+template <typename Result, typename Operation>
+asio::awaitable<Result> HttpStream::run_operation(Operation operation, Clock::duration timeout) {
+  if (timeout <= Clock::duration::zero()) throw std::system_error(std::make_error_code(std::errc::timed_out));
+  wait_start_time_ = Clock::now();
+  const std::shared_ptr<void> wait_guard(nullptr, [this](void*) { wait_start_time_ = Clock::time_point::max(); });
+  co_return co_await std::move(operation)(asio::cancel_after(timeout_timer_, timeout, asio::deferred));
+}
+
+asio::awaitable<void> HttpStream::accept_client(TlsContext& tls_context, bool requires_tls) {
+  configure_socket(socket_, kTransferTimeout);
+  socket_.non_blocking(true);
+  char first_byte = 0;
+  co_await run_operation<size_t>(socket_.async_receive(asio::buffer(&first_byte, 1), TcpSocket::message_peek),
+                                 kHandshakeTimeout);
+  if (!detect_tls_client(socket_, requires_tls)) co_return;
+  tls_stream_.emplace(socket_, tls_context.create_session(TlsRole::kServer).release());
+  co_await run_operation<void>(tls_stream_->async_handshake(asio::ssl::stream_base::server), kHandshakeTimeout);
+}
+
+asio::awaitable<void> HttpStream::append_input(Bytes& destination, size_t max_size, Clock::time_point deadline) {
+  const Clock::duration timeout = std::min<Clock::duration>(kTransferTimeout, deadline - Clock::now());
+  size_t size = destination.size();
+  destination.resize(size + max_size);
+  const asio::mutable_buffer buffer = asio::buffer(destination) + size;
+  if (tls_stream_) {
+    size += co_await run_operation<size_t>(tls_stream_->async_read_some(buffer), timeout);
+  } else {
+    size += co_await run_operation<size_t>(socket_.async_read_some(buffer), timeout);
+  }
+  destination.resize(size);
+}
+
+asio::awaitable<void> HttpStream::write_bytes(ByteView bytes) {
+  for (asio::const_buffer buffer = asio::buffer(bytes); buffer.size() > 0;) {
+    if (tls_stream_) {
+      buffer += co_await run_operation<size_t>(tls_stream_->async_write_some(buffer), kTransferTimeout);
+    } else {
+      buffer += co_await run_operation<size_t>(socket_.async_write_some(buffer), kTransferTimeout);
+    }
+  }
+}
+
+asio::awaitable<void> HttpStream::shut_down() {
+  socket_.shutdown(TcpSocket::shutdown_send);
+  const Clock::time_point deadline = Clock::now() + kLingerTimeout;
+  for (Bytes input; Clock::now() < deadline; input.clear()) co_await append_input(input, kDiscardSize, deadline);
+}
+
+void HttpStream::close() {
+  std::error_code ignored_error;
+  std::ignore = socket_.close(ignored_error);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <asio/steady_timer.hpp>
+#include <memory>
+#include <mutex>
+
+#include "net/peer/byte_stream.h"
+#include "net/peer/frame.h"
+#include "net/peer/transport.h"
+#include "net/tls/tls_context.h"
+
+namespace exactsplit {
+
+// What all connections of one Transport share. Only `statistics` and `tls_context` change once its threads run.
+struct TransportState {
+  TransportOptions options;
+  std::string token;
+  TlsContext tls_context;
+  WorkerIdentity identity;
+  TransportCallbacks callbacks;
+  std::mutex statistics_mutex;
+  TransportStatistics statistics;
+};
+
+// The common part of inbound and outbound connections: framing, the handshake's deadline and statistics. Pending
+// operations own the connection through shared_ptr. Not thread-safe.
+class Connection : public std::enable_shared_from_this<Connection> {
+ protected:
+  // `state` must outlive the connection.
+  Connection(TransportState& state, TcpSocket socket);
+  virtual ~Connection();
+
+  // Closes the stream, so that pending operations fail.
+  virtual void abort_connection() { stream_.close(); }
+
+  // Calls abort_connection after `connect_timeout`, unless the returned timer is destroyed first.
+  [[nodiscard]] std::shared_ptr<asio::steady_timer> start_handshake_timer();
+
+  asio::awaitable<Frame> read_frame(FrameLimits limits);
+  asio::awaitable<void> write_frames(std::span<const Frame> frames);
+
+  // Logs `exception`: as a warning, unless it is an I/O error, which is expected whenever a peer exits.
+  static void log_failure(const std::exception_ptr& exception, const std::string& description);
+
+  TransportState& state_;
+  ByteStream stream_;
+};
+
+}  // namespace exactsplit

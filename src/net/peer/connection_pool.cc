@@ -1,0 +1,143 @@
+#include "net/peer/connection_pool.h"
+
+#include <asio/as_tuple.hpp>
+#include <asio/co_spawn.hpp>
+#include <deque>
+#include <vector>
+
+#include "net/address.h"
+
+namespace exactsplit {
+
+class ConnectionPool::OutboundConnection final : public Connection {
+ public:
+  OutboundConnection(ConnectionPool& pool, WorkerIdentity peer)
+      : Connection(pool.state_, TcpSocket(pool.context_)),
+        pool_(pool),
+        peer_(std::move(peer)),
+        idle_timer_(pool.context_) {}
+
+  void start() { spawn_coroutine(send_frames()); }
+
+  void enqueue_frame(Frame frame) {
+    queue_.push_back(std::move(frame));
+    idle_timer_.cancel();
+  }
+
+ private:
+  // The connection fails when `coroutine` ends, unless it was closed before.
+  void spawn_coroutine(asio::awaitable<void> coroutine) {
+    asio::co_spawn(pool_.context_, std::move(coroutine),
+                   [this, owner = shared_from_this()](const std::exception_ptr& exception) {
+                     if (exception && !is_closed_) log_failure(exception, "connection to " + peer_.peer_address);
+                     abort_connection();
+                   });
+  }
+
+  void abort_connection() override {
+    if (is_closed_) return;
+    close_connection();
+    state_.callbacks.handle_connection_failure(peer_, is_peer_terminated_);
+  }
+
+  void close_connection() {
+    if (std::exchange(is_closed_, true)) return;
+    stream_.close();
+    idle_timer_.cancel();
+    queue_.clear();
+    pool_.connections_.erase(peer_.incarnation);
+  }
+
+  asio::awaitable<void> send_frames() {
+    co_await establish_connection();
+    spawn_coroutine(wait_for_close());
+    while (!queue_.empty()) {
+      const std::vector<Frame> batch = take_batch();
+      co_await write_frames(batch);
+      if (queue_.empty() && !is_closed_) {
+        idle_timer_.expires_after(state_.options.idle_timeout);
+        co_await idle_timer_.async_wait(asio::as_tuple);
+      }
+    }
+    close_connection();
+  }
+
+  // The receiver sends nothing after its hello, so the read completes only when the connection fails.
+  asio::awaitable<void> wait_for_close() {
+    char byte = 0;
+    co_await stream_.read_bytes({&byte, 1});
+  }
+
+  // Coalesces small frames, and lets each large frame be freed as soon as it is written.
+  std::vector<Frame> take_batch() {
+    std::vector<Frame> batch;
+    size_t batch_size = 0;
+    for (; !queue_.empty() && batch_size < StreamBuffer::kCapacity; queue_.pop_front()) {
+      batch_size += queue_.front().get_wire_size();
+      batch.push_back(std::move(queue_.front()));
+    }
+    const std::lock_guard lock(state_.statistics_mutex);
+    state_.statistics.sent_frame_count += batch.size();
+    state_.statistics.sent_bytes += batch_size;
+    return batch;
+  }
+
+  asio::awaitable<void> establish_connection() {
+    const auto timer = start_handshake_timer();
+    const NetworkAddress address = parse_address(peer_.peer_address);
+    co_await connect_socket(address);
+    configure_socket(stream_.get_socket(), state_.options.send_timeout);
+    if (state_.options.requires_tls || !is_loopback_host(address.host)) {
+      co_await stream_.start_tls(state_.tls_context.create_session(TlsRole::kClient));
+    }
+
+    const Frame request = encode_hello({state_.identity, peer_.incarnation, pool_.channel_}, state_.token, "");
+    co_await write_frames({&request, 1});
+    const Frame reply = co_await read_frame(kHelloLimits);
+    is_peer_terminated_ = decode_hello(reply, state_.token, request.payload).sender.incarnation != peer_.incarnation;
+    if (is_peer_terminated_) throw std::system_error(asio::error::connection_refused, "another incarnation answered");
+  }
+
+  // The peer is terminated only if every address of its host refuses the connection.
+  asio::awaitable<void> connect_socket(const NetworkAddress& address) {
+    const std::vector<asio::ip::address> ip_addresses = co_await resolve_host(address.host);
+    std::error_code failure = asio::error::connection_refused;
+    for (const asio::ip::address& ip_address : ip_addresses) {
+      if (is_closed_) break;
+      stream_.close();
+      const auto [error] = co_await stream_.get_socket().async_connect({ip_address, address.port}, asio::as_tuple);
+      if (!error) co_return;
+      if (error != asio::error::connection_refused) failure = error;
+    }
+    is_peer_terminated_ = failure == asio::error::connection_refused;
+    throw std::system_error(failure, "connect");
+  }
+
+  asio::awaitable<std::vector<asio::ip::address>> resolve_host(const std::string& host) {
+    if (const auto ip_address = parse_ip_address(host)) co_return std::vector(1, *ip_address);
+    asio::ip::tcp::resolver resolver(pool_.context_);
+    const auto entries = co_await resolver.async_resolve(host, "");
+    std::vector<asio::ip::address> ip_addresses;
+    for (const auto& entry : entries) ip_addresses.push_back(entry.endpoint().address());
+    co_return ip_addresses;
+  }
+
+  ConnectionPool& pool_;
+  const WorkerIdentity peer_;
+  asio::steady_timer idle_timer_;  // Cancelled to signal a new frame.
+  std::deque<Frame> queue_;
+  bool is_closed_ = false;
+  bool is_peer_terminated_ = false;
+};
+
+void ConnectionPool::send_frame(const WorkerIdentity& peer, Frame frame) {
+  if (const auto entry = connections_.find(peer.incarnation); entry != connections_.end()) {
+    return entry->second->enqueue_frame(std::move(frame));
+  }
+  const auto connection = std::make_shared<OutboundConnection>(*this, peer);
+  connections_.emplace(peer.incarnation, connection);
+  connection->enqueue_frame(std::move(frame));
+  connection->start();
+}
+
+}  // namespace exactsplit

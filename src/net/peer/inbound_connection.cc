@@ -1,0 +1,67 @@
+#include "net/peer/inbound_connection.h"
+
+#include <asio/co_spawn.hpp>
+
+namespace exactsplit {
+namespace {
+
+class InboundConnection final : public Connection {
+ public:
+  InboundConnection(TransportState& state, TcpSocket socket) : Connection(state, std::move(socket)) {}
+
+  void start(asio::io_context& bulk_context) { spawn_coroutine(run_handshake(bulk_context)); }
+
+ private:
+  void spawn_coroutine(asio::awaitable<void> coroutine) {
+    asio::co_spawn(stream_.get_socket().get_executor(), std::move(coroutine),
+                   [this, owner = shared_from_this()](const std::exception_ptr& exception) {
+                     if (exception) log_failure(exception, "connection from " + client_host_);
+                   });
+  }
+
+  asio::awaitable<void> run_handshake(asio::io_context& bulk_context) {
+    const auto timer = start_handshake_timer();
+    TcpSocket& socket = stream_.get_socket();
+    const asio::ip::tcp::endpoint endpoint = socket.remote_endpoint();
+    client_host_ = endpoint.address().to_string();
+    configure_socket(socket, state_.options.send_timeout);
+    co_await socket.async_wait(TcpSocket::wait_read);
+    if (detect_tls_client(socket, state_.options.requires_tls)) {
+      co_await stream_.start_tls(state_.tls_context.create_session(TlsRole::kServer));
+    }
+
+    const Frame request = co_await read_frame(kHelloLimits);
+    const Hello hello = decode_hello(request, state_.token, "");
+    const Frame reply =
+        encode_hello({state_.identity, hello.sender.incarnation, hello.channel}, state_.token, request.payload);
+    co_await write_frames({&reply, 1});
+    if (hello.receiver_incarnation != state_.identity.incarnation) co_return;
+
+    if (hello.channel == Channel::kBulk) socket = TcpSocket(bulk_context, endpoint.protocol(), socket.release());
+    spawn_coroutine(deliver_frames(hello.sender));
+  }
+
+  asio::awaitable<void> deliver_frames(WorkerIdentity sender) {
+    while (true) {
+      Frame frame = co_await read_frame(FrameLimits());
+      count_frame(frame);
+      state_.callbacks.handle_frame(sender, std::move(frame.header), std::move(frame.payload));
+    }
+  }
+
+  void count_frame(const Frame& frame) {
+    const std::lock_guard lock(state_.statistics_mutex);
+    ++state_.statistics.received_frame_count;
+    state_.statistics.received_bytes += frame.get_wire_size();
+  }
+
+  std::string client_host_;
+};
+
+}  // namespace
+
+void start_inbound_connection(TransportState& state, TcpSocket socket, asio::io_context& bulk_context) {
+  std::make_shared<InboundConnection>(state, std::move(socket))->start(bulk_context);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,128 @@
+#include "net/peer/transport.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/as_tuple.hpp>
+#include <asio/co_spawn.hpp>
+#include <asio/detached.hpp>
+#include <asio/post.hpp>
+#include <shared_mutex>
+#include <thread>
+
+#include "net/peer/connection_pool.h"
+#include "net/peer/inbound_connection.h"
+
+namespace exactsplit {
+namespace {
+
+// The event loop of one channel.
+struct ChannelLoop {
+  ChannelLoop(TransportState& state, Channel channel) : pool(state, context, channel) {}
+
+  void start_thread(const char* name) {
+    thread = std::thread([this, name] {
+      ::pthread_setname_np(::pthread_self(), name);
+      const auto work_guard = asio::make_work_guard(context);
+      context.run();
+    });
+  }
+
+  void stop_thread() {
+    context.stop();
+    if (thread.joinable()) thread.join();
+  }
+
+  asio::io_context context{1};
+  ConnectionPool pool;
+  std::thread thread;
+};
+
+// Everything that Transport::stop destroys. Destroying a context destroys its coroutines, which closes their sockets.
+struct EventLoops {
+  EventLoops(TransportState& state, const std::string& listen_address)
+      : bulk(state, Channel::kBulk),
+        control(state, Channel::kControl),
+        acceptor(open_acceptor(control.context, listen_address)) {}
+
+  ~EventLoops() {
+    control.stop_thread();
+    bulk.stop_thread();
+  }
+
+  ChannelLoop bulk;  // Outlives `control`, whose handlers can own a connection that has moved to this loop.
+  ChannelLoop control;
+  TcpAcceptor acceptor;
+};
+
+asio::awaitable<void> accept_connections(TransportState& state, EventLoops& loops) {
+  asio::steady_timer retry_timer(loops.control.context);
+  for (std::error_code previous_error;;) {
+    auto [error, socket] = co_await loops.acceptor.async_accept(asio::as_tuple);
+    if (error) {
+      if (error != previous_error) spdlog::warn("cannot accept a peer connection: {}", error.message());
+      retry_timer.expires_after(kAcceptRetryInterval);
+      co_await retry_timer.async_wait();
+    } else {
+      start_inbound_connection(state, std::move(socket), loops.bulk.context);
+    }
+    previous_error = error;
+  }
+}
+
+}  // namespace
+
+class Transport::Implementation {
+ public:
+  Implementation(const std::string& listen_address, const Credentials& credentials, const TransportOptions& options)
+      : state{.options = options, .token = credentials.token, .tls_context = TlsContext(credentials)},
+        loops(std::make_unique<EventLoops>(state, listen_address)),
+        port(loops->acceptor.local_endpoint().port()) {}
+
+  TransportState state;
+  std::shared_mutex loops_mutex;
+  std::unique_ptr<EventLoops> loops;  // Null after stop.
+  const uint16_t port;
+};
+
+Transport::Transport(const std::string& listen_address, const Credentials& credentials, const TransportOptions& options)
+    : implementation_(std::make_unique<Implementation>(listen_address, credentials, options)) {
+  raise_descriptor_limit();
+}
+
+Transport::~Transport() { stop(); }
+
+uint16_t Transport::get_port() const { return implementation_->port; }
+
+void Transport::start(WorkerIdentity identity, TransportCallbacks callbacks) {
+  TransportState& state = implementation_->state;
+  state.identity = std::move(identity);
+  state.callbacks = std::move(callbacks);
+  EventLoops& loops = *implementation_->loops;
+  asio::co_spawn(loops.control.context, accept_connections(state, loops), asio::detached);
+  loops.control.start_thread("net-control");
+  loops.bulk.start_thread("net-bulk");
+}
+
+void Transport::send_frame(const WorkerIdentity& peer, Channel channel, Bytes header, Bytes payload) {
+  validate_frame_size(header.size(), payload.size(), FrameLimits());
+  const std::shared_lock lock(implementation_->loops_mutex);
+  if (!implementation_->loops) return;
+  ChannelLoop& loop = channel == Channel::kControl ? implementation_->loops->control : implementation_->loops->bulk;
+  asio::post(loop.context, [&loop, peer, frame = Frame{std::move(header), std::move(payload)}]() mutable {
+    loop.pool.send_frame(peer, std::move(frame));
+  });
+}
+
+void Transport::stop() {
+  std::unique_lock lock(implementation_->loops_mutex);
+  const std::unique_ptr<EventLoops> loops = std::move(implementation_->loops);
+  lock.unlock();  // A running callback may call send_frame while the threads are joined.
+}
+
+TransportStatistics Transport::get_statistics() const {
+  const std::lock_guard lock(implementation_->state.statistics_mutex);
+  return implementation_->state.statistics;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,152 @@
+#include "scoring/randomization/confounding.h"
+
+#include <algorithm>
+#include <functional>
+#include <string>
+
+#include "common/canonical_json.h"
+#include "common/error.h"
+#include "scoring/randomization/balance.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr size_t kMinGroupedEdgeCount = 256;
+constexpr size_t kQuantileGroupCount = 16;
+
+template <typename Count>
+std::vector<ClassCounts> sum_groups(ColumnKind kind, HistogramView<const Count> histogram) {
+  const size_t bin_count = histogram.shape.bin_count;
+  const size_t edge_count = bin_count - 2;
+  const bool is_grouped = kind == ColumnKind::kNumeric && edge_count >= kMinGroupedEdgeCount;
+  std::vector<ClassCounts> groups;
+  ClassCounts counts(histogram.shape.class_count);
+  for (size_t group = 0, begin = 0; begin < bin_count; ++group) {
+    const size_t end = std::min(bin_count, 1 + (is_grouped ? group * edge_count / kQuantileGroupCount : group));
+    for (uint32_t class_index = 0; class_index < counts.size(); ++class_index) {
+      const Count* cells = histogram.get_class_counts(class_index).data();
+      counts[class_index] = std::accumulate(cells + begin, cells + end, uint64_t{0});
+    }
+    if (count_rows(counts) > 0) groups.push_back(counts);
+    begin = end;
+  }
+  return groups;
+}
+
+// Sums in pairs, because the denominator grows with each term. `groups` is not empty.
+Rational sum_terms(std::span<const CountSpan> groups, const std::function<Rational(CountSpan)>& compute_term) {
+  std::vector<Rational> sums(groups.size());
+  std::ranges::transform(groups, sums.begin(), compute_term);
+  for (size_t distance = 1; distance < sums.size(); distance *= 2) {
+    for (size_t index = 0; index + distance < sums.size(); index += 2 * distance) sums[index] += sums[index + distance];
+  }
+  return sums.front();
+}
+
+// Returns an upper bound on the sum of compute_imbalance over `groups` (docs/scoring-filter.md).
+double bound_imbalance(CountSpan totals, std::span<const CountSpan> groups) {
+  const auto row_count = static_cast<double>(count_rows(totals));
+  double imbalance = 0;
+  for (const CountSpan counts : groups) {
+    const double fraction = static_cast<double>(count_rows(counts)) / row_count;
+    for (uint32_t treatment = 0; treatment < count_treatments(totals); ++treatment) {
+      const auto observed = static_cast<double>(count_treatment_rows(counts, treatment));
+      const double expected = fraction * static_cast<double>(count_treatment_rows(totals, treatment));
+      if (expected > 0) imbalance += (observed - expected) * (observed - expected) / std::max(observed, expected);
+    }
+  }
+  return imbalance * (1 + 0x1p-20) + row_count * 0x1p-48;
+}
+
+// Returns the positive rate that `treatment` would have if each group's rate were the same for all treatments.
+Rational predict_rate(CountSpan totals, std::span<const CountSpan> groups, uint32_t treatment) {
+  const auto predict_positives = [&](CountSpan counts) -> Rational {
+    return divide_counts(count_positives(counts), count_rows(counts)) * count_treatment_rows(counts, treatment);
+  };
+  return sum_terms(groups, predict_positives) / count_treatment_rows(totals, treatment);
+}
+
+bool has_biased_uplift(CountSpan totals, std::span<const CountSpan> groups) {
+  const Rational rate = divide_counts(count_positives(totals), count_rows(totals));
+  const Rational label_variance = rate * (1 - rate);
+  const Rational control_rate = predict_rate(totals, groups, 0);
+  for (uint32_t treatment = 1; treatment < count_treatments(totals); ++treatment) {
+    const uint64_t row_count = count_treatment_rows(totals, treatment);
+    if (row_count == 0) continue;
+    const Rational bias = predict_rate(totals, groups, treatment) - control_rate;
+    if (bias * bias > label_variance / row_count + label_variance / count_treatment_rows(totals, 0)) return true;
+  }
+  return false;
+}
+
+struct ConfoundingEntry {
+  std::string_view column_name;
+  Rational excess;
+};
+
+ConfoundingEntry decode_entry(ByteView bytes) {
+  ByteReader reader(bytes);
+  ConfoundingEntry entry{.column_name = reader.read_string()};
+  if (entry.excess.set_str(std::string(reader.read_string()), 16) != 0 || entry.excess.get_den() <= 0) {
+    throw_internal("cannot decode confounding entry: the excess is not a fraction");
+  }
+  return entry;
+}
+
+}  // namespace
+
+std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint32_t> histogram) {
+  return sum_groups(kind, histogram);
+}
+
+std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_t> histogram) {
+  return sum_groups(kind, histogram);
+}
+
+std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> groups) {
+  std::vector<CountSpan> nonempty_groups;
+  ClassCounts totals;
+  for (const ClassCounts& counts : groups) {
+    if (count_rows(counts) == 0) continue;
+    nonempty_groups.emplace_back(counts);
+    totals.resize(counts.size());
+    std::ranges::transform(totals, counts, totals.begin(), std::plus());
+  }
+  if (totals.empty() || count_treatment_rows(totals, 0) == 0) return std::nullopt;
+  uint64_t limit = 60;
+  for (uint32_t treatment = 1; treatment < count_treatments(totals); ++treatment) {
+    if (count_treatment_rows(totals, treatment) > 0) limit += 2 * (nonempty_groups.size() - 1);
+  }
+  if (bound_imbalance(totals, nonempty_groups) <= static_cast<double>(limit)) return std::nullopt;
+  if (!has_biased_uplift(totals, nonempty_groups)) return std::nullopt;
+  Rational excess = sum_terms(nonempty_groups, std::bind_front(compute_imbalance, CountSpan(totals))) - limit;
+  if (excess <= 0) return std::nullopt;
+  return excess;
+}
+
+std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups) {
+  const std::optional<Rational> excess = compute_confounding_excess(groups);
+  if (!excess) return std::nullopt;
+  ByteWriter writer;
+  writer.write_string(column_name);
+  writer.write_string(excess->get_str(16));
+  return writer.take_bytes();
+}
+
+void merge_confounding_entry(ByteView entry, Bytes& merged) {
+  const ConfoundingEntry candidate = decode_entry(entry);
+  const ConfoundingEntry incumbent = decode_entry(merged);
+  const int order = cmp(candidate.excess, incumbent.excess);
+  if (order > 0 || (order == 0 && candidate.column_name < incumbent.column_name)) merged = entry;
+}
+
+void throw_confounding_error(ByteView entry, std::string_view option, const std::optional<std::string>& stratum) {
+  throw_invalid_input(
+      "cannot estimate uplift{}: treatment assignment depends on column {}, which also predicts the label, so it "
+      "confounds the treatment; set treatment.strata to the column within whose values the treatments were "
+      "randomized, or use only rows whose treatment was randomized with the same probabilities "
+      "({} skips this check)",
+      format_stratum_suffix(stratum), quote_text(decode_entry(entry).column_name), option);
+}
+
+}  // namespace exactsplit

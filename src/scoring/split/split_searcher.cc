@@ -1,0 +1,161 @@
+#include "scoring/split/split_searcher.h"
+
+#include <algorithm>
+#include <map>
+
+#include "scoring/conservation.h"
+#include "scoring/filter/split_filter.h"
+#include "scoring/split/criteria.h"
+#include "scoring/split/tie_detector.h"
+
+namespace exactsplit {
+
+bool can_split_node(const Settings& settings, CountSpan node_counts) {
+  const uint64_t row_count = count_rows(node_counts);
+  if (row_count < 2 * settings.tree->min_leaf_rows) return false;
+  if (!has_treatment_rows(node_counts, 2 * get_min_child_treatment_rows(settings))) return false;
+  if (settings.tree->criterion == Criterion::kGini) {
+    const uint64_t positive_count = count_positives(node_counts);
+    return positive_count > 0 && positive_count < row_count;
+  }
+  if (count_treatments(node_counts) == 1) return false;
+  if (settings.tree->criterion == Criterion::kKl && node_counts[1] == 0) return false;
+  for (size_t index = 0; index < node_counts.size(); index += 2) {
+    if (node_counts[index] > 0 && node_counts[index + 1] > 0) return true;
+  }
+  return false;
+}
+
+namespace {
+
+// Keeps one criterion's best of the candidates that pass the filter. Each comparison uses the cheapest method that
+// decides it.
+class CriterionSearch {
+ public:
+  // The referenced arguments must outlive the search. A winner's gain exceeds `min_gain`.
+  CriterionSearch(const Settings& settings, Criterion criterion, const ClassCounts& node_counts,
+                  const SplitFilter& filter, uint32_t min_gain)
+      : settings_(settings),
+        node_counts_(node_counts),
+        filter_(filter),
+        min_gain_(min_gain),
+        min_gain_bounds_(bound_integer_gain(min_gain, count_rows(node_counts))),
+        tie_detector_(settings, criterion, node_counts, filter.get_baseline()),
+        candidate_{.left_counts = node_counts, .right_counts = node_counts, .criterion = criterion} {}
+
+  [[nodiscard]] const TieDetector& get_tie_detector() const { return tie_detector_; }
+  [[nodiscard]] const std::optional<Split>& get_winner() const { return winner_; }
+
+  ScanRequest create_request(uint32_t feature_index) {
+    return {candidate_.criterion, get_incumbent_bounds().lower,
+            [this, feature_index](const FilteredCandidate& candidate) {
+              add_candidate(feature_index, candidate);
+              return get_incumbent_bounds().lower;
+            }};
+  }
+
+ private:
+  static constexpr size_t kMaxCachedGains = 16;
+
+  [[nodiscard]] GainBounds get_incumbent_bounds() const { return winner_ ? winner_->gain_bounds : min_gain_bounds_; }
+
+  void add_candidate(uint32_t feature_index, const FilteredCandidate& filtered) {
+    std::ranges::transform(node_counts_, filtered.left_counts, candidate_.right_counts.begin(), std::minus());
+    if (filtered.may_have_zero_gain && tie_detector_.proves_zero_gain(filtered.left_counts, candidate_.right_counts))
+      return;
+    std::ranges::copy(filtered.left_counts, candidate_.left_counts.begin());
+    candidate_.feature_index = feature_index;
+    candidate_.bin = filtered.bin;
+    candidate_.missing_goes_left =
+        filtered.missing_goes_left.value_or(count_rows(candidate_.left_counts) > count_rows(candidate_.right_counts));
+    candidate_.gain_bounds = filter_.bound_gain(candidate_.criterion, candidate_.left_counts);
+    if (is_new_winner(candidate_)) winner_ = candidate_;
+  }
+
+  bool is_new_winner(const Split& split) {
+    if (split.gain_bounds.upper <= 0 || split.gain_bounds.upper < get_incumbent_bounds().lower) return false;
+    if (split.gain_bounds.lower > get_incumbent_bounds().upper) return true;
+    if (exact_gains_.size() >= kMaxCachedGains) exact_gains_.clear();
+    if (!winner_) return get_exact_gain(split) > min_gain_;
+    if (tie_detector_.proves_equal_gains(split, *winner_)) return precedes_on_tie(split, *winner_);
+    const Rational& gain = get_exact_gain(split);
+    const Rational& winner_gain = get_exact_gain(*winner_);
+    return gain == winner_gain ? precedes_on_tie(split, *winner_) : gain > winner_gain;
+  }
+
+  const Rational& get_exact_gain(const Split& split) {
+    const auto [entry, is_new] = exact_gains_.try_emplace(split.left_counts);
+    if (is_new) entry->second = compute_gain(settings_, split.criterion, split.left_counts, split.right_counts);
+    return entry->second;
+  }
+
+  const Settings& settings_;
+  CountSpan node_counts_;
+  const SplitFilter& filter_;
+  uint32_t min_gain_;
+  GainBounds min_gain_bounds_;
+  TieDetector tie_detector_;
+  Split candidate_;  // Reused, so that a candidate allocates no memory.
+  std::optional<Split> winner_;
+  std::map<ClassCounts, Rational> exact_gains_;  // By left counts.
+};
+
+}  // namespace
+
+class SplitSearcher::State {
+ public:
+  State(const Settings& settings, CountSpan node_counts, uint32_t min_interaction_gain)
+      : node_counts_(node_counts.begin(), node_counts.end()),
+        filter_(settings, node_counts, find_baseline(settings, node_counts)) {
+    if (!can_split_node(settings, node_counts)) return;
+    for (const Criterion criterion : list_searched_criteria(settings)) {
+      searches_.emplace_back(settings, criterion, node_counts_, filter_,
+                             criterion == Criterion::kInteraction ? min_interaction_gain : 0);
+    }
+  }
+
+  template <typename Count>
+  void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const Count> histogram) {
+    check_class_count(histogram.shape, node_counts_.size());
+    requests_.clear();
+    for (CriterionSearch& search : searches_) {
+      if (!search.get_tie_detector().proves_zero_gains(histogram))
+        requests_.push_back(search.create_request(feature_index));
+    }
+    filter_.scan_feature(kind, histogram, requests_);
+  }
+
+  [[nodiscard]] std::vector<Split> list_winners() const {
+    std::vector<Split> winners;
+    for (const CriterionSearch& search : searches_) {
+      if (search.get_winner()) winners.push_back(*search.get_winner());
+    }
+    return winners;
+  }
+
+ private:
+  ClassCounts node_counts_;
+  SplitFilter filter_;
+  std::vector<CriterionSearch> searches_;
+  std::vector<ScanRequest> requests_;  // Reused, so that a feature allocates no memory.
+};
+
+SplitSearcher::SplitSearcher(const Settings& settings, CountSpan node_counts,
+                             std::optional<uint32_t> min_interaction_gain)
+    : state_(std::make_unique<State>(settings, node_counts,
+                                     min_interaction_gain.value_or(get_min_interaction_gain(settings)))) {}
+SplitSearcher::SplitSearcher(SplitSearcher&&) noexcept = default;
+SplitSearcher& SplitSearcher::operator=(SplitSearcher&&) noexcept = default;
+SplitSearcher::~SplitSearcher() = default;
+
+void SplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint32_t> histogram) {
+  state_->add_feature(feature_index, kind, histogram);
+}
+
+void SplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint64_t> histogram) {
+  state_->add_feature(feature_index, kind, histogram);
+}
+
+std::vector<Split> SplitSearcher::list_winners() const { return state_->list_winners(); }
+
+}  // namespace exactsplit

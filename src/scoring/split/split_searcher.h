@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "encoding/histogram_view.h"
+#include "model/column.h"
+#include "scoring/class_counts.h"
+#include "scoring/split/split.h"
+
+namespace exactsplit {
+
+// Returns false if the counts alone show that the node has no valid candidate with a positive gain: it has too few
+// rows or treatments, the label is constant within each treatment, or under `kl` the control has no positives. Such a
+// node needs no histograms. Requires settings.tree.
+bool can_split_node(const Settings& settings, CountSpan node_counts);
+
+// Finds one node's best split under each searched criterion, among the features that it is given. The result is exact,
+// and independent of the order of the calls and of the instruction set. Construction takes about a microsecond. Not
+// thread-safe.
+class SplitSearcher {
+ public:
+  // `settings` has a tree and outlives the searcher. The node has fewer than 2^53 rows. `min_interaction_gain`
+  // overrides get_min_interaction_gain.
+  SplitSearcher(const Settings& settings, CountSpan node_counts,
+                std::optional<uint32_t> min_interaction_gain = std::nullopt);
+  SplitSearcher(SplitSearcher&&) noexcept;
+  SplitSearcher& operator=(SplitSearcher&&) noexcept;
+  ~SplitSearcher();
+
+  // Scores all candidates of one feature, and keeps no reference to `histogram`. Throws kInternal unless the bins of
+  // each class sum to the node's count.
+  void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint32_t> histogram);
+  void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint64_t> histogram);
+
+  // Returns each criterion's best valid candidate so far, if its gain exceeds 0, or the minimum under interaction.
+  // select_split (split_entry.h) chooses among them.
+  [[nodiscard]] std::vector<Split> list_winners() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace exactsplit
