@@ -4,6 +4,7 @@ import json
 import os
 import re
 import tempfile
+import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -20,6 +21,11 @@ from .results import Evaluation, JobResult, Policy, load_policy
 
 SUMMARY_PATTERN = re.compile(rb"^job ([0-9a-f]+) counted", re.MULTILINE)
 ROW_INDEX_COLUMN = "__exactsplit_row_index"
+WARNINGS_BY_TRAINING_OVERLAP = {
+    "identical_counts": "the evaluated rows match the training counts, so the estimates are optimistic",
+    "disjoint_filters": "the evaluated rows are not verified as a holdout: the policy's filter does not select the "
+    "training rows from data, so the estimates may be optimistic",
+}
 
 
 def run_local_job(
@@ -63,12 +69,16 @@ def evaluate_policy(
 ) -> Evaluation:
     """Counts `policy` on the rows of `data` that pass its filter, and estimates its value.
 
+    Warns if those are the training rows, or if a filter suggests a holdout that `data` does not confirm.
     `options` are further arguments of `exactsplit evaluate`. The other arguments are those of run_local_job.
     """
     with _create_directory() as directory:
         arguments = ["evaluate", *_write_inputs(policy, data, options, directory, has_all_features=True), "--json"]
         process = run_program(program, [*arguments, *_format_options(worker_count, store), *options])
-        return Evaluation(json.loads(process.stdout))
+    evaluation = Evaluation(json.loads(process.stdout))
+    if message := WARNINGS_BY_TRAINING_OVERLAP.get(evaluation.training_overlap):
+        warnings.warn(message, stacklevel=2)
+    return evaluation
 
 
 def apply_policy(

@@ -88,6 +88,14 @@ class Evaluation:
 
     document: dict[str, Any] = field(repr=False)
 
+    def __repr__(self) -> str:
+        return f"Evaluation(row_count={self.document['row_count']}, training_overlap={self.training_overlap!r})"
+
+    @property
+    def training_overlap(self) -> str:
+        """What is known about training rows among the evaluated rows. Only "none" is a verified holdout."""
+        return str(self.document["training_overlap"])
+
     @cached_property
     def values(self) -> pd.DataFrame:
         """The mean payoffs and their differences, with their 95% intervals, indexed by name."""

@@ -70,7 +70,11 @@ std::string describe_evaluated_rows(const EvaluationView& evaluation) {
 
 std::string describe_training_overlap(const EvaluationView& evaluation) {
   const std::string overlap = evaluation.result.at("training_overlap");
-  if (overlap == "none") return "are a holdout, because their filter excludes the training rows";
+  if (overlap == "none") return "are a holdout: the input has the training rows, and the filter excludes them";
+  if (overlap == "disjoint_filters") {
+    return "are not verified as a holdout: the policy's filter does not select the training rows from this input, so "
+           "the estimates may be optimistic";
+  }
   if (overlap == "identical_counts") return "match the training counts, so the estimates are optimistic";
   if (overlap == "shared_files") return "include training files, so the estimates are optimistic";
   return "are not verified as a holdout, and the estimates are optimistic if they include training rows";

@@ -49,7 +49,8 @@ CONVERSIONS = {
 def test_column_types_give_policy_and_evaluation_of_plain_types(data, policy, name):
     converted = CONVERSIONS[name](data)
     assert train_policy(converted) == policy
-    leaves = evaluate_policy(policy, converted, program=PROGRAM, options=OPTIONS).leaves
+    with pytest.warns(UserWarning, match="match the training counts"):
+        leaves = evaluate_policy(policy, converted, program=PROGRAM, options=OPTIONS).leaves
     pd.testing.assert_frame_equal(leaves.loc[:, :"positive_rate"], policy.leaves.loc[:, :"positive_rate"])
 
 
@@ -98,6 +99,17 @@ def test_evaluation_equals_that_of_command_line(policy, tmp_path):
     assert evaluation.values.loc["policy"].to_dict() == expected["value"]["policy"]
     assert evaluation.leaves.uplift_upper[1] == expected["leaves"][0]["uplift"][1]["upper"]
     assert evaluation.cutoffs.row_count.tolist() == [(table["x"].to_numpy() > policy.cutoffs.threshold[0]).sum()]
+
+
+@pytest.mark.filterwarnings("error")
+def test_evaluation_reports_training_overlap(data):
+    rows = data.assign(holdout=np.arange(len(data)) % 2)
+    policy = train_policy(rows, input={"filter": [{"column": "holdout", "op": "==", "value": 0}]})
+    arguments = {"program": PROGRAM, "options": [*OPTIONS, "--filter", "holdout == 1"]}
+    assert repr(evaluate_policy(policy, rows, **arguments)) == "Evaluation(row_count=600, training_overlap='none')"
+    with pytest.warns(UserWarning, match="not verified as a holdout"):
+        evaluation = evaluate_policy(policy, rows.assign(holdout=np.arange(len(data)) // 600), **arguments)
+    assert evaluation.training_overlap == "disjoint_filters"
 
 
 def test_evaluation_refuses_confounding_by_feature_without_split(data):

@@ -74,6 +74,25 @@ def test_evaluate_recognizes_training_rows(cluster, directory, path, conditions,
         assert expected_text in run_command(command, *arguments).stdout
 
 
+@pytest.mark.parametrize(
+    ("columns", "expected_overlap"),
+    [
+        ({"month": [1, 2, 3, 4] * 300}, "none"),
+        ({"month": [1, 2, 3, 5] * 300}, "none"),
+        ({"month": [4, 1, 2, 3] * 300}, "disjoint_filters"),
+        ({"month": [4] * 1200}, "disjoint_filters"),
+        ({"month": [1, 2, 3, 4] * 300, "accepted": [7, 0, 0, 1] * 300}, "disjoint_filters"),
+    ],
+    ids=["copy", "other later rows", "redrawn", "no training rows", "invalid training rows"],
+)
+def test_holdout_requires_training_rows_under_training_filter(cluster, directory, tmp_path, columns, expected_overlap):
+    write_job(tmp_path, {}, [create_table(risk=["A", "A", "B"] * 400, **columns)])
+    arguments = [directory / "policy.json", tmp_path / "data", "--filter", "month >= 4", *cluster.arguments]
+    assert read_json("evaluate", *arguments)["training_overlap"] == expected_overlap
+    for command in ("evaluate", "report"):
+        assert ("are a holdout" in run_command(command, *arguments).stdout) == (expected_overlap == "none")
+
+
 def test_copied_training_file_does_not_pass_as_holdout(cluster, directory, tmp_path):
     shutil.copy(directory / "data/part0.parquet", tmp_path)
     text = run_command("evaluate", directory / "policy.json", tmp_path, *cluster.arguments).stdout

@@ -22,7 +22,8 @@ void add_policy_columns(const Policy& policy, std::map<std::string, bool>& is_te
   }
 }
 
-// Appends those of `conditions` whose column the filter of `input` does not use.
+}  // namespace
+
 void inherit_conditions(const std::vector<FilterCondition>& conditions, nlohmann::json& input) {
   std::set<std::string> overridden_columns;
   for (const nlohmann::json& condition : input.value("filter", nlohmann::json::array())) {
@@ -34,8 +35,6 @@ void inherit_conditions(const std::vector<FilterCondition>& conditions, nlohmann
     input["filter"].push_back({{"column", condition.column}, {"op", get_name(condition.comparison)}, {"value", value}});
   }
 }
-
-}  // namespace
 
 void RoutingOptions::add_routing_options(CommandLine command) {
   input.add_options(command);

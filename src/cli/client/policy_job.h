@@ -40,6 +40,9 @@ struct PolicyJobOptions : RoutingOptions {
   [[nodiscard]] PolicyJob load_job(const std::string& kind, const std::vector<std::string>& text_columns) const;
 };
 
+// Appends those of `conditions` whose column the filter of `input` does not use.
+void inherit_conditions(const std::vector<FilterCondition>& conditions, nlohmann::json& input);
+
 // Throws kRefused, also for a policy that is too large for a request.
 Policy load_policy_file(const std::filesystem::path& path);
 

@@ -7,6 +7,27 @@
 #include "render/rule_text.h"
 
 namespace exactsplit {
+namespace {
+
+// Returns whether the policy's own filter selects rows with the training counts from the input of `job`. If not, the
+// filter's columns may have been redrawn, and a disjoint filter proves nothing.
+bool contains_training_rows(ClusterClient& client, const RoutingOptions& options, const PolicyJob& job) {
+  nlohmann::json input = job.request.job.at("input");
+  input.erase("filter");
+  inherit_conditions(job.policy.settings.filter, input);
+  JobRequest request = options.create_request("evaluate", input, {{"policy", &job.policy}}, {});
+  request.parameters["check_balance"] = false;
+  request.parameters["distinct_spellings"] = true;
+  try {
+    return compute_json_result(client, request).at("training_overlap") == "identical_counts";
+  } catch (const Error& error) {
+    // The training rows are valid, so an input without rows or with invalid ones under this filter differs from them.
+    if (error.get_kind() != ErrorKind::kRefused) throw;
+    return false;
+  }
+}
+
+}  // namespace
 
 void EvaluationOptions::add_options(CommandLine command) {
   policy_job.add_options(command);
@@ -41,6 +62,8 @@ nlohmann::json EvaluationOptions::compute_evaluation(const PolicyJob& job) const
   if (evaluation.at("training_overlap") == "unknown" && shares_training_file(client, status, evaluation.at("policy"))) {
     evaluation["training_overlap"] = "shared_files";
   }
+  if (evaluation.at("training_overlap") == "disjoint_filters" && contains_training_rows(client, policy_job, job))
+    evaluation["training_overlap"] = "none";
   warn_of_drift(evaluation);
   return evaluation;
 }

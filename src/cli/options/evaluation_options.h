@@ -14,7 +14,7 @@ struct EvaluationOptions {
   // Throws kRefused.
   [[nodiscard]] PolicyJob load_job() const;
   // Runs the job and returns its result, whose "training_overlap" also reflects the input files of the policy's job
-  // if the store has that. Throws as run_job does.
+  // if the store has that, and is "none" for a verified holdout. Throws as run_job does.
   [[nodiscard]] nlohmann::json compute_evaluation(const PolicyJob& job) const;
 };
 

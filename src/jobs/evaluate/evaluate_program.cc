@@ -132,7 +132,8 @@ class EvaluateProgram final : public StagedProgram {
 
   [[nodiscard]] const char* classify_training_overlap(const DecisionCounts& counts) const {
     if (counts == get_training_counts(parameters_.policy, counter_->get_router())) return "identical_counts";
-    return are_filters_disjoint(parameters_.policy.settings.filter, context_.job->settings.filter) ? "none" : "unknown";
+    return are_filters_disjoint(parameters_.policy.settings.filter, context_.job->settings.filter) ? "disjoint_filters"
+                                                                                                   : "unknown";
   }
 
   [[nodiscard]] std::set<std::string> list_balance_names(ColumnKind expected_kind) const {
