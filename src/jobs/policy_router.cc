@@ -63,16 +63,6 @@ void partition_by_threshold(const Dataset& dataset, const std::string& feature, 
   });
 }
 
-// Returns one text for all spellings that a conversion between file formats or tools may produce: 02134 and 2134.0,
-// North and NORTH.
-std::string fold_spelling(std::string text) {
-  constexpr double kMaxExactNumber = 1e15;
-  const std::optional<double> number = parse_number(text);
-  if (number && std::abs(*number) < kMaxExactNumber) return format_number(*number);
-  for (char& character : text) character = std::tolower(character, std::locale::classic());
-  return number ? text.erase(0, text.find_first_not_of('0')) : text;
-}
-
 // Throws kRefused if a row of `batch` goes right only because of the spelling of its category.
 void check_spellings(const Dataset& dataset, RowRange rows, uint64_t first_offset, const TextColumn& batch,
                      std::span<const NodePartition> partitions) {
@@ -120,6 +110,14 @@ std::vector<uint32_t> list_unfiltered_offsets(std::span<const uint8_t> classes) 
   }
   offsets.resize(row_count);
   return offsets;
+}
+
+std::string fold_spelling(std::string text) {
+  constexpr double kMaxExactNumber = 1e15;
+  const std::optional<double> number = parse_number(text);
+  if (number && std::abs(*number) < kMaxExactNumber) return format_number(*number);
+  for (char& character : text) character = std::tolower(character, std::locale::classic());
+  return number ? text.erase(0, text.find_first_not_of('0')) : text;
 }
 
 SpellingVariants parse_spelling_variants(const JsonField& parameters) {

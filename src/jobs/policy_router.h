@@ -17,6 +17,10 @@ namespace exactsplit {
 // How to read a text that differs from a split's category only in case or in the notation of a number.
 enum class SpellingVariants { kRefuse, kDistinct };
 
+// Returns one text for all spellings that a conversion between file formats or tools may produce: 02134 and 2134.0,
+// North and NORTH.
+std::string fold_spelling(std::string text);
+
 // Reads the optional member "distinct_spellings" of a job's parameters. Throws kRefused.
 SpellingVariants parse_spelling_variants(const JsonField& parameters);
 

@@ -190,6 +190,51 @@ def test_skips_protected_and_leaking_columns_unless_included(tmp_path, run_init)
     assert draft_job(run_init, "--include", "SEX", "--include", "fee")["features"] == sorted(["SEX", "fee", *usable])
 
 
+@pytest.mark.parametrize("file_argument", ["tables", "csv_tables"])
+def test_keeps_quantities_in_range_of_dates(tmp_path, run_init, file_argument):
+    random = np.random.default_rng(3)
+    ranges = {"salary": (44_000, 46_000), "gehalt": (33_000, 50_000), "opened": (33_000, 46_000)}
+    columns = {name: random.integers(*bounds, ROW_COUNT) for name, bounds in ranges.items()}
+    columns |= dict.fromkeys(["price", "cohort"], random.choice([199_901, 200_512], ROW_COUNT))
+    write_job(tmp_path, {}, **{file_argument: [create_table(**columns)]})
+    assert set(draft_job(run_init)["features"]) & set(columns) == {"salary", "gehalt", "price"}
+
+
+@pytest.mark.parametrize("name", ["sample_weight", "SamplingWeight", "weight", "fnlwgt", "survey_wt", "ipw"])
+def test_stops_at_sampling_weight(tmp_path, run_init, name):
+    weights = [1, 20] * 600
+    write_job(tmp_path, {}, [create_table(**{name: weights}, body_weight=weights, case_weight=[1] * ROW_COUNT)])
+    assert f'"{name}" resembles a sampling weight' in run_init("--label", "accepted", exit_code=2).stderr
+    assert name not in draft_job(run_init, "--exclude", name)["features"]
+    assert {name, "body_weight"} < set(draft_job(run_init, "--include", name)["features"])
+
+
+@pytest.mark.parametrize(
+    ("values", "message"),
+    [
+        ([datetime.date(2023, 1, 1), datetime.date(2023, 1, 2)] * 600, "constant allocation"),
+        (["2023-01-01", "2023-01-02"] * 600, "constant allocation"),
+        ([[1], [2]] * 600, "unsupported type"),
+        (["east", "East"] * 600, 'has both "East" and "east"'),
+        (list(range(ROW_COUNT)), "strata"),
+    ],
+    ids=["date", "date text", "list", "two spellings", "too many"],
+)
+def test_stops_at_unusable_strata(tmp_path, run_init, values, message):
+    write_job(tmp_path, {}, [create_table(batch=values)])
+    assert message in run_init(*COLUMNS, "--control", "control", "--strata", "batch", exit_code=2).stderr
+
+
+@pytest.mark.parametrize("file_argument", ["tables", "csv_tables"])
+@pytest.mark.parametrize(("first", "second"), [("NORTH", "North"), ("02134", "2134")])
+def test_stops_at_one_row_with_second_spelling(tmp_path, run_init, file_argument, first, second):
+    areas = [second, *[first, *(f"0{index}" for index in range(99))] * 12][:ROW_COUNT]
+    write_job(tmp_path, {}, **{file_argument: [create_table(area=areas, batch=np.arange(ROW_COUNT))]})
+    assert f'"area" has both "{first}" and "{second}"' in run_init("--label", "accepted", exit_code=2).stderr
+    assert "area" in draft_job(run_init, "--distinct-spellings")["categorical"]
+    assert "area" in draft_job(run_init, "--filter", "batch > 0")["categorical"]
+
+
 def test_prompts_for_positive_label_and_control_on_terminal(cluster, tmp_path):
     write_job(tmp_path, {}, [create_table(accepted=["yes", "no"] * 600)])
     controller, terminal = pty.openpty()

@@ -7,11 +7,10 @@
 #include "cli/client/policy_job.h"
 #include "cli/commands/commands.h"
 #include "cli/files.h"
+#include "cli/init/category_check.h"
 #include "cli/init/feature_selection.h"
 #include "common/canonical_json.h"
-#include "input/value_text.h"
 #include "model/job.h"
-#include "model/json_field.h"
 #include "model/text.h"
 #include "shard/class_summary.h"
 
@@ -28,27 +27,10 @@ struct InitOptions {
   std::string positive_label;
   std::string treatment_column;
   std::string control;
-  std::string strata_column;
   FeatureOptions features;
+  bool has_distinct_spellings = false;
   fs::path output_path;
 };
-
-// Refuses two values that differ only in case, or that spell the same number.
-void check_distinct_spellings(const std::map<std::string, uint64_t>& row_counts,
-                              const std::string& column_description) {
-  std::map<std::string, std::string> values_by_key;
-  for (const std::string& value : std::views::keys(row_counts)) {
-    const double number = parse_number(value).value_or(NAN);
-    const std::string key = std::isnan(number) ? convert_to_lower_case(value) : format_number(number);
-    if (const auto [entry, is_new] = values_by_key.emplace(key, value);
-        !is_new && !(std::abs(number) > kMaxJsonInteger)) {
-      throw_refused(
-          "{} has both {:?} and {:?}, which may be one value; correct the rows, or write the job file yourself "
-          "if they differ",
-          column_description, entry->second, value);
-    }
-  }
-}
 
 // Prints the `values` of a "describe" job, and returns the distinct normalized ones.
 std::vector<std::string> list_class_values(const nlohmann::json& values, const std::string& column_description,
@@ -64,13 +46,14 @@ std::vector<std::string> list_class_values(const nlohmann::json& values, const s
     throw_refused("{} is missing in {} rows; correct them, or exclude them with --filter", column_description,
                   row_counts.at(""));
   }
-  check_distinct_spellings(row_counts, column_description);
+  const auto keys = std::views::keys(row_counts);
+  std::vector<std::string> names(keys.begin(), keys.end());
+  check_distinct_spellings(names, column_description, "write the job file yourself");
   if (is_truncated || row_counts.size() < 2 || row_counts.size() > max_value_count) {
     throw_refused("{} has {}{} distinct values, expected {}{}", column_description, is_truncated ? "at least " : "",
                   row_counts.size(), max_value_count > 2 ? "2 to " : "", max_value_count);
   }
-  const auto names = std::views::keys(row_counts);
-  return {names.begin(), names.end()};
+  return names;
 }
 
 // Moves the value that `answer` names to the front. Asks on a terminal if `answer` is empty.
@@ -102,14 +85,14 @@ Draft draft_treatment(const InitOptions& options, const nlohmann::json& descript
       description.at("treatments"), fmt::format("treatment column {:?}", options.treatment_column), kMaxTreatmentCount);
   move_selection_to_front(values, options.control, "control", "--control");
   Draft treatment = {{"column", options.treatment_column}, {"values", values}};
-  if (options.strata_column.empty()) return treatment;
+  if (options.features.strata_column.empty()) return treatment;
   const auto is_strata_column = [&](const nlohmann::json& column) {
-    return column.at("name") == options.strata_column;
+    return column.at("name") == options.features.strata_column;
   };
   if (std::ranges::none_of(description.at("columns"), is_strata_column)) {
-    throw_refused("the input has no column {}; names are case-sensitive", quote_text(options.strata_column));
+    throw_refused("the input has no column {}; names are case-sensitive", quote_text(options.features.strata_column));
   }
-  treatment["strata"] = options.strata_column;
+  treatment["strata"] = options.features.strata_column;
   return treatment;
 }
 
@@ -149,11 +132,13 @@ void draft_features(ClusterClient& client, const InitOptions& options, nlohmann:
   }
   std::set<std::string> reserved_columns = {options.label_column};
   if (!options.treatment_column.empty()) reserved_columns.insert(options.treatment_column);
-  if (!options.strata_column.empty()) reserved_columns.insert(options.strata_column);
   FeatureSelection selection(description, reserved_columns, features);
   if (!selection.get_candidates().empty()) {
-    job["input"].erase("filter");
     job["label"] = draft.at("label");
+    if (draft.contains("treatment")) {
+      job["treatment"] = draft.at("treatment");
+      job["treatment"].erase("strata");
+    }
     job["features"] = selection.get_candidates();
     selection.add_features(compute_json_result(client, {.kind = "profile", .job = job}), draft);
   }
@@ -168,10 +153,10 @@ void draft_job(const InitOptions& options) {
   if (options.treatment_column.empty() && !options.control.empty()) throw_refused("--control requires --treatment");
   if (options.treatment_column == options.label_column)
     throw_refused("--label and --treatment must name different columns");
-  if (options.treatment_column.empty() && !options.strata_column.empty())
+  if (options.treatment_column.empty() && !options.features.strata_column.empty())
     throw_refused("--strata requires --treatment");
-  if (!options.strata_column.empty() &&
-      (options.strata_column == options.label_column || options.strata_column == options.treatment_column)) {
+  if (!options.features.strata_column.empty() && (options.features.strata_column == options.label_column ||
+                                                  options.features.strata_column == options.treatment_column)) {
     throw_refused("--strata must name a column other than those of --label and --treatment");
   }
   if (fs::is_regular_file(options.output_path)) {
@@ -187,6 +172,9 @@ void draft_job(const InitOptions& options) {
   draft["tree"] = {{"max_depth", TreeSettings().max_depth}, {"min_leaf_rows", TreeSettings().min_leaf_rows}};
   draft["cutoffs"] = Draft::array();
   draft_features(client, options, job, description, draft);
+  nlohmann::json resolved_job = draft;
+  resolved_job["input"] = job.at("input");
+  check_categories(client, resolved_job, !options.has_distinct_spellings);
   write_output(options.output_path, draft.dump(2) + "\n");
 }
 
@@ -201,7 +189,8 @@ void add_init_command(CommandLine parent) {
   command.add_option("--positive", options->positive_label, "The positive label. Default: 1 or true, else a prompt");
   command.add_option("--treatment", options->treatment_column, "Column with the treatment, if there is one");
   command.add_option("--control", options->control, "The control's value in that column. Default: a prompt");
-  command.add_option("--strata", options->strata_column, "Column within whose values the treatments were randomized");
+  command.add_option("--strata", options->features.strata_column,
+                     "Column within whose values the treatments were randomized");
   command.add_repeated_option("--exclude", options->features.excluded_columns, "Column that is no feature. Repeatable");
   command.add_repeated_option("--categorical", options->features.categorical_columns,
                               "Column that is a categorical feature. Repeatable");
@@ -209,6 +198,10 @@ void add_init_command(CommandLine parent) {
                               "Column that is a feature although it would be skipped, such as age. Repeatable");
   command.add_repeated_option("--missing", options->features.missing_values,
                               "Value that is missing in every feature, such as -999. Repeatable");
+  command.add_flag("--independent-rows", options->features.has_independent_rows,
+                   "Accept several rows for each identifier. If they are correlated, the tree fits noise");
+  command.add_flag("--distinct-spellings", options->has_distinct_spellings,
+                   "Accept categories that differ only in case or number notation");
   command.add_option("--output", options->output_path, "Create this file instead of writing to standard output");
   options->cluster.add_job_options(command);
   command.set_action(draft_job, options);

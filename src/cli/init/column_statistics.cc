@@ -9,6 +9,7 @@
 #include "input/csv/formatted_number.h"
 #include "input/date_text.h"
 #include "jobs/inspect/column_profile.h"
+#include "model/json_field.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -29,6 +30,8 @@ constexpr size_t kMinUnitExampleCount = 8;
 constexpr double kFirstDayNumber = 32874;
 constexpr double kLastDayNumber = 51135;
 constexpr uint64_t kMinDayNumberCount = 6;
+// A quantity hardly ever stays within ten years of day numbers, which is 4% on either side of its midpoint.
+constexpr double kMaxUnnamedDayRange = 3653;
 constexpr uint32_t kMinLeakageAccuracyPercent = 95;
 
 // Matches the words of a column name: "applicantAge_2" is " applicant Age 2 ".
@@ -53,6 +56,20 @@ bool has_identifier_name(const std::string& name) {
   return pattern.matches_name(name);
 }
 
+bool has_unit_identifier_name(const std::string& name) {
+  static const NamePattern pattern(
+      " (customer|cust|client|consumer|user|member|subscriber|visitor|person|patient|applicant|borrower|household"
+      "|account|acct|loan) ?(id|key|no|nr|nbr|num|number|uuid|guid|hash) $|^ (id|uid|uuid|customer|user|email) $");
+  return pattern.matches_name(name);
+}
+
+bool has_weight_name(const std::string& name) {
+  static const NamePattern pattern(
+      "(^| (samp|sample|sampling|survey|design|case|row|obs|observation|instance|class|freq|frequency|final|fnl"
+      "|propensity|probability|importance|ipw)) ?(weights?|wt|wgt|wght) $|^ (ipw|iptw|[pf]weight) $");
+  return pattern.matches_name(name);
+}
+
 // The names that pandas, Dask, Polars and R give to a row index.
 bool has_index_name(const std::string& name) {
   static const NamePattern pattern(
@@ -67,7 +84,8 @@ bool has_code_name(const std::string& name) {
 
 bool has_quantity_name(const std::string& name) {
   static const NamePattern pattern(
-      " (amount|amt|balance|bal|income|salary|price|cost|limit|payment|principal|debt|revenue|total|count|cnt|quantity"
+      " (amount|amt|balance|bal|income|salary|wages?|earnings|price|cost|limit|payment|principal|debt|revenue|total|"
+      "count|cnt|quantity"
       R"(|qty|score|days|months|years|cents|usd|eur|gbp)( \d+)? $)");
   return pattern.matches_name(name);
 }
@@ -94,7 +112,7 @@ bool has_protected_name(const std::string& name) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnStatistics, name, number_count, fraction_count, text_count, invalid_text_count,
                                    distinct_count, appears_unique, has_leading_zeros, minimum, maximum, text_examples,
-                                   label_accuracy_percent)
+                                   label_accuracy_percent, repetition)
 
 std::vector<ColumnStatistics> parse_column_statistics(const nlohmann::json& profile) { return profile.at("columns"); }
 
@@ -158,9 +176,27 @@ bool ColumnStatistics::has_dates() const {
   static const std::regex compact_date(R"((19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])?)");
   if (has_date_name(name)) return true;
   if (is_categorical()) return false;
-  if (std::regex_match(minimum, compact_date) && std::regex_match(maximum, compact_date)) return true;
-  return distinct_count >= kMinDayNumberCount && parse_formatted_number(minimum) >= kFirstDayNumber &&
-         parse_formatted_number(maximum) <= kLastDayNumber;
+  if (std::regex_match(minimum, compact_date) && std::regex_match(maximum, compact_date))
+    return minimum.size() > std::string_view("YYYYMM").size() || !has_quantity_name(name);
+  return has_day_numbers();
+}
+
+bool ColumnStatistics::has_day_numbers() const {
+  static const NamePattern event_pattern(" (date|day|dt|time|start|end|at|on|[a-z]{3,}ed) $|^ (date|dt) ");
+  const double first_day = parse_formatted_number(minimum);
+  const double last_day = parse_formatted_number(maximum);
+  if (distinct_count < kMinDayNumberCount || first_day < kFirstDayNumber || last_day > kLastDayNumber) return false;
+  return !has_quantity_name(name) && (last_day - first_day <= kMaxUnnamedDayRange || event_pattern.matches_name(name));
+}
+
+bool ColumnStatistics::resembles_row_weight() const {
+  return has_weight_name(name) && !is_categorical() && parse_formatted_number(minimum) >= 0;
+}
+
+bool ColumnStatistics::is_named_unit_identifier() const {
+  // The profile reads numbers as float64, which may round distinct integers beyond this limit to one value.
+  const bool may_be_rounded = number_count > text_count && parse_formatted_number(maximum) > kMaxJsonInteger;
+  return has_unit_identifier_name(name) && !may_be_rounded;
 }
 
 std::string ColumnStatistics::find_defect(uint64_t row_count) const {

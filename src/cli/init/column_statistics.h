@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "jobs/inspect/repetition_sample.h"
+
 namespace exactsplit {
 
 // One column of the result of a "profile" job, and what its name and values suggest.
@@ -21,6 +23,7 @@ struct ColumnStatistics {
   std::string maximum;
   std::vector<std::string> text_examples;
   uint32_t label_accuracy_percent = 0;
+  RepetitionStatistics repetition;
 
   // Ignores the texts whose normalized form is among `missing_values`.
   void remove_missing_values(const std::vector<std::string>& missing_values);
@@ -35,6 +38,11 @@ struct ColumnStatistics {
   // If not, the column is a quantity, even if it has texts.
   [[nodiscard]] bool is_categorical() const;
 
+  [[nodiscard]] bool has_dates() const;
+  [[nodiscard]] bool resembles_row_weight() const;
+  // Returns whether the name is that of a person's or an account's identifier, and the profile tells its values apart.
+  [[nodiscard]] bool is_named_unit_identifier() const;
+
   // Returns why the column cannot be a feature, or the empty string.
   [[nodiscard]] std::string find_defect(uint64_t row_count) const;
   // Returns why the column should probably not be a feature, or the empty string.
@@ -42,7 +50,7 @@ struct ColumnStatistics {
 
  private:
   [[nodiscard]] bool is_integer_identifier() const;
-  [[nodiscard]] bool has_dates() const;
+  [[nodiscard]] bool has_day_numbers() const;
 };
 
 std::vector<ColumnStatistics> parse_column_statistics(const nlohmann::json& profile);

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "cli/init/column_statistics.h"
+#include "cli/init/repeated_rows.h"
 #include "common/canonical_json.h"
 #include "common/error.h"
 #include "input/csv/formatted_number.h"
@@ -48,6 +49,13 @@ bool contains_name(const std::vector<std::string>& names, const std::string& nam
       message);
 }
 
+[[noreturn]] void throw_unusable_strata(const std::string& name, std::string_view content) {
+  throw_refused(
+      "cannot use --strata {}: it holds {}. A policy refuses rows of a new stratum, such as a later date; select a "
+      "period of constant allocation with --filter instead",
+      quote_text(name), content);
+}
+
 }  // namespace
 
 FeatureSelection::FeatureSelection(const nlohmann::json& description, const std::set<std::string>& reserved,
@@ -60,11 +68,10 @@ FeatureSelection::FeatureSelection(const nlohmann::json& description, const std:
     const std::string name = column.at("name");
     absent_names.erase(name);
     if (reserved.contains(name)) continue;
-    if (contains_name(options_.excluded_columns, name)) {
-      skip_reasons_[name] = "--exclude or an equality in the filter names it";
-    } else if (name.empty()) {
+    if (name.empty()) {
       skip_reasons_[name] = "it has no name";
     } else if (column.at("type") == "unsupported") {
+      if (name == options_.strata_column) throw_unusable_strata(name, "dates or another unsupported type");
       skip_reasons_[name] = "its type is unsupported";
     } else if (column.at("file_count") != description.at("file_count")) {
       skip_reasons_[name] = "a file lacks it or has it twice";
@@ -72,6 +79,8 @@ FeatureSelection::FeatureSelection(const nlohmann::json& description, const std:
       candidates_.push_back(name);
       if (column.at("has_leading_zeros")) zero_padded_columns_.insert(name);
     }
+    if (contains_name(options_.excluded_columns, name))
+      skip_reasons_[name] = "--exclude or an equality in the filter names it";
   }
   if (!absent_names.empty())
     throw_refused("the input has no column {}; names are case-sensitive", quote_text(*absent_names.begin()));
@@ -79,9 +88,18 @@ FeatureSelection::FeatureSelection(const nlohmann::json& description, const std:
 
 void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ordered_json& job) {
   std::vector<ColumnStatistics> unreadable_columns;
+  std::vector<ColumnStatistics> possible_identifiers;
   for (ColumnStatistics& column : parse_column_statistics(profile)) {
     column.has_leading_zeros |= zero_padded_columns_.contains(column.name);
     column.remove_missing_values(options_.missing_values);
+    if (column.name == options_.strata_column) {
+      if (column.has_dates()) throw_unusable_strata(column.name, "dates");
+      continue;
+    }
+    const bool is_excluded = contains_name(options_.excluded_columns, column.name);
+    // Excluding an identifier does not make its rows independent. An excluded quantity may record the treatment.
+    if (!is_excluded || column.fraction_count == 0) possible_identifiers.push_back(column);
+    if (is_excluded) continue;
     if (std::string reason = find_skip_reason(column, profile.at("row_count")); !reason.empty()) {
       skip_reasons_[column.name] = std::move(reason);
       continue;
@@ -91,6 +109,14 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
                     R"(--csv '{{"encoding":NAME}}' with a name such as "windows-1252")",
                     quote_text(column.name));
     }
+    if (column.resembles_row_weight() && !contains_name(options_.included_columns, column.name) &&
+        !contains_name(options_.categorical_columns, column.name)) {
+      throw_refused(
+          "cannot draft a job: column {} resembles a sampling weight, but a job counts every row once, so its rates "
+          "would be those of the sample; use the rows from before the sampling, or pass --exclude to accept that, or "
+          "--include if the column is a feature",
+          quote_text(column.name));
+    }
     job["features"].push_back(column.name);
     if (contains_name(options_.categorical_columns, column.name) || column.is_categorical()) {
       job["categorical"].push_back(column.name);
@@ -99,6 +125,7 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
     }
   }
   if (!unreadable_columns.empty()) throw_unreadable_numbers(unreadable_columns);
+  if (!options_.has_independent_rows) check_independent_rows(possible_identifiers);
 }
 
 std::string FeatureSelection::find_skip_reason(const ColumnStatistics& column, uint64_t row_count) const {

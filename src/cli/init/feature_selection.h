@@ -16,20 +16,23 @@ struct FeatureOptions {
   std::vector<std::string> included_columns;
   std::vector<std::string> categorical_columns;
   std::vector<std::string> missing_values;  // Normalized texts.
+  std::string strata_column;
+  bool has_independent_rows = false;
 };
 
 // Decides which columns become the features of a drafted job. Not thread-safe.
 class FeatureSelection {
  public:
   // `description` is the result of a "describe" job. `reserved` are the label and treatment columns. Throws kRefused if
-  // the input lacks a column that `options` names.
+  // the input lacks a column that `options` names, or if the strata have an unusable type.
   FeatureSelection(const nlohmann::json& description, const std::set<std::string>& reserved, FeatureOptions options);
 
-  // Returns the columns whose type is usable.
+  // Returns the columns to profile: those whose type is usable, even if excluded, and the strata.
   [[nodiscard]] const std::vector<std::string>& get_candidates() const { return candidates_; }
 
   // Adds "features" and "categorical" to `job`. `profile` is the result of a "profile" job over the candidates. Throws
-  // kRefused if a numeric feature has values that the job could not read.
+  // kRefused if a numeric feature has values that the job could not read, for row weights, for dates as strata, and if
+  // the rows are not independent.
   void add_features(const nlohmann::json& profile, nlohmann::ordered_json& job);
 
   // Returns one line for each column that is no feature, with the reason.

@@ -13,28 +13,22 @@
 
 namespace exactsplit {
 
-DistinctSample::Entries DistinctSample::list_entries() const {
-  Entries entries(row_counts_.begin(), row_counts_.end());
-  std::ranges::sort(entries);
-  entries.resize(std::min(entries.size(), kCapacity));
-  return entries;
-}
-
-void DistinctSample::remove_excess_entries() {
-  max_hash_ = list_entries().back().first;
-  std::erase_if(row_counts_, [this](const auto& entry) { return entry.first > max_hash_; });
+void ColumnProfile::add_hash(uint64_t hash, size_t index) {
+  sample_.add_hash(hash, 1);
+  repetition_sample_.add_row(hash, row_classes_.empty() ? 0 : row_classes_[row_count_ + index]);
 }
 
 template <typename Number>
 void ColumnProfile::add_numbers(std::span<const Number> numbers) {
-  for (const double number : numbers) {
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    const double number = numbers[index];
     if (std::isnan(number)) continue;
     ++number_count_;
     fraction_count_ += number != std::trunc(number);
     minimum_ = std::min(minimum_, number);
     maximum_ = std::max(maximum_, number);
     // Without the complement, 0 would have the hash 0 and be in every sample.
-    sample_.add_hash(mix_bits(~std::bit_cast<uint64_t>(number)), 1);
+    add_hash(mix_bits(~std::bit_cast<uint64_t>(number)), index);
   }
 }
 
@@ -87,7 +81,7 @@ void ColumnProfile::append_indices(std::span<const uint32_t> indices) {
     } else {
       ++text_count_;
       invalid_text_count_ += parsed->is_invalid_utf8;
-      sample_.add_hash(parsed->hash, 1);
+      add_hash(parsed->hash, 0);
     }
     visit_sampled_rows(1, [&](SampledRow row, size_t /*index*/) {
       parsed->number ? label_sample_.add_number(row, *parsed->number) : label_sample_.add_text(row, parsed->hash);
@@ -107,10 +101,8 @@ Bytes ColumnProfile::encode_profile() const {
     writer.write_fixed(hash);
     writer.write_string(text);
   }
-  for (const auto& [hash, row_count] : sample_.list_entries()) {
-    writer.write_fixed(hash);
-    writer.write_varint(row_count);
-  }
+  sample_.encode_sample(writer);
+  repetition_sample_.encode_sample(writer);
   return writer.take_bytes();
 }
 
@@ -125,16 +117,14 @@ void ColumnProfile::add_encoded_profile(ByteView encoded) {
     const auto hash = reader.read_fixed<uint64_t>();
     add_example(hash, reader.read_string());
   }
-  while (!reader.is_at_end()) {
-    const auto hash = reader.read_fixed<uint64_t>();
-    sample_.add_hash(hash, reader.read_varint());
-  }
+  sample_.add_encoded_sample(reader);
+  repetition_sample_.add_encoded_sample(reader);
 }
 
 nlohmann::json ColumnProfile::convert_to_json() const {
   const DistinctSample::Entries entries = sample_.list_entries();
   uint64_t distinct_count = entries.size();
-  if (entries.size() == DistinctSample::kCapacity) {
+  if (entries.size() == kDistinctSampleCapacity) {
     const double estimate = (entries.size() - 1) / std::ldexp(entries.back().first, -64);
     distinct_count = std::max<double>(entries.size(), std::min<double>(estimate, number_count_ + text_count_));
   }
@@ -149,6 +139,7 @@ nlohmann::json ColumnProfile::convert_to_json() const {
           {"minimum", format_number(minimum_)},
           {"maximum", format_number(maximum_)},
           {"distinct_count", distinct_count},
+          {"repetition", repetition_sample_.compute_statistics()},
           {"appears_unique", std::ranges::all_of(entries, [](const auto& entry) { return entry.second == 1; })}};
 }
 

@@ -4,45 +4,25 @@
 #include <cstdint>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
-#include <unordered_map>
 #include <vector>
 
 #include "common/bytes.h"
 #include "input/column_sink.h"
 #include "jobs/inspect/label_sample.h"
+#include "jobs/inspect/repetition_sample.h"
 
 namespace exactsplit {
-
-// The distinct values with the kCapacity least hashes, each with its exact row count: a uniform sample that is
-// independent of row order and merge order. Not thread-safe.
-class DistinctSample {
- public:
-  static constexpr size_t kCapacity = 256;
-  using Entries = std::vector<std::pair<uint64_t, uint64_t>>;  // Hash and row count.
-
-  void add_hash(uint64_t hash, uint64_t row_count) {
-    if (hash > max_hash_) return;
-    row_counts_[hash] += row_count;
-    if (row_counts_.size() == 2 * kCapacity) remove_excess_entries();
-  }
-
-  // Returns the sample in ascending order of the hashes.
-  [[nodiscard]] Entries list_entries() const;
-
- private:
-  void remove_excess_entries();
-
-  uint64_t max_hash_ = UINT64_MAX;
-  std::unordered_map<uint64_t, uint64_t> row_counts_;
-};
 
 // Mergeable statistics of one column's cells. Text that is not numeric is counted, not refused. Not thread-safe.
 class ColumnProfile final : public ColumnSink {
  public:
   static constexpr size_t kMaxExampleCount = 32;
+  static constexpr size_t kDistinctSampleCapacity = 256;
 
-  // `sampled_rows` are ordered by offset, and must outlive the profile.
-  explicit ColumnProfile(std::span<const SampledRow> sampled_rows = {}) : sampled_rows_(sampled_rows) {}
+  // `sampled_rows` are ordered by offset. Without `row_classes`, all rows pass the filter and have one treatment. Both
+  // must outlive the profile.
+  explicit ColumnProfile(std::span<const SampledRow> sampled_rows = {}, std::span<const uint8_t> row_classes = {})
+      : sampled_rows_(sampled_rows), row_classes_(row_classes) {}
 
   [[nodiscard]] bool is_numeric() const override { return true; }
   void append_numbers(NumericBatch values) override;
@@ -64,6 +44,8 @@ class ColumnProfile final : public ColumnSink {
 
   template <typename Number>
   void add_numbers(std::span<const Number> numbers);
+  // Adds the value of the row at `index` in the current batch to the samples of values.
+  void add_hash(uint64_t hash, size_t index);
   ParsedText parse_text(std::string_view text);
   void add_example(uint64_t hash, std::string_view text);
   // Advances by a batch, and calls `visit` with each sampled row in it and its index in the batch.
@@ -71,6 +53,7 @@ class ColumnProfile final : public ColumnSink {
   void visit_sampled_rows(size_t batch_size, Visitor visit);
 
   std::span<const SampledRow> sampled_rows_;  // Those that are still to be appended.
+  std::span<const uint8_t> row_classes_;
   uint64_t row_count_ = 0;
   uint64_t number_count_ = 0;
   uint64_t fraction_count_ = 0;  // Numbers that are not integers.
@@ -79,7 +62,8 @@ class ColumnProfile final : public ColumnSink {
   double minimum_ = INFINITY;
   double maximum_ = -INFINITY;
   uint64_t zero_padded_count_ = 0;  // Dictionary entries such as "02134".
-  DistinctSample sample_;
+  DistinctSample sample_{kDistinctSampleCapacity};
+  RepetitionSample repetition_sample_;
   LabelSample label_sample_;
   std::map<uint64_t, std::string> text_examples_;  // The distinct texts with the least hashes.
   char decimal_separator_ = '.';

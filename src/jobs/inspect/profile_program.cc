@@ -27,19 +27,22 @@ class ProfileStep final : public Step {
   }
 
   [[nodiscard]] StepLayout get_layout() const override {
-    constexpr uint64_t kBytesPerSampleEntry = 10;
+    constexpr uint64_t kEntryCount = ColumnProfile::kDistinctSampleCapacity + RepetitionSample::kCapacity;
     StepLayout layout{.phase = "profile", .progress_end = 1};
     for (uint32_t index = 0; index < context_.job->columns.size(); ++index) {
       layout.tiles.push_back(
           {.group_index = index,
-           .partial_bytes = kBytesPerSampleEntry * DistinctSample::kCapacity + LabelSample::kMaxEncodedBytes});
+           .partial_bytes = DistinctSample::kTypicalEntryBytes * kEntryCount + LabelSample::kMaxEncodedBytes});
     }
     return layout;
   }
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
     const auto sampled_rows = get_sampled_rows(shard);
-    ColumnProfile profile(*sampled_rows);
+    const Settings& settings = context_.job->settings;
+    const auto row_classes = settings.treatment.column || !settings.filter.empty() ? get_row_classes(context_, shard)
+                                                                                   : std::make_shared<RowClasses>();
+    ColumnProfile profile(*sampled_rows, *row_classes);
     context_.dataset->read_cells(get_column_name(task), shard, profile);
     return profile.encode_profile();
   }
@@ -105,8 +108,6 @@ class ProfileProgram final : public StagedProgram {
 void validate_profile_request(const nlohmann::json& parameters, const Job& job) {
   JsonField(parameters, "parameters").check_keys({});
   if (job.columns.empty()) throw_refused("cannot profile the input: $.features lists no column");
-  if (!job.settings.filter.empty())
-    throw_refused("cannot profile the input: a profile covers all rows; remove $.input.filter");
 }
 
 std::unique_ptr<JobProgram> create_profile_program(const JobContext& context) {
