@@ -31,8 +31,9 @@ struct PreparedStep {
 
 struct TileComputed {
   uint32_t tile_index = 0;
-  std::vector<Bytes> partials;  // Empty if there was no shard to compute.
-  double seconds = 0;           // Without the time in which the tasks waited for input.
+  std::vector<RowRange> shards;  // As in ComputeTile.
+  std::vector<Bytes> partials;   // Together they cover each row of `shards` once.
+  double seconds = 0;            // Without the time in which the tasks waited for input.
 };
 
 struct TileMerged {
@@ -45,12 +46,6 @@ struct TileFinalized {
   TileResult result;
 };
 
-struct StolenTaskComputed {
-  uint32_t tile_index = 0;
-  Bytes partial;
-  double seconds = 0;
-};
-
 struct ShardStateExported {
   RowRange shard;
   Bytes state;
@@ -58,8 +53,7 @@ struct ShardStateExported {
 
 struct ShardStateImported {};
 
-using TaskResult =
-    std::variant<TileComputed, TileMerged, TileFinalized, StolenTaskComputed, ShardStateExported, ShardStateImported>;
+using TaskResult = std::variant<TileComputed, TileMerged, TileFinalized, ShardStateExported, ShardStateImported>;
 
 struct Admission {
   wire::Capacity capacity;
@@ -98,18 +92,19 @@ struct PrepareStep {
   DecisionLog decisions;
 };
 
-// Compute partial sums over this member's shards. Reply: TileComputed.
+// Announces the step's ComputeTile actions that are not stolen, so that their input is read ahead. They follow in this
+// order, but any of the tiles and shards may be omitted.
+struct AnnounceTiles {
+  std::vector<uint32_t> tile_indices;  // Ascending.
+  std::vector<RowRange> shards;
+};
+
+// Compute the tile over `shards`, which may be those of other members. Reply: TileComputed.
 struct ComputeTile {
   StepToken token;
   TileTask task;
-  RangeSet skipped_shards;  // Indices in BeginEpoch::shards.
-};
-
-// Compute partial sums over another member's shard. Reply: StolenTaskComputed for each task.
-struct ComputeStolenTasks {
-  StepToken token;
-  RowRange shard;
-  std::vector<TileTask> tasks;
+  std::vector<RowRange> shards;  // Disjoint.
+  bool is_stolen = false;
 };
 
 // Reply: ShardStateExported.
@@ -171,7 +166,7 @@ struct StoreOutcome {
   std::optional<Error> error;
 };
 
-using Action = std::variant<SendMessage, BeginEpoch, PrepareStep, ComputeTile, ComputeStolenTasks, ExportShardState,
+using Action = std::variant<SendMessage, BeginEpoch, PrepareStep, AnnounceTiles, ComputeTile, ExportShardState,
                             ImportShardState, MergeTile, FinalizeTile, RequestAdmission, ReleaseAdmission,
                             LoadStoreSnapshot, StorePlan, StoreCheckpoints, RecordStatistics, StoreOutcome>;
 using ActionQueue = std::vector<Action>;

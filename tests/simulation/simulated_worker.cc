@@ -132,10 +132,7 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
 
 void SimulatedWorker::perform_action(SendMessage& action) { cluster_.send_message(*this, std::move(action)); }
 
-void SimulatedWorker::perform_action(const BeginEpoch& action) {
-  shards_ = action.shards;
-  queued_tasks_.clear();
-}
+void SimulatedWorker::perform_action(const BeginEpoch& /*action*/) { queued_tasks_.clear(); }
 
 void SimulatedWorker::perform_action(const PrepareStep& action) {
   cluster_.check_decisions(action.decisions);
@@ -158,30 +155,19 @@ Bytes SimulatedWorker::compute_partial(const TileTask& task, RowRange shard, Sec
 }
 
 void SimulatedWorker::perform_action(const ComputeTile& action) {
-  ++cluster_.computed_tile_count;
-  TileComputed result{action.task.tile_index};
+  ++(action.is_stolen ? cluster_.stolen_task_count : cluster_.computed_tile_count);
+  TileComputed result{action.task.tile_index, action.shards};
   const std::vector<TileLayout>& tiles = layouts_.at(step_index_).tiles;
-  for (size_t index = 0; index < shards_.size(); ++index) {
-    if (action.skipped_shards.contains(index)) continue;
-    result.partials.push_back(compute_partial(action.task, shards_[index], result.seconds));
+  for (const RowRange shard : action.shards) {
+    if (!RangeSet(shard).compute_difference(list_readable_rows()).empty()) {
+      throw SafetyViolation(fmt::format("machine={} cannot read rows {}", machine_, RangeSet(shard).to_string()));
+    }
+    result.partials.push_back(compute_partial(action.task, shard, result.seconds));
     if (tiles[result.tile_index].reads_shard_state) {
-      cluster_.missing_state_count += tiles.size() - shard_states_[shards_[index]].size();
+      cluster_.missing_state_count += tiles.size() - shard_states_[shard].size();
     }
   }
   enqueue_task(action.task.tile_index, {action.token, result.seconds, std::move(result)});
-}
-
-void SimulatedWorker::perform_action(const ComputeStolenTasks& action) {
-  if (!RangeSet(action.shard).compute_difference(list_readable_rows()).empty()) {
-    throw SafetyViolation(
-        fmt::format("machine={} cannot read the stolen rows {}", machine_, RangeSet(action.shard).to_string()));
-  }
-  for (const TileTask& task : action.tasks) {
-    ++cluster_.stolen_task_count;
-    StolenTaskComputed result{task.tile_index};
-    result.partial = compute_partial(task, action.shard, result.seconds);
-    enqueue_task(task.tile_index, {action.token, result.seconds, std::move(result)});
-  }
 }
 
 void SimulatedWorker::perform_action(const ExportShardState& action) {

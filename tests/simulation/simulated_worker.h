@@ -57,7 +57,6 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void perform_action(const BeginEpoch& action);
   void perform_action(const PrepareStep& action);
   void perform_action(const ComputeTile& action);
-  void perform_action(const ComputeStolenTasks& action);
   void perform_action(const ExportShardState& action);
   void perform_action(const ImportShardState& action);
   void perform_action(const MergeTile& action);
@@ -67,6 +66,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void perform_action(const StorePlan& action);
   void perform_action(const StoreCheckpoints& action);
   void perform_action(const StoreOutcome& action);
+  void perform_action(const AnnounceTiles& /*action*/) {}
   void perform_action(const ReleaseAdmission& /*action*/) {}
   void perform_action(const RecordStatistics& /*action*/) {}
 
@@ -79,7 +79,6 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   std::multimap<uint32_t, ComputeTask> queued_tasks_;
   bool is_computing_ = false;
   std::shared_ptr<Participant> participant_;
-  std::vector<RowRange> shards_;
   uint32_t step_index_ = 0;
   std::map<RowRange, RangeSet> shard_states_;  // The step's tiles that were computed over each shard.
   uint64_t state_ = 0;

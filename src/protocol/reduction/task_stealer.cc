@@ -120,16 +120,14 @@ void TaskStealer::handle_reply(const wire::StealReply& reply) {
     stolen_shards_.insert(batch_.shard);
     latest_grants_[batch_.shard] = {victim, request_id_, now_};
   }
-  ComputeStolenTasks action{tasks_.get_token(), batch_.shard};
   for (const Range& range : positions.get_ranges()) {
     for (size_t position = range.begin; position < range.end; ++position) {
-      action.tasks.push_back(tasks_.get_tile(position).task);
+      actions_.emplace_back(ComputeTile{tasks_.get_token(), tasks_.get_tile(position).task, {batch_.shard}, true});
       if (batch_.is_returned) continue;
       tasks_.add_stolen_task(position, batch_.shard);
       kept_positions_.insert(position);
     }
   }
-  actions_.emplace_back(std::move(action));
 }
 
 void TaskStealer::handle_task_computed(size_t position, Bytes partial, Seconds seconds) {

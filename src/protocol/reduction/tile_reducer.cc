@@ -122,6 +122,9 @@ void TileReducer::handle_result(TaskResult result) {
 
 void TileReducer::apply_result(TileComputed result) {
   const size_t position = *tasks_.find_position(result.tile_index);
+  if (!result.shards.empty() && std::ranges::count(tasks_.get_resources().shards, result.shards.front()) == 0) {
+    return stealer_.handle_task_computed(position, std::move(result.partials.front()), result.seconds);
+  }
   load_meter_.record_tile(position, tasks_.has_given_task(position) ? std::nullopt : std::optional(result.seconds));
   tasks_.add_own_result(position, std::move(result.partials));
 }
@@ -136,10 +139,6 @@ void TileReducer::apply_result(const TileFinalized& result) {
   Tile& tile = *find_tile(result.tile_index);
   send_credits(tile);
   tile.is_acknowledged = true;
-}
-
-void TileReducer::apply_result(StolenTaskComputed result) {
-  stealer_.handle_task_computed(*tasks_.find_position(result.tile_index), std::move(result.partial), result.seconds);
 }
 
 void TileReducer::apply_result(ShardStateExported result) {

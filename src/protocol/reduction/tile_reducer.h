@@ -56,7 +56,6 @@ class TileReducer {
   void apply_result(TileComputed result);
   void apply_result(TileMerged result);
   void apply_result(const TileFinalized& result);
-  void apply_result(StolenTaskComputed result);
   void apply_result(ShardStateExported result);
   void apply_result(ShardStateImported result);
 

@@ -25,13 +25,16 @@ TileTasks::TileTasks(StepToken token, const std::vector<ScheduledTile>& tiles, c
       resources_(resources),
       actions_(actions),
       max_running_task_count_(has_peers ? kRunningTasksPerThread * resources.thread_count : SIZE_MAX) {
+  AnnounceTiles announcement{.shards = resources.shards};
   uint64_t row_count = 0;
   for (const RowRange& shard : resources.shards) row_count += shard.size();
   for (const ScheduledTile& tile : tiles) {
     tiles_.push_back({.schedule = tile, .own_row_count = row_count});
     uses_shard_state_ |= tile.layout.reads_shard_state;
     if (is_stealable(tile.layout)) stealable_end_ = tiles_.size();
+    announcement.tile_indices.push_back(tile.task.tile_index);
   }
+  actions_.emplace_back(std::move(announcement));
 }
 
 std::optional<size_t> TileTasks::find_position(uint32_t tile_index) const {
@@ -52,7 +55,11 @@ void TileTasks::start_tasks(bool has_shard_state) {
     if (tile.schedule.layout.reads_shard_state && !has_shard_state) return;
     ++running_tile_count_;
     running_task_count_ += count_own_tasks(tile);
-    actions_.emplace_back(ComputeTile{token_, tile.schedule.task, tile.given_shards});
+    ComputeTile action{token_, tile.schedule.task};
+    for (size_t index = 0; index < resources_.shards.size(); ++index) {
+      if (!tile.given_shards.contains(index)) action.shards.push_back(resources_.shards[index]);
+    }
+    actions_.emplace_back(std::move(action));
   }
 }
 

@@ -16,20 +16,15 @@ std::vector<ByteView> list_views(const std::vector<Bytes>& partials) { return {p
 }  // namespace
 
 struct StepExecutor::TileAccumulator {
-  std::shared_ptr<const std::vector<RowRange>> shards;
+  ComputeTile action;
   uint64_t generation = 0;
-  std::weak_ptr<ReadPlan> read_plan;
+  std::weak_ptr<ReadPlan> read_plan;           // Empty for a stolen tile.
+  std::vector<uint64_t> planned_task_indices;  // In read_plan, for each shard.
   std::atomic<size_t> next_shard_index = 0;
   std::mutex mutex;
-  size_t pending_shard_count = 0;
+  size_t finished_shard_count = 0;
   std::vector<Bytes> partials;
   double seconds = 0;
-};
-
-struct StepExecutor::StolenBatch {
-  ComputeStolenTasks action;
-  std::mutex mutex;
-  std::optional<PlannedReads> reads;
 };
 
 StepExecutor::StepExecutor(EngineResources& resources, std::shared_ptr<JobLoader> loader, ExecutorCallbacks callbacks)
@@ -83,35 +78,34 @@ void StepExecutor::post_result(StepToken token, TaskResult result) const {
   });
 }
 
-void StepExecutor::start_action(const BeginEpoch& action) {
-  epoch_ = action;
-  shards_ = std::make_shared<const std::vector<RowRange>>(action.shards);
-}
+void StepExecutor::start_action(const BeginEpoch& action) { epoch_ = action; }
 
 void StepExecutor::start_action(PrepareStep action) {
   ++generation_;
-  next_tile_index_ = 0;
   const StepToken token = action.token;
   resources_.event_loop.run_blocking(guard_task<std::lock_guard<std::mutex>>(
-      preparation_mutex_, token, {},
-      [this, token, epoch = epoch_, shards = shards_, decisions = std::move(action.decisions)] {
-        callbacks_.post_prepared_step(token, prepare_step(epoch, shards, decisions));
+      preparation_mutex_, token, {}, [this, token, epoch = epoch_, decisions = std::move(action.decisions)] {
+        callbacks_.post_prepared_step(token, prepare_step(epoch, decisions));
       }));
 }
 
-PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch,
-                                        const std::shared_ptr<const std::vector<RowRange>>& shards,
-                                        const DecisionLog& decisions) {
+PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions) {
   replace_read_plan(nullptr);
   if (!context_) context_ = loader_->load_context(*epoch.plan, epoch.slot);
   if (!program_ || applied_decision_count_ < decisions.size()) advance_program(decisions);
   if (!step_) return {};
-  StepLayout layout = step_->get_layout();
-  const auto list_reads = [step = step_.get(), shards](uint64_t task_index) {
-    return step->list_reads(task_index / shards->size(), (*shards)[task_index % shards->size()]);
+  return {step_->get_layout(), std::bind_front(&Step::merge_entry, step_.get())};
+}
+
+void StepExecutor::start_action(AnnounceTiles action) {
+  announcement_ = std::make_shared<const AnnounceTiles>(std::move(action));
+  next_planned_task_index_ = 0;
+  const size_t shard_count = announcement_->shards.size();
+  const auto list_reads = [step = step_.get(), tiles = announcement_, shard_count](uint64_t task_index) {
+    return step->list_reads(tiles->tile_indices[task_index / shard_count], tiles->shards[task_index % shard_count]);
   };
-  replace_read_plan(std::make_shared<ReadPlan>(*context_->dataset, layout.tiles.size() * shards->size(), list_reads));
-  return {std::move(layout), std::bind_front(&Step::merge_entry, step_.get())};
+  replace_read_plan(
+      std::make_shared<ReadPlan>(*context_->dataset, announcement_->tile_indices.size() * shard_count, list_reads));
 }
 
 // The previous plan is destroyed after the lock is released.
@@ -137,40 +131,46 @@ void StepExecutor::advance_program(const DecisionLog& decisions) {
   program_ = std::move(program);
 }
 
-void StepExecutor::start_action(const ComputeTile& action) {
-  const auto accumulator = std::make_shared<TileAccumulator>(shards_, generation_.load());
-  accumulator->pending_shard_count = shards_->size() - action.skipped_shards.size();
-  if (accumulator->pending_shard_count == 0) post_result(action.token, TileComputed{action.task.tile_index});
-  if (const std::lock_guard lock(read_plan_mutex_); read_plan_) {
+void StepExecutor::start_action(ComputeTile action) {
+  if (action.shards.empty()) return post_result(action.token, TileComputed{action.task.tile_index});
+  const auto accumulator = std::make_shared<TileAccumulator>(std::move(action), generation_.load());
+  if (const std::lock_guard lock(read_plan_mutex_); read_plan_ && !accumulator->action.is_stolen) {
     accumulator->read_plan = read_plan_;
-    const uint64_t first_task_index = action.task.tile_index * shards_->size();
-    read_plan_->skip_tasks({next_tile_index_ * shards_->size(), first_task_index});
-    for (const Range& indices : action.skipped_shards.get_ranges()) {
-      read_plan_->skip_tasks({first_task_index + indices.begin, first_task_index + indices.end});
-    }
+    accumulator->planned_task_indices = select_planned_tasks(accumulator->action, *read_plan_);
   }
-  next_tile_index_ = action.task.tile_index + 1;
-  for (uint32_t index = 0; index < resources_.memory_budget.get_thread_count(); ++index) {
-    submit_next_shard(action, accumulator);
+  for (uint32_t index = 0; index < resources_.memory_budget.get_thread_count(); ++index) submit_next_shard(accumulator);
+}
+
+std::vector<uint64_t> StepExecutor::select_planned_tasks(const ComputeTile& action, ReadPlan& read_plan) {
+  const auto& [tile_indices, shards] = *announcement_;
+  const uint64_t first_task_index =
+      (std::ranges::lower_bound(tile_indices, action.task.tile_index) - tile_indices.begin()) * shards.size();
+  std::vector<uint64_t> task_indices;
+  for (size_t index = 0; index < shards.size() && task_indices.size() < action.shards.size(); ++index) {
+    if (shards[index] != action.shards[task_indices.size()]) continue;
+    task_indices.push_back(first_task_index + index);
+    read_plan.skip_tasks({std::exchange(next_planned_task_index_, task_indices.back() + 1), task_indices.back()});
   }
+  return task_indices;
 }
 
 // A task submits the next one when it starts, so the queue's memory does not grow with the shard count.
-void StepExecutor::submit_next_shard(const ComputeTile& action, const std::shared_ptr<TileAccumulator>& accumulator) {
-  size_t index = accumulator->next_shard_index++;
-  while (action.skipped_shards.contains(index)) index = accumulator->next_shard_index++;
-  if (index >= accumulator->shards->size()) return;
-  const RowRange shard = (*accumulator->shards)[index];
-  submit_task(action.token, action.task, shard, [=, this] {
+void StepExecutor::submit_next_shard(const std::shared_ptr<TileAccumulator>& accumulator) {
+  const ComputeTile& action = accumulator->action;
+  const size_t index = accumulator->next_shard_index++;
+  if (index >= action.shards.size()) return;
+  submit_task(action.token, action.task, action.shards[index], [=, this] {
     // The task that submitted this one may have been outdated already.
     if (accumulator->generation != generation_) return;
-    submit_next_shard(action, accumulator);
-    compute_shard(action, index, *accumulator);
+    submit_next_shard(accumulator);
+    compute_shard(index, *accumulator);
   });
 }
 
-void StepExecutor::compute_shard(const ComputeTile& action, size_t shard_index, TileAccumulator& accumulator) {
-  const RowRange shard = (*accumulator.shards)[shard_index];
+void StepExecutor::compute_shard(size_t shard_index, TileAccumulator& accumulator) {
+  const ComputeTile& action = accumulator.action;
+  const RowRange shard = action.shards[shard_index];
+  const uint32_t thread_count = resources_.memory_budget.get_thread_count();
   const Stopwatch stopwatch;
   const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
   Bytes partial;
@@ -178,8 +178,8 @@ void StepExecutor::compute_shard(const ComputeTile& action, size_t shard_index, 
     const ReadingScope scope(loader_->get_job_id(), shard);
     const std::shared_ptr<ReadPlan> read_plan = accumulator.read_plan.lock();
     const PlannedReads reads =
-        read_plan ? read_plan->start_task(action.task.tile_index * accumulator.shards->size() + shard_index)
-                  : PlannedReads();
+        read_plan ? read_plan->start_task(accumulator.planned_task_indices.at(shard_index))
+                  : context_->dataset->prefetch_reads(step_->list_reads(action.task.tile_index, shard));
     // Once a step, so that cached bins do not hide a changed file.
     if (action.task.tile_index == 0) context_->dataset->check_versions(shard);
     partial = step_->compute_partial(action.task, shard);
@@ -193,34 +193,12 @@ void StepExecutor::compute_shard(const ComputeTile& action, size_t shard_index, 
     lock.lock();
     accumulator.partials.push_back(std::move(merged));
   }
+  if (action.is_stolen) stolen_task_seconds_ += stopwatch.get_seconds() / thread_count;
   const double wait_seconds = InputWaitScope::get_thread_seconds() - initial_wait_seconds;
-  accumulator.seconds += (stopwatch.get_seconds() - wait_seconds) / resources_.memory_budget.get_thread_count();
-  if (--accumulator.pending_shard_count != 0) return;
-  post_result(action.token, TileComputed{action.task.tile_index, std::move(accumulator.partials), accumulator.seconds});
-}
-
-void StepExecutor::start_action(ComputeStolenTasks action) {
-  const auto batch = std::make_shared<StolenBatch>(std::move(action));
-  for (const TileTask& task : batch->action.tasks) {
-    submit_task(batch->action.token, task, batch->action.shard, [=, this] { compute_stolen_task(*batch, task); });
-  }
-}
-
-void StepExecutor::compute_stolen_task(StolenBatch& batch, const TileTask& task) {
-  const RowRange shard = batch.action.shard;
-  const Stopwatch stopwatch;
-  const ReadingScope scope(loader_->get_job_id(), shard);
-  if (const std::lock_guard lock(batch.mutex); !batch.reads) {
-    ColumnReads reads;
-    for (const TileTask& batch_task : batch.action.tasks) {
-      std::ranges::move(step_->list_reads(batch_task.tile_index, shard), std::back_inserter(reads));
-    }
-    batch.reads = context_->dataset->prefetch_reads(reads);
-  }
-  StolenTaskComputed result{task.tile_index, step_->compute_partial(task, shard)};
-  result.seconds = stopwatch.get_seconds() / resources_.memory_budget.get_thread_count();
-  stolen_task_seconds_ += result.seconds;
-  post_result(batch.action.token, std::move(result));
+  accumulator.seconds += (stopwatch.get_seconds() - wait_seconds) / thread_count;
+  if (++accumulator.finished_shard_count != action.shards.size()) return;
+  post_result(action.token, TileComputed{action.task.tile_index, action.shards, std::move(accumulator.partials),
+                                         accumulator.seconds});
 }
 
 // Another member waits for shard state, so it has the priority of the first tile.

@@ -28,8 +28,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
 
   void start_action(const BeginEpoch& action);
   void start_action(PrepareStep action);
-  void start_action(const ComputeTile& action);
-  void start_action(ComputeStolenTasks action);
+  void start_action(AnnounceTiles action);
+  void start_action(ComputeTile action);
   void start_action(const ExportShardState& action);
   void start_action(ImportShardState action);
   void start_action(MergeTile action);
@@ -44,7 +44,6 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
 
  private:
   struct TileAccumulator;
-  struct StolenBatch;
 
   // Returns a function that runs `work` under `mutex` unless it is outdated by then, and posts its error.
   template <typename Lock>
@@ -52,11 +51,11 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
                                    std::function<void()> work);
   void submit_task(StepToken token, const TileTask& task, RowRange shard, std::function<void()> work);
   void post_result(StepToken token, TaskResult result) const;
-  void compute_stolen_task(StolenBatch& batch, const TileTask& task);
-  void submit_next_shard(const ComputeTile& action, const std::shared_ptr<TileAccumulator>& accumulator);
-  void compute_shard(const ComputeTile& action, size_t shard_index, TileAccumulator& accumulator);
-  PreparedStep prepare_step(const BeginEpoch& epoch, const std::shared_ptr<const std::vector<RowRange>>& shards,
-                            const DecisionLog& decisions);
+  // Returns the ReadPlan's task index for each shard of `action`, and skips the announced tasks that it omits.
+  std::vector<uint64_t> select_planned_tasks(const ComputeTile& action, ReadPlan& read_plan);
+  void submit_next_shard(const std::shared_ptr<TileAccumulator>& accumulator);
+  void compute_shard(size_t shard_index, TileAccumulator& accumulator);
+  PreparedStep prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions);
   void replace_read_plan(std::shared_ptr<ReadPlan> plan);
   void advance_program(const DecisionLog& decisions);
 
@@ -64,15 +63,15 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::shared_ptr<JobLoader> loader_;
   ExecutorCallbacks callbacks_;
   BeginEpoch epoch_;
-  std::shared_ptr<const std::vector<RowRange>> shards_;
   std::atomic<uint64_t> generation_ = 0;  // Increases whenever earlier tasks become outdated.
   std::atomic<double> task_seconds_ = 0;
   std::atomic<double> input_wait_seconds_ = 0;
   std::atomic<double> stolen_task_seconds_ = 0;
-  uint32_t next_tile_index_ = 0;  // Earlier tiles of the step have started, or were finished in an earlier epoch.
+  std::shared_ptr<const AnnounceTiles> announcement_;
+  uint64_t next_planned_task_index_ = 0;  // Earlier tasks of read_plan_ have started or were skipped.
 
   std::mutex read_plan_mutex_;
-  std::shared_ptr<ReadPlan> read_plan_;  // Of the prepared step. Tasks are numbered by tile, and then by shard.
+  std::shared_ptr<ReadPlan> read_plan_;  // Of announcement_. Tasks are numbered by tile, and then by shard.
 
   std::mutex preparation_mutex_;  // Held for every use of program_.
   std::shared_mutex step_mutex_;  // Shared by tasks. Exclusive while the program advances.

@@ -10,7 +10,7 @@ namespace {
 // Slot 0 owns the only tile, and has computed its own partial sum.
 class TileReducerTest : public testing::Test {
  protected:
-  TileReducerTest() { reducer_.handle_result(TileComputed{0, {"slot 0"}}); }
+  TileReducerTest() { reducer_.handle_result(TileComputed{0, {{0, 100}}, {"slot 0"}}); }
 
   void deliver_partial(Slot slot, RowRange rows) {
     wire::Message message;
