@@ -122,6 +122,7 @@ def test_evaluation_is_unchanged(run_with_fault, input_directory, command):
 
 def test_init_drafts_same_job(run_with_fault, input_directory):
     arguments = ["init", "data", "--label", "accepted", "--treatment", "offer", "--control", "control"]
+    arguments.append("--independent-rows")  # The input has COPY_COUNT copies of each row.
     assert run_with_fault("profile", *arguments) == run_command(*arguments, cwd=input_directory).stdout
 
 
