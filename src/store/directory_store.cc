@@ -65,6 +65,7 @@ class DirectoryStore final : public Store {
     revalidate_directories(prefix);
     std::vector<StoreEntry> entries;
     collect_entries(prefix.substr(0, prefix.rfind('/') + 1), prefix, entries);
+    check_root();
     std::ranges::sort(entries, {}, &StoreEntry::key);
     // A directory scan can return a concurrently replaced file twice.
     entries.erase(std::ranges::unique(entries, {}, &StoreEntry::key).begin(), entries.end());

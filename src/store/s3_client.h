@@ -75,4 +75,7 @@ class S3Client {
 // Returns the process-wide client with default options.
 S3Client& get_s3_client();
 
+// Returns the server's URL from the environment, or "" for AWS.
+std::string get_configured_endpoint();
+
 }  // namespace exactsplit

@@ -63,9 +63,7 @@ Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options, co
   Aws::S3::S3ClientConfiguration configuration(
       Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = !allows_instance_credentials()});
   if (!region.empty()) configuration.region = region;
-  configuration.endpointOverride = options.endpoint_url.empty()
-                                       ? get_first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"})
-                                       : options.endpoint_url;
+  configuration.endpointOverride = options.endpoint_url.empty() ? get_configured_endpoint() : options.endpoint_url;
   configuration.useVirtualAddressing = configuration.endpointOverride.empty();
   configuration.caFile = find_ca_file();
   configuration.maxConnections = kMaxConnectionCount;
@@ -84,6 +82,8 @@ std::shared_ptr<Aws::Auth::AWSCredentialsProvider> create_credentials_provider()
 }
 
 }  // namespace
+
+std::string get_configured_endpoint() { return get_first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}); }
 
 std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options, const std::string& region) {
   static std::once_flag initialization_flag;

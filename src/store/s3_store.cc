@@ -17,8 +17,11 @@ class S3Store final : public Store {
 
   bool put_if_absent(const std::string& key, ByteView bytes) override {
     // MinIO serializes the conditional puts of one key. The HEAD request keeps late losers out of that queue.
+    auto marker_check = std::async(std::launch::async, [this] { check_marker(); });
+    const bool exists = probe_object(key);
+    marker_check.get();
     const bool is_created =
-        !contains(key) && call_client(&S3Client::put_object_if_absent, get_location(key), encode_object(bytes));
+        !exists && call_client(&S3Client::put_object_if_absent, get_location(key), encode_object(bytes));
     run_barrier();
     return is_created;
   }
@@ -30,17 +33,28 @@ class S3Store final : public Store {
   }
 
   std::optional<Bytes> get_without_barrier(const std::string& key) override {
-    std::optional<Bytes> object = call_client(&S3Client::get_object, get_location(key));
+    std::optional<Bytes> object = look_up_object(&S3Client::get_object, key);
     if (!object) return std::nullopt;
     return decode_object(key, std::move(*object));
   }
 
   std::optional<uint64_t> get_size(const std::string& key) override {
-    const std::optional<S3ObjectInfo> object = call_client(&S3Client::head_object, get_location(key));
+    const std::optional<S3ObjectInfo> object = look_up_object(&S3Client::head_object, key);
     return object ? std::optional(object->size) : std::nullopt;
   }
 
   std::vector<StoreEntry> list(const std::string& prefix) override {
+    check_marker();
+    std::vector<StoreEntry> entries = probe_prefix(prefix);
+    check_marker();
+    return entries;
+  }
+
+  bool probe_object(const std::string& key) override {
+    return call_client(&S3Client::head_object, get_location(key)).has_value();
+  }
+
+  std::vector<StoreEntry> probe_prefix(const std::string& prefix) override {
     validate_key_prefix(prefix);
     std::vector<StoreEntry> entries;
     for (const S3ObjectInfo& object : call_client(&S3Client::list_objects, append_to_root(prefix))) {
@@ -81,6 +95,22 @@ class S3Store final : public Store {
     }
   }
 
+  // The server may restart on another volume between any two requests. If it does so once, the marker's store has
+  // answered the lookup before the check or the one after it.
+  template <typename Value>
+  std::optional<Value> look_up_object(std::optional<Value> (S3Client::*method)(const S3Location&),
+                                      const std::string& key) {
+    if (auto value = call_client(method, get_location(key)); value || marker_key_.empty()) return value;
+    check_marker();
+    return call_client(method, get_location(key));
+  }
+
+  void check_marker() {
+    if (marker_key_.empty() || probe_object(marker_key_)) return;
+    throw_unavailable("cannot access store \"s3://{}/{}\": it lacks \"{}\"; check that the server's volume is mounted",
+                      root_.bucket, root_.key, marker_key_);
+  }
+
   [[nodiscard]] S3Location append_to_root(const std::string& suffix) const {
     return {root_.bucket, root_.key + suffix};
   }
@@ -93,11 +123,9 @@ class S3Store final : public Store {
   // MinIO acknowledges a put before its last rename is durable. A later put syncs a new file on the same drives, which
   // commits that rename on a file system with an ordered journal. 256 keys bound both the space and lock contention.
   void run_barrier() {
-    auto has_marker = std::async(std::launch::async, [this] { return marker_key_.empty() || contains(marker_key_); });
+    auto marker_check = std::async(std::launch::async, [this] { check_marker(); });
     call_client(&S3Client::put_object, append_to_root(".barriers/" + encode_hex(generate_random_bytes(1))), "1");
-    if (!has_marker.get()) {
-      throw_unavailable("cannot access store \"s3://{}/{}\": it lacks \"{}\"", root_.bucket, root_.key, marker_key_);
-    }
+    marker_check.get();
   }
 
   S3Client& client_;

@@ -44,6 +44,11 @@ class Store {
   // Returns the objects at any depth whose keys start with `prefix`, sorted by key.
   [[nodiscard]] virtual std::vector<StoreEntry> list(const std::string& prefix) = 0;
 
+  // Like contains and list, with fewer requests: the answer may come from a store that lacks the marker. For callers
+  // that only lose time if they miss an object.
+  [[nodiscard]] virtual bool probe_object(const std::string& key) { return contains(key); }
+  [[nodiscard]] virtual std::vector<StoreEntry> probe_prefix(const std::string& prefix) { return list(prefix); }
+
   // Atomically creates or replaces an object, such as a lease. After a power loss it may be absent, older or corrupt.
   virtual void overwrite(const std::string& key, ByteView bytes) = 0;
 
@@ -62,7 +67,8 @@ std::optional<std::string> parse_store_directory(const std::string& uri);
 // Throws kRefused for another scheme.
 //
 // A `marker_key` names an existing object that identifies the store. While it is absent, as under an unmounted volume,
-// put_if_absent and get throw kUnavailable. So does every request that an S3 server rejects.
+// put_if_absent, get and list throw kUnavailable, and so does a lookup that finds no object. So does every request that
+// an S3 server rejects.
 std::unique_ptr<Store> open_store(const std::string& uri, const std::string& marker_key = "");
 
 }  // namespace exactsplit

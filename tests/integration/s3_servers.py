@@ -34,11 +34,12 @@ def is_minio_ready(address):
 
 
 @contextlib.contextmanager
-def run_minio(directory):
-    """Runs MinIO with the empty bucket BUCKET."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
-    (directory / "data" / BUCKET).mkdir(parents=True)
+def run_minio(directory, address=None, has_bucket=True):
+    """Runs MinIO on the volume `directory`, with the bucket BUCKET."""
+    if not address:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            address = f"127.0.0.1:{listener.getsockname()[1]}"
+    (directory / "data" / (BUCKET if has_bucket else "")).mkdir(parents=True, exist_ok=True)
     environment = os.environ | dict.fromkeys(["MINIO_ROOT_USER", "MINIO_ROOT_PASSWORD"], ACCESS_KEY)
     environment |= dict.fromkeys(["MINIO_UPDATE", "MINIO_CALLHOME_ENABLE", "MINIO_BROWSER"], "off")
     options = ["--quiet", "--certs-dir", directory / "certificates", "--address", address]

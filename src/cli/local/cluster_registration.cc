@@ -6,6 +6,7 @@
 
 #include "common/file.h"
 #include "common/hash.h"
+#include "store/s3_client.h"
 #include "store/store.h"
 #include "worker/job_store/store_check.h"
 
@@ -36,31 +37,39 @@ bool is_deleted(const fs::path& directory, const fs::path& previous_mount_point)
   return !fs::exists(fs::symlink_status(directory, error)) && find_mount_point(directory) == previous_mount_point;
 }
 
+// Returns what identifies a store in the history: its normalized directory, or its server and URI.
+std::string get_store_location(const std::string& store_uri) {
+  if (const auto path = parse_store_directory(store_uri)) {
+    return (fs::absolute(*path) / "").lexically_normal().parent_path();
+  }
+  return get_configured_endpoint() + ' ' + store_uri.substr(0, store_uri.find_last_not_of('/') + 1);
+}
+
 }  // namespace
 
 void register_credentials(const CredentialsOption& credentials, const std::string& store_uri, bool may_replace_store) {
   const std::unique_ptr<Store> store = open_store(store_uri);
   const std::string cluster_id = credentials.load_or_create_file().cluster_id;
-  const std::optional<std::string> store_path = parse_store_directory(store_uri);
-  if (!store_path) return register_cluster(*store, cluster_id);
+  const bool is_directory = parse_store_directory(store_uri).has_value();
 
-  // An empty mount point looks like a new store, so a file beside the credentials records each store's mount point.
-  const fs::path directory = (fs::absolute(*store_path) / "").lexically_normal().parent_path();
+  // An empty volume looks like a new store, so a file beside the credentials records each store. Its content is a
+  // directory's mount point.
+  const std::string location = get_store_location(store_uri);
   const fs::path history_directory = credentials.get_path().string() + ".stores";
-  const fs::path history_path = history_directory / compute_sha256(cluster_id + directory.string());
+  const fs::path history_path = history_directory / compute_sha256(cluster_id + location);
   // Without the lock, a store that another process is creating again would look like an empty mount point.
   const std::unique_ptr<FILE, int (*)(FILE*)> lock_file(std::fopen(credentials.get_path().c_str(), "re"), std::fclose);
   if (lock_file && !is_cluster_registered(*store, cluster_id)) ::flock(fileno(lock_file.get()), LOCK_EX);
   const std::optional<Bytes> previous_mount_point = read_file(history_path);
-  if (previous_mount_point && !may_replace_store && !is_deleted(directory, *previous_mount_point) &&
+  if (previous_mount_point && !may_replace_store && !(is_directory && is_deleted(location, *previous_mount_point)) &&
       !is_cluster_registered(*store, cluster_id)) {
     throw_refused(
         "cannot use store {0:?}: it no longer has cluster_id={1}; mount its volume, or start a new store there with "
         "`exactsplit cluster credentials --store {0:?} --output {2:?}`",
-        directory.string(), cluster_id, credentials.get_path().string());
+        is_directory ? location : store_uri, cluster_id, credentials.get_path().string());
   }
   register_cluster(*store, cluster_id);
-  const std::string mount_point = find_mount_point(directory);
+  const std::string mount_point = is_directory ? find_mount_point(location).string() : "";
   std::error_code error;
   fs::create_directory(history_directory, error);
   // Credentials may lie in a read-only directory.

@@ -43,7 +43,7 @@ PlanPointer RecoveryStore::read_plan(const std::string& key) const {
 }
 
 PlanPointer RecoveryStore::load_latest_plan() const {
-  for (const StoreEntry& entry : store_.list(prefix_ + "plans/") | std::views::reverse) {
+  for (const StoreEntry& entry : store_.probe_prefix(prefix_ + "plans/") | std::views::reverse) {
     if (PlanPointer plan = read_plan(entry.key)) return plan;
   }
   return nullptr;
@@ -82,7 +82,7 @@ DecisionLog RecoveryStore::load_checkpoints(const Plan& plan) const {
 void RecoveryStore::store_checkpoints(const Plan& plan, const DecisionLog& decisions) const {
   const std::string prefix = get_checkpoint_prefix(plan);
   std::set<std::string> stored_keys;
-  for (StoreEntry& entry : store_.list(prefix)) stored_keys.insert(std::move(entry.key));
+  for (StoreEntry& entry : store_.probe_prefix(prefix)) stored_keys.insert(std::move(entry.key));
   for (size_t step_index = 0; step_index < decisions.size(); ++step_index) {
     const std::string key = append_number(prefix, step_index);
     if (!stored_keys.contains(key)) store_.put_if_absent(key, *decisions[step_index]);
@@ -92,7 +92,7 @@ void RecoveryStore::store_checkpoints(const Plan& plan, const DecisionLog& decis
 CrashHistory RecoveryStore::load_crashes() const {
   CrashHistory history;
   RangeSet crashed_rows;
-  for (const StoreEntry& entry : store_.list(prefix_ + "crashes/")) {
+  for (const StoreEntry& entry : store_.probe_prefix(prefix_ + "crashes/")) {
     wire::RangeSet encoded;
     const std::optional<Bytes> bytes = read_intact_object(store_, entry.key);
     if (!bytes || !encoded.ParseFromString(*bytes)) continue;

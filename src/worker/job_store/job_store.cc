@@ -24,9 +24,8 @@ const std::string kOutcomePrefix = "outcomes/";
 // because they do not know the job key "format".
 const std::string kIndexVersionPrefix = "2,";
 
-// Returns the job ids that follow `prefix` in the store's keys, the oldest object first.
-std::vector<std::string> list_job_ids(Store& store, const std::string& prefix) {
-  std::vector<StoreEntry> entries = store.list(prefix);
+// Returns the job ids that follow `prefix` in the keys of `entries`, the oldest object first.
+std::vector<std::string> list_job_ids(std::vector<StoreEntry> entries, const std::string& prefix) {
   std::ranges::stable_sort(entries, {}, &StoreEntry::modification_time);
   std::vector<std::string> job_ids;
   std::set<std::string> listed_ids;
@@ -80,7 +79,7 @@ void JobStore::check_no_orphaned_outcome(const JobRecord& record) {
 
 bool JobStore::submit_job(const JobRecord& record) {
   auto orphan_check = std::async(std::launch::async, [&] { check_no_orphaned_outcome(record); });
-  const size_t unfinished_count = store_.list(index_prefix_).size();
+  const size_t unfinished_count = store_.probe_prefix(index_prefix_).size();
   orphan_check.get();
   if (unfinished_count >= kMaxUnfinishedJobCount && !load_record(record.id)) {
     throw_unavailable("cannot submit the job: unfinished_job_count={}, limit={}; retry later or cancel jobs",
@@ -176,10 +175,10 @@ std::shared_ptr<const Outcome> JobStore::load_outcome(const JobRecord& record) {
   return outcome;
 }
 
-bool JobStore::has_outcome(const std::string& job_id) { return store_.contains(kOutcomePrefix + job_id); }
+bool JobStore::has_outcome(const std::string& job_id) { return store_.probe_object(kOutcomePrefix + job_id); }
 
 std::vector<std::string> JobStore::list_jobs(size_t limit) {
-  std::vector<std::string> job_ids = list_job_ids(store_, kRecordPrefix);
+  std::vector<std::string> job_ids = list_job_ids(store_.list(kRecordPrefix), kRecordPrefix);
   std::ranges::reverse(job_ids);
   job_ids.resize(std::min(limit, job_ids.size()));
   return job_ids;
@@ -187,7 +186,7 @@ std::vector<std::string> JobStore::list_jobs(size_t limit) {
 
 std::vector<std::string> JobStore::list_unfinished_jobs() {
   std::vector<std::string> job_ids;
-  for (const std::string& job_id : list_job_ids(store_, index_prefix_)) {
+  for (const std::string& job_id : list_job_ids(store_.probe_prefix(index_prefix_), index_prefix_)) {
     try {
       if (has_outcome(job_id)) {
         schedule_cleanup(job_id);
@@ -222,7 +221,7 @@ void JobStore::clean_up_jobs() {
   for (const std::string& job_id : job_ids) {
     try {
       if (!load_outcome(job_id)) continue;  // Also the barrier: the outcome must be durable before the entry goes.
-      for (const StoreEntry& entry : store_.list(get_job_prefix(job_id) + "steps/")) store_.remove(entry.key);
+      for (const StoreEntry& entry : store_.probe_prefix(get_job_prefix(job_id) + "steps/")) store_.remove(entry.key);
       store_.remove((index_prefix_ + kIndexVersionPrefix).append(job_id));
       store_.remove(index_prefix_ + job_id);
     } catch (const Error& error) {

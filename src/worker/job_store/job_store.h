@@ -57,7 +57,7 @@ class JobStore {
   // Also throws kInternal if the outcome belongs to another record with the same id. Use it to answer clients.
   std::shared_ptr<const Outcome> load_outcome(const JobRecord& record);
 
-  // Cheaper than load_outcome because it runs no durability barrier. Never show its answer to a client.
+  // Cheaper than load_outcome because it runs no barrier and no marker check. Never show its answer to a client.
   bool has_outcome(const std::string& job_id);
 
   // Returns the ids of the `limit` most recently submitted jobs of all pools, the newest first.

@@ -27,13 +27,14 @@ void refuse_if_denied(const auto& use_store) {
 }  // namespace
 
 bool is_cluster_registered(Store& store, const std::string& cluster_id) {
-  return store.contains(get_cluster_key(cluster_id));
+  bool is_registered = false;
+  refuse_if_denied([&] { is_registered = store.contains(get_cluster_key(cluster_id)); });
+  return is_registered;
 }
 
 void register_cluster(Store& store, const std::string& cluster_id) {
-  refuse_if_denied([&] {
-    if (!is_cluster_registered(store, cluster_id)) store.put_if_absent(get_cluster_key(cluster_id), "");
-  });
+  if (is_cluster_registered(store, cluster_id)) return;
+  refuse_if_denied([&] { store.put_if_absent(get_cluster_key(cluster_id), ""); });
 }
 
 std::unique_ptr<Store> open_cluster_store(const std::string& uri, const std::string& cluster_id) {

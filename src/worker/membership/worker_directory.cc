@@ -139,7 +139,7 @@ bool WorkerDirectory::has_listing(Clock::time_point call_time, milliseconds max_
 }
 
 std::vector<Lease> WorkerDirectory::list_fresh_leases(const std::string& name_prefix) {
-  std::vector<StoreEntry> entries = store_.list(key_prefix_ + name_prefix);
+  std::vector<StoreEntry> entries = store_.probe_prefix(key_prefix_ + name_prefix);
   for (StoreEntry& entry : entries) entry.key.erase(0, key_prefix_.size());
   LeaseListing listing = classify_leases(std::move(entries), identity_, get_outage_allowance());
   const std::scoped_lock lock(mutex_);
