@@ -1,9 +1,12 @@
 """`export --bundle` and `verify`."""
 
 import hashlib
+import json
 import shutil
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from random_jobs import LAYOUTS
 from support.jobs import create_job, create_table, replace_values, write_job
@@ -46,7 +49,7 @@ def test_bundle_verifies_from_other_layout(bundle_path, cluster, tmp_path, write
 @pytest.mark.parametrize(
     ("table", "expected_text"),
     [
-        (TABLE[1:], "the input's row_count is 1199, but the bundle has 1200"),
+        (TABLE[1:], "the row_count after the filter is 1199, but the bundle has 1200"),
         (replace_values(TABLE, "x", {0: "500"}), "the row_count after the filter is 1199"),
         (replace_values(TABLE, "x", {0: "-50"}), 'bin edge 0 of column "x" is -50'),
         (replace_values(TABLE, "accepted", dict.fromkeys(range(9), "1")), "the data fingerprint is"),
@@ -58,6 +61,48 @@ def test_verify_names_first_difference_of_changed_data(bundle_path, cluster, tmp
     process = run_command("verify", bundle_path, "--input", tmp_path / "data", *cluster.arguments, exit_code=4)
     assert f"error: the data differs: {expected_text}" in process.stderr
     assert process.stdout == ""
+
+
+@pytest.mark.parametrize("scheme", ["", "local://"])
+def test_verify_reads_only_the_files_that_the_bundle_lists(tmp_path, scheme):
+    options = ["--data-directory", tmp_path, "--store", tmp_path / "store"]
+    job_path = write_job(tmp_path, create_job(), [TABLE[:700], TABLE[700:]])
+    job = json.loads(job_path.read_text())
+    job["input"] = {"paths": [f"{scheme}data"], "expected_row_count": 1200}
+    job_path.write_text(json.dumps(job))
+    job["input"]["inventory"] = read_line("inventory", job_path, *options)
+    job_path.write_text(json.dumps(job))
+    run_command("run", job_path, "--output", tmp_path / "policy.json", *options)
+    run_command("export", tmp_path / "policy.json", "--bundle", "--output", tmp_path / "bundle", *options[2:])
+    original_path = min((tmp_path / "data").iterdir())
+
+    pq.write_table(create_table(seed=9), tmp_path / "data/later.parquet")
+    (tmp_path / "data/_temporary").mkdir()
+    assert "the same 1200 rows" in run_command("verify", tmp_path / "bundle", *options).stdout
+    pq.write_table(TABLE[1:700], original_path)
+    assert "1199" in run_command("verify", tmp_path / "bundle", *options, exit_code=2 if scheme else 4).stderr
+    original_path.unlink()
+    assert "--input" in run_command("verify", tmp_path / "bundle", *options, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("result_format", [1, 2])
+def test_other_files_need_only_the_rows_that_pass_the_filter(tmp_path, result_format):
+    def create_days(*tables):
+        return [table.append_column("day", pa.array([day] * len(table))) for day, table in enumerate(tables)]
+
+    job = create_job(format=result_format, input={"filter": [{"column": "day", "op": "==", "value": 0}]})
+    later_table = replace_values(create_table(300, seed=4), "x", {0: "-50"})
+    path = export_local_run(tmp_path / "original", job, tables=create_days(TABLE, later_table))
+    for later_tables, inputs in [([], ["data", "local://data"]), ([later_table, create_table(500, 6)], ["data"])]:
+        directory = tmp_path / f"copy{len(later_tables)}"
+        write_job(directory, job, create_days(TABLE, *later_tables))
+        for text in inputs:
+            output = run_command("verify", path, "--input", text, "--data-directory", directory, cwd=directory).stdout
+            assert f"except that filtered_row_count is {sum(map(len, later_tables))}, but the bundle has 300" in output
+            assert compute_digest(path.with_name("policy.json").read_bytes()).decode() in output
+    assert "except" not in run_command("verify", path, "--input", tmp_path / "original/data").stdout
+    write_job(tmp_path, job, create_days(replace_values(TABLE, "accepted", dict.fromkeys(range(9), "1"))))
+    assert "the data fingerprint is" in run_command("verify", path, "--input", tmp_path / "data", exit_code=4).stderr
 
 
 def test_verify_detects_edited_policy_despite_recomputed_digests(bundle_path, cluster, tmp_path):

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "audit/bundle.h"
 #include "audit/differences.h"
@@ -11,13 +12,14 @@
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/manifest_encoding.h"
+#include "model/policy.h"
 
 namespace exactsplit {
 namespace {
 
 struct VerifyOptions {
   std::filesystem::path bundle_path;
-  std::vector<std::string> input_paths;  // Empty: those of the original job.
+  std::vector<std::string> input_paths;  // Empty: the files that the bundle lists.
   std::string csv_options;               // JSON. Empty: those of the original job.
   ClusterOptions cluster;
 };
@@ -26,34 +28,57 @@ struct VerifyOptions {
   throw Error(ErrorKind::kMismatch, "the data differs: " + difference);
 }
 
-// Returns the original job with the user's input, and without the keys that refer to the original files.
-nlohmann::json create_rerun_job(const OutcomeSummary& original, const VerifyOptions& options) {
+// Returns the original job with the user's input or else the inventory's files, and without the keys that pin them.
+nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory& inventory,
+                                const VerifyOptions& options) {
   nlohmann::json job = original.job_document;
   nlohmann::json& input = job.at("input");
   input.erase("inventory");
   input.erase("expected_row_count");
-  if (!options.input_paths.empty()) input["paths"] = options.input_paths;
-  if (!options.csv_options.empty()) input["csv"] = parse_strict_json(options.csv_options, "--csv");
-  // Too few rows under local:// may mean that a worker is down, so that is a refusal and not a difference.
-  if (std::ranges::any_of(parse_job(job).input.paths, is_local_uri)) {
-    input["expected_row_count"] = original.get_input_row_count();
+  input["reader_version"] = inventory.reader_version;
+  nlohmann::json paths = options.input_paths;
+  if (paths.empty()) {
+    for (const InputFile& file : inventory.files) paths.push_back(file.uri);
   }
+  // If the URIs would not fit into a job, the original paths are listed again.
+  if (paths.dump().size() + job.dump().size() < kMaxJobBytes / 2) input["paths"] = std::move(paths);
+  if (!options.csv_options.empty()) input["csv"] = parse_strict_json(options.csv_options, "--csv");
   return resolve_input_paths(std::move(job), std::filesystem::current_path());
 }
 
-// Returns the digest of the job's inventory, after comparing its row count.
-std::string pin_input(ClusterClient& client, const nlohmann::json& job, uint64_t expected_row_count) {
-  nlohmann::json inventory;
-  try {
-    inventory = request_inventory(client, job);
-  } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kRefused) throw;
-    throw_refused("{}\n--input replaces the paths of the original job", error.what());
+// Too few rows under local:// may mean that a worker is down, so there a row count other than `row_counts` is a refusal
+// and not a difference. Leaves the one that matched in `job`.
+nlohmann::json request_rerun_inventory(ClusterClient& client, nlohmann::json& job, std::set<uint64_t> row_counts) {
+  const bool is_local = std::ranges::any_of(parse_job(job).input.paths, is_local_uri);
+  while (true) {
+    if (is_local) job["input"]["expected_row_count"] = row_counts.extract(row_counts.begin()).value();
+    try {
+      return request_inventory(client, job);
+    } catch (const Error& error) {
+      if (error.get_kind() != ErrorKind::kRefused) throw;
+      if (is_local && !row_counts.empty()) continue;
+      throw_refused("{}\n--input replaces the files that the bundle lists", error.what());
+    }
   }
-  if (const uint64_t row_count = inventory.at("row_count"); row_count != expected_row_count) {
-    throw_data_mismatch(describe_difference("the input's row_count", expected_row_count, row_count));
+}
+
+// Makes `job` cite its inventory, after comparing the row count. Other files than the bundle's may have any rows that
+// the filter removes.
+void pin_input(ClusterClient& client, const OutcomeSummary& original, bool has_other_files, nlohmann::json& job) {
+  const uint64_t input_row_count = original.get_input_row_count();
+  const bool ignores_filtered_rows = has_other_files && !parse_job(job).settings.filter.empty();
+  const nlohmann::json inventory = request_rerun_inventory(
+      client, job, {input_row_count, ignores_filtered_rows ? original.row_count : input_row_count});
+  if (const uint64_t row_count = inventory.at("row_count"); row_count != input_row_count && !ignores_filtered_rows) {
+    throw_data_mismatch(describe_difference("the input's row_count", input_row_count, row_count));
   }
-  return inventory.at("digest");
+  job["input"]["inventory"] = inventory.at("digest");
+}
+
+Bytes replace_filtered_row_count(ByteView policy_bytes, uint64_t filtered_row_count) {
+  Policy policy = parse_policy(policy_bytes);
+  policy.filtered_row_count = filtered_row_count;
+  return encode_policy(policy);
 }
 
 // The original rows were accepted under the same settings, so a refusal of these rows is a difference.
@@ -91,30 +116,34 @@ void verify_bundle(const VerifyOptions& options) {
   const Bytes bytes = read_user_file(options.bundle_path);
   const Bundle bundle = decode_bundle(bytes);
   const OutcomeSummary original = parse_outcome_summary(bundle.outcome);
-  nlohmann::json job = create_rerun_job(original, options);
-  job["input"]["reader_version"] = decode_inventory(bundle.inventory).reader_version;
+  nlohmann::json job = create_rerun_job(original, decode_inventory(bundle.inventory), options);
 
   ClusterClient client(options.cluster);
   client.discover_workers();
-  const std::string inventory_digest = pin_input(client, job, original.get_input_row_count());
-  job["input"]["inventory"] = inventory_digest;
+  pin_input(client, original, !options.input_paths.empty(), job);
   if (job.contains("manifest")) {
     client.send_long_request({.method = "POST", .path = "/v1/manifests/encoded", .body = bundle.manifest});
   }
   const nlohmann::json status = rerun_job(client, job);
 
   const OutcomeSummary rerun = parse_outcome_summary(fetch_job_outcome(client, status));
-  const Bytes policy = fetch_job_result(client, status);
+  Bytes policy = fetch_job_result(client, status);
+  std::string exception;
+  if (rerun.filtered_row_count != original.filtered_row_count) {
+    policy = replace_filtered_row_count(policy, original.filtered_row_count);
+    exception = ", except that " +
+                describe_difference("filtered_row_count", original.filtered_row_count, rerun.filtered_row_count);
+  }
   const std::string policy_comparison =
-      policy == bundle.policy ? "the policy is equal"
+      policy == bundle.policy ? "the policy is equal" + exception
                               : "the policy differs: " + describe_policy_difference(bundle.policy, policy);
   if (const auto difference = find_data_difference(client, bundle.manifest, original, rerun)) {
     throw_data_mismatch(*difference + "\n" + policy_comparison);
   }
   if (policy != bundle.policy) throw Error(ErrorKind::kMismatch, policy_comparison + "\nthe data is equal");
   print_line(
-      fmt::format("verified: job {} counted the same {} rows and computed the same policy\npolicy   {}\nbundle   {}",
-                  status.value("id", ""), rerun.row_count, rerun.policy_digest, compute_sha256(bytes)));
+      fmt::format("verified: job {} counted the same {} rows and computed the same policy{}\npolicy   {}\nbundle   {}",
+                  status.value("id", ""), rerun.row_count, exception, original.policy_digest, compute_sha256(bytes)));
 }
 
 }  // namespace
@@ -126,7 +155,7 @@ void add_verify_command(CommandLine parent) {
                          "verify policy.bundle --input archive/loans --workers 4");
   command.add_option("BUNDLE", options->bundle_path, "Output of `export --bundle`", Presence::kRequired);
   command.add_repeated_option("--input", options->input_paths,
-                              "File, directory or URI to read instead of the original paths. Repeatable");
+                              "File, directory or URI to read instead of the bundle's files. Repeatable");
   command.add_option("--csv", options->csv_options, "JSON object that replaces the job's input.csv, such as {}");
   options->cluster.add_job_options(command);
   command.set_action(verify_bundle, options);
