@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -53,16 +54,18 @@ TextTable build_stability_table(const Json& stability) {
 }
 
 TextTable build_group_table(const Json& grouping) {
-  TextTable table = {{"Decision", format_name(grouping.value("column", "")), "Group rows", "Rate", "Ratio to highest"}};
+  TextTable table = {{"Decision", format_name(grouping.value("column", "")), "Group rows", "Rate", "Ratio"}};
   for (const Json& decision : grouping.at("decisions")) {
+    if (std::ranges::max(decision.at("rates").get<std::vector<double>>()) == 0) continue;
     const std::string kind = decision.contains("cutoff") ? "cutoff" : "treatment";
     for (size_t index = 0; index < grouping.at("values").size(); ++index) {
       const Json& ratio = decision.at("ratios").at(index);
-      if (ratio.is_null()) continue;
       const std::string value = grouping.at("values").at(index);
+      std::string ratio_text = ratio.is_null() ? "-" : fmt::format("{:.3f}", ratio.get<double>());
+      if (decision.value("reference", Json()) == Json(value)) ratio_text = "reference " + ratio_text;
       table.push_back({kind + " " + format_name(decision.value(kind, "")),
                        value.empty() ? "(missing)" : format_name(value), grouping.at("row_counts").at(index).dump(),
-                       format_percentage(decision.at("rates").at(index)), fmt::format("{:.3f}", ratio.get<double>())});
+                       format_percentage(decision.at("rates").at(index)), ratio_text});
     }
   }
   return table;

@@ -35,16 +35,20 @@ def write_long_name_job(directory):
     return write_job(directory, job, [pa.table({FEATURE: feature, "score": score} | texts)])
 
 
-def print_page(path):
-    """Returns the path of the PDF."""
+def run_browser(path, *extra_options):
     browser = os.environ.get("CHROMIUM") or shutil.which("chromium")
     assert browser, "expected chromium on PATH, or its path in $CHROMIUM"
     options = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking"]
-    options += ["--disable-component-update", "--disable-sync", "--no-pdf-header-footer"]
-    options += [f"--user-data-dir={path.with_name('profile')}", f"--print-to-pdf={path.with_suffix('.pdf')}"]
+    options += ["--disable-component-update", "--disable-sync", *extra_options]
+    options.append(f"--user-data-dir={path.with_name('profile')}")
     if os.geteuid() == 0:
         options.append("--no-sandbox")
-    subprocess.run([browser, *options, path], check=True, capture_output=True)
+    return subprocess.run([browser, *options, path], check=True, capture_output=True, text=True).stdout
+
+
+def print_page(path):
+    """Returns the path of the PDF."""
+    run_browser(path, "--no-pdf-header-footer", f"--print-to-pdf={path.with_suffix('.pdf')}")
     return path.with_suffix(".pdf")
 
 
@@ -79,6 +83,23 @@ def test_pdf_has_every_setting_leaf_treatment_and_cutoff_table(report):
     uplift_text = text[text.index("Upliftbyleaf") : text.index("Maximizes")]
     assert len(re.findall(r"\d,-?\d", uplift_text)) == len(leaves) * (len(TREATMENTS) - 1)
     assert len(re.findall(r"100\.00%[-\d.%]+violated(?=Leaf|\d+/|$)", text)) == len(leaves) > 4
+
+
+@pytest.mark.parametrize("medium", ["screen", "print"])
+def test_no_cell_is_clipped(report, medium):
+    page = re.sub("<meta http-equiv.*>", "", report[0].read_text())  # The page's own policy forbids scripts.
+    if medium == "print":
+        page = page.replace("@media print {", "@media all { body { width: 186mm }")
+    script = """
+        const cells = [...document.querySelectorAll("td, th, li, dd, h3")];
+        const clipped = cells.filter(cell => cell.scrollWidth > cell.clientWidth + 1 ||
+            cell.scrollHeight > cell.clientHeight + 1 ||
+            cell.getBoundingClientRect().right > document.body.getBoundingClientRect().right + 1);
+        document.title = `${clipped.length} of ${cells.length}: ${clipped[0]?.textContent}`;"""
+    path = report[0].with_name(f"{medium}.html")
+    path.write_text(page.replace("</body>", f"<script>{script}</script></body>"))
+    title = re.search("<title>(.*)</title>", run_browser(path, "--window-size=1024,768", "--dump-dom"))[1]
+    assert re.match(r"0 of \d{3}", title), title
 
 
 def test_page_shows_names_verbatim_caps_and_neighbors_of_each_threshold(report):

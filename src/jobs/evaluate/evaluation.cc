@@ -142,7 +142,9 @@ struct RuleEvaluator {
 
   // `threshold` is null for a rule that selects no row.
   [[nodiscard]] Json describe_selection(const Json& threshold, CountSpan counts) const {
-    const std::optional<ObjectiveValue> objective = compute_objective(settings, cutoff, scope_counts, counts);
+    CutoffSettings without_evidence = cutoff;
+    without_evidence.min_z_score = 0;  // A selection has a value even without evidence.
+    const std::optional<ObjectiveValue> objective = compute_objective(settings, without_evidence, scope_counts, counts);
     std::vector<std::string> violations = list_violations(cutoff, scope_counts, counts);
     if (!threshold.is_null() && count_rows(counts) < cutoff.min_selected_rows) {
       violations.insert(violations.begin(), "min_selected_rows");
@@ -152,6 +154,23 @@ struct RuleEvaluator {
             {"positive_count", count_positives(counts)},
             {"value", objective ? Json(round_to_double(objective->value)) : Json()},
             {"violations", violations}};
+  }
+
+  // Also applies the requirements that only choose a threshold. So a point without violations is one that the search
+  // would accept on these rows.
+  [[nodiscard]] Json describe_curve_point(const Json& threshold, CountSpan counts) const {
+    Json point = describe_selection(threshold, counts);
+    Json& violations = point.at("violations");
+    if (violations.empty() && !SelectionConstraints(cutoff, count_rows(scope_counts))
+                                   .accepts_selection(count_rows(counts), count_positives(counts))) {
+      violations.push_back("rate_z_score");
+    }
+    if (point.at("value").is_null()) {
+      violations.push_back(cutoff.objective == Objective::kUplift ? "min_treatment_rows" : "objective");
+    } else if (!compute_objective(settings, cutoff, scope_counts, counts)) {
+      violations.push_back("min_z_score");
+    }
+    return point;
   }
 
   // Returns, in ascending order of their row counts, the first selection that reaches each percent of the scope, the
@@ -176,7 +195,7 @@ struct RuleEvaluator {
       }
       const bool is_unbounded = bin == (is_above ? 0 : edges.size());
       curve.push_back(
-          describe_selection(is_unbounded ? "unbounded" : format_number(edges[is_above ? bin - 1 : bin]), counts));
+          describe_curve_point(is_unbounded ? "unbounded" : format_number(edges[is_above ? bin - 1 : bin]), counts));
     }
     return curve;
   }
@@ -221,7 +240,6 @@ Json build_evaluation(const Policy& policy, const PolicyCounter& counter, const 
     RuleEvaluator evaluator{policy.settings, rule, counts.scopes[index], counter.get_edges(index)};
     // The treatment is part of the saved rule, so it is not selected again on these rows.
     if (rule.treatment) evaluator.cutoff.treatment = rule.treatment;
-    evaluator.cutoff.min_z_score = 0;  // A selection has a value even without evidence.
     for (size_t bin = 0; bin <= evaluator.edges.size(); ++bin)
       evaluator.bins.push_back(counter.get_bin_counts(counters, index, bin));
     evaluation["cutoffs"].push_back(evaluator.describe_rule(counts.selections[index]));

@@ -1,6 +1,7 @@
 #include "jobs/evaluate/group_counter.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/canonical_json.h"
 #include "jobs/decision_counts.h"
@@ -8,6 +9,20 @@
 #include "shard/row_classes.h"
 
 namespace exactsplit {
+namespace {
+
+// Returns the index of the first group with the highest rate among those that are large enough. The rate of a smaller
+// group is mostly noise, which would scale all ratios.
+size_t find_reference_group(const std::vector<Rational>& rates, const Counters& group_sizes) {
+  constexpr uint64_t kMinRowCount = 100;
+  constexpr uint64_t kMaxSizeRatio = 50;
+  const uint64_t max_size = std::ranges::max(group_sizes);
+  const uint64_t min_size = std::min(max_size, std::max(kMinRowCount, max_size / kMaxSizeRatio));
+  return std::ranges::max(std::views::iota(size_t{0}, rates.size()), {},
+                          [&](size_t index) { return std::pair(group_sizes[index] >= min_size, rates[index]); });
+}
+
+}  // namespace
 
 GroupCounter::GroupCounter(const Policy& policy, const PolicyRouter& router, const std::string& column_name,
                            std::span<const std::string> values)
@@ -63,11 +78,11 @@ nlohmann::json GroupCounter::describe_groups(const Counters& counters) const {
     const Counters row_counts = get_decision_row_counts(counters, decisions.size());
     std::vector<Rational> rates(row_counts.size());
     std::ranges::transform(row_counts, group_sizes, rates.begin(), divide_counts);
-    const Rational max_rate = std::ranges::max(rates);
-    Json decision = {{kind, name}, {"row_counts", row_counts}};
+    const size_t reference = find_reference_group(rates, group_sizes);
+    Json decision = {{kind, name}, {"row_counts", row_counts}, {"reference", values_[reference]}};
     for (const Rational& rate : rates) {
       decision["rates"].push_back(round_to_double(rate));
-      decision["ratios"].push_back(max_rate == 0 ? Json() : Json(round_to_double(rate / max_rate)));
+      decision["ratios"].push_back(rates[reference] == 0 ? Json() : Json(round_to_double(rate / rates[reference])));
     }
     decisions.push_back(std::move(decision));
   };

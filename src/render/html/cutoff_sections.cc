@@ -41,6 +41,14 @@ Markup render_charts(const CutoffSettings& cutoff, const Json& rule) {
   return format_markup("{}{}", render_chart(objectives), render_chart(rates));
 }
 
+// Names a failed requirement on the evidence, because the other columns do not show it.
+std::string describe_feasibility(const Json& selection) {
+  if (selection.at("violations").empty()) return "met";
+  const std::string name = selection.at("violations").front();
+  const bool is_visible = name.ends_with("_fraction") || name.ends_with("_rate") || name == "min_selected_rows";
+  return is_visible ? "violated" : "fails " + name;
+}
+
 // Lists the first selection that reaches each tenth of the scope, the policy's and its neighbors, and the largest one.
 Markup render_strategy_table(const Json& rule) {
   const uint64_t scope_row_count = rule.at("scope_row_count");
@@ -65,7 +73,7 @@ Markup render_strategy_table(const Json& rule) {
         format_ratio(positive_count, row_count),
         format_ratio(positive_count - previous_positive_count, row_count - previous_row_count),
         format_statistic(point.at("value")),
-        point.at("violations").empty() ? "met" : "violated"};
+        describe_feasibility(point)};
     rows +=
         format_markup("<tr{}>{}</tr>\n", Markup{is_policy ? R"( class="policy")" : ""}, render_elements("td", cells));
     previous_row_count = row_count;
@@ -96,10 +104,18 @@ std::string describe_goal(const CutoffSettings& cutoff) {
   const auto format_range = [](const Rational& minimum, const Rational& maximum) {
     return fmt::format("{:g}% to {:g}%", round_to_double(100 * minimum), round_to_double(100 * maximum));
   };
-  return fmt::format("Maximizes {} with at least {} rows, a selection rate of {} and a positive rate of {}.",
+  std::string margins;
+  if (cutoff.min_z_score > 0) {
+    margins += fmt::format(" The uplift needs z > {:g} (min_z_score).", round_to_double(cutoff.min_z_score));
+  }
+  if (cutoff.rate_z_score > 0) {
+    margins += fmt::format(" The positive rate must be {:g} standard errors inside its bounds (rate_z_score).",
+                           round_to_double(cutoff.rate_z_score));
+  }
+  return fmt::format("Maximizes {} with at least {} rows, a selection rate of {} and a positive rate of {}.{}",
                      get_name(cutoff.objective), cutoff.min_selected_rows,
                      format_range(cutoff.min_selected_fraction, cutoff.max_selected_fraction),
-                     format_range(cutoff.min_positive_rate, cutoff.max_positive_rate));
+                     format_range(cutoff.min_positive_rate, cutoff.max_positive_rate), margins);
 }
 
 }  // namespace
@@ -112,7 +128,8 @@ Markup render_cutoff_sections(const EvaluationView& evaluation) {
     const CutoffSettings& cutoff = policy.settings.cutoffs[cutoff_index];
     sections += format_markup(
         R"(<h2 id="cutoff-{}">Cutoff {}</h2><p>{} {}</p><p>Dashed lines are the constraints, and curves are blue where )"
-        "those hold. The dot and the highlighted row are the policy's threshold. The other thresholds are quantiles "
+        "a threshold meets all requirements on these rows. The dot and the highlighted row are the policy's threshold. "
+        "The other thresholds are quantiles "
         "of the score. The cumulative rate is the positive rate of the selection, and the marginal rate is that of "
         "the rows added since the line above. Both pool all treatments.</p>\n",
         cutoff_index, format_name(cutoff.name), describe_goal(cutoff),

@@ -22,9 +22,9 @@ tr { scroll-margin-top: 30vh } tr:target, tr.policy { background: #fff3c4 }
 small { display: block; font-size: 0.8em; line-height: 1.1; color: #3b4554 } .assigned { box-shadow: inset 0 0 0 1.5px }
 .violation { color: #b3261e } .rule { width: 42% } table:has(.rule) th:nth-child(5n + 2) { text-align: left }
 .tree { table-layout: fixed; width: 100%; font-size: 0.8rem } .tree i { color: #556070 }
-.tree td { border: 1px solid white; padding: 0.1em 0.3em; vertical-align: top; overflow: hidden; text-overflow: ellipsis }
+.tree td { border: 1px solid white; padding: 0.1em 0.3em; vertical-align: top; overflow-wrap: anywhere }
 .columns { display: flex; flex-wrap: wrap; gap: 0 32px; align-items: start }
-.strategy { display: grid; grid-template-columns: minmax(200px, 1fr) 2fr; gap: 12px; align-items: start }
+.strategy { display: flex; flex-wrap: wrap; gap: 12px; align-items: start } .strategy div { flex: 1 1 14rem; max-width: 420px }
 .chart { display: block; font-size: 11px } .chart path { fill: none; stroke-width: 2; stroke-linecap: round }
 .chart .grid { stroke: #dde2e8; stroke-width: 1 } .chart .limit { stroke: #b3261e; stroke-width: 1; stroke-dasharray: 4 }
 @page { size: A4; margin: 12mm; @bottom-right { content: counter(page) " / " counter(pages); font: 9px sans-serif } }

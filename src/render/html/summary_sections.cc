@@ -1,5 +1,7 @@
 #include <fmt/ranges.h>
 
+#include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <ranges>
 
@@ -26,6 +28,21 @@ std::string describe_difference(const Json& interval, std::string_view baseline)
                      format_estimate(interval), format_bounds(interval));
 }
 
+// Returns a warning for each cutoff that selects none of the evaluated rows, by its name.
+std::map<std::string, std::string> describe_empty_cutoffs(const EvaluationView& evaluation) {
+  std::map<std::string, std::string> warnings;
+  for (const Json& entry : evaluation.result.at("stability")) {
+    if (entry.at("cutoff").is_null() || entry.at("selection_rate") > 0) continue;
+    const std::string name = entry.at("cutoff");
+    warnings[name] = fmt::format("Cutoff {} selects no row: {}.", format_name(name),
+                                 entry.at("training_selection_rate") > 0
+                                     ? "none of these rows passes its threshold"
+                                     : "in training, no threshold with a positive objective met its constraints and "
+                                       "its required evidence");
+  }
+  return warnings;
+}
+
 Markup render_verdict(const EvaluationView& evaluation) {
   const Json& result = evaluation.result;
   std::vector<std::string> findings;
@@ -38,15 +55,18 @@ Markup render_verdict(const EvaluationView& evaluation) {
         fmt::format("The policy's tree {}.", describe_difference(values.at("policy_minus_control"), "the control")));
     findings.push_back(fmt::format("It {}.", describe_difference(values.at("policy_minus_best_single"), best_single)));
   }
+  const std::map<std::string, std::string> empty_cutoffs = describe_empty_cutoffs(evaluation);
   for (const Json& cutoff : result.at("cutoff_values")) {
+    if (empty_cutoffs.contains(cutoff.value("name", ""))) continue;
     findings.push_back(fmt::format("Treating only the rows that cutoff {} selects {}.",
                                    format_name(cutoff.value("name", "")),
                                    describe_difference(cutoff.at("policy_minus_control"), "the control")));
   }
   std::vector<std::string> warnings;
+  std::ranges::copy(empty_cutoffs | std::views::values, std::back_inserter(warnings));
   if (!result.at("violations").empty()) {
     warnings.push_back(fmt::format("On these rows, {}.", summarize_violations(result.at("violations"))));
-  } else if (!evaluation.policy.cutoffs.empty()) {
+  } else if (!evaluation.policy.cutoffs.empty() && empty_cutoffs.empty()) {
     findings.emplace_back("Every cutoff meets its fraction and rate constraints.");
   }
   for (const Json& entry : result.at("stability")) {
@@ -108,8 +128,8 @@ Markup render_summary_sections(const EvaluationView& evaluation, const std::vect
                                   render_table(build_stability_table(evaluation.result.at("stability"))));
   for (const Json& grouping : evaluation.result.at("groups")) {
     sections += format_markup(
-        "<h2>Groups by {}</h2><p>The share of each group that gets a decision, and its ratio to the highest group's. "
-        "Decisions that no row gets are omitted.</p>{}",
+        "<h2>Groups by {}</h2><p>The share of each group that gets a decision, and its ratio to the reference: the "
+        "highest share among the groups that are large enough. Decisions that no row gets are omitted.</p>{}",
         format_name(grouping.value("column", "")), render_table(build_group_table(grouping)));
   }
   return sections;

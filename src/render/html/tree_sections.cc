@@ -32,6 +32,14 @@ std::string describe_rounded_branch(PolicySplit split, bool is_left) {
   return describe_branch(split, is_left);
 }
 
+// Lets a name that is wider than its box wrap after an underscore.
+Markup render_wrappable_text(std::string_view text) {
+  Markup markup;
+  for (const char character : escape_html(text))
+    markup.html.append(1, character).append(character == '_' ? "<wbr>" : "");
+  return markup;
+}
+
 class TreeRenderer {
  public:
   explicit TreeRenderer(const EvaluationView& evaluation)
@@ -133,9 +141,9 @@ class TreeRenderer {
   // Appends one table row for each leaf under `node`. The first begins with `cells`, the ancestors that start there.
   void append_diagram_rows(const PolicyNode& node, std::string_view condition, Markup cells, Markup& rows) const {
     const auto [row_count, leaf_count] = totals_[get_index(node)];
-    cells += format_markup(R"(<td rowspan="{0}" colspan="{1}" style="background:{2}" title="{3}"><i>{4}</i> {3}</td>)",
-                           leaf_count, node.split ? 1 : level_count_ + 1 - std::bit_width(node.id),
-                           get_treatment_color(node.treatment), condition, node.id);
+    cells += format_markup(R"(<td rowspan="{0}" colspan="{1}" style="background:{2}"><i>{4}</i> {3}</td>)", leaf_count,
+                           node.split ? 1 : level_count_ + 1 - std::bit_width(node.id),
+                           get_treatment_color(node.treatment), render_wrappable_text(condition), node.id);
     if (!node.split) {
       rows += format_markup(R"(<tr>{}<td><a href="#node-{}">Leaf {}</a></td>{}<td>{}</td></tr>)"
                             "\n",
