@@ -296,6 +296,7 @@ components:
         id: {type: string}
         kind: {type: string}
         request_id: {type: string}
+        is_repeated: {type: boolean, description: Only in the response to a repeated submission}
         submission_time_ms: {type: integer}
         state: {enum: [queued, running, waiting, succeeded, refused, cancelled, failed, unreadable]}
         progress: {$ref: "#/components/schemas/Progress"}

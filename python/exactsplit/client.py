@@ -1,6 +1,7 @@
 """Runs jobs on running workers."""
 
 import dataclasses
+import hashlib
 import re
 import secrets
 import time
@@ -45,12 +46,20 @@ class Client:
     def submit_job(self, job: JobArgument, *, request_id: str | None = None, worker_count: int = 0) -> str:
         """Returns the job's id once the job is durable. `job` is a job file or its content.
 
-        Repeating a `request_id` returns the same job. A `worker_count` of 0 selects as many workers as help the job.
+        Repeating a `request_id` returns the same job, with a warning. A `worker_count` of 0 selects as many workers
+        as help the job.
         """
         body = {"job": load_job(job), "request_id": request_id or secrets.token_hex(12), "worker_count": worker_count}
         if (live_count := len(self.discover_workers())) < worker_count:
             warnings.warn(f"worker_count={worker_count} exceeds the cluster's {live_count} live workers", stacklevel=2)
-        return self._request_status("/v1/jobs", body).id
+        status = self._transport.request_json("/v1/jobs", body)
+        if request_id and status.get("is_repeated"):
+            warnings.warn(
+                f"request_id={request_id!r} was submitted before, so this returns the earlier job {status['id']} and "
+                "its outcome; to read the input again, use a new request_id",
+                stacklevel=2,
+            )
+        return str(status["id"])
 
     def wait_for_job(self, job_id: str) -> JobResult:
         """Raises RefusedError if the job is refused, and ExactsplitError if it fails or is cancelled."""
@@ -62,12 +71,10 @@ class Client:
             raise ExactsplitError(f"job {job_id} has state {status.state}: {status.error}")
         if status.kind != "train":
             raise RefusedError(f"job {job_id} has no policy: kind={status.kind!r}, expected 'train'")
-        policy = Policy(self._transport.request_bytes(_get_job_path(job_id, "/result")))
-        if policy.digest != status.result_digest:
-            raise UnavailableError(
-                f"cannot download the policy: digest={policy.digest}, expected {status.result_digest}"
-            )
-        return JobResult(job_id, policy, self._transport.request_json(_get_job_path(job_id, "/report")))
+        content = self._transport.request_bytes(_get_job_path(job_id, "/result"))
+        if (digest := hashlib.sha256(content).hexdigest()) != status.result_digest:
+            raise UnavailableError(f"cannot download the policy: digest={digest}, expected {status.result_digest}")
+        return JobResult(job_id, Policy(content), self._transport.request_json(_get_job_path(job_id, "/report")))
 
     def get_status(self, job_id: str) -> JobStatus:
         return self._request_status(_get_job_path(job_id))

@@ -52,7 +52,9 @@ class Policy:
 
     @property
     def digest(self) -> str:
-        return hashlib.sha256(self.content).hexdigest()
+        """The SHA-256 of the canonical JSON, so whitespace, key order and escapes in `content` do not change it."""
+        text = json.dumps(json.loads(self.content), ensure_ascii=False, separators=(",", ":"), sort_keys=True)
+        return hashlib.sha256(f"{text}\n".encode()).hexdigest()
 
     @cached_property
     def document(self) -> dict[str, Any]:

@@ -1,5 +1,7 @@
 #include "cli/client/job_client.h"
 
+#include <fmt/chrono.h>
+
 #include "cli/client/job_display.h"
 #include "cli/files.h"
 #include "common/error_json.h"
@@ -51,7 +53,15 @@ nlohmann::json submit_job(ClusterClient& client, const JobRequest& request) {
       {"parameters", request.parameters},
       {"request_id", request.request_id.empty() ? encode_hex(generate_random_bytes(12)) : request.request_id},
       {"worker_count", client.get_requested_worker_count()}};
-  return client.request_json({.method = "POST", .path = "/v1/jobs", .body = body.dump()});
+  nlohmann::json status = client.request_json({.method = "POST", .path = "/v1/jobs", .body = body.dump()});
+  if (!request.request_id.empty() && status.value("is_repeated", false)) {
+    const std::chrono::sys_seconds time(std::chrono::seconds(status.at("submission_time_ms").get<int64_t>() / 1000));
+    fmt::println(stderr,
+                 "warning: request id {:?} was submitted at {:%F %T} UTC, so this returns the earlier job {} and its "
+                 "outcome; to read the input again, use a new request id",
+                 request.request_id, time, status.value("id", ""));
+  }
+  return status;
 }
 
 nlohmann::json wait_for_job(ClusterClient& client, const std::string& job_id) {

@@ -51,12 +51,12 @@ Bytes load_policy_bytes(const ExportOptions& options) {
 }
 
 void export_sql(const ExportOptions& options) {
-  const Bytes bytes = load_policy_bytes(options);
-  Policy policy = parse_policy(bytes);
+  Policy policy = parse_policy(load_policy_bytes(options));
+  const std::string digest = compute_sha256(encode_policy(policy));
   options.training_filter.check_choice(policy.settings.filter);
   if (options.training_filter.omits_filter) policy.settings.filter.clear();
   write_output(options.output_path,
-               fmt::format("-- The decisions of the exactsplit policy {}\n{}", compute_sha256(bytes),
+               fmt::format("-- The decisions of the exactsplit policy {}\n{}", digest,
                            render_policy_sql(policy, options.table, !options.has_distinct_spellings)));
 }
 

@@ -104,7 +104,9 @@ HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
   if (!context.services.job_store.has_outcome(record.id) && context.engine.load_members(*stored).empty()) {
     context.engine.start_job(record.id, stored->checksum);
   }
-  return create_json_response(describe_stored_job(context, record.id));
+  nlohmann::json status = describe_stored_job(context, record.id);
+  status["is_repeated"] = true;
+  return create_json_response(status);
 }
 
 HttpResponse list_jobs(ApiContext& context, const HttpRequest& request) {
