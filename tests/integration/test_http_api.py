@@ -103,7 +103,7 @@ def test_concurrent_submissions_with_one_request_id_create_one_job(workers, job)
     (job_id,) = {response.document["id"] for response in responses}
     status = workers[1].wait_for_outcome(f"/v1/jobs/{job_id}")
     assert status["state"] == "succeeded"
-    assert workers[2].request_document("/v1/jobs", submission) == status
+    assert workers[2].request_document("/v1/jobs", submission) == status | {"is_repeated": True}
     assert_error(workers[2].send_request("POST", "/v1/jobs", submission | {"worker_count": 2}), 400, "nightly/2027 é")
 
 

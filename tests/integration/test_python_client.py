@@ -26,7 +26,8 @@ def test_client_returns_bytes_of_command_line_and_repeats_request_id(cluster, jo
     result = client.run_job(job_path, request_id="python", worker_count=2)
     assert result.policy.content.decode() == cluster.compute_policy(job_path)
     assert result.report["worker_count"] == 2
-    assert client.submit_job(job_path, request_id="python", worker_count=2) == result.job_id
+    with pytest.warns(UserWarning, match="earlier job"):
+        assert client.submit_job(job_path, request_id="python", worker_count=2) == result.job_id
     assert client.get_status(result.job_id).result_digest == result.policy.digest
     assert client.list_jobs().set_index("id").loc[result.job_id, "state"] == "succeeded"
     result.policy.write_file(tmp_path / "policy.json")
