@@ -69,11 +69,22 @@ def format_report(report: dict[str, Any]) -> str:
         for phase in report["phases"]
     )
     lines = [f"seconds (median/slowest worker's tasks): {phases}"]
+    for phase in report["phases"]:
+        # Release 0.3.0 reports no activities.
+        activities = sorted(phase.get("activities", {}).items(), key=lambda item: -item[1]["mean_seconds"])
+        times = [
+            f"{name} {time['mean_seconds']:.2f}/{time['max_seconds']:.2f}"
+            for name, time in activities
+            if time["max_seconds"] >= 0.01
+        ]
+        if times:
+            lines.append(f"{phase['name']} {phase['seconds']:.2f} s, mean/max: {', '.join(times)}")
     lines += [
         "epoch {epoch} at {begin_seconds:.1f} s in {phase}: {worker_count} workers, {reason:.80}".format(**plan)
         for plan in report["plans"]
     ]
-    keys = [key for key, value in report["workers"][0].items() if isinstance(value, int | float)]
+    # `workers` is empty unless the root has saved the outcome.
+    keys = [key for worker in report["workers"][:1] for key, value in worker.items() if isinstance(value, int | float)]
     columns = {key: [worker[key] for worker in report["workers"]] for key in keys}
     spreads = (
         f"{key} {min(values):.3g}/{statistics.median(values):.3g}/{max(values):.3g}" for key, values in columns.items()
@@ -97,8 +108,11 @@ def run_trial(arguments: argparse.Namespace, report_path: Path, analyst_digests:
     with ThreadPoolExecutor(arguments.analysts) as executor:
         indices = range(arguments.analysts if analyst_digests else 0)
         analysts = [executor.submit(run_analyst, arguments, index, stopped) for index in indices]
+        trace_options = ["--trace", str(report_path.with_suffix(".trace.json"))] if arguments.trace else []
         try:
-            seconds, digest, leaf_count = run_job(arguments, arguments.job, "--report", str(report_path))
+            seconds, digest, leaf_count = run_job(
+                arguments, arguments.job, "--report", str(report_path), *trace_options
+            )
         finally:
             stopped.set()
     print(f"{report_path.stem}: {seconds:.2f} s, {leaf_count} leaves, digest {digest}")
@@ -122,6 +136,7 @@ def main() -> int:
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--timeout", default="2m")
     parser.add_argument("--expected-digest")
+    parser.add_argument("--trace", action="store_true", help="also write each run's trace; its download is timed too")
     parser.add_argument(
         "--criterion",
         choices=CRITERIA,

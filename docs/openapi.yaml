@@ -72,6 +72,14 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Document"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{id}/trace:
+    get:
+      operationId: get_trace
+      summary: Return a running or recent job's trace, in Chrome's trace event format
+      parameters: [$ref: "#/components/parameters/JobId"]
+      responses:
+        "200": {$ref: "#/components/responses/Document"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/cancel:
     post:
       operationId: cancel_job

@@ -156,9 +156,10 @@ struct StoreCheckpoints {
   DecisionLog decisions;
 };
 
-// All members' statistics when a step was decided. Only the root gets them.
+// The statistics of a step that was decided.
 struct RecordStatistics {
-  std::vector<wire::MemberStatistics> members;
+  wire::StepSummary summary;
+  std::vector<wire::MemberStatistics> members;  // Empty except on the root.
 };
 
 // Store the job's output, or `error`, unless the job has an outcome, and retry until that succeeds. Reply: finish_job.

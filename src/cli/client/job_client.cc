@@ -129,13 +129,17 @@ void write_run_report(ClusterClient& client, const nlohmann::json& status, const
 void ResultFiles::add_options(CommandLine command) {
   command.add_option("--output", output_path, "Write the result to this file instead of standard output");
   command.add_option("--report", report_path, "Write the run report to this file, as JSON");
+  command.add_option("--trace", trace_path, "Write each worker's tasks and waits to this file, which Perfetto opens");
 }
 
 void ResultFiles::check_paths(const std::vector<std::string>& input_paths) const {
-  check_output_path(output_path, input_paths);
-  check_output_path(report_path, input_paths);
-  if (!report_path.empty() && report_path == output_path && !std::filesystem::is_other(report_path)) {
-    throw_refused("cannot write {}: it is both --output and --report", report_path.string());
+  std::map<std::filesystem::path, std::string_view> option_names;
+  for (const auto& [path, name] :
+       {std::pair(output_path, "--output"), {report_path, "--report"}, {trace_path, "--trace"}}) {
+    check_output_path(path, input_paths);
+    if (!path.empty() && !option_names.emplace(path, name).second && !std::filesystem::is_other(path)) {
+      throw_refused("cannot write {}: it is both {} and {}", path.string(), option_names[path], name);
+    }
   }
 }
 
@@ -143,6 +147,8 @@ void ResultFiles::write_files(ClusterClient& client, const nlohmann::json& statu
   const Bytes result = fetch_job_result(client, status);
   write_run_report(client, status, report_path);
   write_output(output_path, result);
+  if (trace_path.empty()) return;
+  write_output(trace_path, client.send_long_request({.path = get_job_path(status.at("id"), "/trace")}));
 }
 
 void JobSelection::add_options(CommandLine command) {

@@ -43,15 +43,16 @@ nlohmann::json request_inventory(ClusterClient& client, const nlohmann::json& jo
 // Writes the run report of the succeeded job that has this `status`, unless `path` is empty.
 void write_run_report(ClusterClient& client, const nlohmann::json& status, const std::filesystem::path& path);
 
-// The options --output and --report.
+// The options --output, --report and --trace.
 struct ResultFiles {
   std::filesystem::path output_path;  // Empty: standard output.
   std::filesystem::path report_path;  // Empty: no report.
+  std::filesystem::path trace_path;   // Empty: no trace.
 
   void add_options(CommandLine command);
-  // Throws kRefused if a file cannot be written, or would overwrite the other or one of `input_paths`.
+  // Throws kRefused if a file cannot be written, or would overwrite another or one of `input_paths`.
   void check_paths(const std::vector<std::string>& input_paths = {}) const;
-  // Writes the result and the run report of the succeeded job that has this `status`.
+  // Writes the result, the run report and the trace of the succeeded job that has this `status`.
   void write_files(ClusterClient& client, const nlohmann::json& status) const;
 };
 

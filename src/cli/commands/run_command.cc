@@ -29,7 +29,11 @@ void compute_policy(const RunOptions& options) {
   const JobRequest request{.job = load_job_file(options.job_path), .request_id = options.request_id};
   options.files.check_paths(list_input_paths(request.job, options.job_path));
   ClusterClient client(options.cluster);
-  const nlohmann::json status = run_job(client, request);
+  client.discover_workers();
+  const std::string job_id = submit_job(client, request).at("id");
+  // The job outlives this command, so `status`, `result` and `cancel` need its id.
+  if (!options.cluster.addresses.empty()) fmt::println(stderr, "job {} submitted", job_id);
+  const nlohmann::json status = wait_for_job(client, job_id);
   options.files.write_files(client, status);
   print_summary(status, std::chrono::steady_clock::now() - start_time);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/reduction/coverage.h"
+#include "protocol/step_summary.h"
 
 namespace exactsplit {
 
@@ -35,6 +36,7 @@ void StepSequencer::handle_message(ReceivedMessage received) {
     if (state_ != State::kAwaitingStart || message.step_index() < history_.get_step_index() + (reducer_ ? 1 : 0))
       return;
     history_.add_decisions(message.start().decisions());
+    if (message.start().has_summary()) actions_.emplace_back(RecordStatistics{message.start().summary()});
     start_step(std::move(*message.mutable_start()));
   } else {
     handle_tile_message(std::move(received));
@@ -193,11 +195,12 @@ void StepSequencer::finish_round() {
     state_ = State::kAwaitingStart;
     return;
   }
+  wire::Start start;
   if (!is_sync) {
     history_.add_decision(history_.get_step_index(), encode_entries(history_.get_entries()).SerializeAsString());
-    actions_.emplace_back(RecordStatistics{{report.statistics().begin(), report.statistics().end()}});
+    *start.mutable_summary() = summarize_step(report.statistics());
+    actions_.emplace_back(RecordStatistics{start.summary(), {report.statistics().begin(), report.statistics().end()}});
   }
-  wire::Start start;
   *start.mutable_finished_tiles() = encode_range_set(history_.get_finished_tiles());
   *start.mutable_retained_groups() = report.retained_groups();
   start_step(std::move(start));

@@ -39,6 +39,7 @@ class TileReducer {
   // True when every tile that another member owns has been sent toward it.
   [[nodiscard]] bool has_sent_all_tiles() const { return unsent_count_ == 0; }
   [[nodiscard]] size_t get_unacknowledged_count() const { return tiles_.size() - window_begin_; }
+  [[nodiscard]] bool has_tiles_beyond_window() const { return window_end_ < tiles_.size(); }
   [[nodiscard]] bool has_pending_task() const;
   [[nodiscard]] Seconds estimate_backlog() const { return granter_.estimate_backlog(); }
 

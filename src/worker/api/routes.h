@@ -25,6 +25,7 @@ struct ApiContext {
 
 // Each adds one group of the routes in docs/api.md.
 void add_job_routes(HttpServer& server, ApiContext& context);
+void add_trace_routes(HttpServer& server, ApiContext& context);
 void add_manifest_routes(HttpServer& server, ApiContext& context);
 void add_inventory_routes(HttpServer& server, ApiContext& context);
 void add_worker_routes(HttpServer& server, ApiContext& context);

@@ -15,6 +15,7 @@ struct EngineResources {
   MemoryBudget memory_budget{options.memory_limit, options.thread_count};
   Cache cache{{memory_budget.get_cache_bytes(), options.disk_limit, options.cache_directory}};
   EventLoop event_loop;
+  ActivityArchive activity_archive{memory_budget.get_thread_count()};
   TaskPool task_pool{memory_budget.get_thread_count()};
 };
 

@@ -243,6 +243,10 @@ std::optional<JobProgress> JobEngine::get_progress(const std::string& job_id) co
   return entry == implementation_->progress_by_job.end() ? std::nullopt : std::optional(entry->second);
 }
 
+Timeline JobEngine::get_timeline(const std::string& job_id) const {
+  return implementation_->resources.activity_archive.get_timeline(job_id);
+}
+
 std::vector<WorkerIdentity> JobEngine::load_members(const JobRecord& record) const {
   const PlanPointer plan =
       RecoveryStore(implementation_->resources.services.store, record.id, record.checksum).load_latest_plan();

@@ -20,6 +20,7 @@ class Store;
 class Transport;
 class WorkerDirectory;
 struct JobRecord;
+struct Timeline;
 
 struct EngineOptions {
   WorkerIdentity identity;
@@ -81,6 +82,9 @@ class JobEngine {
 
   // Returns nothing unless this worker plans the job or is a member of its plan.
   [[nodiscard]] std::optional<JobProgress> get_progress(const std::string& job_id) const;
+
+  // Returns an empty timeline unless this worker is a member of the job, or has been one recently.
+  [[nodiscard]] Timeline get_timeline(const std::string& job_id) const;
 
   // Reads the job's latest plan from the store and returns its members, the root first.
   [[nodiscard]] std::vector<WorkerIdentity> load_members(const JobRecord& record) const;

@@ -67,7 +67,7 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
         action);
   }
   if (admission_.take_decision()) answer_poll();
-  progress_.count_finished_tiles();
+  progress_.observe_participant();
   handle_update_(*this);
 }
 
@@ -142,6 +142,11 @@ void JobHost::perform_action(const BeginEpoch& action) {
   progress_.begin_epoch(action);
   admission_.force_admission(action.plan->get_content().job());
   get_executor().start_action(action);
+}
+
+void JobHost::perform_action(PrepareStep action) {
+  progress_.begin_preparation(action.token);
+  get_executor().start_action(std::move(action));
 }
 
 void JobHost::perform_action(const RequestAdmission& action) {
@@ -260,6 +265,8 @@ wire::MemberStatistics JobHost::collect_statistics() const {
   wire::MemberStatistics statistics = measure_process();
   statistics.set_process_cpu_seconds(statistics.process_cpu_seconds() - initial_cpu_seconds_);
   if (executor_) executor_->add_statistics(statistics);
+  const std::vector<float> step_seconds = loader_->get_task_queue().get_recorder().get_step_seconds();
+  statistics.mutable_step_seconds()->Add(step_seconds.begin(), step_seconds.end());
   statistics.set_bytes_sent(bytes_sent_);
   statistics.set_messages_sent(messages_sent_);
   return statistics;

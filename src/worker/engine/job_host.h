@@ -52,6 +52,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
 
   void perform_action(SendMessage action);
   void perform_action(const BeginEpoch& action);
+  void perform_action(PrepareStep action);
   void perform_action(const RequestAdmission& action);
   void perform_action(const ReleaseAdmission& action);
   void perform_action(const LoadStoreSnapshot& action);

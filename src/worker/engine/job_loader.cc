@@ -18,7 +18,10 @@
 namespace exactsplit {
 
 JobLoader::JobLoader(EngineResources& resources, std::string job_id)
-    : resources_(resources), job_id_(std::move(job_id)), cache_(resources.cache), task_queue_(resources.task_pool) {}
+    : resources_(resources),
+      job_id_(std::move(job_id)),
+      cache_(resources.cache),
+      task_queue_(resources.task_pool, resources.activity_archive.open_recorder(job_id_)) {}
 
 JobLoader::~JobLoader() = default;
 

@@ -17,19 +17,31 @@ void ProgressTracker::begin_epoch(const BeginEpoch& action) {
   initial_activity_count_ = 0;
 }
 
+void ProgressTracker::begin_preparation(StepToken token) {
+  preparation_stopwatch_.emplace();
+  recorder_.begin_step(token.epoch, token.step_index);
+}
+
 void ProgressTracker::begin_step(StepToken token, const StepLayout& layout) {
+  // A phase includes the preparation of its steps. The first step's is the phase "load".
+  report_.begin_phase(layout.phase,
+                      preparation_stopwatch_ && !layout_.tiles.empty() ? preparation_stopwatch_->get_seconds() : 0);
+  recorder_.set_phase(layout.phase);
+  preparation_stopwatch_.reset();
   layout_ = layout;
   finished_tile_count_ = 0;
   initial_activity_count_ = participant_.get_activity_count();
   log_debug(loader_.get_job_id(), "step_index={} begins: phase={}, tile_count={}", token.step_index, layout_.phase,
             layout_.tiles.size());
-  report_.begin_phase(layout_.phase);
 }
 
-void ProgressTracker::count_finished_tiles() {
-  if (const TileReducer* reducer = participant_.get_reducer()) {
-    finished_tile_count_ = layout_.tiles.size() - reducer->get_unacknowledged_count();
-  }
+void ProgressTracker::observe_participant() {
+  const TileReducer* reducer = participant_.get_reducer();
+  if (reducer != nullptr) finished_tile_count_ = layout_.tiles.size() - reducer->get_unacknowledged_count();
+  if (!participant_.get_state().is_member()) return;
+  const bool needs_credit = reducer != nullptr && reducer->has_tiles_beyond_window();
+  const Activity reason = needs_credit ? Activity::kCreditWait : Activity::kPeerWait;
+  recorder_.set_wait_reason(preparation_stopwatch_ ? Activity::kPrepare : reason);
 }
 
 std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Error>& last_error) const {

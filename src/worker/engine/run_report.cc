@@ -6,8 +6,8 @@
 
 namespace exactsplit {
 
-void RunReport::begin_phase(const std::string& name) {
-  if (name != get_phase()) phases_.push_back({name, stopwatch_.get_seconds()});
+void RunReport::begin_phase(const std::string& name, double elapsed_seconds) {
+  if (name != get_phase()) phases_.push_back({name, stopwatch_.get_seconds() - elapsed_seconds});
 }
 
 void RunReport::record_plan(const PlanPointer& plan) {
@@ -19,26 +19,35 @@ void RunReport::record_plan(const PlanPointer& plan) {
                     {"reason", plan->get_content().reason()}});
 }
 
-void RunReport::record_statistics(const std::vector<wire::MemberStatistics>& members) {
-  std::vector<double> step_seconds;
-  for (const wire::MemberStatistics& member : members) {
-    wire::MemberStatistics& previous = workers_[plan_->get_member(member.slot()).api_address()];
-    step_seconds.push_back(std::max(0.0, member.task_seconds() - previous.task_seconds()));
-    previous = member;
+void RunReport::record_statistics(const wire::StepSummary& summary,
+                                  const std::vector<wire::MemberStatistics>& members) {
+  for (const wire::MemberStatistics& member : members)
+    workers_[plan_->get_member(member.slot()).api_address()] = member;
+  last_summary_ = summary;
+  Phase& phase = phases_.back();
+  phase.median_task_seconds += summary.median_task_seconds();
+  phase.max_task_seconds += summary.max_task_seconds();
+  for (int index = 0; index < std::ssize(kActivityNames); ++index) {
+    phase.mean_seconds[index] += summary.mean_seconds().at(index);
+    phase.max_seconds[index] += summary.max_seconds().at(index);
   }
-  std::ranges::sort(step_seconds);
-  phases_.back().median_task_seconds += step_seconds[step_seconds.size() / 2];
-  phases_.back().max_task_seconds += step_seconds.back();
 }
 
 nlohmann::json RunReport::build_document(double total_seconds) const {
   nlohmann::json phases = nlohmann::json::array();
   for (auto phase = phases_.begin(); phase != phases_.end(); ++phase) {
     const double end_seconds = phase + 1 == phases_.end() ? stopwatch_.get_seconds() : phase[1].begin_seconds;
+    nlohmann::json activities = nlohmann::json::object();
+    for (size_t index = 0; index < kActivityNames.size(); ++index) {
+      if (phase->max_seconds[index] <= 0) continue;
+      activities[kActivityNames[index]] = {{"mean_seconds", phase->mean_seconds[index]},
+                                           {"max_seconds", phase->max_seconds[index]}};
+    }
     phases.push_back({{"name", phase->name},
                       {"seconds", end_seconds - phase->begin_seconds},
                       {"median_task_seconds", phase->median_task_seconds},
-                      {"max_task_seconds", phase->max_task_seconds}});
+                      {"max_task_seconds", phase->max_task_seconds},
+                      {"activities", activities}});
   }
   std::map<std::string, uint64_t> row_counts;
   for (const Slot slot : plan_ ? plan_->get_topology().get_members() : std::vector<Slot>()) {
@@ -67,13 +76,14 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
                        {"stolen_task_seconds", worker.stolen_task_seconds()},
                        {"process_cpu_seconds", worker.process_cpu_seconds()}});
   }
+  // Only the root knows `workers_`, which includes former members.
   return {{"worker_count", plan_ ? plan_->get_member_count() : 0},
           {"epochs", plan_ ? plan_->get_epoch() : 0},
           {"total_seconds", total_seconds},
-          {"bytes_sent", bytes_sent},
-          {"input_bytes_read", input_bytes_read},
-          {"input_request_count", input_request_count},
-          {"peak_memory_bytes", peak_memory_bytes},
+          {"bytes_sent", std::max(bytes_sent, last_summary_.bytes_sent())},
+          {"input_bytes_read", std::max(input_bytes_read, last_summary_.input_bytes_read())},
+          {"input_request_count", std::max(input_request_count, last_summary_.input_request_count())},
+          {"peak_memory_bytes", std::max(peak_memory_bytes, last_summary_.peak_memory_bytes())},
           {"phases", phases},
           {"plans", plans_},
           {"workers", workers}};

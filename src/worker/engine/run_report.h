@@ -7,19 +7,20 @@
 
 #include "common/stopwatch.h"
 #include "protocol/membership/plan.h"
+#include "protocol/step_summary.h"
 
 namespace exactsplit {
 
-// Collects what one member observes of a job. The root's report is stored with the outcome. Not thread-safe.
+// Collects what one member observes of a job. The saver's report is stored with the outcome. Not thread-safe.
 class RunReport {
  public:
-  // Ends the current phase. Consecutive phases with one name are reported as one.
-  void begin_phase(const std::string& name);
+  // Ends the current phase, `elapsed_seconds` ago. Consecutive phases with one name are reported as one.
+  void begin_phase(const std::string& name, double elapsed_seconds = 0);
   [[nodiscard]] const std::string& get_phase() const { return phases_.back().name; }
 
   void record_plan(const PlanPointer& plan);
-  // Takes the cumulative statistics of the current plan's members at the end of a step.
-  void record_statistics(const std::vector<wire::MemberStatistics>& members);
+  // Takes the statistics at the end of a step. `members` is empty, or has those of the current plan's members.
+  void record_statistics(const wire::StepSummary& summary, const std::vector<wire::MemberStatistics>& members);
 
   // Returns the document that docs/architecture.md describes. `total_seconds` is the time since submission.
   [[nodiscard]] nlohmann::json build_document(double total_seconds) const;
@@ -30,10 +31,13 @@ class RunReport {
     double begin_seconds = 0;
     double median_task_seconds = 0;
     double max_task_seconds = 0;
+    std::array<double, kActivityNames.size()> mean_seconds{};
+    std::array<double, kActivityNames.size()> max_seconds{};
   };
 
   Stopwatch stopwatch_;
   std::vector<Phase> phases_{{.name = "inventory"}};
+  wire::StepSummary last_summary_;
   PlanPointer plan_;
   nlohmann::json plans_ = nlohmann::json::array();
   std::map<std::string, wire::MemberStatistics> workers_;  // By API address.

@@ -45,7 +45,8 @@ std::function<void()> StepExecutor::guard_task(typename Lock::mutex_type& mutex,
   };
 }
 
-void StepExecutor::submit_task(StepToken token, const TileTask& task, RowRange shard, std::function<void()> work) {
+void StepExecutor::submit_task(Activity activity, StepToken token, const TileTask& task, RowRange shard,
+                               std::function<void()> work) {
   auto timed_work = [this, work = std::move(work)] {
     const Stopwatch stopwatch;
     const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
@@ -57,7 +58,8 @@ void StepExecutor::submit_task(StepToken token, const TileTask& task, RowRange s
   // Lower tiles run first, so a tile is merged and scored while its counts are still in the CPU's cache.
   loader_->get_task_queue().submit_task(
       uint64_t{task.tile_index} + 1,
-      guard_task<std::shared_lock<std::shared_mutex>>(step_mutex_, token, shard, std::move(timed_work)));
+      guard_task<std::shared_lock<std::shared_mutex>>(step_mutex_, token, shard, std::move(timed_work)),
+      {activity, task.tile_index});
 }
 
 void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
@@ -159,7 +161,8 @@ void StepExecutor::submit_next_shard(const std::shared_ptr<TileAccumulator>& acc
   const ComputeTile& action = accumulator->action;
   const size_t index = accumulator->next_shard_index++;
   if (index >= action.shards.size()) return;
-  submit_task(action.token, action.task, action.shards[index], [=, this] {
+  const Activity activity = action.is_stolen ? Activity::kStolen : Activity::kCount;
+  submit_task(activity, action.token, action.task, action.shards[index], [=, this] {
     // The task that submitted this one may have been outdated already.
     if (accumulator->generation != generation_) return;
     submit_next_shard(accumulator);
@@ -203,13 +206,13 @@ void StepExecutor::compute_shard(size_t shard_index, TileAccumulator& accumulato
 
 // Another member waits for shard state, so it has the priority of the first tile.
 void StepExecutor::start_action(const ExportShardState& action) {
-  submit_task(action.token, {}, action.shard, [this, action] {
+  submit_task(Activity::kShardState, action.token, {}, action.shard, [this, action] {
     post_result(action.token, ShardStateExported{action.shard, step_->export_shard_state(action.shard)});
   });
 }
 
 void StepExecutor::start_action(ImportShardState action) {
-  submit_task(action.token, {}, action.shard,
+  submit_task(Activity::kShardState, action.token, {}, action.shard,
               [this, token = action.token, shard = action.shard, state = std::move(action.state)] {
                 step_->import_shard_state(shard, state);
                 post_result(token, ShardStateImported{});
@@ -217,14 +220,14 @@ void StepExecutor::start_action(ImportShardState action) {
 }
 
 void StepExecutor::start_action(MergeTile action) {
-  submit_task(action.token, action.task, {},
+  submit_task(Activity::kMerge, action.token, action.task, {},
               [this, token = action.token, task = action.task, partials = std::move(action.partials)] {
                 post_result(token, TileMerged{task.tile_index, step_->merge_partials(task, list_views(partials))});
               });
 }
 
 void StepExecutor::start_action(FinalizeTile action) {
-  submit_task(action.token, action.task, {},
+  submit_task(Activity::kFinalize, action.token, action.task, {},
               [this, token = action.token, task = action.task, partials = std::move(action.partials)] {
                 post_result(token, TileFinalized{task.tile_index, step_->finalize_tile(task, list_views(partials))});
               });

@@ -49,7 +49,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   template <typename Lock>
   std::function<void()> guard_task(typename Lock::mutex_type& mutex, StepToken token, RowRange shard,
                                    std::function<void()> work);
-  void submit_task(StepToken token, const TileTask& task, RowRange shard, std::function<void()> work);
+  void submit_task(Activity activity, StepToken token, const TileTask& task, RowRange shard,
+                   std::function<void()> work);
   void post_result(StepToken token, TaskResult result) const;
   // Returns the ReadPlan's task index for each shard of `action`, and skips the announced tasks that it omits.
   std::vector<uint64_t> select_planned_tasks(const ComputeTile& action, ReadPlan& read_plan);

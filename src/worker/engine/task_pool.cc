@@ -5,10 +5,13 @@
 
 #include "common/error.h"
 #include "common/stopwatch.h"
+#include "input/io/read_statistics.h"
 #include "worker/engine/crash_reporter.h"
 
 namespace exactsplit {
 namespace {
+
+thread_local TaskLabel current_label;
 
 // The shared state of one run_parallel call. Its helper tasks may start after the call has returned.
 class ParallelLoop {
@@ -81,8 +84,12 @@ void TaskPool::run_tasks() {
 
     lock.unlock();
     const Stopwatch stopwatch;
-    task.mapped()();
+    const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
+    const size_t lane_index = queue->recorder->begin_task();
+    current_label = task.mapped().label;
+    task.mapped().function();
     task = {};
+    queue->recorder->end_task(lane_index, current_label, InputWaitScope::get_thread_seconds() - initial_wait_seconds);
     lock.lock();
 
     queue->last_task_seconds = stopwatch.get_seconds();
@@ -91,7 +98,8 @@ void TaskPool::run_tasks() {
   }
 }
 
-void TaskQueue::submit_task(uint64_t priority, std::function<void()> task) {
+void TaskQueue::submit_task(uint64_t priority, std::function<void()> task, TaskLabel label) {
+  state_->recorder->record_submission();
   {
     const std::lock_guard lock(pool_.mutex_);
     if (state_->tasks.empty()) {
@@ -100,7 +108,7 @@ void TaskQueue::submit_task(uint64_t priority, std::function<void()> task) {
       constexpr double kMaxCreditSeconds = 0.05;
       state_->virtual_seconds = std::max(state_->virtual_seconds, pool_.virtual_seconds_ - kMaxCreditSeconds);
     }
-    state_->tasks.emplace(priority, std::move(task));
+    state_->tasks.emplace(priority, TaskPool::Task{std::move(task), label});
   }
   pool_.task_available_.notify_one();
 }
@@ -113,7 +121,7 @@ void TaskQueue::run_parallel(size_t count, const std::function<void(size_t)>& fu
     function(index);
   });
   for (size_t index = 1; index < std::min(count, get_thread_count()); ++index) {
-    submit_task(0, [loop] { loop->run_iterations(); });
+    submit_task(0, [loop] { loop->run_iterations(); }, current_label);
   }
   loop->run_iterations();
   loop->wait_for_iterations();

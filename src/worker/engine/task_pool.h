@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/task_runner.h"
+#include "worker/engine/activity_recorder.h"
 
 namespace exactsplit {
 
@@ -26,8 +27,14 @@ class TaskPool {
  private:
   friend class TaskQueue;
 
+  struct Task {
+    std::function<void()> function;
+    TaskLabel label;
+  };
+
   struct QueueState {
-    std::multimap<uint64_t, std::function<void()>> tasks;
+    std::shared_ptr<ActivityRecorder> recorder;
+    std::multimap<uint64_t, Task> tasks;
     double virtual_seconds = 0;
     double last_task_seconds = 0;
   };
@@ -46,10 +53,13 @@ class TaskPool {
 // One job's tasks. Thread-safe.
 class TaskQueue : public TaskRunner {
  public:
-  explicit TaskQueue(TaskPool& pool) : pool_(pool) {}
+  TaskQueue(TaskPool& pool, std::shared_ptr<ActivityRecorder> recorder)
+      : pool_(pool), state_(std::make_shared<TaskPool::QueueState>(std::move(recorder))) {}
+
+  [[nodiscard]] ActivityRecorder& get_recorder() const { return *state_->recorder; }
 
   // Tasks start in the order of `priority`, lowest first, then of submission. `task` must not throw.
-  void submit_task(uint64_t priority, std::function<void()> task);
+  void submit_task(uint64_t priority, std::function<void()> task, TaskLabel label = {});
 
   // Makes current and later calls of run_parallel throw kUnavailable.
   void cancel_loops() { is_cancelled_ = true; }
@@ -59,7 +69,7 @@ class TaskQueue : public TaskRunner {
 
  private:
   TaskPool& pool_;
-  std::shared_ptr<TaskPool::QueueState> state_ = std::make_shared<TaskPool::QueueState>();
+  std::shared_ptr<TaskPool::QueueState> state_;
   std::atomic<bool> is_cancelled_ = false;
 };
 

@@ -15,8 +15,8 @@ TEST(TaskPoolTest, RunsASmallJobBeforeTheBacklogOfALargeOne) {
   std::latch submitted(1);
   {
     TaskPool pool(1);
-    TaskQueue large_job(pool);
-    TaskQueue small_job(pool);
+    TaskQueue large_job(pool, std::make_shared<ActivityRecorder>(1));
+    TaskQueue small_job(pool, std::make_shared<ActivityRecorder>(1));
     large_job.submit_task(0, [&] {
       started.count_down();
       submitted.wait();
@@ -32,7 +32,7 @@ TEST(TaskPoolTest, RunsASmallJobBeforeTheBacklogOfALargeOne) {
 
 TEST(TaskPoolTest, RunsEachIndexOfNestedLoopsOnce) {
   TaskPool pool(4);
-  TaskQueue queue(pool);
+  TaskQueue queue(pool, std::make_shared<ActivityRecorder>(4));
   std::vector<int> call_counts(400);
   queue.run_parallel(
       20, [&](size_t outer) { queue.run_parallel(20, [&](size_t inner) { ++call_counts[20 * outer + inner]; }); });
@@ -41,7 +41,7 @@ TEST(TaskPoolTest, RunsEachIndexOfNestedLoopsOnce) {
 
 TEST(TaskPoolTest, EndsALoopOnAnExceptionOrACancellation) {
   TaskPool pool(4);
-  TaskQueue queue(pool);
+  TaskQueue queue(pool, std::make_shared<ActivityRecorder>(4));
   EXPECT_THROW(queue.run_parallel(SIZE_MAX, [](size_t index) { throw_refused("index={}", index); }), Error);
   EXPECT_THROW(queue.run_parallel(SIZE_MAX, [&](size_t) { queue.cancel_loops(); }), Error);
 }

@@ -1,0 +1,142 @@
+#include "worker/engine/activity_recorder.h"
+
+#include <algorithm>
+
+namespace exactsplit {
+namespace {
+
+constexpr size_t kMaxSpanCount = 16384;
+constexpr size_t kMaxArchivedSpanCount = 2 * kMaxSpanCount;
+constexpr size_t kArchiveEntryOverheadSpans = 128;
+// Shorter waits are counted, but get no span.
+constexpr double kMinWaitSpanSeconds = 50e-6;
+
+}  // namespace
+
+void ActivityRecorder::advance_time() {
+  const double time = initial_time_ + stopwatch_.get_seconds();
+  const double seconds = time - std::exchange(timeline_.end_time, time);
+  if (!wait_reason_) return;
+  wait_seconds_[static_cast<size_t>(queued_task_count_ != 0 ? Activity::kThreadWait : *wait_reason_)] += seconds;
+}
+
+void ActivityRecorder::add_span(size_t lane_index, TaskLabel label, double seconds) {
+  step_seconds_[static_cast<size_t>(label.activity)] += seconds;
+  double& time = lanes_[lane_index].begin_time;
+  if (seconds > (label.tile_index ? 0 : kMinWaitSpanSeconds)) {
+    if (timeline_.spans.size() >= kMaxSpanCount) timeline_.coarsen_spans(kMaxSpanCount / 2);
+    timeline_.spans.push_back(
+        {time, static_cast<float>(seconds), label.tile_index, static_cast<uint16_t>(lane_index), label.activity});
+  }
+  time += seconds;
+}
+
+void ActivityRecorder::record_waits(size_t lane_index) {
+  Lane& lane = lanes_[lane_index];
+  for (size_t index = 0; index < wait_seconds_.size(); ++index) {
+    add_span(lane_index, {Activity(index)}, wait_seconds_[index] - lane.initial_wait_seconds[index]);
+  }
+  lane = {false, timeline_.end_time, wait_seconds_};
+}
+
+void ActivityRecorder::record_all_waits() {
+  advance_time();
+  for (size_t index = 0; index < lanes_.size(); ++index) {
+    if (!lanes_[index].is_busy) record_waits(index);
+  }
+}
+
+void ActivityRecorder::set_wait_reason(std::optional<Activity> reason) {
+  const std::lock_guard lock(mutex_);
+  if (reason == wait_reason_) return;
+  reason&& wait_reason_ ? advance_time() : record_all_waits();
+  wait_reason_ = reason;
+}
+
+void ActivityRecorder::record_submission() {
+  const std::lock_guard lock(mutex_);
+  if (queued_task_count_ == 0) advance_time();
+  ++queued_task_count_;
+}
+
+size_t ActivityRecorder::begin_task() {
+  const std::lock_guard lock(mutex_);
+  advance_time();
+  --queued_task_count_;
+  const size_t lane_index = std::ranges::find(lanes_, false, &Lane::is_busy) - lanes_.begin();
+  record_waits(lane_index);
+  lanes_[lane_index].is_busy = true;
+  return lane_index;
+}
+
+void ActivityRecorder::end_task(size_t lane_index, TaskLabel label, double input_wait_seconds) {
+  const std::lock_guard lock(mutex_);
+  advance_time();
+  add_span(lane_index, {Activity::kInputWait}, input_wait_seconds);
+  add_span(lane_index, label, std::max(0.0, timeline_.end_time - lanes_[lane_index].begin_time));
+  lanes_[lane_index] = {false, timeline_.end_time, wait_seconds_};
+}
+
+void ActivityRecorder::begin_step(uint64_t epoch, uint32_t step_index) {
+  const std::lock_guard lock(mutex_);
+  record_all_waits();
+  if (timeline_.steps.empty() || timeline_.steps.back().step_index != step_index) step_seconds_ = {};
+  timeline_.steps.push_back({timeline_.end_time, "load", epoch, step_index});
+}
+
+void ActivityRecorder::set_phase(const std::string& phase) {
+  const std::lock_guard lock(mutex_);
+  if (timeline_.steps.size() == 1) {
+    // The first step's preparation has loaded the job.
+    record_all_waits();
+    step_seconds_ = {};
+    timeline_.steps.push_back(timeline_.steps.back());
+    timeline_.steps.back().begin_time = timeline_.end_time;
+  }
+  timeline_.steps.back().phase = phase;
+}
+
+std::vector<float> ActivityRecorder::get_step_seconds() {
+  const std::lock_guard lock(mutex_);
+  record_all_waits();
+  std::vector<float> seconds;
+  for (const double sum : step_seconds_)
+    seconds.push_back(static_cast<float>(sum / static_cast<double>(lanes_.size())));
+  return seconds;
+}
+
+Timeline ActivityRecorder::get_timeline() {
+  const std::lock_guard lock(mutex_);
+  if (wait_reason_) record_all_waits();
+  return timeline_;
+}
+
+size_t ActivityRecorder::get_span_count() const {
+  const std::lock_guard lock(mutex_);
+  return timeline_.spans.size();
+}
+
+std::shared_ptr<ActivityRecorder> ActivityArchive::open_recorder(const std::string& job_id) {
+  const std::lock_guard lock(mutex_);
+  auto entry = std::ranges::find(entries_, job_id, &Entry::first);
+  if (entry == entries_.end())
+    entry = entries_.emplace(entry, job_id, std::make_shared<ActivityRecorder>(thread_count_));
+  auto recorder = entry->second;
+  const auto finished =
+      std::ranges::stable_partition(entries_, [](const Entry& job) { return job.second.use_count() > 1; });
+  size_t span_count = 0;
+  for (entry = finished.begin(); entry != entries_.end(); ++entry) {
+    span_count += entry->second->get_span_count() + kArchiveEntryOverheadSpans;
+    if (span_count > kMaxArchivedSpanCount) break;
+  }
+  entries_.erase(entry, entries_.end());
+  return recorder;
+}
+
+Timeline ActivityArchive::get_timeline(const std::string& job_id) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = std::ranges::find(entries_, job_id, &Entry::first);
+  return entry == entries_.end() ? Timeline() : entry->second->get_timeline();
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,45 @@
+"""The trace of `run`, and the activities in its run report."""
+
+import json
+from collections import Counter
+
+import pytest
+from support.program import Cluster, run_command
+
+
+@pytest.fixture
+def job_path(tmp_path):
+    run_command("generate", "--rows", 600_000, "--features", 20, "--job-only", "--output", tmp_path / "job")
+    return tmp_path / "job/job.json"
+
+
+def check_trace(job_path, *options):
+    """Returns the standard error of the run."""
+    trace_path, report_path = job_path.with_name("trace.json"), job_path.with_name("report.json")
+    process = run_command("run", job_path, "--workers", 3, "--trace", trace_path, "--report", report_path, *options)
+    events = json.loads(trace_path.read_text())["traceEvents"]
+    report = json.loads(report_path.read_text())
+    addresses = {event["args"]["name"] for event in events if event["name"] == "process_name"}
+    assert addresses == {worker["address"] for worker in report["workers"]}
+    assert len(addresses) == 3
+
+    traced_seconds, reported_seconds = Counter(), Counter()
+    for event in events:
+        traced_seconds[event["name"]] += event.get("dur", 0) / 1e6
+    for phase in report["phases"]:
+        assert phase["name"] in traced_seconds or phase["name"] in ("inventory", "planning")
+        reported_seconds.update({name: time["mean_seconds"] for name, time in phase["activities"].items()})
+    assert {"prepare", "count", "finalize", "peer_wait"} <= reported_seconds.keys()
+    # Each of the 3 workers has 2 threads.
+    assert traced_seconds["count"] / 6 == pytest.approx(reported_seconds["count"], rel=0.2)
+    return process.stderr
+
+
+def test_traces_temporary_workers(job_path):
+    assert "submitted" not in check_trace(job_path, "--threads", 2, "--memory-limit", "1GiB")
+
+
+def test_traces_a_cluster_and_prints_the_job_id_first(job_path, tmp_path):
+    with Cluster(tmp_path / "cluster", 3) as cluster:
+        first_line, summary = check_trace(job_path, "--cluster", cluster.addresses).splitlines()[:2]
+    assert first_line == f"job {summary.split()[1]} submitted"
