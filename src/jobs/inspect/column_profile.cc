@@ -13,7 +13,7 @@
 
 namespace exactsplit {
 
-void ColumnProfile::add_hash(uint64_t hash, size_t index) {
+inline void ColumnProfile::add_hash(uint64_t hash, size_t index) {
   sample_.add_hash(hash, 1);
   repetition_sample_.add_row(hash, row_classes_.empty() ? 0 : row_classes_[row_count_ + index]);
 }

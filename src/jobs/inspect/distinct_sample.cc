@@ -11,9 +11,11 @@ DistinctSample::Entries DistinctSample::list_entries() const {
   return entries;
 }
 
-void DistinctSample::remove_excess_entries() {
+void DistinctSample::add_accepted_hash(uint64_t hash, uint64_t row_count) {
+  row_counts_[hash] += row_count;
+  if (row_counts_.size() < 2 * capacity_) return;
   max_hash_ = list_entries().back().first;
-  std::erase_if(row_counts_, [this](const auto& entry) { return entry.first > max_hash_; });
+  boost::unordered::erase_if(row_counts_, [this](const auto& entry) { return entry.first > max_hash_; });
 }
 
 void DistinctSample::encode_sample(ByteWriter& writer) const {

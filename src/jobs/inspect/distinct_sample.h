@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <unordered_map>
 #include <vector>
 
 #include "common/bytes.h"
@@ -17,10 +17,9 @@ class DistinctSample {
 
   explicit DistinctSample(size_t capacity) : capacity_(capacity) {}
 
+  [[nodiscard]] bool accepts_hash(uint64_t hash) const { return hash <= max_hash_; }
   void add_hash(uint64_t hash, uint64_t row_count) {
-    if (hash > max_hash_) return;
-    row_counts_[hash] += row_count;
-    if (row_counts_.size() == 2 * capacity_) remove_excess_entries();
+    if (accepts_hash(hash)) add_accepted_hash(hash, row_count);
   }
 
   // Returns the sample in ascending order of the hashes.
@@ -30,11 +29,11 @@ class DistinctSample {
   void add_encoded_sample(ByteReader& reader);
 
  private:
-  void remove_excess_entries();
+  void add_accepted_hash(uint64_t hash, uint64_t row_count);
 
   size_t capacity_;
   uint64_t max_hash_ = UINT64_MAX;
-  std::unordered_map<uint64_t, uint64_t> row_counts_;
+  boost::unordered_flat_map<uint64_t, uint64_t> row_counts_;
 };
 
 }  // namespace exactsplit

@@ -29,7 +29,9 @@ class RepetitionSample {
 
   // `row_class` is an element of RowClasses.
   void add_row(uint64_t value_hash, uint8_t row_class) {
-    if (row_class != kFilteredRowClass) pairs_.add_hash(value_hash * kMaxTreatmentCount + row_class / 2, 1);
+    const uint64_t hash = value_hash * kMaxTreatmentCount + row_class / 2;
+    // The hash is tested first, because that branch is predictable and the filter's is not.
+    if (pairs_.accepts_hash(hash) && row_class != kFilteredRowClass) pairs_.add_hash(hash, 1);
   }
 
   void encode_sample(ByteWriter& writer) const { pairs_.encode_sample(writer); }
