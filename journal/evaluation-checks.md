@@ -19,6 +19,16 @@ A policy's bytes may not depend on files, so it cannot identify its rows. Equal 
 missed subsets and accepted shifted features. Now a match needs every leaf and selection, the store's inventory reveals
 training files, and only a filter that contradicts the policy's proves a holdout. All else is reported as unverified.
 
+That proof was wrong: a `holdout` flag that is drawn again over the same rows contradicts the policy's filter too.
+
+| Further evidence | Result |
+|---|---|
+| The input has the training job's file versions | Not built: it needs that job in the store, and fails for copies, DataFrames and tables that grew |
+| The policy's filter selects as many rows as in training | Not built: a shuffled flag keeps the count |
+| The policy's filter reproduces every leaf's and selection's counts (chosen) | A second job on the split features. On 4M x 50 values and six cores, 2.49-2.53 instead of 2.32-2.46 CPU seconds in three runs each |
+
+A file that holds only the holdout is now unverified, because nothing tells it from a redrawn one.
+
 ## Spellings of a category
 
 A policy lists only the categories that it splits on, so `2134` beside `02134` may be a damaged value or another category.
