@@ -30,7 +30,8 @@ small { display: block; font-size: 0.8em; line-height: 1.1; color: #3b4554 } .as
 @page { size: A4; margin: 12mm; @bottom-right { content: counter(page) " / " counter(pages); font: 9px sans-serif } }
 @media print {
   html { font-size: 9.5px } body { margin: 0; padding: 0 } nav { display: none } th { position: static }
-  .strategy table, .text { font-size: 0.8rem } section, table:not(.tree) tr { break-inside: avoid } h2, p { break-after: avoid }
+  .strategy table, .text { font-size: 0.8rem } section, .tree div, table:not(.tree) tr { break-inside: avoid }
+  h2, p { break-after: avoid }
 }
 )";
 

@@ -141,8 +141,8 @@ class TreeRenderer {
   // Appends one table row for each leaf under `node`. The first begins with `cells`, the ancestors that start there.
   void append_diagram_rows(const PolicyNode& node, std::string_view condition, Markup cells, Markup& rows) const {
     const auto [row_count, leaf_count] = totals_[get_index(node)];
-    cells += format_markup(R"(<td rowspan="{0}" colspan="{1}" style="background:{2}"><i>{4}</i> {3}</td>)", leaf_count,
-                           node.split ? 1 : level_count_ + 1 - std::bit_width(node.id),
+    cells += format_markup(R"(<td rowspan="{0}" colspan="{1}" style="background:{2}"><div><i>{4}</i> {3}</div></td>)",
+                           leaf_count, node.split ? 1 : level_count_ + 1 - std::bit_width(node.id),
                            get_treatment_color(node.treatment), render_wrappable_text(condition), node.id);
     if (!node.split) {
       rows += format_markup(R"(<tr>{}<td><a href="#node-{}">Leaf {}</a></td>{}<td>{}</td></tr>)"
