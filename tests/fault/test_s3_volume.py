@@ -29,7 +29,13 @@ def test_no_route_reports_absence_from_empty_volume(tmp_path, near_tie_case, add
             outcome = worker.request_document(job_path + "/outcome")
         with run_minio(tmp_path / "empty", address, has_bucket):
             result = executor.submit(
-                deployment.read_output, "result", job_path.split("/")[-1], "--cluster", worker.address
+                deployment.read_output,
+                "result",
+                job_path.split("/")[-1],
+                "--cluster",
+                worker.address,
+                "--timeout",
+                "1m",
             )
             paths = [job_path + suffix for suffix in ["", "/result", "/outcome", "/report"]]
             paths += ["/healthz", "/v1/jobs", "/v1/manifests", f"/v1/manifests/{outcome['details']['manifest']}"]
