@@ -32,11 +32,22 @@ constexpr int kMaxDenialCount = 3;
 constexpr const char* kWriterMetadataName = "exactsplit-writer";
 
 bool is_transient(const S3Error& error) {
+  using Aws::S3::S3Errors;
   const int status = static_cast<int>(error.GetResponseCode());
+  const S3Errors type = error.GetErrorType();
   if (status == 501) return false;
-  // Below 300, the connection failed. 409 reports a concurrent conditional write.
-  return status < 300 || status >= 500 || status == 408 || status == 409 || status == 429 || status == 499 ||
-         error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT;
+  // Below 300, the connection failed or the response is incomplete. 409 reports a concurrent conditional write.
+  return status < 300 || status >= 500 || status == 307 || status == 408 || status == 409 || status == 429 ||
+         status == 499 || type == S3Errors::REQUEST_TIMEOUT || type == S3Errors::THROTTLING ||
+         type == S3Errors::SLOW_DOWN;
+}
+
+// S3 reports an object in an archive storage class with the status 403.
+bool is_archived(const S3Error& error) { return error.GetErrorType() == Aws::S3::S3Errors::INVALID_OBJECT_STATE; }
+
+// Returns a transient error for a response that has a success status and invalid content.
+S3Error create_response_error(const std::string& message) {
+  return Aws::Client::AWSError(Aws::S3::S3Errors::UNKNOWN, "InvalidResponse", message, /*isRetryable=*/true);
 }
 
 // Servers report expired tokens, disabled keys and rejected signatures with the status 400, under many codes. Only
@@ -47,6 +58,7 @@ constexpr auto kInvalidLocationCodes =
 
 bool is_denial(const S3Error& error) {
   const int status = static_cast<int>(error.GetResponseCode());
+  if (is_transient(error) || is_archived(error)) return false;
   return status == 401 || status == 403 || status == 407 ||
          (status == 400 && std::ranges::count(kInvalidLocationCodes, error.GetExceptionName()) == 0);
 }
@@ -83,31 +95,46 @@ void check_outcome(const Outcome& outcome, std::string_view operation, const S3L
   const S3Error& error = outcome.GetError();
   const int status = static_cast<int>(error.GetResponseCode());
   const bool is_denied = is_denial(error);
+  std::string_view remedy = is_archived(error) ? "; the object is archived: restore it, or exclude it" : "";
+  if (is_denied) {
+    remedy =
+        "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance "
+        "credentials";
+  }
   throw Error(is_denied || is_transient(error) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
               fmt::format("cannot {} \"s3://{}/{}\": {}{}{}", operation, location.bucket, location.key,
-                          status >= 300 ? fmt::format("HTTP status {}: ", status) : "", error.GetMessage(),
-                          is_denied ? "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set "
-                                      "EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance credentials"
-                                    : ""),
+                          status >= 300 ? fmt::format("HTTP status {}: ", status) : "", error.GetMessage(), remedy),
               is_denied ? ErrorCause::kAccessDenied : ErrorCause::kUnspecified);
 }
 
 template <typename Request>
 Request create_request(const S3Location& location) {
+  // The SDK or libcurl removes these segments, so the request would name another object.
+  const std::string path = '/' + location.key + '/';
+  if (location.key.starts_with('/') || path.find("/./") != std::string::npos ||
+      path.find("/../") != std::string::npos) {
+    throw_refused(R"(cannot access "s3://{}/{}": a key must not begin with "/", or have the segment "." or "..")",
+                  location.bucket, location.key);
+  }
   Request request;
   request.SetBucket(location.bucket);
   request.SetKey(location.key);
   return request;
 }
 
-void check_body_size(std::streamsize size, size_t expected_size, const S3Location& location) {
-  if (std::cmp_equal(size, expected_size)) return;
-  throw_unavailable("cannot read \"s3://{}/{}\": received {} bytes, expected {}", location.bucket, location.key, size,
-                    expected_size);
-}
-
-void read_body(std::istream& body, std::span<char> destination, const S3Location& location) {
-  check_body_size(body.read(destination.data(), std::ssize(destination)).gcount(), destination.size(), location);
+// The SDK takes any body without an error code, even an empty one, for a complete last page.
+s3::ListObjectsV2Outcome request_page(const Aws::S3::S3Client& client, s3::ListObjectsV2Request request) {
+  std::stringbuf body;
+  request.SetResponseStreamFactory([&body] { return Aws::New<Aws::IOStream>("", &body); });
+  s3::ListObjectsV2Outcome outcome = client.ListObjectsV2(request);
+  if (!outcome.IsSuccess()) return outcome;
+  const s3::ListObjectsV2Result& page = outcome.GetResult();
+  if (body.view().find("</IsTruncated>") == std::string_view::npos)
+    return create_response_error("the response is no ListBucketResult with IsTruncated");
+  const std::string& token = page.GetNextContinuationToken();
+  if (page.GetIsTruncated() && !token.empty() && token == request.GetContinuationToken())
+    return create_response_error("NextContinuationToken equals the request's token");
+  return outcome;
 }
 
 void append_objects(const s3::ListObjectsV2Result& page, std::vector<S3ObjectInfo>& objects) {
@@ -115,6 +142,12 @@ void append_objects(const s3::ListObjectsV2Result& page, std::vector<S3ObjectInf
     objects.push_back({object.GetKey(), static_cast<uint64_t>(object.GetSize()), object.GetETag(),
                        object.GetLastModified().UnderlyingTimestamp()});
   }
+}
+
+// A server may answer a request for the whole object without Content-Range.
+bool has_range(const s3::GetObjectResult& result, uint64_t offset, size_t size) {
+  if (result.GetContentRange().empty()) return offset == 0 && std::cmp_equal(result.GetContentLength(), size);
+  return result.GetContentRange().starts_with(fmt::format("bytes {}-{}/", offset, offset + size - 1));
 }
 
 S3ObjectInfo convert_head_result(const std::string& key, const s3::HeadObjectResult& result) {
@@ -165,6 +198,10 @@ class S3Client::Implementation {
     return send_with_retries(request.GetBucket(), [&](auto& client) { return client.GetObject(request); });
   }
 
+  s3::ListObjectsV2Outcome send_list(const s3::ListObjectsV2Request& request) {
+    return send_with_retries(request.GetBucket(), [&](auto& client) { return request_page(client, request); });
+  }
+
  private:
   // Returns the client for the bucket's region, which becomes `new_region` unless that is empty.
   const Aws::S3::S3Client& get_sdk_client(const std::string& bucket, const std::string& new_region = "") {
@@ -192,12 +229,17 @@ std::vector<S3ObjectInfo> S3Client::list_objects(const S3Location& prefix) {
   request.SetPrefix(prefix.key);
   std::vector<S3ObjectInfo> objects;
   for (bool is_truncated = true; is_truncated;) {
-    const auto outcome = implementation_->send_with_retries(
-        request.GetBucket(), [&](auto& client) { return client.ListObjectsV2(request); });
+    const auto outcome = implementation_->send_list(request);
     check_outcome(outcome, "list", prefix);
     append_objects(outcome.GetResult(), objects);
     is_truncated = outcome.GetResult().GetIsTruncated();
     request.SetContinuationToken(outcome.GetResult().GetNextContinuationToken());
+    if (is_truncated && request.GetContinuationToken().empty()) {
+      throw_refused(
+          "cannot list \"s3://{}/{}\": a truncated page has no NextContinuationToken; the server must support "
+          "ListObjectsV2",
+          prefix.bucket, prefix.key);
+    }
   }
   std::ranges::sort(objects, {}, &S3ObjectInfo::key);
   return objects;
@@ -211,8 +253,7 @@ std::optional<S3ObjectInfo> S3Client::head_object(const S3Location& location) {
 
 std::vector<S3ObjectInfo> S3Client::probe_prefix(const S3Location& prefix) {
   const auto request = s3::ListObjectsV2Request().WithBucket(prefix.bucket).WithPrefix(prefix.key);
-  const auto outcome = implementation_->send_with_retries(request.GetBucket(),
-                                                          [&](auto& client) { return client.ListObjectsV2(request); });
+  const auto outcome = implementation_->send_list(request);
   if (!outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::ACCESS_DENIED) return {};
   check_outcome(outcome, "list", prefix);
   std::vector<S3ObjectInfo> objects;
@@ -233,9 +274,10 @@ std::optional<Bytes> S3Client::get_object(const S3Location& location) {
   const auto outcome = implementation_->send_get(create_request<s3::GetObjectRequest>(location));
   if (is_object_absent(outcome)) return std::nullopt;
   check_outcome(outcome, "read", location);
-  Bytes bytes(outcome.GetResult().GetContentLength(), '\0');
-  read_body(outcome.GetResult().GetBody(), bytes, location);
-  return bytes;
+  // A chunked response has no Content-Length, and libcurl reports a truncated one.
+  std::ostringstream bytes;
+  bytes << outcome.GetResult().GetBody().rdbuf();
+  return std::move(bytes).str();
 }
 
 bool S3Client::read_range(const S3Location& location, const std::string& etag, uint64_t offset,
@@ -258,15 +300,18 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
     return false;
   }
   check_outcome(outcome, "read", location);
-  if (outcome.GetResult().GetETag() != etag) return false;
-  if (outcome.GetResult().GetContentLength() != std::ssize(destination)) {
-    throw_refused("cannot read \"s3://{}/{}\" at offset={}: the server sent {} bytes, expected {}", location.bucket,
-                  location.key, offset, outcome.GetResult().GetContentLength(), destination.size());
+  const s3::GetObjectResult& result = outcome.GetResult();
+  if (result.GetETag() != etag) return false;
+  if (!has_range(result, offset, destination.size())) {
+    throw_refused("cannot read \"s3://{}/{}\": the server answered Range={:?} with Content-Range={:?}", location.bucket,
+                  location.key, request.GetRange(), result.GetContentRange());
   }
-  if (is_in_place) {
-    check_body_size(outcome.GetResult().GetBody().tellp(), destination.size(), location);
-  } else {
-    read_body(outcome.GetResult().GetBody(), destination, location);
+  // Content-Length is absent from a chunked response, and after a redirect it is the redirect's.
+  const std::streamoff size = is_in_place ? std::streamoff(result.GetBody().tellp())
+                                          : result.GetBody().read(destination.data(), std::ssize(destination)).gcount();
+  if (size != std::ssize(destination)) {
+    throw_unavailable("cannot read \"s3://{}/{}\": received {} bytes, expected {}", location.bucket, location.key, size,
+                      destination.size());
   }
   return true;
 }
@@ -313,6 +358,13 @@ S3Location parse_s3_uri(const std::string& uri) {
     throw_refused("cannot parse S3 URI {:?}: expected s3://BUCKET[/KEY]", uri);
   }
   return {uri.substr(kScheme.size(), bucket_end - kScheme.size()), uri.substr(std::min(bucket_end + 1, uri.size()))};
+}
+
+S3Location merge_slashes(S3Location location) {
+  const auto are_slashes = [](char first, char second) { return first == '/' && second == '/'; };
+  location.key.erase(std::ranges::unique(location.key, are_slashes).begin(), location.key.end());
+  if (location.key.starts_with('/')) location.key.erase(0, 1);
+  return location;
 }
 
 }  // namespace exactsplit

@@ -20,6 +20,9 @@ struct S3Location {
 // Parses "s3://BUCKET[/KEY]". Throws kRefused for other text.
 S3Location parse_s3_uri(const std::string& uri);
 
+// Returns `location` without leading and repeated slashes in its key, as releases up to 0.3.0 requested it.
+S3Location merge_slashes(S3Location location);
+
 struct S3ObjectInfo {
   std::string key;
   uint64_t size = 0;
@@ -36,7 +39,8 @@ struct S3Options {
 // metadata service only if EXACTSPLIT_INSTANCE_CREDENTIALS=1. Construction is free: the first request starts the SDK.
 //
 // Transient failures are retried until `timeout`, and then throw kUnavailable. So does a request that is denied
-// three times, with the cause kAccessDenied. A missing bucket throws kRefused. Thread-safe.
+// three times, with the cause kAccessDenied. A missing bucket, an archived object, and a server that lacks ranges or
+// continuation tokens throw kRefused. Thread-safe.
 class S3Client {
  public:
   explicit S3Client(S3Options options = {});

@@ -51,6 +51,7 @@ class LocalCredentialsChain final : public Aws::Auth::AWSCredentialsProviderChai
 void initialize_sdk() {
   std::signal(SIGPIPE, SIG_IGN);
   Aws::SDKOptions options;
+  options.httpOptions.preservePathSeparators = true;  // The keys "a//b" and "a/b" name different objects.
   if (allows_instance_credentials()) return Aws::InitAPI(options);
   // Requests use libcurl. Only remote credential providers need the event loop threads and the TLS context.
   options.ioOptions.clientBootstrap_create_fn = [] { return nullptr; };

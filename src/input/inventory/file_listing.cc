@@ -56,7 +56,7 @@ bool may_hold_rows(std::string_view name, uint64_t size_bytes) { return size_byt
 class FileLister {
  public:
   FileLister(fs::path data_directory, uint32_t reader_version)
-      : data_directory_(std::move(data_directory)), is_version_1_(reader_version == 1) {}
+      : data_directory_(std::move(data_directory)), reader_version_(reader_version) {}
 
   void add_path(const std::string& path) {
     has_content_ = false;
@@ -121,11 +121,7 @@ class FileLister {
     }
   }
 
-  // MinIO serves the object "a/b" for the key "a//b".
-  void add_s3_file(const std::string& uri) {
-    const fs::path location = fs::path(uri.substr(kS3Scheme.size())).lexically_normal();
-    add_file(uri, is_version_1_ ? uri : std::string(kS3Scheme) + location.native());
-  }
+  void add_s3_file(const std::string& uri) { add_file(uri, uri); }
 
   void add_entry(const std::string& path) {
     markers_.add_entry(path);
@@ -251,8 +247,10 @@ class FileLister {
     std::string root = append_slash(location.key);
     const bool may_be_object = root != location.key;
     has_content_ = true;
+    const S3Location object = reader_version_ < 3 ? merge_slashes(location) : location;
+    const std::string object_uri = get_bucket_uri(object.bucket) + object.key;
     // A policy that covers only KEY/* denies this request.
-    if (may_be_object && client.probe_object(location).value_or(S3ObjectInfo()).size > 0) return add_s3_file(path);
+    if (may_be_object && client.probe_object(object).value_or(S3ObjectInfo()).size > 0) return add_s3_file(object_uri);
     // The root of a pattern is known only after the listing.
     S3Probes probes = has_wildcard(root) ? S3Probes() : start_s3_probes({location.bucket, root});
     std::vector<S3ObjectInfo> objects = client.list_objects({location.bucket, root});
@@ -264,7 +262,7 @@ class FileLister {
       objects = client.list_objects({location.bucket, root});
     }
     if (!objects.empty()) return add_s3_objects({location.bucket, root}, PathPattern(pattern), objects);
-    if (may_be_object && client.head_object(location)) return add_s3_file(path);
+    if (may_be_object && client.head_object(object)) return add_s3_file(object_uri);
     throw_refused("cannot list input path {}: no such object or prefix", quote_text(path));
   }
 
@@ -291,7 +289,8 @@ class FileLister {
   }
 
   fs::path data_directory_;
-  bool is_version_1_;
+  uint32_t reader_version_;
+  bool is_version_1_ = reader_version_ == 1;
   std::unordered_map<std::string, std::string> uris_by_identity_;
   std::vector<fs::path> ancestors_;
   size_t entry_count_ = 0;

@@ -188,8 +188,9 @@ TEST_P(SchemeListingTest, ExpandsWildcardsUnlessThePathExists) {
 TEST(S3ListingTest, RefusesObjectThatIsAlsoReachedThroughRepeatedSlash) {
   start_minio_server();
   get_s3_client().put_object({kTestBucket, "twice/a"}, "content");
-  EXPECT_THAT([] { list_input_files({"s3://test-bucket/twice", "s3://test-bucket/twice//a"}, {}); },
-              is_refused("reached twice"));
+  const Texts paths = {"s3://test-bucket/twice", "s3://test-bucket/twice//a"};
+  EXPECT_THAT([&] { list_input_files(paths, {}, 2); }, is_refused("reached twice"));
+  EXPECT_THAT([&] { list_input_files(paths, {}); }, is_refused("twice//a"));
 }
 
 TEST(S3ListingTest, SkipsDirectoryPlaceholders) {

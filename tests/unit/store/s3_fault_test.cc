@@ -13,6 +13,12 @@ namespace {
 using testing::ElementsAre;
 using testing::StartsWith;
 
+constexpr const char* kFirstPage =
+    "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>page2</NextContinuationToken>"
+    "<Contents><Key>root/a</Key></Contents></ListBucketResult>";
+constexpr const char* kLastPage =
+    "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>root/b</Key></Contents></ListBucketResult>";
+
 struct ScriptedResponse {
   int status = 503;
   Bytes body;
@@ -43,6 +49,7 @@ class S3FaultTest : public testing::Test {
     constexpr const char* kWriterHeader = "x-amz-meta-exactsplit-writer";
     const std::lock_guard lock(mutex_);
     requests_.push_back(request.method + " " + request.target);
+    const_cast<httplib::Request&>(request).ranges.clear();  // The library would apply them to the scripted body.
     if (request.has_header(kWriterHeader)) writer_id_ = request.get_header_value(kWriterHeader);
     if (script_.empty()) script_.emplace_back();
     response.status = script_.front().status;
@@ -171,12 +178,60 @@ TEST_F(S3FaultTest, ProbesIgnoreMissingPermissionButNotInvalidCredentials) {
 }
 
 TEST_F(S3FaultTest, FollowsContinuationToken) {
-  start_server({{200,
-                 "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>page2</NextContinuationToken>"
-                 "<Contents><Key>root/a</Key></Contents></ListBucketResult>"},
-                {200, "<ListBucketResult><Contents><Key>root/b</Key></Contents></ListBucketResult>"}});
+  start_server({{200, kFirstPage}, {200, kLastPage}});
   EXPECT_EQ(store_->list("").size(), 2);
   EXPECT_THAT(take_requests().back(), testing::HasSubstr("continuation-token=page2"));
+}
+
+TEST_F(S3FaultTest, RetriesInvalidOrRepeatedListingPage) {
+  start_server({{200, kFirstPage},
+                {200, ""},
+                {200, "<html><body>Unavailable</body></html>"},
+                {200, "<ListBucketResult><Name>bucket</Name></ListBucketResult>"},
+                {200, Bytes(kLastPage).substr(0, 60)},
+                {200, kFirstPage},
+                {200, kLastPage}});
+  EXPECT_EQ(store_->list("").size(), 2);
+  EXPECT_EQ(take_requests().size(), 7);
+}
+
+TEST_F(S3FaultTest, RefusesTruncatedListingWithoutToken) {
+  start_server({{200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"}});
+  EXPECT_THAT([&] { return store_->list(""); }, throws_error(ErrorKind::kRefused, "NextContinuationToken"));
+}
+
+TEST_F(S3FaultTest, RequestsKeyAsSpelledOrRefusesIt) {
+  start_server({{200}});
+  EXPECT_TRUE(client_->head_object({"bucket", "a//b"}));
+  for (const char* key : {"/a", "a/../b", "./a"}) {
+    EXPECT_THAT([&] { return client_->head_object({"bucket", key}); }, throws_error(ErrorKind::kRefused, key));
+  }
+  EXPECT_THAT(take_requests(), ElementsAre("HEAD /bucket/a//b"));
+}
+
+TEST_F(S3FaultTest, RefusesArchivedObjectWithoutRetry) {
+  start_server({{403, "<Error><Code>InvalidObjectState</Code></Error>"}});
+  EXPECT_THAT([&] { return store_->get("key"); }, throws_error(ErrorKind::kRefused, "archived"));
+}
+
+TEST_F(S3FaultTest, RetriesThrottlingWithStatus400MoreOftenThanDenial) {
+  std::deque<ScriptedResponse> script(4, {400, "<Error><Code>ThrottlingException</Code></Error>"});
+  script.push_back({200, "value"});
+  start_server(script);
+  EXPECT_EQ(client_->get_object({"bucket", "key"}), "value");
+}
+
+TEST_F(S3FaultTest, AcceptsOnlyTheRequestedRange) {
+  const auto create_response = [](const char* range) {
+    return ScriptedResponse{.status = 206, .body = "cd", .headers = {{"ETag", "1"}, {"Content-Range", range}}};
+  };
+  start_server({create_response("bytes 2-3/9"), create_response("bytes 4-5/9"), create_response("")});
+  Bytes bytes(2, '\0');
+  const auto read_range = [&] { return client_->read_range({"bucket", "key"}, "1", 2, bytes); };
+  EXPECT_TRUE(read_range());
+  EXPECT_EQ(bytes, "cd");
+  EXPECT_THAT(read_range, throws_error(ErrorKind::kRefused, "bytes 4-5/9"));
+  EXPECT_THAT(read_range, throws_error(ErrorKind::kRefused, "Content-Range"));
 }
 
 }  // namespace
