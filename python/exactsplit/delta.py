@@ -3,7 +3,6 @@
 import os
 import re
 from collections.abc import Mapping
-from datetime import UTC, datetime
 from typing import TYPE_CHECKING
 from urllib.parse import unquote
 
@@ -11,6 +10,7 @@ import pyarrow as pa
 
 from .errors import RefusedError, UnavailableError
 from .jobs import PathArgument, convert_hadoop_uri
+from .partitions import check_directory_value, check_strings_keep_type, parse_directories
 
 if TYPE_CHECKING:
     from deltalake import DeltaTable
@@ -24,10 +24,6 @@ KNOWN_READER_FEATURES = {
     "vacuumProtocolCheck",
     "variantType",
 }
-NULL_DIRECTORY_TEXTS = {"", "NULL", "__HIVE_DEFAULT_PARTITION__"}
-# The program infers a partition column's type from its texts, and normalizes those of numbers and booleans.
-TYPED_TEXT_PATTERN = re.compile(r"-?((0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?|inf|infinity|nan)|true|false", re.IGNORECASE)
-CANONICAL_TEXT_PATTERN = re.compile(r"0|-?[1-9]\d*|true|false")
 
 
 def list_delta_files(
@@ -77,26 +73,11 @@ def _check_partitions(table: "DeltaTable", paths: list[str], actions: pa.Table) 
     partition_names = table.metadata().partition_columns
     column_names = {field.name for field in table.schema().fields}
     for index, path in enumerate(paths):
-        directories = [list(map(unquote, name.split("=", 1))) for name in path.split("/")[:-1] if "=" in name]
-        directories = [directory for directory in directories if directory[0] in column_names]
+        directories = [(name, text) for name, text in parse_directories(path) if name in column_names]
         if (names := sorted(name for name, _ in directories)) != sorted(partition_names):
             raise ValueError(f"the directories of {path!r} supply the columns {names}, expected {partition_names}")
         for name, text in directories:
-            if not _represents_value(text, value := actions["partition"][index][name]):
-                raise ValueError(f"the path {path!r} does not represent the partition value {name}={value.as_py()!r}")
+            check_directory_value(path, name, text, actions["partition"][index][name])
     for name in partition_names if paths else []:
         values = actions["partition"].combine_chunks().field(name).drop_null().unique().to_pylist()
-        is_retyped = all(isinstance(value, str) and TYPED_TEXT_PATTERN.fullmatch(value) for value in values)
-        if is_retyped and not all(map(CANONICAL_TEXT_PATTERN.fullmatch, values)):
-            raise ValueError(f"the strings of the partition column {name!r} would be read as numbers or booleans")
-
-
-def _represents_value(text: str, value: pa.Scalar) -> bool:
-    if text in NULL_DIRECTORY_TEXTS:
-        return value.as_py() in (None, "")
-    if pa.types.is_timestamp(value.type):
-        timestamp = datetime.fromisoformat(text)
-        return value.as_py() in (timestamp, timestamp.replace(tzinfo=timestamp.tzinfo or UTC))
-    if pa.types.is_floating(value.type):
-        return repr(float(text)) == repr(value.as_py())
-    return bool(pa.scalar(text, pa.string()).cast(value.type) == value)
+        check_strings_keep_type(name, [value for value in values if value != ""])

@@ -1,41 +1,93 @@
 """Lists the files of a snapshot of an Iceberg table that PyIceberg has loaded."""
 
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING
+
+import pyarrow as pa
+import pyarrow.parquet
 
 from .errors import RefusedError, UnavailableError
 from .jobs import convert_hadoop_uri
+from .partitions import check_directory_value, check_strings_keep_type, parse_directories
 
 if TYPE_CHECKING:
-    from pyiceberg.schema import Schema
+    from pyiceberg.manifest import DataFile
     from pyiceberg.table import FileScanTask, Table
+
+FIELD_ID_KEY = b"PARQUET:field_id"
+MAX_REQUEST_COUNT = 32
 
 
 def list_iceberg_files(table: "Table", *, snapshot_id: int | None = None) -> list[str]:
     """Returns the files of one snapshot of `table`, by default the current one, for a job's `input.paths`.
 
-    Raises RefusedError if the files differ from the table: with row-level deletes, a file format other than Parquet, or
-    a column name that has identified another column.
+    Raises RefusedError if the files differ from the table: with row-level deletes, a file format other than Parquet, a
+    column name that has identified another column, or a directory that supplies another value. Reads each footer.
     """
     if not hasattr(table, "scan"):
         raise RefusedError(f"invalid table of type {type(table).__name__}: expected a pyiceberg.table.Table")
     operation = f"cannot list the files of the Iceberg table {table.location()!r}"
     try:
         scan = table.scan(snapshot_id=snapshot_id)
-        _check_column_names(table, scan.projection())
-        return sorted(map(_get_parquet_path, scan.plan_files()))
+        tasks = list(scan.plan_files())
+        paths = sorted(map(_get_parquet_path, tasks))
+        _check_files(table, scan.projection().as_arrow(), [task.file for task in tasks])
+        return paths
     except ValueError as error:  # PyIceberg also raises it for equality deletes and for an unknown snapshot_id.
         raise RefusedError(f"{operation}: {error}") from error
     except OSError as error:
         raise UnavailableError(f"{operation}: {error}") from error
 
 
-def _check_column_names(table: "Table", snapshot_schema: "Schema") -> None:
+def _check_files(table: "Table", schema: pa.Schema, files: list["DataFile"]) -> None:
     """Iceberg identifies a column by its field id, and a job by its name."""
-    field_ids = {field.name: field.field_id for field in snapshot_schema.fields}
-    for schema in table.schemas().values():
-        for field in schema.fields:
-            if field_ids.get(field.name, field.field_id) != field.field_id:
-                raise ValueError(f"the name {field.name!r} has identified another column; export it to plain Parquet")
+    fields = {field.name: field for field in schema}
+    mapped_ids = {name: field.field_id for field in table.name_mapping() or [] for name in field.names}
+
+    def check_file(file: "DataFile") -> dict[str, object]:
+        """Returns the values that the directories of `file` supply."""
+        with table.io.new_input(file.file_path).open() as stream:
+            stored_schema = pyarrow.parquet.read_schema(stream)
+        stored_ids = {field.name: _get_field_id(field) for field in stored_schema}
+        if not any(stored_ids.values()):  # Such a file was written before it was added to the table.
+            stored_ids = {name: mapped_ids.get(name) for name in stored_ids}
+        for name, field_id in stored_ids.items():
+            if name in fields and field_id != _get_field_id(fields[name]):
+                raise ValueError(
+                    f"in {file.file_path!r}, the name {name!r} identifies another column: field_id={field_id}, "
+                    f"expected {_get_field_id(fields[name])}; rewrite its data files, or export it to plain Parquet"
+                )
+        values = {}
+        for name, text in parse_directories(file.file_path):
+            if name in fields and name not in stored_ids:
+                value = _get_partition_value(table, file, fields[name])
+                check_directory_value(file.file_path, name, text, value)
+                values[name] = value.as_py()
+        return values
+
+    values_by_name = defaultdict(set)
+    with ThreadPoolExecutor(MAX_REQUEST_COUNT) as executor:
+        for values in executor.map(check_file, files):
+            for name, value in values.items():
+                values_by_name[name].add(value)
+    for name, distinct_values in values_by_name.items():
+        check_strings_keep_type(name, distinct_values - {None, ""})
+
+
+def _get_field_id(field: pa.Field) -> int | None:
+    text = (field.metadata or {}).get(FIELD_ID_KEY)
+    return None if text is None else int(text)
+
+
+def _get_partition_value(table: "Table", file: "DataFile", field: pa.Field) -> pa.Scalar:
+    for index, partition in enumerate(table.specs()[file.spec_id].fields):
+        if partition.source_id == _get_field_id(field) and str(partition.transform) == "identity":
+            return pa.scalar(file.partition[index], field.type)
+    raise ValueError(
+        f"a directory of {file.file_path!r} would supply the column {field.name!r}, which is no partition column of "
+        "that file; rewrite its data files, or export it to plain Parquet"
+    )
 
 
 def _get_parquet_path(task: "FileScanTask") -> str:

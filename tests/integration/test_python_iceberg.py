@@ -1,38 +1,63 @@
 """list_iceberg_files on a mock table, because the environment's Python has no build of PyIceberg."""
 
+from datetime import date
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import pyarrow as pa
+import pyarrow.parquet
 import pytest
 from exactsplit import RefusedError, list_iceberg_files
 
-
-def create_schema(**field_ids):
-    return SimpleNamespace(fields=[SimpleNamespace(name=name, field_id=value) for name, value in field_ids.items()])
+STRING = pa.string()
 
 
-def create_mock_table(uris=("/data/0.parquet",), file_format="PARQUET", delete_files=(), old_field_id=1):
+def create_field(name, field_id, field_type=STRING):
+    return pa.field(name, field_type, metadata={"PARQUET:field_id": str(field_id)} if field_id else None)
+
+
+def create_file(uri="/data/0.parquet", partition=(), file_format="PARQUET", delete_files=()):
+    file = Mock(file_path=uri, file_format=file_format, spec_id=0, partition=partition)
+    return Mock(file=file, delete_files=delete_files)
+
+
+def create_mock_table(*files, stored_field_id=1, mapped_field_id=None, transform="identity", partition_type=STRING):
+    """The table has the columns x and p, and is partitioned by p. Its files have only x."""
+    footer = pa.BufferOutputStream()
+    pyarrow.parquet.write_metadata(pa.schema([create_field("x", stored_field_id)]), footer)
+    content = footer.getvalue()
     table = Mock()
-    table.schemas.return_value = {0: create_schema(x=old_field_id, dropped=2), 1: create_schema(x=1, added=3)}
-    table.scan().projection.return_value = table.schemas()[1]
-    table.scan().plan_files.return_value = [
-        Mock(file=Mock(file_path=uri, file_format=file_format), delete_files=delete_files) for uri in uris
-    ]
+    table.io.new_input().open = lambda: pa.BufferReader(content)
+    table.name_mapping.return_value = mapped_field_id and [SimpleNamespace(field_id=mapped_field_id, names=["x"])]
+    table.specs.return_value = {0: Mock(fields=[Mock(source_id=2, transform=transform)])}
+    table.scan().projection().as_arrow.return_value = [create_field("x", 1), create_field("p", 2, partition_type)]
+    table.scan().plan_files.return_value = files or [create_file()]
     return table
 
 
 def test_converts_uris_of_the_snapshot_without_decoding_them():
-    table = create_mock_table(["s3a://bucket/1.parquet", "file:///data/tier=a%2Fb/0.parquet"])
-    assert list_iceberg_files(table, snapshot_id=7) == ["/data/tier=a%2Fb/0.parquet", "s3://bucket/1.parquet"]
+    table = create_mock_table(create_file("s3a://bucket/1.parquet"), create_file("file:///p=a%2Fb/0.parquet", ["a/b"]))
+    assert list_iceberg_files(table, snapshot_id=7) == ["/p=a%2Fb/0.parquet", "s3://bucket/1.parquet"]
     table.scan.assert_called_with(snapshot_id=7)
+
+
+def test_accepts_migrated_files_whose_directories_agree_with_the_manifest():
+    file = create_file("/p=2024-01-02/0.parquet", [(date(2024, 1, 2) - date(1970, 1, 1)).days])
+    table = create_mock_table(file, stored_field_id=None, mapped_field_id=1, partition_type=pa.date32())
+    assert list_iceberg_files(table) == ["/p=2024-01-02/0.parquet"]
 
 
 @pytest.mark.parametrize(
     ("table", "message"),
     [
-        (create_mock_table(delete_files=[Mock()]), "row-level deletes"),
-        (create_mock_table(file_format="ORC"), "not a Parquet file"),
-        (create_mock_table(old_field_id=4), "'x' has identified another column"),
+        (create_mock_table(create_file(delete_files=[Mock()])), "row-level deletes"),
+        (create_mock_table(create_file(file_format="ORC")), "not a Parquet file"),
+        (create_mock_table(stored_field_id=4), "'x' identifies another column"),
+        (create_mock_table(stored_field_id=None, mapped_field_id=4), "'x' identifies another column"),
+        (create_mock_table(create_file("/p=uk/0.parquet", ["eu"])), "partition value p='eu'"),
+        (create_mock_table(create_file("/p=null/0.parquet", [None])), "partition value p=None"),
+        (create_mock_table(create_file("/p=1.10/0.parquet", ["1.10"])), "would be read as numbers"),
+        (create_mock_table(create_file("/p=eu/0.parquet", ["eu"]), transform="truncate[2]"), "no partition column"),
         ("warehouse/loans", "expected a pyiceberg.table.Table"),
     ],
 )
