@@ -32,7 +32,8 @@ def test_stays_within_limit_when_bins_are_ten_times_larger(tmp_path):
     job = create_job(format=1, features=["x", "channel", *features], tree={"max_depth": 2})
     job_path = write_job(tmp_path, job, [create_table(file_row_count, **features)])
     for index in range(1, file_count):
-        shutil.copyfile(tmp_path / "data/part0.parquet", tmp_path / f"data/part{index}.parquet")
+        (directory := tmp_path / f"data/copy={index}").mkdir()
+        shutil.copyfile(tmp_path / "data/part0.parquet", directory / "part0.parquet")
     assert len(run_within_limit(job_path)["nodes"]) > 3
 
 

@@ -96,7 +96,17 @@ std::string compute_content_digest(const std::string& uri, const FileStatus& sta
                                    const std::filesystem::path& data_directory) {
   static FileMemo<std::string> memo;
   return memo.find_or_compute(uri, status, data_directory, "", [&](const FileReader& reader) {
-    return load_or_hash_content(reader, resolve_file_path(uri, data_directory));
+    return reader.is_remote() ? hash_content(reader)
+                              : load_or_hash_content(reader, resolve_file_path(uri, data_directory));
+  });
+}
+
+uint64_t compute_sample_checksum(const std::string& uri, const FileStatus& status,
+                                 const std::filesystem::path& data_directory) {
+  static FileMemo<uint64_t> memo;
+  return memo.find_or_compute(uri, status, data_directory, "", [](const FileReader& reader) {
+    const uint64_t size = std::min(reader.get_size(), uint64_t{64} << 10);
+    return compute_checksum(reader.read_bytes((reader.get_size() - size) / 2, size));
   });
 }
 

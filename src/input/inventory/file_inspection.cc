@@ -9,6 +9,7 @@
 #include "input/csv/csv_header.h"
 #include "input/csv/csv_index.h"
 #include "input/inventory/content_digest.h"
+#include "input/inventory/duplicate_files.h"
 #include "input/inventory/file_listing.h"
 #include "input/io/file_memo.h"
 #include "input/io/file_uri.h"
@@ -16,6 +17,7 @@
 #include "input/partition_columns.h"
 #include "input/synthetic/synthetic_table.h"
 #include "input/value_text.h"
+#include "model/json_field.h"
 
 namespace exactsplit {
 namespace {
@@ -32,6 +34,7 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
   if (!is_csv_file(reader)) {
     const ParquetFooter footer = read_parquet_footer(reader);
     file.row_count = footer.first_rows.back();
+    file.footer_checksum = footer.checksum & kMaxJsonInteger;
     if (file.row_count == 0) file.column_names = footer.schema->names.get_names();
     return file;
   }
@@ -120,7 +123,9 @@ std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const
 
 Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner) {
   const std::vector<std::string> uris = list_input_files(input.paths, data_directory, input.reader_version);
-  return assemble_inventory(inspect_files(uris, input.csv, data_directory, task_runner), input);
+  std::vector<InputFile> files = inspect_files(uris, input.csv, data_directory, task_runner);
+  if (input.reader_version >= 3) check_no_duplicates(files, task_runner);
+  return assemble_inventory(std::move(files), input);
 }
 
 std::vector<ColumnDescription> describe_columns(const std::string& uri, const CsvOptions& csv_options,

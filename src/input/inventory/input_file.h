@@ -51,6 +51,7 @@ struct InputFile {
   uint64_t row_count = 0;
   std::optional<CsvLayout> csv;           // Absent for Parquet, and for a CSV file without content.
   std::vector<std::string> column_names;  // Only if row_count is 0, because no worker opens such a file.
+  uint64_t footer_checksum = 0;           // Selects the files that may be duplicates. An inventory does not store it.
 
   bool operator==(const InputFile&) const = default;
 };

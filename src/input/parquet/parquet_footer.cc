@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/hash.h"
 #include "input/parquet/thrift_reader.h"
 #include "model/json_field.h"
 
@@ -181,7 +182,10 @@ uint64_t ParquetFooter::estimate_memory_bytes() const {
 
 ParquetFooter read_parquet_footer(const FileReader& reader) {
   try {
-    return convert_metadata(parse_metadata(read_footer_bytes(reader)), reader.get_size());
+    const Bytes bytes = read_footer_bytes(reader);
+    ParquetFooter footer = convert_metadata(parse_metadata(bytes), reader.get_size());
+    footer.checksum = compute_checksum(bytes);
+    return footer;
   } catch (const parquet::ParquetException& error) {
     reader.throw_invalid(fmt::format("corrupt Parquet footer: {}", error.what()));
   }

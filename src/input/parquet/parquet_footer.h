@@ -23,6 +23,7 @@ struct ParquetFooter {
   bool shares_schema = false;        // Whether an earlier footer has the same object, and accounts for its memory.
   std::vector<uint64_t> first_rows;  // For each non-empty row group, and then the row count.
   std::vector<ParquetChunk> chunks;
+  uint64_t checksum = 0;  // Of the encoded footer.
 
   // Returns the index of the row group that holds `row`.
   [[nodiscard]] size_t find_row_group(uint64_t row) const;

@@ -9,6 +9,7 @@
 #include "common/canonical_json.h"
 #include "common/io_task_runner.h"
 #include "input/inventory/column_order.h"
+#include "input/inventory/duplicate_files.h"
 #include "input/inventory/file_inspection.h"
 #include "input/inventory/file_listing.h"
 #include "input/inventory/path_pattern.h"
@@ -88,6 +89,7 @@ Inventory FileInspector::build_inventory(const nlohmann::json& job_document, Tas
                         list_input_files(select_paths(job, /*is_local=*/false), {}, job.input.reader_version)};
   check_inventory_memory(inspection.uris, memory_limit_);
   std::vector<InputFile> files = inspect_shared_files(inspection, task_runner);
+  if (job.input.reader_version >= 3) check_no_duplicates(files, task_runner);
   std::vector<std::string> column_order = read_column_order(files, job.input);
   std::vector<std::string> unreachable_addresses;
   if (std::ranges::any_of(job.input.paths, is_local_uri))

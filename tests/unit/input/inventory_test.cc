@@ -26,7 +26,7 @@ TEST(InventoryTest, EncodesPermanentFormat1InUriOrder) {
   EXPECT_EQ(decode_inventory(expected).files, inventory.files);
   for (const char* pointer : {"/format", "/row_count", "/files/1/row_count", "/files/1/csv/delimiter"}) {
     nlohmann::json document = nlohmann::json::parse(expected);
-    document[nlohmann::json::json_pointer(pointer)] = 3;
+    document[nlohmann::json::json_pointer(pointer)] = kLatestReaderVersion + 1;
     EXPECT_THAT([&] { decode_inventory(document.dump()); }, is_refused("invalid inventory")) << pointer;
   }
 }

@@ -39,7 +39,7 @@ class InventoryServiceTest : public testing::Test {
   }
 
   void write_file(int index) const {
-    replace_file(input_directory_.get_path() / fmt::format("{}.csv", index), "label,x\n0,1\n1,2\n",
+    replace_file(input_directory_.get_path() / fmt::format("{}.csv", index), fmt::format("label,x\n0,1\n1,{}\n", index),
                  {.is_durable = false});
   }
 

@@ -1,0 +1,42 @@
+"""Files with the same bytes."""
+
+import json
+import shutil
+
+import numpy as np
+import pyarrow.parquet
+import pytest
+from support.jobs import create_job, create_table, write_job
+
+
+@pytest.mark.parametrize("name", ["copy.parquet", "copy.csv", "backup/part0.parquet"])
+def test_refuses_copy_except_under_reader_version_2(cluster, tmp_path, name):
+    job_path = write_job(tmp_path, create_job(), [create_table()], [create_table(seed=1)])
+    copy_path = tmp_path / "data" / name
+    copy_path.parent.mkdir(exist_ok=True)
+    shutil.copy(tmp_path / f"data/part0{copy_path.suffix}", copy_path)
+    message = cluster.read_refusal(job_path)
+    assert "have the same content" in message
+    assert name in message
+    policy = cluster.compute_policy(write_job(tmp_path, create_job(input={"reader_version": 2})))
+    assert json.loads(policy)["row_count"] == 3600
+
+
+def test_accepts_same_bytes_in_two_partitions_and_in_files_without_rows(cluster, tmp_path):
+    job_path = write_job(tmp_path, create_job(), [create_table()[:0]] * 2)
+    for region in "ab":
+        (tmp_path / f"data/region={region}").mkdir()
+        pyarrow.parquet.write_table(create_table(), tmp_path / f"data/region={region}/0.parquet")
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 2400
+
+
+def test_accepts_files_with_equal_footers_that_differ_in_one_value(cluster, tmp_path):
+    job_path = write_job(tmp_path, create_job())
+    for index in range(2):
+        values = np.arange(20_000.0)
+        values[7] += index
+        path = tmp_path / f"data/{index}.parquet"
+        pyarrow.parquet.write_table(create_table(20_000, x=values), path, compression=None, use_dictionary=False)
+    first, second = (path.read_bytes() for path in (tmp_path / "data").iterdir())
+    assert first[1000:] == second[1000:]
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 40_000
