@@ -80,6 +80,9 @@ Job parse_job(const nlohmann::json& document) {
   root.check_keys({"format", "input", "label", "treatment", "features", "categorical", "max_bins", "manifest",
                    "payoffs", "min_treatment_rows", "tree", "cutoffs", "missing_values"});
   Job job{.input = parse_input(root.get_member("input")), .settings = parse_job_settings(root)};
+  if (job.input.reader_version < 3) {
+    for (FilterCondition& condition : job.settings.filter) condition.integer.reset();
+  }
   job.columns = parse_columns(root, job.settings);
   if (const auto max_bins = root.find_member("max_bins")) {
     if (root.find_member("manifest")) max_bins->throw_invalid("excludes $.manifest, which already fixes the bins");

@@ -1,9 +1,12 @@
 #include "model/settings.h"
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <compare>
 
+#include "common/canonical_json.h"
+#include "common/error.h"
 #include "model/enum_names.h"
 
 namespace exactsplit {
@@ -34,6 +37,25 @@ std::string_view get_name(Selection selection) { return kSelectionNames.at(stati
 std::string_view get_name(Objective objective) { return kObjectiveNames.at(static_cast<size_t>(objective)); }
 std::string_view get_name(Scope scope) { return kScopeNames.at(static_cast<size_t>(scope)); }
 std::string_view get_name(Comparison comparison) { return kComparisonNames.at(static_cast<size_t>(comparison)); }
+
+std::optional<__int128_t> parse_integer(std::string_view text) {
+  __int128_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  return error == std::errc() && end == text.data() + text.size() ? std::optional(value) : std::nullopt;
+}
+
+void FilterCondition::set_integer(__int128_t value) {
+  number = static_cast<double>(value);
+  integer = std::abs(number) >= kMinRoundedInteger ? std::optional(value) : std::nullopt;
+}
+
+std::string FilterCondition::format_operand() const {
+  return integer ? fmt::to_string(*integer) : format_number(number);
+}
+
+bool FilterCondition::accepts_order(std::partial_ordering order) const {
+  return satisfies_comparison(comparison, order);
+}
 
 bool FilterCondition::accepts_number(double value) const {
   return !std::isnan(value) && satisfies_comparison(comparison, value <=> number);

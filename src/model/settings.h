@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <compare>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -70,6 +71,12 @@ struct CutoffSettings {
   Rational rate_z_score = 0;
 };
 
+// From this magnitude on, several integers share one float64.
+inline constexpr double kMinRoundedInteger = 0x1p53;
+
+// Returns the value of a text that matches -?[0-9]+ and fits in 128 bits.
+std::optional<__int128_t> parse_integer(std::string_view text);
+
 // One comparison of input.filter. A row is counted if it passes all of them. A missing value passes none.
 struct FilterCondition {
   std::string column;
@@ -77,7 +84,16 @@ struct FilterCondition {
   bool is_numeric = true;  // Selects how the column is read, and the operand.
   double number = 0;
   std::string text;
+  // The operand, if it is a 64-bit integer of at least kMinRoundedInteger in magnitude. `number` is then its nearest
+  // float64.
+  std::optional<__int128_t> integer;
 
+  // Sets `number` and `integer`.
+  void set_integer(__int128_t value);
+  // Returns the operand of a numeric condition, as a policy prints it.
+  [[nodiscard]] std::string format_operand() const;
+  // Returns whether a value passes that has this `order` relative to the operand.
+  [[nodiscard]] bool accepts_order(std::partial_ordering order) const;
   // For a numeric condition. NaN is missing.
   [[nodiscard]] bool accepts_number(double value) const;
   // For a text condition, in UTF-8 byte order. `value` is the trimmed text of the cell; empty is missing.

@@ -109,6 +109,8 @@ FilterCondition parse_filter_condition(const JsonField& field) {
   const JsonField value = field.get_member("value");
   if (value.get_json().is_boolean()) {
     condition.number = value.get_boolean() ? 1 : 0;
+  } else if (value.get_json().is_number_integer()) {
+    condition.set_integer(parse_integer(value.get_json().dump()).value_or(0));
   } else if (value.get_json().is_number()) {
     condition.number = value.get_number();
   } else {

@@ -49,20 +49,28 @@ Payoffs parse_policy_payoffs(const JsonField& field, size_t treatment_count) {
 
 // A policy prints numbers as strings, so the key of the operand gives its type.
 Json convert_condition_to_json(const FilterCondition& condition) {
-  return {{"column", condition.column},
-          {"op", get_name(condition.comparison)},
-          {condition.is_numeric ? "number" : "text",
-           condition.is_numeric ? format_number(condition.number) : condition.text}};
+  return {
+      {"column", condition.column},
+      {"op", get_name(condition.comparison)},
+      {condition.is_numeric ? "number" : "text", condition.is_numeric ? condition.format_operand() : condition.text}};
 }
 
 FilterCondition parse_policy_condition(const JsonField& field) {
   const auto number = field.find_member("number");
   field.check_keys({"column", "op", number ? "number" : "text"});
-  return {.column = field.get_member("column").get_string(),
-          .comparison = static_cast<Comparison>(field.get_member("op").get_name_index(kComparisonNames)),
-          .is_numeric = number.has_value(),
-          .number = number ? number->get_number() : 0,
-          .text = number ? "" : field.get_member("text").get_string()};
+  FilterCondition condition{
+      .column = field.get_member("column").get_string(),
+      .comparison = static_cast<Comparison>(field.get_member("op").get_name_index(kComparisonNames)),
+      .is_numeric = number.has_value(),
+      .text = number ? "" : field.get_member("text").get_string()};
+  if (!number) return condition;
+  const auto integer = number->get_json().is_string() ? parse_integer(number->get_string()) : std::nullopt;
+  if (integer && *integer >= INT64_MIN && *integer <= UINT64_MAX) {
+    condition.set_integer(*integer);
+  } else {
+    condition.number = number->get_number();
+  }
+  return condition;
 }
 
 Json convert_tree_to_json(const TreeSettings& tree) {

@@ -9,6 +9,7 @@
 #include <ranges>
 #include <regex>
 
+#include "common/canonical_json.h"
 #include "render/output_columns.h"
 #include "render/sql_values.h"
 
@@ -61,6 +62,14 @@ constexpr std::string_view kDateCheckFormat =
     THEN error(concat('column ', {name}, ' has the value "', {cell}, '", which cannot be compared with the date ', {date}))
     ELSE {comparison} END)";
 constexpr size_t kDateSeparatorIndex = 4;
+
+// The sign of the difference between a cell and an operand that shares its float64 with other integers.
+constexpr std::string_view kIntegerOrderFormat =
+    R"(CASE WHEN {value} IS NULL THEN NULL WHEN {value} < {number} THEN -1 WHEN {value} > {number} THEN 1
+      WHEN trim(CAST({cell} AS VARCHAR)) SIMILAR TO '[+-]?\d+(\.0+)?'
+      THEN sign(CAST(split_part(trim(CAST({cell} AS VARCHAR)), '.', 1) AS HUGEINT) - {integer})
+      WHEN {is_shortest_decimal} THEN 0
+      ELSE error(concat('column ', {name}, ' has the value ', {cell}, ', which cannot be compared with {integer}')) END)";
 
 bool has_date_operand(const FilterCondition& condition) {
   static const std::regex month_prefix(R"(^(19\d\d|20\d\d|9999)([-/](0[1-9]|1[0-2])($|[-/]\d\d)|\.\d\d\.\d\d))");
@@ -148,6 +157,19 @@ class QueryBuilder {
 
   std::string format_number_comparison(const std::string& column, std::string_view comparison, double number) {
     return fmt::format("{} {} {}", add_conversion(column, ColumnKind::kNumeric), comparison, format_sql_number(number));
+  }
+
+  std::string format_numeric_condition(const FilterCondition& condition, std::string_view comparison) {
+    if (!condition.integer) return format_number_comparison(condition.column, comparison, condition.number);
+    const std::string integer = condition.format_operand();
+    const std::string alias = quote_sql_identifier(condition.column + " compared with " + integer);
+    conversions_[alias] = fmt::format(
+        kIntegerOrderFormat, fmt::arg("value", conversions_.at(add_conversion(condition.column, ColumnKind::kNumeric))),
+        fmt::arg("number", format_sql_number(condition.number)), fmt::arg("integer", integer),
+        fmt::arg("cell", "source." + quote_sql_identifier(condition.column)),
+        fmt::arg("is_shortest_decimal", integer == format_number(condition.number)),
+        fmt::arg("name", format_sql_text(condition.column)));
+    return fmt::format("{} {} 0", alias, comparison);
   }
 
   std::string format_text_comparison(const std::string& column, std::string_view comparison, std::string_view text) {
@@ -281,7 +303,7 @@ class QueryBuilder {
     const std::string_view comparison =
         condition.comparison == Comparison::kEqual ? "=" : get_name(condition.comparison);
     const std::string text = create_cell_rules(policy_.settings, condition.column).normalize_category(condition.text);
-    std::string test = condition.is_numeric ? format_number_comparison(condition.column, comparison, condition.number)
+    std::string test = condition.is_numeric ? format_numeric_condition(condition, comparison)
                                             : format_text_or_time_comparison(condition.column, comparison, text);
     if (!has_date_operand(condition)) {
       filter_ += (filter_.empty() ? "" : " AND ") + test;

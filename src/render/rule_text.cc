@@ -118,7 +118,7 @@ std::string describe_filter(const std::vector<FilterCondition>& filter) {
   for (const FilterCondition& condition : filter) {
     comparisons.push_back(
         fmt::format("{} {} {}", format_name(condition.column), get_name(condition.comparison),
-                    condition.is_numeric ? format_number(condition.number) : quote_for_display(condition.text)));
+                    condition.is_numeric ? condition.format_operand() : quote_for_display(condition.text)));
   }
   return fmt::to_string(fmt::join(comparisons, " and "));
 }

@@ -97,8 +97,7 @@ bool DateFilter::accepts_timestamp(Timestamp value) const {
                                         "as \"2023-07-01\" or \"2023-07-01 14:30:00\"",
                                         quote_excerpt(condition_.text)));
   }
-  // The number of a text condition is 0.
-  return condition_.accepts_number(static_cast<int>(value > *operand_) - static_cast<int>(value < *operand_));
+  return condition_.accepts_order(value <=> *operand_);
 }
 
 bool DateFilter::accepts_text(std::string_view text) const {

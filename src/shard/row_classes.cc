@@ -14,6 +14,7 @@
 #include "model/text.h"
 #include "shard/class_summary.h"
 #include "shard/date_filter.h"
+#include "shard/numeric_filter.h"
 #include "shard/text_order.h"
 #include "step/range_selection.h"
 
@@ -34,18 +35,6 @@ struct ClassColumn {
   std::vector<uint8_t> value_indices;  // For each row, an index among the declared values, or kUnknownIndex.
   UnknownValues unknown_values;        // Of the rows that pass the filter.
 };
-
-void apply_numeric_condition(const Dataset& dataset, const FilterCondition& condition, RowRange rows,
-                             std::span<uint8_t> classes) {
-  dataset.read_numbers(condition.column, rows, [&](uint64_t offset, NumericBatch batch) {
-    const auto filter_values = [&](auto values) {
-      for (size_t index = 0; index < values.size(); ++index) {
-        if (!condition.accepts_number(values[index])) classes[offset + index] = kFilteredRowClass;
-      }
-    };
-    std::visit(filter_values, batch);
-  });
-}
 
 // An export that reads a code as a number removes its leading zeros.
 void check_leading_zeros(const FilterCondition& condition, std::span<const std::string> texts) {
@@ -210,8 +199,8 @@ std::string compute_row_class_digest(const JobContext& context) {
     writer.write_string(condition.column);
     writer.write_string(get_name(condition.comparison));
     writer.write_fixed(condition.is_numeric);
-    writer.write_fixed(condition.number);
-    writer.write_string(condition.text);
+    writer.write_fixed(condition.integer.has_value());
+    writer.write_string(condition.is_numeric ? condition.format_operand() : condition.text);
   }
   return compute_sha256(writer.take_bytes());
 }

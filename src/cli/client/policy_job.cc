@@ -31,7 +31,8 @@ void inherit_conditions(const std::vector<FilterCondition>& conditions, nlohmann
   }
   for (const FilterCondition& condition : conditions) {
     if (overridden_columns.contains(condition.column)) continue;
-    const auto value = condition.is_numeric ? nlohmann::json(condition.number) : nlohmann::json(condition.text);
+    auto value = condition.is_numeric ? nlohmann::json(condition.number) : nlohmann::json(condition.text);
+    if (condition.integer) value = nlohmann::json::parse(condition.format_operand());
     input["filter"].push_back({{"column", condition.column}, {"op", get_name(condition.comparison)}, {"value", value}});
   }
 }

@@ -18,6 +18,11 @@ nlohmann::json parse_operand(std::string_view text) {
                   text);
   }
   const std::optional<double> number = parse_number(text);
+  // A float64 would round the integer.
+  if (const auto integer = parse_integer(text.substr(text.starts_with('+') ? 1 : 0));
+      integer && number && std::abs(*number) >= kMinRoundedInteger) {
+    return parse_strict_json(fmt::to_string(*integer), "--filter value");
+  }
   return number && std::isfinite(*number) ? nlohmann::json(*number) : nlohmann::json(text);
 }
 
