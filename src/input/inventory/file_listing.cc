@@ -249,8 +249,9 @@ class FileLister {
     has_content_ = true;
     const S3Location object = reader_version_ < 3 ? merge_slashes(location) : location;
     const std::string object_uri = get_bucket_uri(object.bucket) + object.key;
-    // A policy that covers only KEY/* denies this request.
-    if (may_be_object && client.probe_object(object).value_or(S3ObjectInfo()).size > 0) return add_s3_file(object_uri);
+    // A policy that covers only KEY/* denies this request. MinIO rejects "//", and only its listing says why.
+    const bool is_probed = may_be_object && object.key.find("//") == std::string::npos;
+    if (is_probed && client.probe_object(object).value_or(S3ObjectInfo()).size > 0) return add_s3_file(object_uri);
     // The root of a pattern is known only after the listing.
     S3Probes probes = has_wildcard(root) ? S3Probes() : start_s3_probes({location.bucket, root});
     std::vector<S3ObjectInfo> objects = client.list_objects({location.bucket, root});

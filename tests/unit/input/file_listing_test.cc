@@ -190,7 +190,7 @@ TEST(S3ListingTest, RefusesObjectThatIsAlsoReachedThroughRepeatedSlash) {
   get_s3_client().put_object({kTestBucket, "twice/a"}, "content");
   const Texts paths = {"s3://test-bucket/twice", "s3://test-bucket/twice//a"};
   EXPECT_THAT([&] { list_input_files(paths, {}, 2); }, is_refused("reached twice"));
-  EXPECT_THAT([&] { list_input_files(paths, {}); }, is_refused("twice//a"));
+  EXPECT_THAT([&] { list_input_files(paths, {}); }, is_refused("twice//"));
 }
 
 TEST(S3ListingTest, SkipsDirectoryPlaceholders) {
