@@ -62,7 +62,7 @@ TextTable build_group_table(const Json& grouping) {
       const Json& ratio = decision.at("ratios").at(index);
       const std::string value = grouping.at("values").at(index);
       std::string ratio_text = ratio.is_null() ? "-" : fmt::format("{:.3f}", ratio.get<double>());
-      if (decision.value("reference", Json()) == Json(value)) ratio_text = "reference " + ratio_text;
+      if (decision.value("reference", Json()) == Json(value)) ratio_text.insert(0, "reference ");
       table.push_back({kind + " " + format_name(decision.value(kind, "")),
                        value.empty() ? "(missing)" : format_name(value), grouping.at("row_counts").at(index).dump(),
                        format_percentage(decision.at("rates").at(index)), ratio_text});
