@@ -19,7 +19,8 @@ cost time if an object is missed, and make up the idle traffic. They use `probe_
 request as before. A put now checks the marker in parallel with its HEAD request, so an empty volume gets no records.
 
 A whole `run` of 200 rows with its store on a local MinIO took 0.220 s before and 0.223 s after: medians of 15 alternating
-runs on a loaded machine, at most 0.266 s and 0.268 s. A remote S3 was not measured.
+runs on a loaded machine, at most 0.266 s and 0.268 s. A second series gave 0.199 s and 0.211 s.
+A remote S3 was not measured.
 
 There was a second cause: `run` or `result` with `--store s3://...` created the marker on the empty volume,
 which would make running workers trust it. S3 stores are now recorded beside the credentials, as directories were.

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <future>
+#include <mutex>
 #include <ranges>
 #include <unordered_map>
 #include <unordered_set>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "common/io_task_runner.h"
 #include "input/inventory/commit_files.h"
 #include "input/inventory/directory_markers.h"
 #include "input/inventory/path_pattern.h"
@@ -57,6 +59,21 @@ class FileLister {
  public:
   FileLister(fs::path data_directory, uint32_t reader_version)
       : data_directory_(std::move(data_directory)), reader_version_(reader_version) {}
+
+  // Call before add_path. Requests run in parallel, because `paths` may name every file of a table.
+  void probe_s3_objects(const std::vector<std::string>& paths) {
+    std::vector<std::string> uris;
+    std::ranges::copy_if(paths, std::back_inserter(uris), [](const auto& path) { return path.starts_with(kS3Scheme); });
+    std::mutex mutex;
+    IoTaskRunner().run_parallel(uris.size(), [&](size_t index) {
+      const S3Location object = get_s3_object(parse_s3_uri(uris[index]));
+      // A policy that covers only KEY/* denies this request. MinIO rejects "//", and only its listing says why.
+      if (append_slash(object.key) == object.key || object.key.find("//") != std::string::npos) return;
+      if (get_s3_client().probe_object(object).value_or(S3ObjectInfo()).size == 0) return;
+      const std::scoped_lock lock(mutex);
+      s3_object_paths_.insert(uris[index]);
+    });
+  }
 
   void add_path(const std::string& path) {
     has_content_ = false;
@@ -241,17 +258,19 @@ class FileLister {
     }
   }
 
+  [[nodiscard]] S3Location get_s3_object(const S3Location& location) const {
+    return reader_version_ < 3 ? merge_slashes(location) : location;
+  }
+
   void add_s3_path(const std::string& path) {
     S3Client& client = get_s3_client();
     const S3Location location = parse_s3_uri(path);
     std::string root = append_slash(location.key);
     const bool may_be_object = root != location.key;
     has_content_ = true;
-    const S3Location object = reader_version_ < 3 ? merge_slashes(location) : location;
+    const S3Location object = get_s3_object(location);
     const std::string object_uri = get_bucket_uri(object.bucket) + object.key;
-    // A policy that covers only KEY/* denies this request. MinIO rejects "//", and only its listing says why.
-    const bool is_probed = may_be_object && object.key.find("//") == std::string::npos;
-    if (is_probed && client.probe_object(object).value_or(S3ObjectInfo()).size > 0) return add_s3_file(object_uri);
+    if (may_be_object && s3_object_paths_.contains(path)) return add_s3_file(object_uri);
     // The root of a pattern is known only after the listing.
     S3Probes probes = has_wildcard(root) ? S3Probes() : start_s3_probes({location.bucket, root});
     std::vector<S3ObjectInfo> objects = client.list_objects({location.bucket, root});
@@ -297,6 +316,7 @@ class FileLister {
   size_t entry_count_ = 0;
   DirectoryMarkers markers_;
   std::unordered_set<std::string> probed_uris_;
+  std::unordered_set<std::string> s3_object_paths_;  // The paths that name an object with content.
   std::set<std::string> commit_paths_;
   // The current path's root, and its directories with selected files or with a write in progress.
   std::set<std::string> used_directories_;
@@ -309,6 +329,7 @@ std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
                                           uint32_t reader_version) {
   FileLister lister(data_directory, reader_version);
   try {
+    lister.probe_s3_objects(paths);
     for (const std::string& path : paths) lister.add_path(path);
     lister.check_commits();
   } catch (const fs::filesystem_error& error) {
