@@ -20,18 +20,21 @@ constexpr uint64_t kEfficientShardRows = uint64_t{1} << 18;
 
 }  // namespace
 
+uint64_t compute_thread_scratch_bytes(uint64_t shard_rows) {
+  return kScratchBytesPerThread + kScratchBytesPerRow * shard_rows;
+}
+
 MemoryDivision divide_memory_limit(uint64_t memory_limit, uint32_t max_thread_count, uint64_t max_shard_rows) {
   if (memory_limit < kMinMemoryLimit) {
     throw_refused("invalid --memory-limit: {} bytes, expected at least {} MiB", memory_limit,
                   kMinMemoryLimit / kMebibyte);
   }
   const uint64_t max_scratch_bytes = memory_limit / 4;
-  const uint64_t affordable_thread_count =
-      max_scratch_bytes / (kScratchBytesPerThread + kScratchBytesPerRow * kEfficientShardRows);
+  const uint64_t affordable_thread_count = max_scratch_bytes / compute_thread_scratch_bytes(kEfficientShardRows);
   const uint32_t thread_count = std::max<uint64_t>(1, std::min<uint64_t>(max_thread_count, affordable_thread_count));
   const uint64_t affordable_rows = (max_scratch_bytes / thread_count - kScratchBytesPerThread) / kScratchBytesPerRow;
   const uint64_t shard_rows = std::min(std::bit_floor(affordable_rows), max_shard_rows);
-  const uint64_t scratch_bytes = thread_count * (kScratchBytesPerThread + kScratchBytesPerRow * shard_rows);
+  const uint64_t scratch_bytes = thread_count * compute_thread_scratch_bytes(shard_rows);
   const uint64_t process_bytes =
       std::min(kProcessBytes + memory_limit / 16, std::max(kMinProcessBytes, memory_limit / 8 * 5));
   return {thread_count, shard_rows, memory_limit - process_bytes - scratch_bytes};

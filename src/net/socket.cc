@@ -81,6 +81,8 @@ void configure_socket(TcpSocket& socket, std::chrono::milliseconds send_timeout)
   set_tcp_option(socket, TCP_USER_TIMEOUT, static_cast<int>(send_timeout.count()));
 }
 
+void limit_unsent_bytes(TcpSocket& socket, int max_bytes) { set_tcp_option(socket, TCP_NOTSENT_LOWAT, max_bytes); }
+
 void raise_descriptor_limit() {
   rlimit limit{};
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

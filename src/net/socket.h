@@ -30,6 +30,9 @@ bool detect_tls_client(TcpSocket& socket, bool requires_tls);
 // Sets TCP_NODELAY, and makes the kernel reset the connection when the peer's host is silent for `send_timeout`.
 void configure_socket(TcpSocket& socket, std::chrono::milliseconds send_timeout);
 
+// Makes writes wait while the kernel holds `max_bytes` that it has not yet sent.
+void limit_unsent_bytes(TcpSocket& socket, int max_bytes);
+
 // Raises the soft limit on file descriptors to the hard limit.
 void raise_descriptor_limit();
 

@@ -23,7 +23,7 @@ std::shared_ptr<asio::steady_timer> Connection::start_handshake_timer() {
       std::make_shared<asio::steady_timer>(stream_.get_socket().get_executor(), state_.options.connect_timeout);
   // Destroying an expired timer does not cancel its queued handler, so the handler checks that the timer exists.
   timer->async_wait([this, weak_timer = std::weak_ptr(timer)](const std::error_code& /*error*/) {
-    if (!weak_timer.expired()) abort_connection();
+    if (!weak_timer.expired()) handle_handshake_timeout();
   });
   return timer;
 }

@@ -32,9 +32,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual ~Connection();
 
   // Closes the stream, so that pending operations fail.
-  virtual void abort_connection() { stream_.close(); }
+  virtual void handle_handshake_timeout() { stream_.close(); }
 
-  // Calls abort_connection after `connect_timeout`, unless the returned timer is destroyed first.
+  // Calls handle_handshake_timeout after `connect_timeout`, unless the returned timer is destroyed first.
   [[nodiscard]] std::shared_ptr<asio::steady_timer> start_handshake_timer();
 
   asio::awaitable<Frame> read_frame(FrameLimits limits);

@@ -2,54 +2,79 @@
 
 #include <asio/as_tuple.hpp>
 #include <asio/co_spawn.hpp>
-#include <deque>
 #include <vector>
 
 #include "net/address.h"
 
 namespace exactsplit {
+namespace {
+
+constexpr int kMaxConnectAttemptCount = 3;
+constexpr auto kChannelNames = std::to_array<std::string_view>({"control", "bulk", "small-job"});
+
+}  // namespace
 
 class ConnectionPool::OutboundConnection final : public Connection {
  public:
-  OutboundConnection(ConnectionPool& pool, WorkerIdentity peer)
+  OutboundConnection(ConnectionPool& pool, WorkerIdentity peer, FrameQueue queue, int attempt_count)
       : Connection(pool.state_, TcpSocket(pool.context_)),
         pool_(pool),
         peer_(std::move(peer)),
-        idle_timer_(pool.context_) {}
+        idle_timer_(pool.context_),
+        queue_(std::move(queue)),
+        attempt_count_(attempt_count) {}
 
   void start() { spawn_coroutine(send_frames()); }
 
-  void enqueue_frame(Frame frame) {
-    queue_.push_back(std::move(frame));
+  void enqueue_frame(uint64_t flow_id, Frame frame) {
+    queue_.push_frame(flow_id, std::move(frame));
     idle_timer_.cancel();
   }
 
  private:
-  // The connection fails when `coroutine` ends, unless it was closed before.
+  // The connection fails when `coroutine` throws, unless it was closed before.
   void spawn_coroutine(asio::awaitable<void> coroutine) {
     asio::co_spawn(pool_.context_, std::move(coroutine),
                    [this, owner = shared_from_this()](const std::exception_ptr& exception) {
-                     if (exception && !is_closed_) log_failure(exception, "connection to " + peer_.peer_address);
-                     abort_connection();
+                     if (exception && !is_closed_) handle_exception(exception);
                    });
   }
 
-  void abort_connection() override {
+  void handle_exception(const std::exception_ptr& exception) {
+    log_failure(exception, "connection to " + peer_.peer_address);
+    try {
+      std::rethrow_exception(exception);
+    } catch (const std::exception& error) {
+      abort_connection(error.what(), /*is_transient=*/dynamic_cast<const std::system_error*>(&error) != nullptr);
+    }
+  }
+
+  void handle_handshake_timeout() override { abort_connection("the handshake timed out", /*is_transient=*/true); }
+
+  void abort_connection(std::string_view error, bool is_transient) {
     if (is_closed_) return;
+    FrameQueue queue = std::move(queue_);
     close_connection();
-    state_.callbacks.handle_connection_failure(peer_, is_peer_terminated_);
+    // No frame is lost before the handshake ends.
+    if (is_transient && !is_established_ && !is_peer_terminated_ && attempt_count_ < kMaxConnectAttemptCount) {
+      return pool_.open_connection(peer_, std::move(queue), attempt_count_ + 1);
+    }
+    state_.callbacks.handle_connection_failure(
+        peer_, is_peer_terminated_,
+        fmt::format("{} connection: {}", kChannelNames[static_cast<size_t>(pool_.channel_)], error));
   }
 
   void close_connection() {
     if (std::exchange(is_closed_, true)) return;
     stream_.close();
     idle_timer_.cancel();
-    queue_.clear();
+    queue_ = {};
     pool_.connections_.erase(peer_.incarnation);
   }
 
   asio::awaitable<void> send_frames() {
     co_await establish_connection();
+    is_established_ = true;
     spawn_coroutine(wait_for_close());
     while (!queue_.empty()) {
       const std::vector<Frame> batch = take_batch();
@@ -66,15 +91,15 @@ class ConnectionPool::OutboundConnection final : public Connection {
   asio::awaitable<void> wait_for_close() {
     char byte = 0;
     co_await stream_.read_bytes({&byte, 1});
+    throw_internal("received a byte after the handshake");
   }
 
   // Coalesces small frames, and lets each large frame be freed as soon as it is written.
   std::vector<Frame> take_batch() {
     std::vector<Frame> batch;
     size_t batch_size = 0;
-    for (; !queue_.empty() && batch_size < StreamBuffer::kCapacity; queue_.pop_front()) {
-      batch_size += queue_.front().get_wire_size();
-      batch.push_back(std::move(queue_.front()));
+    while (!queue_.empty() && batch_size < StreamBuffer::kCapacity) {
+      batch_size += batch.emplace_back(queue_.pop_frame()).get_wire_size();
     }
     const std::lock_guard lock(state_.statistics_mutex);
     state_.statistics.sent_frame_count += batch.size();
@@ -87,6 +112,8 @@ class ConnectionPool::OutboundConnection final : public Connection {
     const NetworkAddress address = parse_address(peer_.peer_address);
     co_await connect_socket(address);
     configure_socket(stream_.get_socket(), state_.options.send_timeout);
+    // Frames wait in queue_, where another flow can pass them, instead of in the kernel.
+    limit_unsent_bytes(stream_.get_socket(), 2 * StreamBuffer::kCapacity);
     if (state_.options.requires_tls || !is_loopback_host(address.host)) {
       co_await stream_.start_tls(state_.tls_context.create_session(TlsRole::kClient));
     }
@@ -125,18 +152,25 @@ class ConnectionPool::OutboundConnection final : public Connection {
   ConnectionPool& pool_;
   const WorkerIdentity peer_;
   asio::steady_timer idle_timer_;  // Cancelled to signal a new frame.
-  std::deque<Frame> queue_;
+  FrameQueue queue_;
+  const int attempt_count_;
+  bool is_established_ = false;
   bool is_closed_ = false;
   bool is_peer_terminated_ = false;
 };
 
-void ConnectionPool::send_frame(const WorkerIdentity& peer, Frame frame) {
+void ConnectionPool::send_frame(const WorkerIdentity& peer, uint64_t flow_id, Frame frame) {
   if (const auto entry = connections_.find(peer.incarnation); entry != connections_.end()) {
-    return entry->second->enqueue_frame(std::move(frame));
+    return entry->second->enqueue_frame(flow_id, std::move(frame));
   }
-  const auto connection = std::make_shared<OutboundConnection>(*this, peer);
+  FrameQueue queue;
+  queue.push_frame(flow_id, std::move(frame));
+  open_connection(peer, std::move(queue), 1);
+}
+
+void ConnectionPool::open_connection(const WorkerIdentity& peer, FrameQueue queue, int attempt_count) {
+  const auto connection = std::make_shared<OutboundConnection>(*this, peer, std::move(queue), attempt_count);
   connections_.emplace(peer.incarnation, connection);
-  connection->enqueue_frame(std::move(frame));
   connection->start();
 }
 

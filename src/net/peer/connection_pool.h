@@ -3,6 +3,7 @@
 #include <map>
 
 #include "net/peer/connection.h"
+#include "net/peer/frame_queue.h"
 
 namespace exactsplit {
 
@@ -14,10 +15,12 @@ class ConnectionPool {
       : state_(state), context_(context), channel_(channel) {}
 
   // Queues `frame` on the connection to `peer`, and opens one if there is none.
-  void send_frame(const WorkerIdentity& peer, Frame frame);
+  void send_frame(const WorkerIdentity& peer, uint64_t flow_id, Frame frame);
 
  private:
   class OutboundConnection;
+
+  void open_connection(const WorkerIdentity& peer, FrameQueue queue, int attempt_count);
 
   TransportState& state_;
   asio::io_context& context_;

@@ -94,7 +94,7 @@ Hello decode_hello(const Frame& frame, ByteView token, ByteView request_mac) {
                      .api_address = std::string(reader.read_string()),
                      .peer_address = std::string(reader.read_string())},
           .receiver_incarnation = reader.read_fixed<Incarnation>(),
-          .channel = reader.read_fixed<uint8_t>() == 0 ? Channel::kControl : Channel::kBulk};
+          .channel = Channel(std::min<size_t>(reader.read_fixed<uint8_t>(), kChannelCount - 1))};
 }
 
 }  // namespace exactsplit

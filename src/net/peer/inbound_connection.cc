@@ -9,7 +9,7 @@ class InboundConnection final : public Connection {
  public:
   InboundConnection(TransportState& state, TcpSocket socket) : Connection(state, std::move(socket)) {}
 
-  void start(asio::io_context& bulk_context) { spawn_coroutine(run_handshake(bulk_context)); }
+  void start(const ChannelContexts& contexts) { spawn_coroutine(run_handshake(contexts)); }
 
  private:
   void spawn_coroutine(asio::awaitable<void> coroutine) {
@@ -19,7 +19,7 @@ class InboundConnection final : public Connection {
                    });
   }
 
-  asio::awaitable<void> run_handshake(asio::io_context& bulk_context) {
+  asio::awaitable<void> run_handshake(ChannelContexts contexts) {
     const auto timer = start_handshake_timer();
     TcpSocket& socket = stream_.get_socket();
     const asio::ip::tcp::endpoint endpoint = socket.remote_endpoint();
@@ -37,7 +37,9 @@ class InboundConnection final : public Connection {
     co_await write_frames({&reply, 1});
     if (hello.receiver_incarnation != state_.identity.incarnation) co_return;
 
-    if (hello.channel == Channel::kBulk) socket = TcpSocket(bulk_context, endpoint.protocol(), socket.release());
+    if (hello.channel != Channel::kControl) {
+      socket = TcpSocket(*contexts[static_cast<size_t>(hello.channel)], endpoint.protocol(), socket.release());
+    }
     spawn_coroutine(deliver_frames(hello.sender));
   }
 
@@ -60,8 +62,8 @@ class InboundConnection final : public Connection {
 
 }  // namespace
 
-void start_inbound_connection(TransportState& state, TcpSocket socket, asio::io_context& bulk_context) {
-  std::make_shared<InboundConnection>(state, std::move(socket))->start(bulk_context);
+void start_inbound_connection(TransportState& state, TcpSocket socket, const ChannelContexts& contexts) {
+  std::make_shared<InboundConnection>(state, std::move(socket))->start(contexts);
 }
 
 }  // namespace exactsplit

@@ -4,8 +4,10 @@
 
 namespace exactsplit {
 
-// Authenticates an accepted socket on its own executor, and then delivers its frames until it fails or ends. A
-// connection of the bulk channel moves to `bulk_context` after the handshake.
-void start_inbound_connection(TransportState& state, TcpSocket socket, asio::io_context& bulk_context);
+using ChannelContexts = std::array<asio::io_context*, kChannelCount>;
+
+// Authenticates an accepted socket on its own executor, and then delivers its frames until it fails or ends. After
+// the handshake, it moves to the context of its channel.
+void start_inbound_connection(TransportState& state, TcpSocket socket, const ChannelContexts& contexts);
 
 }  // namespace exactsplit

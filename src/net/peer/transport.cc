@@ -42,16 +42,23 @@ struct ChannelLoop {
 struct EventLoops {
   EventLoops(TransportState& state, const std::string& listen_address)
       : bulk(state, Channel::kBulk),
+        small_jobs(state, Channel::kSmallJobs),
         control(state, Channel::kControl),
         acceptor(open_acceptor(control.context, listen_address)) {}
 
   ~EventLoops() {
     control.stop_thread();
     bulk.stop_thread();
+    small_jobs.stop_thread();
   }
 
-  ChannelLoop bulk;  // Outlives `control`, whose handlers can own a connection that has moved to this loop.
-  ChannelLoop control;
+  ChannelLoop& get_loop(Channel channel) {
+    return *std::array{&control, &bulk, &small_jobs}[static_cast<size_t>(channel)];
+  }
+
+  ChannelLoop bulk;
+  ChannelLoop small_jobs;
+  ChannelLoop control;  // Destroyed first, because its handlers can own a connection that has moved to another loop.
   TcpAcceptor acceptor;
 };
 
@@ -64,7 +71,8 @@ asio::awaitable<void> accept_connections(TransportState& state, EventLoops& loop
       retry_timer.expires_after(kAcceptRetryInterval);
       co_await retry_timer.async_wait();
     } else {
-      start_inbound_connection(state, std::move(socket), loops.bulk.context);
+      start_inbound_connection(state, std::move(socket),
+                               {&loops.control.context, &loops.bulk.context, &loops.small_jobs.context});
     }
     previous_error = error;
   }
@@ -102,15 +110,16 @@ void Transport::start(WorkerIdentity identity, TransportCallbacks callbacks) {
   asio::co_spawn(loops.control.context, accept_connections(state, loops), asio::detached);
   loops.control.start_thread("net-control");
   loops.bulk.start_thread("net-bulk");
+  loops.small_jobs.start_thread("net-small-jobs");
 }
 
-void Transport::send_frame(const WorkerIdentity& peer, Channel channel, Bytes header, Bytes payload) {
+void Transport::send_frame(const WorkerIdentity& peer, Channel channel, Bytes header, Bytes payload, uint64_t flow_id) {
   validate_frame_size(header.size(), payload.size(), FrameLimits());
   const std::shared_lock lock(implementation_->loops_mutex);
   if (!implementation_->loops) return;
-  ChannelLoop& loop = channel == Channel::kControl ? implementation_->loops->control : implementation_->loops->bulk;
-  asio::post(loop.context, [&loop, peer, frame = Frame{std::move(header), std::move(payload)}]() mutable {
-    loop.pool.send_frame(peer, std::move(frame));
+  ChannelLoop& loop = implementation_->loops->get_loop(channel);
+  asio::post(loop.context, [&loop, peer, flow_id, frame = Frame{std::move(header), std::move(payload)}]() mutable {
+    loop.pool.send_frame(peer, flow_id, std::move(frame));
   });
 }
 

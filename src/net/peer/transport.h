@@ -12,24 +12,26 @@
 
 namespace exactsplit {
 
-enum class Channel : uint8_t { kControl, kBulk };
+enum class Channel : uint8_t { kControl, kBulk, kSmallJobs };
+constexpr size_t kChannelCount = 3;
 
 constexpr uint64_t kMaxFrameHeaderSize = uint64_t{1} << 30;
 constexpr uint64_t kMaxFramePayloadSize = uint64_t{1} << 31;
 
 struct TransportOptions {
-  std::chrono::milliseconds connect_timeout{20000};  // Covers name resolution, TCP, TLS and the handshake.
+  std::chrono::milliseconds connect_timeout{20000};  // For each attempt at DNS, TCP, TLS and the handshake.
   std::chrono::milliseconds send_timeout{30000};     // TCP_USER_TIMEOUT: how long data may stay unacknowledged.
   std::chrono::milliseconds idle_timeout{300000};    // The sender closes a connection that is unused for this long.
   bool requires_tls = false;                         // Use and demand TLS on loopback too.
 };
 
-// The callbacks run on the channel's I/O thread, so the two channels call them concurrently. They must return promptly,
+// The callbacks run on the channel's I/O thread, so the channels call them concurrently. They must return promptly,
 // and may call send_frame. An exception from handle_frame closes the connection, as a bad checksum does.
 struct TransportCallbacks {
   std::function<void(const WorkerIdentity& sender, Bytes header, Bytes payload)> handle_frame;
   // `is_terminated` is true only if the connection was refused or another incarnation answered.
-  std::function<void(const WorkerIdentity& peer, bool is_terminated)> handle_connection_failure;
+  std::function<void(const WorkerIdentity& peer, bool is_terminated, const std::string& error)>
+      handle_connection_failure;
 };
 
 struct TransportStatistics {
@@ -41,8 +43,9 @@ struct TransportStatistics {
   uint64_t peak_connection_count = 0;
 };
 
-// Authenticated, checksummed frames between workers. Each (sender, receiver, channel) has one FIFO connection, and each
-// channel has one I/O thread, so bulk data cannot delay control frames.
+// Authenticated, checksummed frames between workers. Each (sender, receiver, channel) has one connection, and each
+// channel has one I/O thread, so no channel's frames wait for another's, also not in the kernel. A connection's flows
+// get equal shares of its bytes, and each flow is FIFO.
 //
 // A frame is delivered once, or else its sender gets handle_connection_failure. A failure drops all frames queued on
 // the connection, and the next send_frame reconnects. The sender also gets the callback when an unused connection is
@@ -61,7 +64,7 @@ class Transport {
 
   // Queues a frame and returns at once. The caller bounds the queued bytes. `peer` may be this worker. Throws kInternal
   // if `header` or `payload` exceeds its limit.
-  void send_frame(const WorkerIdentity& peer, Channel channel, Bytes header, Bytes payload);
+  void send_frame(const WorkerIdentity& peer, Channel channel, Bytes header, Bytes payload, uint64_t flow_id = 0);
 
   // Closes the port and all connections. No callback runs after it returns, and later frames are dropped. Idempotent.
   // Must not be called from a callback.

@@ -69,9 +69,11 @@ size_t ActivityRecorder::begin_task() {
   return lane_index;
 }
 
-void ActivityRecorder::end_task(size_t lane_index, TaskLabel label, double input_wait_seconds) {
+void ActivityRecorder::end_task(size_t lane_index, TaskLabel label, double input_wait_seconds,
+                                double suspended_seconds) {
   const std::lock_guard lock(mutex_);
   advance_time();
+  add_span(lane_index, {Activity::kThreadWait}, suspended_seconds);
   add_span(lane_index, {Activity::kInputWait}, input_wait_seconds);
   add_span(lane_index, label, std::max(0.0, timeline_.end_time - lanes_[lane_index].begin_time));
   lanes_[lane_index] = {false, timeline_.end_time, wait_seconds_};

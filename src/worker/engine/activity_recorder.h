@@ -27,7 +27,7 @@ class ActivityRecorder {
   // Returns the task's lane. At most `thread_count` tasks may run at once.
   size_t begin_task();
   // The task's waits appear at its beginning.
-  void end_task(size_t lane_index, TaskLabel label, double input_wait_seconds);
+  void end_task(size_t lane_index, TaskLabel label, double input_wait_seconds, double suspended_seconds);
 
   // Restarts get_step_seconds, unless the step is repeated in a new epoch.
   void begin_step(uint64_t epoch, uint32_t step_index);

@@ -2,6 +2,7 @@
 
 #include "cache/cache.h"
 #include "worker/engine/event_loop.h"
+#include "worker/engine/job_classifier.h"
 #include "worker/engine/job_engine.h"
 #include "worker/engine/memory_budget.h"
 #include "worker/engine/task_pool.h"
@@ -17,6 +18,7 @@ struct EngineResources {
   EventLoop event_loop;
   ActivityArchive activity_archive{memory_budget.get_thread_count()};
   TaskPool task_pool{memory_budget.get_thread_count()};
+  JobClassifier job_classifier{task_pool, memory_budget, cache};
 };
 
 }  // namespace exactsplit

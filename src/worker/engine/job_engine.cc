@@ -277,7 +277,7 @@ EngineStatistics JobEngine::get_statistics() const {
 
 std::shared_ptr<void> JobEngine::try_reserve_request_memory(uint64_t size_bytes) {
   EngineResources& resources = implementation_->resources;
-  return resources.memory_budget.try_reserve_request_memory(size_bytes, resources.cache);
+  return resources.memory_budget.try_reserve_memory(size_bytes, resources.cache);
 }
 
 bool JobEngine::is_queue_full() const { return implementation_->resources.memory_budget.is_queue_full(); }
@@ -294,7 +294,8 @@ void JobEngine::handle_frame(const WorkerIdentity& sender, ByteView header, Byte
       });
 }
 
-void JobEngine::handle_connection_failure(const WorkerIdentity& peer, bool is_terminated) {
+void JobEngine::handle_connection_failure(const WorkerIdentity& peer, bool is_terminated, const std::string& error) {
+  log_debug({}, "lost the link to {}: {}", peer.api_address, error);
   if (is_terminated) implementation_->resources.services.worker_directory.remove_lease(peer);
   implementation_->resources.event_loop.post_event([engine = implementation_.get(), peer, is_terminated] {
     engine->update_all_jobs(

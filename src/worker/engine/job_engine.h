@@ -105,7 +105,7 @@ class JobEngine {
 
   // The transport's callbacks. `is_terminated` means that the peer's incarnation no longer listens at its address.
   void handle_frame(const WorkerIdentity& sender, ByteView header, Bytes payload);
-  void handle_connection_failure(const WorkerIdentity& peer, bool is_terminated);
+  void handle_connection_failure(const WorkerIdentity& peer, bool is_terminated, const std::string& error);
 
  private:
   class Implementation;

@@ -1,5 +1,6 @@
 #include "worker/engine/job_host.h"
 
+#include "common/hash.h"
 #include "common/release.h"
 #include "input/dataset.h"
 #include "net/peer/transport.h"
@@ -12,6 +13,15 @@ namespace exactsplit {
 namespace {
 
 constexpr std::chrono::milliseconds kStoreRetryDelay{200};
+
+// The protocol accepts its messages in any order.
+Channel select_channel(const wire::Message& message, size_t header_size, bool is_small_job) {
+  constexpr size_t kMaxControlHeaderSize = size_t{32} << 10;
+  const bool is_short_round_message =
+      (message.has_start() || message.has_report()) && header_size <= kMaxControlHeaderSize;
+  if (!is_bulk_message(message) || is_short_round_message) return Channel::kControl;
+  return is_small_job ? Channel::kSmallJobs : Channel::kBulk;
+}
 
 int64_t get_queue_time(const Participant& participant, const JobRecord& record) {
   if (participant.get_state().is_member()) return kRunningJobQueueTime;
@@ -41,6 +51,7 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
 JobHost::~JobHost() {
   if (executor_) executor_->cancel_tasks();
   TaskQueue& task_queue = loader_->get_task_queue();
+  resources_.job_classifier.remove_job(task_queue);
   task_queue.cancel_loops();
   // Freeing the program's memory may take long, so a compute thread drops the last references.
   task_queue.submit_task(0, [loader = loader_, executor = std::move(executor_)] {});
@@ -130,9 +141,10 @@ void JobHost::perform_action(SendMessage action) {
   Bytes header = action.message.SerializeAsString();
   bytes_sent_ += header.size() + action.payload.size();
   ++messages_sent_;
-  const Channel channel = is_bulk_message(action.message) ? Channel::kBulk : Channel::kControl;
+  const Channel channel = select_channel(action.message, header.size(), loader_->get_task_queue().is_small());
   try {
-    resources_.services.transport.send_frame(action.peer, channel, std::move(header), std::move(action.payload));
+    resources_.services.transport.send_frame(action.peer, channel, std::move(header), std::move(action.payload),
+                                             compute_checksum(get_job_id()));
   } catch (const Error& error) {
     if (record_error(error)) participant_.restart_epoch();
   }
@@ -141,6 +153,9 @@ void JobHost::perform_action(SendMessage action) {
 void JobHost::perform_action(const BeginEpoch& action) {
   progress_.begin_epoch(action);
   admission_.force_admission(action.plan->get_content().job());
+  uint64_t shard_rows = 0;
+  for (const RowRange& shard : action.shards) shard_rows = std::max(shard_rows, shard.size());
+  resources_.job_classifier.set_job(loader_->get_task_queue(), action.plan->get_content().job(), shard_rows);
   get_executor().start_action(action);
 }
 

@@ -43,7 +43,7 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
   return admission;
 }
 
-std::shared_ptr<void> MemoryBudget::try_reserve_request_memory(uint64_t size_bytes, Cache& cache) {
+std::shared_ptr<void> MemoryBudget::try_reserve_memory(uint64_t size_bytes, Cache& cache) {
   size_bytes = std::min(size_bytes, compute_max_state_bytes(division_.cache_bytes));
   std::shared_ptr<void> pool_charge = try_charge(size_bytes);
   if (!pool_charge) return nullptr;

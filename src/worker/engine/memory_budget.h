@@ -35,9 +35,9 @@ class MemoryBudget {
   std::optional<JobAdmission> admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced,
                                         bool is_small_pool_only = false);
 
-  // Charges the memory of an HTTP request, up to compute_max_state_bytes, to the budget and to `cache`. Returns null if
-  // there is no room.
-  std::shared_ptr<void> try_reserve_request_memory(uint64_t size_bytes, Cache& cache);
+  // Charges memory that is no job's, such as an HTTP request's, up to compute_max_state_bytes, to the budget and to
+  // `cache`. Returns null if there is no room.
+  std::shared_ptr<void> try_reserve_memory(uint64_t size_bytes, Cache& cache);
 
   // Counts the parsed record of a job that has not started, until the result is destroyed.
   std::shared_ptr<void> charge_queued_record(uint64_t size_bytes);

@@ -11,7 +11,11 @@
 namespace exactsplit {
 namespace {
 
+// Small jobs may have all threads for this long, if they have left them to the others for as long before.
+constexpr double kMaxBurstSeconds = 1;
+
 thread_local TaskLabel current_label;
+thread_local double suspended_seconds = 0;  // Of the current task.
 
 // The shared state of one run_parallel call. Its helper tasks may start after the call has returned.
 class ParallelLoop {
@@ -54,14 +58,31 @@ class ParallelLoop {
 
 }  // namespace
 
-TaskPool::TaskPool(size_t thread_count) {
-  for (size_t index = 0; index < thread_count; ++index) threads_.emplace_back([this] { run_tasks(); });
+TaskPool::TaskPool(size_t thread_count) : thread_count_(thread_count) {
+  for (size_t index = 0; index < thread_count; ++index) {
+    threads_.push_back(std::async(std::launch::async, [this]() noexcept { run_tasks(nullptr); }));
+  }
 }
 
 TaskPool::~TaskPool() {
   const std::lock_guard lock(mutex_);
   is_stopping_ = true;
-  task_available_.notify_all();
+  small_job_memory_.reset();
+  notify_all_threads();
+}
+
+void TaskPool::replace_small_job_threads(std::shared_ptr<void> scratch_memory) {
+  const std::lock_guard lock(mutex_);
+  if (scratch_memory == small_job_memory_) return;
+  small_job_memory_ = std::move(scratch_memory);
+  notify_all_threads();
+  threads_.remove_if(
+      [](const auto& thread) { return thread.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+  for (size_t index = 0; small_job_memory_ && index < thread_count_; ++index) {
+    threads_.push_back(std::async(std::launch::async, [this, memory = small_job_memory_]() mutable noexcept {
+      run_tasks(std::exchange(memory, nullptr));
+    }));
+  }
 }
 
 double TaskPool::get_task_seconds() const {
@@ -69,48 +90,122 @@ double TaskPool::get_task_seconds() const {
   return task_seconds_;
 }
 
-void TaskPool::run_tasks() {
-  std::unique_lock lock(mutex_);
-  while (true) {
-    task_available_.wait(lock, [this] { return is_stopping_ || !ready_queues_.empty(); });
-    if (ready_queues_.empty()) return;
-    const std::shared_ptr<QueueState> queue = std::ranges::min(ready_queues_, {}, &QueueState::virtual_seconds);
-    auto task = queue->tasks.extract(queue->tasks.begin());
-    if (queue->tasks.empty()) std::erase(ready_queues_, queue);
-    virtual_seconds_ = std::max(virtual_seconds_, queue->virtual_seconds);
-    // Charged in advance, so that one job does not take every thread before its first task ends.
-    const double estimated_seconds = queue->last_task_seconds;
-    queue->virtual_seconds += estimated_seconds;
+void TaskPool::notify_all_threads() {
+  regular_.task_available.notify_all();
+  small_.task_available.notify_all();
+}
 
-    lock.unlock();
-    const Stopwatch stopwatch;
-    const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
-    const size_t lane_index = queue->recorder->begin_task();
-    current_label = task.mapped().label;
-    task.mapped().function();
-    task = {};
-    queue->recorder->end_task(lane_index, current_label, InputWaitScope::get_thread_seconds() - initial_wait_seconds);
-    lock.lock();
+void TaskPool::update_small_job_credit() {
+  const double rate = static_cast<double>(regular_.running_count) - static_cast<double>(small_.running_count);
+  const double limit = kMaxBurstSeconds * static_cast<double>(thread_count_);
+  small_job_credit_seconds_ = std::clamp(small_job_credit_seconds_ + rate * credit_stopwatch_.restart(), -limit, limit);
+}
 
-    queue->last_task_seconds = stopwatch.get_seconds();
-    queue->virtual_seconds += queue->last_task_seconds - estimated_seconds;
-    task_seconds_ += queue->last_task_seconds;
+void TaskPool::change_running_count(Group& group, int change) {
+  update_small_job_credit();
+  group.running_count += change;
+  is_preemption_possible = small_.running_count + regular_.running_count > thread_count_;
+}
+
+std::shared_ptr<TaskPool::QueueState> TaskPool::select_queue(bool is_small_job_thread) {
+  update_small_job_credit();
+  const auto get_order = [this](const QueueState& queue) {
+    return std::pair(queue.is_small == (small_job_credit_seconds_ < 0), queue.virtual_seconds);
+  };
+  std::shared_ptr<QueueState> selected;
+  for (const std::shared_ptr<QueueState>& queue : ready_queues_) {
+    const bool needs_small_job_thread = queue->is_small && small_job_memory_;
+    if (needs_small_job_thread != is_small_job_thread || queue->running_count >= thread_count_) continue;
+    if (!selected || get_order(*queue) < get_order(*selected)) selected = queue;
   }
+  return selected;
+}
+
+void TaskPool::run_tasks(const std::shared_ptr<void>& scratch_memory) {
+  const bool is_small_job_thread = scratch_memory != nullptr;
+  std::unique_lock lock(mutex_);
+  while (!is_small_job_thread || scratch_memory == small_job_memory_) {
+    if (const std::shared_ptr<QueueState> queue = select_queue(is_small_job_thread)) {
+      run_next_task(queue, lock);
+    } else if (is_stopping_) {
+      return;
+    } else {
+      (is_small_job_thread ? small_ : regular_).task_available.wait(lock);
+    }
+  }
+}
+
+void TaskPool::run_next_task(const std::shared_ptr<QueueState>& queue, std::unique_lock<std::mutex>& lock) {
+  auto task = queue->tasks.extract(queue->tasks.begin());
+  if (queue->tasks.empty()) std::erase(ready_queues_, queue);
+  Group& group = get_group(*queue);
+  const void* initial_memory = small_job_memory_.get();
+  ++queue->running_count;
+  change_running_count(group, 1);
+  group.virtual_seconds = std::max(group.virtual_seconds, queue->virtual_seconds);
+  // Charged in advance, so that one job does not take every thread before its first task ends.
+  const double estimated_seconds = queue->last_task_seconds;
+  queue->virtual_seconds += estimated_seconds;
+
+  lock.unlock();
+  const Stopwatch stopwatch;
+  const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
+  const size_t lane_index = queue->recorder->begin_task();
+  current_label = task.mapped().label;
+  suspended_seconds = 0;
+  Preemptor::current = &group == &regular_ ? static_cast<Preemptor*>(this) : nullptr;
+  yield_to_small_jobs();
+  task.mapped().function();
+  task = {};
+  queue->recorder->end_task(lane_index, current_label, InputWaitScope::get_thread_seconds() - initial_wait_seconds,
+                            suspended_seconds);
+  lock.lock();
+
+  --queue->running_count;
+  change_running_count(group, -1);
+  if (ready_queues_.empty() || &group == &small_) core_available_.notify_one();
+  // The queue's next task may now be for other threads.
+  if (&group != &get_group(*queue) || initial_memory != small_job_memory_.get()) notify_all_threads();
+  queue->last_task_seconds = stopwatch.get_seconds() - suspended_seconds;
+  queue->virtual_seconds += queue->last_task_seconds - estimated_seconds;
+  task_seconds_ += queue->last_task_seconds;
+}
+
+void TaskPool::wait_for_core() {
+  const Stopwatch stopwatch;
+  std::unique_lock lock(mutex_);
+  change_running_count(regular_, -1);
+  while (small_job_credit_seconds_ > 0 && small_.running_count + regular_.running_count >= thread_count_) {
+    // The credit falls by at most thread_count_ seconds a second.
+    core_available_.wait_for(
+        lock, std::chrono::duration<double>(small_job_credit_seconds_ / static_cast<double>(thread_count_)));
+    update_small_job_credit();
+  }
+  change_running_count(regular_, 1);
+  suspended_seconds += stopwatch.get_seconds();
 }
 
 void TaskQueue::submit_task(uint64_t priority, std::function<void()> task, TaskLabel label) {
   state_->recorder->record_submission();
-  {
-    const std::lock_guard lock(pool_.mutex_);
-    if (state_->tasks.empty()) {
-      pool_.ready_queues_.push_back(state_);
-      // A job that waited for its peers keeps a little of the time that it did not use, so short steps run first.
-      constexpr double kMaxCreditSeconds = 0.05;
-      state_->virtual_seconds = std::max(state_->virtual_seconds, pool_.virtual_seconds_ - kMaxCreditSeconds);
-    }
-    state_->tasks.emplace(priority, TaskPool::Task{std::move(task), label});
+  std::unique_lock lock(pool_.mutex_);
+  if (state_->tasks.empty()) {
+    pool_.ready_queues_.push_back(state_);
+    // A job that waited for its peers keeps a little of the time that it did not use, so short steps run first.
+    constexpr double kMaxCreditSeconds = 0.05;
+    state_->virtual_seconds =
+        std::max(state_->virtual_seconds, pool_.get_group(*state_).virtual_seconds - kMaxCreditSeconds);
   }
-  pool_.task_available_.notify_one();
+  state_->tasks.emplace(priority, TaskPool::Task{std::move(task), label});
+  TaskPool::Group& group = state_->is_small && pool_.small_job_memory_ ? pool_.small_ : pool_.regular_;
+  lock.unlock();
+  group.task_available.notify_one();
+}
+
+void TaskQueue::set_small(bool is_small) {
+  const std::lock_guard lock(pool_.mutex_);
+  if (state_->is_small.exchange(is_small) == is_small) return;
+  state_->virtual_seconds = pool_.get_group(*state_).virtual_seconds;
+  if (!state_->tasks.empty()) pool_.notify_all_threads();
 }
 
 void TaskQueue::run_parallel(size_t count, const std::function<void(size_t)>& function) {
@@ -118,6 +213,7 @@ void TaskQueue::run_parallel(size_t count, const std::function<void(size_t)>& fu
   const auto loop = std::make_shared<ParallelLoop>(count, [&](size_t index) {
     if (is_cancelled_) throw_unavailable("cannot run a task: the job has ended on this worker");
     const auto scope = caller_scope != nullptr ? std::optional(*caller_scope) : std::nullopt;
+    yield_to_small_jobs();
     function(index);
   });
   for (size_t index = 1; index < std::min(count, get_thread_count()); ++index) {

@@ -3,11 +3,13 @@
 #include <atomic>
 #include <condition_variable>
 #include <functional>
+#include <future>
+#include <list>
 #include <map>
 #include <mutex>
-#include <thread>
 #include <vector>
 
+#include "common/preemption.h"
 #include "common/task_runner.h"
 #include "worker/engine/activity_recorder.h"
 
@@ -15,12 +17,19 @@ namespace exactsplit {
 
 class TaskQueue;
 
-// The worker's compute threads. A free thread serves the queue that has used the least time, so each job gets an equal
-// share and a small job waits for at most one task of a large one. Thread-safe. Must outlive its queues.
-class TaskPool {
+// The worker's compute threads. A free thread serves the queue that has used the least time.
+//
+// Queues that are marked as small go first, but get at most half of the time while another has tasks. If they have
+// threads of their own, the other threads' tasks are suspended in yield_to_small_jobs, instead of being waited for.
+// Thread-safe. Must outlive its queues.
+class TaskPool final : private Preemptor {
  public:
   explicit TaskPool(size_t thread_count);
   ~TaskPool();
+
+  // Ends the threads for small jobs after their running tasks. Unless `scratch_memory` is null, starts `thread_count`
+  // new ones, which hold it.
+  void replace_small_job_threads(std::shared_ptr<void> scratch_memory);
 
   [[nodiscard]] double get_task_seconds() const;
 
@@ -35,19 +44,44 @@ class TaskPool {
   struct QueueState {
     std::shared_ptr<ActivityRecorder> recorder;
     std::multimap<uint64_t, Task> tasks;
+    std::atomic<bool> is_small = false;
+    size_t running_count = 0;
     double virtual_seconds = 0;
     double last_task_seconds = 0;
   };
 
-  void run_tasks();
+  // The small queues, or the others.
+  struct Group {
+    std::condition_variable task_available;  // For the group's own threads.
+    size_t running_count = 0;                // Without suspended tasks.
+    double virtual_seconds = 0;
+  };
 
+  // `scratch_memory` is null unless the thread is for small jobs.
+  void run_tasks(const std::shared_ptr<void>& scratch_memory);
+  void run_next_task(const std::shared_ptr<QueueState>& queue, std::unique_lock<std::mutex>& lock);
+  void wait_for_core() override;
+
+  // The remaining methods require mutex_.
+  // Returns null if the thread has nothing to do.
+  std::shared_ptr<QueueState> select_queue(bool is_small_job_thread);
+  Group& get_group(const QueueState& queue) { return queue.is_small ? small_ : regular_; }
+  void update_small_job_credit();
+  void change_running_count(Group& group, int change);
+  void notify_all_threads();
+
+  const size_t thread_count_;
   mutable std::mutex mutex_;
-  std::condition_variable task_available_;
   std::vector<std::shared_ptr<QueueState>> ready_queues_;  // The queues that have a task.
-  double virtual_seconds_ = 0;
+  Group regular_;
+  Group small_;
+  double small_job_credit_seconds_ = 0;  // The bounded difference of the groups' task times.
+  Stopwatch credit_stopwatch_;
+  std::condition_variable core_available_;
+  std::shared_ptr<void> small_job_memory_;  // Null unless small jobs have threads of their own.
   double task_seconds_ = 0;
   bool is_stopping_ = false;
-  std::vector<std::jthread> threads_;
+  std::list<std::future<void>> threads_;
 };
 
 // One job's tasks. Thread-safe.
@@ -61,11 +95,14 @@ class TaskQueue : public TaskRunner {
   // Tasks start in the order of `priority`, lowest first, then of submission. `task` must not throw.
   void submit_task(uint64_t priority, std::function<void()> task, TaskLabel label = {});
 
+  void set_small(bool is_small);
+  [[nodiscard]] bool is_small() const { return state_->is_small; }
+
   // Makes current and later calls of run_parallel throw kUnavailable.
   void cancel_loops() { is_cancelled_ = true; }
 
   void run_parallel(size_t count, const std::function<void(size_t)>& function) override;
-  [[nodiscard]] size_t get_thread_count() const override { return pool_.threads_.size(); }
+  [[nodiscard]] size_t get_thread_count() const override { return pool_.thread_count_; }
 
  private:
   TaskPool& pool_;

@@ -73,11 +73,12 @@ struct TestPeer {
                     const std::string& address = kAnyLoopbackPort)
       : transport(address, credentials, options),
         identity{incarnation, "api:1", format_loopback_address(transport.get_port())} {
-    transport.start(identity,
-                    {[this](const WorkerIdentity& sender, Bytes header, Bytes payload) {
-                       frames.push({sender, {std::move(header), std::move(payload)}});
-                     },
-                     [this](const WorkerIdentity& peer, bool is_terminated) { failures.push({peer, is_terminated}); }});
+    transport.start(identity, {[this](const WorkerIdentity& sender, Bytes header, Bytes payload) {
+                                 frames.push({sender, {std::move(header), std::move(payload)}});
+                               },
+                               [this](const WorkerIdentity& peer, bool is_terminated, const std::string&) {
+                                 failures.push({peer, is_terminated});
+                               }});
   }
 
   BlockingQueue<std::pair<WorkerIdentity, Frame>> frames;

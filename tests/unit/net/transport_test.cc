@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/hash.h"
+#include "net/peer/frame_queue.h"
 #include "unit/error_matcher.h"
 #include "unit/net/test_peer.h"
 
@@ -61,17 +62,20 @@ TEST_P(TransportTest, DeliversFramesOfAllSizesInOrder) {
 
 TEST_P(TransportTest, DeliversFrameToItself) { expect_delivery(sender_, sender_); }
 
-TEST_P(TransportTest, DeliversControlFrameWhileBulkCallbackBlocks) {
+TEST_P(TransportTest, DeliversOtherChannelsWhileBulkCallbackBlocks) {
   std::promise<void> control_arrival;
   BlockingQueue<Bytes> headers;
   Transport transport(kAnyLoopbackPort, get_test_credentials());
   const WorkerIdentity identity{3, "", format_loopback_address(transport.get_port())};
   transport.start(identity, {.handle_frame = [&](const WorkerIdentity&, const Bytes& header, const Bytes&) {
                     headers.push(header);
-                    header == "bulk" ? control_arrival.get_future().wait() : control_arrival.set_value();
+                    if (header == "bulk") control_arrival.get_future().wait();
+                    if (header == "control") control_arrival.set_value();
                   }});
   sender_.transport.send_frame(identity, Channel::kBulk, "bulk", "");
   EXPECT_EQ(headers.pop(), "bulk");
+  sender_.transport.send_frame(identity, Channel::kSmallJobs, "small", "");
+  EXPECT_EQ(headers.pop(), "small");
   sender_.transport.send_frame(identity, Channel::kControl, "control", "");
   EXPECT_EQ(headers.pop(), "control");
 }
@@ -110,6 +114,19 @@ TEST_P(TransportTest, ReportsTimeoutWhenPeerDoesNotAnswer) {
   TestPeer sender(3, options_);
   EXPECT_FALSE(send_undeliverable_frame(sender, {4, "", format_loopback_address(unstarted_transport.get_port())}));
   wait_until_disconnected(sender.transport);
+}
+
+TEST_P(TransportTest, KeepsFramesWhenConnectionClosesDuringHandshake) {
+  asio::io_context context;
+  TcpAcceptor acceptor = open_acceptor(context, kAnyLoopbackPort);
+  const WorkerIdentity identity{3, "", format_loopback_address(acceptor.local_endpoint().port())};
+  sender_.transport.send_frame(identity, Channel::kBulk, "", "payload");
+  TcpSocket first_socket = acceptor.accept();
+  acceptor.close();
+  TestPeer receiver(3, options_, get_test_credentials(), identity.peer_address);
+  first_socket.close();
+  EXPECT_EQ(receiver.frames.pop().second.payload, "payload");
+  EXPECT_TRUE(sender_.failures.empty());
 }
 
 TEST_P(TransportTest, ClosesIdleConnectionWithoutCallback) {
@@ -190,6 +207,26 @@ TEST(TransportInputTest, ClosesConnectionOnMalformedOrOversizedHello) {
 TEST(TransportInputTest, ClosesSilentConnectionAfterConnectTimeout) {
   const TestPeer receiver(1, {.connect_timeout = 20ms});
   EXPECT_EQ(RawClient(receiver.transport.get_port()).read_until_closed(), "");
+}
+
+TEST(FrameQueueTest, SharesBytesEquallyAndKeepsTheOrderOfEachFlow) {
+  FrameQueue queue;
+  for (const char* name : {"a", "b", "c"}) queue.push_frame(1, {name, Bytes(3000, 'x')});
+  Bytes order = queue.pop_frame().header;
+  for (const char* name : {"1", "2", "3", "4", "5"}) queue.push_frame(2, {name, Bytes(1000, 'x')});
+  while (!queue.empty()) order += queue.pop_frame().header;
+  EXPECT_EQ(order, "ab123c45");
+}
+
+TEST(FrameQueueTest, DoesNotStarveABacklogForAFlowOfSingleFrames) {
+  FrameQueue queue;
+  for (int index = 0; index < 100; ++index) queue.push_frame(1, {"1", ""});
+  Bytes order;
+  for (int index = 0; index < 100; ++index) {
+    if (!order.ends_with('1')) queue.push_frame(2, {"2", ""});
+    order += queue.pop_frame().header;
+  }
+  EXPECT_GE(std::ranges::count(order, '1'), 45);
 }
 
 TEST(HelloTest, RefusesRequestEchoedAsReply) {

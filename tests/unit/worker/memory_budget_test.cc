@@ -33,11 +33,11 @@ TEST(MemoryBudgetTest, LargestJobLeavesOnlySmallPoolToJobsAndRequests) {
   auto large_admission = budget.admit_job(large_job, job_cache, false);
   ASSERT_TRUE(large_admission);
   EXPECT_FALSE(budget.admit_job(large_job, job_cache, false));
-  EXPECT_FALSE(budget.try_reserve_request_memory(UINT64_MAX, cache));
+  EXPECT_FALSE(budget.try_reserve_memory(UINT64_MAX, cache));
   EXPECT_TRUE(budget.admit_job(small_job, job_cache, false, /*is_small_pool_only=*/true));
-  EXPECT_TRUE(budget.try_reserve_request_memory(kMebibyte, cache));
+  EXPECT_TRUE(budget.try_reserve_memory(kMebibyte, cache));
   large_admission.reset();
-  EXPECT_TRUE(budget.try_reserve_request_memory(UINT64_MAX, cache));
+  EXPECT_TRUE(budget.try_reserve_memory(UINT64_MAX, cache));
 }
 
 TEST(MemoryBudgetTest, UsesFewerThreadsAndSmallerShardsUnderALowLimit) {

@@ -5,6 +5,7 @@
 #include <latch>
 
 #include "common/error.h"
+#include "unit/wait_until.h"
 
 namespace exactsplit {
 namespace {
@@ -28,6 +29,56 @@ TEST(TaskPoolTest, RunsASmallJobBeforeTheBacklogOfALargeOne) {
     submitted.count_down();
   }
   EXPECT_THAT(order, testing::ElementsAre(9, 1, 2));
+}
+
+TEST(TaskPoolTest, SuspendsARunningTaskForASmallJobButOnlyForABoundedTime) {
+  std::atomic<uint64_t> iteration_count = 0;
+  std::atomic<bool> is_finished = false;
+  const auto is_suspended = [&] {
+    const uint64_t initial_count = iteration_count;
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    return iteration_count == initial_count;
+  };
+  TaskPool pool(1);
+  TaskQueue large_job(pool, std::make_shared<ActivityRecorder>(1));
+  TaskQueue small_job(pool, std::make_shared<ActivityRecorder>(1));
+  pool.replace_small_job_threads(std::make_shared<int>());
+  small_job.set_small(true);
+  large_job.submit_task(0, [&] {
+    for (; !is_finished; ++iteration_count) yield_to_small_jobs();
+  });
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  std::promise<void> checked;
+  small_job.submit_task(0, [&] {
+    EXPECT_TRUE(wait_until(is_suspended));
+    EXPECT_TRUE(wait_until(std::not_fn(is_suspended)));
+    is_finished = true;
+    checked.set_value();
+  });
+  checked.get_future().wait();
+}
+
+TEST(TaskPoolTest, GivesALargeJobHalfOfTheThreadBesideManySmallJobs) {
+  std::string order;
+  std::latch submitted(1);
+  {
+    TaskPool pool(1);
+    std::list<TaskQueue> jobs;
+    for (int job_index = 0; job_index < 10; ++job_index) {
+      TaskQueue& job = jobs.emplace_back(pool, std::make_shared<ActivityRecorder>(1));
+      job.set_small(job_index != 0);
+      for (int index = 0; index < (job_index == 0 ? 100 : 20); ++index) {
+        job.submit_task(0, [&, job_index] {
+          submitted.wait();
+          order += job_index == 0 ? 'L' : 's';
+          std::this_thread::sleep_for(std::chrono::milliseconds(2));
+        });
+      }
+    }
+    submitted.count_down();
+  }
+  // Equal shares for all jobs would give it 20 of the first 200 tasks.
+  EXPECT_GE(std::ranges::count(order.substr(0, 200), 'L'), 60);
 }
 
 TEST(TaskPoolTest, RunsEachIndexOfNestedLoopsOnce) {

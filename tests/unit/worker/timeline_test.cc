@@ -43,7 +43,7 @@ TEST(ActivityArchiveTest, KeepsRunningAndRecentJobsInBoundedMemory) {
   running_job->begin_step(1, 0);
   for (int index = 0; index < 100'000; ++index) {
     running_job->record_submission();
-    running_job->end_task(running_job->begin_task(), {Activity::kCount, index}, 0);
+    running_job->end_task(running_job->begin_task(), {Activity::kCount, index}, 0, 0);
   }
   for (int index = 0; index < 1000; ++index) archive.open_recorder(std::to_string(index))->begin_step(1, 0);
   EXPECT_THAT(archive.get_timeline("running").spans.size(), testing::AllOf(testing::Gt(0), testing::Le(16384)));
