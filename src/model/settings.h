@@ -45,7 +45,8 @@ struct TreatmentSettings {
   std::optional<std::string> column;          // Absent if the job has no treatment.
   std::vector<std::string> values = {"all"};  // Normalized text, control first.
   bool check_balance = true;
-  std::optional<std::string> strata;  // The column within whose values the treatments were randomized.
+  std::optional<std::string> strata;       // The column within whose values the treatments were randomized.
+  std::vector<std::string> check_columns;  // Checked for confounding, but never split on. In UTF-8 byte order.
 };
 
 struct TreeSettings {

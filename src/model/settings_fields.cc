@@ -125,6 +125,20 @@ FilterCondition parse_filter_condition(const JsonField& field) {
   return condition;
 }
 
+// Returns distinct column names in byte order.
+std::vector<std::string> parse_other_columns(const JsonField& field, const LabelSettings& label,
+                                             const TreatmentSettings& treatment) {
+  for (const JsonField& element : field.list_elements()) {
+    const std::string& name = element.get_string();
+    if (name == label.column || name == treatment.column) {
+      element.throw_unexpected("a column other than the label and treatment columns");
+    }
+  }
+  std::vector<std::string> names = parse_distinct_strings(field);
+  std::ranges::sort(names);
+  return names;
+}
+
 }  // namespace
 
 Rational parse_rational_field(const JsonField& field) {
@@ -168,7 +182,7 @@ LabelSettings parse_label(const JsonField& field) {
 }
 
 TreatmentSettings parse_treatment(const JsonField& field, const Settings& settings) {
-  field.check_keys({"column", "values", "check_balance", "strata"});
+  field.check_keys({"column", "values", "check_balance", "strata", "check_columns"});
   const JsonField column = field.get_member("column");
   if (column.get_string() == settings.label.column) column.throw_unexpected("a column other than the label column");
   TreatmentSettings treatment{.column = column.get_string(), .values = {}};
@@ -184,6 +198,10 @@ TreatmentSettings parse_treatment(const JsonField& field, const Settings& settin
     if (treatment.strata == settings.label.column || treatment.strata == treatment.column) {
       strata->throw_unexpected("a column other than the label and treatment columns");
     }
+  }
+  if (const auto columns = field.find_member("check_columns")) {
+    require_format_2(*columns, settings);
+    treatment.check_columns = parse_other_columns(*columns, settings.label, treatment);
   }
   return treatment;
 }
@@ -214,14 +232,11 @@ std::vector<FilterCondition> parse_filter(const JsonField& field) {
 
 std::vector<std::string> parse_features(const JsonField& field, const Settings& settings) {
   for (const JsonField& element : field.list_elements()) {
-    const std::string& name = element.get_string();
-    if (name == settings.label.column || name == settings.treatment.column) {
-      element.throw_unexpected("a column other than the label and treatment columns");
+    if (std::ranges::binary_search(settings.treatment.check_columns, element.get_string())) {
+      element.throw_unexpected("a column that is not in $.treatment.check_columns, which are never split on");
     }
   }
-  std::vector<std::string> features = parse_distinct_strings(field);
-  std::ranges::sort(features);
-  return features;
+  return parse_other_columns(field, settings.label, settings.treatment);
 }
 
 TreeSettings parse_tree(const JsonField& field, const Settings& settings, bool has_payoffs) {

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "render/monitoring_text.h"
+#include "render/randomization_text.h"
 #include "render/rule_text.h"
 #include "scoring/class_counts.h"
 
@@ -125,10 +126,10 @@ TextTable build_value_table(const EvaluationView& evaluation) {
 }
 
 std::string render_evaluation_text(const EvaluationView& evaluation) {
-  std::string text = fmt::format("Policy {} on {}{}; they {}\n", evaluation.result.value("policy", ""),
-                                 describe_evaluated_rows(evaluation),
-                                 evaluation.result.at("check_balance") ? "" : ", not checked for confounding",
-                                 describe_training_overlap(evaluation));
+  std::string text = fmt::format("Policy {} on {}; they {}\n", evaluation.result.value("policy", ""),
+                                 describe_evaluated_rows(evaluation), describe_training_overlap(evaluation));
+  if (evaluation.has_treatments()) text += describe_randomization(evaluation.result, evaluation.policy.settings) + "\n";
+  if (const auto omission = describe_omitted_checks(evaluation.result)) text += *omission + "\n";
   text += align_columns(build_value_table(evaluation)) + align_columns(build_leaf_table(evaluation));
   if (!evaluation.policy.cutoffs.empty()) text += align_columns(build_cutoff_table(evaluation));
   text += align_columns(build_stability_table(evaluation.result.at("stability")));

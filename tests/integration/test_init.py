@@ -70,7 +70,7 @@ def test_applies_overrides_and_filter_without_treatment(tmp_path, run_init):
     job = json.loads(process.stdout)
     assert job["input"]["filter"] == [{"column": "holdout", "op": "==", "value": 0}]
     assert (job["features"], job["categorical"]) == (["channel", "x", "zip"], ["channel", "zip"])
-    assert "skipped day: its type is unsupported" in process.stderr
+    assert "skipped day: it holds dates" in process.stderr
 
 
 @pytest.mark.parametrize(

@@ -112,6 +112,14 @@ def test_evaluation_reports_training_overlap(data):
     assert evaluation.training_overlap == "disjoint_filters"
 
 
+def test_training_and_evaluation_read_check_columns(data):
+    rows = data.assign(sent=pd.Timestamp("2025-03-01") + pd.to_timedelta(np.arange(len(data)) % 9, "D"))
+    policy = train_policy(rows, treatment=create_job()["treatment"] | {"check_columns": ["sent"]})
+    with pytest.warns(UserWarning, match="training"):
+        evaluation = evaluate_policy(policy, rows, program=PROGRAM, options=OPTIONS)
+    assert "sent" in evaluation.document["checked_columns"]
+
+
 def test_evaluation_refuses_confounding_by_feature_without_split(data):
     policy = train_policy(data, tree={"max_depth": 0}, cutoffs=[])
     control, *_, treatment = policy.document["settings"]["treatment"]["values"]

@@ -159,7 +159,7 @@ def test_distinct_long_texts_stay_within_limit(deployment):
     assert np.flatnonzero(leaves != leaves[0]).tolist() == [row_count - 1]
 
 
-def test_balance_check_of_many_strata_is_refused_or_stays_within_limit(deployment):
+def test_balance_check_of_many_strata_stays_within_lowest_limit(deployment):
     row_count = 400_000
     random = np.random.default_rng(0)
     value_counts = {"y": 2, "offer": 32, "tier": 128} | dict.fromkeys("abcdef", 1000)
@@ -184,10 +184,11 @@ def test_balance_check_of_many_strata_is_refused_or_stays_within_limit(deploymen
     }
     with start_checked_worker(deployment, 1024) as worker:
         parameters = {"policy": json.loads(worker.run_job(job))}
-    assert (
-        json.loads(run_at_lowest_limit(deployment, job, kind="evaluate", parameters=parameters))["row_count"]
-        == row_count
-    )
+    with start_checked_worker(deployment, 80) as worker:
+        request = {"job": job, "kind": "evaluate", "parameters": parameters}
+        status = worker.send_request("POST", "/v1/jobs", request).document
+        evaluation = json.loads(worker.wait_for_result("/v1/jobs/" + status["id"]))
+    assert (evaluation["row_count"], evaluation["checked_columns"]) == (row_count, job["features"])
 
 
 def test_concurrent_readers_of_large_outcomes_stay_within_limit(deployment):

@@ -10,6 +10,7 @@ from pathlib import Path
 import dataset
 import numpy as np
 from canonical import compute_digest, encode_json
+from checked_columns import check_columns
 from filters import filter_tables, normalize_condition
 from search import Document, Search
 from strata import Stratum, create_strata
@@ -41,6 +42,9 @@ def normalize_cutoff(cutoff: Document, format_version: int) -> Document:
 
 def normalize_settings(job: Document, format_version: int) -> Document:
     treatment = job.get("treatment", {"column": None, "values": ["all"]})
+    treatment = {key: value for key, value in treatment.items() if value != []}
+    if "check_columns" in treatment:
+        treatment["check_columns"] = sorted(treatment["check_columns"])
     treatment_names = [format_class(value) for value in treatment["values"]]
     payoffs = {format_class(name): payoff for name, payoff in job.get("payoffs", {}).items()}
     payoffs = payoffs or {name: {"negative": 0, "positive": 1} for name in treatment_names}
@@ -82,8 +86,9 @@ def compute_policy(job: Document, job_directory: Path, manifest_paths: list[Path
     names = sorted({*settings["features"], *(cutoff["score"] for cutoff in settings["cutoffs"])})
     conditions = settings.get("filter", [])
     filter_names = [condition["column"] for condition in conditions]
+    checked_names = treatment.get("check_columns", []) if treatment["check_balance"] else []
     input_names = sorted(
-        {*names, *filter_names, label["column"], treatment["column"], treatment.get("strata")} - {None}
+        {*names, *checked_names, *filter_names, label["column"], treatment["column"], treatment.get("strata")} - {None}
     )
     tables = dataset.read_tables([job_directory / path for path in job["input"]["paths"]], input_names)
     input_row_count = sum(map(len, tables))
@@ -122,6 +127,7 @@ def compute_policy(job: Document, job_directory: Path, manifest_paths: list[Path
     strata = [Stratum(search, all_rows, None)]
     if "strata" in treatment:
         strata = create_strata(search, reader.read_categories(tables, treatment["strata"]))
+    check_columns(tables, checked_names, strata, len(treatment["values"]))
     nodes = [node for stratum in strata for node in stratum.grow_tree()]
     cutoffs = []
     for cutoff in settings["cutoffs"]:

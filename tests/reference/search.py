@@ -14,6 +14,11 @@ PAYOFF_SPLIT_Z_SCORE = Fraction(6)
 CONFOUNDING_GROUP_COUNT = 16
 
 
+def refuse_worst_column(excesses: dict[str, Fraction]) -> None:
+    if any(excesses.values()):
+        raise InputError(f"column {max(excesses, key=excesses.__getitem__)!r} confounds the treatment")
+
+
 @dataclass
 class Search:
     format_version: int
@@ -66,31 +71,32 @@ class Search:
         best, z_score = self.find_best_treatment(counts), Fraction(self.settings["tree"]["min_z_score"])
         return best if self.is_better(counts, best, inherited, z_score**2) else inherited
 
+    def compute_excess(self, groups: np.ndarray, rows: np.ndarray) -> Fraction:
+        """Return the excess if the groups of the rows predict both the treatment and the label, and else 0."""
+        keys = groups * self.payoffs.size + self.classes[rows]
+        counts = np.bincount(keys, minlength=(groups.max() + 1) * self.payoffs.size)
+        counts = counts.reshape(-1, *self.payoffs.shape)
+        counts = convert_to_fractions(counts[counts.sum((1, 2)) > 0])
+        observed = counts.sum(2)
+        group_rows, treatment_rows = observed.sum(1), observed.sum(0)
+        expected = np.outer(group_rows, treatment_rows) / len(rows)
+        statistic = ((observed - expected) ** 2 / np.maximum(observed, expected)).sum()
+        excess = statistic - 60 - 2 * (len(group_rows) - 1) * (len(treatment_rows) - 1)
+        if excess <= 0:
+            return Fraction(0)
+        predicted_rates = (counts[..., 1].sum(1) / group_rows) @ observed / treatment_rows
+        rate = counts[..., 1].sum() / len(rows)
+        variances = rate * (1 - rate) * (1 / treatment_rows + 1 / treatment_rows[0])
+        return Fraction(excess if ((predicted_rates - predicted_rates[0]) ** 2 > variances).any() else 0)
+
     def check_confounding(self, rows: np.ndarray) -> None:
-        """Refuse the rows if a column predicts both the treatment and the label. Names the strongest such column."""
-        statistics = {}
+        excesses = {}
         for column in self.columns.values():
             groups = column.bins[rows].astype(np.int64)
             if not column.is_categorical and len(column.edges) >= 256:
                 groups = -(-CONFOUNDING_GROUP_COUNT * groups // len(column.edges))
-            keys = groups * self.payoffs.size + self.classes[rows]
-            counts = np.bincount(keys, minlength=(groups.max() + 1) * self.payoffs.size)
-            counts = counts.reshape(-1, *self.payoffs.shape)
-            counts = convert_to_fractions(counts[counts.sum((1, 2)) > 0])
-            observed = counts.sum(2)
-            group_rows, treatment_rows = observed.sum(1), observed.sum(0)
-            expected = np.outer(group_rows, treatment_rows) / len(rows)
-            statistic = ((observed - expected) ** 2 / np.maximum(observed, expected)).sum()
-            excess = statistic - 60 - 2 * (len(group_rows) - 1) * (len(treatment_rows) - 1)
-            if excess <= 0:
-                continue
-            predicted_rates = (counts[..., 1].sum(1) / group_rows) @ observed / treatment_rows
-            rate = counts[..., 1].sum() / len(rows)
-            variances = rate * (1 - rate) * (1 / treatment_rows + 1 / treatment_rows[0])
-            if ((predicted_rates - predicted_rates[0]) ** 2 > variances).any():
-                statistics[column.name] = excess
-        if statistics:
-            raise InputError(f"column {max(statistics, key=statistics.__getitem__)!r} confounds the treatment")
+            excesses[column.name] = self.compute_excess(groups, rows)
+        refuse_worst_column(excesses)
 
     def check_balance(self, column_name: str, selected: np.ndarray, total: np.ndarray) -> None:
         sides = [selected.sum(1).tolist(), (total - selected).sum(1).tolist()]

@@ -199,6 +199,10 @@ bool ColumnStatistics::is_named_unit_identifier() const {
   return has_unit_identifier_name(name) && !may_be_rounded;
 }
 
+bool ColumnStatistics::may_confound() const {
+  return (has_protected_name(name) || has_dates()) && label_accuracy_percent < kMinLeakageAccuracyPercent;
+}
+
 std::string ColumnStatistics::find_defect(uint64_t row_count) const {
   const uint64_t value_count = number_count + text_count;
   if (value_count == 0) return "every value is missing";

@@ -43,6 +43,9 @@ struct ColumnStatistics {
   // Returns whether the name is that of a person's or an account's identifier, and the profile tells its values apart.
   [[nodiscard]] bool is_named_unit_identifier() const;
 
+  // Returns whether the column holds dates or a protected attribute, and does not resemble a record of the outcome.
+  [[nodiscard]] bool may_confound() const;
+
   // Returns why the column cannot be a feature, or the empty string.
   [[nodiscard]] std::string find_defect(uint64_t row_count) const;
   // Returns why the column should probably not be a feature, or the empty string.

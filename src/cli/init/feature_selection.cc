@@ -72,7 +72,12 @@ FeatureSelection::FeatureSelection(const nlohmann::json& description, const std:
       skip_reasons_[name] = "it has no name";
     } else if (column.at("type") == "unsupported") {
       if (name == options_.strata_column) throw_unusable_strata(name, "dates or another unsupported type");
-      skip_reasons_[name] = "its type is unsupported";
+      const bool has_dates = column.at("has_dates");
+      skip_reasons_[name] = has_dates ? "it holds dates" : "its type is unsupported";
+      if (has_dates && column.at("file_count") == description.at("file_count") &&
+          !contains_name(options_.excluded_columns, name)) {
+        check_columns_.insert(name);
+      }
     } else if (column.at("file_count") != description.at("file_count")) {
       skip_reasons_[name] = "a file lacks it or has it twice";
     } else {
@@ -102,6 +107,8 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
     if (is_excluded) continue;
     if (std::string reason = find_skip_reason(column, profile.at("row_count")); !reason.empty()) {
       skip_reasons_[column.name] = std::move(reason);
+      if (column.may_confound() && column.find_defect(profile.at("row_count")).empty())
+        check_columns_.insert(column.name);
       continue;
     }
     if (column.invalid_text_count > 0) {
@@ -125,6 +132,7 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
     }
   }
   if (!unreadable_columns.empty()) throw_unreadable_numbers(unreadable_columns);
+  if (job.contains("treatment") && !check_columns_.empty()) job["treatment"]["check_columns"] = check_columns_;
   if (!options_.has_independent_rows) check_independent_rows(possible_identifiers);
 }
 

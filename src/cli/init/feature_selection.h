@@ -30,9 +30,9 @@ class FeatureSelection {
   // Returns the columns to profile: those whose type is usable, even if excluded, and the strata.
   [[nodiscard]] const std::vector<std::string>& get_candidates() const { return candidates_; }
 
-  // Adds "features" and "categorical" to `job`. `profile` is the result of a "profile" job over the candidates. Throws
-  // kRefused if a numeric feature has values that the job could not read, for row weights, for dates as strata, and if
-  // the rows are not independent.
+  // Adds "features", "categorical" and treatment.check_columns to `job`. `profile` is the result of a "profile" job
+  // over the candidates. Throws kRefused if a numeric feature has values that the job could not read, for row weights,
+  // for dates as strata, and if the rows are not independent.
   void add_features(const nlohmann::json& profile, nlohmann::ordered_json& job);
 
   // Returns one line for each column that is no feature, with the reason.
@@ -45,6 +45,7 @@ class FeatureSelection {
   FeatureOptions options_;
   std::vector<std::string> candidates_;
   std::set<std::string> zero_padded_columns_;
+  std::set<std::string> check_columns_;
   std::map<std::string, std::string> skip_reasons_;
 };
 

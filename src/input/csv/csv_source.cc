@@ -124,6 +124,7 @@ std::vector<CsvSource::Column> CsvSource::list_columns(const Job& job, const Set
   add_column(job.settings.label.column, false);
   if (job.settings.treatment.column) add_column(*job.settings.treatment.column, false);
   if (settings.treatment.strata) add_column(*settings.treatment.strata, false);
+  for (const std::string& name : job.settings.treatment.check_columns) add_column(name, true);
   for (const JobColumn& column : job.columns) add_column(column.name, column.kind == ColumnKind::kNumeric);
   for (const FilterCondition& condition : job.settings.filter) add_column(condition.column, condition.is_numeric);
   return {columns.begin(), columns.end()};

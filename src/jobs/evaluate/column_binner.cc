@@ -8,9 +8,6 @@
 
 namespace exactsplit {
 
-ColumnBinner::ColumnBinner(std::string name, std::span<const double> edges)
-    : name_(std::move(name)), numeric_binner_(edges), bin_count_(edges.size() + 2) {}
-
 ColumnBinner::ColumnBinner(std::string name, std::span<const std::string> edges)
     : name_(std::move(name)), text_edges_(edges), bin_count_(edges.size() + 2) {}
 
@@ -20,16 +17,6 @@ uint16_t ColumnBinner::find_text_bin(const std::string& text) const {
 
 void ColumnBinner::read_bins(const Dataset& dataset, RowRange rows, const BinConsumer& consume) const {
   std::vector<uint16_t> bins;
-  if (numeric_binner_) {
-    const auto bin_batch = [&](auto values) {
-      bins.resize(values.size());
-      numeric_binner_->bin_values(values, bins);
-    };
-    return dataset.read_numbers(name_, rows, [&](uint64_t offset, NumericBatch batch) {
-      std::visit(bin_batch, batch);
-      consume(offset, bins);
-    });
-  }
   for (const RowRange chunk : split_into_chunks({&rows, 1}, kRoutingChunkRows)) {
     read_grouping_texts(dataset, name_, chunk, [&](uint64_t offset, const TextColumn& batch) {
       std::vector<uint16_t> bins_by_code(batch.texts.size());

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "binning/numeric_binner.h"
 #include "input/dataset.h"
 
 namespace exactsplit {
@@ -15,14 +13,11 @@ class ColumnBinner {
  public:
   using BinConsumer = std::function<void(uint64_t, std::span<const uint16_t>)>;
 
-  // A value's bin is the number of edges that are less than it. The last bin holds the missing values.
-  ColumnBinner(std::string name, std::span<const double> edges);
-  // The same for texts in byte order.
+  // A text's bin is the number of edges that precede it in byte order. The last bin holds the missing values.
   ColumnBinner(std::string name, std::span<const std::string> edges);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] size_t get_bin_count() const { return bin_count_; }
-  // Only for a text column.
   [[nodiscard]] uint16_t find_text_bin(const std::string& text) const;
 
   // Passes the bins of `rows` in batches, each with the offset of its first row. Throws as Dataset's reads do.
@@ -30,7 +25,6 @@ class ColumnBinner {
 
  private:
   std::string name_;
-  std::optional<NumericBinner> numeric_binner_;
   std::span<const std::string> text_edges_;
   size_t bin_count_;
 };

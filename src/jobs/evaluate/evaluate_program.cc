@@ -12,7 +12,7 @@
 #include "jobs/evaluate/interval_estimate.h"
 #include "jobs/evaluate/text_sample_step.h"
 #include "jobs/freeze/freezer.h"
-#include "jobs/row_chunks.h"
+#include "jobs/inspect/schema_step.h"
 #include "jobs/validation/validation_step.h"
 #include "model/job.h"
 #include "model/json_field.h"
@@ -28,7 +28,7 @@ constexpr uint64_t kMaxCounterCount = uint64_t{1} << 22;
 constexpr size_t kMaxCurveCount = 2048;
 constexpr double kValidationProgress = 0.1;
 constexpr ProgressRange kSamplingProgress = {kValidationProgress, kValidationProgress};
-constexpr double kFreezeProgress = 0.5;
+constexpr double kColumnCheckProgress = 0.5;
 constexpr double kBalanceProgress = 0.8;
 constexpr double kCountingProgress = 0.95;
 
@@ -71,25 +71,18 @@ void adopt_policy_settings(const Policy& policy, const std::set<std::string>& nu
 class EvaluateProgram final : public StagedProgram {
  public:
   explicit EvaluateProgram(const JobContext& context)
-      : parameters_(parse_parameters(context.parameters)), context_(context) {
+      : parameters_(parse_parameters(context.parameters)), context_(context), balance_(context_, parameters_.policy) {
     adopt_policy_settings(parameters_.policy, {}, kPercentileCount, context_);
     add_stage([this] { return create_validation_step(context_, kValidationProgress); },
-              [this](const ResultEntries& decision) { totals_ = read_validation_decision(context_, decision); });
-    add_stage([this] { return create_stratum_check_step(); }, [](const ResultEntries&) {});
-    add_stage([this] { return needs_balance_check() ? create_schema_step(context_) : nullptr; },
               [this](const ResultEntries& decision) {
-                balance_columns_ = list_balance_columns(context_, parameters_.policy, read_schema_decision(decision));
+                totals_ = read_validation_decision(context_, decision);
+                balance_.set_totals(totals_.class_counts);
               });
-    add_stage([this] { return create_column_kind_step(context_, balance_columns_, kSamplingProgress); },
-              [this](const ResultEntries& decision) { apply_column_kind_decision(decision, balance_columns_); });
     add_stage([this] { return create_sampling_step(); },
               [this](const ResultEntries& decision) { text_samples_ = read_text_sample_decision(decision); });
-    add_freezing_stage([this] { return list_curve_scores(); }, select_curve_bin_count(parameters_.policy),
-                       kSamplingProgress, curve_edges_);
-    add_freezing_stage([this] { return list_balance_names(ColumnKind::kNumeric); }, kPercentileCount,
-                       {kValidationProgress, kFreezeProgress}, percentiles_);
-    add_stage([this] { return create_balance_step(); },
-              [this](const ResultEntries& decision) { check_column_balance_decision(parameters_.policy, decision); });
+    add_repeated_stage([this] { return create_curve_freezing_step(); },
+                       [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
+    if (needs_balance_check()) add_balance_stages();
     add_stage([this] { return create_counting_step(); },
               [this](const ResultEntries& decision) {
                 counters_ = CounterStep::read_decision(decision);
@@ -121,6 +114,8 @@ class EvaluateProgram final : public StagedProgram {
                    {"treatments", policy.settings.treatment.values},
                    {"groups", groups_},
                    {"check_balance", parameters_.checks_balance},
+                   {"checked_columns", balance_.get_checked_columns()},
+                   {"unchecked_columns", balance_.get_unchecked_columns()},
                    {"training_overlap", classify_training_overlap(counts)}});
     return {result.dump() + "\n", details};
   }
@@ -136,31 +131,20 @@ class EvaluateProgram final : public StagedProgram {
                                                                                                    : "unknown";
   }
 
-  [[nodiscard]] std::set<std::string> list_balance_names(ColumnKind expected_kind) const {
-    std::set<std::string> names;
-    for (const auto& [name, kind] : balance_columns_) {
-      if (kind == expected_kind) names.insert(name);
-    }
-    return names;
-  }
-
-  // Returns the step that refuses an unknown stratum before the confounding check counts by stratum.
-  [[nodiscard]] std::unique_ptr<Step> create_stratum_check_step() const {
-    if (!needs_balance_check() || !parameters_.policy.settings.treatment.strata) return nullptr;
-    const PolicyRouter router(parameters_.policy, parameters_.spelling_variants);
-    return std::make_unique<CounterStep>("strata", kSamplingProgress, [this, router](RowRange shard) -> Counters {
-      visit_classified_chunks(context_, shard, {&parameters_.policy.settings.treatment.strata.value(), 1},
-                              [&](RowRange rows, std::span<const uint8_t> classes) {
-                                std::ignore = router.find_roots(*context_.dataset, rows, classes);
-                              });
-      return {0};
-    });
+  void add_balance_stages() {
+    add_stage([this] { return balance_.create_stratum_step(parameters_.spelling_variants, kSamplingProgress); },
+              [this](const ResultEntries& decision) { balance_.set_totals(CounterStep::read_decision(decision)); });
+    add_stage([this] { return create_schema_step(context_); },
+              std::bind_front(&EvaluationBalance::apply_schema_decision, &balance_));
+    add_stage([this] { return balance_.create_column_step({kValidationProgress, kColumnCheckProgress}); },
+              std::bind_front(&EvaluationBalance::apply_column_decision, &balance_));
+    add_stage([this] { return balance_.create_joint_step({kColumnCheckProgress, kBalanceProgress}); },
+              std::bind_front(&EvaluationBalance::apply_joint_decision, &balance_));
   }
 
   std::unique_ptr<Step> create_sampling_step() {
-    std::set<std::string> names = list_balance_names(ColumnKind::kCategorical);
-    names.insert(parameters_.group_columns.begin(), parameters_.group_columns.end());
-    return create_text_sample_step(context_, names, kSamplingProgress);
+    const std::vector<std::string>& names = parameters_.group_columns;
+    return create_text_sample_step(context_, {names.begin(), names.end()}, kSamplingProgress);
   }
 
   [[nodiscard]] std::set<std::string> list_curve_scores() const {
@@ -171,34 +155,19 @@ class EvaluateProgram final : public StagedProgram {
     return names;
   }
 
-  // Adds the steps that set `quantiles` to the edges of the numeric columns that `list_names` then returns.
-  void add_freezing_stage(const std::function<std::set<std::string>()>& list_names, uint32_t max_bins,
-                          ProgressRange progress, Manifest& quantiles) {
-    const auto create_freezing_step = [=, this, &quantiles] {
-      if (!freezer_) {
-        adopt_policy_settings(parameters_.policy, list_names(), max_bins, context_);
-        freezer_.emplace(context_, nullptr);
-      }
-      std::unique_ptr<Step> step = freezer_->create_step(progress.begin, progress.end);
-      if (!step) {
-        quantiles = freezer_->take_manifest();
-        freezer_.reset();
-      }
-      return step;
-    };
-    add_repeated_stage(create_freezing_step,
-                       [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
-  }
-
-  std::unique_ptr<Step> create_balance_step() {
-    std::vector<ColumnBinner> binners;
-    binners.reserve(balance_columns_.size());
-    for (const auto& [name, kind] : balance_columns_) {
-      binners.push_back(kind == ColumnKind::kNumeric ? ColumnBinner(name, percentiles_.find_column(name)->edges)
-                                                     : ColumnBinner(name, text_samples_.at(name)));
+  // Returns null after the last step, and then sets curve_edges_.
+  std::unique_ptr<Step> create_curve_freezing_step() {
+    if (!freezer_) {
+      adopt_policy_settings(parameters_.policy, list_curve_scores(), select_curve_bin_count(parameters_.policy),
+                            context_);
+      freezer_.emplace(context_, nullptr);
     }
-    return create_column_balance_step(context_, parameters_.policy, std::move(binners),
-                                      {kFreezeProgress, kBalanceProgress});
+    std::unique_ptr<Step> step = freezer_->create_step(kSamplingProgress.begin, kSamplingProgress.end);
+    if (!step) {
+      curve_edges_ = freezer_->take_manifest();
+      freezer_.reset();
+    }
+    return step;
   }
 
   std::unique_ptr<Step> create_counting_step() {
@@ -217,11 +186,10 @@ class EvaluateProgram final : public StagedProgram {
   EvaluateParameters parameters_;
   JobContext context_;
   RowTotals totals_;
-  BalanceColumns balance_columns_;
+  EvaluationBalance balance_;
   TextSamples text_samples_;
   std::optional<Freezer> freezer_;
   Manifest curve_edges_;
-  Manifest percentiles_;
   std::optional<PolicyCounter> counter_;
   Counters counters_;
   std::optional<GroupCounter> group_counter_;

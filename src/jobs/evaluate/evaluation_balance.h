@@ -1,35 +1,48 @@
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "jobs/decision_counts.h"
-#include "jobs/evaluate/column_binner.h"
-#include "jobs/inspect/schema_step.h"
-#include "model/column.h"
-#include "step/summary_step.h"
+#include "jobs/evaluate/outcome_scores.h"
 
-// The confounding check of an evaluation. A `context` must outlive its step.
 namespace exactsplit {
 
-// By name. A policy does not record the kind of a feature without a split, so that of stored text is at first unknown.
-using BalanceColumns = std::map<std::string, std::optional<ColumnKind>>;
+// The steps that check the columns of an evaluation for confounding, in the order of their methods. Each create method
+// returns null if its step is not needed. Not thread-safe.
+class EvaluationBalance {
+ public:
+  // The arguments must outlive this object, and this object its steps.
+  EvaluationBalance(const JobContext& context, const Policy& policy);
 
-// Returns the split features, scores and filter columns, and those of the policy's other features and filter columns
-// that all files have.
-BalanceColumns list_balance_columns(const JobContext& context, const Policy& policy, const InputSchema& schema);
+  // Returns the CounterStep that refuses a stratum that the policy lacks, and counts the rows by stratum and class.
+  [[nodiscard]] std::unique_ptr<Step> create_stratum_step(SpellingVariants spelling_variants,
+                                                          ProgressRange progress) const;
+  // Takes the result of that step, or the class counts if there are no strata.
+  void set_totals(Counters totals) { totals_ = std::move(totals); }
 
-// Returns the step that counts the non-numeric cells of the `columns` of unknown kind, or null if there are none.
-std::unique_ptr<Step> create_column_kind_step(const JobContext& context, const BalanceColumns& columns,
-                                              ProgressRange progress);
-void apply_column_kind_decision(const ResultEntries& decision, BalanceColumns& columns);
+  // Selects those of the features, scores, filter columns and treatment.check_columns that all files have.
+  void apply_schema_decision(const ResultEntries& decision);
 
-// Returns the step that finds the most confounded column of each stratum, or null if there are no `binners`. `policy`
-// must have the stratum of every row.
-std::unique_ptr<Step> create_column_balance_step(const JobContext& context, const Policy& policy,
-                                                 std::vector<ColumnBinner> binners, ProgressRange progress);
-// Throws kRefused if there is one.
-void check_column_balance_decision(const Policy& policy, const ResultEntries& decision);
+  // Checks each column. Applying the decision throws kRefused if one is confounded.
+  std::unique_ptr<Step> create_column_step(ProgressRange progress);
+  void apply_column_decision(const ResultEntries& decision);
+
+  // The same for the columns together.
+  [[nodiscard]] std::unique_ptr<Step> create_joint_step(ProgressRange progress) const;
+  void apply_joint_decision(const ResultEntries& decision);
+
+  // Both are in byte order.
+  [[nodiscard]] const std::vector<std::string>& get_checked_columns() const { return check_.column_names; }
+  [[nodiscard]] const std::vector<std::string>& get_unchecked_columns() const { return unchecked_columns_; }
+
+ private:
+  const JobContext& context_;
+  const Policy& policy_;
+  Counters totals_;
+  ColumnCheck check_;
+  std::vector<std::string> unchecked_columns_;
+  std::optional<OutcomeScorer> scorer_;
+};
 
 // Throws kRefused if the treatment is confounded with the leaves of a stratum, or with the selection of a cutoff within
 // its scope.

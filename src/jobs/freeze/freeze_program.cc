@@ -3,6 +3,7 @@
 #include "jobs/memory_demand.h"
 #include "model/job.h"
 #include "model/manifest_encoding.h"
+#include "scoring/randomization/confounding.h"
 #include "store/store.h"
 
 namespace exactsplit {
@@ -24,6 +25,9 @@ FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColu
             [this](const ResultEntries& decision) {
               stratum_counts_ = read_strata_decision(context_.job->settings, decision);
             });
+  add_stage(
+      [this] { return create_column_check().create_step(context_, {kValidationProgress, kValidationProgress}); },
+      [this](const ResultEntries& decision) { create_column_check().check_decision(decision, kBalanceCheckOption); });
   if (manifest_) {
     reserve_tree_memory(context_, *manifest_, /*node_count=*/0);
     return;
@@ -31,6 +35,14 @@ FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColu
   freezer_.emplace(context_, std::move(on_frozen_column));
   add_repeated_stage([this, progress_end] { return create_freeze_step(progress_end); },
                      [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
+}
+
+ColumnCheck FreezeProgram::create_column_check() const {
+  const Settings& settings = context_.job->settings;
+  if (context_.kind != "train" || !needs_confounding_check(settings)) return {};
+  ColumnCheck check{.column_names = settings.treatment.check_columns};
+  for (const auto& [stratum, counts] : stratum_counts_) check.strata.push_back(stratum);
+  return check;
 }
 
 std::unique_ptr<Step> FreezeProgram::create_freeze_step(double progress_end) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "jobs/freeze/freezer.h"
+#include "jobs/validation/column_check_step.h"
 #include "jobs/validation/strata_step.h"
 #include "jobs/validation/validation_step.h"
 #include "step/job_context.h"
@@ -27,6 +28,8 @@ class FreezeProgram final : public StagedProgram {
   [[nodiscard]] const Manifest& get_manifest() const { return *manifest_; }
 
  private:
+  // Returns the check of treatment.check_columns. Only a training job has any.
+  [[nodiscard]] ColumnCheck create_column_check() const;
   std::unique_ptr<Step> create_freeze_step(double progress_end);
 
   JobContext context_;

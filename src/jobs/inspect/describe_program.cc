@@ -63,6 +63,7 @@ class DescribeProgram final : public StagedProgram {
       const bool is_unsupported = column.has_type(ValueType::kUnsupported) || column.has_temporal_type();
       result["columns"].push_back({{"name", name},
                                    {"type", is_unsupported ? "unsupported" : supported_type},
+                                   {"has_dates", column.has_temporal_type() && column.has_cell_keys()},
                                    {"has_leading_zeros", has_leading_zeros},
                                    {"file_count", column.file_count}});
     }

@@ -16,6 +16,11 @@ struct SchemaColumn {
   static constexpr uint64_t get_type_bit(ValueType type) { return uint64_t{1} << static_cast<int>(type); }
   [[nodiscard]] bool has_type(ValueType type) const { return (type_mask & get_type_bit(type)) != 0; }
   [[nodiscard]] bool has_temporal_type() const { return type_mask >= get_type_bit(ValueType::kDate); }
+  // Returns whether every file stores numbers, texts, dates or timestamps, as read_cell_keys requires.
+  [[nodiscard]] bool has_cell_keys() const {
+    return !has_type(ValueType::kUnsupported) && !has_type(ValueType::kTimeMillis) &&
+           !has_type(ValueType::kTimeMicros) && !has_type(ValueType::kTimeNanos);
+  }
 };
 
 using InputSchema = std::map<std::string, SchemaColumn>;

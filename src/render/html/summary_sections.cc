@@ -9,6 +9,7 @@
 #include "render/evidence_text.h"
 #include "render/html/sections.h"
 #include "render/monitoring_text.h"
+#include "render/randomization_text.h"
 #include "render/rule_text.h"
 
 namespace exactsplit {
@@ -72,7 +73,8 @@ Markup render_verdict(const EvaluationView& evaluation) {
   for (const Json& entry : result.at("stability")) {
     if (entry.at("has_drift")) warnings.push_back(fmt::format("Drift: {}.", describe_stability(entry)));
   }
-  if (result.at("check_balance") == false) warnings.emplace_back("The rows were not checked for confounding.");
+  if (evaluation.has_treatments()) findings.push_back(describe_randomization(result, evaluation.policy.settings));
+  if (const auto omission = describe_omitted_checks(result)) warnings.push_back(*omission);
   (result.at("training_overlap") == "none" ? findings : warnings)
       .push_back(fmt::format("The rows {}.", describe_training_overlap(evaluation)));
   return format_markup(R"(<div class="verdict"><b>Verdict</b> {}<ul>{}</ul><ul class="violation">{}</ul></div>)",

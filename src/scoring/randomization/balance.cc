@@ -8,6 +8,7 @@
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "scoring/randomization/advice.h"
 
 namespace exactsplit {
 namespace {
@@ -43,11 +44,9 @@ void check_balance(const Settings& settings, std::string_view column_name, uint3
   if (imbalance <= 50 + 3 * count_treatments(node_counts) || imbalance <= divide_counts(smaller_row_count, 100)) return;
   throw_invalid_input(
       "cannot estimate uplift in node {}{}: treatment assignment depends on column {}; the treatment shares are {} on "
-      "one side and {} on the other; use only rows whose treatment was randomized with the same probabilities, set "
-      "treatment.strata to the column that identifies such groups, remove the column, or set treatment.check_balance "
-      "to false",
+      "one side and {} on the other; {} (treatment.check_balance=false skips this check)",
       node_id, format_stratum_suffix(stratum), quote_text(column_name), format_shares(settings.treatment, side_counts),
-      format_shares(settings.treatment, other_counts));
+      format_shares(settings.treatment, other_counts), format_randomization_advice(stratum.has_value()));
 }
 
 }  // namespace exactsplit

@@ -82,6 +82,7 @@ bool has_biased_uplift(CountSpan totals, std::span<const CountSpan> groups) {
 struct ConfoundingEntry {
   std::string_view column_name;
   Rational excess;
+  RangeAdvice advice;
 };
 
 ConfoundingEntry decode_entry(ByteView bytes) {
@@ -90,6 +91,7 @@ ConfoundingEntry decode_entry(ByteView bytes) {
   if (entry.excess.set_str(std::string(reader.read_string()), 16) != 0 || entry.excess.get_den() <= 0) {
     throw_internal("cannot decode confounding entry: the excess is not a fraction");
   }
+  entry.advice = {reader.read_varint() != 0, std::string(reader.read_string())};
   return entry;
 }
 
@@ -124,12 +126,15 @@ std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> 
   return excess;
 }
 
-std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups) {
+std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups,
+                                              const RangeAdvice& advice) {
   const std::optional<Rational> excess = compute_confounding_excess(groups);
   if (!excess) return std::nullopt;
   ByteWriter writer;
   writer.write_string(column_name);
   writer.write_string(excess->get_str(16));
+  writer.write_varint(advice.has_times ? 1 : 0);
+  writer.write_string(advice.range);
   return writer.take_bytes();
 }
 
@@ -141,12 +146,12 @@ void merge_confounding_entry(ByteView entry, Bytes& merged) {
 }
 
 void throw_confounding_error(ByteView entry, std::string_view option, const std::optional<std::string>& stratum) {
+  const ConfoundingEntry decoded = decode_entry(entry);
   throw_invalid_input(
       "cannot estimate uplift{}: treatment assignment depends on column {}, which also predicts the label, so it "
-      "confounds the treatment; set treatment.strata to the column within whose values the treatments were "
-      "randomized, or use only rows whose treatment was randomized with the same probabilities "
-      "({} skips this check)",
-      format_stratum_suffix(stratum), quote_text(decode_entry(entry).column_name), option);
+      "confounds the treatment; {} ({} skips this check)",
+      format_stratum_suffix(stratum), quote_text(decoded.column_name),
+      format_randomization_advice(stratum.has_value(), decoded.advice), option);
 }
 
 }  // namespace exactsplit

@@ -9,6 +9,7 @@
 #include "encoding/histogram_view.h"
 #include "model/column.h"
 #include "scoring/class_counts.h"
+#include "scoring/randomization/advice.h"
 
 // The check for a column that predicts both the treatment and the label. All functions are thread-safe.
 namespace exactsplit {
@@ -27,8 +28,9 @@ std::vector<ClassCounts> group_bins(ColumnKind kind, HistogramView<const uint64_
 // Groups and treatments without rows are ignored. Returns nothing if the control has no rows.
 std::optional<Rational> compute_confounding_excess(std::span<const ClassCounts> groups);
 
-// Returns a step result with the column's name and excess, or nothing if the column passes the check.
-std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups);
+// Returns a step result with the column's name, excess and `advice`, or nothing if the column passes the check.
+std::optional<Bytes> create_confounding_entry(std::string_view column_name, std::span<const ClassCounts> groups,
+                                              const RangeAdvice& advice = {});
 
 // Keeps the entry with the greater excess, or on a tie the first name. Throws kInternal for malformed bytes.
 void merge_confounding_entry(ByteView entry, Bytes& merged);

@@ -1,0 +1,99 @@
+#include "jobs/evaluate/outcome_scores.h"
+
+#include <algorithm>
+
+#include "jobs/memory_demand.h"
+#include "jobs/row_chunks.h"
+#include "model/job.h"
+#include "shard/row_classes.h"
+
+namespace exactsplit {
+namespace {
+
+// Each further range adds more noise than signal to a weak effect.
+constexpr uint64_t kEffectRangeCount = 8;
+
+// Returns the index of the last of `first_keys` that is at most `key`, or 0. It has no unpredictable branch.
+size_t find_group(std::span<const CellKey> first_keys, CellKey key) {
+  size_t index = 0;
+  for (size_t count = first_keys.size(); count > 1; count -= count / 2) {
+    index += (first_keys[index + count / 2] <= key) * (count / 2);
+  }
+  return index;
+}
+
+}  // namespace
+
+Bytes summarize_column_effects(CountSpan totals, std::span<const KeyBin> bins) {
+  const std::vector<double> residuals = compute_label_residuals(totals);
+  const uint64_t row_count = count_rows(totals);
+  ByteWriter writer;
+  for (const KeyBin& range : merge_into_ranges(bins, kEffectRangeCount)) {
+    const GroupEffect group = compute_group_effect(range.counters, residuals, row_count);
+    writer.write_fixed(range.first_key);
+    writer.write_fixed(group.effect);
+    writer.write_fixed(group.weight);
+  }
+  return writer.take_bytes();
+}
+
+OutcomeScorer::OutcomeScorer(const JobContext& context, const ColumnCheck& check, const ResultEntries& decision,
+                             Counters totals)
+    : context_(context),
+      check_(check),
+      columns_(check.column_names.size()),
+      totals_(std::move(totals)),
+      residuals_(compute_label_residuals(totals_)) {
+  MemoryDemand demand;
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    for (ByteReader reader(decision.at(index)); !reader.is_at_end();) {
+      columns_[index].first_keys.push_back(reader.read_fixed<CellKey>());
+      columns_[index].groups.push_back({reader.read_fixed<float>(), reader.read_fixed<float>()});
+      demand.edge_count += 2;  // A group takes twice the bytes of an edge.
+    }
+  }
+  reserve_job_memory(context, demand);
+}
+
+// The order of the columns is fixed, so the rounding of a row's sums does not depend on the shards.
+std::vector<GroupEffect> OutcomeScorer::sum_effects(RowRange rows) const {
+  std::vector<GroupEffect> sums(rows.size());
+  for (size_t index = 0; index < columns_.size(); ++index) {
+    const std::span<const CellKey> first_keys = columns_[index].first_keys;
+    const GroupEffect* groups = columns_[index].groups.data();
+    read_cell_keys(*context_.dataset, check_.column_names[index], rows, [&](uint64_t offset, auto keys) {
+      GroupEffect* sum = &sums[offset];
+      for (const CellKey key : keys) {
+        const GroupEffect group = groups[find_group(first_keys, key)];
+        *sum = {sum->effect + group.effect, sum->weight + group.weight};
+        ++sum;
+      }
+    });
+  }
+  return sums;
+}
+
+Counters OutcomeScorer::count_shard(RowRange shard) const {
+  const auto classes = get_row_classes(context_, shard);
+  const std::vector<uint8_t> stratum_indices = check_.list_stratum_indices(context_, shard);
+  const size_t class_count = context_.job->settings.get_class_count();
+  const auto count_chunk = [&](RowRange rows, Counters& counters) {
+    size_t offset = rows.begin - shard.begin;
+    for (const GroupEffect sum : sum_effects(rows)) {
+      const size_t first_index = stratum_indices.empty() ? 0 : stratum_indices[offset] * class_count;
+      const uint8_t row_class = (*classes)[offset++];
+      if (row_class == kFilteredRowClass) continue;
+      const size_t index = first_index + row_class;
+      const double score = (sum.effect - sum.weight * residuals_[index]) / static_cast<double>(columns_.size());
+      ScoreSums::add_score(static_cast<float>(score), &counters[index * ScoreSums::kCounterCount]);
+    }
+  };
+  return sum_chunk_counters(context_, shard, check_.column_names, totals_.size() * ScoreSums::kCounterCount,
+                            count_chunk);
+}
+
+std::optional<JointImbalance> OutcomeScorer::find_imbalance(const Counters& counters) const {
+  return find_joint_imbalance(totals_, counters, context_.job->settings.get_class_count());
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "jobs/validation/column_check_step.h"
+#include "scoring/randomization/joint_check.h"
+#include "step/counter_step.h"
+
+namespace exactsplit {
+
+// Returns the encoded GroupEffects of a column. `totals` are the row counts by stratum and class. Thread-safe.
+Bytes summarize_column_effects(CountSpan totals, std::span<const KeyBin> bins);
+
+// Computes each row's outcome score (joint_check.h). Thread-safe.
+class OutcomeScorer {
+ public:
+  // `decision` is that of the step of `check`, under summarize_column_effects. The references must outlive the scorer.
+  OutcomeScorer(const JobContext& context, const ColumnCheck& check, const ResultEntries& decision, Counters totals);
+
+  // Returns counters that may be summed over shards: the ScoreSums of each stratum and class.
+  [[nodiscard]] Counters count_shard(RowRange shard) const;
+
+  // Returns the result of find_joint_imbalance for the sums of those counters.
+  [[nodiscard]] std::optional<JointImbalance> find_imbalance(const Counters& counters) const;
+
+ private:
+  struct ColumnEffects {
+    std::vector<CellKey> first_keys;  // Ascending.
+    std::vector<GroupEffect> groups;
+  };
+
+  // Returns the sum of the GroupEffects of each of `rows`. Those of filtered rows are unspecified.
+  [[nodiscard]] std::vector<GroupEffect> sum_effects(RowRange rows) const;
+
+  const JobContext& context_;
+  const ColumnCheck& check_;
+  std::vector<ColumnEffects> columns_;  // Like check_.column_names.
+  Counters totals_;                     // Row counts by stratum and class.
+  std::vector<double> residuals_;       // Like totals_.
+};
+
+}  // namespace exactsplit

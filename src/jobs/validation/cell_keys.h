@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+
+#include "common/range_set.h"
+
+namespace exactsplit {
+
+class Dataset;
+
+// A cell of any type as an integer, whose highest two bits are its CellKind. Numbers and times keep their order.
+// See docs/specification.md#checked-columns.
+using CellKey = uint64_t;
+
+enum class CellKind : uint8_t { kMissing, kNumber, kTime, kText };
+
+inline constexpr int kCellKindShift = 62;
+// The lowest bits of the key of a time, which hold its hour.
+inline constexpr int kHourBitCount = 5;
+
+inline constexpr size_t kMaxCellKeyBatchRows = 1024;
+
+inline CellKind get_cell_kind(CellKey key) { return static_cast<CellKind>(key >> kCellKindShift); }
+
+// Returns the least number or time that has `key`, as the value of a filter.
+std::string format_cell_key(CellKey key);
+
+// `offset` is the index of the batch's first row among the requested rows.
+using CellKeyConsumer = std::function<void(uint64_t offset, std::span<const CellKey> keys)>;
+
+// Passes the keys of `rows` to `consume` in row order. No cell is invalid, so it throws only for unreadable files and
+// columns, as Dataset's reads do. Thread-safe.
+void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
+                    const CellKeyConsumer& consume);
+
+}  // namespace exactsplit

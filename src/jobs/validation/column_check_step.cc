@@ -1,0 +1,167 @@
+#include "jobs/validation/column_check_step.h"
+
+#include <algorithm>
+#include <array>
+
+#include "cache/cache.h"
+#include "common/hash.h"
+#include "input/dataset.h"
+#include "jobs/validation/constant_allocation.h"
+#include "model/job.h"
+#include "scoring/randomization/confounding.h"
+#include "shard/row_classes.h"
+#include "shard/row_strata.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr uint64_t kRangeCount = 16;
+// A histogram briefly holds three times as many, which fit in kMaxUnchargedScratchBytes.
+constexpr size_t kMaxCounterCount = size_t{1} << 18;
+// Plus a stratum index: the key of a confounding entry.
+constexpr uint64_t kFirstStratumKey = uint64_t{1} << 32;
+
+// Few ranges reveal a gradual imbalance, and single bins one in a few values.
+std::optional<Bytes> check_column(const std::string& column_name, const std::vector<KeyBin>& bins) {
+  for (std::vector<KeyBin> grouping : {merge_into_ranges(bins, kRangeCount), bins}) {
+    std::vector<ClassCounts> groups(grouping.size());
+    std::ranges::transform(grouping, groups.begin(), [](KeyBin& bin) { return std::move(bin.counters); });
+    if (!compute_confounding_excess(groups)) continue;
+    return create_confounding_entry(column_name, groups, find_constant_allocation(column_name, bins));
+  }
+  return std::nullopt;
+}
+
+// One tile for each column. Its partial sums are KeyHistograms with a counter for each stratum and class.
+class ColumnCheckStep final : public Step {
+ public:
+  ColumnCheckStep(const JobContext& context, ColumnCheck check, ProgressRange progress)
+      : context_(context),
+        check_(std::move(check)),
+        progress_(progress),
+        column_indices_(context.dataset->sort_by_storage_order(check_.column_names)),
+        class_count_(context.job->settings.get_class_count()),
+        counter_count_(check_.strata.size() * class_count_),
+        max_bin_count_(std::min(KeyHistogram::kMaxBinCount, kMaxCounterCount / counter_count_)) {
+    ByteWriter writer;
+    writer.write_string(compute_row_class_digest(context));
+    writer.write_string(context.job->settings.treatment.strata.value_or(""));
+    for (const auto& stratum : check_.strata) writer.write_string(stratum.value_or(""));
+    cache_prefix_ = "keys/" + compute_sha256(writer.take_bytes());
+  }
+
+  [[nodiscard]] StepLayout get_layout() const override {
+    StepLayout layout{.phase = "confounding", .progress_begin = progress_.begin, .progress_end = progress_.end};
+    const uint64_t partial_bytes = max_bin_count_ * (sizeof(CellKey) + counter_count_ * sizeof(uint16_t));
+    for (uint32_t index = 0; index < column_indices_.size(); ++index) {
+      layout.tiles.push_back({.group_index = index, .partial_bytes = partial_bytes});
+    }
+    return layout;
+  }
+
+  Bytes compute_partial(const TileTask& task, RowRange shard) override {
+    return *context_.cache->find_or_create_object<const Bytes>(get_cache_key(task.tile_index, shard), [&] {
+      const auto partial = std::make_shared<const Bytes>(count_shard(get_column_name(task.tile_index), shard));
+      return SizedObject<const Bytes>{partial, partial->capacity()};
+    });
+  }
+
+  [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
+    if (context_.cache->find_object<const Bytes>(get_cache_key(tile_index, shard))) return {};
+    return {{get_column_name(tile_index), shard}};
+  }
+
+  Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
+    return sum_partials(partials).encode_histogram();
+  }
+
+  TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
+    const std::vector<KeyBin> bins = sum_partials(partials).list_bins();
+    TileResult result;
+    for (size_t index = 0; index < check_.strata.size(); ++index) {
+      std::vector<KeyBin> stratum_bins;
+      for (const KeyBin& bin : bins) {
+        const CountSpan counts = std::span(bin.counters).subspan(index * class_count_, class_count_);
+        if (count_rows(counts) > 0) stratum_bins.push_back({bin.first_key, {counts.begin(), counts.end()}});
+      }
+      if (auto entry = check_column(get_column_name(task.tile_index), stratum_bins)) {
+        result.entries[kFirstStratumKey + index] = *std::move(entry);
+        break;  // Only the first refused stratum is reported.
+      }
+    }
+    if (check_.summarize_column) result.entries[column_indices_[task.tile_index]] = check_.summarize_column(bins);
+    return result;
+  }
+
+  void merge_entry(uint64_t /*key*/, ByteView entry, Bytes& merged) const override {
+    merge_confounding_entry(entry, merged);
+  }
+
+ private:
+  [[nodiscard]] const std::string& get_column_name(uint32_t tile_index) const {
+    return check_.column_names[column_indices_[tile_index]];
+  }
+
+  [[nodiscard]] CacheKey get_cache_key(uint32_t tile_index, RowRange shard) const {
+    return {fmt::format("{}/{}-{}/{}", cache_prefix_, shard.begin, shard.end, get_column_name(tile_index))};
+  }
+
+  [[nodiscard]] Bytes count_shard(const std::string& column_name, RowRange shard) const {
+    const auto classes = get_row_classes(context_, shard);
+    const std::vector<uint8_t> stratum_indices = check_.list_stratum_indices(context_, shard);
+    KeyHistogram histogram(counter_count_, max_bin_count_);
+    read_cell_keys(*context_.dataset, column_name, shard, [&](uint64_t offset, std::span<const CellKey> keys) {
+      const uint8_t* row_classes = classes->data() + offset;
+      const uint8_t* row_strata = stratum_indices.empty() ? nullptr : stratum_indices.data() + offset;
+      const size_t class_count = class_count_;
+      // Selects without a branch, because a holdout's rows are unpredictable.
+      std::array<uint16_t, kMaxCellKeyBatchRows> rows;
+      size_t row_count = 0;
+      for (size_t row = 0; row < keys.size(); ++row) {
+        rows[row_count] = row;
+        row_count += row_classes[row] != kFilteredRowClass;
+      }
+      for (const size_t row : std::span(rows).first(row_count)) {
+        ++histogram.get_counters(
+            keys[row])[(row_strata == nullptr ? 0 : row_strata[row] * class_count) + row_classes[row]];
+      }
+    });
+    return histogram.encode_histogram();
+  }
+
+  [[nodiscard]] KeyHistogram sum_partials(std::span<const ByteView> partials) const {
+    KeyHistogram histogram(counter_count_, max_bin_count_);
+    for (const ByteView partial : partials) histogram.add_encoded_histogram(partial);
+    return histogram;
+  }
+
+  const JobContext& context_;
+  ColumnCheck check_;
+  ProgressRange progress_;
+  std::vector<uint32_t> column_indices_;  // By tile index.
+  size_t class_count_;
+  size_t counter_count_;
+  size_t max_bin_count_;
+  std::string cache_prefix_;
+};
+
+}  // namespace
+
+std::unique_ptr<Step> ColumnCheck::create_step(const JobContext& context, ProgressRange progress) const {
+  return column_names.empty() ? nullptr : std::make_unique<ColumnCheckStep>(context, *this, progress);
+}
+
+void ColumnCheck::check_decision(const ResultEntries& decision, std::string_view option) const {
+  const auto entry = decision.lower_bound(kFirstStratumKey);
+  if (entry != decision.end())
+    throw_confounding_error(entry->second, option, strata.at(entry->first - kFirstStratumKey));
+}
+
+std::vector<uint8_t> ColumnCheck::list_stratum_indices(const JobContext& context, RowRange shard) const {
+  if (strata.size() == 1) return {};
+  std::vector<std::string> texts(strata.size());
+  std::ranges::transform(strata, texts.begin(), [](const auto& stratum) { return stratum.value(); });
+  return list_row_strata(context, shard, texts);
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "jobs/validation/key_histogram.h"
+#include "step/job_context.h"
+#include "step/summary_step.h"
+
+namespace exactsplit {
+
+// The confounding check of columns that have no manifest, and whose cells may have any type.
+struct ColumnCheck {
+  std::vector<std::string> column_names;
+  std::vector<std::optional<std::string>> strata;  // Of all rows, in byte order. One nullopt without treatment.strata.
+  // Optional. Reduces the bins of a column, whose counters are by stratum and class, to an entry of the decision.
+  std::function<Bytes(std::span<const KeyBin>)> summarize_column;
+
+  // Returns the step that reads each column once, or null if there is none. It follows the validation step. `context`
+  // must outlive it.
+  [[nodiscard]] std::unique_ptr<Step> create_step(const JobContext& context, ProgressRange progress) const;
+
+  // Throws kRefused for the worst column of the first stratum that has a confounded one, naming the `option` that skips
+  // the check. Otherwise `decision` holds the result of summarize_column for each index into column_names.
+  void check_decision(const ResultEntries& decision, std::string_view option) const;
+
+  // Returns the stratum index of each row of `shard`, or nothing if there is only one stratum. Thread-safe.
+  [[nodiscard]] std::vector<uint8_t> list_stratum_indices(const JobContext& context, RowRange shard) const;
+};
+
+}  // namespace exactsplit

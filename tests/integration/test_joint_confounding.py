@@ -1,0 +1,107 @@
+"""The check of an evaluation for confounding that no single column shows."""
+
+import os
+import subprocess
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from saved_policies import save_policy
+from support.jobs import write_job
+from support.program import PROGRAM, run_command
+
+# The inputs of each scenario. journal/joint-confounding.md has the results of a larger count.
+SEED_COUNT = int(os.environ.get("EXACTSPLIT_SEED_COUNT", 8))
+FEATURE_COUNT = 200
+
+
+def draw_features(random, row_count, correlation):
+    factor = random.normal(size=row_count)
+    noise = random.standard_normal((FEATURE_COUNT, row_count), np.float32)
+    return correlation**0.5 * factor.astype(np.float32) + (1 - correlation) ** 0.5 * noise
+
+
+def compute_sigmoid(values):
+    return 1 / (1 + np.exp(-values))
+
+
+def compute_risk(features):
+    return features.sum(0) / features.sum(0).std()
+
+
+def write_rows(directory, features, treatments, labels, strata=None):
+    columns = {f"x{index}": values for index, values in enumerate(features)}
+    treatment = {"column": "offer", "values": list(range(treatments.max() + 1))}
+    job = {"label": {"column": "y"}, "treatment": treatment, "features": list(columns), "tree": {"max_depth": 0}}
+    if strata is not None:
+        columns["tier"] = strata
+        treatment["strata"] = "tier"
+    treatment["check_balance"] = False  # Only the evaluation is under test.
+    return write_job(directory, job, [pa.table(columns | {"offer": treatments, "y": labels})])
+
+
+def draw_independent(random):
+    features = draw_features(random, 3000, 0)
+    return features, random.integers(0, 2, 3000), random.binomial(1, compute_sigmoid(compute_risk(features) - 2))
+
+
+def draw_correlated(random):
+    features, treatments = draw_features(random, 3000, 0.9), random.binomial(1, 0.1, 3000)
+    return features, treatments, random.binomial(1, compute_sigmoid(compute_risk(features) + 2 * treatments - 2))
+
+
+def draw_heterogeneous(random):
+    """The treatment works only on the few rows with rare values. A row's own label must not enter its score."""
+    is_rare = random.random(3000) < 0.2
+    features = np.where(is_rare, np.char.add("c", random.integers(0, 600, (FEATURE_COUNT, 3000)).astype(str)), "")
+    treatments = random.binomial(1, 0.3, 3000)
+    return features, treatments, random.binomial(1, 0.05 + 0.9 * is_rare * treatments)
+
+
+def draw_small_treatments(random):
+    """Twenty treatments have 15 rows each, and 2% of the rows have extreme scores."""
+    features = (draw_features(random, 3000, 0.95) > 2).astype(np.float32)
+    treatments = random.permutation(np.r_[np.zeros(2700, int), np.repeat(np.arange(1, 21), 15)])
+    return features, treatments, random.binomial(1, 0.02 + 0.9 * features.mean(0))
+
+
+def draw_stratified(random):
+    """The features, the treated share and the base rate all differ between the strata."""
+    features = draw_features(random, 3000, 0.5)
+    strata = np.digitize(compute_risk(features), [-0.7, 0, 0.7])
+    treatments = random.binomial(1, 0.2 + 0.2 * strata)
+    return features, treatments, random.binomial(1, compute_sigmoid(compute_risk(features) + treatments - 1)), strata
+
+
+@pytest.mark.parametrize(
+    "draw_rows", [draw_independent, draw_correlated, draw_heterogeneous, draw_small_treatments, draw_stratified]
+)
+def test_refuses_under_1_in_500_randomized_inputs(cluster, tmp_path, draw_rows):
+    features, *other_columns = draw_rows(np.random.default_rng(0))
+    policy_path, _ = save_policy(cluster, write_rows(tmp_path, np.zeros(features.shape), *other_columns))
+    refusals = {}
+    for seed in range(SEED_COUNT):
+        write_rows(tmp_path, *draw_rows(np.random.default_rng(seed)))
+        command = [PROGRAM, "evaluate", policy_path, tmp_path / "data", *cluster.arguments, "--workers", "1"]
+        process = subprocess.run(command, capture_output=True, encoding="utf-8")
+        if process.returncode:
+            refusals[seed] = process.stderr
+    print(f"{draw_rows.__name__}: {len(refusals)} of {SEED_COUNT} refused: {refusals}")
+    assert 500 * len(refusals) < SEED_COUNT
+
+
+@pytest.mark.parametrize("has_strata", [False, True])
+def test_refuses_confounding_that_is_spread_over_features(cluster, tmp_path, has_strata):
+    random = np.random.default_rng(1)
+    features = draw_features(random, 10_000, 0)
+    risk = compute_risk(features)
+    treatments, labels = random.binomial(1, [compute_sigmoid(0.7 * risk), compute_sigmoid(risk - 2)])
+    strata = random.integers(0, 3, 10_000) if has_strata else None
+    policy_path, _ = save_policy(cluster, write_rows(tmp_path, features, treatments, labels, strata))
+    arguments = [policy_path, tmp_path / "data", *cluster.arguments]
+    message = run_command("evaluate", *arguments, "--workers", 1, exit_code=2).stderr
+    assert 'columns together: they predict a higher positive rate for the rows of treatment "1"' in message
+
+    order = random.permutation(10_000)
+    write_rows(tmp_path, features[:, order], treatments[order], labels[order], strata[order] if has_strata else None)
+    assert message.splitlines()[-1] in run_command("report", *arguments, "--workers", 3, exit_code=2).stderr
