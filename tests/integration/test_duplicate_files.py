@@ -6,7 +6,10 @@ import shutil
 import numpy as np
 import pyarrow.parquet
 import pytest
+from exactsplit import run_local_job
+from exactsplit.frames import FILE_ROW_COUNT
 from support.jobs import create_job, create_table, write_job
+from support.program import PROGRAM
 
 
 @pytest.mark.parametrize("name", ["copy.parquet", "copy.csv", "backup/part0.parquet"])
@@ -40,3 +43,9 @@ def test_accepts_files_with_equal_footers_that_differ_in_one_value(cluster, tmp_
     first, second = (path.read_bytes() for path in (tmp_path / "data").iterdir())
     assert first[1000:] == second[1000:]
     assert json.loads(cluster.compute_policy(job_path))["row_count"] == 40_000
+
+
+def test_accepts_data_frame_with_equal_slices():
+    data = pyarrow.concat_tables([create_table(FILE_ROW_COUNT)] * 2).to_pandas()
+    policy = run_local_job(create_job(), data, program=PROGRAM, options=["--threads", "2"]).policy
+    assert policy.nodes.row_count[0] == 2 * FILE_ROW_COUNT

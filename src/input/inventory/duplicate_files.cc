@@ -23,7 +23,7 @@ std::string create_key(const InputFile& file) {
   std::set<std::pair<std::string, std::string>> partitions;
   for (const PartitionColumn& column : parse_partition_columns(file.uri)) partitions.emplace(column.name, column.text);
   ByteWriter key;
-  for (const uint64_t value : {file.size_bytes, file.row_count, file.footer_checksum}) key.write_fixed(value);
+  for (const uint64_t value : {file.size_bytes, file.row_count, file.partial_checksum}) key.write_fixed(value);
   for (const auto& [name, text] : partitions) {
     key.write_string(name);
     key.write_string(text);

@@ -17,7 +17,6 @@
 #include "input/partition_columns.h"
 #include "input/synthetic/synthetic_table.h"
 #include "input/value_text.h"
-#include "model/json_field.h"
 
 namespace exactsplit {
 namespace {
@@ -34,7 +33,7 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
   if (!is_csv_file(reader)) {
     const ParquetFooter footer = read_parquet_footer(reader);
     file.row_count = footer.first_rows.back();
-    file.footer_checksum = footer.checksum & kMaxJsonInteger;
+    file.partial_checksum = footer.checksum;
     if (file.row_count == 0) file.column_names = footer.schema->names.get_names();
     return file;
   }

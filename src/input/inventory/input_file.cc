@@ -56,18 +56,16 @@ void to_json(nlohmann::json& document, const InputFile& file) {
       {"uri", file.uri}, {"version", file.version}, {"size_bytes", file.size_bytes}, {"row_count", file.row_count}};
   if (file.csv) document["csv"] = encode_layout(*file.csv);
   if (file.row_count == 0) document["column_names"] = file.column_names;
-  if (file.footer_checksum != 0) document["footer_checksum"] = file.footer_checksum;
 }
 
 void from_json(const nlohmann::json& document, InputFile& file) {
   const JsonField root(document, "inventory entry");
-  root.check_keys({"uri", "version", "size_bytes", "row_count", "csv", "column_names", "footer_checksum"});
+  root.check_keys({"uri", "version", "size_bytes", "row_count", "csv", "column_names"});
   file = InputFile();
   file.uri = root.get_member("uri").get_string();
   file.version = root.get_member("version").get_string();
   file.size_bytes = root.get_member("size_bytes").get_integer(0);
   file.row_count = root.get_member("row_count").get_integer(0);
-  if (const auto checksum = root.find_member("footer_checksum")) file.footer_checksum = checksum->get_integer(0);
   if (const auto layout = root.find_member("csv")) file.csv = decode_layout(*layout, file.row_count);
   if (file.row_count > 0) return;
   for (const JsonField& name : root.get_member("column_names").list_elements()) {

@@ -51,7 +51,7 @@ struct InputFile {
   uint64_t row_count = 0;
   std::optional<CsvLayout> csv;           // Absent for Parquet, and for a CSV file without content.
   std::vector<std::string> column_names;  // Only if row_count is 0, because no worker opens such a file.
-  uint64_t footer_checksum = 0;           // Selects the files that may be duplicates. An inventory does not store it.
+  uint64_t partial_checksum = 0;          // Equal for equal contents. Not part of the JSON, and 0 in an inventory.
 
   bool operator==(const InputFile&) const = default;
 };

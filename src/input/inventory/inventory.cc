@@ -45,7 +45,7 @@ void check_distinct_contents(const std::vector<InputFile>& files) {
 
 Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input,
                              std::vector<std::string> column_order) {
-  for (InputFile& file : files) file.footer_checksum = 0;
+  for (InputFile& file : files) file.partial_checksum = 0;
   std::ranges::sort(files, {}, [](const InputFile& file) { return std::tie(file.uri, file.version); });
   remove_replicas(files);
   check_distinct_contents(files);

@@ -192,7 +192,11 @@ std::vector<InputFile> FileInspector::request_inspection(const WorkerIdentity& p
   const auto response = nlohmann::json::parse(
       peer_client_.send_request(peer, {.method = "POST", .path = kRoute, .body = request.dump()}, kKeepAliveInterval));
   if (response.contains("error")) throw Error(response.at("kind").get<ErrorKind>(), response.at("error"));
-  return response.at("files").get<std::vector<InputFile>>();
+  if (!response.contains("checksums")) throw_unavailable("worker={} runs an earlier release", peer.api_address);
+  auto files = response.at("files").get<std::vector<InputFile>>();
+  for (size_t index = 0; index < files.size(); ++index)
+    files[index].partial_checksum = response.at("checksums").at(index);
+  return files;
 }
 
 // Inspects request.uris, or else this worker's files under the local:// paths of request.job.
@@ -206,7 +210,9 @@ Bytes FileInspector::serve_inspection(const nlohmann::json& request) const {
             : list_input_files(select_paths(job, /*is_local=*/true), data_directory_, job.input.reader_version);
     check_inventory_memory(uris, memory_limit_);
     IoTaskRunner task_runner;
-    response["files"] = inspect_files(uris, job.input.csv, data_directory_, task_runner);
+    const std::vector<InputFile> files = inspect_files(uris, job.input.csv, data_directory_, task_runner);
+    response = {{"files", files}, {"checksums", nlohmann::json::array()}};
+    for (const InputFile& file : files) response["checksums"].push_back(file.partial_checksum);
   } catch (const Error& error) {
     response = {{"error", error.what()}, {"kind", error.get_kind()}};
   }
