@@ -142,7 +142,8 @@ class PassStep final : public HistogramStep {
   void merge_entry(uint64_t key, ByteView entry, Bytes& merged) const override {
     const auto [kind, index] = PassKey::decode_key(key);
     if (kind == PassEntryKind::kSplit)
-      merge_split_entry(input_.search.get_node_settings((*input_.tree)[index]), entry, merged);
+      merge_split_entry(input_.search.get_node_settings((*input_.tree)[index]), entry, merged,
+                        1 + options_.runner_up_count);
     if (kind == PassEntryKind::kConfounding) merge_confounding_entry(entry, merged);
   }
 

@@ -61,7 +61,8 @@ struct PassOptions {
   std::string phase;
   ProgressRange progress;
   bool checks_confounding = false;
-  uint32_t ranked_depth = 0;  // The decision has the gain of every feature in the nodes above this depth.
+  uint32_t ranked_depth = 0;     // The decision has the gain of every feature in the nodes above this depth.
+  uint32_t runner_up_count = 0;  // A split entry has this many further features, and then no minimum gain.
   ObserverFactory create_observer;
 };
 

@@ -25,7 +25,9 @@ void TileSearch::score_histogram(uint32_t feature_index, uint32_t node_index, Hi
   }
   if (searchers_.size() * node.counts->size() >= kMaxOpenClassCount && !searchers_.contains(node_index))
     finish_searches();
-  SplitSearcher& searcher = searchers_.try_emplace(node_index, settings, *node.counts).first->second;
+  const auto min_gain = options_.runner_up_count > 0 ? std::optional(0U) : std::nullopt;
+  SplitSearcher& searcher =
+      searchers_.try_emplace(node_index, settings, *node.counts, min_gain, 1 + options_.runner_up_count).first->second;
   searcher.add_feature(input_.search.find_name_index(feature_index), feature.kind, histogram);
   if (node.get_depth() < options_.ranked_depth) {
     if (gains_.node_gains.empty()) gains_.first_feature_index = feature_index;
@@ -48,7 +50,9 @@ void TileSearch::finish_searches() {
     if (winners.empty()) continue;
     const Bytes entry = encode_split_entry(winners);
     const auto [merged, is_new] = entries_.try_emplace(PassKey{PassEntryKind::kSplit, node_index}.encode_key(), entry);
-    if (!is_new) merge_split_entry(input_.search.get_node_settings((*input_.tree)[node_index]), entry, merged->second);
+    if (is_new) continue;
+    merge_split_entry(input_.search.get_node_settings((*input_.tree)[node_index]), entry, merged->second,
+                      1 + options_.runner_up_count);
   }
   searchers_.clear();
 }

@@ -26,6 +26,9 @@ inline bool is_valid_child(const Settings& settings, CountSpan counts) {
 // Returns the tree's criterion or, for `auto`, payoff and interaction. The result refers to `settings`.
 std::span<const Criterion> list_searched_criteria(const Settings& settings);
 
+// Returns the criterion of the gains in a node where no split has won: the tree's or, for `auto`, interaction.
+inline Criterion get_default_criterion(const Settings& settings) { return list_searched_criteria(settings).back(); }
+
 // Returns the gain that an interaction split must exceed.
 inline uint32_t get_min_interaction_gain(const Settings& settings) {
   return 2 * (std::bit_width(settings.features.size()) + settings.get_treatment_count() + 2);

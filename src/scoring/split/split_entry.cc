@@ -67,25 +67,38 @@ std::vector<Split> decode_split_entry(ByteView entry) {
   return winners;
 }
 
-void merge_split_entry(const Settings& settings, ByteView entry, Bytes& merged) {
+void merge_split_entry(const Settings& settings, ByteView entry, Bytes& merged, uint32_t winner_count) {
   std::vector<Split> winners = decode_split_entry(merged);
   for (Split& candidate : decode_split_entry(entry)) {
-    const auto incumbent = std::ranges::find(winners, candidate.criterion, &Split::criterion);
-    if (incumbent == winners.end()) {
-      winners.push_back(std::move(candidate));
-    } else if (is_better_split(settings, candidate, *incumbent)) {
-      *incumbent = std::move(candidate);
-    }
+    const auto ranking = std::ranges::equal_range(winners, candidate.criterion, {}, &Split::criterion);
+    // A feature's best candidate is the same in every entry.
+    if (std::ranges::count(ranking, candidate.feature_index, &Split::feature_index) > 0) continue;
+    const auto position = std::ranges::partition_point(
+        ranking, [&](const Split& incumbent) { return !is_better_split(settings, candidate, incumbent); });
+    const auto end_index = ranking.end() - winners.begin();
+    const bool is_full = ranking.size() >= winner_count;
+    winners.insert(position, std::move(candidate));
+    if (is_full) winners.erase(winners.begin() + end_index);
   }
-  std::ranges::sort(winners, {}, &Split::criterion);
   merged = encode_split_entry(winners);
 }
 
 std::optional<Split> select_split(const Settings& settings, std::span<const Split> winners) {
-  for (const Split& split : winners) {
-    if (has_evidence(settings, split)) return split;
+  for (const Criterion criterion : list_searched_criteria(settings)) {
+    const auto split = std::ranges::find(winners, criterion, &Split::criterion);
+    if (split != winners.end() && has_evidence(settings, *split)) return *split;
   }
   return std::nullopt;
+}
+
+std::vector<Split> select_runner_ups(const Settings& settings, std::span<const Split> winners,
+                                     const std::optional<Split>& selected, uint32_t count) {
+  const Criterion criterion = selected ? selected->criterion : get_default_criterion(settings);
+  std::vector<Split> runner_ups;
+  for (const Split& split : winners) {
+    if (split.criterion == criterion && split != selected && runner_ups.size() < count) runner_ups.push_back(split);
+  }
+  return runner_ups;
 }
 
 }  // namespace exactsplit

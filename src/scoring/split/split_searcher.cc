@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "scoring/conservation.h"
 #include "scoring/filter/split_filter.h"
@@ -28,23 +29,24 @@ bool can_split_node(const Settings& settings, CountSpan node_counts) {
 
 namespace {
 
-// Keeps one criterion's best of the candidates that pass the filter. Each comparison uses the cheapest method that
-// decides it.
+// Keeps the best candidate of each of one criterion's best features, among the candidates that pass the filter. Each
+// comparison uses the cheapest method that decides it.
 class CriterionSearch {
  public:
   // The referenced arguments must outlive the search. A winner's gain exceeds `min_gain`.
   CriterionSearch(const Settings& settings, Criterion criterion, const ClassCounts& node_counts,
-                  const SplitFilter& filter, uint32_t min_gain)
+                  const SplitFilter& filter, uint32_t min_gain, uint32_t winner_count)
       : settings_(settings),
         node_counts_(node_counts),
         filter_(filter),
         min_gain_(min_gain),
+        winner_count_(winner_count),
         min_gain_bounds_(bound_integer_gain(min_gain, count_rows(node_counts))),
         tie_detector_(settings, criterion, node_counts, filter.get_baseline()),
         candidate_{.left_counts = node_counts, .right_counts = node_counts, .criterion = criterion} {}
 
   [[nodiscard]] const TieDetector& get_tie_detector() const { return tie_detector_; }
-  [[nodiscard]] const std::optional<Split>& get_winner() const { return winner_; }
+  [[nodiscard]] const std::vector<Split>& get_winners() const { return winners_; }
 
   ScanRequest create_request(uint32_t feature_index) {
     return {candidate_.criterion, get_incumbent_bounds().lower,
@@ -54,10 +56,22 @@ class CriterionSearch {
             }};
   }
 
+  // Moves the scanned feature's winner, if it has one, to its rank.
+  void finish_feature() {
+    if (!std::exchange(has_feature_winner_, false)) return;
+    for (size_t index = winners_.size() - 1; index > 0 && beats_incumbent(winners_[index], winners_[index - 1]);
+         --index)
+      std::swap(winners_[index], winners_[index - 1]);
+  }
+
  private:
   static constexpr size_t kMaxCachedGains = 16;
 
-  [[nodiscard]] GainBounds get_incumbent_bounds() const { return winner_ ? winner_->gain_bounds : min_gain_bounds_; }
+  // Returns whether a candidate must beat, and then replaces, the last winner.
+  [[nodiscard]] bool has_incumbent() const { return has_feature_winner_ || winners_.size() == winner_count_; }
+  [[nodiscard]] GainBounds get_incumbent_bounds() const {
+    return has_incumbent() ? winners_.back().gain_bounds : min_gain_bounds_;
+  }
 
   void add_candidate(uint32_t feature_index, const FilteredCandidate& filtered) {
     std::ranges::transform(node_counts_, filtered.left_counts, candidate_.right_counts.begin(), std::minus());
@@ -69,18 +83,27 @@ class CriterionSearch {
     candidate_.missing_goes_left =
         filtered.missing_goes_left.value_or(count_rows(candidate_.left_counts) > count_rows(candidate_.right_counts));
     candidate_.gain_bounds = filter_.bound_gain(candidate_.criterion, candidate_.left_counts);
-    if (is_new_winner(candidate_)) winner_ = candidate_;
+    if (!is_new_winner(candidate_)) return;
+    if (!has_incumbent()) winners_.emplace_back();
+    winners_.back() = candidate_;
+    has_feature_winner_ = true;
   }
 
   bool is_new_winner(const Split& split) {
-    if (split.gain_bounds.upper <= 0 || split.gain_bounds.upper < get_incumbent_bounds().lower) return false;
-    if (split.gain_bounds.lower > get_incumbent_bounds().upper) return true;
     if (exact_gains_.size() >= kMaxCachedGains) exact_gains_.clear();
-    if (!winner_) return get_exact_gain(split) > min_gain_;
-    if (tie_detector_.proves_equal_gains(split, *winner_)) return precedes_on_tie(split, *winner_);
+    if (split.gain_bounds.upper <= 0) return false;
+    if (has_incumbent()) return beats_incumbent(split, winners_.back());
+    if (split.gain_bounds.upper < min_gain_bounds_.lower) return false;
+    return split.gain_bounds.lower > min_gain_bounds_.upper || get_exact_gain(split) > min_gain_;
+  }
+
+  bool beats_incumbent(const Split& split, const Split& incumbent) {
+    if (split.gain_bounds.upper < incumbent.gain_bounds.lower) return false;
+    if (split.gain_bounds.lower > incumbent.gain_bounds.upper) return true;
+    if (tie_detector_.proves_equal_gains(split, incumbent)) return precedes_on_tie(split, incumbent);
     const Rational& gain = get_exact_gain(split);
-    const Rational& winner_gain = get_exact_gain(*winner_);
-    return gain == winner_gain ? precedes_on_tie(split, *winner_) : gain > winner_gain;
+    const Rational& incumbent_gain = get_exact_gain(incumbent);
+    return gain == incumbent_gain ? precedes_on_tie(split, incumbent) : gain > incumbent_gain;
   }
 
   const Rational& get_exact_gain(const Split& split) {
@@ -93,10 +116,12 @@ class CriterionSearch {
   CountSpan node_counts_;
   const SplitFilter& filter_;
   uint32_t min_gain_;
+  uint32_t winner_count_;
   GainBounds min_gain_bounds_;
   TieDetector tie_detector_;
   Split candidate_;  // Reused, so that a candidate allocates no memory.
-  std::optional<Split> winner_;
+  std::vector<Split> winners_;
+  bool has_feature_winner_ = false;              // Whether the last winner is of the feature being scanned.
   std::map<ClassCounts, Rational> exact_gains_;  // By left counts.
 };
 
@@ -104,13 +129,13 @@ class CriterionSearch {
 
 class SplitSearcher::State {
  public:
-  State(const Settings& settings, CountSpan node_counts, uint32_t min_interaction_gain)
+  State(const Settings& settings, CountSpan node_counts, uint32_t min_interaction_gain, uint32_t winner_count)
       : node_counts_(node_counts.begin(), node_counts.end()),
         filter_(settings, node_counts, find_baseline(settings, node_counts)) {
     if (!can_split_node(settings, node_counts)) return;
     for (const Criterion criterion : list_searched_criteria(settings)) {
       searches_.emplace_back(settings, criterion, node_counts_, filter_,
-                             criterion == Criterion::kInteraction ? min_interaction_gain : 0);
+                             criterion == Criterion::kInteraction ? min_interaction_gain : 0, winner_count);
     }
   }
 
@@ -123,12 +148,13 @@ class SplitSearcher::State {
         requests_.push_back(search.create_request(feature_index));
     }
     filter_.scan_feature(kind, histogram, requests_);
+    for (CriterionSearch& search : searches_) search.finish_feature();
   }
 
   [[nodiscard]] std::vector<Split> list_winners() const {
     std::vector<Split> winners;
     for (const CriterionSearch& search : searches_) {
-      if (search.get_winner()) winners.push_back(*search.get_winner());
+      winners.insert(winners.end(), search.get_winners().begin(), search.get_winners().end());
     }
     return winners;
   }
@@ -141,9 +167,9 @@ class SplitSearcher::State {
 };
 
 SplitSearcher::SplitSearcher(const Settings& settings, CountSpan node_counts,
-                             std::optional<uint32_t> min_interaction_gain)
-    : state_(std::make_unique<State>(settings, node_counts,
-                                     min_interaction_gain.value_or(get_min_interaction_gain(settings)))) {}
+                             std::optional<uint32_t> min_interaction_gain, uint32_t winner_count)
+    : state_(std::make_unique<State>(
+          settings, node_counts, min_interaction_gain.value_or(get_min_interaction_gain(settings)), winner_count)) {}
 SplitSearcher::SplitSearcher(SplitSearcher&&) noexcept = default;
 SplitSearcher& SplitSearcher::operator=(SplitSearcher&&) noexcept = default;
 SplitSearcher::~SplitSearcher() = default;

@@ -17,15 +17,15 @@ namespace exactsplit {
 // node needs no histograms. Requires settings.tree.
 bool can_split_node(const Settings& settings, CountSpan node_counts);
 
-// Finds one node's best split under each searched criterion, among the features that it is given. The result is exact,
+// Finds one node's best splits under each searched criterion, among distinct features. The result is exact,
 // and independent of the order of the calls and of the instruction set. Construction takes about a microsecond. Not
 // thread-safe.
 class SplitSearcher {
  public:
   // `settings` has a tree and outlives the searcher. The node has fewer than 2^53 rows. `min_interaction_gain`
-  // overrides get_min_interaction_gain.
+  // overrides get_min_interaction_gain. `winner_count` is at least 1.
   SplitSearcher(const Settings& settings, CountSpan node_counts,
-                std::optional<uint32_t> min_interaction_gain = std::nullopt);
+                std::optional<uint32_t> min_interaction_gain = std::nullopt, uint32_t winner_count = 1);
   SplitSearcher(SplitSearcher&&) noexcept;
   SplitSearcher& operator=(SplitSearcher&&) noexcept;
   ~SplitSearcher();
@@ -35,8 +35,8 @@ class SplitSearcher {
   void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint32_t> histogram);
   void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint64_t> histogram);
 
-  // Returns each criterion's best valid candidate so far, if its gain exceeds 0, or the minimum under interaction.
-  // select_split (split_entry.h) chooses among them.
+  // Returns, by criterion and then in the total order, the best valid candidate of each of the best `winner_count`
+  // features so far, if its gain exceeds 0, or the minimum under interaction. select_split (split_entry.h) chooses one.
   [[nodiscard]] std::vector<Split> list_winners() const;
 
  private:

@@ -77,7 +77,8 @@ TEST(SplitEntryTest, RejectsTruncatedBytesAndInvalidCandidates) {
   const Bytes bytes = encode_split_entry(std::array{Split{.left_counts = {1, 2}, .right_counts = {3, 4}}});
   EXPECT_THAT([&] { decode_split_entry(bytes.substr(0, bytes.size() - 1)); },
               throws_error(ErrorKind::kInternal, "cannot decode"));
-  Bytes invalid = encode_split_entry(std::array{Split{.left_counts = {0, 0}, .right_counts = {4, 6}}});
+  Bytes invalid =
+      encode_split_entry(std::array{Split{.feature_index = 1, .left_counts = {0, 0}, .right_counts = {4, 6}}});
   EXPECT_THAT([&] { merge_split_entry(create_search_settings(Criterion::kGini, 1), bytes, invalid); },
               throws_error(ErrorKind::kInternal, "not a valid candidate"));
 }

@@ -5,6 +5,7 @@
 
 #include "scoring/filter/split_filter.h"
 #include "scoring/split/criteria.h"
+#include "scoring/split/split_entry.h"
 #include "scoring/split/split_searcher.h"
 #include "scoring/split/tie_detector.h"
 #include "unit/scoring/random_node.h"
@@ -98,6 +99,29 @@ class SplitPropertyTest : public testing::TestWithParam<Criterion> {
     for (const Split& winner : winners) ASSERT_EQ(format_split(winner), format_split(candidates_[0].split));
   }
 
+  // Checks one search of all features, and the merge of one search for each, of which one is repeated.
+  void check_ranking(uint32_t winner_count) {
+    std::vector<Split> expected;
+    for (const auto& [split, gain] : candidates_) {
+      const bool is_new_feature = std::ranges::count(expected, split.feature_index, &Split::feature_index) == 0;
+      if (gain > 0 && is_new_feature && expected.size() < winner_count) expected.push_back(split);
+    }
+    SplitSearcher searcher(settings_, node_counts_, 0, winner_count);
+    Bytes merged;
+    for (const uint32_t index : {1, 2, 0}) {
+      SplitSearcher single_searcher(settings_, node_counts_, 0, winner_count);
+      visit_histogram(features_[index].bins, [&](auto view) {
+        searcher.add_feature(index, features_[index].kind, view);
+        single_searcher.add_feature(index, features_[index].kind, view);
+      });
+      merge_split_entry(settings_, encode_split_entry(single_searcher.list_winners()), merged, winner_count);
+    }
+    ASSERT_EQ(searcher.list_winners(), expected);
+    ASSERT_EQ(decode_split_entry(merged), expected);
+    merge_split_entry(settings_, encode_split_entry(expected), merged, winner_count);
+    ASSERT_EQ(decode_split_entry(merged), expected);
+  }
+
   // The winner's own gain is the greatest threshold that a scan can receive.
   void check_tightest_threshold() {
     if (!has_winner()) return;
@@ -135,6 +159,7 @@ TEST_P(SplitPropertyTest, EqualsExhaustiveSearchOnEveryTarget) {
       hwy::SetSupportedTargetsForTest(target);
       check_winner({0, 1, 2}, 0);
       check_winner({2, 1, 0}, GetParam() == Criterion::kInteraction ? get_min_interaction_gain(settings_) : 0);
+      check_ranking(2 + seed % 3);
       check_tightest_threshold();
     }
   }
