@@ -42,6 +42,9 @@ class ColumnSink {
   // decimals of the scale 0 must not be rounded.
   [[nodiscard]] virtual bool needs_stored_integers() const { return false; }
 
+  // Returns whether a decimal that float64 may round must be appended as the text of format_decimal_text.
+  [[nodiscard]] virtual bool needs_decimal_texts() const { return false; }
+
   // Returns whether dates and timestamps may be appended through append_timestamps.
   [[nodiscard]] virtual bool accepts_timestamps() const { return false; }
   virtual void append_timestamps(std::span<const std::optional<Timestamp>> /*values*/) {}
@@ -91,6 +94,7 @@ class TextSink final : public ColumnSink {
   [[nodiscard]] uint64_t get_text_bytes() const { return text_bytes_; }
 
   [[nodiscard]] bool is_numeric() const override { return false; }
+  [[nodiscard]] bool needs_decimal_texts() const override { return rules_.keeps_decimal_digits; }
   void append_numbers(NumericBatch values) override;
   void set_dictionary(std::span<const std::string_view> texts, char /*decimal_separator*/) override;
   void append_indices(std::span<const uint32_t> indices) override;

@@ -174,7 +174,9 @@ uint32_t Dataset::get_reader_version() const { return implementation_->inventory
 const std::string& Dataset::get_cell_rules_digest() const { return cell_rules_digest_; }
 
 CellRules Dataset::get_cell_rules(const std::string& column_name) const {
-  return create_cell_rules(*settings_, column_name);
+  CellRules rules = create_cell_rules(*settings_, column_name);
+  rules.keeps_decimal_digits = get_reader_version() >= 3;
+  return rules;
 }
 
 RangeSet Dataset::find_readable_rows() const {

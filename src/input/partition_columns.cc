@@ -10,12 +10,15 @@
 #include "common/error.h"
 #include "input/inventory/path_pattern.h"
 #include "input/value_text.h"
+#include "model/text.h"
 
 namespace exactsplit {
 namespace {
 
-// DuckDB writes a null as NULL before release 1.5.
-bool is_null(std::string_view text) { return text.empty() || text == "NULL"; }
+// DuckDB writes a null as NULL before release 1.5, and reads that in any case. Iceberg writes null.
+bool is_null(std::string_view text, uint32_t reader_version) {
+  return text.empty() || text == "NULL" || (reader_version >= 3 && convert_to_lower_case(text) == "null");
+}
 
 bool is_boolean(std::string_view text) {
   return text == "true" || text == "false" || text == "True" || text == "False";
@@ -59,11 +62,11 @@ std::vector<PartitionColumn> parse_partition_columns(std::string_view uri) {
   return columns;
 }
 
-PartitionValues::PartitionValues(const Inventory& inventory) : has_raw_texts_(inventory.reader_version == 1) {
+PartitionValues::PartitionValues(const Inventory& inventory) : reader_version_(inventory.reader_version) {
   std::set<std::pair<std::string, std::string>> values;
   for (const InputFile& file : inventory.files) {
     for (auto& [name, text] : parse_partition_columns(file.uri)) {
-      if (!is_null(text)) values.emplace(std::move(name), std::move(text));
+      if (!is_null(text, reader_version_)) values.emplace(std::move(name), std::move(text));
     }
   }
   for (const auto& [name, text] : values) {
@@ -85,10 +88,11 @@ std::optional<std::string> PartitionValues::find_text(const std::string& uri, co
     }
     text = std::move(partition.text);
   }
-  if (!text || has_raw_texts_) return text;
-  if (is_null(*text)) return "";
+  if (!text || reader_version_ == 1) return text;
+  if (is_null(*text, reader_version_)) return "";
   const PossibleTypes& types = types_by_name_.at(column_name);
   if (types.is_boolean) return parse_number(*text) == 1 ? "true" : "false";
+  if (types.decimal_scale && reader_version_ >= 3) return format_decimal_text(*text);
   return types.is_float || types.decimal_scale ? normalize_number(*text) : *text;
 }
 

@@ -35,7 +35,7 @@ class PartitionValues {
     std::optional<size_t> decimal_scale;
   };
 
-  bool has_raw_texts_;
+  uint32_t reader_version_;
   std::unordered_map<std::string, PossibleTypes> types_by_name_;
 };
 

@@ -20,6 +20,7 @@ class TextBatchSink final : public ColumnSink {
   TextBatchSink(size_t expected_row_count, CellRules rules, const TextConsumer& consume);
 
   [[nodiscard]] bool is_numeric() const override { return false; }
+  [[nodiscard]] bool needs_decimal_texts() const override { return sink_.needs_decimal_texts(); }
   void append_numbers(NumericBatch values) override;
   void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override;
   void append_indices(std::span<const uint32_t> indices) override;

@@ -46,6 +46,14 @@ std::optional<double> parse_number(std::string_view text, char decimal_separator
   return (is_complete && !std::isnan(number)) || parse_keyword(text, number);
 }
 
+std::string format_decimal_text(std::string digits) {
+  if (digits.find('.') != std::string::npos) digits.erase(digits.find_last_not_of('0') + 1);
+  if (digits.ends_with('.')) digits.pop_back();
+  const size_t first_index = std::min(digits.find_first_of("123456789"), digits.size());
+  const size_t digit_count = digits.size() - first_index - (digits.find('.', first_index) != std::string::npos);
+  return digit_count > std::numeric_limits<double>::digits10 ? digits : format_number(parse_number(digits).value());
+}
+
 std::string quote_excerpt(std::string_view text) {
   constexpr size_t kMaxExcerptBytes = 100;
   return quote_text(text.substr(0, kMaxExcerptBytes)) + (text.size() > kMaxExcerptBytes ? "..." : "");

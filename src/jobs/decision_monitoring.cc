@@ -25,8 +25,7 @@ Json compare_distributions(CountSpan row_counts, CountSpan training_row_counts) 
         (training_row_counts[index] + kPseudocount) / (training_row_count + category_count * kPseudocount);
     psi += (share - training_share) * std::log(share / training_share);
   }
-  // Without drift, the index divided by 1 / n + 1 / m is about chi-squared with category_count - 1 degrees of freedom.
-  const double noise_limit = (2 * category_count + 10) * (1 / row_count + 1 / training_row_count);
+  const double noise_limit = compute_psi_noise_limit(category_count, row_count, training_row_count);
   return {{"psi", std::round(psi * kPsiScale) / kPsiScale}, {"has_drift", psi > std::max(kMinDriftPsi, noise_limit)}};
 }
 
@@ -51,6 +50,11 @@ Json compute_selection_rate(CountSpan row_counts) {
 }
 
 }  // namespace
+
+double compute_psi_noise_limit(double category_count, double row_count, double training_row_count) {
+  // Without drift, the index divided by 1 / n + 1 / m is about chi-squared with category_count - 1 degrees of freedom.
+  return (2 * category_count + 10) * (1 / row_count + 1 / training_row_count);
+}
 
 std::vector<std::string> list_violations(const CutoffSettings& cutoff, CountSpan scope_counts,
                                          CountSpan selected_counts) {

@@ -12,6 +12,9 @@ namespace exactsplit {
 std::vector<std::string> list_violations(const CutoffSettings& cutoff, CountSpan scope_counts,
                                          CountSpan selected_counts);
 
+// Returns the population stability index that sampling noise alone rarely exceeds. Both row counts must be positive.
+double compute_psi_noise_limit(double category_count, double row_count, double training_row_count);
+
 // Returns the members "stability" and "violations" of docs/analysis.md.
 nlohmann::json monitor_decisions(const Policy& policy, const PolicyRouter& router, const DecisionCounts& counts);
 

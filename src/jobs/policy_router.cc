@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <bit>
-#include <locale>
 #include <ranges>
 
 #include "common/canonical_json.h"
 #include "input/text_batches.h"
 #include "input/value_text.h"
+#include "model/category_spelling.h"
+#include "model/null_tokens.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -27,6 +28,7 @@ struct NodePartition {
   RowOffsets right_rows = RowOffsets(rows.size());
   size_t left_count = 0;
   size_t right_count = 0;
+  size_t category_match_count = 0;
 
   // Returns the rows that consume_rows would consume next.
   [[nodiscard]] std::span<const uint32_t> get_pending_rows(uint64_t end_offset) const {
@@ -63,38 +65,81 @@ void partition_by_threshold(const Dataset& dataset, const std::string& feature, 
   });
 }
 
-// Throws kRefused if a row of `batch` goes right only because of the spelling of its category.
-void check_spellings(const Dataset& dataset, RowRange rows, uint64_t first_offset, const TextColumn& batch,
-                     std::span<const NodePartition> partitions) {
-  std::multimap<std::string, const NodePartition*> partitions_by_spelling;
-  for (const NodePartition& partition : partitions) {
-    partitions_by_spelling.emplace(fold_spelling(*partition.node->split->category), &partition);
-  }
-  for (uint32_t code = 0; code < batch.texts.size(); ++code) {
-    const auto [first, last] = partitions_by_spelling.equal_range(fold_spelling(batch.texts[code]));
-    for (const auto& [spelling, partition] : std::ranges::subrange(first, last)) {
-      const PolicySplit& split = *partition->node->split;
-      if (batch.texts[code] == split.category) continue;
-      const std::span<const uint32_t> offsets = partition->get_pending_rows(first_offset + batch.codes.size());
-      const auto offset =
-          std::ranges::find(offsets, code, [&](uint32_t row) { return batch.codes[row - first_offset]; });
-      if (offset == offsets.end()) continue;
-      const RowLocation location = dataset.locate_row(rows.begin + *offset);
-      throw_refused(
-          "cannot route {}, row_index={}: column {} has the value {}, but the policy spells its category {}; spell the "
-          "values as in training, or pass --distinct-spellings if these are different categories",
-          location.uri, location.row_index, quote_text(split.feature), quote_excerpt(batch.texts[code]),
-          quote_excerpt(*split.category));
+// Finds the rows of a batch that go right only because of how their category or null is written.
+class SpellingCheck {
+ public:
+  // `first_offset` is the offset of the batch among `rows`. All arguments must outlive the check.
+  SpellingCheck(const Dataset& dataset, RowRange rows, uint64_t first_offset, const TextColumn& batch,
+                std::span<const NodePartition> partitions)
+      : dataset_(dataset), rows_(rows), first_offset_(first_offset), batch_(batch), partitions_(partitions) {}
+
+  // Throws kRefused.
+  void check_categories() const {
+    std::vector<CategorySpelling> categories;
+    std::multimap<std::string, size_t> indices_by_alias;  // Variants have the same alias.
+    for (const NodePartition& partition : partitions_) {
+      categories.emplace_back(*partition.node->split->category);
+      indices_by_alias.emplace(categories.back().alias, categories.size() - 1);
+    }
+    for (uint32_t code = 0; code < batch_.texts.size(); ++code) {
+      const CategorySpelling spelling(batch_.texts[code]);
+      const auto [first, last] = indices_by_alias.equal_range(spelling.alias);
+      for (const auto& [alias, index] : std::ranges::subrange(first, last)) {
+        const std::string& category = *partitions_[index].node->split->category;
+        if (batch_.texts[code] == category || !spelling.is_variant_of(categories[index])) continue;
+        refuse_rows(partitions_[index], code, "the policy spells its category " + quote_excerpt(category));
+      }
     }
   }
-}
+
+  // Throws kRefused.
+  void check_nulls(std::span<const std::string_view> unknown_null_tokens) const {
+    for (uint32_t code = 0; code < batch_.texts.size(); ++code) {
+      const std::string& text = batch_.texts[code];
+      if (!text.empty() && std::ranges::count(unknown_null_tokens, text) == 0) continue;
+      for (const NodePartition& partition : partitions_) {
+        const PolicySplit& split = *partition.node->split;
+        const AmbiguousNulls nulls = find_ambiguous_nulls(split);
+        if (!(text.empty() ? nulls.includes_missing_cells : nulls.includes_null_tokens)) continue;
+        refuse_rows(partition, code,
+                    fmt::format("the policy decides differently for {}, which may mean the same (a job's "
+                                "missing_values makes them equal)",
+                                split.missing_goes_left ? "a missing value" : quote_text(*split.category)));
+      }
+    }
+  }
+
+ private:
+  // Throws kRefused if a row of `partition` has the text batch_.texts[code].
+  void refuse_rows(const NodePartition& partition, uint32_t code, std::string_view conflict) const {
+    const std::span<const uint32_t> offsets = partition.get_pending_rows(first_offset_ + batch_.codes.size());
+    const auto offset =
+        std::ranges::find(offsets, code, [&](uint32_t row) { return batch_.codes[row - first_offset_]; });
+    if (offset == offsets.end()) return;
+    const RowLocation location = dataset_.locate_row(rows_.begin + *offset);
+    throw_refused(
+        "cannot route {}, row_index={}: column {} has the value {}, but {}; spell the values as in training, or pass "
+        "--distinct-spellings if these are different categories",
+        location.uri, location.row_index, quote_text(partition.node->split->feature), quote_excerpt(batch_.texts[code]),
+        conflict);
+  }
+
+  const Dataset& dataset_;
+  RowRange rows_;
+  uint64_t first_offset_;
+  const TextColumn& batch_;
+  std::span<const NodePartition> partitions_;
+};
 
 void partition_by_category(uint64_t first_offset, const TextColumn& batch, std::span<NodePartition> partitions) {
   for (NodePartition& partition : partitions) {
     const PolicySplit& split = *partition.node->split;
     partition.consume_rows(first_offset + batch.codes.size(), [&](uint32_t offset) {
       const std::string& text = batch.texts[batch.codes[offset - first_offset]];
-      return text.empty() ? split.missing_goes_left : text == *split.category;
+      if (text.empty()) return split.missing_goes_left;
+      const bool is_match = text == *split.category;
+      partition.category_match_count += is_match;
+      return is_match;
     });
   }
 }
@@ -112,14 +157,6 @@ std::vector<uint32_t> list_unfiltered_offsets(std::span<const uint8_t> classes) 
   return offsets;
 }
 
-std::string fold_spelling(std::string text) {
-  constexpr double kMaxExactNumber = 1e15;
-  const std::optional<double> number = parse_number(text);
-  if (number && std::abs(*number) < kMaxExactNumber) return format_number(*number);
-  for (char& character : text) character = std::tolower(character, std::locale::classic());
-  return number ? text.erase(0, text.find_first_not_of('0')) : text;
-}
-
 SpellingVariants parse_spelling_variants(const JsonField& parameters) {
   const std::optional<JsonField> field = parameters.find_member("distinct_spellings");
   return field && field->get_boolean() ? SpellingVariants::kDistinct : SpellingVariants::kRefuse;
@@ -132,6 +169,8 @@ PolicyRouter::PolicyRouter(const Policy& policy, SpellingVariants spelling_varia
     root_indices_.push_back(node.id == 1 ? index : root_indices_.back());
     if (!node.split) continue;
     nodes_by_pass_[{std::bit_width(node.id), node.split->feature, node.split->category.has_value()}].push_back(index);
+    if (node.split->category && !unknown_null_tokens_.contains(node.split->feature))
+      unknown_null_tokens_[node.split->feature] = list_unknown_null_tokens(policy, node.split->feature);
   }
   for (uint32_t index = 0; index < policy.cutoffs.size(); ++index) {
     const PolicyCutoff& rule = policy.cutoffs[index];
@@ -172,8 +211,8 @@ std::vector<uint32_t> PolicyRouter::find_roots(const Dataset& dataset, RowRange 
   return roots;
 }
 
-std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange rows,
-                                               std::span<const uint8_t> classes) const {
+std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange rows, std::span<const uint8_t> classes,
+                                               std::span<uint64_t> category_match_counts) const {
   std::vector<RowOffsets> rows_by_node(policy_.nodes.size());
   rows_by_node[0] = list_unfiltered_offsets(classes);
   if (policy_.settings.treatment.strata) {
@@ -188,13 +227,19 @@ std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange 
     }
     if (is_categorical) {
       read_text_batches(dataset, feature, rows, [&](uint64_t offset, const TextColumn& batch) {
-        if (spelling_variants_ == SpellingVariants::kRefuse) check_spellings(dataset, rows, offset, batch, partitions);
+        if (spelling_variants_ == SpellingVariants::kRefuse) {
+          const SpellingCheck check(dataset, rows, offset, batch, partitions);
+          check.check_categories();
+          check.check_nulls(unknown_null_tokens_.at(feature));
+        }
         partition_by_category(offset, batch, partitions);
       });
     } else {
       partition_by_threshold(dataset, feature, rows, partitions);
     }
     for (const NodePartition& partition : partitions) {
+      if (!category_match_counts.empty())
+        category_match_counts[partition.node - policy_.nodes.data()] += partition.category_match_count;
       const uint32_t left_index = get_node_index(policy_, 2 * partition.node->id, partition.node->stratum);
       rows_by_node[left_index].assign(partition.rows.begin(), partition.rows.begin() + partition.left_count);
       rows_by_node[left_index + 1].assign(partition.right_rows.begin(),

@@ -14,12 +14,8 @@
 
 namespace exactsplit {
 
-// How to read a text that differs from a split's category only in case or in the notation of a number.
+// How to read a text that may be another spelling of a split's category, or of a null.
 enum class SpellingVariants { kRefuse, kDistinct };
-
-// Returns one text for all spellings that a conversion between file formats or tools may produce: 02134 and 2134.0,
-// North and NORTH.
-std::string fold_spelling(std::string text);
 
 // Reads the optional member "distinct_spellings" of a job's parameters. Throws kRefused.
 SpellingVariants parse_spelling_variants(const JsonField& parameters);
@@ -43,9 +39,11 @@ class PolicyRouter {
 
   // Returns the node index of the leaf of each of `rows`. Reads each feature once for each level that splits on it, and
   // throws as those reads do, or kRefused for a spelling variant or an unknown stratum. A row whose element of
-  // `classes` is kFilteredRowClass gets the index 0.
+  // `classes` is kFilteredRowClass gets the index 0. Unless `category_match_counts` is empty, adds to it the number of
+  // rows that have each split's category, by node index.
   [[nodiscard]] std::vector<uint32_t> route_rows(const Dataset& dataset, RowRange rows,
-                                                 std::span<const uint8_t> classes) const;
+                                                 std::span<const uint8_t> classes,
+                                                 std::span<uint64_t> category_match_counts = {}) const;
 
   // Returns the column of each read of route_rows, and then each cutoff's score.
   [[nodiscard]] std::vector<std::string> list_read_columns() const;
@@ -70,6 +68,7 @@ class PolicyRouter {
   const Policy& policy_;
   SpellingVariants spelling_variants_;
   std::map<PassKey, std::vector<uint32_t>> nodes_by_pass_;
+  std::map<std::string, std::vector<std::string_view>> unknown_null_tokens_;  // By categorical feature.
   std::vector<std::vector<uint32_t>> rule_indices_;
   std::vector<Range> rule_ranges_;
   std::vector<uint32_t> root_indices_;  // By node index.

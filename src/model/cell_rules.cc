@@ -12,8 +12,6 @@
 #include "model/text.h"
 
 namespace exactsplit {
-namespace {
-
 std::optional<double> parse_spelled_number(std::string_view text) {
   constexpr auto kFormat = fast_float::chars_format::general | fast_float::chars_format::allow_leading_plus;
   double number = NAN;
@@ -23,8 +21,6 @@ std::optional<double> parse_spelled_number(std::string_view text) {
   if (fast_float::from_chars(begin, end, number, kFormat).ptr != end || std::isnan(number)) return std::nullopt;
   return number;
 }
-
-}  // namespace
 
 std::string CellRules::normalize_category(std::string_view text) const {
   return normalizes_categories ? normalize_class_text(text) : std::string(text);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -18,6 +19,7 @@ inline constexpr auto kMissingNumberTexts =
 // How the result format and missing_values affect the cells of one column. The defaults are the rules of format 1.
 struct CellRules {
   bool normalizes_categories = false;
+  bool keeps_decimal_digits = false;           // Whether a Parquet decimal becomes text as in format_decimal_text.
   std::span<const std::string> missing_texts;  // Normalized, in byte order.
   // The float64 of each of missing_texts that spells a number, and its nearest float32 if finite. Strictly ascending.
   std::vector<double> missing_numbers;
@@ -29,6 +31,9 @@ struct CellRules {
   // Returns missing_texts, or nothing if missing_numbers suffice for a numeric column.
   [[nodiscard]] std::span<const std::string> get_texts_to_match() const;
 };
+
+// Returns the nearest float64 of numeric text. Booleans, NaN and the empty text spell no number.
+std::optional<double> parse_spelled_number(std::string_view text);
 
 // `settings` must outlive the result.
 CellRules create_cell_rules(const Settings& settings, std::string_view column_name);

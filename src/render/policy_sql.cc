@@ -10,6 +10,8 @@
 #include <regex>
 
 #include "common/canonical_json.h"
+#include "model/category_spelling.h"
+#include "model/null_tokens.h"
 #include "render/output_columns.h"
 #include "render/sql_values.h"
 
@@ -45,14 +47,37 @@ constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index
     END, s.missing_goes_left), 0, 1), r.exactsplit_leaf) AS exactsplit_leaf)
   FROM exactsplit_rows_{index} AS r LEFT JOIN (VALUES
     {splits}
-  ) AS s ({key_columns}, test, threshold, category, missing_goes_left) ON s.id = r.exactsplit_leaf{stratum_match}
+  ) AS s ({key_columns}, test, threshold, missing_goes_left, category, folded_category, category_alias,
+    refuses_missing, refuses_tokens) ON s.id = r.exactsplit_leaf{stratum_match}
 ))";
 
 constexpr std::string_view kSpellingCheckFormat = R"(CASE WHEN {cell} = {category} THEN {cell}
-      WHEN {folded_cell} = {folded_category}
+      WHEN {folded_cell} IN ({folded_category}, {category_alias}) OR {cell_alias} = {folded_category}
       THEN error(concat('column ', {name}, ' has the value "', {cell}, '", but the policy spells its category "', {category},
-        '"; spell the values as in training, or export with --distinct-spellings'))
+        '"; spell the values as in training, or export with --distinct-spellings')){null_check}
       ELSE {cell} END)";
+
+constexpr std::string_view kNullCheckFormat = R"(
+      WHEN if({cell} IS NULL, {refuses_missing}, {refuses_tokens} AND {cell} IN ({null_tokens}))
+      THEN error(concat('column ', {name}, ' has the value "', {cell}, '", but the policy decides differently for another ',
+        'spelling of null; spell the values as in training, or export with --distinct-spellings')))";
+
+// SQL expressions for a split's category, its CategorySpelling and its AmbiguousNulls.
+struct CategoryOperands {
+  std::string category = "s.category";
+  std::string folded_category = "s.folded_category";
+  std::string category_alias = "s.category_alias";
+  std::string refuses_missing = "s.refuses_missing";
+  std::string refuses_tokens = "s.refuses_tokens";
+};
+
+CategoryOperands format_category_constants(const PolicySplit& split) {
+  const std::string category = split.category.value_or("");
+  const CategorySpelling spelling(category);
+  const AmbiguousNulls nulls = find_ambiguous_nulls(split);
+  return {format_sql_text(category), format_sql_text(spelling.folded_text), format_sql_text(spelling.alias),
+          fmt::to_string(nulls.includes_missing_cells), fmt::to_string(nulls.includes_null_tokens)};
+}
 
 // A date that begins with its year can be compared only with a text of the same notation. A text that is no date
 // differs from it in any notation.
@@ -190,16 +215,31 @@ class QueryBuilder {
                        text_comparison);
   }
 
-  // Returns the text of `column`, to be compared with the expression `category`.
-  std::string format_checked_text(const std::string& column, const std::string& category) {
+  // Returns the text of `column`, to be compared with operands.category.
+  std::string format_checked_text(const std::string& column, const CategoryOperands& operands) {
     std::string cell = add_conversion(column, ColumnKind::kCategorical);
     if (!checks_spellings_) return cell;
-    // This alias sorts after `cell`, so its expression can refer to that.
+    // Each name sorts after the one that its expression refers to.
     const std::string folded_cell = quote_sql_identifier(column + " as unified spelling");
-    conversions_[folded_cell] = format_sql_folded_spelling(cell);
-    return fmt::format(kSpellingCheckFormat, fmt::arg("cell", cell), fmt::arg("category", category),
-                       fmt::arg("name", format_sql_text(column)), fmt::arg("folded_cell", folded_cell),
-                       fmt::arg("folded_category", format_sql_folded_spelling("(" + category + ")")));
+    const std::string cell_alias = quote_sql_identifier(column + " as unified type");
+    const auto [null_tokens, is_new] = null_tokens_.try_emplace(column);
+    if (is_new) {
+      conversions_[folded_cell] = format_sql_folded_spelling(cell);
+      conversions_[cell_alias] = format_sql_spelling_alias(folded_cell);
+      null_tokens->second = format_sql_texts(list_unknown_null_tokens(policy_, column));
+    }
+    const std::string name = format_sql_text(column);
+    std::string null_check;
+    if (operands.refuses_tokens != "false") {
+      null_check = fmt::format(kNullCheckFormat, fmt::arg("cell", cell), fmt::arg("name", name),
+                               fmt::arg("refuses_missing", operands.refuses_missing),
+                               fmt::arg("refuses_tokens", operands.refuses_tokens),
+                               fmt::arg("null_tokens", null_tokens->second.empty() ? "NULL" : null_tokens->second));
+    }
+    return fmt::format(kSpellingCheckFormat, fmt::arg("cell", cell), fmt::arg("category", operands.category),
+                       fmt::arg("name", name), fmt::arg("folded_cell", folded_cell), fmt::arg("cell_alias", cell_alias),
+                       fmt::arg("folded_category", operands.folded_category),
+                       fmt::arg("category_alias", operands.category_alias), fmt::arg("null_check", null_check));
   }
 
   [[nodiscard]] std::string format_treatment(std::optional<uint32_t> treatment) const {
@@ -229,9 +269,9 @@ class QueryBuilder {
     const std::string line_break = "\n" + std::string(4 + 2 * std::bit_width(node_id), ' ');
     tree_ += "CASE WHEN ";
     if (split->category) {
-      const std::string category = format_sql_text(*split->category);
-      tree_ +=
-          fmt::format("{} {} {}", format_checked_text(split->feature, category), tests_right ? "!=" : "=", category);
+      const CategoryOperands operands = format_category_constants(*split);
+      tree_ += fmt::format("{} {} {}", format_checked_text(split->feature, operands), tests_right ? "!=" : "=",
+                           operands.category);
     } else {
       tree_ += format_number_comparison(split->feature, tests_right ? ">" : "<=", split->threshold);
     }
@@ -249,13 +289,15 @@ class QueryBuilder {
     for (const PolicyNode& node : policy_.nodes) {
       if (node.id >> depth != 1 || !node.split) continue;
       const PolicySplit& split = *node.split;
-      const std::string test = split.category ? format_checked_text(split.feature, "s.category") + " = s.category"
+      const std::string test = split.category ? format_checked_text(split.feature, {}) + " = s.category"
                                               : add_conversion(split.feature, ColumnKind::kNumeric) + " <= s.threshold";
       const auto [entry, is_new] = test_indices.emplace(test, test_indices.size());
       if (is_new) tests += fmt::format("\n      WHEN {} THEN {}", entry->second, test);
-      splits.push_back(fmt::format("({}, {}, {}, {}, {})", format_node_key(node), entry->second,
-                                   format_sql_number(split.threshold), format_sql_text(split.category.value_or("")),
-                                   split.missing_goes_left));
+      const CategoryOperands operands = format_category_constants(split);
+      splits.push_back(fmt::format("({}, {}, {}, {}, {}, {}, {}, {}, {})", format_node_key(node), entry->second,
+                                   format_sql_number(split.threshold), split.missing_goes_left, operands.category,
+                                   operands.folded_category, operands.category_alias, operands.refuses_missing,
+                                   operands.refuses_tokens));
     }
     if (splits.empty()) return;
     const size_t index = joined_levels_.size();
@@ -321,6 +363,7 @@ class QueryBuilder {
   const Policy& policy_;
   bool checks_spellings_;
   std::map<std::string, std::string> conversions_;  // By the quoted name of the derived column.
+  std::map<std::string, std::string> null_tokens_;  // The IN list of each categorical feature.
   std::string stratum_alias_;
   std::string tree_;
   std::vector<std::string> joined_levels_;

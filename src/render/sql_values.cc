@@ -23,13 +23,26 @@ constexpr std::string_view kNumberFormat = R"(CASE
       ELSE CAST({text} AS DOUBLE) END)";
 
 // to_json prints a number as format_number does, except for "-0.0", a final ".0", and the '+' of an exponent.
-constexpr std::string_view kCategoryFormat = R"(CASE
-      WHEN typeof({cell}) SIMILAR TO 'FLOAT|DOUBLE|DECIMAL.*' THEN regexp_replace(regexp_replace(
-        CAST(to_json({number} + DOUBLE '0') AS VARCHAR), '\.0$', ''), 'e(\d)', 'e+\1')
-      ELSE nullif({text}, '') END)";
+constexpr std::string_view kNumberTextFormat =
+    R"(regexp_replace(regexp_replace(CAST(to_json({} + DOUBLE '0') AS VARCHAR), '\.0$', ''), 'e(\d)', 'e+\1'))";
 
+// As in format_decimal_text, a DECIMAL of over 15 significant digits keeps them. DuckDB may omit the 0 of "0.5".
+constexpr std::string_view kCategoryFormat = R"((CASE
+      WHEN typeof({cell}) NOT SIMILAR TO 'FLOAT|DOUBLE|DECIMAL.*' THEN nullif({text}, '')
+      WHEN typeof({cell}) LIKE 'DECIMAL%' AND strlen(ltrim(replace({digits}, '.', ''), '-0')) > 15
+        THEN regexp_replace({digits}, '^(-?)\.', '\10.')
+      ELSE {number_text} END COLLATE "binary"))";
+constexpr std::string_view kDecimalDigitsFormat =
+    R"(regexp_replace(CAST({} AS VARCHAR), '\.0+$|(\.\d*[1-9])0+$', '\1'))";
+
+// The explicit collation overrides those of the column and of the session.
 constexpr std::string_view kTextFormat =
-    "trim(if(typeof({0}) = 'BLOB', decode(TRY_CAST({0} AS BLOB)), CAST({0} AS VARCHAR)), ' ' || chr(9))";
+    R"(trim(if(typeof({0}) = 'BLOB', decode(TRY_CAST({0} AS BLOB)), CAST({0} AS VARCHAR) COLLATE "binary"), ' ' || chr(9)))";
+
+// DuckDB casts text to microseconds by truncation, so the remaining digits are added.
+constexpr std::string_view kTimestampFormat = R"((1000 * CAST(if({0} SIMILAR TO '.*[T ].*(Z|[-+][0-9:]+)',
+        epoch_us(TRY_CAST({0} AS TIMESTAMPTZ)), epoch_us(TRY_CAST({0} AS TIMESTAMP))) AS HUGEINT)
+      + CAST(rpad(regexp_extract({0}, ':\d\d\.\d{{6}}(\d{{1,3}})', 1), 3, '0') AS INTEGER)))";
 
 constexpr std::string_view kNormalizedTextFormat =
     R"(if(lower({0}) IN ('true', 'false'), lower({0}), regexp_replace({0}, '^(-?[0-9]+)\.0+$', '\1')))";
@@ -37,12 +50,14 @@ constexpr std::string_view kNormalizedTextFormat =
 // A failed cast and translate are slow, so most texts avoid both. A number begins with a character below ':'.
 constexpr std::string_view kFoldedSpellingFormat = R"(CASE
       WHEN strlen({0}) > length({0}) THEN translate({0}, 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz')
-      WHEN {0} > ':' THEN CASE WHEN strlen({0}) > 5 OR lower({0}) NOT IN ('true', 'false') THEN lower({0})
-        ELSE if(strlen({0}) = 4, '1.0', '0.0') END
-      WHEN abs(TRY_CAST({0} AS DOUBLE)) < 1e15 AND NOT contains({0}, '_')
-        THEN CAST(TRY_CAST({0} AS DOUBLE) + DOUBLE '0' AS VARCHAR)
-      WHEN {0} SIMILAR TO '[0-9]+' THEN ltrim({0}, '0')
-      ELSE lower({0}) END)";
+      WHEN {0} > ':' THEN CASE lower({0}) WHEN 'yes' THEN 'true' WHEN 'no' THEN 'false' ELSE lower({0}) END
+      WHEN TRY_CAST({0} AS DOUBLE) IS NULL OR contains({0}, '_') THEN lower({0})
+      WHEN abs(TRY_CAST({0} AS DOUBLE)) >= 1e15 AND {0} SIMILAR TO '-?[0-9]+' THEN ltrim({0}, '0')
+      ELSE {1} END)";
+
+constexpr std::string_view kSpellingAliasFormat = R"(CASE
+      WHEN {0} IN ('t', 'y', 'on', '1') THEN 'true' WHEN {0} IN ('f', 'n', 'off', '0') THEN 'false'
+      WHEN {0} < ':' AND NOT contains({0}, '_') THEN {1} END)";
 
 std::string format_list(const auto& values, auto format_value) {
   return fmt::to_string(fmt::join(values | std::views::transform(format_value), ", "));
@@ -90,13 +105,21 @@ std::string format_sql_text(std::string_view text) {
 
 std::string format_sql_number(double value) { return fmt::format("DOUBLE '{}'", format_number(value)); }
 
-std::string format_sql_folded_spelling(std::string_view text) { return fmt::format(kFoldedSpellingFormat, text); }
+std::string format_sql_texts(std::span<const std::string_view> texts) { return format_list(texts, format_sql_text); }
+
+std::string format_sql_folded_spelling(std::string_view text) {
+  return fmt::format(kFoldedSpellingFormat, text,
+                     fmt::format(kNumberTextFormat, fmt::format("TRY_CAST({} AS DOUBLE)", text)));
+}
+
+std::string format_sql_spelling_alias(std::string_view folded_text) {
+  const std::string number = fmt::format("if({0} = trunc({0}), {0}, CAST(TRY_CAST({0} AS FLOAT) AS DOUBLE))",
+                                         fmt::format("TRY_CAST({} AS DOUBLE)", folded_text));
+  return fmt::format(kSpellingAliasFormat, folded_text, fmt::format(kNumberTextFormat, number));
+}
 
 std::string format_sql_timestamp(std::string_view value) {
-  return fmt::format(
-      "if({0} SIMILAR TO '.*[T ].*(Z|[-+][0-9:]+)', epoch_us(TRY_CAST({0} AS TIMESTAMPTZ)), "
-      "epoch_us(TRY_CAST({0} AS TIMESTAMP)))",
-      fmt::format("CAST({} AS VARCHAR)", value));
+  return fmt::format(kTimestampFormat, fmt::format("CAST({} AS VARCHAR)", value));
 }
 
 std::string format_sql_conversion(std::string_view cell, ColumnKind kind, const CellRules& rules) {
@@ -105,7 +128,8 @@ std::string format_sql_conversion(std::string_view cell, ColumnKind kind, const 
   const std::string category =
       fmt::format(kCategoryFormat, fmt::arg("cell", cell),
                   fmt::arg("text", rules.normalizes_categories ? fmt::format(kNormalizedTextFormat, text) : text),
-                  fmt::arg("number", format_number_conversion(cell, text, {})));
+                  fmt::arg("digits", fmt::format(kDecimalDigitsFormat, cell)),
+                  fmt::arg("number_text", fmt::format(kNumberTextFormat, format_number_conversion(cell, text, {}))));
   return mask_values(category, format_list(rules.missing_texts, format_sql_text));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -15,15 +16,18 @@ std::string quote_sql_identifier(std::string_view name);
 // Returns a constant expression with exactly this value.
 std::string format_sql_text(std::string_view text);
 std::string format_sql_number(double value);
+// Returns the elements of an IN list.
+std::string format_sql_texts(std::span<const std::string_view> texts);
 
 // Returns an expression that reads the expression `cell` of any supported type as a job does: as a DOUBLE for kNumeric,
-// and as its category's text for kCategorical. A missing value is NULL.
+// and as its category's text, which compares as bytes, for kCategorical. A missing value is NULL.
 std::string format_sql_conversion(std::string_view cell, ColumnKind kind, const CellRules& rules);
 
-// Returns an expression that is equal for two values of `text` if they differ only in ASCII case or number notation.
+// Return expressions for the members of CategorySpelling. An alias that equals `folded_text` may be NULL.
 std::string format_sql_folded_spelling(std::string_view text);
+std::string format_sql_spelling_alias(std::string_view folded_text);
 
-// Returns an expression for the microseconds since 1970 of `value`, which is a date, a timestamp or their ISO 8601
+// Returns an expression for the nanoseconds since 1970 of `value`, which is a date, a timestamp or their ISO 8601
 // text. A value without a time zone is in UTC, whatever the session's time zone is.
 std::string format_sql_timestamp(std::string_view value);
 

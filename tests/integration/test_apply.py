@@ -39,7 +39,7 @@ def test_reproduces_policy_counts_on_training_rows(cluster, tmp_path, seed):
     job_path, table = write_random_job(tmp_path, seed)
     path, policy = save_policy(cluster, job_path)
     options = ["--key", "row", "--output", tmp_path / "output", "--workers", 1 + seed % 5, *cluster.arguments]
-    summary = read_json("apply", path, tmp_path / "data", "--training-filter", *options)
+    summary = read_json("apply", path, tmp_path / "data", "--training-filter", "--distinct-spellings", *options)
 
     output = {
         name: np.array(values) for name, values in pyarrow.parquet.read_table(tmp_path / "output").to_pydict().items()

@@ -40,7 +40,8 @@ def evaluate_groups(cluster, tmp_path):
 def test_reproduces_policy_counts_on_training_rows(cluster, tmp_path, seed):
     job_path, _ = write_random_job(tmp_path, seed)
     path, policy = save_policy(cluster, job_path)
-    evaluation = read_json("evaluate", path, tmp_path / "data", *cluster.arguments, "--workers", 1 + seed % 5)
+    options = ["--distinct-spellings", *cluster.arguments]  # `channel` has both "NA" and nulls.
+    evaluation = read_json("evaluate", path, tmp_path / "data", *options, "--workers", 1 + seed % 5)
     assert evaluation["row_count"] == policy["row_count"]
     assert evaluation["filtered_row_count"] == policy.get("filtered_row_count", 0)
     for leaf, expected in zip(evaluation["leaves"], list_leaves(policy), strict=True):
@@ -49,7 +50,7 @@ def test_reproduces_policy_counts_on_training_rows(cluster, tmp_path, seed):
         assert (cutoff["counts"], cutoff["threshold"]) == (expected["counts"], expected["threshold"])
         assert cutoff["value"] == float(expected["value"] or 0)
         assert bool(cutoff["violations"]) == (expected["status"] == "infeasible")
-    page = run_command("report", path, "--job", job_path, *cluster.arguments, "--workers", 1 + seed % 3).stdout
+    page = run_command("report", path, "--job", job_path, *options, "--workers", 1 + seed % 3).stdout
     assert "match the training counts" in page
     highlighted_counts = re.findall(r'<tr class="policy"><td>[^<]*</td><td>(\d+)', page)
     assert highlighted_counts == [str(np.sum(cutoff["counts"])) for cutoff in policy["cutoffs"] if cutoff["threshold"]]

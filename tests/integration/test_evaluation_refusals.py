@@ -104,7 +104,7 @@ def test_refuses_other_spelling_of_category(cluster, tmp_path, category, variant
 
     def run_commands(name, *options, exit_code=0):
         arguments = [path, tmp_path / "data", *options, *cluster.arguments]
-        commands = [["evaluate"], ["apply", "--key", "y", "--output", tmp_path / name]]
+        commands = [["evaluate"], ["apply", "--key", "y", "--allow-drift", "--output", tmp_path / name]]
         return [run_command(*command, *arguments, exit_code=exit_code) for command in commands]
 
     for process in run_commands("refused", exit_code=2):

@@ -94,7 +94,8 @@ def test_reports_drift_of_rescaled_score_and_fails_on_request(cluster, policy_pa
     assert "warning" not in process.stderr
 
     write_job(tmp_path, {}, [create_applicants(risk_scale=0.01)])
-    assert re.search(r"warning: cutoff approve selects 9\d.* against 5\d", run_with_options("warned").stderr)
+    override = ["--allow-drift"] if command == "apply" else []
+    assert re.search(r"warning: cutoff approve selects 9\d.* against 5\d", run_with_options("warned", *override).stderr)
     assert "exceed --max-psi 0.25: cutoff approve" in run_with_options("drift", "--max-psi=0.25", exit_code=2).stderr
     assert "violates max_selected_fraction" in run_with_options("cap", "--fail-on-violation", exit_code=2).stderr
     assert "invalid --max-psi" in run_with_options("invalid", "--max-psi=0,25", exit_code=2).stderr
@@ -102,7 +103,7 @@ def test_reports_drift_of_rescaled_score_and_fails_on_request(cluster, policy_pa
 
 def test_computes_stability_index_of_leaves(policy_path, tmp_path, decide_rows):
     table = create_applicants()
-    rows = decide_rows(policy_path, table.set_column(0, "x", [table["x"].to_numpy() + 1]))
+    rows = decide_rows(policy_path, table.set_column(0, "x", [table["x"].to_numpy() + 1]), "--allow-drift")
     leaves = list_leaves(json.loads(policy_path.read_text()))
     counts = np.array([[np.sum(leaf["counts"]), np.sum(rows.leaf == leaf["id"])] for leaf in leaves]) + 0.5
     before, after = (counts / counts.sum(axis=0)).T

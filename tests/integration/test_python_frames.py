@@ -150,9 +150,11 @@ def test_decisions_cover_rows_that_pass_filters(data):
     assert len(compute_decisions(policy, data, "--no-filter")) == 1200
 
 
-def test_drift_becomes_python_warning(data, policy):
-    with pytest.warns(UserWarning, match="population stability index"):
+def test_severe_drift_is_refused_or_becomes_python_warning(data, policy):
+    with pytest.raises(RefusedError, match=r"severe drift.*--allow-drift"):
         compute_decisions(policy, data.assign(x=data.x + 100))
+    with pytest.warns(UserWarning, match="population stability index"):
+        compute_decisions(policy, data.assign(x=data.x + 100), "--allow-drift")
 
 
 def test_refuses_file_that_is_not_a_policy(data, tmp_path):

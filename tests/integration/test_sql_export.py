@@ -75,7 +75,8 @@ def test_sql_reproduces_counts_of_random_job(cluster, tmp_path, seed):
         {name: convert_column(random, table[name]) for name in table.column_names[:-2]}
         | dict(offer=table["offer"], accepted=table["accepted"])
     )
-    assert_counts_reproduced(cluster, write_job(tmp_path, create_random_job(random, criterion, treatments), [table]))
+    job_path = write_job(tmp_path, create_random_job(random, criterion, treatments), [table])
+    assert_counts_reproduced(cluster, job_path, flags=["--distinct-spellings"])  # `channel` has both "NA" and nulls.
 
 
 @pytest.mark.parametrize("categorical", [[], ["x"]], ids=["numeric", "categorical"])
@@ -168,6 +169,41 @@ def test_sql_without_filter_reads_rows_that_lack_filter_column(cluster, tmp_path
     policy_text = cluster.compute_policy(write_job(tmp_path, job, [create_table(holdout=[True, False] * 600)]), 1)
     write_job(tmp_path, job, [create_table()])
     assert len(query_decisions(tmp_path, policy_text, "--no-filter")) == 1200
+
+
+@pytest.mark.parametrize("collation", ["NOCASE", "NOCASE.NOACCENT", "de"])
+@pytest.mark.parametrize("is_session_default", [False, True])
+def test_sql_compares_bytes_under_any_collation(cluster, tmp_path, collation, is_session_default):
+    cities = np.array(["Zürich", "Zurich", "zurich", "Bern", "bern", "nà", "Ägeri"])[np.arange(1200) % 7]
+    table = create_table(city=cities, canton=np.roll(np.array(["a", "A", "ä"]).repeat(400), 1), id=np.arange(1200))
+    conditions = [{"column": "city", "op": "<", "value": "zz"}, {"column": "city", "op": "!=", "value": "bern"}]
+    job = create_job(format=2, features=["city"], categorical=["city"], input={"filter": conditions})
+    job["tree"] = {"criterion": "gini", "min_leaf_rows": 1}
+    job["treatment"]["strata"] = "canton"
+    job["missing_values"] = {"city": ["na"]}
+    policy_text = cluster.compute_policy(write_job(tmp_path, job, [table]), 1)
+    expected = {
+        row["id"]: (row["stratum"], row["leaf"])
+        for row in query_decisions(tmp_path, policy_text, flags=["--distinct-spellings"])
+    }
+    query = run_command("export", tmp_path / "policy.json", "--sql", "--training-filter", "--distinct-spellings").stdout
+    with duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2}) as connection:
+        clause = "" if is_session_default else f"COLLATE {collation}"
+        if is_session_default:
+            connection.execute(f"SET default_collation = '{collation}'")
+        connection.execute(f"CREATE TABLE input (id BIGINT, x DOUBLE, city VARCHAR {clause}, canton VARCHAR {clause})")
+        connection.from_arrow(table.select(["id", "x", "city", "canton"])).insert_into("input")
+        rows = connection.sql(f"SELECT id, stratum, leaf FROM ({query})").fetchall()
+    assert {row[0]: row[1:] for row in rows} == expected
+    assert len(expected) == json.loads(policy_text)["row_count"]
+
+
+@pytest.mark.parametrize("operator", ["==", "!=", "<", ">"])
+@pytest.mark.parametrize("value", ["2023-07-01", "2023-07-01T00:00:00.0000005", "2023-07-01T02:00:00.000000499+02:00"])
+def test_sql_filter_compares_nanoseconds(cluster, tmp_path, operator, value):
+    cells = pa.array(1688169600 * 10**9 + np.array([-1, 0, 499, 500, 501, 1000] * 200), pa.timestamp("ns"))
+    job = create_job(input={"filter": [{"column": "time", "op": operator, "value": value}]}, min_treatment_rows=1)
+    assert_counts_reproduced(cluster, write_job(tmp_path, job, [create_table(time=cells)]))
 
 
 @pytest.mark.parametrize(

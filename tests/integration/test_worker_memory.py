@@ -153,7 +153,7 @@ def test_distinct_long_texts_stay_within_limit(deployment):
         error = get_error(note_job, kind="evaluate", parameters=train_on_category(last_note.upper()))
         assert f"row_index={row_count - 1}:" in error
         output_path = deployment.directory / "decisions"
-        parameters = train_on_category(last_note) | {"keys": ["x"], "output": str(output_path)}
+        parameters = train_on_category(last_note) | {"keys": ["x"], "output": str(output_path), "allow_drift": True}
         worker.run_job(note_job, kind="apply", parameters=parameters)
     leaves = pq.read_table(output_path)["leaf"].to_numpy()
     assert np.flatnonzero(leaves != leaves[0]).tolist() == [row_count - 1]

@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from dataclasses import dataclass
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -95,6 +96,10 @@ def format_text(value: Any) -> str:
         value = value.decode()
     if isinstance(value, bool):
         return str(value).lower()
+    if isinstance(value, Decimal):
+        digits = re.sub(r"\.0+$|(\.\d*[1-9])0+$", r"\1", f"{value:f}")
+        if len(digits.replace(".", "").lstrip("-0")) > 15:
+            return digits
     return str(value).strip(" \t") if isinstance(value, (str, int)) else format_number(value)
 
 

@@ -40,7 +40,7 @@ void inherit_conditions(const std::vector<FilterCondition>& conditions, nlohmann
 void RoutingOptions::add_routing_options(CommandLine command) {
   input.add_options(command);
   command.add_flag("--distinct-spellings", has_distinct_spellings,
-                   "Accept values that differ from a policy's category only in case or number notation");
+                   "Accept values that differ from a policy's category only in spelling");
   cluster.add_job_options(command);
 }
 

@@ -14,6 +14,7 @@ struct ApplyOptions : PolicyJobOptions {
   std::vector<std::string> keys;
   std::string output;
   bool has_reasons = false;
+  bool allows_drift = false;
   MonitoringOptions monitoring;
   bool prints_json = false;
 };
@@ -29,6 +30,7 @@ void apply_policy(const ApplyOptions& options) {
   job.request.parameters.update({{"keys", options.keys}, {"output", output}});
   job.request.parameters.update(options.monitoring.build_parameters());
   if (options.has_reasons) job.request.parameters["reasons"] = true;
+  if (options.allows_drift) job.request.parameters["allow_drift"] = true;
   const nlohmann::json summary = options.compute_result(job.request);
   warn_of_drift(summary);
   if (!summary.at("violations").empty())
@@ -50,6 +52,8 @@ void add_apply_command(CommandLine parent) {
   command.add_option("--output", options->output, "New or empty directory that all workers share, or an s3:// prefix",
                      Presence::kRequired);
   command.add_flag("--reasons", options->has_reasons, "Also write the conditions that led to each decision");
+  command.add_flag("--allow-drift", options->allows_drift,
+                   "Accept rows whose decisions or categories differ severely from training");
   options->monitoring.add_options(command);
   command.add_flag("--json", options->prints_json, "Print the summary as JSON");
   command.set_action(apply_policy, options);

@@ -15,6 +15,12 @@ namespace {
 
 constexpr int kMaxListedJobCount = 10000;
 
+// A query sees only the table's cells, so it cannot check how DuckDB has read them.
+constexpr std::string_view kReaderComment =
+    R"(-- Read Parquet with hive_partitioning=false, or DuckDB replaces a file's column by a directory's value.
+-- If the files lack a partition column, use hive_types_autocast=false instead. Read CSV with all_varchar=true.
+)";
+
 struct ExportOptions {
   std::string source;  // A policy file or a job id.
   bool exports_sql = false;
@@ -56,7 +62,7 @@ void export_sql(const ExportOptions& options) {
   options.training_filter.check_choice(policy.settings.filter);
   if (options.training_filter.omits_filter) policy.settings.filter.clear();
   write_output(options.output_path,
-               fmt::format("-- The decisions of the exactsplit policy {}\n{}", digest,
+               fmt::format("-- The decisions of the exactsplit policy {}\n{}{}", digest, kReaderComment,
                            render_policy_sql(policy, options.table, !options.has_distinct_spellings)));
 }
 
@@ -99,7 +105,7 @@ void add_export_command(CommandLine parent) {
                    "Write the job, manifest, inventory, policy and run report from the store as one file");
   command.add_option("--table", options->table, "With --sql: the table or view that the query reads, as [SCHEMA.]NAME");
   command.add_flag("--distinct-spellings", options->has_distinct_spellings,
-                   "With --sql: accept values that differ from a category only in case or number notation");
+                   "With --sql: accept values that differ from a category only in spelling");
   options->training_filter.add_options(command);
   command.add_option("--output", options->output_path, "Write to this file instead of standard output");
   options->cluster.add_connection_options(command);

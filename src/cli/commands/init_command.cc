@@ -174,7 +174,14 @@ void draft_job(const InitOptions& options) {
   draft_features(client, options, job, description, draft);
   nlohmann::json resolved_job = draft;
   resolved_job["input"] = job.at("input");
-  check_categories(client, resolved_job, !options.has_distinct_spellings);
+  for (const auto& [column_name, tokens] : check_categories(client, resolved_job, !options.has_distinct_spellings)) {
+    fmt::println(stderr, "column {:?}: {} will be missing; if these are categories, pass --distinct-spellings",
+                 column_name, tokens);
+    // A column's entry replaces that of "*".
+    std::vector<std::string> values = options.features.missing_values;
+    values.insert(values.end(), tokens.begin(), tokens.end());
+    draft["missing_values"][column_name] = values;
+  }
   write_output(options.output_path, draft.dump(2) + "\n");
 }
 

@@ -54,4 +54,14 @@ std::string format_unscaled_decimal(std::string_view unscaled_bytes) {
   return unscaled.get_str();
 }
 
+std::string format_scaled_decimal(std::string unscaled, int32_t scale) {
+  if (scale > 0) {
+    const size_t sign_size = unscaled.starts_with('-') ? 1 : 0;
+    const size_t min_size = sign_size + 1 + scale;
+    if (unscaled.size() < min_size) unscaled.insert(sign_size, min_size - unscaled.size(), '0');
+    unscaled.insert(unscaled.size() - scale, 1, '.');
+  }
+  return format_decimal_text(std::move(unscaled));
+}
+
 }  // namespace exactsplit

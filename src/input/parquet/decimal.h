@@ -15,4 +15,7 @@ double convert_decimal(std::string_view unscaled_bytes, int32_t scale);
 // Returns the decimal digits of a big-endian two's complement integer.
 std::string format_unscaled_decimal(std::string_view unscaled_bytes);
 
+// Returns format_decimal_text of unscaled / 10^scale, given the decimal digits of `unscaled`. `scale` is not negative.
+std::string format_scaled_decimal(std::string unscaled, int32_t scale);
+
 }  // namespace exactsplit

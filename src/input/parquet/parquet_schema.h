@@ -28,6 +28,7 @@ struct ParquetColumnType {
   bool is_nullable = false;
   int32_t fixed_length = -1;
   int32_t decimal_scale = 0;
+  int32_t decimal_precision = 0;
   ValueType temporal_type = ValueType::kUnsupported;  // Set if the kind is kTemporal.
 };
 

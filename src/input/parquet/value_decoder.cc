@@ -48,6 +48,10 @@ class BatchConverter {
     if (type_.kind == ParquetKind::kTemporal && sink_.accepts_timestamps()) {
       const Timestamp unit = get_nanoseconds_per_unit(type_.temporal_type);
       append_timestamps(values, batch, [unit](Integer value) { return value * unit; });
+    } else if (needs_decimal_texts()) {
+      append_as_digits(values, batch, [this](Integer value) {
+        return format_scaled_decimal(fmt::to_string(value), type_.decimal_scale);
+      });
     } else if (type_.kind == ParquetKind::kDecimal && !keeps_decimal_digits()) {
       append_converted<double>(values, batch,
                                [this](int64_t value) { return convert_decimal(value, type_.decimal_scale); });
@@ -74,6 +78,10 @@ class BatchConverter {
     if (keeps_decimal_digits()) {
       append_as_digits(values, batch,
                        [this](const Binary& value) { return format_unscaled_decimal(this->get_bytes(value)); });
+    } else if (needs_decimal_texts()) {
+      append_as_digits(values, batch, [this](const Binary& value) {
+        return format_scaled_decimal(format_unscaled_decimal(this->get_bytes(value)), type_.decimal_scale);
+      });
     } else if (type_.kind == ParquetKind::kDecimal) {
       append_converted<double>(values, batch, [this](const Binary& value) {
         return convert_decimal(get_bytes(value), type_.decimal_scale);
@@ -112,6 +120,12 @@ class BatchConverter {
 
   [[nodiscard]] bool keeps_decimal_digits() const {
     return type_.kind == ParquetKind::kDecimal && type_.decimal_scale == 0 && sink_.needs_stored_integers();
+  }
+
+  // A shorter decimal has the text of its float64, which is faster.
+  [[nodiscard]] bool needs_decimal_texts() const {
+    return type_.kind == ParquetKind::kDecimal && type_.decimal_precision > std::numeric_limits<double>::digits10 &&
+           sink_.needs_decimal_texts();
   }
 
   template <typename Value, typename Conversion>

@@ -6,6 +6,7 @@
 #include "common/hash.h"
 #include "input/io/file_uri.h"
 #include "jobs/apply/decision_file.h"
+#include "jobs/apply/drift_check.h"
 #include "jobs/apply/output_directory.h"
 #include "jobs/decision_limits.h"
 #include "jobs/decision_monitoring.h"
@@ -32,6 +33,7 @@ struct ApplyParameters {
   SpellingVariants spelling_variants;
   DecisionLimits limits;
   bool has_reasons = false;
+  bool allows_drift = false;
 };
 
 std::string parse_output(const JsonField& field) {
@@ -46,7 +48,9 @@ std::string parse_output(const JsonField& field) {
 
 ApplyParameters parse_parameters(const nlohmann::json& document) {
   const JsonField field(document, "parameters");
-  field.check_keys({"policy", "keys", "output", "distinct_spellings", "reasons", "max_psi", "fail_on_violation"});
+  field.check_keys(
+      {"policy", "keys", "output", "distinct_spellings", "reasons", "max_psi", "allow_drift", "fail_on_violation"});
+  const std::optional<JsonField> allow_drift = field.find_member("allow_drift");
   const std::optional<JsonField> reasons = field.find_member("reasons");
   const JsonField keys = field.get_member("keys");
   ApplyParameters parameters{parse_policy(field.get_member("policy").get_json().dump()),
@@ -54,7 +58,8 @@ ApplyParameters parse_parameters(const nlohmann::json& document) {
                              parse_output(field.get_member("output")),
                              parse_spelling_variants(field),
                              parse_decision_limits(document),
-                             reasons && reasons->get_boolean()};
+                             reasons && reasons->get_boolean(),
+                             allow_drift && allow_drift->get_boolean()};
   for (const std::string& name : list_decision_columns(parameters.policy.settings, parameters.has_reasons)) {
     if (std::ranges::count(parameters.keys, name) > 0)
       keys.throw_invalid(quote_text(name) + " is the name of a decision column");
@@ -100,7 +105,10 @@ class ApplyProgram final : public StagedProgram {
       add_stage([this, pass_index] { return create_write_step(pass_index); },
                 [this](const ResultEntries& decision) {
                   const Counters counters = CounterStep::read_decision(decision);
-                  accumulate_counts(std::span(counters).first(counters.size() - 1), row_counts_);
+                  accumulate_counts(std::span(counters).first(get_decision_counter_count()), row_counts_);
+                  accumulate_counts(
+                      std::span(counters).subspan(get_decision_counter_count(), parameters_.policy.nodes.size()),
+                      category_match_counts_);
                   filtered_row_count_ += counters.back();
                 });
     }
@@ -121,6 +129,10 @@ class ApplyProgram final : public StagedProgram {
     summary.update(details);
     summary.update(monitor_decisions(parameters_.policy, router_, counts));
     parameters_.limits.check_summary(summary);
+    if (!parameters_.allows_drift) {
+      check_category_matches(parameters_.policy, counts, category_match_counts_);
+      if (!parameters_.limits.max_psi) check_severe_drift(parameters_.policy, counts, summary.at("stability"));
+    }
     const Bytes result = summary.dump() + "\n";
     std::set<std::string> names;
     for (size_t index = 0; index < parts_.size(); ++index) names.insert(get_part_name(index));
@@ -129,6 +141,10 @@ class ApplyProgram final : public StagedProgram {
   }
 
  private:
+  [[nodiscard]] size_t get_decision_counter_count() const {
+    return parameters_.policy.nodes.size() + parameters_.policy.cutoffs.size();
+  }
+
   [[nodiscard]] DecisionCounts get_decision_counts() const {
     std::vector<ClassCounts> leaves;
     std::vector<ClassCounts> selections;
@@ -179,7 +195,7 @@ class ApplyProgram final : public StagedProgram {
                                          [this, pass_index](RowRange shard) { return write_parts(pass_index, shard); });
   }
 
-  // Returns the sums of DecisionFile::row_counts, and then the number of filtered rows.
+  // Returns the sums of DecisionFile::row_counts and category_match_counts, and then the number of filtered rows.
   [[nodiscard]] Counters write_parts(size_t pass_index, RowRange shard) const {
     std::vector<size_t> part_indices;
     std::vector<RowRange> part_rows;
@@ -192,11 +208,12 @@ class ApplyProgram final : public StagedProgram {
     const PlannedReads reads = context_.dataset->prefetch_chunks(list_read_columns(), part_rows);
     const size_t node_count = parameters_.policy.nodes.size();
     std::mutex mutex;
-    Counters sums(node_count + parameters_.policy.cutoffs.size() + 1);
+    Counters sums(get_decision_counter_count() + node_count + 1);
     context_.task_runner->run_parallel(part_indices.size(), [&](size_t index) {
       const RowRange rows = part_rows[index];
       DecisionFile file = encode_rows(rows);
       output_.write_file(get_part_name(part_indices[index]), file.bytes);
+      std::ranges::copy(file.category_match_counts, std::back_inserter(file.row_counts));
       file.row_counts.push_back(rows.size() - count_rows(std::span(file.row_counts).first(node_count)));
       const std::lock_guard lock(mutex);
       accumulate_counts(file.row_counts, sums);
@@ -212,6 +229,7 @@ class ApplyProgram final : public StagedProgram {
   DecisionColumns columns_;
   size_t pass_count_;
   Counters row_counts_;  // As in DecisionFile.
+  Counters category_match_counts_;
   uint64_t filtered_row_count_ = 0;
 };
 

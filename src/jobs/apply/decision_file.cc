@@ -119,7 +119,8 @@ DecisionFile encode_decision_file(const JobContext& context, const Policy& polic
   DecisionTable table(policy.settings, classes);
   for (const KeyColumn& key : columns.keys) table.add_key_column(key, key.read_array(dataset, rows, classes));
 
-  const std::vector<uint32_t> leaves = router.route_rows(dataset, rows, classes);
+  std::vector<uint64_t> category_match_counts(policy.nodes.size());
+  const std::vector<uint32_t> leaves = router.route_rows(dataset, rows, classes, category_match_counts);
   if (policy.settings.treatment.strata) {
     table.add_text_column(
         kStratumColumn, policy.nodes.size(), [&](size_t offset) { return router.get_root_index(leaves[offset]); },
@@ -161,7 +162,7 @@ DecisionFile encode_decision_file(const JobContext& context, const Policy& polic
                                        static_cast<ScoreResult>(code % kScoreResultCount));
         });
   }
-  return {table.encode_file(), std::move(row_counts)};
+  return {table.encode_file(), std::move(row_counts), std::move(category_match_counts)};
 }
 
 }  // namespace exactsplit

@@ -14,6 +14,7 @@ struct DecisionFile {
   Bytes bytes;
   // The rows of each leaf, by index in policy.nodes, and then the selected rows of each element of policy.cutoffs.
   std::vector<uint64_t> row_counts;
+  std::vector<uint64_t> category_match_counts;  // As in PolicyRouter::route_rows.
 };
 
 struct DecisionColumns {

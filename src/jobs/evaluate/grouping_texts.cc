@@ -15,6 +15,7 @@ class GroupingTextSink final : public ColumnSink {
   explicit GroupingTextSink(ColumnSink& sink) : sink_(sink) {}
 
   [[nodiscard]] bool is_numeric() const override { return false; }
+  [[nodiscard]] bool needs_decimal_texts() const override { return sink_.needs_decimal_texts(); }
   [[nodiscard]] bool accepts_timestamps() const override { return true; }
   void append_numbers(NumericBatch values) override { sink_.append_numbers(values); }
   void append_indices(std::span<const uint32_t> indices) override { sink_.append_indices(indices); }

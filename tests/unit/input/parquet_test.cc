@@ -79,15 +79,15 @@ TEST_F(ParquetTest, ConvertsFloats) {
   check_values(arrow::float32(), "[0.1, -0.0]", {0.1F, 0}, {"0.10000000149011612", "0"});
 }
 
-TEST_F(ParquetTest, RoundsDecimalsToNearest) {
+TEST_F(ParquetTest, RoundsDecimalsToNearestNumberAndKeepsTheirText) {
   for (const int precision : {5, 15, 38}) {
     check_values(arrow::decimal128(precision, 2), R"(["0.07", "-1.29", "-0.01", "1.28", "0.00", null])",
                  {0.07, -1.29, -0.01, 1.28, 0, kMissing}, {"0.07", "-1.29", "-0.01", "1.28", "0", ""});
   }
-  check_values(arrow::decimal128(18, 2), R"(["9007199254740993.01"])", {0x1p53 + 2}, {"9007199254740994"});
+  check_values(arrow::decimal128(18, 2), R"(["9007199254740993.01"])", {0x1p53 + 2}, {"9007199254740993.01"});
   check_values(arrow::decimal256(60, 30),
                R"(["-9007199254740993.000000000000000000000000000001", "0.000000000000000000000000000003"])",
-               {-0x1p53 - 2, 3e-30}, {"-9007199254740994", "3e-30"});
+               {-0x1p53 - 2, 3e-30}, {"-9007199254740993.000000000000000000000000000001", "3e-30"});
 }
 
 TEST_F(ParquetTest, ParsesAndTrimsText) {

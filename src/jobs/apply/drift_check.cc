@@ -1,0 +1,102 @@
+#include "jobs/apply/drift_check.h"
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "common/canonical_json.h"
+#include "input/value_text.h"
+#include "jobs/decision_monitoring.h"
+#include "render/monitoring_text.h"
+#include "render/rule_text.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr double kMinSeverePsi = 0.25;  // The customary limit in credit scoring.
+constexpr double kMaxFalseRefusalProbability = 1e-4;
+constexpr std::string_view kOverride =
+    "If the difference is intended, pass --allow-drift (API: allow_drift) and a new output directory";
+
+struct SplitCounts {
+  double left_count;
+  double row_count;
+};
+
+double compute_log_likelihood(SplitCounts counts) {
+  const auto compute_term = [&](double count) { return count > 0 ? count * std::log(count / counts.row_count) : 0; };
+  return compute_term(counts.left_count) + compute_term(counts.row_count - counts.left_count);
+}
+
+// Returns the Chernoff bound on the probability that two samples of one distribution differ at least this much.
+double bound_probability(SplitCounts first, SplitCounts second) {
+  const SplitCounts pooled{first.left_count + second.left_count, first.row_count + second.row_count};
+  return std::exp(compute_log_likelihood(pooled) - compute_log_likelihood(first) - compute_log_likelihood(second));
+}
+
+size_t get_left_index(const Policy& policy, const PolicyNode& node) {
+  return policy.find_node(2 * node.id, node.stratum) - policy.nodes.data();
+}
+
+std::vector<double> count_node_rows(const Policy& policy, const DecisionCounts& counts) {
+  std::vector<double> row_counts(policy.nodes.size());
+  for (size_t index = row_counts.size(); index-- > 0;) {
+    const PolicyNode& node = policy.nodes[index];
+    if (node.split) {
+      const size_t left_index = get_left_index(policy, node);
+      row_counts[index] = row_counts[left_index] + row_counts[left_index + 1];
+    } else {
+      row_counts[index] = static_cast<double>(count_rows(counts.leaves[index]));
+    }
+  }
+  return row_counts;
+}
+
+}  // namespace
+
+void check_category_matches(const Policy& policy, const DecisionCounts& counts,
+                            std::span<const uint64_t> match_counts) {
+  std::vector<size_t> split_indices;
+  std::set<std::pair<std::string, std::string>> matched_categories;
+  for (size_t index = 0; index < policy.nodes.size(); ++index) {
+    const std::optional<PolicySplit>& split = policy.nodes[index].split;
+    if (!split || !split->category) continue;
+    split_indices.push_back(index);
+    if (match_counts[index] > 0) matched_categories.emplace(split->feature, *split->category);
+  }
+  const std::vector<double> row_counts = count_node_rows(policy, counts);
+  for (const size_t index : split_indices) {
+    const PolicyNode& node = policy.nodes[index];
+    if (matched_categories.contains({node.split->feature, *node.split->category})) continue;
+    const size_t left_index = get_left_index(policy, node);
+    const SplitCounts batch{row_counts[left_index], row_counts[index]};
+    const SplitCounts training{static_cast<double>(count_rows(policy.nodes[left_index].counts)),
+                               static_cast<double>(count_rows(node.counts))};
+    // The left child of a rare category may consist mostly of missing cells, and then changes little.
+    if (2 * batch.left_count * training.row_count >= training.left_count * batch.row_count) continue;
+    if (bound_probability(batch, training) * split_indices.size() > kMaxFalseRefusalProbability) continue;
+    throw_refused(
+        "the rows have severe drift: column {} has the category {} in none of the {} rows of node {}, whose split sent "
+        "{} of the training rows left; write the column as in training. {}",
+        quote_text(node.split->feature), quote_excerpt(*node.split->category), batch.row_count,
+        format_node_id(node.id, node.stratum), format_percentage(training.left_count / training.row_count), kOverride);
+  }
+}
+
+void check_severe_drift(const Policy& policy, const DecisionCounts& counts, const nlohmann::json& stability) {
+  const uint64_t row_count = count_rows(counts.total);
+  if (row_count == 0) return;
+  const size_t leaf_count = std::ranges::count_if(policy.nodes, [](const PolicyNode& node) { return !node.split; });
+  for (const nlohmann::json& entry : stability) {
+    const size_t category_count = entry.at("cutoff").is_null() ? leaf_count : 2;
+    const double max_psi = kMinSeverePsi + compute_psi_noise_limit(category_count, row_count, policy.row_count);
+    if (entry.at("psi") <= max_psi) continue;
+    throw_refused(
+        "the rows have severe drift: {}, and the limit for {} rows is {:.3f}; check that the columns have the units "
+        "and codes of training. {}, or set another limit with --max-psi",
+        describe_stability(entry), row_count, max_psi, kOverride);
+  }
+}
+
+}  // namespace exactsplit

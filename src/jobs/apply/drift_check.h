@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <span>
+
+#include "jobs/decision_counts.h"
+
+// The checks by which `apply` refuses rows that differ grossly from the training rows, as after a change of a column's
+// unit or coding. Each allows for the sampling noise of small batches. See journal/drift-refusal.md. Thread-safe.
+namespace exactsplit {
+
+// Throws kRefused if no row has a category of the policy, and a split on it therefore sends far fewer rows left than in
+// training. `match_counts` has the number of rows that have each split's category, by index in policy.nodes.
+void check_category_matches(const Policy& policy, const DecisionCounts& counts, std::span<const uint64_t> match_counts);
+
+// Throws kRefused if an element of `stability`, from monitor_decisions, has severe drift.
+void check_severe_drift(const Policy& policy, const DecisionCounts& counts, const nlohmann::json& stability);
+
+}  // namespace exactsplit

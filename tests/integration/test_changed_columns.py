@@ -1,0 +1,212 @@
+"""If a column is written in another way than in training, `apply` and exported SQL decide equally or refuse."""
+
+import json
+from decimal import Decimal
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from saved_policies import save_policy
+from support.jobs import create_table, write_job
+from support.program import run_command
+
+LONG_CODE = "12345678901234567891"
+
+
+class SavedPolicy:
+    """A policy on the column x, and the two ways to apply it."""
+
+    def __init__(self, cluster, directory):
+        self.cluster, self.directory, self.batch_count = cluster, directory, 0
+
+    def train_policy(self, cells, labels, **members):
+        job = {"format": 2, "label": {"column": "y"}, "features": ["x"], "categorical": ["x"]}
+        job |= {"min_treatment_rows": 1, "tree": {"min_leaf_rows": 1, "max_depth": 20}} | members
+        job_path = write_job(self.directory, job, [pa.table({"x": cells, "y": labels})])
+        self.policy_path, policy = save_policy(self.cluster, job_path)
+        return policy
+
+    def write_batch(self, cells):
+        self.batch_count += 1
+        self.batch_path = self.directory / f"batch_{self.batch_count}.parquet"
+        pq.write_table(pa.table({"x": cells, "id": np.arange(len(cells))}), self.batch_path)
+
+    def apply_policy(self, *options, exit_code=0):
+        """Returns the rows' leaves, or the error."""
+        self.batch_count += 1
+        output = self.directory / f"output_{self.batch_count}"
+        arguments = [self.policy_path, self.batch_path, "--key=id", "--output", output, *self.cluster.arguments]
+        process = run_command("apply", *arguments, *options, exit_code=exit_code)
+        assert (output / "_SUCCESS").exists() == (exit_code == 0)
+        return process.stderr if exit_code else pq.read_table(output)["leaf"].to_pylist()
+
+    def query_leaves(self, *options):
+        query = run_command("export", self.policy_path, "--sql", *options).stdout
+        with duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2}) as connection:
+            connection.read_parquet(str(self.batch_path), hive_partitioning=False).create_view("input")
+            return [leaf for (leaf,) in connection.sql(f"SELECT leaf FROM ({query}) ORDER BY id").fetchall()]
+
+    def assert_spelling_refused(self, cells):
+        self.write_batch(cells)
+        assert 'column "x" has the value' in self.apply_policy(exit_code=2)
+        with pytest.raises(duckdb.Error, match=r"column x has the value.*--distinct-spellings"):
+            self.query_leaves()
+        assert self.apply_policy("--distinct-spellings") == self.query_leaves("--distinct-spellings")
+
+
+@pytest.fixture
+def saved_policy(cluster, tmp_path):
+    return SavedPolicy(cluster, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("category", "variant"),
+    [
+        ("t", [True]),
+        ("N", [False]),
+        ("Yes", [1.0]),
+        ("yes", ["Y"]),
+        ("false", ["off"]),
+        ("0.1", pa.array([0.1], pa.float32())),
+        ("-0.30000001192092896", ["-.3"]),
+        (LONG_CODE, [float(LONG_CODE)]),
+        (LONG_CODE, ["1.2345678901234567e19"]),
+        ("12345678901234567000", [Decimal(LONG_CODE)]),
+        ("\\N", pa.array([None], pa.string())),
+        ("NULL", ["NA"]),
+    ],
+    ids=str,
+)
+def test_refuses_category_in_other_type(saved_policy, category, variant):
+    saved_policy.train_policy([category, "b", "c"], [1, 0, 0])
+    saved_policy.assert_spelling_refused(variant)
+
+
+@pytest.mark.parametrize("token", ["\\N", "NULL", "NA", "<NA>", "None", "nan"])
+def test_refuses_null_token_unless_it_is_declared_missing(saved_policy, token):
+    rows = (["a", None, "b", "c", "d"], [1, 1, 0, 0, 0])
+    assert saved_policy.train_policy(*rows)["nodes"][0]["split"]["missing"] == "left"
+    saved_policy.assert_spelling_refused([token])
+    saved_policy.train_policy(*rows, missing_values={"x": [token]})
+    assert saved_policy.apply_policy() == saved_policy.query_leaves() == [2]
+
+
+def test_refuses_spellings_in_joined_levels_of_sql(saved_policy):
+    cells = [f"code {index}" for index in range(24) for _ in range(2)] + ["t", "NULL"]
+    policy = saved_policy.train_policy(cells, [index % 4 // 2 for index in range(48)] + [1, 0])
+    # The last categorical split is below the nested levels.
+    split_node = [node for node in policy["nodes"] if node["split"]][-1]
+    assert split_node["id"] > 256
+    for category, variant in [("t", [True]), ("NULL", pa.array([None], pa.string()))]:
+        for node in policy["nodes"]:
+            if node["split"]:
+                node["split"] |= {"missing": "right", "category": category if node is split_node else "other"}
+        saved_policy.policy_path.write_text(json.dumps(policy))
+        saved_policy.assert_spelling_refused(variant)
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ["F", "N", "0"],
+        ["T", "ON", "1"],
+        ["16777217", "16777216", "1234567.01", "1234567.02"],
+        [LONG_CODE, "12345678901234567892"],
+    ],
+    ids=str,
+)
+def test_accepts_similar_categories_of_one_column(saved_policy, cells):
+    for positive_cell in cells:
+        saved_policy.train_policy([*cells, "a", "b"], [int(cell == positive_cell) for cell in cells] + [0, 0])
+        saved_policy.write_batch(cells)
+        expected = [2 if cell == positive_cell else 3 for cell in cells]
+        assert saved_policy.apply_policy() == saved_policy.query_leaves() == expected
+
+
+@pytest.mark.parametrize(
+    ("texts", "precision", "scale"),
+    [
+        ([LONG_CODE, "12345678901234567892", "100"], 38, 0),
+        (["9007199254740993", "9007199254740995", "-7"], 18, 2),
+        (["-0.123456789012345678", "0.5", "1e-7"], 20, 20),
+    ],
+)
+def test_long_decimal_has_the_category_of_its_text(saved_policy, texts, precision, scale):
+    decimals = pa.array(map(Decimal, texts), pa.decimal128(precision, scale))
+    for index, text in enumerate(texts):
+        assert saved_policy.train_policy(decimals, np.eye(3, dtype=int)[index])["nodes"][0]["split"]["category"] == text
+        for cells in (texts, decimals):
+            saved_policy.write_batch(cells)
+            assert (
+                saved_policy.apply_policy() == saved_policy.query_leaves() == [3 - (row == index) for row in range(3)]
+            )
+
+
+def test_reader_version_2_rounds_long_decimal(saved_policy):
+    policy = saved_policy.train_policy(
+        [Decimal(LONG_CODE), Decimal(2), Decimal(3)], [1, 0, 0], input={"reader_version": 2}
+    )
+    assert policy["nodes"][0]["split"]["category"] == "12345678901234567000"
+
+
+@pytest.mark.parametrize("missing_count", [0, 10])
+def test_apply_refuses_rows_that_lack_a_category(saved_policy, missing_count):
+    cells = ["north"] * 100 + [None] * missing_count + ["south", "west"] * 1000
+    saved_policy.train_policy(cells, [int(cell in ("north", None)) for cell in cells])
+    codes = pa.array([{"north": 0, "south": 1, "west": 2}.get(cell) for cell in cells], pa.int8())
+    saved_policy.write_batch(codes)
+    for options in ([], ["--max-psi=100"]):
+        error = saved_policy.apply_policy(*options, exit_code=2)
+        assert f'column "x" has the category "north" in none of the {len(cells)} rows' in error
+        assert "--allow-drift" in error
+    assert saved_policy.apply_policy("--allow-drift").count(2) == missing_count
+    saved_policy.write_batch(["south"] * 50)
+    assert saved_policy.apply_policy() == [3] * 50
+
+
+def test_apply_accepts_rows_that_lack_a_category_if_its_child_is_mostly_missing(saved_policy):
+    cells = [None] * 1000 + ["south", "west"] * 1000
+    saved_policy.train_policy(["north", *cells], [1] * 1001 + [0] * 2000)
+    saved_policy.write_batch(cells)
+    assert saved_policy.apply_policy().count(2) == 1000
+
+
+def test_apply_refuses_other_unit_unless_batch_is_small_or_drift_is_allowed(saved_policy):
+    dollars = np.random.default_rng(0).uniform(100, 1000, 5000)
+    saved_policy.train_policy(dollars, (dollars > 667).astype(int), categorical=[], tree={"max_depth": 1})
+    for row_count in (30, 5000):
+        saved_policy.write_batch(100 * dollars[:row_count])
+        error = saved_policy.apply_policy(exit_code=2)
+        assert "severe drift" in error
+        assert "--allow-drift" in error
+        assert (
+            saved_policy.apply_policy("--allow-drift") == saved_policy.apply_policy("--max-psi=100") == [3] * row_count
+        )
+    for cells in ([900.0] * 5, 1.1 * dollars):
+        saved_policy.write_batch(cells)
+        assert len(saved_policy.apply_policy()) == len(cells)
+
+
+@pytest.mark.parametrize(("reader_version", "category"), [(2, "null"), (3, "a")])
+def test_null_partition_is_missing_as_in_duckdb(cluster, tmp_path, reader_version, category):
+    for value, labels in {"a": [1], "null": [1, 1], "b": [0, 0], "c": [0, 0]}.items():
+        (tmp_path / f"data/x={value}").mkdir(parents=True)
+        pq.write_table(pa.table({"y": labels, "id": [value] * len(labels)}), tmp_path / f"data/x={value}/0.parquet")
+    job = {"input": {"paths": ["data"], "reader_version": reader_version}, "label": {"column": "y"}}
+    job |= {"features": ["x"], "categorical": ["x"], "min_treatment_rows": 1, "tree": {"min_leaf_rows": 1}}
+    (tmp_path / "job.json").write_text(json.dumps(job))
+    split = save_policy(cluster, tmp_path / "job.json")[1]["nodes"][0]["split"]
+    assert (split["category"], split["missing"]) == (category, "left" if reader_version == 3 else "right")
+
+
+def test_init_declares_null_tokens_of_categories_missing(cluster, tmp_path):
+    table = create_table(housing=["own"] * 800 + ["rent", "NA", "NULL", "null"] * 100)
+    write_job(tmp_path, {}, csv_tables=[table])
+    arguments = ["init", "data", "--label=accepted", "--missing=-1", *cluster.arguments]
+    process = run_command(*arguments, cwd=tmp_path)
+    assert json.loads(process.stdout)["missing_values"] == {"*": ["-1"], "housing": ["-1", "NULL", "null", "NA"]}
+    assert 'column "housing": ["NULL", "null", "NA"] will be missing' in process.stderr
+    process = run_command(*arguments, "--distinct-spellings", cwd=tmp_path)
+    assert json.loads(process.stdout)["missing_values"] == {"*": ["-1"]}
