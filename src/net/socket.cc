@@ -62,15 +62,14 @@ TcpAcceptor open_acceptor(asio::io_context& context, const std::string& listen_a
   }
 }
 
-bool detect_tls_client(TcpSocket& socket, bool requires_tls) {
+bool detect_tls_client(TcpSocket& socket) {
   char first_byte = 0;
   socket.receive(asio::buffer(&first_byte, 1), TcpSocket::message_peek);
-  if (first_byte == kTlsHandshakeRecordType) return true;
-  const asio::ip::address client_address = socket.remote_endpoint().address();
-  if (requires_tls || !is_loopback_ip_address(client_address)) {
-    throw_refused("cannot accept connection from {}: received plaintext, expected TLS", client_address.to_string());
-  }
-  return false;
+  return first_byte == kTlsHandshakeRecordType;
+}
+
+bool is_plaintext_trusted(const TcpSocket& socket, bool requires_tls) {
+  return !requires_tls && is_loopback_ip_address(socket.remote_endpoint().address());
 }
 
 void configure_socket(TcpSocket& socket, std::chrono::milliseconds send_timeout) {

@@ -23,9 +23,11 @@ bool is_loopback_ip_address(const asio::ip::address& ip_address);
 // Listens on HOST:PORT with the system's largest backlog. Throws kUnavailable on failure.
 TcpAcceptor open_acceptor(asio::io_context& context, const std::string& listen_address);
 
-// Returns whether the client of an accepted, readable socket starts a TLS handshake, and consumes nothing. Throws
-// kRefused for plaintext from a client that is not on loopback, or from any client if `requires_tls`.
-bool detect_tls_client(TcpSocket& socket, bool requires_tls);
+// Returns whether the client of an accepted, readable socket starts a TLS handshake, and consumes nothing.
+bool detect_tls_client(TcpSocket& socket);
+
+// Returns whether the client is on loopback, unless `requires_tls`.
+bool is_plaintext_trusted(const TcpSocket& socket, bool requires_tls);
 
 // Sets TCP_NODELAY, and makes the kernel reset the connection when the peer's host is silent for `send_timeout`.
 void configure_socket(TcpSocket& socket, std::chrono::milliseconds send_timeout);

@@ -73,8 +73,15 @@ def test_worker_of_other_release_shows_progress_and_cancels_job(tmp_path, progra
         wait_until(lambda: member.request_document("/v1/workers/self")["active_job_count"] == 0)
 
 
-def test_job_is_hidden_from_scans_of_release_0_2_0(tmp_path):
+def test_resumes_job_with_index_key_of_release_0_3_0(tmp_path):
     with Deployment(tmp_path) as deployment:
-        job_path = deployment.start_worker().submit_job(deployment.generate_long_job())
+        worker = deployment.start_worker()
+        job_path = worker.submit_job(deployment.generate_long_job())
+        worker.process.kill()
+        worker.process.wait()
         (index_entry,) = (deployment.store / "active").iterdir()
-        assert index_entry.name.partition(",")[2] == "2," + job_path.rpartition("/")[2]
+        old_entry = index_entry.rename(index_entry.with_name(index_entry.name.replace(",", ",2,")))
+        worker = deployment.start_worker()
+        wait_until(lambda: has_joined_plan(worker))
+        worker.request_document(job_path + "/cancel", {})
+        wait_until(lambda: not old_entry.exists())

@@ -24,6 +24,7 @@ struct HttpRequest {
   Bytes body;
   // Set by the server: the route "/v1/jobs/:job_id" yields the entry "job_id".
   std::map<std::string, std::string> path_parameters;
+  bool is_trusted = false;  // Set by the server: the client has a certificate of the cluster, or is on loopback.
 };
 
 struct HttpResponse {

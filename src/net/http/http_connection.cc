@@ -62,12 +62,16 @@ class Exchange {
       response_ = create_error_response(get_error_status(error.get_kind()), error.what());
     }
     release_body();
-    const bool is_keep_alive = header_.is_keep_alive && response_.status < 400;
+    // An untrusted client must not learn whether a token or a route is valid.
+    if (!connection_.is_trusted && !is_public_route()) throw_refused("received plaintext, expected TLS");
+    const bool is_keep_alive = header_.is_keep_alive && connection_.is_trusted && response_.status < 400;
     co_await write_response(is_keep_alive);
     co_return is_keep_alive;
   }
 
  private:
+  [[nodiscard]] bool is_public_route() const { return route_ != nullptr && !route_->requires_token; }
+
   asio::awaitable<void> read_header() {
     const Clock::time_point deadline = Clock::now() + kHttpIdleTimeout;
     HttpHeaderParser parser;
@@ -84,8 +88,9 @@ class Exchange {
     const auto route =
         std::ranges::find_if(state_.routes, [&](const auto& entry) { return match_route(entry, request); });
     route_ = route != state_.routes.end() ? &*route : nullptr;
-    if ((route_ == nullptr || route_->requires_token) &&
-        !are_secrets_equal(header_.authorization, "Bearer " + state_.token)) {
+    request.is_trusted = connection_.is_trusted;
+    if (!is_public_route() &&
+        !(request.is_trusted && are_secrets_equal(header_.authorization, "Bearer " + state_.token))) {
       return create_error_response(401,
                                    "cannot authenticate request: expected the token of this cluster's credentials");
     }
@@ -212,7 +217,7 @@ class Exchange {
 }  // namespace
 
 asio::awaitable<void> serve_http_connection(HttpServerState& state, HttpConnection& connection) {
-  co_await connection.stream.accept_client(state.tls_context, state.options.requires_tls);
+  connection.is_trusted = co_await connection.stream.accept_client(state.tls_context, state.options.requires_tls);
   for (bool is_keep_alive = true; is_keep_alive;) {
     Exchange exchange(state, connection);
     is_keep_alive = co_await exchange.serve_request();

@@ -13,6 +13,7 @@ struct HttpConnection {
   explicit HttpConnection(TcpSocket socket) : stream(std::move(socket)) {}
 
   HttpStream stream;
+  bool is_trusted = false;          // See HttpStream::accept_client.
   Bytes input;                      // Received and not yet parsed.
   uint64_t reserved_body_size = 0;  // Of the current request.
 };

@@ -16,7 +16,7 @@ struct HttpRoute {
   // Runs on a thread of its own, so it may block. An exception becomes an error response.
   std::function<HttpResponse(const HttpRequest&)> handler;
   uint64_t max_body_size = uint64_t{16} << 20;
-  bool requires_token = true;
+  bool requires_token = true;  // Otherwise the route is also open to plain HTTP from any address.
 };
 
 struct HttpServerOptions {

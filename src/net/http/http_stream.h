@@ -19,8 +19,9 @@ class HttpStream {
 
   explicit HttpStream(TcpSocket socket) : socket_(std::move(socket)) {}
 
-  // Waits for the first byte, and runs the TLS handshake if the client starts one.
-  asio::awaitable<void> accept_client(TlsContext& tls_context, bool requires_tls);
+  // Waits for the first byte, and runs the TLS handshake if the client starts one. Returns whether the client is
+  // trusted: it has a certificate of the cluster, or is on loopback and not `requires_tls`.
+  asio::awaitable<bool> accept_client(TlsContext& tls_context, bool requires_tls);
 
   // Appends from 1 to `max_size` bytes to `destination`.
   asio::awaitable<void> append_input(Bytes& destination, size_t max_size, Clock::time_point deadline);

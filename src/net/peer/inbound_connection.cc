@@ -26,8 +26,10 @@ class InboundConnection final : public Connection {
     client_host_ = endpoint.address().to_string();
     configure_socket(socket, state_.options.send_timeout);
     co_await socket.async_wait(TcpSocket::wait_read);
-    if (detect_tls_client(socket, state_.options.requires_tls)) {
+    if (detect_tls_client(socket)) {
       co_await stream_.start_tls(state_.tls_context.create_session(TlsRole::kServer));
+    } else if (!is_plaintext_trusted(socket, state_.options.requires_tls)) {
+      throw_refused("received plaintext, expected TLS");
     }
 
     const Frame request = co_await read_frame(kHelloLimits);

@@ -13,10 +13,8 @@
 
 namespace exactsplit {
 
-// A worker of an earlier release sends fewer members.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobProgress, state, phase, detail, cause, fraction, step_index,
-                                                finished_tile_count, tile_count, activity_count, epoch, worker_count,
-                                                row_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, state, phase, detail, cause, fraction, step_index, finished_tile_count,
+                                   tile_count, activity_count, epoch, worker_count, row_count)
 
 namespace {
 

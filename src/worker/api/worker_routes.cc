@@ -33,20 +33,22 @@ HttpResponse describe_self(ApiContext& context, const HttpRequest& /*request*/) 
   return create_json_response(worker);
 }
 
-bool can_use_store(const ApiContext& context) {
+bool can_use_store(const ApiContext& context, bool is_trusted) {
   try {
-    // The lease comes first, because a request to an unresponsive store blocks.
+    // The lease comes first, because a request to an unresponsive store blocks. An untrusted client must
+    // not cause store requests.
     return context.services.worker_directory.has_fresh_lease() &&
-           is_cluster_registered(context.services.store, context.cluster_id);
+           (!is_trusted || is_cluster_registered(context.services.store, context.cluster_id));
   } catch (const Error&) {
     return false;
   }
 }
 
-HttpResponse check_health(ApiContext& context, const HttpRequest& /*request*/) {
-  check_serving(context);
-  // The route needs no token, so the message does not name the store.
-  if (!can_use_store(context)) throw_unavailable("the worker cannot use its store; its log has the cause");
+HttpResponse check_health(ApiContext& context, const HttpRequest& request) {
+  // The route needs no token, so the messages name neither the worker nor the store.
+  if (context.state != WorkerState::kServing) throw_unavailable("the worker is shutting down");
+  if (!can_use_store(context, request.is_trusted))
+    throw_unavailable("the worker cannot use its store; its log has the cause");
   return create_json_response({{"status", "ok"}});
 }
 

@@ -24,6 +24,7 @@ class JobEngine::Implementation {
         scanner_(services, resources.options.identity, resources.memory_budget,
                  [this](const JobRecord& record) { adopt_job(record.id, record.checksum); }) {
     resources.event_loop.start([this](double elapsed) {
+      if (!hosts_.empty()) resources.services.worker_directory.mark_busy();
       for (auto entry = hosts_.begin(); entry != hosts_.end();) (entry++)->second->handle_tick(elapsed);
     });
   }

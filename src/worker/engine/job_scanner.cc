@@ -39,7 +39,9 @@ void JobScanner::run_scans(const std::stop_token& stop_token) {
     adoption_charges_.clear();
     try {
       const std::optional<size_t> rank = services_.worker_directory.get_rank();
-      if (!rank || ++idle_seconds <= *rank) continue;
+      if (!rank) continue;
+      const size_t interval_seconds = (*rank + 1) * (services_.worker_directory.is_idle() ? *rank + 1 : 1);
+      if (++idle_seconds < interval_seconds && !services_.worker_directory.has_recent_failed_probe()) continue;
       rank_ = *rank;
       idle_seconds = 0;
       scan_jobs();
@@ -51,6 +53,7 @@ void JobScanner::run_scans(const std::stop_token& stop_token) {
 
 void JobScanner::scan_jobs() {
   const std::vector<std::string> job_ids = services_.job_store.list_unfinished_jobs();
+  if (!job_ids.empty()) services_.worker_directory.mark_busy();
   std::erase_if(scan_counts_, [&](const auto& entry) { return std::ranges::count(job_ids, entry.first) == 0; });
   for (const std::string& job_id : job_ids) {
     const size_t scan_count = ++scan_counts_[job_id];

@@ -13,7 +13,8 @@ namespace exactsplit {
 class MemoryBudget;
 
 // Looks in the store for unfinished jobs whose workers may all be gone. The first worker in address order scans every
-// second, and later ones less often, so the store's load grows only slowly with the cluster.
+// second, and later ones less often, so the store's load grows only slowly with the cluster. A worker that has
+// found a peer unreachable also scans every second.
 class JobScanner {
  public:
   // `adopt_job` is called on the scanner's thread. `memory_budget` must outlive the scanner.

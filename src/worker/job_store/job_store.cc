@@ -20,8 +20,7 @@ constexpr uint64_t kMaxSmallObjectSize = uint64_t{128} << 10;
 constexpr std::chrono::hours kIdleCleanupInterval{1};
 const std::string kRecordPrefix = "records/";
 const std::string kOutcomePrefix = "outcomes/";
-// Precedes the job id in an index key. Workers of release 0.2.0 skip such keys. They would refuse these jobs for good,
-// because they do not know the job key "format".
+// Precedes the job id in the index keys that release 0.3.0 wrote.
 const std::string kIndexVersionPrefix = "2,";
 
 // Returns the job ids that follow `prefix` in the keys of `entries`, the oldest object first.
@@ -87,8 +86,7 @@ bool JobStore::submit_job(const JobRecord& record) {
   }
   // The index entry is a copy of the record, so the two puts need no order: restore_record completes a lone entry.
   const Bytes bytes = encode_job_record(record);
-  auto index_put = std::async(std::launch::async,
-                              [&] { store_.put_if_absent(index_prefix_ + kIndexVersionPrefix + record.id, bytes); });
+  auto index_put = std::async(std::launch::async, [&] { store_.put_if_absent(index_prefix_ + record.id, bytes); });
   const bool is_new = store_.put_if_absent(kRecordPrefix + record.id, bytes);
   index_put.get();
   if (is_new) {

@@ -17,10 +17,16 @@ constexpr seconds kMinExpiryAge{8};
 constexpr int kRenewalsPerExpiry = 4;
 constexpr milliseconds kRenewalIntervalPerWorker{15};
 constexpr milliseconds kMaxLatencyInterval{16000};
+constexpr size_t kMaxIdleRenewalSeconds = 64;
 
 }  // namespace
 
 seconds Lease::get_expiry_age() const { return std::max(kMinExpiryAge, kRenewalsPerExpiry * renewal_interval); }
+
+bool Lease::is_idle(size_t worker_count) const {
+  // The holder's estimate of `worker_count` may be higher.
+  return renewal_interval > 2 * compute_renewal_interval(worker_count, {});
+}
 
 std::string format_incarnation(Incarnation incarnation) { return fmt::format("{:016x}", incarnation); }
 
@@ -49,6 +55,10 @@ seconds compute_renewal_interval(size_t worker_count, milliseconds put_latency) 
   const milliseconds interval = std::max(kRenewalIntervalPerWorker * static_cast<int64_t>(worker_count),
                                          std::min(kRenewalsPerExpiry * put_latency, kMaxLatencyInterval));
   return seconds(std::bit_ceil(static_cast<uint64_t>(std::chrono::ceil<seconds>(interval).count())));
+}
+
+seconds compute_idle_renewal_interval(size_t worker_count) {
+  return seconds(std::min(kMaxIdleRenewalSeconds, std::bit_ceil((worker_count + 1) / 2)));
 }
 
 LeaseListing classify_leases(std::vector<StoreEntry> entries, const WorkerIdentity& own_identity,

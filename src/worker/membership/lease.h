@@ -19,6 +19,8 @@ struct Lease {
 
   // Returns the age at which the lease expires: 8 s or four renewal intervals, whichever is longer.
   [[nodiscard]] std::chrono::seconds get_expiry_age() const;
+  // Returns whether a worker with a job would renew more often, if the pool has `worker_count` workers.
+  [[nodiscard]] bool is_idle(size_t worker_count) const;
   bool operator==(const Lease&) const = default;
 };
 
@@ -32,6 +34,9 @@ std::string format_incarnation(Incarnation incarnation);
 
 // Returns a power of two of at least 1 s, 15 ms x `worker_count`, and 4 x `put_latency` up to 16 s.
 std::chrono::seconds compute_renewal_interval(size_t worker_count, std::chrono::milliseconds put_latency);
+
+// The same for a worker that has no job: a power of two of at least 0.5 s x `worker_count`, up to 64 s.
+std::chrono::seconds compute_idle_renewal_interval(size_t worker_count);
 
 struct LeaseListing {
   std::vector<Lease> fresh_leases;          // One for each api_address, in that order.

@@ -1,6 +1,7 @@
 #include "worker/membership/worker_directory.h"
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 #include "worker/process/log.h"
@@ -22,13 +23,19 @@ constexpr size_t kMaxRemovalsPerListing = 4;
 // (journal/one-machine-scale.md).
 constexpr size_t kWorkersPerSampledLease = 16;
 constexpr size_t kMinSampleSize = 6;
+constexpr seconds kFailedProbeRetention{10};
+
+// Returns the first hexadecimal digit of the incarnation.
+size_t get_sample_index(const WorkerIdentity& worker) { return worker.incarnation >> 60; }
 
 }  // namespace
 
-WorkerDirectory::WorkerDirectory(Store& store, const std::string& pool_id, WorkerIdentity identity)
+WorkerDirectory::WorkerDirectory(Store& store, const std::string& pool_id, WorkerIdentity identity,
+                                 milliseconds idle_delay)
     : store_(store),
       key_prefix_("leases/" + pool_id + ","),
       identity_(std::move(identity)),
+      idle_delay_(idle_delay),
       renewal_task_("renew the lease", [this] { return renew_lease(); }),
       maintenance_task_("list and remove leases", [this] { return maintain_leases(); }) {}
 
@@ -72,15 +79,17 @@ bool WorkerDirectory::has_overdue_write() {
 
 milliseconds WorkerDirectory::renew_lease() {
   if (has_overdue_write()) return kOverdueWriteCheckInterval;
-  const Lease lease{identity_, compute_renewal_interval(worker_count_, put_latency_)};
+  const Lease busy_lease{identity_, compute_renewal_interval(worker_count_, put_latency_)};
+  const Lease idle_lease{identity_, compute_idle_renewal_interval(worker_count_)};
+  const Lease& lease = is_idle() && idle_lease.renewal_interval > busy_lease.renewal_interval ? idle_lease : busy_lease;
   const std::string key = key_prefix_ + encode_lease_name(lease);
-  const bool is_new_key = own_keys_.insert(key).second;
+  own_keys_.insert(key);
   const Clock::time_point start_time = Clock::now();
   store_.overwrite(key, "");
   put_latency_ = std::chrono::duration_cast<milliseconds>(Clock::now() - start_time);
-  record_renewal(lease);
+  record_renewal(lease, busy_lease);
   // A listing is not atomic, so the key of an earlier interval stays until the second renewal of its successor.
-  if (!is_new_key) {
+  if (std::exchange(last_key_, key) == key) {
     for (const std::string& own_key : own_keys_) {
       if (own_key != key) store_.remove(own_key);
     }
@@ -92,7 +101,7 @@ milliseconds WorkerDirectory::renew_lease() {
 
 // A late renewal may mean a store outage, in which no worker could renew. The delay is not counted against the other
 // leases until they have had one expiry period to renew.
-void WorkerDirectory::record_renewal(const Lease& lease) {
+void WorkerDirectory::record_renewal(const Lease& lease, const Lease& busy_lease) {
   const std::scoped_lock lock(mutex_);
   const Clock::time_point now = Clock::now();
   if (now >= outage_allowance_end_) outage_duration_ = {};
@@ -101,12 +110,53 @@ void WorkerDirectory::record_renewal(const Lease& lease) {
     outage_allowance_end_ = now + lease.get_expiry_age();
   }
   renewal_deadline_ = now + lease.renewal_interval;
-  lease_expiry_time_ = now + lease.get_expiry_age();
+  lease_expiry_time_ = *renewal_deadline_ + busy_lease.get_expiry_age() - busy_lease.renewal_interval;
 }
 
 bool WorkerDirectory::has_fresh_lease() const {
   const std::scoped_lock lock(mutex_);
   return Clock::now() < lease_expiry_time_;
+}
+
+void WorkerDirectory::mark_busy() {
+  const Clock::time_point now = Clock::now();
+  if (idle_time_.exchange(now + idle_delay_) <= now) renewal_task_.wake();
+}
+
+bool WorkerDirectory::is_idle() const { return Clock::now() >= idle_time_.load(); }
+
+// The workers of each large sample form a ring, because they know only each other. All others form one further ring.
+std::vector<WorkerIdentity> WorkerDirectory::list_successors() const {
+  if (!Lease{identity_, compute_idle_renewal_interval(worker_count_)}.is_idle(worker_count_)) return {};
+  const std::scoped_lock lock(mutex_);
+  std::array<size_t, kWorkersPerSampledLease> sample_sizes{};
+  for (const Lease& lease : ring_leases_) ++sample_sizes[get_sample_index(lease.identity)];
+  const auto get_ring_index = [&](const WorkerIdentity& worker) {
+    return sample_sizes[get_sample_index(worker)] >= kMinSampleSize ? get_sample_index(worker) : sample_sizes.size();
+  };
+  std::vector<WorkerIdentity> workers;
+  for (const auto& [worker, interval] : ring_leases_) {
+    if (worker != identity_ && get_ring_index(worker) == get_ring_index(identity_)) workers.push_back(worker);
+  }
+  std::ranges::sort(workers, {}, [this](const auto& worker) { return worker.incarnation - identity_.incarnation; });
+  return workers;
+}
+
+void WorkerDirectory::record_failed_probe() {
+  failed_probe_time_ = Clock::now();
+  mark_busy();
+}
+
+bool WorkerDirectory::has_recent_failed_probe() const {
+  return Clock::now() - kFailedProbeRetention < failed_probe_time_.load();
+}
+
+void WorkerDirectory::remove_idle_lease(const WorkerIdentity& identity) {
+  for (const StoreEntry& entry : store_.list(key_prefix_ + format_incarnation(identity.incarnation))) {
+    const std::optional<Lease> lease = decode_lease_name(std::string_view(entry.key).substr(key_prefix_.size()));
+    if (lease && lease->is_idle(worker_count_)) store_.remove(entry.key);
+  }
+  if (!estimate_pool_size()) list_workers({});
 }
 
 milliseconds WorkerDirectory::get_outage_allowance() const {
@@ -145,6 +195,7 @@ std::vector<Lease> WorkerDirectory::list_fresh_leases(const std::string& name_pr
   const std::scoped_lock lock(mutex_);
   std::ranges::sample(listing.obsolete_names, std::back_inserter(obsolete_names_), kMaxRemovalsPerListing,
                       std::minstd_rand(std::random_device()()));
+  ring_leases_ = listing.fresh_leases;
   return std::move(listing.fresh_leases);
 }
 

@@ -22,8 +22,9 @@ class Store;
 // renews the lease, through store outages too, and removes expired leases. Thread-safe.
 class WorkerDirectory {
  public:
-  // `store` must outlive the directory.
-  WorkerDirectory(Store& store, const std::string& pool_id, WorkerIdentity identity);
+  // `store` must outlive the directory. The worker becomes idle `idle_delay` after its start or after mark_busy.
+  WorkerDirectory(Store& store, const std::string& pool_id, WorkerIdentity identity,
+                  std::chrono::milliseconds idle_delay = std::chrono::seconds(60));
   // Calls release_lease.
   ~WorkerDirectory();
 
@@ -33,8 +34,20 @@ class WorkerDirectory {
   // Stops renewing the lease and removes it, so that no new plan includes this worker.
   void release_lease();
 
-  // Returns false if renewals have failed or stalled for the lease's expiry age. Does not block.
+  // Returns false if renewals have failed or stalled for the expiry age of a busy worker's lease. Does not block.
   [[nodiscard]] bool has_fresh_lease() const;
+
+  // An idle worker renews its lease rarely. Neither method blocks.
+  void mark_busy();
+  [[nodiscard]] bool is_idle() const;
+
+  // For LeaseMonitor. Returns the other workers of this one's ring, in ring order, or none if the pool is too small for
+  // idle leases. Does not block.
+  [[nodiscard]] std::vector<WorkerIdentity> list_successors() const;
+  void record_failed_probe();
+  [[nodiscard]] bool has_recent_failed_probe() const;
+  // Keeps the lease of a busy worker, which recovery counts toward a majority. Throws kUnavailable.
+  void remove_idle_lease(const WorkerIdentity& identity);
 
   // Registers a durable write, which is pending until the result is destroyed. While one has been pending for longer
   // than `timeout`, the lease is not renewed, so that other workers resume this worker's jobs. Does not block.
@@ -66,7 +79,7 @@ class WorkerDirectory {
   std::chrono::milliseconds maintain_leases();
 
   bool has_overdue_write();
-  void record_renewal(const Lease& lease);
+  void record_renewal(const Lease& lease, const Lease& busy_lease);
   [[nodiscard]] std::chrono::milliseconds get_outage_allowance() const;
   [[nodiscard]] bool has_listing(Clock::time_point call_time, std::chrono::milliseconds max_age) const;
   // Lists the leases whose names start with `name_prefix`, and queues some obsolete ones for removal.
@@ -80,18 +93,23 @@ class WorkerDirectory {
   Store& store_;
   const std::string key_prefix_;
   const WorkerIdentity identity_;
+  const std::chrono::milliseconds idle_delay_;
+  std::atomic<Clock::time_point> idle_time_ = Clock::now() + idle_delay_;
+  std::atomic<Clock::time_point> failed_probe_time_ = Clock::time_point::min();
   std::atomic<size_t> worker_count_ = 1;
   std::atomic<bool> holds_lease_ = false;
 
   // Used by one thread at a time: the renewal thread while it runs.
   std::chrono::milliseconds put_latency_{0};
   std::set<std::string> own_keys_;
+  std::string last_key_;
 
   std::mutex listing_mutex_;                  // Held during a listing. Acquired before mutex_.
   Clock::time_point next_idle_listing_time_;  // Used by the maintenance thread.
 
   mutable std::mutex mutex_;         // Guards the members below. Never held during I/O.
   std::vector<Lease> fresh_leases_;  // Of the last complete listing.
+  std::vector<Lease> ring_leases_;   // Of the last listing, which may be a sample.
   std::vector<std::string> obsolete_names_;
   std::optional<size_t> rank_;
   std::vector<std::weak_ptr<const Clock::time_point>> write_deadlines_;

@@ -18,6 +18,7 @@
 #include "worker/api/routes.h"
 #include "worker/job_store/job_store.h"
 #include "worker/job_store/store_check.h"
+#include "worker/membership/lease_monitor.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/exit_deadline.h"
 #include "worker/process/log.h"
@@ -101,6 +102,15 @@ class Worker {
   }
 
  private:
+  [[nodiscard]] bool is_reachable(const WorkerIdentity& worker) const {
+    try {
+      return nlohmann::json::parse(peer_client_.send_request(worker, {.path = "/v1/workers/self"})).at("incarnation") ==
+             format_incarnation(worker.incarnation);
+    } catch (const std::exception&) {
+      return false;
+    }
+  }
+
   std::optional<ExitDeadline> stop_deadline_;  // Destroyed last.
   const Credentials credentials_;
   const std::string pool_id_;
@@ -112,6 +122,7 @@ class Worker {
   ObjectRelay object_relay_;
   JobStore job_store_;
   WorkerDirectory worker_directory_;
+  LeaseMonitor lease_monitor_{worker_directory_, std::bind_front(&Worker::is_reachable, this)};
   const FileInspector file_inspector_;
   InventoryService inventory_service_;
   std::unique_ptr<JobEngine> engine_;

@@ -143,6 +143,29 @@ TEST_P(HttpTest, ReportsUnavailableAfterServerStops) {
 
 INSTANTIATE_TEST_SUITE_P(Tls, HttpTest, testing::Bool());
 
+TEST(HttpServerTest, ServesOnlyRoutesWithoutTokenToUntrustedPlaintext) {
+  HttpServer server(kAnyLoopbackPort, get_test_credentials(), {.requires_tls = true});
+  const auto handler = [](const HttpRequest& request) {
+    EXPECT_EQ(std::pair(request.path, request.is_trusted), std::pair(std::string("/healthz"), false));
+    return HttpResponse();
+  };
+  server.add_route({"GET", "/healthz", handler, 0, /*requires_token=*/false});
+  server.add_route({"GET", "/jobs", handler});
+  server.start();
+  const auto send_requests = [&](const Bytes& requests) {
+    RawClient client(server.get_port());
+    client.write_bytes(requests);
+    return client.read_until_closed();
+  };
+  const Bytes token_request =
+      "GET /jobs HTTP/1.1\r\nAuthorization: Bearer " + get_test_credentials().token + "\r\n\r\n";
+  const Bytes response = send_requests("GET /healthz HTTP/1.1\r\n\r\n" + token_request);
+  EXPECT_TRUE(response.starts_with("HTTP/1.1 200") && response.rfind("HTTP/") == 0) << response;
+  for (const Bytes& request : {token_request, Bytes("POST /healthz HTTP/1.1\r\n\r\n"), Bytes("text\r\n\r\n")}) {
+    EXPECT_EQ(send_requests(request), "") << request;
+  }
+}
+
 TEST(HttpServerTest, RefusesPlaintextAndUntrustedCertificatesWhenTlsIsRequired) {
   HttpServer server(kAnyLoopbackPort, get_test_credentials(), {.requires_tls = true});
   server.start();

@@ -6,6 +6,7 @@
 #include "unit/wait_until.h"
 #include "unit/worker/service_fixture.h"
 #include "worker/job_store/store_check.h"
+#include "worker/membership/lease_monitor.h"
 
 namespace exactsplit {
 namespace {
@@ -110,6 +111,32 @@ TEST_F(WorkerDirectoryTest, RemovesLeaseOfTerminatedPeer) {
   workers_.remove_lease(kPeerLease.identity);
   EXPECT_THAT(workers_.list_workers(1h), ElementsAre(kOwnLease.identity));
   EXPECT_TRUE(wait_for_lease_count(1));
+}
+
+TEST_F(WorkerDirectoryTest, RenewsRarelyWhileIdleAndAtOnceWhenBusy) {
+  for (int index = 2; index <= 64; ++index) write_lease({create_identity(index, index), 3600s});
+  WorkerDirectory workers(*store_, "pool", create_identity(UINT64_MAX, 1), /*idle_delay=*/2s);
+  const auto has_lease = [&](std::chrono::seconds interval) {
+    return store_->contains("leases/pool," + encode_lease_name({workers.get_identity(), interval}));
+  };
+  workers.acquire_lease();
+  ASSERT_TRUE(wait_until([&] { return has_lease(32s); }));
+  store_->remove("leases/pool," + encode_lease_name({workers.get_identity(), 1s}));
+  workers.mark_busy();
+  EXPECT_TRUE(wait_until([&] { return !has_lease(32s); }));
+}
+
+TEST_F(WorkerDirectoryTest, MonitorRemovesIdleLeasesOfUnreachableSuccessors) {
+  // The second worker is busy, and the fourth is the first reachable one.
+  std::vector<WorkerIdentity> peers;
+  for (uint64_t index = 1; index <= 8; ++index) {
+    peers.push_back(create_identity(index << 60, 1 + static_cast<int>(index)));
+    write_lease({peers.back(), index == 2 ? 2s : 64s});
+  }
+  workers_.acquire_lease();
+  const LeaseMonitor monitor(workers_, [&](const WorkerIdentity& worker) { return worker == peers[3]; }, 10ms);
+  ASSERT_TRUE(wait_until([&] { return workers_.list_workers(0ms).size() == 7; }));
+  EXPECT_THAT(workers_.list_successors(), ElementsAre(peers[1], peers[3], peers[4], peers[5], peers[6], peers[7]));
 }
 
 TEST_F(WorkerDirectoryTest, RemovesOlderIncarnationAtOwnAddress) {
