@@ -95,6 +95,7 @@ def test_refuses_confounding_that_is_spread_over_features(cluster, tmp_path, has
     random = np.random.default_rng(1)
     features = draw_features(random, 10_000, 0)
     risk = compute_risk(features)
+    features[:20] = np.where(features[:20] > 1, np.nan, features[:20].round())
     treatments, labels = random.binomial(1, [compute_sigmoid(0.7 * risk), compute_sigmoid(risk - 2)])
     strata = random.integers(0, 3, 10_000) if has_strata else None
     policy_path, _ = save_policy(cluster, write_rows(tmp_path, features, treatments, labels, strata))
@@ -102,6 +103,13 @@ def test_refuses_confounding_that_is_spread_over_features(cluster, tmp_path, has
     message = run_command("evaluate", *arguments, "--workers", 1, exit_code=2).stderr
     assert 'columns together: they predict a higher positive rate for the rows of treatment "1"' in message
 
+    # The same rows, in another order and as text.
     order = random.permutation(10_000)
-    write_rows(tmp_path, features[:, order], treatments[order], labels[order], strata[order] if has_strata else None)
+    write_rows(
+        tmp_path,
+        features[:, order].astype(float).astype(str),
+        treatments[order],
+        labels[order],
+        strata[order] if has_strata else None,
+    )
     assert message.splitlines()[-1] in run_command("report", *arguments, "--workers", 3, exit_code=2).stderr

@@ -1,7 +1,10 @@
 #include "jobs/evaluate/outcome_scores.h"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 
+#include "binning/numeric_binner.h"
 #include "jobs/memory_demand.h"
 #include "jobs/row_chunks.h"
 #include "model/job.h"
@@ -55,22 +58,32 @@ OutcomeScorer::OutcomeScorer(const JobContext& context, const ColumnCheck& check
   reserve_job_memory(context, demand);
 }
 
-// The order of the columns is fixed, so the rounding of a row's sums does not depend on the shards.
-std::vector<GroupEffect> OutcomeScorer::sum_effects(RowRange rows) const {
-  std::vector<GroupEffect> sums(rows.size());
-  for (size_t index = 0; index < columns_.size(); ++index) {
-    const std::span<const CellKey> first_keys = columns_[index].first_keys;
-    const GroupEffect* groups = columns_[index].groups.data();
-    read_cell_keys(*context_.dataset, check_.column_names[index], rows, [&](uint64_t offset, auto keys) {
-      GroupEffect* sum = &sums[offset];
-      for (const CellKey key : keys) {
-        const GroupEffect group = groups[find_group(first_keys, key)];
-        *sum = {sum->effect + group.effect, sum->weight + group.weight};
-        ++sum;
-      }
-    });
+void OutcomeScorer::add_effects(size_t column_index, RowRange rows, std::span<GroupEffect> sums) const {
+  const ColumnEffects& column = columns_[column_index];
+  const auto add_keys = [&](uint64_t offset, std::span<const CellKey> keys) {
+    for (const CellKey key : keys) sums[offset++] += column.groups[find_group(column.first_keys, key)];
+  };
+
+  // The binner finds the same groups as find_group does, with SIMD instructions.
+  std::vector<double> edges;
+  std::vector<GroupEffect> bin_groups;
+  for (size_t index = 0; index < column.groups.size(); ++index) {
+    if (get_cell_kind(column.first_keys[index]) != CellKind::kNumber) continue;
+    if (!bin_groups.empty()) edges.push_back(std::nextafter(decode_number_key(column.first_keys[index]), -HUGE_VAL));
+    bin_groups.push_back(column.groups[index]);
   }
-  return sums;
+  bin_groups.resize(edges.size() + 2, column.groups.front());  // Missing values have the least key.
+  const NumericBinner binner(edges);
+  std::array<uint16_t, kMaxBatchRows> bins{};
+  const auto add_numbers = [&](uint64_t offset, NumericBatch batch) {
+    const auto add_batch = [&](auto values) {
+      binner.bin_values(values, bins);
+      GroupEffect* sum = &sums[offset];
+      for (const uint16_t bin : std::span(bins).first(values.size())) *sum++ += bin_groups[bin];
+    };
+    std::visit(add_batch, batch);
+  };
+  read_cell_keys(*context_.dataset, check_.column_names[column_index], rows, add_keys, add_numbers);
 }
 
 Counters OutcomeScorer::count_shard(RowRange shard) const {
@@ -78,8 +91,11 @@ Counters OutcomeScorer::count_shard(RowRange shard) const {
   const std::vector<uint8_t> stratum_indices = check_.list_stratum_indices(context_, shard);
   const size_t class_count = context_.job->settings.get_class_count();
   const auto count_chunk = [&](RowRange rows, Counters& counters) {
+    // The order of the columns is fixed, so the rounding of a row's sums does not depend on the shards.
+    std::vector<GroupEffect> sums(rows.size());
+    for (size_t index = 0; index < columns_.size(); ++index) add_effects(index, rows, sums);
     size_t offset = rows.begin - shard.begin;
-    for (const GroupEffect sum : sum_effects(rows)) {
+    for (const GroupEffect sum : sums) {
       const size_t first_index = stratum_indices.empty() ? 0 : stratum_indices[offset] * class_count;
       const uint8_t row_class = (*classes)[offset++];
       if (row_class == kFilteredRowClass) continue;

@@ -30,8 +30,8 @@ class OutcomeScorer {
     std::vector<GroupEffect> groups;
   };
 
-  // Returns the sum of the GroupEffects of each of `rows`. Those of filtered rows are unspecified.
-  [[nodiscard]] std::vector<GroupEffect> sum_effects(RowRange rows) const;
+  // Adds one column's GroupEffect to the element of `sums` for each of `rows`. That of a filtered row is unspecified.
+  void add_effects(size_t column_index, RowRange rows, std::span<GroupEffect> sums) const;
 
   const JobContext& context_;
   const ColumnCheck& check_;

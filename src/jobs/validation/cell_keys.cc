@@ -59,7 +59,8 @@ CellKey convert_text(std::string_view text, char decimal_separator) {
 
 class CellKeySink final : public ColumnSink {
  public:
-  explicit CellKeySink(const CellKeyConsumer& consume) : consume_(consume) {}
+  CellKeySink(const CellKeyConsumer& consume, const NumericConsumer& consume_numbers)
+      : consume_(consume), consume_numbers_(consume_numbers) {}
 
   [[nodiscard]] bool is_numeric() const override { return true; }
   [[nodiscard]] bool accepts_timestamps() const override { return true; }
@@ -69,8 +70,15 @@ class CellKeySink final : public ColumnSink {
   }
 
   void append_numbers(NumericBatch values) override {
-    std::visit([this](auto numbers) { append_cells(numbers, [](double number) { return convert_number(number); }); },
-               values);
+    const auto append_batch = [this](auto numbers) {
+      if (!consume_numbers_) return append_cells(numbers, [](double number) { return convert_number(number); });
+      for (size_t offset = 0; offset < numbers.size(); offset += kMaxBatchRows) {
+        consume_numbers_(row_offset_ + offset,
+                         numbers.subspan(offset, std::min(kMaxBatchRows, numbers.size() - offset)));
+      }
+      row_offset_ += numbers.size();
+    };
+    std::visit(append_batch, values);
   }
 
   void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override {
@@ -100,6 +108,7 @@ class CellKeySink final : public ColumnSink {
   }
 
   const CellKeyConsumer& consume_;
+  const NumericConsumer& consume_numbers_;
   uint64_t row_offset_ = 0;
   std::array<CellKey, kMaxCellKeyBatchRows> keys_{};
   std::span<const std::string_view> dictionary_;
@@ -109,21 +118,23 @@ class CellKeySink final : public ColumnSink {
 
 }  // namespace
 
+double decode_number_key(CellKey key) {
+  const uint64_t ordered_bits = key << 2;
+  return std::bit_cast<double>((ordered_bits & kSignBit) != 0 ? ordered_bits ^ kSignBit : ~ordered_bits);
+}
+
 std::string format_cell_key(CellKey key) {
-  const uint64_t shifted_payload = key << 2;
-  if (get_cell_kind(key) == CellKind::kNumber) {
-    const uint64_t bits = (shifted_payload & kSignBit) != 0 ? shifted_payload ^ kSignBit : ~shifted_payload;
-    return format_number(std::bit_cast<double>(bits));
-  }
-  const std::chrono::days day(static_cast<int64_t>(shifted_payload >> 2 >> kHourBitCount) - kDayOffset);
+  if (get_cell_kind(key) == CellKind::kNumber) return format_number(decode_number_key(key));
+  const uint64_t payload = key - create_key(CellKind::kTime, 0);
+  const std::chrono::days day(static_cast<int64_t>(payload >> kHourBitCount) - kDayOffset);
   const uint64_t hour = key % (1U << kHourBitCount);
   const std::string date = fmt::format("{:%F}", std::chrono::sys_seconds(day));
   return hour == 0 ? date : fmt::format("{}T{:02}:00:00", date, hour);
 }
 
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
-                    const CellKeyConsumer& consume) {
-  CellKeySink sink(consume);
+                    const CellKeyConsumer& consume, const NumericConsumer& consume_numbers) {
+  CellKeySink sink(consume, consume_numbers);
   dataset.read_cells(column_name, rows, sink);
 }
 

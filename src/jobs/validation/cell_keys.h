@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/range_set.h"
+#include "input/column_values.h"
 
 namespace exactsplit {
 
@@ -25,6 +26,9 @@ inline constexpr size_t kMaxCellKeyBatchRows = 1024;
 
 inline CellKind get_cell_kind(CellKey key) { return static_cast<CellKind>(key >> kCellKindShift); }
 
+// Returns the least number that has `key`.
+double decode_number_key(CellKey key);
+
 // Returns the least number or time that has `key`, as the value of a filter.
 std::string format_cell_key(CellKey key);
 
@@ -32,8 +36,9 @@ std::string format_cell_key(CellKey key);
 using CellKeyConsumer = std::function<void(uint64_t offset, std::span<const CellKey> keys)>;
 
 // Passes the keys of `rows` to `consume` in row order. No cell is invalid, so it throws only for unreadable files and
-// columns, as Dataset's reads do. Thread-safe.
+// columns, as Dataset's reads do. If `consume_numbers` is set, it gets the cells that are stored as numbers instead.
+// Thread-safe.
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
-                    const CellKeyConsumer& consume);
+                    const CellKeyConsumer& consume, const NumericConsumer& consume_numbers = {});
 
 }  // namespace exactsplit

@@ -16,6 +16,8 @@ namespace exactsplit {
 struct GroupEffect {
   float effect = 0;
   float weight = 0;
+
+  void operator+=(GroupEffect other) { *this = {effect + other.effect, weight + other.weight}; }
 };
 
 // Returns the label minus the positive rate of the same stratum and treatment. Both the result and `totals` are indexed
