@@ -65,6 +65,11 @@ def draw_small_treatments(random):
     return features, treatments, random.binomial(1, 0.02 + 0.9 * features.mean(0))
 
 
+def draw_small_control(random):
+    features, _, labels = draw_small_treatments(random)
+    return features, random.permutation(np.arange(3000) >= 30).astype(int), labels
+
+
 def draw_stratified(random):
     """The features, the treated share and the base rate all differ between the strata."""
     features = draw_features(random, 3000, 0.5)
@@ -74,7 +79,8 @@ def draw_stratified(random):
 
 
 @pytest.mark.parametrize(
-    "draw_rows", [draw_independent, draw_correlated, draw_heterogeneous, draw_small_treatments, draw_stratified]
+    "draw_rows",
+    [draw_independent, draw_correlated, draw_heterogeneous, draw_small_treatments, draw_small_control, draw_stratified],
 )
 def test_refuses_under_1_in_500_randomized_inputs(cluster, tmp_path, draw_rows):
     features, *other_columns = draw_rows(np.random.default_rng(0))
@@ -113,3 +119,15 @@ def test_refuses_confounding_that_is_spread_over_features(cluster, tmp_path, has
         strata[order] if has_strata else None,
     )
     assert message.splitlines()[-1] in run_command("report", *arguments, "--workers", 3, exit_code=2).stderr
+
+
+@pytest.mark.parametrize(("label_slope", "exit_code"), [(0.8, 2), (0, 0)])
+def test_refuses_predictable_control_if_rare_label_depends_on_same_features(cluster, tmp_path, label_slope, exit_code):
+    """The positives are too few to estimate the outcome effects."""
+    random = np.random.default_rng(2)
+    features = draw_features(random, 3000, 0)
+    risk = compute_risk(features)
+    treatments, labels = random.binomial(1, [compute_sigmoid(risk), compute_sigmoid(label_slope * risk - 3)])
+    policy_path, _ = save_policy(cluster, write_rows(tmp_path, features, treatments, labels))
+    message = run_command("evaluate", policy_path, tmp_path / "data", *cluster.arguments, exit_code=exit_code).stderr
+    assert ("which rows are in the control" in message) == (exit_code == 2)

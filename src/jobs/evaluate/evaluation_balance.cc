@@ -73,7 +73,9 @@ void EvaluationBalance::apply_schema_decision(const ResultEntries& decision) {
 }
 
 std::unique_ptr<Step> EvaluationBalance::create_column_step(ProgressRange progress) {
-  check_.summarize_column = [this](std::span<const KeyBin> bins) { return summarize_column_effects(totals_, bins); };
+  check_.summarize_column = [this](std::span<const KeyBin> bins) {
+    return summarize_column_effects(totals_, policy_.settings.get_class_count(), bins);
+  };
   return check_.create_step(context_, progress);
 }
 
@@ -85,21 +87,24 @@ void EvaluationBalance::apply_column_decision(const ResultEntries& decision) {
 std::unique_ptr<Step> EvaluationBalance::create_joint_step(ProgressRange progress) const {
   if (!scorer_) return nullptr;
   return std::make_unique<CounterStep>("confounding", progress,
-                                       std::bind_front(&OutcomeScorer::count_shard, &scorer_.value()));
+                                       std::bind_front(&JointScorer::count_shard, &scorer_.value()));
 }
 
 void EvaluationBalance::apply_joint_decision(const ResultEntries& decision) {
   const std::optional<JointImbalance> imbalance = scorer_.value().find_imbalance(CounterStep::read_decision(decision));
   scorer_.reset();
   if (!imbalance) return;
-  const std::vector<std::string>& treatments = policy_.settings.treatment.values;
+  const std::string finding =
+      imbalance->treatment
+          ? fmt::format("a {} positive rate for the rows of treatment {} than for those of the control",
+                        imbalance->z_score > 0 ? "higher" : "lower",
+                        quote_text(policy_.settings.treatment.values[*imbalance->treatment]))
+          : "the label and which rows are in the control";
   throw_refused(
-      "cannot estimate uplift: treatment assignment depends on the {} checked columns together: they predict a {} "
-      "positive rate for the rows of treatment {} than for those of the control (z={:.1f}); remove any column that was "
-      "measured after the treatment from the job; otherwise filter the input to rows whose treatment was randomized "
-      "with the same probabilities ({} skips this check)",
-      check_.column_names.size(), imbalance->z_score > 0 ? "higher" : "lower",
-      quote_text(treatments[imbalance->treatment]), imbalance->z_score, kEvaluationOption);
+      "cannot estimate uplift: treatment assignment depends on the {} checked columns together: they predict {} "
+      "(z={:.1f}); remove any column that was measured after the treatment from the job; otherwise filter the input to "
+      "rows whose treatment was randomized with the same probabilities ({} skips this check)",
+      check_.column_names.size(), finding, imbalance->z_score, kEvaluationOption);
 }
 
 void check_decision_balance(const Policy& policy, const DecisionCounts& counts) {

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "jobs/decision_counts.h"
-#include "jobs/evaluate/outcome_scores.h"
+#include "jobs/evaluate/joint_scorer.h"
 
 namespace exactsplit {
 
@@ -41,7 +41,7 @@ class EvaluationBalance {
   Counters totals_;
   ColumnCheck check_;
   std::vector<std::string> unchecked_columns_;
-  std::optional<OutcomeScorer> scorer_;
+  std::optional<JointScorer> scorer_;
 };
 
 // Throws kRefused if the treatment is confounded with the leaves of a stratum, or with the selection of a cutoff within

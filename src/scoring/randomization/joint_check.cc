@@ -9,6 +9,9 @@ namespace {
 // Each group is shrunk by this share of all rows, so that small groups give the scores no heavy tail.
 constexpr double kPriorRowFraction = 1.0 / 64;
 constexpr double kMinSquaredZScore = 20;
+// Each pair of rows enters the propensity statistic twice, which up to doubles its variance.
+constexpr double kMinSquaredPropensityZScore = 2 * kMinSquaredZScore;
+constexpr double kMinSquaredCorrelationZScore = 9;
 // In standard errors of the uplift. It is below 1 because the noise of the scores hides most of the bias.
 constexpr double kMinExplainedBias = 0.25;
 
@@ -27,70 +30,18 @@ struct Moments {
 
 class ScoreTable {
  public:
-  ScoreTable(CountSpan totals, CountSpan counters) : totals_(totals), counters_(counters) {}
+  ScoreTable(CountSpan totals, CountSpan counters, size_t class_count)
+      : totals_(totals), counters_(counters), class_count_(class_count) {}
 
-  // `index` is that of the treatment's negative class in `totals`.
-  [[nodiscard]] Moments get_treatment_moments(size_t index) const {
-    return get_moments(index) + get_moments(index + 1);
-  }
-
-  // Returns the correlation of score and label within strata and treatments.
-  [[nodiscard]] double compute_label_correlation() const {
-    const std::vector<double> residuals = compute_label_residuals(totals_);
-    double product_sum = 0;
-    double score_square_sum = 0;
-    double label_square_sum = 0;
-    for (size_t index = 0; index < totals_.size(); ++index) {
-      if (totals_[index] == 0) continue;
-      const Moments moments = get_moments(index);
-      product_sum += residuals[index] * moments.sum;
-      label_square_sum += residuals[index] * residuals[index] * moments.row_count;
-      const double mean = get_treatment_moments(index / 2 * 2).compute_mean();
-      score_square_sum += moments.square_sum - mean * moments.sum;
-    }
-    return score_square_sum * label_square_sum > 0 ? product_sum / std::sqrt(score_square_sum * label_square_sum) : 0;
-  }
-
- private:
-  [[nodiscard]] Moments get_moments(size_t index) const {
-    const CountSpan counters = counters_.subspan(index * ScoreSums::kCounterCount);
-    return {static_cast<double>(totals_[index]), static_cast<double>(static_cast<int64_t>(counters[0])),
-            std::ldexp(static_cast<double>(counters[1]), ScoreSums::kLowBitCount) + static_cast<double>(counters[2])};
-  }
-
-  CountSpan totals_;
-  CountSpan counters_;
-};
-
-}  // namespace
-
-std::vector<double> compute_label_residuals(CountSpan totals) {
-  std::vector<double> residuals(totals.size());
-  for (size_t index = 0; index < totals.size(); index += 2) {
-    const uint64_t row_count = std::max<uint64_t>(1, totals[index] + totals[index + 1]);
-    const double rate = static_cast<double>(totals[index + 1]) / static_cast<double>(row_count);
-    residuals[index] = -rate;
-    residuals[index + 1] = 1 - rate;
-  }
-  return residuals;
-}
-
-GroupEffect compute_group_effect(CountSpan counts, std::span<const double> residuals, uint64_t row_count) {
-  const double residual_sum = std::inner_product(counts.begin(), counts.end(), residuals.begin(), 0.0);
-  const double weight =
-      1 / (static_cast<double>(count_rows(counts)) + kPriorRowFraction * static_cast<double>(row_count));
-  return {static_cast<float>(residual_sum * weight), static_cast<float>(weight)};
-}
-
-std::optional<JointImbalance> find_joint_imbalance(CountSpan totals, CountSpan score_counters, size_t class_count) {
-  const ScoreTable table(totals, score_counters);
-  const double correlation = table.compute_label_correlation();
-  for (uint32_t treatment = 1; 2 * size_t{treatment} < class_count; ++treatment) {
+  // Compares the control with the treatments from `begin` to before `end`, within strata.
+  [[nodiscard]] double compute_z_score(size_t begin, size_t end) const {
     double difference = 0;
     double variance = 0;
-    for (size_t first_index = 0; first_index < totals.size(); first_index += class_count) {
-      const Moments control = table.get_treatment_moments(first_index);
-      const Moments treated = table.get_treatment_moments(first_index + 2 * size_t{treatment});
+    for (size_t first_index = 0; first_index < totals_.size(); first_index += class_count_) {
+      const Moments control = get_treatment_moments(first_index);
+      Moments treated;
+      for (size_t index = begin; index < end; ++index)
+        treated = treated + get_treatment_moments(first_index + 2 * index);
       if (control.row_count == 0 || treated.row_count == 0) continue;
       const double weight = control.row_count * treated.row_count / (control.row_count + treated.row_count);
       difference += weight * (treated.compute_mean() - control.compute_mean());
@@ -99,11 +50,92 @@ std::optional<JointImbalance> find_joint_imbalance(CountSpan totals, CountSpan s
           control.compute_variance() / control.row_count + treated.compute_variance() / treated.row_count;
       variance += std::max(weight * (control + treated).compute_variance(), weight * weight * welch_variance);
     }
-    if (variance == 0) continue;
-    const double z_score = difference / std::sqrt(variance);
-    if (z_score * z_score > kMinSquaredZScore && std::abs(z_score) * correlation > kMinExplainedBias) {
+    return variance > 0 ? difference / std::sqrt(variance) : 0;
+  }
+
+  // Returns the correlation of score and label within strata and treatments.
+  [[nodiscard]] double compute_label_correlation() const {
+    const std::vector<Residuals> residuals = compute_residuals(totals_, class_count_);
+    double product_sum = 0;
+    double score_square_sum = 0;
+    double label_square_sum = 0;
+    for (size_t index = 0; index < totals_.size(); ++index) {
+      if (totals_[index] == 0) continue;
+      const Moments moments = get_moments(index);
+      product_sum += residuals[index].outcome * moments.sum;
+      label_square_sum += residuals[index].outcome * residuals[index].outcome * moments.row_count;
+      const double mean = get_treatment_moments(index / 2 * 2).compute_mean();
+      score_square_sum += moments.square_sum - mean * moments.sum;
+    }
+    return score_square_sum * label_square_sum > 0 ? product_sum / std::sqrt(score_square_sum * label_square_sum) : 0;
+  }
+
+ private:
+  // `index` is that of the treatment's negative class in `totals`.
+  [[nodiscard]] Moments get_treatment_moments(size_t index) const {
+    return get_moments(index) + get_moments(index + 1);
+  }
+
+  [[nodiscard]] Moments get_moments(size_t index) const {
+    const CountSpan counters = counters_.subspan(index * ScoreSums::kCounterCount);
+    return {static_cast<double>(totals_[index]), static_cast<double>(static_cast<int64_t>(counters[0])),
+            std::ldexp(static_cast<double>(counters[1]), ScoreSums::kLowBitCount) + static_cast<double>(counters[2])};
+  }
+
+  CountSpan totals_;
+  CountSpan counters_;
+  size_t class_count_;
+};
+
+}  // namespace
+
+std::vector<Residuals> compute_residuals(CountSpan totals, size_t class_count) {
+  const auto compute_share = [](uint64_t part, uint64_t whole) {
+    return static_cast<double>(part) / static_cast<double>(std::max<uint64_t>(1, whole));
+  };
+  std::vector<Residuals> residuals;
+  for (size_t first_index = 0; first_index < totals.size(); first_index += class_count) {
+    const CountSpan counts = totals.subspan(first_index, class_count);
+    const double control_share = compute_share(count_treatment_rows(counts, 0), count_rows(counts));
+    for (uint32_t treatment = 0; treatment < count_treatments(counts); ++treatment) {
+      const double rate = compute_share(counts[2 * treatment + 1], count_treatment_rows(counts, treatment));
+      const double propensity = treatment == 0 ? control_share - 1 : control_share;
+      residuals.insert(residuals.end(), {{-rate, propensity}, {1 - rate, propensity}});
+    }
+  }
+  return residuals;
+}
+
+GroupEffect compute_group_effect(CountSpan counts, std::span<const Residuals> residuals, uint64_t row_count) {
+  Residuals sums;
+  for (size_t index = 0; index < counts.size(); ++index) {
+    sums.outcome += static_cast<double>(counts[index]) * residuals[index].outcome;
+    sums.propensity += static_cast<double>(counts[index]) * residuals[index].propensity;
+  }
+  const double fraction = static_cast<double>(count_rows(counts)) / static_cast<double>(row_count);
+  const double weight = 1 / ((fraction + kPriorRowFraction) * static_cast<double>(row_count));
+  // Residuals sum to 0, so the group's other rows already cancel `fraction` of a row's own.
+  return {static_cast<float>(sums.outcome * weight), static_cast<float>(sums.propensity * weight),
+          static_cast<float>((1 - fraction) * weight)};
+}
+
+std::optional<JointImbalance> find_joint_imbalance(CountSpan totals, CountSpan outcome_sums, CountSpan propensity_sums,
+                                                   size_t class_count) {
+  const ScoreTable outcomes(totals, outcome_sums, class_count);
+  const double outcome_correlation = outcomes.compute_label_correlation();
+  for (uint32_t treatment = 1; treatment < class_count / 2; ++treatment) {
+    const double z_score = outcomes.compute_z_score(treatment, treatment + 1);
+    if (z_score * z_score > kMinSquaredZScore && std::abs(z_score) * outcome_correlation > kMinExplainedBias) {
       return JointImbalance{treatment, z_score};
     }
+  }
+  const ScoreTable propensities(totals, propensity_sums, class_count);
+  const double z_score = propensities.compute_z_score(1, class_count / 2);
+  const double correlation = std::abs(propensities.compute_label_correlation());
+  const bool predicts_label =
+      correlation * correlation * static_cast<double>(count_rows(totals)) > kMinSquaredCorrelationZScore;
+  if (z_score * z_score > kMinSquaredPropensityZScore && z_score * correlation > kMinExplainedBias && predicts_label) {
+    return JointImbalance{std::nullopt, z_score};
   }
   return std::nullopt;
 }

@@ -7,25 +7,32 @@
 
 #include "scoring/class_counts.h"
 
-// The check for confounding that is spread over many columns. It compares the treatments on each row's outcome score:
-// the mean, over the columns, of the label residual of the other rows in the row's group. That is one test however the
-// columns are correlated. See docs/analysis.md#confounded-rows and journal/joint-confounding.md. Thread-safe.
+// The check for confounding that is spread over many columns. Each row gets an outcome score and a propensity score:
+// the mean, over the columns, of a residual of the other rows in the row's group. Comparing the treatments on a score
+// is one test however the columns are correlated. See journal/joint-confounding.md. Thread-safe.
 namespace exactsplit {
 
-// One column adds effect - weight * (the row's own residual) to the score of a row in this group.
-struct GroupEffect {
-  float effect = 0;
-  float weight = 0;
-
-  void operator+=(GroupEffect other) { *this = {effect + other.effect, weight + other.weight}; }
+struct Residuals {
+  double outcome = 0;     // The label minus the positive rate of the row's stratum and treatment.
+  double propensity = 0;  // 0 for the control and else 1, minus the mean of that in the row's stratum.
 };
 
-// Returns the label minus the positive rate of the same stratum and treatment. Both the result and `totals` are indexed
-// by stratum and class.
-std::vector<double> compute_label_residuals(CountSpan totals);
+// One column adds the effect, minus `own_weight` times the row's own residual, to each score of a row in this group.
+struct GroupEffect {
+  float outcome = 0;
+  float propensity = 0;
+  float own_weight = 0;
+
+  void operator+=(const GroupEffect& other) {
+    *this = {outcome + other.outcome, propensity + other.propensity, own_weight + other.own_weight};
+  }
+};
+
+// `totals` are row counts. Both they and the result are indexed by stratum and class.
+std::vector<Residuals> compute_residuals(CountSpan totals, size_t class_count);
 
 // `counts` are those of the group, indexed like `residuals`. `row_count` is that of all groups.
-GroupEffect compute_group_effect(CountSpan counts, std::span<const double> residuals, uint64_t row_count);
+GroupEffect compute_group_effect(CountSpan counts, std::span<const Residuals> residuals, uint64_t row_count);
 
 // Integer sums of scores, so that they do not depend on the order of the rows.
 struct ScoreSums {
@@ -45,12 +52,13 @@ struct ScoreSums {
 };
 
 struct JointImbalance {
-  uint32_t treatment = 0;
-  double z_score = 0;  // Of the treatment's mean score minus the control's, within strata.
+  std::optional<uint32_t> treatment;  // Absent for the propensity score, which pools all but the control.
+  double z_score = 0;                 // Of the treatment's mean score minus the control's, within strata.
 };
 
-// Returns the first treatment that fails the check. `totals` are the row counts by stratum and class, and
-// `score_counters` has ScoreSums::kCounterCount counters for each of them.
-std::optional<JointImbalance> find_joint_imbalance(CountSpan totals, CountSpan score_counters, size_t class_count);
+// Returns the first comparison that fails the check. `totals` are the row counts by stratum and class. The other two
+// have ScoreSums::kCounterCount counters for each of them.
+std::optional<JointImbalance> find_joint_imbalance(CountSpan totals, CountSpan outcome_sums, CountSpan propensity_sums,
+                                                   size_t class_count);
 
 }  // namespace exactsplit

@@ -10,15 +10,15 @@
 namespace exactsplit {
 
 // Returns the encoded GroupEffects of a column. `totals` are the row counts by stratum and class. Thread-safe.
-Bytes summarize_column_effects(CountSpan totals, std::span<const KeyBin> bins);
+Bytes summarize_column_effects(CountSpan totals, size_t class_count, std::span<const KeyBin> bins);
 
-// Computes each row's outcome score (joint_check.h). Thread-safe.
-class OutcomeScorer {
+// Computes each row's scores (joint_check.h). Thread-safe.
+class JointScorer {
  public:
   // `decision` is that of the step of `check`, under summarize_column_effects. The references must outlive the scorer.
-  OutcomeScorer(const JobContext& context, const ColumnCheck& check, const ResultEntries& decision, Counters totals);
+  JointScorer(const JobContext& context, const ColumnCheck& check, const ResultEntries& decision, Counters totals);
 
-  // Returns counters that may be summed over shards: the ScoreSums of each stratum and class.
+  // Returns counters that may be summed over shards: the ScoreSums of each score, stratum and class.
   [[nodiscard]] Counters count_shard(RowRange shard) const;
 
   // Returns the result of find_joint_imbalance for the sums of those counters.
@@ -37,7 +37,7 @@ class OutcomeScorer {
   const ColumnCheck& check_;
   std::vector<ColumnEffects> columns_;  // Like check_.column_names.
   Counters totals_;                     // Row counts by stratum and class.
-  std::vector<double> residuals_;       // Like totals_.
+  std::vector<Residuals> residuals_;    // Like totals_.
 };
 
 }  // namespace exactsplit

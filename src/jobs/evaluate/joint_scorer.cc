@@ -1,4 +1,4 @@
-#include "jobs/evaluate/outcome_scores.h"
+#include "jobs/evaluate/joint_scorer.h"
 
 #include <algorithm>
 #include <array>
@@ -27,38 +27,38 @@ size_t find_group(std::span<const CellKey> first_keys, CellKey key) {
 
 }  // namespace
 
-Bytes summarize_column_effects(CountSpan totals, std::span<const KeyBin> bins) {
-  const std::vector<double> residuals = compute_label_residuals(totals);
+Bytes summarize_column_effects(CountSpan totals, size_t class_count, std::span<const KeyBin> bins) {
+  const std::vector<Residuals> residuals = compute_residuals(totals, class_count);
   const uint64_t row_count = count_rows(totals);
   ByteWriter writer;
   for (const KeyBin& range : merge_into_ranges(bins, kEffectRangeCount)) {
     const GroupEffect group = compute_group_effect(range.counters, residuals, row_count);
     writer.write_fixed(range.first_key);
-    writer.write_fixed(group.effect);
-    writer.write_fixed(group.weight);
+    for (const float value : {group.outcome, group.propensity, group.own_weight}) writer.write_fixed(value);
   }
   return writer.take_bytes();
 }
 
-OutcomeScorer::OutcomeScorer(const JobContext& context, const ColumnCheck& check, const ResultEntries& decision,
-                             Counters totals)
+JointScorer::JointScorer(const JobContext& context, const ColumnCheck& check, const ResultEntries& decision,
+                         Counters totals)
     : context_(context),
       check_(check),
       columns_(check.column_names.size()),
       totals_(std::move(totals)),
-      residuals_(compute_label_residuals(totals_)) {
+      residuals_(compute_residuals(totals_, context.job->settings.get_class_count())) {
   MemoryDemand demand;
   for (size_t index = 0; index < columns_.size(); ++index) {
     for (ByteReader reader(decision.at(index)); !reader.is_at_end();) {
       columns_[index].first_keys.push_back(reader.read_fixed<CellKey>());
-      columns_[index].groups.push_back({reader.read_fixed<float>(), reader.read_fixed<float>()});
+      columns_[index].groups.push_back(
+          {reader.read_fixed<float>(), reader.read_fixed<float>(), reader.read_fixed<float>()});
       demand.edge_count += 2;  // A group takes twice the bytes of an edge.
     }
   }
   reserve_job_memory(context, demand);
 }
 
-void OutcomeScorer::add_effects(size_t column_index, RowRange rows, std::span<GroupEffect> sums) const {
+void JointScorer::add_effects(size_t column_index, RowRange rows, std::span<GroupEffect> sums) const {
   const ColumnEffects& column = columns_[column_index];
   const auto add_keys = [&](uint64_t offset, std::span<const CellKey> keys) {
     for (const CellKey key : keys) sums[offset++] += column.groups[find_group(column.first_keys, key)];
@@ -86,7 +86,7 @@ void OutcomeScorer::add_effects(size_t column_index, RowRange rows, std::span<Gr
   read_cell_keys(*context_.dataset, check_.column_names[column_index], rows, add_keys, add_numbers);
 }
 
-Counters OutcomeScorer::count_shard(RowRange shard) const {
+Counters JointScorer::count_shard(RowRange shard) const {
   const auto classes = get_row_classes(context_, shard);
   const std::vector<uint8_t> stratum_indices = check_.list_stratum_indices(context_, shard);
   const size_t class_count = context_.job->settings.get_class_count();
@@ -100,16 +100,22 @@ Counters OutcomeScorer::count_shard(RowRange shard) const {
       const uint8_t row_class = (*classes)[offset++];
       if (row_class == kFilteredRowClass) continue;
       const size_t index = first_index + row_class;
-      const double score = (sum.effect - sum.weight * residuals_[index]) / static_cast<double>(columns_.size());
-      ScoreSums::add_score(static_cast<float>(score), &counters[index * ScoreSums::kCounterCount]);
+      const auto add_score = [&](float effect, double residual, size_t sums_index) {
+        const double score = (effect - sum.own_weight * residual) / static_cast<double>(columns_.size());
+        ScoreSums::add_score(static_cast<float>(score), &counters[sums_index * ScoreSums::kCounterCount]);
+      };
+      add_score(sum.outcome, residuals_[index].outcome, index);
+      add_score(sum.propensity, residuals_[index].propensity, totals_.size() + index);
     }
   };
-  return sum_chunk_counters(context_, shard, check_.column_names, totals_.size() * ScoreSums::kCounterCount,
+  return sum_chunk_counters(context_, shard, check_.column_names, 2 * totals_.size() * ScoreSums::kCounterCount,
                             count_chunk);
 }
 
-std::optional<JointImbalance> OutcomeScorer::find_imbalance(const Counters& counters) const {
-  return find_joint_imbalance(totals_, counters, context_.job->settings.get_class_count());
+std::optional<JointImbalance> JointScorer::find_imbalance(const Counters& counters) const {
+  const CountSpan sums = counters;
+  return find_joint_imbalance(totals_, sums.first(sums.size() / 2), sums.last(sums.size() / 2),
+                              context_.job->settings.get_class_count());
 }
 
 }  // namespace exactsplit
