@@ -156,3 +156,28 @@ def test_advises_removal_first_and_strata_only_if_unset(cluster, tmp_path, strat
     message = cluster.read_refusal(write_job(tmp_path, job, [table.append_column("clicked", [clicks])]))
     assert "; if the column was measured after the treatment, remove it from the job; otherwise" in message
     assert ("set treatment.strata" in message) == (not strata)
+
+
+def draft_job(cluster, directory, table):
+    write_job(directory, {}, [table])
+    options = ["--label", "accepted", "--treatment", "offer", "--control", 0, "--output", directory / "draft.json"]
+    run_command("init", directory / "data", *options, *cluster.arguments)
+    return directory / "draft.json"
+
+
+@pytest.mark.parametrize("unit", ["s", "ms", "us", "ns"])
+def test_drafted_job_refuses_ramp_up_in_unix_time(cluster, tmp_path, unit):
+    table = create_experiment([0.1, 0.5], "timestamp")
+    table = table.set_column(0, "sent", table["sent"].cast(pa.timestamp(unit)).cast(pa.int64()))
+    assert 'depends on column "sent"' in cluster.read_refusal(draft_job(cluster, tmp_path, table))
+
+
+@pytest.mark.parametrize("date_format", ["date", "timestamp", "iso_text"])
+def test_init_does_not_check_date_that_records_the_outcome(cluster, tmp_path, date_format):
+    table = create_experiment([0.5], date_format)
+    labels = np.random.default_rng(1).binomial(1, 0.1 + 0.1 * table["offer"].to_numpy())
+    table = table.drop_columns("accepted").append_column("accepted", [labels])
+    table = table.append_column("accepted_at", table["sent"].take(pa.array(np.arange(ROW_COUNT), mask=labels == 0)))
+    policy_path, policy = save_policy(cluster, draft_job(cluster, tmp_path, table))
+    assert policy["settings"]["treatment"]["check_columns"] == ["sent"]
+    run_command("evaluate", policy_path, tmp_path / "data", *cluster.arguments)

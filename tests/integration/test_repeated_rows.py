@@ -84,3 +84,26 @@ def test_accepts_codes_of_randomized_rows(run_init, shares):
         "discount": np.where(offers > 0, random.integers(1, 300, row_count), 0) if len(shares) == 2 else offers,
     }
     assert "zip" in json.loads(run_init(columns, *UPLIFT_OPTIONS).stdout)["categorical"]
+
+
+def test_stops_at_named_identifier_in_the_range_of_day_numbers(run_init):
+    customers, columns = create_panel(3)
+    assert '"customer" has about 3.0' in run_init(columns | {"customer": 40_000 + customers}, exit_code=2).stderr
+
+
+def test_compares_shared_treatments_with_those_of_the_strata(run_init):
+    random = np.random.default_rng(5)
+    codes = random.integers(0, 400, 12_000)
+    columns = {"zip": codes, "tier": codes % 2, "accepted": random.binomial(1, 0.2, len(codes))}
+    options = [*UPLIFT_OPTIONS, "--strata", "tier"]
+    run_init(columns | {"offer": random.binomial(1, np.where(codes % 2, 0.05, 0.95))}, *options)
+    offers_by_code = random.binomial(1, np.where(np.arange(400) % 2, 0.2, 0.8))
+    assert '"zip" has about' in run_init(columns | {"offer": offers_by_code[codes]}, *options, exit_code=2).stderr
+
+
+def test_accepts_excluded_amount_that_records_the_treatment(run_init):
+    random = np.random.default_rng(6)
+    offers, features, labels = random.integers(0, [[3], [50], [2]], (3, 9000))
+    amounts = offers * random.integers(1000, 1200, len(offers))
+    columns = {"offer": offers, "x": features, "accepted": labels, "offer_amount": amounts}
+    run_init(columns, *UPLIFT_OPTIONS, "--exclude", "offer_amount")

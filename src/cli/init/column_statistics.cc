@@ -1,6 +1,7 @@
 #include "cli/init/column_statistics.h"
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <regex>
 
@@ -171,6 +172,7 @@ bool ColumnStatistics::is_integer_identifier() const {
 }
 
 bool ColumnStatistics::has_dates() const {
+  if (has_date_type) return true;
   if (text_count >= number_count)
     return std::cmp_greater(2 * std::ranges::count_if(text_examples, resembles_date), text_examples.size());
   static const std::regex compact_date(R"((19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])?)");
@@ -178,8 +180,20 @@ bool ColumnStatistics::has_dates() const {
   if (is_categorical()) return false;
   if (std::regex_match(minimum, compact_date) && std::regex_match(maximum, compact_date))
     return minimum.size() > std::string_view("YYYYMM").size() || !has_quantity_name(name);
-  return has_day_numbers();
+  return has_day_numbers() || has_unix_times();
 }
+
+// Seconds and milliseconds are too small to tell from quantities, so they become features and are checked as such.
+bool ColumnStatistics::has_unix_times() const {
+  constexpr double kUnixEpochDayNumber = 25569;
+  constexpr double kMicrosecondsPerDay = 86400e6;
+  return std::ranges::any_of(std::array{kMicrosecondsPerDay, 1000 * kMicrosecondsPerDay}, [this](double units_per_day) {
+    return kUnixEpochDayNumber + parse_formatted_number(minimum) / units_per_day >= kFirstDayNumber &&
+           kUnixEpochDayNumber + parse_formatted_number(maximum) / units_per_day <= kLastDayNumber;
+  });
+}
+
+bool ColumnStatistics::is_quantity() const { return fraction_count > 0 || has_quantity_name(name); }
 
 bool ColumnStatistics::has_day_numbers() const {
   static const NamePattern event_pattern(" (date|day|dt|time|start|end|at|on|[a-z]{3,}ed) $|^ (date|dt) ");

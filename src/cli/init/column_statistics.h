@@ -24,6 +24,7 @@ struct ColumnStatistics {
   std::vector<std::string> text_examples;
   uint32_t label_accuracy_percent = 0;
   RepetitionStatistics repetition;
+  bool has_date_type = false;  // From the "describe" job.
 
   // Ignores the texts whose normalized form is among `missing_values`.
   void remove_missing_values(const std::vector<std::string>& missing_values);
@@ -39,6 +40,8 @@ struct ColumnStatistics {
   [[nodiscard]] bool is_categorical() const;
 
   [[nodiscard]] bool has_dates() const;
+  // Returns whether fractions or the name rule out an identifier.
+  [[nodiscard]] bool is_quantity() const;
   [[nodiscard]] bool resembles_row_weight() const;
   // Returns whether the name is that of a person's or an account's identifier, and the profile tells its values apart.
   [[nodiscard]] bool is_named_unit_identifier() const;
@@ -54,6 +57,7 @@ struct ColumnStatistics {
  private:
   [[nodiscard]] bool is_integer_identifier() const;
   [[nodiscard]] bool has_day_numbers() const;
+  [[nodiscard]] bool has_unix_times() const;
 };
 
 std::vector<ColumnStatistics> parse_column_statistics(const nlohmann::json& profile);

@@ -74,9 +74,9 @@ FeatureSelection::FeatureSelection(const nlohmann::json& description, const std:
       if (name == options_.strata_column) throw_unusable_strata(name, "dates or another unsupported type");
       const bool has_dates = column.at("has_dates");
       skip_reasons_[name] = has_dates ? "it holds dates" : "its type is unsupported";
-      if (has_dates && column.at("file_count") == description.at("file_count") &&
-          !contains_name(options_.excluded_columns, name)) {
-        check_columns_.insert(name);
+      if (has_dates && column.at("file_count") == description.at("file_count")) {
+        candidates_.push_back(name);
+        date_typed_columns_.insert(name);
       }
     } else if (column.at("file_count") != description.at("file_count")) {
       skip_reasons_[name] = "a file lacks it or has it twice";
@@ -94,16 +94,19 @@ FeatureSelection::FeatureSelection(const nlohmann::json& description, const std:
 void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ordered_json& job) {
   std::vector<ColumnStatistics> unreadable_columns;
   std::vector<ColumnStatistics> possible_identifiers;
+  double stratum_agreement = 0;
   for (ColumnStatistics& column : parse_column_statistics(profile)) {
     column.has_leading_zeros |= zero_padded_columns_.contains(column.name);
+    column.has_date_type = date_typed_columns_.contains(column.name);
     column.remove_missing_values(options_.missing_values);
     if (column.name == options_.strata_column) {
       if (column.has_dates()) throw_unusable_strata(column.name, "dates");
+      stratum_agreement = column.repetition.treatment_agreement;
       continue;
     }
     const bool is_excluded = contains_name(options_.excluded_columns, column.name);
     // Excluding an identifier does not make its rows independent. An excluded quantity may record the treatment.
-    if (!is_excluded || column.fraction_count == 0) possible_identifiers.push_back(column);
+    if (!is_excluded || !column.is_quantity()) possible_identifiers.push_back(column);
     if (is_excluded) continue;
     if (std::string reason = find_skip_reason(column, profile.at("row_count")); !reason.empty()) {
       skip_reasons_[column.name] = std::move(reason);
@@ -133,10 +136,11 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
   }
   if (!unreadable_columns.empty()) throw_unreadable_numbers(unreadable_columns);
   if (job.contains("treatment") && !check_columns_.empty()) job["treatment"]["check_columns"] = check_columns_;
-  if (!options_.has_independent_rows) check_independent_rows(possible_identifiers);
+  if (!options_.has_independent_rows) check_independent_rows(possible_identifiers, stratum_agreement);
 }
 
 std::string FeatureSelection::find_skip_reason(const ColumnStatistics& column, uint64_t row_count) const {
+  if (column.has_date_type) return skip_reasons_.at(column.name);
   if (contains_name(options_.categorical_columns, column.name)) return "";
   std::string defect = column.find_defect(row_count);
   if (!defect.empty() || contains_name(options_.included_columns, column.name)) return defect;

@@ -27,7 +27,7 @@ class FeatureSelection {
   // the input lacks a column that `options` names, or if the strata have an unusable type.
   FeatureSelection(const nlohmann::json& description, const std::set<std::string>& reserved, FeatureOptions options);
 
-  // Returns the columns to profile: those whose type is usable, even if excluded, and the strata.
+  // Returns the columns to profile: those of a usable or a date type, even if excluded, and the strata.
   [[nodiscard]] const std::vector<std::string>& get_candidates() const { return candidates_; }
 
   // Adds "features", "categorical" and treatment.check_columns to `job`. `profile` is the result of a "profile" job
@@ -45,6 +45,7 @@ class FeatureSelection {
   FeatureOptions options_;
   std::vector<std::string> candidates_;
   std::set<std::string> zero_padded_columns_;
+  std::set<std::string> date_typed_columns_;
   std::set<std::string> check_columns_;
   std::map<std::string, std::string> skip_reasons_;
 };

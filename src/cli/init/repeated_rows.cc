@@ -27,10 +27,11 @@ bool has_repeated_values(const RepetitionStatistics& repetition) {
          repetition.row_count >= kMinRowsPerValue * repetition.value_count;
 }
 
-bool has_shared_treatments(const RepetitionStatistics& repetition) {
+bool has_shared_treatments(const RepetitionStatistics& repetition, double stratum_agreement) {
+  if (repetition.repeated_value_count * repetition.expected_agreement < kMinValuesPerTreatment) return false;
   const double observed = repetition.treatment_agreement;
-  const double expected = repetition.expected_agreement;
-  if (repetition.repeated_value_count * expected < kMinValuesPerTreatment) return false;
+  // The rows of one value may all be in one stratum, whose allocation makes them agree more often.
+  const double expected = std::max(repetition.expected_agreement, stratum_agreement);
   if (observed - expected <= kMinExcessAgreement * (1 - expected)) return false;
   // The exponent of the Chernoff-Hoeffding bound.
   const double divergence = observed * std::log(observed / expected) +
@@ -44,12 +45,13 @@ bool is_unit_identifier(const ColumnStatistics& column) {
 
 }  // namespace
 
-void check_independent_rows(std::span<const ColumnStatistics> columns) {
+void check_independent_rows(std::span<const ColumnStatistics> columns, double stratum_agreement) {
   // The attributes of a repeated customer repeat too, so the message names the most probable identifier.
-  const auto compute_rank = [](const ColumnStatistics& column) {
+  const auto compute_rank = [=](const ColumnStatistics& column) {
     const bool is_identifier = is_unit_identifier(column);
-    const bool is_dependent = has_repeated_values(column.repetition) && !column.has_dates() &&
-                              (is_identifier || has_shared_treatments(column.repetition));
+    const bool is_dependent =
+        has_repeated_values(column.repetition) &&
+        (is_identifier || (!column.has_dates() && has_shared_treatments(column.repetition, stratum_agreement)));
     return std::tuple(is_dependent, is_identifier, column.fraction_count == 0, column.distinct_count);
   };
   const auto column = std::ranges::max_element(columns, {}, compute_rank);
@@ -62,7 +64,7 @@ void check_independent_rows(std::span<const ColumnStatistics> columns) {
       "as --filter 'month == 1', or aggregate the rows, with the features from before the treatment and one label\n"
       "{}if the rows are independent nevertheless, pass --independent-rows",
       quote_text(column->name), static_cast<double>(repetition.row_count) / repetition.value_count,
-      has_shared_treatments(repetition) ? ", which share their treatment" : "",
+      has_shared_treatments(repetition, stratum_agreement) ? ", which share their treatment" : "",
       is_unit_identifier(*column) ? "" : "if the column decided the treatment, the rows are not randomized\n");
 }
 

@@ -50,6 +50,13 @@ void ColumnProfile::append_numbers(NumericBatch values) {
   std::visit(add_batch, values);
 }
 
+void ColumnProfile::append_timestamps(std::span<const std::optional<Timestamp>> values) {
+  std::vector<double> numbers(values.size());
+  std::ranges::transform(values, numbers.begin(),
+                         [](const std::optional<Timestamp>& time) { return time ? static_cast<double>(*time) : NAN; });
+  append_numbers(std::span<const double>(numbers));
+}
+
 void ColumnProfile::add_example(uint64_t hash, std::string_view text) {
   constexpr size_t kMaxExampleBytes = 80;
   if (text_examples_.size() == kMaxExampleCount && hash >= text_examples_.rbegin()->first) return;

@@ -25,6 +25,9 @@ class ColumnProfile final : public ColumnSink {
       : sampled_rows_(sampled_rows), row_classes_(row_classes) {}
 
   [[nodiscard]] bool is_numeric() const override { return true; }
+  [[nodiscard]] bool accepts_timestamps() const override { return true; }
+  // Profiles the nanoseconds since 1970 as numbers.
+  void append_timestamps(std::span<const std::optional<Timestamp>> values) override;
   void append_numbers(NumericBatch values) override;
   void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override;
   void append_indices(std::span<const uint32_t> indices) override;

@@ -111,7 +111,12 @@ std::optional<double> LabelSample::estimate_label_accuracy() const {
     if (!std::isnan(number)) counts_by_number[number] = counts;
     (std::isnan(number) ? other_accuracy : number_accuracy) += compute_leave_one_out_accuracy(counts, row_weights);
   }
-  return other_accuracy + std::max(number_accuracy, compute_threshold_accuracy(counts_by_number, row_weights));
+  // Distinct texts, such as the time of a conversion, reveal the label only by their presence.
+  const LabelCounts missing_counts = counts_by_cell[kMissingCell];
+  const double presence_accuracy =
+      0.5 + std::abs(missing_counts[0] * row_weights[0] - missing_counts[1] * row_weights[1]);
+  return std::max(presence_accuracy, other_accuracy + std::max(number_accuracy, compute_threshold_accuracy(
+                                                                                    counts_by_number, row_weights)));
 }
 
 }  // namespace exactsplit

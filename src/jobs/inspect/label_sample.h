@@ -37,8 +37,8 @@ class LabelSample {
   void encode_sample(ByteWriter& writer) const;
   void add_encoded_sample(ByteReader& reader);
 
-  // Returns the balanced accuracy with which one threshold, or a table of the values, predicts the label. It is near
-  // 0.5 for an unrelated column. Returns nothing if a label has too few rows for an estimate.
+  // Returns the balanced accuracy with which one threshold, a table of the values or their presence predicts the
+  // label. It is near 0.5 for an unrelated column. Returns nothing if a label has too few rows for an estimate.
   [[nodiscard]] std::optional<double> estimate_label_accuracy() const;
 
  private:
