@@ -65,7 +65,9 @@ FilterCondition parse_policy_condition(const JsonField& field) {
       .text = number ? "" : field.get_member("text").get_string()};
   if (!number) return condition;
   const auto integer = number->get_json().is_string() ? parse_integer(number->get_string()) : std::nullopt;
-  if (integer && *integer >= INT64_MIN && *integer <= UINT64_MAX) {
+  // The shortest decimal of a float64 may be a rounded operand, as every one of reader version 2 is.
+  if (integer && *integer >= INT64_MIN && *integer <= UINT64_MAX &&
+      number->get_string() != format_number(static_cast<double>(*integer))) {
     condition.set_integer(*integer);
   } else {
     condition.number = number->get_number();

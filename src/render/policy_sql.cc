@@ -91,9 +91,8 @@ constexpr size_t kDateSeparatorIndex = 4;
 // The sign of the difference between a cell and an operand that shares its float64 with other integers.
 constexpr std::string_view kIntegerOrderFormat =
     R"(CASE WHEN {value} IS NULL THEN NULL WHEN {value} < {number} THEN -1 WHEN {value} > {number} THEN 1
-      WHEN trim(CAST({cell} AS VARCHAR)) SIMILAR TO '[+-]?\d+(\.0+)?'
-      THEN sign(CAST(split_part(trim(CAST({cell} AS VARCHAR)), '.', 1) AS HUGEINT) - {integer})
-      WHEN {is_shortest_decimal} THEN 0
+      WHEN {is_integer_cell} AND ({is_exact} OR {difference} = 0) THEN sign({difference})
+      WHEN NOT {is_integer_cell} AND {is_shortest_decimal} THEN 0
       ELSE error(concat('column ', {name}, ' has the value ', {cell}, ', which cannot be compared with {integer}')) END)";
 
 bool has_date_operand(const FilterCondition& condition) {
@@ -185,13 +184,18 @@ class QueryBuilder {
   }
 
   std::string format_numeric_condition(const FilterCondition& condition, std::string_view comparison) {
-    if (!condition.integer) return format_number_comparison(condition.column, comparison, condition.number);
+    if (std::abs(condition.number) < kMinRoundedInteger)
+      return format_number_comparison(condition.column, comparison, condition.number);
+    const std::string cell = "source." + quote_sql_identifier(condition.column);
+    const std::string text = fmt::format("trim(CAST({} AS VARCHAR))", cell);
     const std::string integer = condition.format_operand();
     const std::string alias = quote_sql_identifier(condition.column + " compared with " + integer);
     conversions_[alias] = fmt::format(
         kIntegerOrderFormat, fmt::arg("value", conversions_.at(add_conversion(condition.column, ColumnKind::kNumeric))),
-        fmt::arg("number", format_sql_number(condition.number)), fmt::arg("integer", integer),
-        fmt::arg("cell", "source." + quote_sql_identifier(condition.column)),
+        fmt::arg("number", format_sql_number(condition.number)), fmt::arg("integer", integer), fmt::arg("cell", cell),
+        fmt::arg("is_exact", condition.integer.has_value()),
+        fmt::arg("is_integer_cell", fmt::format(R"(({} SIMILAR TO '[+-]?\d+(\.0+)?'))", text)),
+        fmt::arg("difference", fmt::format("TRY_CAST(split_part({}, '.', 1) AS HUGEINT) - {}", text, integer)),
         fmt::arg("is_shortest_decimal", integer == format_number(condition.number)),
         fmt::arg("name", format_sql_text(condition.column)));
     return fmt::format("{} {} 0", alias, comparison);

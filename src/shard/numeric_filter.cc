@@ -72,7 +72,7 @@ void apply_numeric_condition(const Dataset& dataset, const FilterCondition& cond
   if (condition.integer && dataset.get_reader_version() < 3) {
     throw_invalid_input(
         "cannot filter column {} by {}: the inventory has reader version {}, which rounds such integers; run "
-        "`exactsplit inventory` again",
+        "`exactsplit inventory` again, or set input.reader_version to that version to repeat an earlier result",
         quote_text(condition.column), condition.format_operand(), dataset.get_reader_version());
   }
   const bool resolves_ties = dataset.get_reader_version() >= 3 && std::abs(condition.number) >= kMinRoundedInteger;

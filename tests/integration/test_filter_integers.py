@@ -3,6 +3,7 @@
 import json
 from decimal import Decimal
 
+import duckdb
 import pyarrow as pa
 import pytest
 from support.jobs import create_job, create_table, write_job
@@ -32,7 +33,7 @@ def create_neighbors(value, cell_type=None):
         (IDENTIFIER, create_neighbors(IDENTIFIER), True),
         (IDENTIFIER, create_neighbors(IDENTIFIER).cast(pa.string()), False),
         (IDENTIFIER, create_neighbors(Decimal(IDENTIFIER), pa.decimal128(38, 0)), False),
-        (-(2**53), create_neighbors(-(2**53)), False),
+        (-(2**53) - 1, create_neighbors(-(2**53) - 1), False),
         (2**64 - 2, create_neighbors(2**64 - 2, pa.uint64()), False),
     ],
     ids=["int64", "csv", "text", "decimal", "negative", "uint64"],
@@ -79,3 +80,17 @@ def test_reader_version_2_rounds_and_its_bundle_replays(cluster, tmp_path):
     job = json.loads(job_path.read_text())
     job["input"] |= {"inventory": read_line("inventory", job_path, *cluster.arguments), "reader_version": 3}
     assert "the inventory has reader version 2" in cluster.read_refusal(write_job(tmp_path, job))
+    job["input"]["reader_version"] = 2
+    assert cluster.compute_policy(write_job(tmp_path, job)) == policy_text
+
+
+@pytest.mark.parametrize("operator", ["==", ">="])
+def test_rounded_operand_of_policy_is_not_compared_exactly(cluster, tmp_path, operator):
+    job_path = write_identifier_job(tmp_path, create_neighbors(IDENTIFIER), operator, IDENTIFIER, reader_version=2)
+    policy_text = cluster.compute_policy(job_path)
+    (tmp_path / "policy.json").write_text(policy_text)
+    arguments = ["evaluate", tmp_path / "policy.json", tmp_path / "data", *cluster.arguments]
+    assert "both round to one float64" in run_command(*arguments, exit_code=2).stderr
+    assert read_json(*arguments, "--filter", f"id >= {IDENTIFIER}")["row_count"] == 600
+    with pytest.raises(duckdb.InvalidInputException, match="cannot be compared"):
+        query_decisions(tmp_path, policy_text)
