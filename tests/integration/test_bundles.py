@@ -85,6 +85,21 @@ def test_verify_reads_only_the_files_that_the_bundle_lists(tmp_path, scheme):
     assert "--input" in run_command("verify", tmp_path / "bundle", *options, exit_code=2).stderr
 
 
+def test_later_files_are_no_difference_if_the_uris_exceed_a_job(tmp_path):
+    directory = tmp_path.joinpath("data", *["d" * 250] * 14)
+    directory.mkdir(parents=True)
+    for index in range(2500):
+        (directory / f"{index}.csv").write_text(f"x,y\n{index},{index % 2}\n")
+    job = {"input": {"paths": ["data"]}, "label": {"column": "y"}, "features": ["x"], "tree": {"max_depth": 1}}
+    (tmp_path / "job.json").write_text(json.dumps(job))
+    run_command("run", tmp_path / "job.json", "--output", tmp_path / "policy.json")
+    run_command("export", tmp_path / "policy.json", "--bundle", "--output", tmp_path / "bundle")
+    assert "the same 2500 rows" in run_command("verify", tmp_path / "bundle").stdout
+    (tmp_path / "data/later.csv").write_text("x,y\n-1,0\n")
+    assert "now have 2501 files" in run_command("verify", tmp_path / "bundle", exit_code=2).stderr
+    assert "the same 2500 rows" in run_command("verify", tmp_path / "bundle", "--input", directory).stdout
+
+
 @pytest.mark.parametrize("result_format", [1, 2])
 def test_other_files_need_only_the_rows_that_pass_the_filter(tmp_path, result_format):
     def create_days(*tables):

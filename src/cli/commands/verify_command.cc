@@ -64,11 +64,18 @@ nlohmann::json request_rerun_inventory(ClusterClient& client, nlohmann::json& jo
 
 // Makes `job` cite its inventory, after comparing the row count. Other files than the bundle's may have any rows that
 // the filter removes.
-void pin_input(ClusterClient& client, const OutcomeSummary& original, bool has_other_files, nlohmann::json& job) {
+void pin_input(ClusterClient& client, const OutcomeSummary& original, size_t original_file_count, bool has_other_files,
+               nlohmann::json& job) {
   const uint64_t input_row_count = original.get_input_row_count();
   const bool ignores_filtered_rows = has_other_files && !parse_job(job).settings.filter.empty();
   const nlohmann::json inventory = request_rerun_inventory(
       client, job, {input_row_count, ignores_filtered_rows ? original.row_count : input_row_count});
+  if (const size_t file_count = inventory.at("file_count"); file_count > original_file_count && !has_other_files) {
+    throw_refused(
+        "cannot verify: the URIs of the bundle's {} files do not fit into a job, and the original paths now have {} "
+        "files; select the rows of the bundle with --input",
+        original_file_count, file_count);
+  }
   if (const uint64_t row_count = inventory.at("row_count"); row_count != input_row_count && !ignores_filtered_rows) {
     throw_data_mismatch(describe_difference("the input's row_count", input_row_count, row_count));
   }
@@ -116,11 +123,12 @@ void verify_bundle(const VerifyOptions& options) {
   const Bytes bytes = read_user_file(options.bundle_path);
   const Bundle bundle = decode_bundle(bytes);
   const OutcomeSummary original = parse_outcome_summary(bundle.outcome);
-  nlohmann::json job = create_rerun_job(original, decode_inventory(bundle.inventory), options);
+  const Inventory inventory = decode_inventory(bundle.inventory);
+  nlohmann::json job = create_rerun_job(original, inventory, options);
 
   ClusterClient client(options.cluster);
   client.discover_workers();
-  pin_input(client, original, !options.input_paths.empty(), job);
+  pin_input(client, original, inventory.files.size(), !options.input_paths.empty(), job);
   if (job.contains("manifest")) {
     client.send_long_request({.method = "POST", .path = "/v1/manifests/encoded", .body = bundle.manifest});
   }
