@@ -91,7 +91,8 @@ std::string describe_value_unit(const Settings& settings) {
 
 std::string describe_violations(const Json& selection) {
   const std::vector<std::string> violations = selection.at("violations");
-  return violations.empty() ? "met" : fmt::format("violates {}", fmt::join(violations, ", "));
+  if (violations.empty()) return selection.at("row_count") == 0 ? "-" : "met";
+  return fmt::format("violates {}", fmt::join(violations, ", "));
 }
 
 std::string describe_best_single_treatment(const EvaluationView& evaluation) {

@@ -46,6 +46,8 @@ def test_verdict_warns_of_cutoff_that_selects_no_row(cluster, tmp_path, cutoff):
     assert re.search('<ul class="violation"><li[^>]*>Cutoff mail selects no row: in training', page)
     for text in ["Every cutoff meets", "Treating only", "<td>met</td>"]:
         assert text not in page
+    text = run_command("evaluate", tmp_path / "policy.json", tmp_path / "data", *cluster.arguments).stdout
+    assert re.search("^mail .* no rows .*  (-|violates .*)$", text, re.MULTILINE)
 
 
 def test_small_group_is_not_the_reference_of_ratios(cluster, tmp_path):
