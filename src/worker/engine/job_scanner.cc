@@ -40,7 +40,7 @@ void JobScanner::run_scans(const std::stop_token& stop_token) {
     try {
       const std::optional<size_t> rank = services_.worker_directory.get_rank();
       if (!rank) continue;
-      const size_t interval_seconds = (*rank + 1) * (services_.worker_directory.is_idle() ? *rank + 1 : 1);
+      const size_t interval_seconds = (*rank + 1) * (services_.worker_directory.is_idle() ? *rank + 2 : 1);
       if (++idle_seconds < interval_seconds && !services_.worker_directory.has_recent_failed_probe()) continue;
       rank_ = *rank;
       idle_seconds = 0;

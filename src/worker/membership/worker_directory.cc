@@ -13,8 +13,8 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr milliseconds kMinIdleListingInterval{4000};
-// A pool of any size lists about twice a second in total.
-constexpr milliseconds kIdleListingIntervalPerWorker{500};
+// A pool of any size lists about once a second in total.
+constexpr milliseconds kIdleListingIntervalPerWorker{1000};
 constexpr milliseconds kOverdueWriteCheckInterval{250};
 constexpr seconds kTerminationRetention{30};
 // After a restart of the whole cluster every worker sees the same obsolete leases, so each removes a random sample.
