@@ -212,6 +212,22 @@ def test_jobs_wait_when_their_edges_do_not_fit_together(deployment):
         assert len({worker.wait_for_result(job_path) for job_path in job_paths}) == 1
 
 
+def test_concurrent_jobs_that_cite_different_large_manifests_stay_within_limit(deployment):
+    job = create_job(deployment, 8000, 2000, tree={"max_depth": 1})
+    with start_checked_worker(deployment, 4096) as worker:
+        freeze_paths = [worker.submit_job(job | {"max_bins": 4096 - index}, kind="freeze") for index in range(12)]
+        digests = {worker.wait_for_outcome(path)["details"]["manifest"] for path in freeze_paths}
+    assert len(digests) == 12
+    with start_checked_worker(deployment, 400) as worker, ThreadPoolExecutor(12) as executor:
+
+        def run_job(digest):
+            body = {"job": job | {"manifest": digest}}
+            response = wait_until(lambda: (r := worker.send_request("POST", "/v1/jobs", body)).status != 503 and r)
+            return json.loads(worker.wait_for_result("/v1/jobs/" + response.document["id"]))["row_count"]
+
+        assert set(executor.map(run_job, digests)) == {8000}
+
+
 def test_large_submissions_get_503_while_queued_jobs_fill_their_share(deployment):
     job = deployment.generate_long_job()
     large_job = job | {"cutoffs": [job["cutoffs"][0] | {"name": f"c{index}"} for index in range(1000)]}

@@ -10,7 +10,6 @@
 #include "worker/job_store/job_store.h"
 #include "worker/not_found_error.h"
 #include "worker/process/log.h"
-#include "worker/relay/object_relay.h"
 
 namespace exactsplit {
 namespace {
@@ -46,11 +45,11 @@ JobRecord parse_submission(ByteView body) {
 }
 
 // Throws kRefused for every error that can be found without reading the input.
-void validate_submission(const EngineServices& services, const JobRecord& record) {
+void validate_submission(ApiContext& context, const JobRecord& record) {
   const Job job = parse_job(record.job_document);
-  const auto manifest = job.manifest ? services.object_relay.load_manifest(*job.manifest, std::nullopt) : nullptr;
+  const auto manifest = job.manifest ? load_manifest_for_request(context, *job.manifest) : nullptr;
   validate_request(record.kind, record.parameters, job, manifest.get());
-  services.inventory_service.validate_input(job);
+  context.services.inventory_service.validate_input(job);
 }
 
 std::shared_ptr<const JobRecord> find_record(ApiContext& context, const std::string& job_id,
@@ -92,7 +91,7 @@ HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
   JobRecord record = parse_submission(request.body);
   record.acceptor = context.options.identity.incarnation;
   record.submission_time_ms = get_unix_time_ms();
-  validate_submission(context.services, record);
+  validate_submission(context, record);
   if (context.services.job_store.submit_job(record)) {
     ++context.accepted_job_count;
     log_info(record.id, "accepted the job: kind={}", record.kind);

@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kImportSizeDivisor = 8;
 
 std::shared_ptr<const Manifest> find_manifest(ApiContext& context, const HttpRequest& request) {
-  return context.services.object_relay.load_manifest(request.path_parameters.at("digest"), std::nullopt);
+  return load_manifest_for_request(context, request.path_parameters.at("digest"));
 }
 
 HttpResponse list_manifests(ApiContext& context, const HttpRequest& /*request*/) {

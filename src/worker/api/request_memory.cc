@@ -4,7 +4,10 @@
 #include <thread>
 
 #include "model/json_memory.h"
+#include "model/manifest.h"
+#include "store/store.h"
 #include "worker/engine/memory_budget.h"
+#include "worker/relay/object_relay.h"
 
 namespace exactsplit {
 namespace {
@@ -13,12 +16,12 @@ uint64_t compute_cache_bytes(const EngineOptions& options) {
   return MemoryBudget(options.memory_limit, options.thread_count).get_cache_bytes();
 }
 
-}  // namespace
-
-std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_bytes) {
+// Returns null as soon as `is_needed` is false.
+std::shared_ptr<void> wait_for_memory(ApiContext& context, uint64_t size_bytes,
+                                      const std::function<bool()>& is_needed) {
   if (size_bytes <= kMaxUnreservedRequestBytes) return nullptr;
   const auto deadline = std::chrono::steady_clock::now() + kHttpMemoryTimeout;
-  while (true) {
+  while (is_needed()) {
     if (auto reservation = context.engine.try_reserve_request_memory(size_bytes)) return reservation;
     if (std::chrono::steady_clock::now() >= deadline || context.state == WorkerState::kStopping) {
       throw_unavailable(
@@ -27,6 +30,24 @@ std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_
     }
     std::this_thread::sleep_for(kHttpMemoryRetryInterval);
   }
+  return nullptr;
+}
+
+}  // namespace
+
+std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_bytes) {
+  return wait_for_memory(context, size_bytes, [] { return true; });
+}
+
+std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, const std::string& digest) {
+  // The stored bytes, and the edges that they decode to.
+  constexpr uint64_t kBytesPerStoredByte = 4;
+  ObjectRelay& relay = context.services.object_relay;
+  const auto needs_decoding = [&] { return !relay.has_decoded_manifest(digest); };
+  const uint64_t stored_size =
+      needs_decoding() ? context.services.store.get_size(get_manifest_key(digest)).value_or(0) : 0;
+  const std::shared_ptr<void> reservation = wait_for_memory(context, kBytesPerStoredByte * stored_size, needs_decoding);
+  return relay.load_manifest(digest, std::nullopt);
 }
 
 std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body, uint64_t copy_count) {

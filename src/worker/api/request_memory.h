@@ -8,6 +8,8 @@
 // result releases the memory.
 namespace exactsplit {
 
+struct Manifest;
+
 // Part of a connection's own memory.
 inline constexpr uint64_t kMaxUnreservedRequestBytes = uint64_t{64} << 10;
 
@@ -18,6 +20,9 @@ std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body
 // Reserves `size_bytes`, as for a response. A size that can never fit waits until it is alone, so that stored objects
 // stay readable.
 std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_bytes);
+
+// Calls ObjectRelay::load_manifest, with a reservation for the memory of decoding.
+std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, const std::string& digest);
 
 // Throws kUnavailable if `submission` is large and queued jobs already hold their share of the memory.
 void check_queue_memory(const ApiContext& context, ByteView submission);

@@ -45,6 +45,7 @@ class ObjectRelay {
   // large for `memory_limit`.
   std::shared_ptr<const Manifest> load_manifest(const std::string& digest,
                                                 const std::optional<WorkerIdentity>& upstream);
+  bool has_decoded_manifest(const std::string& digest) { return manifests_.find(get_manifest_key(digest)) != nullptr; }
 
  private:
   std::shared_ptr<const Bytes> read_from_store(const std::string& key);
