@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 namespace exactsplit {
 namespace {
@@ -18,13 +19,8 @@ Json compare_distributions(CountSpan row_counts, CountSpan training_row_counts) 
   const auto row_count = static_cast<double>(count_rows(row_counts));
   const auto training_row_count = static_cast<double>(count_rows(training_row_counts));
   if (row_count == 0) return {{"psi", 0}, {"has_drift", false}};
-  double psi = 0;
-  for (size_t index = 0; index < row_counts.size(); ++index) {
-    const double share = (row_counts[index] + kPseudocount) / (row_count + category_count * kPseudocount);
-    const double training_share =
-        (training_row_counts[index] + kPseudocount) / (training_row_count + category_count * kPseudocount);
-    psi += (share - training_share) * std::log(share / training_share);
-  }
+  const double psi = compute_psi(std::vector<double>(row_counts.begin(), row_counts.end()),
+                                 std::vector<double>(training_row_counts.begin(), training_row_counts.end()));
   const double noise_limit = compute_psi_noise_limit(category_count, row_count, training_row_count);
   return {{"psi", std::round(psi * kPsiScale) / kPsiScale}, {"has_drift", psi > std::max(kMinDriftPsi, noise_limit)}};
 }
@@ -50,6 +46,20 @@ Json compute_selection_rate(CountSpan row_counts) {
 }
 
 }  // namespace
+
+double compute_psi(std::span<const double> row_counts, std::span<const double> training_row_counts) {
+  const double added_count = static_cast<double>(row_counts.size()) * kPseudocount;
+  const double total = std::accumulate(row_counts.begin(), row_counts.end(), 0.0) + added_count;
+  const double training_total =
+      std::accumulate(training_row_counts.begin(), training_row_counts.end(), 0.0) + added_count;
+  double psi = 0;
+  for (size_t index = 0; index < row_counts.size(); ++index) {
+    const double share = (row_counts[index] + kPseudocount) / total;
+    const double training_share = (training_row_counts[index] + kPseudocount) / training_total;
+    psi += (share - training_share) * std::log(share / training_share);
+  }
+  return psi;
+}
 
 double compute_psi_noise_limit(double category_count, double row_count, double training_row_count) {
   // Without drift, the index divided by 1 / n + 1 / m is about chi-squared with category_count - 1 degrees of freedom.

@@ -12,6 +12,9 @@ namespace exactsplit {
 std::vector<std::string> list_violations(const CutoffSettings& cutoff, CountSpan scope_counts,
                                          CountSpan selected_counts);
 
+// Returns the population stability index for the row counts of the same categories now and in training.
+double compute_psi(std::span<const double> row_counts, std::span<const double> training_row_counts);
+
 // Returns the population stability index that sampling noise alone rarely exceeds. Both row counts must be positive.
 double compute_psi_noise_limit(double category_count, double row_count, double training_row_count);
 

@@ -15,14 +15,15 @@ std::string fold_text(std::string text) {
   if (text == "false" || text == "no") return "false";
   const double number = parse_spelled_number(text).value_or(NAN);
   if (!std::isfinite(number)) return text;
+  if (number == 1 || number == 0) return number == 1 ? "true" : "false";
   const bool is_long_integer =
       std::abs(number) >= kMinLongInteger && text.find_first_not_of("-0123456789") == std::string::npos;
   return is_long_integer ? text.erase(0, text.find_first_not_of('0')) : format_number(number);
 }
 
 std::string find_alias(const std::string& text) {
-  if (text == "true" || text == "t" || text == "y" || text == "on" || text == "1") return "true";
-  if (text == "false" || text == "f" || text == "n" || text == "off" || text == "0") return "false";
+  if (text == "t" || text == "y" || text == "on") return "true";
+  if (text == "f" || text == "n" || text == "off") return "false";
   const double number = parse_spelled_number(text).value_or(NAN);
   if (!std::isfinite(number)) return text;
   return format_number(number == std::trunc(number) ? number : static_cast<float>(number));

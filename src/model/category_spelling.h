@@ -15,9 +15,9 @@ struct CategorySpelling {
     return folded_text == other.folded_text || alias == other.folded_text || folded_text == other.alias;
   }
 
-  // Equal for 02134 and 2134.0, North and NORTH, or yes and true.
+  // Equal for 02134 and 2134.0, North and NORTH, or yes, 1 and true.
   std::string folded_text;
-  // The folded_text after a conversion to another type: "true" for t, y and 1, the nearest float32 of a fraction, and
+  // The folded_text after a conversion to another type: "true" for t, y and on, the nearest float32 of a fraction, and
   // the nearest float64 of a long integer. Otherwise equal to folded_text.
   std::string alias;
 };

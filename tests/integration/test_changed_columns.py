@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from saved_policies import save_policy
-from support.jobs import create_table, write_job
+from support.jobs import create_job, create_table, write_job
 from support.program import run_command
 
 LONG_CODE = "12345678901234567891"
@@ -68,6 +68,8 @@ def saved_policy(cluster, tmp_path):
         ("N", [False]),
         ("Yes", [1.0]),
         ("yes", ["Y"]),
+        ("Y", [1]),
+        ("0", ["f"]),
         ("false", ["off"]),
         ("0.1", pa.array([0.1], pa.float32())),
         ("-0.30000001192092896", ["-.3"]),
@@ -110,8 +112,8 @@ def test_refuses_spellings_in_joined_levels_of_sql(saved_policy):
 @pytest.mark.parametrize(
     "cells",
     [
-        ["F", "N", "0"],
-        ["T", "ON", "1"],
+        ["F", "N", "OFF"],
+        ["T", "ON", "Y"],
         ["16777217", "16777216", "1234567.01", "1234567.02"],
         [LONG_CODE, "12345678901234567892"],
     ],
@@ -199,6 +201,27 @@ def test_null_partition_is_missing_as_in_duckdb(cluster, tmp_path, reader_versio
     (tmp_path / "job.json").write_text(json.dumps(job))
     split = save_policy(cluster, tmp_path / "job.json")[1]["nodes"][0]["split"]
     assert (split["category"], split["missing"]) == (category, "left" if reader_version == 3 else "right")
+
+
+def test_apply_checks_drift_within_strata(cluster, tmp_path):
+    table = create_table(6000, wave=np.arange(6000) % 3, id=np.arange(6000))
+    job = create_job(format=2)
+    job["treatment"]["strata"] = "wave"
+    policy_path, _ = save_policy(cluster, write_job(tmp_path, job, [table]))
+    arguments = ["apply", policy_path, tmp_path / "data", "--key=id", "--filter=wave == 2", *cluster.arguments]
+    run_command(*arguments, "--output", tmp_path / "stable")
+    write_job(tmp_path, job, [table.set_column(0, "x", [table["x"].to_numpy() + 100])])
+    assert "severe drift" in run_command(*arguments, "--output", tmp_path / "shifted", exit_code=2).stderr
+
+
+def test_apply_refuses_severe_drift_of_cutoff_alone(saved_policy):
+    cutoff = {"name": "approve", "score": "x", "select": "above", "objective": "f1"}
+    dollars = np.arange(1000)
+    saved_policy.train_policy(
+        dollars, (dollars >= 630).astype(int), categorical=[], cutoffs=[cutoff], tree={"max_depth": 0}
+    )
+    saved_policy.write_batch(100 * dollars + 1000)
+    assert "cutoff approve selects 100.00% of the rows, against 37.00%" in saved_policy.apply_policy(exit_code=2)
 
 
 def test_init_declares_null_tokens_of_categories_missing(cluster, tmp_path):

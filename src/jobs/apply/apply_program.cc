@@ -131,7 +131,7 @@ class ApplyProgram final : public StagedProgram {
     parameters_.limits.check_summary(summary);
     if (!parameters_.allows_drift) {
       check_category_matches(parameters_.policy, counts, category_match_counts_);
-      if (!parameters_.limits.max_psi) check_severe_drift(parameters_.policy, counts, summary.at("stability"));
+      if (!parameters_.limits.max_psi) check_severe_drift(parameters_.policy, router_, counts);
     }
     const Bytes result = summary.dump() + "\n";
     std::set<std::string> names;

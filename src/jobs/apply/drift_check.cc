@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <set>
 
 #include "common/canonical_json.h"
@@ -53,6 +55,56 @@ std::vector<double> count_node_rows(const Policy& policy, const DecisionCounts& 
   return row_counts;
 }
 
+// The rows of each leaf of a stratum, or its selected and other rows.
+struct StratumCounts {
+  std::vector<double> batch;
+  std::vector<double> training;
+};
+using CountsByStratum = std::map<std::optional<std::string>, StratumCounts>;
+
+double sum_counts(std::span<const double> counts) { return std::accumulate(counts.begin(), counts.end(), 0.0); }
+
+void add_selection(const DecisionCounts& counts, size_t rule_index, std::vector<double>& sums) {
+  const uint64_t selected_count = count_rows(counts.selections[rule_index]);
+  sums.resize(2);
+  sums[0] += selected_count;
+  sums[1] += count_rows(counts.scopes[rule_index]) - selected_count;
+}
+
+// Compares the batch with the training rows, whose strata are weighted as in the batch. `cutoff` is null for leaves.
+void check_distribution(const CountsByStratum& strata, const CutoffSettings* cutoff) {
+  std::vector<double> row_counts;
+  std::vector<double> expected_counts;
+  double squared_weight_sum = 0;
+  for (const auto& [name, stratum] : strata) {
+    const double training_row_count = sum_counts(stratum.training);
+    const double weight = sum_counts(stratum.batch) / std::max(training_row_count, 1.0);
+    if (weight == 0) continue;
+    squared_weight_sum += weight * weight * training_row_count;
+    const size_t offset = cutoff != nullptr ? 0 : row_counts.size();
+    row_counts.resize(offset + stratum.batch.size());
+    expected_counts.resize(row_counts.size());
+    for (size_t index = 0; index < stratum.batch.size(); ++index) {
+      row_counts[offset + index] += stratum.batch[index];
+      expected_counts[offset + index] += weight * stratum.training[index];
+    }
+  }
+  const double row_count = sum_counts(row_counts);
+  const double effective_row_count = row_count * row_count / squared_weight_sum;  // Kish's effective sample size.
+  for (double& count : expected_counts) count *= effective_row_count / row_count;
+  const double psi = compute_psi(row_counts, expected_counts);
+  const double max_psi = kMinSeverePsi + compute_psi_noise_limit(row_counts.size(), row_count, effective_row_count);
+  if (psi <= max_psi) return;
+  const nlohmann::json entry = {{"cutoff", cutoff != nullptr ? nlohmann::json(cutoff->name) : nlohmann::json()},
+                                {"psi", psi},
+                                {"selection_rate", row_counts[0] / row_count},
+                                {"training_selection_rate", expected_counts[0] / effective_row_count}};
+  throw_refused(
+      "the rows have severe drift: {}, and the limit for {} rows is {:.3f}; check that the columns have the units and "
+      "codes of training. {}, or set another limit with --max-psi",
+      describe_stability(entry), row_count, max_psi, kOverride);
+}
+
 }  // namespace
 
 void check_category_matches(const Policy& policy, const DecisionCounts& counts,
@@ -84,18 +136,26 @@ void check_category_matches(const Policy& policy, const DecisionCounts& counts,
   }
 }
 
-void check_severe_drift(const Policy& policy, const DecisionCounts& counts, const nlohmann::json& stability) {
-  const uint64_t row_count = count_rows(counts.total);
-  if (row_count == 0) return;
-  const size_t leaf_count = std::ranges::count_if(policy.nodes, [](const PolicyNode& node) { return !node.split; });
-  for (const nlohmann::json& entry : stability) {
-    const size_t category_count = entry.at("cutoff").is_null() ? leaf_count : 2;
-    const double max_psi = kMinSeverePsi + compute_psi_noise_limit(category_count, row_count, policy.row_count);
-    if (entry.at("psi") <= max_psi) continue;
-    throw_refused(
-        "the rows have severe drift: {}, and the limit for {} rows is {:.3f}; check that the columns have the units "
-        "and codes of training. {}, or set another limit with --max-psi",
-        describe_stability(entry), row_count, max_psi, kOverride);
+void check_severe_drift(const Policy& policy, const PolicyRouter& router, const DecisionCounts& counts) {
+  if (count_rows(counts.total) == 0) return;
+  const DecisionCounts training_counts = get_training_counts(policy, router);
+  CountsByStratum leaves;
+  for (size_t index = 0; index < policy.nodes.size(); ++index) {
+    if (policy.nodes[index].split) continue;
+    StratumCounts& stratum = leaves[policy.nodes[index].stratum];
+    stratum.batch.push_back(count_rows(counts.leaves[index]));
+    stratum.training.push_back(count_rows(training_counts.leaves[index]));
+  }
+  check_distribution(leaves, nullptr);
+  for (size_t cutoff_index = 0; cutoff_index < policy.settings.cutoffs.size(); ++cutoff_index) {
+    CountsByStratum selections;
+    const Range rule_indices = router.get_rule_indices(cutoff_index);
+    for (size_t index = rule_indices.begin; index < rule_indices.end; ++index) {
+      StratumCounts& stratum = selections[policy.cutoffs[index].stratum];
+      add_selection(counts, index, stratum.batch);
+      add_selection(training_counts, index, stratum.training);
+    }
+    check_distribution(selections, &policy.settings.cutoffs[cutoff_index]);
   }
 }
 

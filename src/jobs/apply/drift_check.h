@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <nlohmann/json_fwd.hpp>
 #include <span>
 
 #include "jobs/decision_counts.h"
@@ -14,7 +13,8 @@ namespace exactsplit {
 // training. `match_counts` has the number of rows that have each split's category, by index in policy.nodes.
 void check_category_matches(const Policy& policy, const DecisionCounts& counts, std::span<const uint64_t> match_counts);
 
-// Throws kRefused if an element of `stability`, from monitor_decisions, has severe drift.
-void check_severe_drift(const Policy& policy, const DecisionCounts& counts, const nlohmann::json& stability);
+// Throws kRefused if the leaves or a cutoff have severe drift. A change in the sizes of the strata is no drift, unless
+// it changes the selection rate of a cutoff that was searched over all rows. `router` is that of `policy`.
+void check_severe_drift(const Policy& policy, const PolicyRouter& router, const DecisionCounts& counts);
 
 }  // namespace exactsplit
