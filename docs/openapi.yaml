@@ -292,6 +292,7 @@ components:
             curves: {type: boolean, default: false, description: "evaluate: add each cutoff's curve"}
             reasons: {type: boolean, default: false, description: "apply: add each decision's conditions"}
             max_psi: {type: number, minimum: 0, description: "apply: refuse a greater population stability index"}
+            allow_drift: {type: boolean, default: false, description: "apply: accept severe drift"}
             fail_on_violation: {type: boolean, default: false, description: "apply: refuse a violated fraction constraint"}
             keys: {type: array, minItems: 1, items: {type: string}, description: "apply, required: columns to copy"}
             output: {type: string, description: "apply, required: an absolute directory or an s3:// prefix"}

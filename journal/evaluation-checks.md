@@ -34,3 +34,13 @@ A file that holds only the holdout is now unverified, because nothing tells it f
 A policy lists only the categories that it splits on, so `2134` beside `02134` may be a damaged value or another category.
 Refusing only if the policy's spelling never occurs would accept a directory in which one file of many lost its zeros. So
 any variant is refused, and `--distinct-spellings` settles the other case.
+
+One folded key for each text cannot cover changes of type: it would equate `F` with `N`, and 16777217 with 16777216, which
+can be codes of one column. So a text also has an alias, which matches only the other's key. `t` against `Y` is left to the
+[drift check](drift-refusal.md).
+
+| Option for null tokens such as `NA` | Result |
+|---|---|
+| Missing in a new reader version | A policy does not record its reader version, so deployed policies would silently decide differently |
+| Refuse only if training provably had missing cells | Without them, missing goes to the larger child, so a larger left child proves nothing |
+| Refuse a row whose side depends on the spelling, and let `init` declare the tokens missing (chosen) | No silent change. A job that leaves them undeclared may need `--distinct-spellings` on its own training rows. |

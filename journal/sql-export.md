@@ -29,3 +29,16 @@ DuckDB 1.5.1, 2 threads, 2M rows x 10 features, on 32 cores with a load average 
 | 8 nested levels, then one join for each level (alternated with the first row) | 14.3, 16.8, 17.8 | 0.39 GB |
 
 The last form is used. Trees of the usual depth remain one readable `CASE`. Other numbers than 8 were not measured.
+
+## What DuckDB changes before the query runs
+
+`CAST(x AS VARCHAR)` and `trim` keep a column's collation. `decode(encode(x))` did not remove it either. `COLLATE "binary"`
+overrides both it and `default_collation`.
+
+Two changes stay invisible, so the manual gives reader options for them:
+
+- With Hive partitioning, a directory's value replaces a file's column of that name. `json_serialize_plan` shows the files
+  and the option, but not whether a file has the column, and `parquet_schema` takes only literals. A check would also refuse
+  every ordinary partitioned table.
+- A nanosecond timestamp with a zone becomes a `TIMESTAMPTZ` in microseconds. Only rows within the operand's microsecond
+  can differ. An error for those would refuse all dates that are stored as midnight.
