@@ -42,3 +42,15 @@ Two changes stay invisible, so the manual gives reader options for them:
   every ordinary partitioned table.
 - A nanosecond timestamp with a zone becomes a `TIMESTAMPTZ` in microseconds. Only rows within the operand's microsecond
   can differ. An error for those would refuse all dates that are stored as midnight.
+
+## Cost of the spelling check
+
+DuckDB inlines a reference to a column of the same `SELECT`, so the alias of a folded spelling repeated the cell's conversion
+many times. CPU seconds for a depth-6 tree on 500,000 rows of a text and an integer category, on a busy machine:
+
+| Query | Three runs |
+|---|---|
+| Release 0.3.0, without aliases | 1.06, 1.09, 1.16 |
+| Aliases in the same `SELECT` | 2.60, 2.63, 2.94 |
+| The same, skipping plain integers, which were wrongly blamed | 2.46, 2.49, 3.01 |
+| One `SELECT` for each step (chosen) | 0.83, 0.84, 0.86 |

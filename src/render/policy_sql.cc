@@ -21,16 +21,25 @@ namespace {
 // DuckDB evaluates a nested CASE on ever smaller vectors, so deeper levels are joins. See journal/sql-export.md.
 constexpr uint32_t kNestedLevelCount = 8;
 
-// Derived columns precede the table's, because DuckDB renames the second of two columns with one name.
+// Derived columns precede the table's, because DuckDB renames the second of two columns with one name. It inlines
+// a reference to a column of the same SELECT, so each step of the spelling check has its own.
 constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
   SELECT
 {conversions}    source.*
   FROM {table} AS source
+), exactsplit_spellings AS (
+  SELECT
+{folded_spellings}    *
+  FROM exactsplit_values
+), exactsplit_aliases AS (
+  SELECT
+{spelling_aliases}    *
+  FROM exactsplit_spellings
 ), exactsplit_rows_0 AS (
   SELECT
     {tree} AS exactsplit_leaf,
     *
-  FROM exactsplit_values
+  FROM exactsplit_aliases
   WHERE {filter}
 ){joined_levels}, exactsplit_leaves ({leaf_columns}) AS (
   VALUES
@@ -139,14 +148,21 @@ class QueryBuilder {
     for (const auto part : std::views::split(table, '.'))
       table_parts.push_back(quote_sql_identifier({part.begin(), part.end()}));
     if (table_parts.empty()) throw_refused("cannot export SQL: the table name is empty");
-    std::string conversions;
     std::string derived_columns = "exactsplit_leaf";
-    for (const auto& [alias, conversion] : conversions_) {
-      conversions += fmt::format("    {} AS {},\n", conversion, alias);
-      derived_columns += ", " + alias;
-    }
+    const auto add_columns = [&derived_columns](const std::map<std::string, std::string>& expressions_by_name) {
+      std::string text;
+      for (const auto& [name, expression] : expressions_by_name) {
+        text += fmt::format("    {} AS {},\n", expression, name);
+        derived_columns += ", " + name;
+      }
+      return text;
+    };
+    const std::string conversions = add_columns(conversions_);
+    const std::string folded_spellings = add_columns(folded_spellings_);
+    const std::string spelling_aliases = add_columns(spelling_aliases_);
     return fmt::format(
-        kQueryFormat, fmt::arg("conversions", conversions), fmt::arg("table", fmt::join(table_parts, ".")),
+        kQueryFormat, fmt::arg("conversions", conversions), fmt::arg("folded_spellings", folded_spellings),
+        fmt::arg("spelling_aliases", spelling_aliases), fmt::arg("table", fmt::join(table_parts, ".")),
         fmt::arg("tree", tree_), fmt::arg("joined_levels", fmt::join(joined_levels_, "")),
         fmt::arg("joined_level_count", joined_levels_.size()), fmt::arg("filter", filter_.empty() ? "true" : filter_),
         fmt::arg("leaf_columns", get_key_columns() + leaf_columns_),
@@ -223,13 +239,12 @@ class QueryBuilder {
   std::string format_checked_text(const std::string& column, const CategoryOperands& operands) {
     std::string cell = add_conversion(column, ColumnKind::kCategorical);
     if (!checks_spellings_) return cell;
-    // Each name sorts after the one that its expression refers to.
     const std::string folded_cell = quote_sql_identifier(column + " as unified spelling");
     const std::string cell_alias = quote_sql_identifier(column + " as unified type");
     const auto [null_tokens, is_new] = null_tokens_.try_emplace(column);
     if (is_new) {
-      conversions_[folded_cell] = format_sql_folded_spelling(cell);
-      conversions_[cell_alias] = format_sql_spelling_alias(folded_cell);
+      folded_spellings_[folded_cell] = format_sql_folded_spelling(cell);
+      spelling_aliases_[cell_alias] = format_sql_spelling_alias(folded_cell);
       null_tokens->second = format_sql_texts(list_unknown_null_tokens(policy_, column));
     }
     const std::string name = format_sql_text(column);
@@ -367,6 +382,8 @@ class QueryBuilder {
   const Policy& policy_;
   bool checks_spellings_;
   std::map<std::string, std::string> conversions_;  // By the quoted name of the derived column.
+  std::map<std::string, std::string> folded_spellings_;
+  std::map<std::string, std::string> spelling_aliases_;
   std::map<std::string, std::string> null_tokens_;  // The IN list of each categorical feature.
   std::string stratum_alias_;
   std::string tree_;

@@ -51,6 +51,7 @@ constexpr std::string_view kNormalizedTextFormat =
 constexpr std::string_view kFoldedSpellingFormat = R"(CASE
       WHEN strlen({0}) > length({0}) THEN translate({0}, 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz')
       WHEN {0} > ':' THEN CASE lower({0}) WHEN 'yes' THEN 'true' WHEN 'no' THEN 'false' ELSE lower({0}) END
+      WHEN {0} != '1' AND {0} SIMILAR TO '[1-9][0-9]*' THEN {0}
       WHEN TRY_CAST({0} AS DOUBLE) IS NULL OR contains({0}, '_') THEN lower({0})
       WHEN TRY_CAST({0} AS DOUBLE) IN (0, 1) THEN if(TRY_CAST({0} AS DOUBLE) = 1, 'true', 'false')
       WHEN abs(TRY_CAST({0} AS DOUBLE)) >= 1e15 AND {0} SIMILAR TO '-?[0-9]+' THEN ltrim({0}, '0')
@@ -58,7 +59,8 @@ constexpr std::string_view kFoldedSpellingFormat = R"(CASE
 
 constexpr std::string_view kSpellingAliasFormat = R"(CASE
       WHEN {0} IN ('t', 'y', 'on') THEN 'true' WHEN {0} IN ('f', 'n', 'off') THEN 'false'
-      WHEN {0} < ':' AND NOT contains({0}, '_') THEN {1} END)";
+      WHEN {0} < ':' AND (strlen({0}) > 15 OR contains({0}, '.') OR contains({0}, 'e')) AND NOT contains({0}, '_')
+        THEN {1} END)";
 
 std::string format_list(const auto& values, auto format_value) {
   return fmt::to_string(fmt::join(values | std::views::transform(format_value), ", "));
