@@ -55,8 +55,10 @@ uint64_t compute_max_node_count(const Settings& settings, uint64_t row_count) {
 uint64_t estimate_tree_memory(const Settings& settings, uint64_t row_count, uint64_t node_count) {
   if (node_count == 0) return 0;
   const uint64_t level_count = 1 + (settings.tree ? settings.tree->max_depth : 0);
-  return estimate_record_memory(settings,
-                                {node_count, level_count * row_count, compute_max_json_size(settings.features)});
+  // A runner-up has two sets of counts, and only the upper half of the nodes have any.
+  const uint64_t copy_count = 1 + (settings.tree ? settings.tree->runner_up_count : 0);
+  return copy_count * estimate_record_memory(
+                          settings, {node_count, level_count * row_count, compute_max_json_size(settings.features)});
 }
 
 uint64_t estimate_cutoff_memory(const Settings& settings, uint64_t row_count, uint64_t node_count) {

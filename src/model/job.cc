@@ -47,8 +47,19 @@ std::set<std::string> parse_categorical(const JsonField& job, const Settings& se
   return {names.begin(), names.end()};
 }
 
+void check_fixed_split_kinds(const JsonField& tree, const std::set<std::string>& categorical) {
+  for (const JsonField& entry : tree.get_member("fixed_splits").list_elements()) {
+    const auto feature = entry.find_member("feature");
+    const bool has_category = entry.find_member("category").has_value();
+    if (!feature || categorical.contains(feature->get_string()) == has_category) continue;
+    feature->throw_unexpected(has_category ? R"(one of $.categorical, because the entry has a "category")"
+                                           : R"(a numeric feature, because the entry has a "threshold")");
+  }
+}
+
 std::vector<JobColumn> parse_columns(const JsonField& job, const Settings& settings) {
   const std::set<std::string> categorical = parse_categorical(job, settings);
+  if (!settings.fixed_nodes.empty()) check_fixed_split_kinds(job.get_member("tree"), categorical);
   std::set<std::string> names(settings.features.begin(), settings.features.end());
   if (const auto cutoffs = job.find_member("cutoffs")) {
     for (const JsonField& cutoff : cutoffs->list_elements()) {

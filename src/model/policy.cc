@@ -7,6 +7,7 @@
 #include "common/canonical_json.h"
 #include "model/enum_names.h"
 #include "model/settings_json.h"
+#include "model/split_rules.h"
 
 namespace exactsplit {
 namespace {
@@ -24,11 +25,9 @@ Json convert_counts_to_json(const ClassCounts& counts, const Settings& settings)
 }
 
 Json convert_split_to_json(const PolicySplit& split) {
-  Json document = {
-      {"feature", split.feature},
-      {split.category ? "category" : "threshold", split.category ? *split.category : format_number(split.threshold)},
-      {"missing", split.missing_goes_left ? "left" : "right"},
-      {"gain", format_number(split.gain)}};
+  Json document = convert_rule_to_json(split);
+  document["gain"] = format_number(split.gain);
+  if (split.is_fixed) document["fixed"] = true;
   if (split.criterion) document["criterion"] = get_name(*split.criterion);
   return document;
 }
@@ -39,6 +38,8 @@ Json convert_to_json(const PolicyNode& node, const Settings& settings) {
                    {"treatment", settings.treatment.values.at(node.treatment)},
                    {"split", node.split ? convert_split_to_json(*node.split) : Json()}};
   if (node.stratum) document["stratum"] = *node.stratum;
+  if (lists_runner_ups(settings, node.id)) document["runner_ups"] = Json::array();
+  for (const PolicySplit& split : node.runner_ups) document["runner_ups"].push_back(convert_split_to_json(split));
   return document;
 }
 

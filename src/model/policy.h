@@ -14,13 +14,10 @@ namespace exactsplit {
 // Row counts by class index, 2 * treatment + label.
 using ClassCounts = std::vector<uint64_t>;
 
-struct PolicySplit {
-  std::string feature;
-  std::optional<std::string> category;  // Present: left is x == category.
-  double threshold = 0;                 // Otherwise: left is x <= threshold, which may be infinite.
-  bool missing_goes_left = false;
+struct PolicySplit : SplitRule {
   double gain = 0;                     // round_to_double of the exact gain.
   std::optional<Criterion> criterion;  // Only under `auto`: the criterion that `gain` belongs to.
+  bool is_fixed = false;
 };
 
 struct PolicyNode {
@@ -28,7 +25,8 @@ struct PolicyNode {
   ClassCounts counts;
   uint32_t treatment = 0;  // Index in settings.treatment.values.
   std::optional<PolicySplit> split;
-  std::optional<std::string> stratum;  // Present exactly if the job has strata. Ids start at 1 in each stratum.
+  std::optional<std::string> stratum;   // Present exactly if the job has strata. Ids start at 1 in each stratum.
+  std::vector<PolicySplit> runner_ups;  // Printed only if lists_runner_ups.
 };
 
 enum class CutoffStatus { kSelected, kEmpty, kInfeasible };
@@ -60,6 +58,10 @@ struct Policy {
   // Returns the root of each stratum, or the only root.
   [[nodiscard]] std::vector<const PolicyNode*> list_roots() const;
 };
+
+inline bool lists_runner_ups(const Settings& settings, uint32_t node_id) {
+  return settings.tree && settings.tree->runner_up_count > 0 && node_id >> settings.tree->max_depth == 0;
+}
 
 // Returns whether `cutoff` has its own results in each stratum, if the job has strata.
 inline bool is_searched_by_stratum(const CutoffSettings& cutoff) {

@@ -6,6 +6,7 @@
 #include "model/policy.h"
 #include "model/settings_fields.h"
 #include "model/settings_json.h"
+#include "model/split_rules.h"
 
 namespace exactsplit {
 namespace {
@@ -29,19 +30,11 @@ std::optional<Criterion> parse_split_criterion(const JsonField& split, const Set
 }
 
 PolicySplit parse_split(const JsonField& field, const Settings& settings) {
-  static constexpr auto kSideNames = std::to_array<std::string_view>({"left", "right"});
-  const auto category = field.find_member("category");
-  field.check_keys({"feature", category ? "category" : "threshold", "missing", "gain", "criterion"});
-  const JsonField feature = field.get_member("feature");
-  if (!std::ranges::binary_search(settings.features, feature.get_string())) {
-    feature.throw_unexpected("one of $.settings.features");
-  }
-  return {.feature = feature.get_string(),
-          .category = category ? std::optional(category->get_string()) : std::nullopt,
-          .threshold = category ? 0 : field.get_member("threshold").get_number(),
-          .missing_goes_left = field.get_member("missing").get_name_index(kSideNames) == 0,
-          .gain = field.get_member("gain").get_number(),
-          .criterion = parse_split_criterion(field, settings)};
+  field.check_keys(
+      {"feature", field.find_member("category") ? "category" : "threshold", "missing", "gain", "criterion", "fixed"});
+  const auto fixed = field.find_member("fixed");
+  return {parse_split_rule(field, settings), field.get_member("gain").get_number(),
+          parse_split_criterion(field, settings), fixed && fixed->get_boolean()};
 }
 
 std::optional<std::string> parse_stratum(const JsonField& record, bool is_expected) {
@@ -54,7 +47,7 @@ std::optional<std::string> parse_stratum(const JsonField& record, bool is_expect
 }
 
 PolicyNode parse_node(const JsonField& field, uint32_t expected_id, const Settings& settings) {
-  field.check_keys({"id", "counts", "treatment", "split", "stratum"});
+  field.check_keys({"id", "counts", "treatment", "split", "stratum", "runner_ups"});
   PolicyNode node{.id = static_cast<uint32_t>(field.get_member("id").get_integer(expected_id, expected_id)),
                   .counts = parse_counts(field.get_member("counts"), settings),
                   .treatment = parse_treatment_index(field.get_member("treatment"), settings.treatment),
@@ -63,6 +56,12 @@ PolicyNode parse_node(const JsonField& field, uint32_t expected_id, const Settin
     if (!settings.tree || node.id >> settings.tree->max_depth != 0)
       split->throw_unexpected("null at the maximum depth");
     node.split = parse_split(*split, settings);
+  }
+  if (lists_runner_ups(settings, node.id)) {
+    for (const JsonField& split : field.get_member("runner_ups").list_elements(0, settings.tree->runner_up_count))
+      node.runner_ups.push_back(parse_split(split, settings));
+  } else if (const auto splits = field.find_member("runner_ups")) {
+    splits->throw_invalid("applies only above the maximum depth, with a runner_up_count");
   }
   return node;
 }

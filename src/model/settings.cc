@@ -4,6 +4,7 @@
 #include <charconv>
 #include <cmath>
 #include <compare>
+#include <tuple>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
@@ -63,6 +64,12 @@ bool FilterCondition::accepts_number(double value) const {
 
 bool FilterCondition::accepts_text(std::string_view value) const {
   return !value.empty() && satisfies_comparison(comparison, value <=> std::string_view(text));
+}
+
+const FixedNode* Settings::find_fixed_node(uint32_t id, const std::optional<std::string>& stratum) const {
+  const auto node = std::ranges::partition_point(
+      fixed_nodes, [&](const FixedNode& other) { return std::tie(other.stratum, other.id) < std::tie(stratum, id); });
+  return node != fixed_nodes.end() && node->id == id && node->stratum == stratum ? &*node : nullptr;
 }
 
 bool Settings::is_value_column(std::string_view column) const {

@@ -16,6 +16,7 @@ namespace exactsplit {
 
 inline constexpr uint32_t kMaxTreatmentCount = 64;
 inline constexpr uint32_t kMaxTreeDepth = 20;
+inline constexpr uint32_t kMaxRunnerUpCount = 16;
 inline constexpr uint32_t kMaxStratumCount = 256;
 inline constexpr uint32_t kLatestResultFormat = 2;
 
@@ -54,6 +55,24 @@ struct TreeSettings {
   uint32_t max_depth = 6;
   uint64_t min_leaf_rows = 100;
   Rational min_z_score = 6;
+  uint32_t runner_up_count = 0;
+};
+
+// Which rows of a node go to its left child.
+struct SplitRule {
+  std::string feature;
+  std::optional<std::string> category;  // Present: left is x == category.
+  double threshold = 0;                 // Otherwise: left is x <= threshold, which may be infinite.
+  bool missing_goes_left = false;
+
+  bool operator==(const SplitRule&) const = default;
+};
+
+// One entry of tree.fixed_splits.
+struct FixedNode {
+  std::optional<std::string> stratum;  // Present exactly if the job has strata.
+  uint32_t id = 1;
+  std::optional<SplitRule> rule;  // Absent in a leaf.
 };
 
 struct CutoffSettings {
@@ -110,11 +129,14 @@ struct Settings {
   std::vector<std::string> features;                        // In UTF-8 byte order.
   uint64_t min_treatment_rows = 10;
   std::optional<TreeSettings> tree;
+  std::vector<FixedNode> fixed_nodes;  // By stratum and id. Each has a parent with a rule, or is a root.
   std::vector<CutoffSettings> cutoffs;
   std::vector<FilterCondition> filter;
   // By column name or "*". Each list holds distinct normalized texts in byte order.
   std::map<std::string, std::vector<std::string>, std::less<>> missing_values;
 
+  // Returns null if the node is not fixed. Takes O(log fixed_nodes) time.
+  [[nodiscard]] const FixedNode* find_fixed_node(uint32_t id, const std::optional<std::string>& stratum) const;
   // Returns whether `column` is a feature, a score or the strata column.
   [[nodiscard]] bool is_value_column(std::string_view column) const;
   // Returns the column's entry of missing_values, or else, if is_value_column, the entry "*".

@@ -20,22 +20,12 @@ std::string convert_scalar_to_text(const nlohmann::json& value) {
   return value.is_number() || value.is_boolean() ? value.dump() : "";
 }
 
-std::string parse_class_value(const JsonField& field) {
-  std::string text = normalize_class_text(convert_scalar_to_text(field.get_json()));
-  if (text.empty()) field.throw_unexpected("a non-empty string, a number or a boolean");
-  return text;
-}
-
 void insert_distinct(std::set<std::string>& values, const std::string& value, const JsonField& field) {
   if (!values.insert(value).second) field.throw_invalid(fmt::format("duplicate value {}", quote_text(value)));
 }
 
 void require_treatment(const JsonField& field, const Settings& settings) {
   if (!settings.treatment.column) field.throw_invalid(quote_text(field.get_string()) + " requires $.treatment");
-}
-
-void require_format_2(const JsonField& field, const Settings& settings) {
-  if (settings.format < 2) field.throw_invalid("requires $.format 2, found 1");
 }
 
 Rational parse_z_score(const JsonField& field) {
@@ -141,6 +131,16 @@ std::vector<std::string> parse_other_columns(const JsonField& field, const Label
 
 }  // namespace
 
+std::string parse_class_value(const JsonField& field) {
+  std::string text = normalize_class_text(convert_scalar_to_text(field.get_json()));
+  if (text.empty()) field.throw_unexpected("a non-empty string, a number or a boolean");
+  return text;
+}
+
+void require_format_2(const JsonField& field, const Settings& settings) {
+  if (settings.format < 2) field.throw_invalid("requires $.format 2, found 1");
+}
+
 Rational parse_rational_field(const JsonField& field) {
   static const mpz_class kMaxMagnitude("1" + std::string(30, '0'), 10);
   const auto value = parse_rational(trim_text(convert_scalar_to_text(field.get_json())));
@@ -240,7 +240,7 @@ std::vector<std::string> parse_features(const JsonField& field, const Settings& 
 }
 
 TreeSettings parse_tree(const JsonField& field, const Settings& settings, bool has_payoffs) {
-  field.check_keys({"criterion", "max_depth", "min_leaf_rows", "min_z_score"});
+  field.check_keys({"criterion", "max_depth", "min_leaf_rows", "min_z_score", "runner_up_count", "fixed_splits"});
   TreeSettings tree;
   if (settings.treatment.column) tree.criterion = has_payoffs ? Criterion::kPayoff : Criterion::kEuclidean;
   if (settings.treatment.column && settings.format >= 2) tree.criterion = Criterion::kAuto;
@@ -253,6 +253,10 @@ TreeSettings parse_tree(const JsonField& field, const Settings& settings, bool h
   if (const auto depth = field.find_member("max_depth")) tree.max_depth = depth->get_integer(0, kMaxTreeDepth);
   if (const auto row_count = field.find_member("min_leaf_rows")) tree.min_leaf_rows = row_count->get_integer(1);
   if (const auto z_score = field.find_member("min_z_score")) tree.min_z_score = parse_z_score(*z_score);
+  if (const auto count = field.find_member("runner_up_count")) {
+    require_format_2(*count, settings);
+    tree.runner_up_count = count->get_integer(0, kMaxRunnerUpCount);
+  }
   if (settings.features.empty()) field.throw_invalid("a tree needs at least one feature in $.features");
   return tree;
 }

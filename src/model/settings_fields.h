@@ -9,6 +9,11 @@
 // Parsers for the parts of the settings, most of which have one form in job files and policies. Each throws kRefused.
 namespace exactsplit {
 
+// Returns the normalized text of a string, number or boolean, which must not be empty.
+std::string parse_class_value(const JsonField& field);
+
+void require_format_2(const JsonField& field, const Settings& settings);
+
 // A string, an integer, or another number, which means its shortest round-trip decimal.
 Rational parse_rational_field(const JsonField& field);
 

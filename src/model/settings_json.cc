@@ -9,6 +9,7 @@
 #include "common/canonical_json.h"
 #include "model/enum_names.h"
 #include "model/settings_fields.h"
+#include "model/split_rules.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -75,11 +76,14 @@ FilterCondition parse_policy_condition(const JsonField& field) {
   return condition;
 }
 
-Json convert_tree_to_json(const TreeSettings& tree) {
-  return {{"criterion", get_name(tree.criterion)},
-          {"max_depth", tree.max_depth},
-          {"min_leaf_rows", tree.min_leaf_rows},
-          {"min_z_score", format_rational(tree.min_z_score)}};
+Json convert_tree_to_json(const TreeSettings& tree, std::span<const FixedNode> fixed_nodes) {
+  Json document = {{"criterion", get_name(tree.criterion)},
+                   {"max_depth", tree.max_depth},
+                   {"min_leaf_rows", tree.min_leaf_rows},
+                   {"min_z_score", format_rational(tree.min_z_score)}};
+  if (tree.runner_up_count > 0) document["runner_up_count"] = tree.runner_up_count;
+  for (const FixedNode& node : fixed_nodes) document["fixed_splits"].push_back(convert_fixed_node_to_json(node));
+  return document;
 }
 
 Json convert_cutoff_to_json(const CutoffSettings& cutoff, const Settings& settings) {
@@ -113,7 +117,10 @@ Settings parse_job_settings(const JsonField& job) {
   if (payoffs) settings.payoffs = parse_job_payoffs(*payoffs, settings.treatment.values);
   if (const auto field = job.find_member("features")) settings.features = parse_features(*field, settings);
   if (const auto field = job.find_member("min_treatment_rows")) settings.min_treatment_rows = field->get_integer(1);
-  if (const auto field = job.find_member("tree")) settings.tree = parse_tree(*field, settings, payoffs.has_value());
+  if (const auto field = job.find_member("tree")) {
+    settings.tree = parse_tree(*field, settings, payoffs.has_value());
+    read_fixed_nodes(*field, settings);
+  }
   if (const auto field = job.find_member("cutoffs"))
     settings.cutoffs = parse_cutoffs(*field, settings, payoffs.has_value());
   if (const auto field = job.get_member("input").find_member("filter")) settings.filter = parse_filter(*field);
@@ -131,7 +138,7 @@ nlohmann::json convert_settings_to_json(const Settings& settings) {
                      {"check_balance", treatment.check_balance}}},
                    {"features", settings.features},
                    {"min_treatment_rows", settings.min_treatment_rows},
-                   {"tree", settings.tree ? convert_tree_to_json(*settings.tree) : Json()},
+                   {"tree", settings.tree ? convert_tree_to_json(*settings.tree, settings.fixed_nodes) : Json()},
                    {"cutoffs", Json::array()}};
   for (const auto& [negative, positive] : settings.payoffs) {
     document["payoffs"].push_back(Json::array({format_rational(negative), format_rational(positive)}));
@@ -154,7 +161,10 @@ Settings parse_policy_settings(const JsonField& field, uint32_t format) {
   settings.payoffs = parse_policy_payoffs(field.get_member("payoffs"), settings.get_treatment_count());
   settings.features = parse_features(field.get_member("features"), settings);
   settings.min_treatment_rows = field.get_member("min_treatment_rows").get_integer(1);
-  if (const auto tree = field.get_nullable_member("tree")) settings.tree = parse_tree(*tree, settings, true);
+  if (const auto tree = field.get_nullable_member("tree")) {
+    settings.tree = parse_tree(*tree, settings, true);
+    read_fixed_nodes(*tree, settings);
+  }
   settings.cutoffs = parse_cutoffs(field.get_member("cutoffs"), settings, true);
   if (const auto filter = field.find_member("filter")) {
     for (const JsonField& element : filter->list_elements(1))

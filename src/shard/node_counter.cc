@@ -32,14 +32,6 @@ struct SharedSegments {
   std::atomic<bool> is_complete = false;
 };
 
-std::shared_ptr<ShardRouter> get_router(const BinSource& source, RowRange shard) {
-  return source.get_context().cache->find_or_create_object<ShardRouter>(
-      source.get_state_key("router", shard), [&]() -> SizedObject<ShardRouter> {
-        const auto router = std::make_shared<ShardRouter>(source, shard);
-        return {router, router->get_memory_size()};
-      });
-}
-
 std::vector<uint32_t> list_histogram_indices(const NodeBatch& nodes) {
   const Tree& tree = *nodes.tree;
   std::vector<uint32_t> indices(tree.size(), kUncountedNode);

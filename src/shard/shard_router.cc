@@ -91,4 +91,12 @@ std::span<const uint32_t> ShardRouter::route_rows(const BinSource& source, const
   return row_nodes;
 }
 
+std::shared_ptr<ShardRouter> get_router(const BinSource& source, RowRange shard) {
+  return source.get_context().cache->find_or_create_object<ShardRouter>(
+      source.get_state_key("router", shard), [&]() -> SizedObject<ShardRouter> {
+        const auto router = std::make_shared<ShardRouter>(source, shard);
+        return {router, router->get_memory_size()};
+      });
+}
+
 }  // namespace exactsplit

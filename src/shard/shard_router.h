@@ -34,4 +34,7 @@ class ShardRouter {
   std::shared_ptr<Update> update_;  // The latest, which may be incomplete.
 };
 
+// Returns the job's cached router of `shard`.
+std::shared_ptr<ShardRouter> get_router(const BinSource& source, RowRange shard);
+
 }  // namespace exactsplit

@@ -5,6 +5,12 @@
 
 namespace exactsplit {
 
+NodeSplit create_node_split(const ManifestColumn& column, uint32_t bin, bool missing_goes_left, Criterion criterion) {
+  const auto last_bin = static_cast<uint16_t>(bin);
+  const uint16_t first_bin = column.kind == ColumnKind::kCategorical ? last_bin : 0;
+  return {&column, {first_bin, last_bin, missing_goes_left}, criterion};
+}
+
 Tree::Tree(std::vector<ClassCounts> root_counts) {
   for (ClassCounts& counts : root_counts) add_node(kRootNodeId, size(), std::move(counts));
 }

@@ -18,12 +18,16 @@ inline constexpr uint32_t kRootNodeId = 1;
 struct NodeSplit {
   const ManifestColumn* column = nullptr;
   BinSplit bins;
-  Criterion criterion = Criterion::kGini;  // Under which the split won.
+  Criterion criterion = Criterion::kGini;  // Of its gain.
+  bool is_fixed = false;
 
   [[nodiscard]] bool has_same_rule(const NodeSplit& other) const {
     return column == other.column && bins == other.bins;
   }
 };
+
+// Returns the split that sends `bin` left, and in a numeric column all lower bins too.
+NodeSplit create_node_split(const ManifestColumn& column, uint32_t bin, bool missing_goes_left, Criterion criterion);
 
 struct TreeNode {
   uint32_t id = kRootNodeId;   // The children are 2 * id and 2 * id + 1.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import dataset
 import numpy as np
-from canonical import compute_digest, encode_json
+from canonical import compute_digest, encode_json, format_number
 from checked_columns import check_columns
 from filters import filter_tables, normalize_condition
 from search import Document, Search
@@ -40,6 +40,15 @@ def normalize_cutoff(cutoff: Document, format_version: int) -> Document:
     return defaults | cutoff | constraints | {"treatment": format_class(cutoff.get("treatment")) or None}
 
 
+def normalize_fixed_entry(entry: Document) -> Document:
+    formatters = {
+        "stratum": format_class,
+        "category": format_class,
+        "threshold": lambda value: format_number(float(value)),
+    }
+    return entry | {key: format_value(entry[key]) for key, format_value in formatters.items() if key in entry}
+
+
 def normalize_settings(job: Document, format_version: int) -> Document:
     treatment = job.get("treatment", {"column": None, "values": ["all"]})
     treatment = {key: value for key, value in treatment.items() if value != []}
@@ -53,6 +62,9 @@ def normalize_settings(job: Document, format_version: int) -> Document:
         criterion = "auto"
     tree = {"criterion": criterion, "max_depth": 6, "min_leaf_rows": 100} | job.get("tree", {})
     tree.setdefault("min_z_score", 2 if tree["criterion"] in ("auto", "interaction") else 6)
+    fixed_entries = map(normalize_fixed_entry, tree.get("fixed_splits", []))
+    tree["fixed_splits"] = sorted(fixed_entries, key=lambda entry: (entry.get("stratum", ""), entry["node"]))
+    tree = {key: value for key, value in tree.items() if value or key not in ("fixed_splits", "runner_up_count")}
     label = {"negative": 0, "positive": 1} | job["label"]
     labels = ("negative", "positive")
     missing_values = {
@@ -128,6 +140,9 @@ def compute_policy(job: Document, job_directory: Path, manifest_paths: list[Path
     if "strata" in treatment:
         strata = create_strata(search, reader.read_categories(tables, treatment["strata"]))
     check_columns(tables, checked_names, strata, len(treatment["values"]))
+    for entry in (settings["tree"] or {}).get("fixed_splits", []):
+        if all(entry.get("stratum") != stratum.value for stratum in strata):
+            raise dataset.InputError(f"the stratum of the fixed node {entry} has no rows")
     nodes = [node for stratum in strata for node in stratum.grow_tree()]
     cutoffs = []
     for cutoff in settings["cutoffs"]:

@@ -20,6 +20,13 @@ def refuse_worst_column(excesses: dict[str, Fraction]) -> None:
 
 
 @dataclass
+class Split:
+    document: Document
+    criterion: str
+    is_left: np.ndarray  # For each row of the node.
+
+
+@dataclass
 class Search:
     format_version: int
     settings: Document
@@ -110,34 +117,37 @@ class Search:
         if self.settings["treatment"]["check_balance"] and statistic > limit:
             raise InputError(f"treatment assignment depends on column {column_name!r}: row counts are {sides}")
 
-    def list_candidates(self, column: Column, rows: np.ndarray, total: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        """Return each valid candidate's key (2 * bin + missing_left) and left counts, in tie order."""
-        tree = self.settings["tree"]
-        bins, counts, missing = self.build_histogram(column, rows)
-        left = counts if column.is_categorical else counts.cumsum(0)
-        left = np.stack([left, left + missing], 1).reshape(-1, *total.shape)
-        keys = np.stack([2 * bins, 2 * bins + 1], 1).ravel()
-        valid = keys // 2 < len(column.edges) + (not column.is_categorical)
+    def is_valid(self, left: np.ndarray, total: np.ndarray) -> np.ndarray:
+        """Return a mask over the candidates, given their left counts."""
+        tree, valid = self.settings["tree"], np.ones(len(left), bool)
         for side in (left, total - left):
             valid &= side.sum((1, 2)) >= tree["min_leaf_rows"]
             if tree["criterion"] != "gini":
                 valid &= (side.sum(2) >= self.settings["min_treatment_rows"]).all(1)
+        return valid
+
+    def list_candidates(self, column: Column, rows: np.ndarray, total: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Return each valid candidate's key (2 * bin + missing_left) and left counts, in tie order."""
+        bins, counts, missing = self.build_histogram(column, rows)
+        left = counts if column.is_categorical else counts.cumsum(0)
+        left = np.stack([left, left + missing], 1).reshape(-1, *total.shape)
+        keys = np.stack([2 * bins, 2 * bins + 1], 1).ravel()
+        valid = (keys // 2 < len(column.edges) + (not column.is_categorical)) & self.is_valid(left, total)
         return keys[valid], left[valid]
 
-    def find_split(self, rows: np.ndarray, total: np.ndarray) -> tuple[Document, np.ndarray] | None:
-        """Return the winning split and the mask of rows that go left."""
-        criterion = self.settings["tree"]["criterion"]
-        if criterion != "auto":
-            result = self.find_best_candidate(criterion, rows, total)
-        else:
-            criterion, result = "payoff", self.find_best_candidate("payoff", rows, total)
-            if not (result and self.changes_best_treatment(self.count_rows(rows[result[1]]), total)):
-                criterion, result = "interaction", self.find_best_candidate("interaction", rows, total)
-            if result:
-                result[0]["criterion"] = criterion
-        if result:
-            self.check_balance(result[0]["feature"], self.count_rows(rows[result[1]]), total)
-        return result
+    def find_split(self, rows: np.ndarray, total: np.ndarray) -> Split | None:
+        if self.settings["tree"]["criterion"] == "auto":
+            for split in self.rank_features("payoff", rows, total, 1):
+                if self.changes_best_treatment(self.count_rows(rows[split.is_left]), total):
+                    return split
+        criterion, min_gain = self.get_default_criterion(), 0
+        if criterion == "interaction":
+            min_gain = 2 * (len(self.settings["features"]).bit_length() + len(total) + 2)
+        return next(iter(self.rank_features(criterion, rows, total, 1, min_gain)), None)
+
+    def get_default_criterion(self) -> str:
+        criterion = str(self.settings["tree"]["criterion"])
+        return "interaction" if criterion == "auto" else criterion
 
     def changes_best_treatment(self, left: np.ndarray, total: np.ndarray) -> bool:
         baseline = self.find_best_treatment(total)
@@ -146,54 +156,96 @@ class Search:
             for counts in (left, total - left)
         )
 
-    def find_best_candidate(
-        self, criterion: str, rows: np.ndarray, total: np.ndarray
-    ) -> tuple[Document, np.ndarray] | None:
-        baseline, min_gain = self.find_best_treatment(total), 0
-        if criterion == "interaction":
-            min_gain = 2 * (len(self.settings["features"]).bit_length() + len(total) + 2)
-        finalists, max_estimate = [], float(min_gain)
+    def compute_exact_gain(self, criterion: str, left: np.ndarray, total: np.ndarray) -> Fraction:
+        if criterion != "gini" and len(total) == 1:
+            return Fraction(0)
+        exact_left, exact_total = convert_to_fractions(left[None]), convert_to_fractions(total[None])
+        gain = compute_gains(criterion, exact_left, exact_total, self.payoffs, self.find_best_treatment(total))[0]
+        assert isinstance(gain, Fraction)
+        return gain
+
+    def rank_features(
+        self, criterion: str, rows: np.ndarray, total: np.ndarray, count: int, min_gain: int = 0
+    ) -> list[Split]:
+        """Return the best candidate of each of the best `count` features, if its gain exceeds `min_gain`."""
+        if criterion != "gini" and len(total) == 1:
+            return []
+        baseline, candidates = self.find_best_treatment(total), {}
         for name in self.settings["features"]:
             keys, left = self.list_candidates(self.columns[name], rows, total)
             estimates = compute_gains(criterion, left.astype(float), total[None].astype(float), self.payoffs, baseline)
-            max_estimate = estimates.max(initial=max_estimate)
-            retained = estimates >= max_estimate - self.tolerance
-            finalists += [
-                (name, *entry) for entry in zip(keys[retained], left[retained], estimates[retained], strict=True)
-            ]
-        best_gain, winner = Fraction(min_gain), None
-        for name, key, left, estimate in finalists:
-            if estimate >= max_estimate - self.tolerance:
-                exact_left, exact_total = convert_to_fractions(left[None]), convert_to_fractions(total[None])
-                gain = compute_gains(criterion, exact_left, exact_total, self.payoffs, baseline)[0]
-                assert isinstance(gain, Fraction)
-                if gain > best_gain:
-                    best_gain, winner = gain, (self.columns[name], *divmod(int(key), 2))
-        if winner is None:
-            return None
+            candidates[name] = (keys, left, estimates, estimates.max(initial=min_gain))
+        last_estimate = sorted(maximum for *_, maximum in candidates.values())[-count:][0]
+        finalists = []
+        for name, (keys, left, estimates, maximum) in candidates.items():
+            retained = estimates >= max(maximum, last_estimate) - self.tolerance
+            gains = [self.compute_exact_gain(criterion, counts, total) for counts in left[retained]]
+            if max(gains, default=0) > min_gain:
+                finalists.append((-max(gains), name, int(keys[retained][gains.index(max(gains))])))
+        splits = []
+        for _, name, key in sorted(finalists, key=lambda finalist: finalist[0])[:count]:
+            has_missing = (self.columns[name].bins[rows] == self.columns[name].missing_bin).any()
+            splits.append(self.create_split(criterion, rows, name, key // 2, bool(key % 2) if has_missing else None))
+        return splits
 
-        column, bin_index, missing_left = winner
+    def create_split(
+        self, criterion: str, rows: np.ndarray, name: str, bin_index: int, missing_left: bool | None
+    ) -> Split:
+        """Without `missing_left`, missing values go to the larger child."""
+        column, total = self.columns[name], self.count_rows(rows)
         bins = column.bins[rows]
-        is_missing = bins == column.missing_bin
         is_left = bins == bin_index if column.is_categorical else bins <= bin_index
-        if not is_missing.any():
+        if missing_left is None:
             missing_left = 2 * is_left.sum() > len(rows)
-        split = {"feature": column.name, "missing": ["right", "left"][int(missing_left)]}
-        split["gain"] = format_number(best_gain)
+        is_left |= (bins == column.missing_bin) & missing_left
+        left = self.count_rows(rows[is_left])
+        if not self.is_valid(left[None], total)[0]:
+            raise InputError(f"the fixed split of {name!r} is invalid")
+        document = {"feature": name, "missing": "left" if missing_left else "right"}
+        document["gain"] = format_number(self.compute_exact_gain(criterion, left, total))
         if column.is_categorical:
-            split["category"] = column.edges[bin_index]
+            document["category"] = column.edges[bin_index]
         else:
-            split["threshold"] = format_number([*column.edges, float("inf")][bin_index])
-        is_left |= is_missing & bool(missing_left)
-        return split, is_left
+            document["threshold"] = format_number([*column.edges, float("inf")][bin_index])
+        if self.settings["tree"]["criterion"] == "auto":
+            document["criterion"] = criterion
+        return Split(document, criterion, is_left)
 
-    def grow_tree(self, root_rows: np.ndarray) -> tuple[list[Document], dict[int, np.ndarray]]:
+    def create_fixed_split(self, rows: np.ndarray, entry: Document) -> Split | None:
+        if "feature" not in entry:
+            return None
+        column = self.columns[entry["feature"]]
+        edges = [*column.edges] if column.is_categorical else [*map(format_number, [*column.edges, float("inf")])]
+        edge = entry["category" if column.is_categorical else "threshold"]
+        if edge not in edges:
+            raise InputError(f"{edge!r} is no edge of {column.name!r}")
+        split = self.create_split(
+            self.get_default_criterion(), rows, column.name, edges.index(edge), entry["missing"] == "left"
+        )
+        split.document["fixed"] = True
+        return split
+
+    def decide_node(
+        self, rows: np.ndarray, total: np.ndarray, fixed_entry: Document | None
+    ) -> tuple[Split | None, Document]:
+        """Return the node's split, and its key runner_ups if it has that."""
+        split = self.create_fixed_split(rows, fixed_entry) if fixed_entry else self.find_split(rows, total)
+        if split:
+            self.check_balance(split.document["feature"], self.count_rows(rows[split.is_left]), total)
+        if "runner_up_count" not in self.settings["tree"]:
+            return split, {}
+        winner_count = int(split is not None and not fixed_entry)
+        criterion = split.criterion if split else self.get_default_criterion()
+        ranking = self.rank_features(criterion, rows, total, winner_count + self.settings["tree"]["runner_up_count"])
+        return split, {"runner_ups": [runner_up.document for runner_up in ranking[winner_count:]]}
+
+    def grow_tree(
+        self, root_rows: np.ndarray, fixed_entries: dict[int, Document]
+    ) -> tuple[list[Document], dict[int, np.ndarray]]:
         """Return the nodes in id order, and the row indices of each leaf."""
         tree = self.settings["tree"]
         if self.format_version >= 2 and self.settings["treatment"]["check_balance"]:
             self.check_confounding(root_rows)
-        if tree and tree["criterion"] != "gini" and len(self.payoffs) == 1:
-            tree = None
         nodes, leaves = [], {}
         treatments: dict[int, int] = {}
         queue = [(1, root_rows)]
@@ -203,9 +255,10 @@ class Search:
                 treatments[node_id] = self.assign_root_treatment(counts)
             else:
                 treatments[node_id] = self.assign_treatment(counts, treatments[node_id // 2])
-            result = self.find_split(rows, counts) if tree and node_id < 2 ** tree["max_depth"] else None
-            if result:
-                queue += [(2 * node_id, rows[result[1]]), (2 * node_id + 1, rows[~result[1]])]
+            is_searched = tree and node_id < 2 ** tree["max_depth"]
+            split, members = self.decide_node(rows, counts, fixed_entries.get(node_id)) if is_searched else (None, {})
+            if split:
+                queue += [(2 * node_id, rows[split.is_left]), (2 * node_id + 1, rows[~split.is_left])]
             else:
                 leaves[node_id] = rows
             nodes.append(
@@ -213,7 +266,8 @@ class Search:
                     "id": node_id,
                     "counts": counts.tolist(),
                     "treatment": self.settings["treatment"]["values"][treatments[node_id]],
-                    "split": result[0] if result else None,
+                    "split": split.document if split else None,
+                    **members,
                 }
             )
         return nodes, leaves

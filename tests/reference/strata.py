@@ -34,7 +34,9 @@ class Stratum:
         return record | {"counts": counts.tolist()} | ({} if self.value is None else {"stratum": self.value})
 
     def grow_tree(self) -> list[Document]:
-        nodes, self.leaves = self.search.grow_tree(self.rows)
+        entries = (self.search.settings["tree"] or {}).get("fixed_splits", [])
+        fixed_entries = {entry["node"]: entry for entry in entries if entry.get("stratum") == self.value}
+        nodes, self.leaves = self.search.grow_tree(self.rows, fixed_entries)
         return [self.expand_record(node) for node in nodes]
 
     def find_cutoffs(self, cutoff: Document) -> list[Document]:

@@ -76,7 +76,8 @@ bool are_splits_significant(StratumSpan strata, const Tree& tree, std::span<cons
   for (const uint32_t index : nodes) {
     row_count += tree[index].row_count;
     const Settings& settings = *strata[tree[index].stratum_index].settings;
-    if (compute_test_statistic(settings, tree, tree[index]) > get_min_interaction_gain(settings)) {
+    if (tree[index].split->is_fixed ||
+        compute_test_statistic(settings, tree, tree[index]) > get_min_interaction_gain(settings)) {
       significant_row_count += tree[index].row_count;
     }
   }

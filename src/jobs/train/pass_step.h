@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "jobs/train/fixed_tree.h"
 #include "jobs/train/histogram_step.h"
 #include "jobs/train/parent_histograms.h"
 #include "scoring/stratum.h"
@@ -37,7 +38,8 @@ struct SearchInput {
   const BinSource& source;
   const Settings& settings;
   StratumSpan strata;
-  ColumnSpan features;  // In the order in which they are read.
+  ColumnSpan features;                    // In the order in which they are read.
+  const FixedTree* fixed_tree = nullptr;  // Null in a search that ignores the fixed splits.
 
   [[nodiscard]] const Settings& get_node_settings(const TreeNode& node) const {
     return *strata[node.stratum_index].settings;

@@ -8,17 +8,18 @@
 namespace exactsplit {
 namespace {
 
-PolicySplit build_policy_split(const Settings& settings, const Tree& tree, const TreeNode& node) {
-  const auto& [column, bins, criterion] = *node.split;
-  PolicySplit split{.feature = column->name, .missing_goes_left = bins.is_missing_left};
+PolicySplit build_policy_split(const Settings& settings, const NodeSplit& node_split, CountSpan left_counts,
+                               CountSpan right_counts) {
+  const auto& [column, bins, criterion, is_fixed] = node_split;
+  PolicySplit split{{.feature = column->name, .missing_goes_left = bins.is_missing_left}};
+  split.is_fixed = is_fixed;
   if (column->kind == ColumnKind::kCategorical) {
     split.category = column->categories.at(bins.last_bin);
   } else {
     split.threshold =
         bins.last_bin < column->edges.size() ? column->edges[bins.last_bin] : std::numeric_limits<double>::infinity();
   }
-  split.gain = round_to_double(
-      compute_gain(settings, criterion, *tree[node.left_index].counts, *tree[node.left_index + 1].counts));
+  split.gain = round_to_double(compute_gain(settings, criterion, left_counts, right_counts));
   if (settings.tree->criterion == Criterion::kAuto) split.criterion = criterion;
   return split;
 }
@@ -37,7 +38,13 @@ std::vector<uint32_t> list_nodes_in_policy_order(const Tree& tree) {
   return indices;
 }
 
-std::vector<PolicyNode> build_policy_nodes(const Settings& settings, StratumSpan strata, const Tree& tree) {
+std::vector<PolicyNode> build_policy_nodes(const Settings& settings, StratumSpan strata, const Tree& tree,
+                                           std::span<const LeafSplit> runner_ups) {
+  std::vector<std::vector<PolicySplit>> node_runner_ups(tree.size());
+  for (const auto& [index, split, left_counts, right_counts] : runner_ups) {
+    node_runner_ups[index].push_back(
+        build_policy_split(*strata[tree[index].stratum_index].settings, split, left_counts, right_counts));
+  }
   std::vector<PolicyNode> nodes;
   nodes.reserve(tree.size());
   std::vector<uint32_t> treatments(tree.size());
@@ -50,8 +57,11 @@ std::vector<PolicyNode> build_policy_nodes(const Settings& settings, StratumSpan
     nodes.push_back({.id = node.id,
                      .counts = stratum.expand_counts(*node.counts, settings.get_class_count()),
                      .treatment = stratum.treatments[treatments[index]],
-                     .stratum = stratum.text});
-    if (node.split) nodes.back().split = build_policy_split(*stratum.settings, tree, node);
+                     .stratum = stratum.text,
+                     .runner_ups = std::move(node_runner_ups[index])});
+    if (!node.split) continue;
+    nodes.back().split = build_policy_split(*stratum.settings, *node.split, *tree[node.left_index].counts,
+                                            *tree[node.left_index + 1].counts);
   }
   return nodes;
 }

@@ -5,19 +5,29 @@
 #include "jobs/train/column_step.h"
 #include "jobs/train/pass_step.h"
 #include "jobs/train/policy_nodes.h"
+#include "jobs/train/skippable_check.h"
 #include "model/job.h"
 #include "scoring/randomization/balance.h"
 #include "scoring/randomization/confounding.h"
 
 namespace exactsplit {
+namespace {
 
-RandomizationCheck::RandomizationCheck(const BinSource& source, StratumSpan strata)
-    : source_(source), strata_(strata) {}
+CacheKey create_passed_key(const JobContext& context, const Manifest& manifest) {
+  return {fmt::format("unconfounded/{}/{}/{}", compute_row_class_digest(context),
+                      manifest.compute_digest(context.job->columns),
+                      context.job->settings.treatment.strata.value_or(""))};
+}
+
+}  // namespace
+
+RandomizationCheck::RandomizationCheck(const BinSource& source, const Manifest& manifest, StratumSpan strata)
+    : source_(source), strata_(strata), passed_key_(create_passed_key(source.get_context(), manifest)) {}
 
 std::unique_ptr<Step> RandomizationCheck::create_confounding_step(const TreePointer& tree,
                                                                   std::vector<const ManifestColumn*> columns,
                                                                   double progress) const {
-  if (!needs_confounding_check(source_.get_context().job->settings)) return nullptr;
+  if (columns.empty() || !needs_confounding_check(source_.get_context().job->settings)) return nullptr;
   const auto check_column = [columns](const ManifestColumn& column, uint32_t root_index,
                                       HistogramView<const uint64_t> histogram, ResultEntries& entries) {
     if (auto entry = create_confounding_entry(column.name, group_bins(column.kind, histogram))) {
@@ -25,8 +35,10 @@ std::unique_ptr<Step> RandomizationCheck::create_confounding_step(const TreePoin
       entries[column_index << 32 | root_index] = *std::move(entry);
     }
   };
-  return create_column_step({source_, tree, tree->list_roots(), std::move(columns), check_column}, "confounding",
-                            progress);
+  return create_skippable_check(
+      create_column_step({source_, tree, tree->list_roots(), std::move(columns), check_column}, "confounding",
+                         progress),
+      source_.get_context().cache->contains_entry(passed_key_));
 }
 
 void RandomizationCheck::add_confounding_entry(uint32_t root_index, const Bytes& entry) {
@@ -48,6 +60,10 @@ void RandomizationCheck::check_tree(const Tree& tree, uint32_t complete_depth) {
   if (!confounding_entries_.empty()) {
     const auto& [root_index, entry] = *confounding_entries_.begin();
     throw_confounding_error(entry, kBalanceCheckOption, strata_[root_index].text);
+  }
+  if (needs_confounding_check(source_.get_context().job->settings)) {
+    source_.get_context().cache->find_or_create_object<bool>(
+        passed_key_, [] { return SizedObject<bool>{std::make_shared<bool>(true), sizeof(bool)}; });
   }
   std::vector<uint32_t> indices = list_nodes_in_policy_order(tree);
   std::ranges::stable_sort(indices, {}, [&](uint32_t index) { return tree[index].get_depth(); });

@@ -42,6 +42,8 @@ class TrainProgram final : public StagedProgram {
         source_(context_) {
     add_repeated_stage([this] { return freezing_.create_step(); },
                        [this](const ResultEntries& decision) { freezing_.apply_decision(decision); });
+    add_stage([this] { return create_fixed_tree_step(); },
+              [this](const ResultEntries& decision) { fixed_tree_->apply_decision(decision); });
     add_repeated_stage([this] { return create_tree_step(); },
                        [this](const ResultEntries& decision) {
                          if (fingerprints_ && tree_->get_statistics().pass_count > 0) apply_fingerprint(decision);
@@ -61,12 +63,13 @@ class TrainProgram final : public StagedProgram {
     output.details["data_fingerprint"] = data_fingerprint_;
     output.statistics = {{"passes", tree_->get_statistics().pass_count},
                          {"recounted_rows", tree_->get_statistics().recounted_row_count}};
-    output.result = encode_policy({.manifest = freezing_.get_manifest().compute_digest(job.columns),
-                                   .row_count = freezing_.get_totals().row_count,
-                                   .filtered_row_count = freezing_.get_totals().filtered_row_count,
-                                   .settings = job.settings,
-                                   .nodes = build_policy_nodes(job.settings, strata_, *tree_->get_tree()),
-                                   .cutoffs = cutoffs_->list_cutoffs()});
+    output.result =
+        encode_policy({.manifest = freezing_.get_manifest().compute_digest(job.columns),
+                       .row_count = freezing_.get_totals().row_count,
+                       .filtered_row_count = freezing_.get_totals().filtered_row_count,
+                       .settings = job.settings,
+                       .nodes = build_policy_nodes(job.settings, strata_, *tree_->get_tree(), tree_->get_runner_ups()),
+                       .cutoffs = cutoffs_->list_cutoffs()});
     return output;
   }
 
@@ -84,12 +87,19 @@ class TrainProgram final : public StagedProgram {
     return std::make_shared<const Tree>(std::move(root_counts));
   }
 
+  std::unique_ptr<Step> create_fixed_tree_step() {
+    TreePointer roots = initialize_strata();
+    reserve_tree_memory(context_, freezing_.get_manifest(),
+                        roots->size() + 2 * context_.job->settings.fixed_nodes.size());
+    fixed_tree_.emplace(source_, freezing_.get_manifest(), strata_, std::move(roots));
+    return fixed_tree_->create_step(get_manifest_progress(context_));
+  }
+
   std::unique_ptr<Step> create_tree_step() {
     const Manifest& manifest = freezing_.get_manifest();
     if (!tree_) {
-      const TreePointer roots = initialize_strata();
       fingerprints_.emplace(source_, manifest.select_columns(context_.job->columns));
-      tree_.emplace(source_, manifest, strata_, roots, parse_speculation(context_.parameters),
+      tree_.emplace(source_, manifest, strata_, *fixed_tree_, parse_speculation(context_.parameters),
                     ProgressRange{get_manifest_progress(context_), kTreeEndProgress});
     }
     reserve_tree_memory(context_, manifest, tree_->get_guess()->size());
@@ -125,6 +135,7 @@ class TrainProgram final : public StagedProgram {
   std::vector<Stratum> strata_;
   std::optional<ShardFingerprints> fingerprints_;  // From the tree's first step until data_fingerprint_ is known.
   std::string data_fingerprint_;
+  std::optional<FixedTree> fixed_tree_;
   std::optional<TreeBuilder> tree_;
   std::optional<CutoffBuilder> cutoffs_;
 };

@@ -27,14 +27,16 @@ std::vector<const ManifestColumn*> list_features(const Dataset& dataset, const S
 }  // namespace
 
 TreeBuilder::TreeBuilder(const BinSource& source, const Manifest& manifest, StratumSpan strata,
-                         const TreePointer& roots, Speculation speculation, ProgressRange progress)
+                         const FixedTree& fixed_tree, Speculation speculation, ProgressRange progress)
     : job_(*source.get_context().job),
       manifest_(manifest),
       features_(list_features(*source.get_context().dataset, job_.settings, manifest)),
       max_depth_(job_.settings.tree ? job_.settings.tree->max_depth : 0),
-      grower_({source, job_.settings, strata, features_}, max_depth_, roots, roots->list_roots()),
-      guesser_({source, job_.settings, strata, features_}, grower_, speculation),
-      randomization_check_(source, strata),
+      grower_({source, job_.settings, strata, features_, &fixed_tree}, max_depth_, fixed_tree.get_initial_tree(),
+              fixed_tree.get_initial_tree()->list_leaves()),
+      are_roots_counted_(!grower_.get_frontier().empty() && get_tree()->size() == strata.size()),
+      guesser_({source, job_.settings, strata, features_, &fixed_tree}, grower_, speculation),
+      randomization_check_(source, manifest, strata),
       remaining_progress_(progress) {}
 
 ProgressRange TreeBuilder::advance_progress(double share) {
@@ -45,7 +47,7 @@ ProgressRange TreeBuilder::advance_progress(double share) {
 std::unique_ptr<Step> TreeBuilder::create_confounding_step() {
   std::vector<const ManifestColumn*> columns;
   for (const JobColumn& column : job_.columns) {
-    if (!column.is_feature || grower_.get_frontier().empty()) columns.push_back(manifest_.find_column(column.name));
+    if (!column.is_feature || !are_roots_counted_) columns.push_back(manifest_.find_column(column.name));
   }
   return randomization_check_.create_confounding_step(get_tree(), std::move(columns), remaining_progress_.begin);
 }
@@ -73,8 +75,9 @@ std::unique_ptr<Step> TreeBuilder::create_pass(ObserverFactory create_observer) 
       guesser_.get_guess(),
       {.phase = fmt::format("level {}", depth),
        .progress = advance_progress(has_guess ? kGuessedPassShare : weight / (weight + max_depth_ - depth - 1)),
-       .checks_confounding = needs_confounding_check(job_.settings),
+       .checks_confounding = are_roots_counted_ && needs_confounding_check(job_.settings),
        .ranked_depth = has_guess ? max_depth_ - 1 : 0,
+       .runner_up_count = job_.settings.tree->runner_up_count,
        .create_observer = std::move(create_observer)});
   if (statistics_.pass_count++ > 0) statistics_.recounted_row_count += grower_.get_counted_row_count();
   return step;
@@ -85,7 +88,7 @@ void TreeBuilder::apply_decision(const ResultEntries& decision) {
   if (step_kind_ == StepKind::kConfounding) {
     randomization_check_.apply_confounding_decision(decision);
     // The first pass may find a worse column.
-    if (!grower_.get_frontier().empty()) return;
+    if (are_roots_counted_) return;
   } else {
     randomization_check_.apply_pass_decision(decision);
     grower_.apply_decision(decision);

@@ -19,8 +19,8 @@ struct TreeStatistics {
 // tree is finished, the steps of a guess and one pass. Its tree is a pure function of the decisions. Not thread-safe.
 class TreeBuilder {
  public:
-  // `source`, `manifest` and `strata` must outlive the builder.
-  TreeBuilder(const BinSource& source, const Manifest& manifest, StratumSpan strata, const TreePointer& roots,
+  // The referenced arguments and `strata` must outlive the builder.
+  TreeBuilder(const BinSource& source, const Manifest& manifest, StratumSpan strata, const FixedTree& fixed_tree,
               Speculation speculation, ProgressRange progress);
 
   // Returns the next step that precedes a pass, or null.
@@ -32,6 +32,7 @@ class TreeBuilder {
   void apply_decision(const ResultEntries& decision);
 
   [[nodiscard]] const TreePointer& get_tree() const { return grower_.get_tree(); }
+  [[nodiscard]] std::span<const LeafSplit> get_runner_ups() const { return grower_.get_runner_ups(); }
   [[nodiscard]] TreePointer get_guess() const { return guesser_.get_guess(); }
   [[nodiscard]] const TreeStatistics& get_statistics() const { return statistics_; }
 
@@ -47,6 +48,7 @@ class TreeBuilder {
   std::vector<const ManifestColumn*> features_;
   uint32_t max_depth_;
   TreeGrower grower_;
+  bool are_roots_counted_;  // Whether the first pass has the histograms that the confounding check needs.
   TreeGuesser guesser_;
   RandomizationCheck randomization_check_;
   ProgressRange remaining_progress_;

@@ -22,12 +22,6 @@ uint64_t compute_min_retained_rows(const SearchInput& search) {
          kMaxRetainedCellsPerRow;
 }
 
-NodeSplit convert_split(const ManifestColumn& column, const Split& split) {
-  const auto last_bin = static_cast<uint16_t>(split.bin);
-  const uint16_t first_bin = column.kind == ColumnKind::kCategorical ? last_bin : 0;
-  return {&column, {first_bin, last_bin, split.missing_goes_left}, split.criterion};
-}
-
 }  // namespace
 
 TreeGrower::TreeGrower(const SearchInput& search, uint32_t max_depth, TreePointer tree,
@@ -51,7 +45,13 @@ uint32_t TreeGrower::get_complete_depth() const {
 }
 
 bool TreeGrower::is_searched(const TreeNode& node) const {
-  return node.get_depth() < max_depth_ && can_split_node(search_.get_node_settings(node), *node.counts);
+  if (node.get_depth() >= max_depth_) return false;
+  if (is_fixed(node)) return search_.settings.tree->runner_up_count > 0;
+  return can_split_node(search_.get_node_settings(node), *node.counts);
+}
+
+bool TreeGrower::is_fixed(const TreeNode& node) const {
+  return search_.fixed_tree != nullptr && search_.fixed_tree->contains_node(node);
 }
 
 bool TreeGrower::is_retained(const TreeNode& node) const {
@@ -85,8 +85,10 @@ std::vector<SiblingSet> TreeGrower::list_sibling_sets(const Tree& guess) const {
     if (std::exchange(previous_parent_index, parent_index) == parent_index) continue;
     const TreeNode& parent = guess[parent_index];
     SiblingSet& siblings = sibling_sets.emplace_back();
-    add_subtree(guess, parent.left_index, siblings);
-    add_subtree(guess, parent.left_index + 1, siblings);
+    for (const uint32_t index : {parent.left_index, parent.left_index + 1}) {
+      // Only in the first pass below fixed splits can a sibling have a split.
+      if (!(*tree_)[index].split) add_subtree(guess, index, siblings);
+    }
     if (!parents_) continue;
     siblings.parent_key = previous_indices[parent_index];
     const TreeNode& counted_parent = (*guess_)[siblings.parent_key];
@@ -110,6 +112,7 @@ std::unique_ptr<Step> TreeGrower::create_pass(TreePointer guess, PassOptions opt
   std::vector<SiblingSet> sibling_sets = list_sibling_sets(*guess);
   if (options.checks_confounding && !guess_) add_unsearched_roots(sibling_sets);
   guess_ = std::move(guess);
+  runner_up_count_ = options.runner_up_count;
   counted_row_count_ = 0;
   bool retains_node = false;
   for (const SiblingSet& siblings : sibling_sets) {
@@ -126,6 +129,24 @@ std::unique_ptr<Step> TreeGrower::create_pass(TreePointer guess, PassOptions opt
                           std::move(options));
 }
 
+LeafSplit TreeGrower::convert_split(uint32_t node_index, Split split) const {
+  return {node_index,
+          create_node_split(*features_by_name_.at(split.feature_index), split.bin, split.missing_goes_left,
+                            split.criterion),
+          std::move(split.left_counts), std::move(split.right_counts)};
+}
+
+std::optional<LeafSplit> TreeGrower::decide_node(const TreeNode& node, uint32_t node_index, ByteView entry) {
+  const Settings& settings = search_.get_node_settings(node);
+  const std::vector<Split> winners = decode_split_entry(entry);
+  std::optional<Split> winner = is_fixed(node) ? std::nullopt : select_split(settings, winners);
+  for (Split& split : select_runner_ups(settings, winners, winner, runner_up_count_)) {
+    runner_ups_.push_back(convert_split(node_index, std::move(split)));
+  }
+  if (winner) return convert_split(node_index, *std::move(winner));
+  return is_fixed(node) ? search_.fixed_tree->find_split(node, node_index) : std::nullopt;
+}
+
 std::vector<uint32_t> TreeGrower::apply_decision(const ResultEntries& decision) {
   parents_ = std::move(retained_);
   // The indices of nodes whose rows are proven, in guess_ and in the new tree.
@@ -137,21 +158,20 @@ std::vector<uint32_t> TreeGrower::apply_decision(const ResultEntries& decision) 
   for (; !proven_nodes.empty(); proven_nodes.pop_front()) {
     const auto [guess_index, node_index] = proven_nodes.front();
     const auto entry = decision.find(PassKey{PassEntryKind::kSplit, guess_index}.encode_key());
-    if (entry == decision.end()) continue;
     const TreeNode& guessed_node = (*guess_)[guess_index];
-    std::optional<Split> winner =
-        select_split(search_.get_node_settings(guessed_node), decode_split_entry(entry->second));
-    if (!winner) continue;
-    const NodeSplit split = convert_split(*features_by_name_.at(winner->feature_index), *winner);
+    if (!is_searched(guessed_node)) continue;
+    std::optional<LeafSplit> split =
+        decide_node(guessed_node, node_index, entry == decision.end() ? ByteView() : ByteView(entry->second));
+    if (!split) continue;
     for (const uint32_t side : {0, 1}) {
       const uint32_t child_index = tree_->size() + 2 * splits.size() + side;
-      if (guessed_node.split && guessed_node.split->has_same_rule(split)) {
+      if (guessed_node.split && guessed_node.split->has_same_rule(split->split)) {
         proven_nodes.emplace_back(guessed_node.left_index + side, child_index);
       } else {
         unsearched_indices.push_back(child_index);
       }
     }
-    splits.push_back({node_index, split, std::move(winner->left_counts), std::move(winner->right_counts)});
+    splits.push_back(*std::move(split));
     split_indices.push_back(node_index);
   }
   tree_ = tree_->extend_tree(std::move(splits));

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "jobs/train/pass_step.h"
+#include "scoring/split/split.h"
 
 namespace exactsplit {
 
@@ -18,6 +19,8 @@ class TreeGrower {
 
   // Returns the splits so far.
   [[nodiscard]] const TreePointer& get_tree() const { return tree_; }
+  // Returns the runner-ups so far. Those of one node are in their order.
+  [[nodiscard]] const std::vector<LeafSplit>& get_runner_ups() const { return runner_ups_; }
   // Returns the ascending indices of the leaves that may still be split.
   [[nodiscard]] const std::vector<uint32_t>& get_frontier() const { return frontier_; }
 
@@ -37,11 +40,15 @@ class TreeGrower {
 
  private:
   [[nodiscard]] bool is_searched(const TreeNode& node) const;
+  [[nodiscard]] bool is_fixed(const TreeNode& node) const;
   [[nodiscard]] bool is_retained(const TreeNode& node) const;
   [[nodiscard]] std::vector<SiblingSet> list_sibling_sets(const Tree& guess) const;
   void add_subtree(const Tree& guess, uint32_t node_index, SiblingSet& siblings) const;
   // A stratum that cannot be split still needs the confounding check.
   void add_unsearched_roots(std::vector<SiblingSet>& sibling_sets) const;
+  [[nodiscard]] LeafSplit convert_split(uint32_t node_index, Split split) const;
+  // Records the runner-ups in the node's split entry, and returns its fixed or winning split.
+  std::optional<LeafSplit> decide_node(const TreeNode& node, uint32_t node_index, ByteView entry);
 
   SearchInput search_;
   std::vector<const ManifestColumn*> features_by_name_;  // Null for a feature that is not searched.
@@ -49,7 +56,9 @@ class TreeGrower {
   uint64_t min_retained_rows_;
   TreePointer tree_;
   std::vector<uint32_t> frontier_;
+  std::vector<LeafSplit> runner_ups_;
   TreePointer guess_;
+  uint32_t runner_up_count_ = 0;  // Of the current pass.
   uint64_t counted_row_count_ = 0;
   std::unique_ptr<ParentHistograms> parents_;   // Of the previous pass.
   std::unique_ptr<ParentHistograms> retained_;  // Of the current pass.

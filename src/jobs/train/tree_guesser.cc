@@ -51,8 +51,9 @@ void TreeGuesser::start_guess(std::span<const uint32_t> feature_indices) {
   ++guess_count_;
   candidates_.clear();
   for (const uint32_t index : feature_indices) candidates_.push_back(search_.features[index]);
-  candidate_grower_.emplace(SearchInput{search_.source, search_.settings, search_.strata, candidates_}, max_depth_,
-                            grower_.get_tree(), grower_.get_frontier());
+  candidate_grower_.emplace(
+      SearchInput{search_.source, search_.settings, search_.strata, candidates_, search_.fixed_tree}, max_depth_,
+      grower_.get_tree(), grower_.get_frontier());
 }
 
 std::unique_ptr<Step> TreeGuesser::create_step(ProgressRange progress) {

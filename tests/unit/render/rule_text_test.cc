@@ -18,15 +18,15 @@ TEST(RuleTextTest, EscapesControlAndFormatCharacters) {
 }
 
 TEST(RuleTextTest, NamesMissingValuesOnlyOnTheirSide) {
-  const PolicySplit split{.feature = "x", .threshold = 1e-7, .missing_goes_left = true};
+  const PolicySplit split{{.feature = "x", .threshold = 1e-7, .missing_goes_left = true}};
   EXPECT_EQ(describe_branch(split, true), "x <= 1e-7 or missing");
   EXPECT_EQ(describe_branch(split, false), "x > 1e-7");
 }
 
 TEST(RuleTextTest, JoinsConditionsFromRootWithoutImpliedOnes) {
-  Policy policy{.nodes = {{.id = 1, .split = PolicySplit{.feature = "x", .threshold = HUGE_VAL}},
-                          {.id = 2, .split = PolicySplit{.feature = "channel", .category = "web"}},
-                          {.id = 5, .split = PolicySplit{.feature = "x", .threshold = 3}},
+  Policy policy{.nodes = {{.id = 1, .split = PolicySplit{{.feature = "x", .threshold = HUGE_VAL}}},
+                          {.id = 2, .split = PolicySplit{{.feature = "channel", .category = "web"}}},
+                          {.id = 5, .split = PolicySplit{{.feature = "x", .threshold = 3}}},
                           {.id = 10}}};
   EXPECT_EQ(describe_rule(policy, policy.nodes[0]), "all rows");
   EXPECT_EQ(describe_rule(policy, policy.nodes[3]), R"((channel != "web" or missing) and x <= 3)");
