@@ -154,7 +154,7 @@ def test_advises_removal_first_and_strata_only_if_unset(cluster, tmp_path, strat
     clicks = table["offer"].to_numpy() * (table["x"].to_numpy() > 0) | table["accepted"].to_numpy()
     job = create_job(**strata) | {"features": ["clicked"]}
     message = cluster.read_refusal(write_job(tmp_path, job, [table.append_column("clicked", [clicks])]))
-    assert "; if the column was measured after the treatment, remove it from the job; otherwise" in message
+    assert "; if such a column was measured after the treatment, remove it from the job; otherwise" in message
     assert ("set treatment.strata" in message) == (not strata)
 
 

@@ -108,6 +108,7 @@ def test_refuses_confounding_that_is_spread_over_features(cluster, tmp_path, has
     arguments = [policy_path, tmp_path / "data", *cluster.arguments]
     message = run_command("evaluate", *arguments, "--workers", 1, exit_code=2).stderr
     assert 'columns together: they predict a higher positive rate for the rows of treatment "1"' in message
+    assert ("set treatment.strata" in message) != has_strata
 
     # The same rows, in another order and as text.
     order = random.permutation(10_000)

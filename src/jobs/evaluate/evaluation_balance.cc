@@ -102,9 +102,9 @@ void EvaluationBalance::apply_joint_decision(const ResultEntries& decision) {
           : "the label and which rows are in the control";
   throw_refused(
       "cannot estimate uplift: treatment assignment depends on the {} checked columns together: they predict {} "
-      "(z={:.1f}); remove any column that was measured after the treatment from the job; otherwise filter the input to "
-      "rows whose treatment was randomized with the same probabilities ({} skips this check)",
-      check_.column_names.size(), finding, imbalance->z_score, kEvaluationOption);
+      "(z={:.1f}); {} ({} skips this check)",
+      check_.column_names.size(), finding, imbalance->z_score,
+      format_randomization_advice(policy_.settings.treatment.strata.has_value()), kEvaluationOption);
 }
 
 void check_decision_balance(const Policy& policy, const DecisionCounts& counts) {

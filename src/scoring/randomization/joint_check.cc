@@ -11,9 +11,9 @@ constexpr double kPriorRowFraction = 1.0 / 64;
 constexpr double kMinSquaredZScore = 20;
 // Each pair of rows enters the propensity statistic twice, which up to doubles its variance.
 constexpr double kMinSquaredPropensityZScore = 2 * kMinSquaredZScore;
-constexpr double kMinSquaredCorrelationZScore = 9;
-// In standard errors of the uplift. It is below 1 because the noise of the scores hides most of the bias.
-constexpr double kMinExplainedBias = 0.25;
+// The bias that a score must explain, in standard errors of the uplift. Its noise hides the rest.
+constexpr double kMinOutcomeBias = 0.25;
+constexpr double kMinPropensityBias = 0.5;
 
 struct Moments {
   double row_count = 0;
@@ -125,16 +125,14 @@ std::optional<JointImbalance> find_joint_imbalance(CountSpan totals, CountSpan o
   const double outcome_correlation = outcomes.compute_label_correlation();
   for (uint32_t treatment = 1; treatment < class_count / 2; ++treatment) {
     const double z_score = outcomes.compute_z_score(treatment, treatment + 1);
-    if (z_score * z_score > kMinSquaredZScore && std::abs(z_score) * outcome_correlation > kMinExplainedBias) {
+    if (z_score * z_score > kMinSquaredZScore && std::abs(z_score) * outcome_correlation > kMinOutcomeBias) {
       return JointImbalance{treatment, z_score};
     }
   }
   const ScoreTable propensities(totals, propensity_sums, class_count);
   const double z_score = propensities.compute_z_score(1, class_count / 2);
   const double correlation = std::abs(propensities.compute_label_correlation());
-  const bool predicts_label =
-      correlation * correlation * static_cast<double>(count_rows(totals)) > kMinSquaredCorrelationZScore;
-  if (z_score * z_score > kMinSquaredPropensityZScore && z_score * correlation > kMinExplainedBias && predicts_label) {
+  if (z_score * z_score > kMinSquaredPropensityZScore && z_score * correlation > kMinPropensityBias) {
     return JointImbalance{std::nullopt, z_score};
   }
   return std::nullopt;
