@@ -12,6 +12,8 @@ randomized only within risk tiers.
 
 The price is two more reads of every feature, one for percentiles and one for counts. On 10M x 100 Parquet values and six
 cores, `evaluate` takes 1.98 s instead of 0.34 s (medians of three alternating runs).
+[One histogram](checked-columns.md) has since replaced the percentiles, and the second read serves the
+[joint check](joint-confounding.md).
 
 ## Training rows
 
