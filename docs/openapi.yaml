@@ -200,7 +200,9 @@ paths:
   /v1/workers:
     get:
       operationId: list_workers
-      summary: List the workers with a fresh lease
+      summary: List the workers with a fresh lease, as of at most max_age_ms ago
+      parameters:
+        - {name: max_age_ms, in: query, schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
       responses:
         "200":
           description: The workers in order of address

@@ -78,7 +78,7 @@ ClusterClient::ClusterClient(const ClusterOptions& options)
 
 void ClusterClient::discover_workers() {
   if (temporary_cluster_ || addresses_.size() >= kSufficientAddressCount) return;
-  const nlohmann::json response = request_json({.path = "/v1/workers"});
+  const nlohmann::json response = request_json({.path = "/v1/workers", .query = {{"max_age_ms", "2000"}}});
   failure_count_ %= addresses_.size();
   for (const nlohmann::json& worker : response.at("workers")) {
     const std::string address = worker.at("address");

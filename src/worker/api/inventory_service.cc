@@ -76,10 +76,11 @@ void InventoryService::validate_input(const Job& job) {
   }
 }
 
-std::string InventoryService::pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner) {
+std::string InventoryService::pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner,
+                                            bool is_new_job) {
   if (job.input.inventory) return *job.input.inventory;  // The record pins it, and the submission validated it.
   const std::string key = fmt::format("{}{:016x}/inventory", get_job_prefix(record.id), record.checksum);
-  if (std::optional<Bytes> digest = store_.get(key)) return *digest;
+  if (std::optional<Bytes> digest = is_new_job ? std::nullopt : store_.get(key)) return *digest;
   const auto inventory = create_inventory(record.job_document, task_runner);
   if (store_.put_if_absent(key, inventory->digest)) return inventory->digest;
   if (std::optional<Bytes> digest = store_.get_without_barrier(key)) return *digest;

@@ -31,7 +31,7 @@ class InventoryService {
 
   // Returns the digest of the job's pinned inventory, which is durable: input.inventory, or else the first inventory of
   // input.paths that any worker has built for the job.
-  std::string pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner);
+  std::string pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner, bool is_new_job = false);
 
   // Builds and stores an inventory of input.paths, ignoring input.inventory.
   std::shared_ptr<const Inventory> create_inventory(const nlohmann::json& job_document, TaskRunner& task_runner);

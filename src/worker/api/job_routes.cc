@@ -95,13 +95,13 @@ HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
   if (context.services.job_store.submit_job(record)) {
     ++context.accepted_job_count;
     log_info(record.id, "accepted the job: kind={}", record.kind);
-    context.engine.start_job(record.id, compute_checksum(encode_job_record(record)));
+    context.engine.start_job(record.id, compute_checksum(encode_job_record(record)), /*is_new=*/true);
     return create_json_response(describe_job(record, nullptr), 201);
   }
   // The client repeats a request when it got no response, so the first acceptor may have died before it made a plan.
   const auto stored = find_record(context, record.id);
   if (!context.services.job_store.has_outcome(record.id) && context.engine.load_members(*stored).empty()) {
-    context.engine.start_job(record.id, stored->checksum);
+    context.engine.start_job(record.id, stored->checksum, /*is_new=*/false);
   }
   nlohmann::json status = describe_stored_job(context, record.id);
   status["is_repeated"] = true;

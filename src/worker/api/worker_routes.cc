@@ -14,9 +14,10 @@ nlohmann::json describe_worker(const WorkerIdentity& identity) {
           {"incarnation", format_incarnation(identity.incarnation)}};
 }
 
-HttpResponse list_workers(ApiContext& context, const HttpRequest& /*request*/) {
+HttpResponse list_workers(ApiContext& context, const HttpRequest& request) {
+  const std::chrono::milliseconds max_age(get_query_integer(request, {"max_age_ms", 0, 0, 60000}));
   nlohmann::json workers = nlohmann::json::array();
-  for (const WorkerIdentity& identity : context.services.worker_directory.list_workers(std::chrono::milliseconds(0))) {
+  for (const WorkerIdentity& identity : context.services.worker_directory.list_workers(max_age)) {
     workers.push_back(describe_worker(identity));
   }
   return create_json_response({{"workers", workers}});

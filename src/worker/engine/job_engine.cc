@@ -22,7 +22,7 @@ class JobEngine::Implementation {
       : resources{std::move(options), services},
         crash_reporter_([this](const ReadingScope& scope) { report_crash(scope); }),
         scanner_(services, resources.options.identity, resources.memory_budget,
-                 [this](const JobRecord& record) { adopt_job(record.id, record.checksum); }) {
+                 [this](const JobRecord& record) { adopt_job(record.id, record.checksum, /*is_new=*/false); }) {
     resources.event_loop.start([this](double elapsed) {
       if (!hosts_.empty()) resources.services.worker_directory.mark_busy();
       for (auto entry = hosts_.begin(); entry != hosts_.end();) (entry++)->second->handle_tick(elapsed);
@@ -35,11 +35,14 @@ class JobEngine::Implementation {
   }
 
   // The caller has found no outcome in the store.
-  void adopt_job(const std::string& job_id, uint64_t record_checksum) {
+  void adopt_job(const std::string& job_id, uint64_t record_checksum, bool is_new) {
     resources.event_loop.post_event([=, this] {
-      std::erase(finished_job_ids_, job_id);
+      const bool is_unknown = std::erase(finished_job_ids_, job_id) == 0 && !hosts_.contains(job_id);
       discard_host_of_other_record(job_id, record_checksum);
-      update_job(job_id, &Participant::adopt_job);
+      update_job(job_id, [&](Participant& participant) {
+        if (is_new && is_unknown) hosts_.at(job_id)->bind_new_record(record_checksum);
+        participant.adopt_job();
+      });
     });
   }
 
@@ -220,12 +223,12 @@ JobEngine::JobEngine(EngineOptions options, EngineServices services)
 
 JobEngine::~JobEngine() = default;
 
-void JobEngine::start_job(const std::string& job_id, uint64_t record_checksum) {
+void JobEngine::start_job(const std::string& job_id, uint64_t record_checksum, bool is_new) {
   {
     const std::lock_guard lock(implementation_->progress_mutex);
     implementation_->progress_by_job.try_emplace(job_id, JobProgress{.state = "running", .phase = "inventory"});
   }
-  implementation_->adopt_job(job_id, record_checksum);
+  implementation_->adopt_job(job_id, record_checksum, is_new);
 }
 
 void JobEngine::stop_job(const JobRecord& record) {

@@ -75,7 +75,8 @@ class JobEngine {
   ~JobEngine();
 
   // Starts a job whose record this worker has made durable. Does nothing if the job already runs here.
-  void start_job(const std::string& job_id, uint64_t record_checksum);
+  // `is_new` means that the store did not have the record before.
+  void start_job(const std::string& job_id, uint64_t record_checksum, bool is_new);
 
   // Stops the job on all members. Call it after storing an outcome, such as a cancellation.
   void stop_job(const JobRecord& record);

@@ -27,6 +27,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
 
   // See JobLoader::bind_record.
   bool bind_record(uint64_t record_checksum) { return loader_->bind_record(record_checksum); }
+  void bind_new_record(uint64_t record_checksum) { loader_->bind_new_record(record_checksum); }
 
   [[nodiscard]] const std::string& get_job_id() const { return loader_->get_job_id(); }
   [[nodiscard]] Participant::Status get_status() const {

@@ -123,12 +123,12 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
       .task_runner = &task_queue_};
 }
 
-wire::JobSummary JobLoader::summarize_job() {
+wire::JobSummary JobLoader::summarize_job(bool is_new_job) {
   const auto record = load_record();
   const auto job = load_job();
   InventoryService& inventories = resources_.services.inventory_service;
   wire::JobSummary summary;
-  summary.set_inventory_digest(inventories.pin_inventory(*record, *job, task_queue_));
+  summary.set_inventory_digest(inventories.pin_inventory(*record, *job, task_queue_, is_new_job));
   const Dataset& dataset = load_dataset(summary.inventory_digest());
   summary.set_record_checksum(record->checksum);
   summary.set_row_count(dataset.get_row_count());
@@ -146,10 +146,14 @@ StoreSnapshot JobLoader::load_snapshot(const LoadStoreSnapshot& request) {
   auto workers =
       std::async(std::launch::async, [this] { return resources_.services.worker_directory.list_workers({}); });
   auto outcome = std::async(std::launch::async, [this] { return resources_.services.job_store.load_outcome(job_id_); });
+  if (is_new_job_.exchange(false)) {
+    const wire::JobSummary job = summarize_job(/*is_new_job=*/true);
+    return {.has_outcome = outcome.get() != nullptr, .job = job, .leased_workers = workers.get()};
+  }
   if (!is_record_stored()) return {.has_outcome = true};
   StoreSnapshot snapshot{.latest_plan = get_recovery_store().load_latest_plan()};
   if (outcome.get()) return {.has_outcome = true};
-  snapshot.job = snapshot.latest_plan ? snapshot.latest_plan->get_content().job() : summarize_job();
+  snapshot.job = snapshot.latest_plan ? snapshot.latest_plan->get_content().job() : summarize_job(/*is_new_job=*/false);
   snapshot.leased_workers = workers.get();
   if (!snapshot.latest_plan) return snapshot;
 

@@ -34,6 +34,9 @@ class JobLoader {
   // Binds the loader to one record of the job's id. Returns false if it is bound to another. 0 matches any record.
   // Does not block.
   bool bind_record(uint64_t record_checksum);
+  // Binds the record that this worker has just stored. The next snapshot skips the reads that would find nothing: if
+  // another worker was faster after all, its pin and its plan win the puts.
+  void bind_new_record(uint64_t record_checksum) { is_new_job_ = bind_record(record_checksum); }
   // Returns whether the store still has that record. A restore from a backup may have removed or replaced it.
   bool is_record_stored();
 
@@ -63,11 +66,12 @@ class JobLoader {
   // Returns the record that the loader holds, which is `record` unless it already had one.
   std::shared_ptr<const JobRecord> keep_record(const std::shared_ptr<const JobRecord>& record);
   std::shared_ptr<const Job> load_job(const Upstream& upstream = {});
-  wire::JobSummary summarize_job();
+  wire::JobSummary summarize_job(bool is_new_job);
 
   EngineResources& resources_;
   std::string job_id_;
   std::atomic<uint64_t> record_checksum_ = 0;
+  std::atomic<bool> is_new_job_ = false;
   JobCache cache_;
   TaskQueue task_queue_;
   mutable std::mutex mutex_;

@@ -1,8 +1,43 @@
 #include "worker/relay/peer_client.h"
 
+#include <algorithm>
+#include <deque>
+#include <mutex>
+
 #include "net/http/http_client.h"
 
 namespace exactsplit {
+
+class PeerClient::IdleConnections {
+ public:
+  // Returns null if there is no connection to `peer`.
+  std::unique_ptr<HttpClient> take_connection(const WorkerIdentity& peer) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = std::ranges::find(entries_, peer, &Entry::first);
+    if (entry == entries_.end()) return nullptr;
+    std::unique_ptr<HttpClient> client = std::move(entry->second);
+    entries_.erase(entry);
+    return client;
+  }
+
+  void add_connection(const WorkerIdentity& peer, std::unique_ptr<HttpClient> client) {
+    const std::lock_guard lock(mutex_);
+    entries_.emplace_front(peer, std::move(client));
+    if (entries_.size() <= kMaxConnectionCount) return;
+    client = std::move(entries_.back().second);  // Closed after the lock is released.
+    entries_.pop_back();
+  }
+
+ private:
+  using Entry = std::pair<WorkerIdentity, std::unique_ptr<HttpClient>>;
+  static constexpr size_t kMaxConnectionCount = 16;
+
+  std::mutex mutex_;
+  std::deque<Entry> entries_;  // The most recently used first.
+};
+
+PeerClient::PeerClient(Credentials credentials, std::chrono::milliseconds timeout)
+    : idle_connections_(std::make_shared<IdleConnections>()), credentials_(std::move(credentials)), timeout_(timeout) {}
 
 Bytes PeerClient::send_request(const WorkerIdentity& peer, const HttpRequest& request,
                                std::chrono::milliseconds processing_time) const {
@@ -14,8 +49,25 @@ Bytes PeerClient::send_request(const WorkerIdentity& peer, const HttpRequest& re
 void PeerClient::download_response(const WorkerIdentity& peer, const HttpRequest& request,
                                    const std::function<void(ByteView)>& write_chunk,
                                    std::chrono::milliseconds processing_time) const {
-  HttpClient client(peer.api_address, credentials_, {.connect_timeout = timeout_});
-  const HttpResponse response = client.download_response(request, write_chunk, timeout_ + processing_time);
+  std::unique_ptr<HttpClient> client = idle_connections_->take_connection(peer);
+  const auto retry_deadline = std::chrono::steady_clock::now() + timeout_ / 2;
+  bool may_retry = client != nullptr;  // The peer may close an idle connection at any time.
+  if (!client) client = std::make_unique<HttpClient>(peer.api_address, credentials_, HttpClientOptions{timeout_});
+  const auto send = [&] {
+    const auto handle_chunk = [&](ByteView chunk) {
+      may_retry = false;
+      write_chunk(chunk);
+    };
+    return client->download_response(request, handle_chunk, timeout_ + processing_time);
+  };
+  HttpResponse response;
+  try {
+    response = send();
+  } catch (const Error&) {
+    if (!may_retry || std::chrono::steady_clock::now() > retry_deadline) throw;
+    response = send();
+  }
+  idle_connections_->add_connection(peer, std::move(client));
   if (response.status == 401)
     throw_unavailable("cannot reach worker={}: another cluster has its address", peer.api_address);
   check_response(response);

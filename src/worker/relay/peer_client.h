@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <functional>
+#include <memory>
 
 #include "common/worker_identity.h"
 #include "net/http/http.h"
@@ -9,12 +10,12 @@
 
 namespace exactsplit {
 
-// Sends requests to the HTTP API of other workers, on one connection each. Methods throw the Error that the peer
-// reports, or kUnavailable if it is unreachable or transfers no byte within the timeout. Thread-safe.
+// Sends requests to the HTTP API of other workers. Methods throw the Error that the peer
+// reports, or kUnavailable if it is unreachable or transfers no byte within the timeout. A request may be
+// sent twice. Copies share a few idle connections, because a TLS handshake costs more than most requests. Thread-safe.
 class PeerClient {
  public:
-  PeerClient(Credentials credentials, std::chrono::milliseconds timeout)
-      : credentials_(std::move(credentials)), timeout_(timeout) {}
+  PeerClient(Credentials credentials, std::chrono::milliseconds timeout);
 
   // Returns the response body. `processing_time` extends the timeout.
   [[nodiscard]] Bytes send_request(const WorkerIdentity& peer, const HttpRequest& request,
@@ -26,6 +27,9 @@ class PeerClient {
                          std::chrono::milliseconds processing_time = {}) const;
 
  private:
+  class IdleConnections;
+
+  std::shared_ptr<IdleConnections> idle_connections_;
   Credentials credentials_;
   std::chrono::milliseconds timeout_;
 };
