@@ -74,3 +74,10 @@ for each shard of each open tile took a worker with 10^11 rows to 287 MiB of 256
 
 A policy still takes about 7 times its text: 1,036 MiB for 126 MiB. The decision, two copies of its records and three of
 the text exist at once.
+
+## Manifests of concurrent submissions
+
+Twelve 2,000-feature jobs were once seen at 409 MiB of 400, and their inputs were not recorded. Twelve jobs that freeze peaked at
+184 to 323 in eight shapes, and twelve that cite one manifest at 184. Twelve concurrent submissions that cite different manifests
+reached 487 and 591, before any job began: validation decoded each outside every budget. With a reservation for that, the first
+case peaks at 312.

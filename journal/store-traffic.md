@@ -51,3 +51,19 @@ one-thread workers, in alternating runs:
 | 8 | 482, 434 and 530 ms |
 
 A peer's results stay in the peer's cache, so a later job on the same files may share the inspection again.
+
+## An idle cluster
+
+64 idle workers made 63 requests a second, which cost about $800 a month on S3. Longer leases alone would keep a dead worker
+in every poll for two minutes. So only workers without a job renew rarely, and each probes its successor in a ring.
+A worker that reaches none of six successors removes nothing, because it may be the one that is cut off.
+
+Operations a second on a directory store, counted with inotify for 40 s, from 70 s after the start. One run each.
+
+| | Lease puts | Lease listings | Job scans | A killed / paused worker's lease is gone after |
+|---|---|---|---|---|
+| 0.3.0 | 53.3 | 3.2 | 6.5 | 16.2 / 16.7 s, and expired after 8 |
+| Idle leases, and scans at the square of the rank | 1.2 | 4.1 | 3.6 | 6.1 / 9.9 s |
+| Half as many listings | 1.3 | 1.8 | 2.2 | 5.9 / 9.6 s |
+
+The window fell between two rounds of renewals. In the long run they are about 2.3 a second.

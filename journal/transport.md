@@ -45,3 +45,10 @@ has the form content type, which `curl -d` sends by default, and it polls each i
 server owns its sockets and threads and reads bodies itself. httplib parses headers and writes responses. This uses
 `httplib::detail`, which an upgrade of the pinned version may change.
 That server was later replaced: see [http-server.md](http-server.md).
+
+## What a sent byte can still gain
+
+On the test machines a GB each way costs about 16 core-seconds. `net_benchmark` puts the transport, TLS and TCP at 0.8 to 1.5 of
+them, so the rest is the machines' tunnel. With 300 KB frames, AES takes 16%, the kernel's copies 7%, the checksum 7% and our own
+copies 6%. Removing both of the last two would save 0.2 of a worker's 80 core-seconds, so neither was changed. CUBIC instead of BBR
+made no difference on loopback.

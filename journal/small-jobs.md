@@ -1,0 +1,62 @@
+# Small jobs beside a large one
+
+**Problem.** In 0.3.0 a depth-3 job took 0.5 to 0.7 s on 25 idle machines and up to 3.3 s beside the nightly job. All jobs
+shared one queue and one socket for each peer, and a task could not start before a large job's task had ended. Tasks
+were also about to become longer. With N small jobs, the large one got 1/(N+1) of the threads.
+
+Unless stated, figures are from one shared 32-core machine at a load average of 30 to 75, with TLS between workers.
+
+## Which jobs are small
+
+| Option | Verdict |
+|---|---|
+| A fixed number of cells | Wrong on both a laptop and 600 machines |
+| Time used so far | The large job's first seconds, its sample, would block the small jobs' connection |
+| Under a sixteenth of the cells of the worker's largest job (chosen) | A job that runs alone is never small, so it costs no further thread, memory or connection |
+
+A job between the two sizes counts as small, and the smallest ones then wait for its tasks.
+
+## Connections
+
+Fair queueing on one connection cannot pass what the kernel has already accepted. Even 256 KiB there take a quarter of a
+second when a hundred connections share 1 Gbit/s. So small jobs have connections and an I/O thread of their own. Within
+each class, jobs share a connection by bytes, and `TCP_NOTSENT_LOWAT` keeps the backlog in our queue. Short `Start` and
+`Report` messages moved to the control connection. The protocol already accepted any order.
+
+Six one-thread workers on a loopback limited to 1 Gbit/s with 30 ms of queueing, beside 3M x 800. Three alternating runs,
+each with 6 to 11 jobs of depth 3 on 400,000 x 50, which take 0.2 s alone. The threads below were part of this change.
+
+| Seconds | Small job, median | Slowest | Large job |
+|---|---|---|---|
+| 0.3.0 | 4.5, 3.5, 2.9 | 5.8, 4.7, 4.3 | 17.3, 16.3, 16.2 |
+| Own connections | 1.1, 1.4, 1.2 | 2.8, 2.5, 2.6 | 19.7, 17.7, 17.8 |
+
+The large job is slower partly because twice as many small jobs finish. About 0.8 s of the rest is the link's own queue: a
+job has some 25 serial messages.
+
+## Threads
+
+| Option | Verdict |
+|---|---|
+| Run small tasks inside the large task, at a preemption point | Deadlocks if the large task holds a lock, and reenters its thread-local buffers |
+| A higher `nice` for large jobs | It cannot be lowered again, so it gives no guaranteed half, and it loses to every other process |
+| Further threads alone | The kernel halves the small job's speed |
+| Further threads, and `yield_to_small_jobs` suspends the large task (chosen) | Suspension is bounded by the time that the large job has had before, so it keeps half. Code without the call still shares the cores |
+
+The further threads' scratch memory is reserved while a small job runs. Without room they do not start, and small jobs go
+first at task boundaries.
+
+Wrong guess: that a small job's many thread wake-ups wait for the kernel's time slice. A slice of 0.5 ms for all but the
+large job's threads (`sched_setattr`) gave 0.15 and 0.17 s beside busy loops, against 0.14 and 0.15 s without. It was dropped.
+
+## Fixed costs
+
+A small job on 25 workers, with 8,000 rows each. Core-seconds of all workers, in two alternating runs of 15 jobs:
+
+| | Cutoffs | Depth 3 |
+|---|---|---|
+| A TLS handshake for each member's fetch of the record | 0.38, 0.38 | 0.84, 0.86 |
+| Connections between workers' APIs are kept | 0.31, 0.28 | 0.73, 0.69 |
+
+A new job also skips 8 of about 40 serial S3 requests, which looked for its own record, a plan and a pin. That count is from
+the code, and the gain was not timed. Control messages, mostly credits, take 30% to 40% of what remains.
