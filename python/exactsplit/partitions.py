@@ -7,7 +7,7 @@ from urllib.parse import unquote
 
 import pyarrow as pa
 
-NULL_DIRECTORY_TEXTS = {"", "NULL", "__HIVE_DEFAULT_PARTITION__"}
+NULL_DIRECTORY_PATTERN = re.compile("|(?i:null)|__HIVE_DEFAULT_PARTITION__")
 # The program infers a partition column's type from its texts, and normalizes those of numbers and booleans.
 TYPED_TEXT_PATTERN = re.compile(r"-?((0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?|inf|infinity|nan)|true|false", re.IGNORECASE)
 CANONICAL_TEXT_PATTERN = re.compile(r"0|-?[1-9]\d*|true|false")
@@ -33,7 +33,7 @@ def check_strings_keep_type(name: str, values: Collection[object]) -> None:
 
 
 def _represents_value(text: str, value: pa.Scalar) -> bool:
-    if text in NULL_DIRECTORY_TEXTS:
+    if NULL_DIRECTORY_PATTERN.fullmatch(text):
         return value.as_py() in (None, "")
     if pa.types.is_timestamp(value.type):
         timestamp = datetime.fromisoformat(text)

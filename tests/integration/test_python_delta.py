@@ -94,7 +94,7 @@ def test_refuses_path_that_differs_from_partition_values(tmp_path, path, message
         list_delta_files(tmp_path)
 
 
-@pytest.mark.parametrize("values", [["NULL"], ["1.50"], ["True"], pa.array([0.1], pa.float32())])
+@pytest.mark.parametrize("values", [["NULL"], ["null"], ["Null"], ["1.50"], ["True"], pa.array([0.1], pa.float32())])
 def test_refuses_partition_value_that_would_change_its_type(tmp_path, values):
     write_deltalake(tmp_path, pa.table({"x": [1], "tier": values}), partition_by=["tier"])
     with pytest.raises(RefusedError, match="partition (value|column) '?tier"):

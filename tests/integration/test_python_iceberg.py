@@ -47,6 +47,10 @@ def test_accepts_migrated_files_whose_directories_agree_with_the_manifest():
     assert list_iceberg_files(table) == ["/p=2024-01-02/0.parquet"]
 
 
+def test_accepts_directory_of_null_partition():
+    assert list_iceberg_files(create_mock_table(create_file("/p=null/0.parquet", [None]))) == ["/p=null/0.parquet"]
+
+
 @pytest.mark.parametrize(
     ("table", "message"),
     [
@@ -55,7 +59,8 @@ def test_accepts_migrated_files_whose_directories_agree_with_the_manifest():
         (create_mock_table(stored_field_id=4), "'x' identifies another column"),
         (create_mock_table(stored_field_id=None, mapped_field_id=4), "'x' identifies another column"),
         (create_mock_table(create_file("/p=uk/0.parquet", ["eu"])), "partition value p='eu'"),
-        (create_mock_table(create_file("/p=null/0.parquet", [None])), "partition value p=None"),
+        (create_mock_table(create_file("/p=null/0.parquet", ["null"])), "partition value p='null'"),
+        (create_mock_table(create_file("/p=none/0.parquet", [None])), "partition value p=None"),
         (create_mock_table(create_file("/p=1.10/0.parquet", ["1.10"])), "would be read as numbers"),
         (create_mock_table(create_file("/p=eu/0.parquet", ["eu"]), transform="truncate[2]"), "no partition column"),
         ("warehouse/loans", "expected a pyiceberg.table.Table"),
