@@ -1,5 +1,6 @@
 #include "model/category_spelling.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "common/canonical_json.h"
@@ -14,7 +15,10 @@ std::string fold_text(std::string text) {
   if (text == "true" || text == "yes") return "true";
   if (text == "false" || text == "no") return "false";
   const double number = parse_spelled_number(text).value_or(NAN);
-  if (!std::isfinite(number)) return text;
+  if (!std::isfinite(number)) {
+    std::ranges::replace(text, ' ', '+');  // Iceberg encodes a space in a directory name as '+'.
+    return text;
+  }
   if (number == 1 || number == 0) return number == 1 ? "true" : "false";
   const bool is_long_integer =
       std::abs(number) >= kMinLongInteger && text.find_first_not_of("-0123456789") == std::string::npos;

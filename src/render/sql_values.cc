@@ -48,14 +48,14 @@ constexpr std::string_view kNormalizedTextFormat =
     R"(if(lower({0}) IN ('true', 'false'), lower({0}), regexp_replace({0}, '^(-?[0-9]+)\.0+$', '\1')))";
 
 // A failed cast and translate are slow, so most texts avoid both. A number begins with a character below ':'.
-constexpr std::string_view kFoldedSpellingFormat = R"(CASE
+constexpr std::string_view kFoldedSpellingFormat = R"(replace(CASE
       WHEN strlen({0}) > length({0}) THEN translate({0}, 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz')
       WHEN {0} > ':' THEN CASE lower({0}) WHEN 'yes' THEN 'true' WHEN 'no' THEN 'false' ELSE lower({0}) END
       WHEN {0} != '1' AND {0} SIMILAR TO '[1-9][0-9]*' THEN {0}
       WHEN TRY_CAST({0} AS DOUBLE) IS NULL OR contains({0}, '_') THEN lower({0})
       WHEN TRY_CAST({0} AS DOUBLE) IN (0, 1) THEN if(TRY_CAST({0} AS DOUBLE) = 1, 'true', 'false')
       WHEN abs(TRY_CAST({0} AS DOUBLE)) >= 1e15 AND {0} SIMILAR TO '-?[0-9]+' THEN ltrim({0}, '0')
-      ELSE {1} END)";
+      ELSE {1} END, ' ', '+'))";
 
 constexpr std::string_view kSpellingAliasFormat = R"(CASE
       WHEN {0} IN ('t', 'y', 'on') THEN 'true' WHEN {0} IN ('f', 'n', 'off') THEN 'false'

@@ -207,7 +207,8 @@ def test_sql_filter_compares_nanoseconds(cluster, tmp_path, operator, value):
 
 
 @pytest.mark.parametrize(
-    ("category", "variant"), [("02134", 2134), ("7", "007"), ("1.50", 1.5), ("it's", "IT'S"), ("true", 1)]
+    ("category", "variant"),
+    [("02134", 2134), ("7", "007"), ("1.50", 1.5), ("it's", "IT'S"), ("true", 1), ("New+York", "New York")],
 )
 def test_sql_fails_for_other_spelling_of_category(cluster, tmp_path, category, variant):
     policy_text = cluster.compute_policy(write_single_column_job(tmp_path, [category, "b", "c"], 0, categorical=["x"]))
