@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <numeric>
 #include <utility>
 
 #include "encoding/segment_encoding.h"
@@ -14,7 +15,7 @@ namespace {
 
 constexpr size_t kWordBits = 64;
 
-size_t count_segments(const SegmentInput& input) { return size_t{input.histogram_count} * input.class_count; }
+size_t count_segments(const SegmentInput& input) { return input.table_indices.size(); }
 
 // A block has a count for each segment, so it has at least as many rows.
 size_t get_block_row_count(const SegmentInput& input) {
@@ -50,6 +51,18 @@ inline uint64_t find_counted_rows(const SegmentInput& input, size_t first_row, s
 
 }  // namespace
 
+std::vector<uint16_t> assign_tables(std::span<const uint64_t> expected_row_counts, size_t stride, size_t max_bytes) {
+  const size_t max_table_count = std::clamp<size_t>(max_bytes / stride, 1, UINT16_MAX);
+  // Fewer than max_table_count segments can exceed this share of the rows.
+  const uint64_t row_share = std::reduce(expected_row_counts.begin(), expected_row_counts.end()) / max_table_count;
+  std::vector<uint16_t> table_indices(expected_row_counts.size());
+  uint16_t table_count = 0;
+  std::ranges::transform(expected_row_counts, table_indices.begin(), [&](uint64_t row_count) {
+    return row_count <= row_share || is_bin_list(row_count, stride) ? 0 : ++table_count;
+  });
+  return table_indices;
+}
+
 RowSegments::RowSegments(const SegmentInput& input)
     : class_count_(input.class_count),
       blocks_(hwy::DivCeil(input.row_classes.size(), get_block_row_count(input))),
@@ -57,9 +70,7 @@ RowSegments::RowSegments(const SegmentInput& input)
 
 size_t RowSegments::estimate_memory_size(const SegmentInput& input) {
   const size_t row_count = input.row_classes.size();
-  const size_t listed_count = std::min(row_count, count_segments(input) * get_max_list_size(input.max_stride));
-  return row_count * sizeof(uint16_t) + row_count / 2 + listed_count * sizeof(ListedRow) +
-         count_segments(input) * sizeof(Segment);
+  return row_count * sizeof(uint16_t) + row_count / 2 + count_segments(input) * sizeof(Segment);
 }
 
 void RowSegments::select_block(const SegmentInput& shared_input, size_t block_index) {
@@ -85,11 +96,9 @@ void RowSegments::lay_out_segments(const SegmentInput& input) {
       segment.row_count += block.counts[index];
       block.first_position += block.counts[index];
     }
-    // Such a segment has over 32 of at most 2^21 rows, so its index fits in 16 bits.
-    if (!is_bin_list(segment.row_count, input.max_stride)) {
-      segment.table_index = table_count_++;
-      continue;
-    }
+    segment.table_index = input.table_indices[index];
+    table_count_ = std::max(table_count_, segment.table_index + 1);
+    if (segment.table_index != 0) continue;
     for (Block& block : blocks_) {
       block.first_listed_row += block.counts[index];
       listed_count += std::exchange(block.counts[index], listed_count);

@@ -16,14 +16,17 @@ inline constexpr uint32_t kUncountedNode = UINT32_MAX;
 struct SegmentInput {
   std::span<const uint8_t> row_classes;         // At most 2^21. A row whose class is not below class_count is filtered.
   std::span<const uint32_t> row_nodes;          // The node index of each row, or empty if all are 0.
-  std::span<const uint32_t> histogram_indices;  // By node index: below histogram_count, or kUncountedNode.
-  uint32_t histogram_count = 0;
+  std::span<const uint32_t> histogram_indices;  // By node index: a histogram index, or kUncountedNode.
+  std::span<const uint16_t> table_indices;      // By segment, from assign_tables.
   uint32_t class_count = 0;
-  size_t max_stride = 0;  // Of the histograms that are counted.
 };
 
+// Returns each segment's table index: from 1, or 0 if it has so few rows that listing them costs less. Any result
+// counts any rows correctly. The tables have `stride` bytes each, and at most `max_bytes` in total.
+std::vector<uint16_t> assign_tables(std::span<const uint64_t> expected_row_counts, size_t stride, size_t max_bytes);
+
 // The counted rows of a shard and their segments (segment_encoding.h). Build it once and count every column with it.
-// A segment with many rows has counters. One with few rows is listed: its bins are copied, so its cost follows its
+// A segment with a table has counters. The others are listed: their bins are copied, so their cost follows their
 // rows. A "position" is an index among the selected rows. Const methods are thread-safe.
 class RowSegments {
  public:
@@ -45,7 +48,7 @@ class RowSegments {
   void lay_out_segments(const SegmentInput& input);
   void fill_block(const SegmentInput& input, size_t block_index);
 
-  // Returns a bound of the memory that the finished object takes.
+  // Returns a bound of the memory that the finished object takes, without its listed rows.
   static size_t estimate_memory_size(const SegmentInput& input);
 
   [[nodiscard]] const RowSelection& get_selection() const { return selection_; }

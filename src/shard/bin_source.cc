@@ -23,14 +23,22 @@ uint64_t choose_binner_cache_bytes(const JobContext& context) {
   return std::min(context.job->columns.size() * kBytesPerColumn, cluster.cache_bytes / 64);
 }
 
+double estimate_bin_bytes(const JobContext& context) {
+  constexpr double kTypicalBytesPerBin = 1.25;
+  return kTypicalBytesPerBin * context.job->columns.size() * context.dataset->get_row_count();
+}
+
+// Returns the part of a member's memory cache that all of its bins would take.
+double estimate_cache_share(const JobContext& context) {
+  return estimate_bin_bytes(context) / context.cluster.worker_count / context.cluster.cache_bytes;
+}
+
 // Many bins cost new pages or disk traffic, which pays only if reading the input again would move a comparable number
 // of bytes (journal/bin-overflow.md).
 bool is_caching_cheaper(const JobContext& context) {
-  constexpr double kTypicalBytesPerBin = 1.25;
   constexpr double kInputByteCost = 8;  // Of fetching and decoding, relative to a spilled byte.
-  const double bin_bytes = kTypicalBytesPerBin * context.job->columns.size() * context.dataset->get_row_count();
-  return bin_bytes / context.cluster.worker_count <= context.cluster.cache_bytes / 4.0 ||
-         bin_bytes <= kInputByteCost * context.dataset->get_stored_bytes();
+  return estimate_cache_share(context) <= 0.25 ||
+         estimate_bin_bytes(context) <= kInputByteCost * context.dataset->get_stored_bytes();
 }
 
 // Bins those of the values from `first_row` that are in `selection`, or all if it is null.
@@ -72,6 +80,7 @@ BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
       sample_(std::move(sample)),
       class_digest_(compute_row_class_digest(context)),
       is_caching_cheaper_(!sample_.empty() || is_caching_cheaper(context)),
+      fits_in_memory_(estimate_cache_share(context) <= 1),
       binners_(cache_, sample_.empty() ? choose_binner_cache_bytes(context) : 0) {}
 
 BinSource::~BinSource() {
@@ -127,9 +136,20 @@ std::vector<uint8_t> BinSource::list_strata(RowRange shard) const {
   return select_sampled_rows(shard, list_row_strata(context_, shard, stratum_texts_));
 }
 
-bool BinSource::should_cache_column(RowRange shard, const ManifestColumn& column) const {
+bool BinSource::was_read_by_earlier_job(RowRange shard) const {
+  const CacheKey key{get_state_key("first_reader", shard).name + class_digest_};
+  const auto record_job = [this]() -> SizedObject<const std::string> {
+    return {std::make_shared<std::string>(context_.job_id), context_.job_id.size()};
+  };
+  return *cache_.find_or_create_object<const std::string>(key, record_job) != context_.job_id;
+}
+
+// Bins that exceed the memory are spilled for later jobs only once a second job shows that the rows are reused.
+bool BinSource::should_cache_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const {
+  if (!is_caching_cheaper_) return false;
+  if (reuse == Reuse::kUnlikely && !fits_in_memory_ && !was_read_by_earlier_job(shard)) return false;
   const size_t size_bytes = get_bin_column_size(count_rows(shard), column.get_bin_count());
-  return is_caching_cheaper_ && (cache_.can_keep_in_memory(size_bytes) || cache_.can_keep_on_disk(size_bytes));
+  return cache_.can_keep_in_memory(size_bytes) || cache_.can_keep_on_disk(size_bytes);
 }
 
 void BinSource::bin_input(RowRange shard, const ManifestColumn& column, const RowSelection* selection,
@@ -151,33 +171,49 @@ void BinSource::bin_input(RowRange shard, const ManifestColumn& column, const Ro
   }
 }
 
-SharedBuffer BinSource::store_column(RowRange shard, const ManifestColumn& column,
+SharedBuffer BinSource::store_column(RowRange shard, const ManifestColumn& column, bool is_cached,
                                      const std::function<void(const BinConsumer&)>& write_bins) const {
   Buffer packed = cache_.allocate_buffer(get_bin_column_size(count_rows(shard), column.get_bin_count()));
   BinColumnWriter writer(column.get_bin_count(), packed.get_span<std::byte>());
   write_bins([&](std::span<const uint16_t> bins) { writer.append_bins(bins); });
   const size_t size_bytes = writer.finish_column();
-  if (!should_cache_column(shard, column)) return std::make_shared<const Buffer>(std::move(packed));
+  if (!is_cached) return std::make_shared<const Buffer>(std::move(packed));
   packed.shrink_to(size_bytes);
   return cache_.insert_buffer(get_column_key(shard, column), std::move(packed), SpillPolicy::kAllowed);
 }
 
-BinColumn BinSource::get_column(RowRange shard, const ManifestColumn& column) const {
-  SharedBuffer buffer = cache_.find_buffer(get_column_key(shard, column));
-  if (!buffer) {
-    buffer =
-        store_column(shard, column, [&](const BinConsumer& consume) { bin_input(shard, column, nullptr, consume); });
-  }
+BinColumn BinSource::create_view(RowRange shard, const ManifestColumn& column, const SharedBuffer& buffer) const {
   return {buffer, BinColumnView(buffer->get_span<std::byte>(), count_rows(shard), column.get_bin_count())};
 }
 
-void BinSource::read_selected_bins(RowRange shard, const ManifestColumn& column, const RowSelection& selection,
-                                   const BinConsumer& consume) const {
-  if (selection.get_selected_count() == 0) return;
-  if (cache_.contains_entry(get_column_key(shard, column)) || should_cache_column(shard, column)) {
-    return selection.read_bins(get_column(shard, column).view, consume);
+BinColumn BinSource::get_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const {
+  SharedBuffer buffer = cache_.find_buffer(get_column_key(shard, column));
+  if (!buffer) {
+    buffer = store_column(shard, column, should_cache_column(shard, column, reuse),
+                          [&](const BinConsumer& consume) { bin_input(shard, column, nullptr, consume); });
   }
-  bin_input(shard, column, &selection, consume);
+  return create_view(shard, column, buffer);
+}
+
+void BinSource::read_selected_bins(RowRange shard, const ManifestColumn& column, const RowSelection& selection,
+                                   Reuse reuse, const BinConsumer& consume, const ColumnObserver& observe) const {
+  if (selection.get_selected_count() == 0 && !observe) return;
+  SharedBuffer buffer = cache_.find_buffer(get_column_key(shard, column));
+  if (buffer) {
+    selection.read_bins(create_view(shard, column, buffer).view, consume);
+  } else if (const bool is_cached = should_cache_column(shard, column, reuse); is_cached || observe) {
+    buffer = store_column(shard, column, is_cached, [&](const BinConsumer& pack_bins) {
+      alignas(64) std::array<uint16_t, kMaxBatchRows + RowSelection::kPaddingCount> selected_bins;
+      size_t row = 0;
+      bin_input(shard, column, nullptr, [&](std::span<const uint16_t> bins) {
+        pack_bins(bins);
+        consume(selection.select_values(std::exchange(row, row + bins.size()), bins, selected_bins.data()));
+      });
+    });
+  } else {
+    bin_input(shard, column, &selection, consume);
+  }
+  if (observe) observe(column, create_view(shard, column, buffer));
 }
 
 ColumnReads BinSource::list_reads(RowRange shard, ColumnSpan columns) const {
@@ -194,8 +230,9 @@ void BinSource::prefetch_column(RowRange shard, const ManifestColumn& column) co
 }
 
 void BinSource::insert_column(RowRange shard, const ManifestColumn& column, NumericBatch values) const {
-  if (cache_.contains_entry(get_column_key(shard, column)) || !should_cache_column(shard, column)) return;
-  store_column(shard, column, [&](const BinConsumer& consume) {
+  if (cache_.contains_entry(get_column_key(shard, column)) || !should_cache_column(shard, column, Reuse::kExpected))
+    return;
+  store_column(shard, column, /*is_cached=*/true, [&](const BinConsumer& consume) {
     bin_numbers(NumericBinner(column.edges), values, 0, nullptr, consume);
   });
 }

@@ -25,6 +25,12 @@ struct BinColumn {
   BinColumnView view;
 };
 
+// Receives a whole column that is read, so that other work can share the read.
+using ColumnObserver = std::function<void(const ManifestColumn& column, BinColumn bins)>;
+
+// Whether this job will probably read the bins again.
+enum class Reuse : uint8_t { kExpected, kUnlikely };
+
 // The one reader of bins: from memory, from the spill file, or from the input. It caches the bins that it computes,
 // also for later jobs, if that costs less than reading the input again. Use it after the validation step. Methods throw
 // as Dataset's reads do. Thread-safe.
@@ -53,11 +59,12 @@ class BinSource {
   // Returns the stratum index of each row. Requires has_strata.
   [[nodiscard]] std::vector<uint8_t> list_strata(RowRange shard) const;
 
-  [[nodiscard]] BinColumn get_column(RowRange shard, const ManifestColumn& column) const;
+  [[nodiscard]] BinColumn get_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const;
 
-  // Passes the bins of the selected rows to `consume`. Of a column that is not cached, it bins only those rows.
-  void read_selected_bins(RowRange shard, const ManifestColumn& column, const RowSelection& selection,
-                          const BinConsumer& consume) const;
+  // Passes the bins of the selected rows to `consume`, and then the column to `observe`, which may be empty. A column
+  // that is neither cached nor observed is not packed, and only its selected rows are binned.
+  void read_selected_bins(RowRange shard, const ManifestColumn& column, const RowSelection& selection, Reuse reuse,
+                          const BinConsumer& consume, const ColumnObserver& observe) const;
 
   // Returns the reads of the input that `columns` need, unless their bins are cached.
   [[nodiscard]] ColumnReads list_reads(RowRange shard, ColumnSpan columns) const;
@@ -72,12 +79,14 @@ class BinSource {
   [[nodiscard]] std::vector<RowRange> list_input_ranges(RowRange shard) const;
   [[nodiscard]] std::vector<uint8_t> select_sampled_rows(RowRange shard, std::span<const uint8_t> row_values) const;
   [[nodiscard]] CacheKey get_column_key(RowRange shard, const ManifestColumn& column) const;
-  [[nodiscard]] bool should_cache_column(RowRange shard, const ManifestColumn& column) const;
+  [[nodiscard]] bool was_read_by_earlier_job(RowRange shard) const;
+  [[nodiscard]] bool should_cache_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const;
+  [[nodiscard]] BinColumn create_view(RowRange shard, const ManifestColumn& column, const SharedBuffer& buffer) const;
   // `selection` may be null, for all rows.
   void bin_input(RowRange shard, const ManifestColumn& column, const RowSelection* selection,
                  const BinConsumer& consume) const;
-  // Packs the bins that `write_bins` passes to its argument, and caches them if should_cache_column.
-  SharedBuffer store_column(RowRange shard, const ManifestColumn& column,
+  // Packs the bins that `write_bins` passes to its argument, and caches them if `is_cached`.
+  SharedBuffer store_column(RowRange shard, const ManifestColumn& column, bool is_cached,
                             const std::function<void(const BinConsumer&)>& write_bins) const;
 
   const JobContext& context_;
@@ -86,6 +95,7 @@ class BinSource {
   std::vector<std::string> stratum_texts_;
   std::string class_digest_;
   bool is_caching_cheaper_;
+  bool fits_in_memory_;
   mutable BinnerCache binners_;
 };
 

@@ -13,13 +13,14 @@ namespace exactsplit {
 
 struct NodeBatch {
   TreePointer tree;
-  std::span<const uint32_t> node_indices;  // None is an ancestor of another.
-  uint32_t max_bin_count = 0;              // Of the columns of all tiles.
+  std::vector<uint32_t> node_indices;  // None is an ancestor of another.
+  uint32_t max_bin_count = 0;          // Of the columns of all tiles.
   bool is_shared = false;  // Other tiles count the same nodes, so their segments are cached until the step ends.
+  Reuse reuse = Reuse::kExpected;
 };
 
-// Receives each whole column that is counted, so that other work can share the read.
-using ColumnObserver = std::function<void(const ManifestColumn& column, BinColumn bins)>;
+// Returns the observer of one shard's columns, which may be empty.
+using ObserverFactory = std::function<ColumnObserver(RowRange shard)>;
 
 // Counts the rows of tree nodes in shards, for one step. All calls must pass the same tree. Thread-safe.
 class NodeCounter {
@@ -30,12 +31,15 @@ class NodeCounter {
   NodeCounter& operator=(const NodeCounter&) = delete;
   ~NodeCounter();
 
-  // Returns one length-prefixed encoded histogram for each of `columns` and, within it, each of `nodes`. `observe` may
-  // be empty. Throws as Dataset's reads do.
-  [[nodiscard]] Bytes count_nodes(RowRange shard, ColumnSpan columns, const NodeBatch& nodes,
-                                  const ColumnObserver& observe) const;
+  // Returns a builder of partials with one length-prefixed encoded histogram for each of `columns` and, within it, each
+  // of `nodes`. It throws as Dataset's reads do. `next_columns` are read ahead if spilled. They and `create_observer`
+  // may be empty.
+  [[nodiscard]] std::unique_ptr<PartialBuilder> create_builder(ColumnSpan columns, ColumnSpan next_columns,
+                                                               NodeBatch nodes, ObserverFactory create_observer) const;
 
  private:
+  class Builder;
+
   [[nodiscard]] std::shared_ptr<const RowSegments> get_segments(RowRange shard, const NodeBatch& nodes) const;
 
   const BinSource& source_;

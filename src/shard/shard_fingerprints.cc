@@ -227,7 +227,8 @@ Fingerprint ShardFingerprints::compute_fingerprint(RowRange shard) const {
     const std::vector<const ManifestColumn*> incorrect_columns = row_sums->list_incorrect_columns(columns_);
     context_.task_runner->run_parallel(incorrect_columns.size(), [&](size_t index) {
       const auto lock = row_sums->begin_addition();
-      row_sums->add_column(*incorrect_columns[index], source_.get_column(shard, *incorrect_columns[index]));
+      row_sums->add_column(*incorrect_columns[index],
+                           source_.get_column(shard, *incorrect_columns[index], Reuse::kUnlikely));
     });
     const Fingerprint fingerprint = row_sums->compute_fingerprint(
         *source_.get_classes(shard), context_.job->settings.get_class_count(), *context_.task_runner);

@@ -78,7 +78,7 @@ std::span<const uint32_t> ShardRouter::route_rows(const BinSource& source, const
   for (LevelUpdate& level : std::views::values(update->levels)) {
     level.tasks.run_tasks(level.routers.size(), [&](size_t index) {
       const auto& [column, router] = level.routers[index];
-      const BinColumn bins = source.get_column(shard_, *column);
+      const BinColumn bins = source.get_column(shard_, *column, Reuse::kExpected);
       alignas(64) BinChunk chunk;
       stripes_.visit_stripes([&](Range rows) {
         for (size_t row = rows.begin; row < rows.end; row += kChunkRowCount) {

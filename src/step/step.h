@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <span>
 
 #include "common/bytes.h"
@@ -14,6 +15,17 @@ namespace exactsplit {
 // A shard is a non-empty row range that one task processes. Its bounds are arbitrary: it may span files, and a worker
 // with little memory uses smaller shards.
 inline constexpr uint64_t kMaxShardRows = uint64_t{1} << 21;
+
+// Sums one tile over one shard after the other, on one thread. After an exception it may only be destroyed.
+class PartialBuilder {
+ public:
+  virtual ~PartialBuilder() = default;
+
+  // Adds the rows of `shard`. May return what flush would. `next_shard` probably follows, and is empty if none does.
+  virtual std::optional<Bytes> add_shard(RowRange shard, RowRange next_shard) = 0;
+  // Removes and returns the encoded partial sum of the added shards, if there are any.
+  virtual std::optional<Bytes> flush() = 0;
+};
 
 // One round of the pattern: compute locally, merge by tile, finalize at the owner, merge small results.
 // A step knows nothing of workers, epochs or failures. All methods are called concurrently, and any call may be
@@ -29,6 +41,9 @@ class Step {
 
   // Returns the encoded partial sum of the tile over the rows of `shard`.
   virtual Bytes compute_partial(const TileTask& task, RowRange shard) = 0;
+
+  // Returns a builder of the tile's partial sums, which by default calls compute_partial for each shard.
+  virtual std::unique_ptr<PartialBuilder> create_builder(const TileTask& task);
 
   // Returns the Dataset reads that compute_partial is expected to make, in order, omitting cached columns. It is called
   // ahead of the task, so that the bytes are fetched early and with few requests. A wrong list costs only time.

@@ -22,6 +22,10 @@ class ExtendedStep final : public Step {
     return select_step(task).compute_partial(task, shard);
   }
 
+  std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) override {
+    return select_step(task).create_builder(task);
+  }
+
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const override {
     return tile_index + 1 < layout_.tiles.size() ? step_->list_reads(tile_index, shard)
                                                  : summary_->list_reads(0, shard);

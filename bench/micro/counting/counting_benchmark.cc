@@ -2,8 +2,8 @@
 #include <random>
 #include <vector>
 
-#include "counting/column_counter.h"
 #include "counting/fingerprint.h"
+#include "counting/tile_counter.h"
 #include "encoding/histogram_view.h"
 #include "micro/roofline.h"
 #include "micro/simd_targets.h"
@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kRowCount = 2'000'000;
 constexpr uint32_t kClassCount = 16;
 constexpr size_t kColumnCount = 32;
+constexpr size_t kMaxCounterBytes = 8 * kRowCount;
 
 struct ShardOptions {
   uint32_t node_count = 1;
@@ -33,9 +34,10 @@ struct Shard {
     }
     for (uint32_t index = 0; index < options.node_count; ++index) histogram_indices.push_back(index);
     histogram_indices.push_back(kUncountedNode);
-    input = {classes,           row_nodes,
-             histogram_indices, options.node_count,
-             kClassCount,       HistogramShape{1, options.bin_count}.get_stride()};
+    input = {classes, row_nodes, histogram_indices, {}, kClassCount};
+    table_indices = assign_tables(count_segment_rows(input, options.node_count),
+                                  HistogramShape{1, options.bin_count}.get_stride(), kMaxCounterBytes);
+    input.table_indices = table_indices;
     while (columns.size() < kColumnCount) columns.emplace_back(bins, options.bin_count);
   }
 
@@ -46,6 +48,7 @@ struct Shard {
   std::vector<uint8_t> classes = std::vector<uint8_t>(kRowCount);
   std::vector<uint32_t> row_nodes = std::vector<uint32_t>(kRowCount);
   std::vector<uint32_t> histogram_indices;
+  std::vector<uint16_t> table_indices;
   SegmentInput input;
   std::deque<PackedColumn> columns;
 };
@@ -55,13 +58,12 @@ void measure_counting(benchmark::State& state, const ShardOptions& options) {
   const Shard shard(options);
   const RowSegments segments = build_segments(shard.input);
   const HardwareLimit limit{1, shard.get_bytes_per_bin() * 100 / options.counted_percent, "1 increment a cell"};
-  Bytes output;
   run_against_limit(state, kColumnCount * segments.get_selection().get_selected_count(), limit, [&] {
     for (const PackedColumn& column : shard.columns) {
-      ColumnCounter counter(segments, options.bin_count);
-      segments.get_selection().read_bins(column.view, [&](auto bins) { counter.add_bins(bins); });
-      output.clear();
-      counter.append_histograms(output);
+      TileCounter(std::array{options.bin_count}, kMaxCounterBytes, CountCode::kPacked)
+          .add_shard(segments, /*is_last=*/true, [&](size_t /*index*/, const BinConsumer& consume) {
+            segments.get_selection().read_bins(column.view, consume);
+          });
     }
   });
 }

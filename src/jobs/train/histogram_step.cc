@@ -37,16 +37,17 @@ StepLayout HistogramStep::get_layout() const {
 }
 
 Bytes HistogramStep::compute_partial(const TileTask& task, RowRange shard) {
+  return *create_builder(task)->add_shard(shard, {});
+}
+
+std::unique_ptr<PartialBuilder> HistogramStep::create_builder(const TileTask& task) {
+  const ColumnSpan columns = get_columns(task);
   // The tiles in between are already running on other threads.
   const auto next_tile_index = static_cast<uint32_t>(task.tile_index + context_.task_runner->get_thread_count());
-  if (next_tile_index < tiles_.size()) {
-    for (const ManifestColumn* column : get_columns({next_tile_index})) input_.source.prefetch_column(shard, *column);
-  }
-  const ColumnSpan columns = get_columns(task);
-  const std::vector<uint32_t> node_indices = list_counted_nodes(task);
-  return counter_.count_nodes(shard, columns,
-                              {input_.tree, node_indices, max_bin_count_, columns.size() < input_.columns.size()},
-                              input_.create_observer ? input_.create_observer(shard) : ColumnObserver());
+  return counter_.create_builder(
+      columns, next_tile_index < tiles_.size() ? get_columns({next_tile_index}) : ColumnSpan(),
+      {input_.tree, list_counted_nodes(task), max_bin_count_, columns.size() < input_.columns.size(), input_.reuse},
+      input_.create_observer);
 }
 
 ColumnReads HistogramStep::list_reads(uint32_t tile_index, RowRange shard) const {

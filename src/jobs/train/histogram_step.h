@@ -28,9 +28,6 @@ class HistogramReader {
   std::vector<ByteView> histograms_;
 };
 
-// Returns the observer of one task's columns, which may be empty.
-using ObserverFactory = std::function<ColumnObserver(RowRange shard)>;
-
 // The referenced objects must outlive the step.
 struct HistogramStepInput {
   const BinSource& source;
@@ -40,13 +37,15 @@ struct HistogramStepInput {
   std::string phase;
   ProgressRange progress;
   ObserverFactory create_observer;  // May be empty.
+  Reuse reuse = Reuse::kExpected;
 };
 
-// A step whose partials are what NodeCounter::count_nodes returns for the columns and nodes of a tile.
+// A step whose partials are those of NodeCounter for the columns and nodes of a tile.
 class HistogramStep : public Step {
  public:
   [[nodiscard]] StepLayout get_layout() const final;
   Bytes compute_partial(const TileTask& task, RowRange shard) final;
+  std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) final;
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const final;
   Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) final;
 

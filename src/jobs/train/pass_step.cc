@@ -108,6 +108,18 @@ std::vector<NodeSetSize> list_sizes(const PassInput& input) {
   return sizes;
 }
 
+// A guessed pass is the last one unless the guess is wrong.
+Reuse predict_reuse(const PassInput& input) {
+  bool has_deeper_search = false;
+  for (const SiblingSet& siblings : input.sibling_sets) {
+    for (const PassNode& node : siblings.searched_nodes) {
+      if (node.leaves.size() > 1) return Reuse::kUnlikely;
+      has_deeper_search |= (*input.tree)[node.node_index].get_depth() + 1 < input.search.settings.tree->max_depth;
+    }
+  }
+  return has_deeper_search ? Reuse::kExpected : Reuse::kUnlikely;
+}
+
 class PassStep final : public HistogramStep {
  public:
   PassStep(PassInput input, PassOptions options)
@@ -117,7 +129,8 @@ class PassStep final : public HistogramStep {
                        list_sizes(input),
                        options.phase,
                        options.progress,
-                       options.create_observer}),
+                       options.create_observer,
+                       predict_reuse(input)}),
         input_(std::move(input)),
         options_(std::move(options)) {}
 

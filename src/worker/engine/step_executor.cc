@@ -8,7 +8,8 @@
 namespace exactsplit {
 namespace {
 
-// A tile's local partial sums are merged whenever there are this many, so memory does not grow with the shard count.
+// The local partial sums of a tile are merged whenever there are this many, so memory does not grow with the shard
+// count.
 constexpr size_t kLocalMergeCount = 8;
 
 std::vector<ByteView> list_views(const std::vector<Bytes>& partials) { return {partials.begin(), partials.end()}; }
@@ -46,7 +47,7 @@ std::function<void()> StepExecutor::guard_task(typename Lock::mutex_type& mutex,
 }
 
 void StepExecutor::submit_task(Activity activity, StepToken token, const TileTask& task, RowRange shard,
-                               std::function<void()> work) {
+                               std::function<void()> work, TaskRank rank) {
   auto timed_work = [this, work = std::move(work)] {
     const Stopwatch stopwatch;
     const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
@@ -57,7 +58,7 @@ void StepExecutor::submit_task(Activity activity, StepToken token, const TileTas
   };
   // Lower tiles run first, so a tile is merged and scored while its counts are still in the CPU's cache.
   loader_->get_task_queue().submit_task(
-      uint64_t{task.tile_index} + 1,
+      (uint64_t{static_cast<uint8_t>(rank)} << 32) + task.tile_index + 1,
       guard_task<std::shared_lock<std::shared_mutex>>(step_mutex_, token, shard, std::move(timed_work)),
       {activity, task.tile_index});
 }
@@ -140,7 +141,7 @@ void StepExecutor::start_action(ComputeTile action) {
     accumulator->read_plan = read_plan_;
     accumulator->planned_task_indices = select_planned_tasks(accumulator->action, *read_plan_);
   }
-  for (uint32_t index = 0; index < resources_.memory_budget.get_thread_count(); ++index) submit_next_shard(accumulator);
+  submit_shard_loop(accumulator, TaskRank::kTile);
 }
 
 std::vector<uint64_t> StepExecutor::select_planned_tasks(const ComputeTile& action, ReadPlan& read_plan) {
@@ -156,52 +157,71 @@ std::vector<uint64_t> StepExecutor::select_planned_tasks(const ComputeTile& acti
   return task_indices;
 }
 
-// A task submits the next one when it starts, so the queue's memory does not grow with the shard count.
-void StepExecutor::submit_next_shard(const std::shared_ptr<TileAccumulator>& accumulator) {
+// One thread sums all shards of a tile, unless others have nothing else to do.
+void StepExecutor::submit_shard_loop(const std::shared_ptr<TileAccumulator>& accumulator, TaskRank rank) {
   const ComputeTile& action = accumulator->action;
-  const size_t index = accumulator->next_shard_index++;
-  if (index >= action.shards.size()) return;
-  const Activity activity = action.is_stolen ? Activity::kStolen : Activity::kCount;
-  submit_task(activity, action.token, action.task, action.shards[index], [=, this] {
+  const auto run_loop = [=, this] {
+    const size_t shard_index = accumulator->next_shard_index++;
+    const size_t shard_count = accumulator->action.shards.size();
     // The task that submitted this one may have been outdated already.
-    if (accumulator->generation != generation_) return;
-    submit_next_shard(accumulator);
-    compute_shard(index, *accumulator);
-  });
+    if (shard_index >= shard_count || accumulator->generation != generation_) return;
+    if (shard_index + 1 < shard_count) submit_shard_loop(accumulator, TaskRank::kIdleThread);
+    sum_shards(shard_index, *accumulator);
+  };
+  submit_task(action.is_stolen ? Activity::kStolen : Activity::kCount, action.token, action.task, {}, run_loop, rank);
 }
 
-void StepExecutor::compute_shard(size_t shard_index, TileAccumulator& accumulator) {
+void StepExecutor::sum_shards(size_t first_shard_index, TileAccumulator& accumulator) {
   const ComputeTile& action = accumulator.action;
-  const RowRange shard = action.shards[shard_index];
-  const uint32_t thread_count = resources_.memory_budget.get_thread_count();
   const Stopwatch stopwatch;
   const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
-  Bytes partial;
-  {
-    const ReadingScope scope(loader_->get_job_id(), shard);
-    const std::shared_ptr<ReadPlan> read_plan = accumulator.read_plan.lock();
-    const PlannedReads reads =
-        read_plan ? read_plan->start_task(accumulator.planned_task_indices.at(shard_index))
-                  : context_->dataset->prefetch_reads(step_->list_reads(action.task.tile_index, shard));
-    // Once a step, so that cached bins do not hide a changed file.
-    if (action.task.tile_index == 0) context_->dataset->check_versions(shard);
-    partial = step_->compute_partial(action.task, shard);
+  const std::unique_ptr<PartialBuilder> builder = step_->create_builder(action.task);
+  size_t shard_count = 0;
+  for (size_t index = first_shard_index; index < action.shards.size(); index = accumulator.next_shard_index++) {
+    if (accumulator.generation != generation_) return;
+    try {
+      add_partial(add_shard(index, accumulator, *builder), accumulator);
+    } catch (const std::exception& exception) {
+      return callbacks_.post_error(action.token, convert_to_error(exception), action.shards[index]);
+    }
+    ++shard_count;
   }
-  std::unique_lock lock(accumulator.mutex);
-  accumulator.partials.push_back(std::move(partial));
-  if (accumulator.partials.size() >= kLocalMergeCount) {
-    const std::vector<Bytes> partials = std::exchange(accumulator.partials, {});
-    lock.unlock();
-    Bytes merged = step_->merge_partials(action.task, list_views(partials));
-    lock.lock();
-    accumulator.partials.push_back(std::move(merged));
-  }
+  add_partial(builder->flush(), accumulator);
+
+  const uint32_t thread_count = resources_.memory_budget.get_thread_count();
+  const std::lock_guard lock(accumulator.mutex);
   if (action.is_stolen) stolen_task_seconds_ += stopwatch.get_seconds() / thread_count;
   const double wait_seconds = InputWaitScope::get_thread_seconds() - initial_wait_seconds;
   accumulator.seconds += (stopwatch.get_seconds() - wait_seconds) / thread_count;
-  if (++accumulator.finished_shard_count != action.shards.size()) return;
+  accumulator.finished_shard_count += shard_count;
+  if (accumulator.finished_shard_count != action.shards.size()) return;
   post_result(action.token, TileComputed{action.task.tile_index, action.shards, std::move(accumulator.partials),
                                          accumulator.seconds});
+}
+
+std::optional<Bytes> StepExecutor::add_shard(size_t shard_index, const TileAccumulator& accumulator,
+                                             PartialBuilder& builder) {
+  const ComputeTile& action = accumulator.action;
+  const RowRange shard = action.shards[shard_index];
+  const ReadingScope scope(loader_->get_job_id(), shard);
+  const std::shared_ptr<ReadPlan> read_plan = accumulator.read_plan.lock();
+  const PlannedReads reads = read_plan
+                                 ? read_plan->start_task(accumulator.planned_task_indices.at(shard_index))
+                                 : context_->dataset->prefetch_reads(step_->list_reads(action.task.tile_index, shard));
+  // Once a step, so that cached bins do not hide a changed file.
+  if (action.task.tile_index == 0) context_->dataset->check_versions(shard);
+  const size_t next_index = accumulator.next_shard_index;
+  return builder.add_shard(shard, next_index < action.shards.size() ? action.shards[next_index] : RowRange());
+}
+
+void StepExecutor::add_partial(std::optional<Bytes> partial, TileAccumulator& accumulator) {
+  if (!partial) return;
+  std::unique_lock lock(accumulator.mutex);
+  accumulator.partials.push_back(std::move(*partial));
+  if (accumulator.partials.size() < kLocalMergeCount) return;
+  const std::vector<Bytes> partials = std::exchange(accumulator.partials, {});
+  lock.unlock();
+  add_partial(step_->merge_partials(accumulator.action.task, list_views(partials)), accumulator);
 }
 
 // Another member waits for shard state, so it has the priority of the first tile.

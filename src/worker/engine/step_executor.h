@@ -44,18 +44,22 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
 
  private:
   struct TileAccumulator;
+  // Tasks start in the order of their ranks, and then of their tiles.
+  enum class TaskRank : uint8_t { kTile, kIdleThread };
 
   // Returns a function that runs `work` under `mutex` unless it is outdated by then, and posts its error.
   template <typename Lock>
   std::function<void()> guard_task(typename Lock::mutex_type& mutex, StepToken token, RowRange shard,
                                    std::function<void()> work);
-  void submit_task(Activity activity, StepToken token, const TileTask& task, RowRange shard,
-                   std::function<void()> work);
+  void submit_task(Activity activity, StepToken token, const TileTask& task, RowRange shard, std::function<void()> work,
+                   TaskRank rank = TaskRank::kTile);
   void post_result(StepToken token, TaskResult result) const;
   // Returns the ReadPlan's task index for each shard of `action`, and skips the announced tasks that it omits.
   std::vector<uint64_t> select_planned_tasks(const ComputeTile& action, ReadPlan& read_plan);
-  void submit_next_shard(const std::shared_ptr<TileAccumulator>& accumulator);
-  void compute_shard(size_t shard_index, TileAccumulator& accumulator);
+  void submit_shard_loop(const std::shared_ptr<TileAccumulator>& accumulator, TaskRank rank);
+  void sum_shards(size_t first_shard_index, TileAccumulator& accumulator);
+  std::optional<Bytes> add_shard(size_t shard_index, const TileAccumulator& accumulator, PartialBuilder& builder);
+  void add_partial(std::optional<Bytes> partial, TileAccumulator& accumulator);
   PreparedStep prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions);
   void replace_read_plan(std::shared_ptr<ReadPlan> plan);
   void advance_program(const DecisionLog& decisions);

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "counting/column_counter.h"
 #include "counting/row_routing.h"
+#include "counting/tile_counter.h"
 #include "encoding/histogram_encoding.h"
 #include "unit/counting/random_shard.h"
 #include "unit/simd_target_test.h"
@@ -11,10 +11,20 @@ namespace {
 
 EXACTSPLIT_SIMD_TEST_SUITE(CountingTest);
 
-// A shard whose rows are in random nodes of uneven size.
-class PartitionedShard {
+struct CountOptions {
+  uint32_t max_bin_count = 0;
+  uint32_t frequent_percent = 0;
+  uint32_t node_step = 1;  // Counts every such node, in descending order.
+  size_t shard_count = 1;
+  size_t max_bytes = size_t{16} << 20;
+  bool announces_last_shard = true;
+  double expected_row_factor = 1;  // Of the estimate that selects the tables.
+};
+
+// Rows in random nodes of uneven size.
+class PartitionedRows {
  public:
-  PartitionedShard(size_t row_count, uint32_t class_count, uint32_t node_count, std::mt19937_64& random)
+  PartitionedRows(size_t row_count, uint32_t class_count, uint32_t node_count, std::mt19937_64& random)
       : random_(random),
         class_count_(class_count),
         node_count_(node_count),
@@ -23,53 +33,88 @@ class PartitionedShard {
     for (uint32_t& node : row_nodes_) node = std::min(random() % node_count, random() % node_count);
   }
 
-  // Counts every `node_step`-th node, in descending order.
-  void check_counts(uint32_t bin_count, uint32_t max_bin_count, uint32_t frequent_percent, uint32_t node_step) {
-    SCOPED_TRACE(
-        fmt::format("node_count={} bin_count={} frequent_percent={}", node_count_, bin_count, frequent_percent));
-    std::vector<uint32_t> histogram_indices(node_count_, kUncountedNode);
-    uint32_t histogram_count = 0;
-    for (uint32_t index = 0; index < node_count_; index += node_step) {
-      histogram_indices[node_count_ - 1 - index] = histogram_count++;
-    }
-    const RowSegments segments = build_segments({classes_, row_nodes_, histogram_indices, histogram_count, class_count_,
-                                                 HistogramShape{1, max_bin_count}.get_stride()});
-    const std::vector<uint16_t> bins = generate_bins(classes_.size(), bin_count, random_, frequent_percent);
-    ColumnCounter counter(segments, bin_count);
-    segments.get_selection().read_bins(PackedColumn(bins, bin_count).view, [&](auto part) { counter.add_bins(part); });
-    Bytes encoded;
-    counter.append_histograms(encoded);
+  void sort_by_node() { std::ranges::sort(row_nodes_); }
 
-    const HistogramShape shape{class_count_, bin_count};
-    ByteReader reader(encoded);
-    for (uint32_t index = 0; index < histogram_count; ++index) {
-      std::vector<uint32_t> expected(shape.get_cell_count());
-      for (size_t row = 0; row < bins.size(); ++row) {
-        if (classes_[row] < class_count_ && histogram_indices[row_nodes_[row]] == index) {
-          ++expected[classes_[row] * shape.get_stride() + bins[row]];
-        }
-      }
-      std::vector<uint32_t> counts(expected.size(), 1);
-      decode_histograms(std::array{reader.read_string()}, {shape, counts.data()});
-      ASSERT_EQ(counts, expected) << "histogram_index=" << index;
+  // Returns the number of partials.
+  size_t check_counts(const std::vector<uint32_t>& bin_counts, const CountOptions& options) {
+    SCOPED_TRACE(fmt::format("node_count={} bin_count={} frequent_percent={} shard_count={}", node_count_,
+                             bin_counts.front(), options.frequent_percent, options.shard_count));
+    histogram_indices_.assign(node_count_, kUncountedNode);
+    uint32_t histogram_count = 0;
+    for (uint32_t index = 0; index < node_count_; index += options.node_step) {
+      histogram_indices_[node_count_ - 1 - index] = histogram_count++;
     }
-    EXPECT_TRUE(reader.is_at_end());
+    columns_.clear();
+    for (const uint32_t bin_count : bin_counts) {
+      columns_.push_back(generate_bins(classes_.size(), bin_count, random_, options.frequent_percent));
+    }
+    const std::vector<Bytes> partials = count_shards(bin_counts, histogram_count, options);
+    std::vector<ByteReader> readers(partials.begin(), partials.end());
+    for (size_t column = 0; column < columns_.size(); ++column) {
+      const HistogramShape shape{class_count_, bin_counts[column]};
+      for (uint32_t index = 0; index < histogram_count; ++index) {
+        std::vector<uint32_t> expected(shape.get_cell_count());
+        for (size_t row = 0; row < classes_.size(); ++row) {
+          if (classes_[row] < class_count_ && histogram_indices_[row_nodes_[row]] == index) {
+            ++expected[classes_[row] * shape.get_stride() + columns_[column][row]];
+          }
+        }
+        std::vector<ByteView> summands(readers.size());
+        std::ranges::transform(readers, summands.begin(), &ByteReader::read_string);
+        std::vector<uint32_t> counts(expected.size(), 1);
+        decode_histograms(summands, {shape, counts.data()});
+        EXPECT_TRUE(counts == expected) << "column=" << column << " histogram_index=" << index;
+      }
+    }
+    EXPECT_TRUE(std::ranges::all_of(readers, &ByteReader::is_at_end));
+    return partials.size();
   }
 
  private:
+  std::vector<Bytes> count_shards(const std::vector<uint32_t>& bin_counts, uint32_t histogram_count,
+                                  const CountOptions& options) {
+    SegmentInput input{classes_, row_nodes_, histogram_indices_, {}, class_count_};
+    std::vector<uint64_t> row_counts = count_segment_rows(input, histogram_count);
+    for (uint64_t& row_count : row_counts) row_count *= options.expected_row_factor;
+    const uint32_t max_bin_count = std::max(options.max_bin_count, std::ranges::max(bin_counts));
+    const std::vector<uint16_t> table_indices =
+        assign_tables(row_counts, HistogramShape{1, max_bin_count}.get_stride(), options.max_bytes);
+    input.table_indices = table_indices;
+    TileCounter counter(bin_counts, options.max_bytes, CountCode::kRice);
+    std::vector<Bytes> partials;
+    for (size_t shard = 0; shard < options.shard_count; ++shard) {
+      const size_t first_row = classes_.size() * shard / options.shard_count;
+      const size_t row_count = classes_.size() * (shard + 1) / options.shard_count - first_row;
+      input.row_classes = std::span(classes_).subspan(first_row, row_count);
+      input.row_nodes = std::span(row_nodes_).subspan(first_row, row_count);
+      const RowSegments segments = build_segments(input);
+      const auto read_column = [&](size_t index, const BinConsumer& consume) {
+        const PackedColumn column(std::span(columns_[index]).subspan(first_row, row_count), bin_counts[index]);
+        segments.get_selection().read_bins(column.view, consume);
+      };
+      const bool is_last = options.announces_last_shard && shard + 1 == options.shard_count;
+      if (auto partial = counter.add_shard(segments, is_last, read_column)) partials.push_back(*partial);
+    }
+    if (auto partial = counter.flush()) partials.push_back(*partial);
+    return partials;
+  }
+
   std::mt19937_64& random_;
   uint32_t class_count_;
   uint32_t node_count_;
   std::vector<uint8_t> classes_;
   std::vector<uint32_t> row_nodes_;
+  std::vector<uint32_t> histogram_indices_;
+  std::vector<std::vector<uint16_t>> columns_;
 };
 
 TEST_P(CountingTest, MatchesRowByRowCounts) {
   for (const size_t row_count : {0, 1, 300, 30000}) {
     for (const uint32_t node_count : {1, 2, 16}) {
-      PartitionedShard shard(row_count, 4, node_count, random_);
+      PartitionedRows rows(row_count, 4, node_count, random_);
       for (const uint32_t bin_count : {2, 3, 20, 257, 4097, 65536}) {
-        for (const uint32_t max_bin_count : {bin_count, 65536U}) shard.check_counts(bin_count, max_bin_count, 0, 2);
+        for (const uint32_t max_bin_count : {bin_count, 65536U})
+          rows.check_counts({bin_count}, {.max_bin_count = max_bin_count, .node_step = 2});
       }
     }
   }
@@ -77,24 +122,58 @@ TEST_P(CountingTest, MatchesRowByRowCounts) {
 
 TEST_P(CountingTest, MatchesRowByRowCountsWhenCountersOverflow) {
   for (const uint32_t node_count : {1, 3}) {
-    PartitionedShard shard(140000, 2, node_count, random_);
+    PartitionedRows rows(140000, 2, node_count, random_);
     for (const uint32_t bin_count : {2, 64, 257, 4097, 65536}) {
-      for (const uint32_t frequent_percent : {30, 100}) shard.check_counts(bin_count, bin_count, frequent_percent, 1);
+      for (const uint32_t frequent_percent : {30, 100})
+        rows.check_counts({bin_count}, {.frequent_percent = frequent_percent});
     }
   }
 }
 
 TEST_P(CountingTest, MatchesRowByRowCountsForSmallAndEmptyNodesOfManyClasses) {
-  PartitionedShard shard(3000, 128, 1024, random_);
-  for (const uint32_t node_step : {1, 100}) shard.check_counts(50, 50, 0, node_step);
+  PartitionedRows rows(3000, 128, 1024, random_);
+  for (const uint32_t node_step : {1, 100}) rows.check_counts({50}, {.node_step = node_step});
+}
+
+TEST_P(CountingTest, SumsSeveralShardsIntoOnePartial) {
+  PartitionedRows rows(60000, 4, 16, random_);
+  for (const bool is_sorted : {false, true}) {
+    if (is_sorted) rows.sort_by_node();
+    for (const double factor : {0.0, 1.0, 1000.0}) {
+      for (const bool announces_last_shard : {false, true}) {
+        const CountOptions options{.frequent_percent = 60,
+                                   .shard_count = 5,
+                                   .announces_last_shard = announces_last_shard,
+                                   .expected_row_factor = factor};
+        EXPECT_EQ(rows.check_counts({2, 4097, 300}, options), 1);
+      }
+    }
+  }
+}
+
+TEST_P(CountingTest, ReturnsSeveralPartialsWhenCountsExceedMaxBytes) {
+  PartitionedRows rows(60000, 4, 16, random_);
+  for (const double factor : {0.0, 1.0}) {
+    for (const size_t max_bytes : {1, 100'000}) {
+      const CountOptions options{
+          .frequent_percent = 30, .shard_count = 9, .max_bytes = max_bytes, .expected_row_factor = factor};
+      EXPECT_GT(rows.check_counts({4097, 64}, options), 1);
+    }
+  }
+}
+
+TEST(AssignTablesTest, KeepsTablesWithinMaxBytes) {
+  EXPECT_THAT(assign_tables(std::vector<uint64_t>{9000, 5, 1000, 8000}, 64, 1024), testing::ElementsAre(1, 0, 0, 2));
+  const std::vector<uint16_t> table_indices = assign_tables(std::vector<uint64_t>(70000, 1000), 64, SIZE_MAX);
+  EXPECT_EQ(std::ranges::max(table_indices), 0);
 }
 
 TEST_P(CountingTest, RejectsTooFewBins) {
-  const RowSegments segments = build_segments({std::vector<uint8_t>(3), {}, std::array{0U}, 1, 2, 64});
-  ColumnCounter counter(segments, 2);
-  counter.add_bins(std::vector<uint16_t>(2));
-  Bytes output;
-  EXPECT_THROW(counter.append_histograms(output), Error);
+  const RowSegments segments =
+      build_segments({std::vector<uint8_t>(3), {}, std::array{0U}, std::vector<uint16_t>(2), 2});
+  TileCounter counter(std::array{2U}, 0, CountCode::kPacked);
+  const auto read_column = [](size_t /*index*/, const BinConsumer& consume) { consume(std::vector<uint16_t>(2)); };
+  EXPECT_THROW(counter.add_shard(segments, /*is_last=*/true, read_column), Error);
 }
 
 TEST_P(CountingTest, SelectsValuesFromAnyFirstRow) {

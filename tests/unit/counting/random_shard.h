@@ -48,6 +48,17 @@ struct PackedColumn {
   BinColumnView view;
 };
 
+inline std::vector<uint64_t> count_segment_rows(const SegmentInput& input, uint32_t histogram_count) {
+  std::vector<uint64_t> row_counts(histogram_count * input.class_count);
+  for (size_t row = 0; row < input.row_classes.size(); ++row) {
+    const uint32_t index = input.histogram_indices[input.row_nodes[row]];
+    if (index != kUncountedNode && input.row_classes[row] < input.class_count) {
+      ++row_counts[index * input.class_count + input.row_classes[row]];
+    }
+  }
+  return row_counts;
+}
+
 inline RowSegments build_segments(const SegmentInput& input) {
   RowSegments segments(input);
   for (size_t index = 0; index < segments.get_block_count(); ++index) segments.select_block(input, index);

@@ -46,7 +46,13 @@ TileResult ProgramDriver::run_tile(const Steps& steps, const TileTask& task, uin
   std::vector<Bytes> worker_partials;
   for (uint32_t index = 0; index < options_.worker_count; ++index) {
     std::vector<Bytes> partials;
-    for (const RowRange shard : shards_[index]) partials.push_back(steps[index]->compute_partial(task, shard));
+    const std::unique_ptr<PartialBuilder> builder = steps[index]->create_builder(task);
+    for (auto shard = shards_[index].begin(); shard != shards_[index].end(); ++shard) {
+      // In odd tiles the announced shard does not follow the last one, as if another thread had taken it.
+      const bool is_last = shard + 1 == shards_[index].end() && task.tile_index % 2 == 0;
+      if (auto partial = builder->add_shard(*shard, is_last ? RowRange() : *shard)) partials.push_back(*partial);
+    }
+    if (auto partial = builder->flush()) partials.push_back(*partial);
     if (partials.empty()) continue;
     const std::vector<ByteView> views(partials.begin(), partials.end());
     Bytes sum = views.size() == 1 ? partials[0] : steps[index]->merge_partials(task, views);

@@ -27,7 +27,7 @@ struct FingerprintWorker {
   void add_first_columns(RowRange rows, size_t column_count) const {
     const ColumnObserver observe = fingerprints->create_observer(rows);
     for (const ManifestColumn& column : std::span(columns).first(column_count))
-      observe(column, bin_source.get_column(rows, column));
+      observe(column, bin_source.get_column(rows, column, Reuse::kExpected));
   }
 
   [[nodiscard]] std::string compute_fingerprint(RowRange rows) const {

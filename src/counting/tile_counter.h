@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/bytes.h"
+#include "counting/row_segments.h"
+#include "encoding/segment_encoding.h"
+
+namespace exactsplit {
+
+// Counts the columns of a tile over one shard after the other, into one set of tables. Its counters have 8 bits, so
+// that those of 32 nodes stay near the L2 cache, and each overflow is logged. It uses thread-local memory, so a thread
+// has at most one at a time. After an exception it may only be destroyed.
+class TileCounter {
+ public:
+  // Passes the bins of a column's selected rows to `consume`, in row order.
+  using ColumnReader = std::function<void(size_t column_index, const BinConsumer& consume)>;
+
+  // Between shards it holds at most `max_bytes`. Sums of several shards are encoded in `code`.
+  TileCounter(std::span<const uint32_t> bin_counts, size_t max_bytes, CountCode code);
+
+  // Counts a shard. The `segments` of all shards have the same table indices. Returns what flush would if `is_last`, or
+  // if the counts would exceed max_bytes. Throws kInternal unless `read_column` passes every selected row.
+  std::optional<Bytes> add_shard(const RowSegments& segments, bool is_last, const ColumnReader& read_column);
+
+  // Removes and returns the counts of the added shards, if there are any: one encoded histogram (histogram_encoding.h)
+  // for each column and, within it, each node.
+  std::optional<Bytes> flush();
+
+ private:
+  struct Column {
+    uint32_t stride = 0;
+    std::span<uint8_t> counters;       // By table index, then bin.
+    std::vector<uint32_t> overflows;   // The counter index of each overflow.
+    std::vector<size_t> list_offsets;  // For each shard, of its next bin in Scratch::listed_bins.
+  };
+  struct Scratch;
+  static Scratch& get_thread_scratch();
+
+  [[nodiscard]] bool can_hold_shard(const RowSegments& segments) const;
+  void allocate_counters(bool is_shared);
+  // Returns the tables that had no rows before.
+  std::vector<uint32_t> add_row_counts(const RowSegments& segments);
+  void count_column(const RowSegments& segments, size_t column_index, const ColumnReader& read_column);
+  void append_listed_segment(Column& column, size_t segment_index, CountCode code);
+  void append_histograms(Column& column);
+  Bytes take_output();
+
+  const size_t max_bytes_;
+  const CountCode code_;
+  Scratch& scratch_;
+  std::vector<Column> columns_;
+  std::vector<std::vector<RowSegments::Segment>> shard_segments_;
+  std::vector<RowSegments::Segment> segments_;  // With the rows of all shards.
+  uint32_t class_count_ = 0;
+  size_t table_count_ = 0;
+  size_t row_count_ = 0;
+};
+
+}  // namespace exactsplit
