@@ -11,6 +11,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <thread>
 
 #include "common/hash.h"
 #include "common/io_task_runner.h"
@@ -119,6 +120,13 @@ void check_at_end(const ByteReader& reader) {
   if (!reader.is_at_end()) throw_internal("cannot decode manifest: {} trailing bytes", reader.get_remaining().size());
 }
 
+void process_columns(size_t column_count, const std::function<void(size_t)>& process_column) {
+  constexpr size_t kColumnsPerThread = 64;
+  const size_t core_count =
+      std::clamp<size_t>(std::thread::hardware_concurrency(), 1, IoTaskRunner::kDefaultThreadCount);
+  IoTaskRunner(std::min(1 + column_count / kColumnsPerThread, core_count)).run_parallel(column_count, process_column);
+}
+
 }  // namespace
 
 Bytes encode_manifest_column(const ManifestColumn& column) {
@@ -141,11 +149,8 @@ ManifestColumn decode_manifest_column(ByteView bytes) {
 }
 
 Bytes encode_manifest(const Manifest& manifest) {
-  constexpr size_t kColumnsPerThread = 64;
-  IoTaskRunner task_runner(
-      std::min(1 + manifest.columns.size() / kColumnsPerThread, IoTaskRunner::kDefaultThreadCount));
   std::vector<Bytes> columns(manifest.columns.size());
-  task_runner.run_parallel(columns.size(), [&](size_t index) {
+  process_columns(columns.size(), [&](size_t index) {
     ByteWriter writer;
     writer.write_string(encode_manifest_column(manifest.columns[index]));
     columns[index] = writer.take_bytes();
@@ -174,10 +179,12 @@ Manifest decode_manifest(ByteView bytes) {
   if (const auto format = reader.read_fixed<uint32_t>(); format != kFormat) {
     throw_refused("cannot decode manifest: format={}, expected {}; use a newer release", format, kFormat);
   }
-  std::vector<ManifestColumn> columns;
+  std::vector<ByteView> encoded_columns;
   const uint64_t column_count = reader.read_varint();
-  while (columns.size() < column_count) columns.push_back(decode_manifest_column(reader.read_string()));
+  while (encoded_columns.size() < column_count) encoded_columns.push_back(reader.read_string());
   check_at_end(reader);
+  std::vector<ManifestColumn> columns(column_count);
+  process_columns(column_count, [&](size_t index) { columns[index] = decode_manifest_column(encoded_columns[index]); });
   return create_manifest(std::move(columns));
 }
 

@@ -9,11 +9,15 @@ namespace {
 
 constexpr size_t kChecksumSize = sizeof(uint64_t);
 constexpr size_t kMaxChunkSize = size_t{256} << 10;
+constexpr size_t kReservedSize = size_t{64} << 20;
 
 }  // namespace
 
 void ObjectTransfer::append_chunk(ByteView chunk) {
   const std::scoped_lock lock(mutex_);
+  // Each reallocation touches new pages for a copy, whereas unused capacity is only address space.
+  if (const size_t size = received_.size() + chunk.size(); size > received_.capacity() && size > kMaxChunkSize)
+    received_.reserve(size + kReservedSize);
   received_.append(chunk);
   changed_.notify_all();
 }
