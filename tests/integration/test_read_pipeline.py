@@ -91,7 +91,7 @@ def test_cold_file_gives_the_policy_of_the_cached_file(job_path):
 def test_restarted_worker_reuses_only_intact_and_current_digests(tmp_path, monkeypatch):
     (tmp_path / "cache").mkdir()
     monkeypatch.setenv("TMPDIR", str(tmp_path / "cache"))
-    job_input = {"paths": ["local://"], "expected_row_count": ROW_COUNT}
+    job_input = {"paths": ["local://"], "expected_row_count": ROW_COUNT, "reader_version": 2}
     job_path = write_job(tmp_path, create_job(input=job_input), [create_table(ROW_COUNT)])
     command = ["inventory", job_path, "--data-directory", tmp_path / "data"]
     digest = read_line(*command)

@@ -14,6 +14,8 @@
 namespace exactsplit {
 namespace {
 
+constexpr std::string_view kDigestPrefix = "sha256:";
+
 std::string hash_content(const FileReader& reader) {
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   bool is_successful = context && EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr) == 1;
@@ -25,7 +27,7 @@ std::string hash_content(const FileReader& reader) {
       EVP_DigestFinal_ex(context.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr) != 1) {
     throw_internal("cannot compute the SHA-256 of {}: OpenSSL failed", reader.get_uri());
   }
-  return "sha256:" + encode_hex(digest);
+  return std::string(kDigestPrefix) + encode_hex(digest);
 }
 
 struct RecordDirectory {
@@ -52,14 +54,6 @@ std::filesystem::path prepare_record_path(const std::filesystem::path& file_path
   return is_private ? directory / compute_sha256(file_path.native()) : "";
 }
 
-bool try_sync_file(const std::filesystem::path& path) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
-  if (descriptor < 0) return false;
-  const bool is_synced = ::fsync(descriptor) == 0;
-  ::close(descriptor);
-  return is_synced;
-}
-
 // A record is the digest and a checksum that also covers the file's version, so a stale or torn one is a miss.
 std::string load_or_hash_content(const FileReader& reader, const std::filesystem::path& path) {
   constexpr uint64_t kMinRecordedFileBytes = uint64_t{1} << 20;
@@ -77,7 +71,6 @@ std::string load_or_hash_content(const FileReader& reader, const std::filesystem
   }
   reader.run_with_version_check([&] { digest = hash_content(reader); });
   try {
-    // After a power loss, a file that was not synced may have the same version and other content.
     if (try_sync_file(path)) replace_file(record_path, encode_record(digest), {.is_durable = false});
   } catch (const Error&) {
     return digest;  // A full disk costs only time.
@@ -106,8 +99,25 @@ uint64_t compute_sample_checksum(const std::string& uri, const FileStatus& statu
   static FileMemo<uint64_t> memo;
   return memo.find_or_compute(uri, status, data_directory, "", [](const FileReader& reader) {
     const uint64_t size = std::min(reader.get_size(), uint64_t{64} << 10);
-    return compute_checksum(reader.read_bytes((reader.get_size() - size) / 2, size));
+    const uint64_t last_offset = reader.get_size() - size;
+    const uint64_t checksum = compute_checksum(reader.read_bytes(last_offset, size));
+    return last_offset == 0 ? checksum : compute_checksum(reader.read_bytes(last_offset / 2, size), checksum);
   });
+}
+
+std::string compute_copy_version(const std::string& uri, const FileStatus& status,
+                                 const std::filesystem::path& data_directory) {
+  return fmt::format("{},sample={:016x}", status.version, compute_sample_checksum(uri, status, data_directory));
+}
+
+bool is_content_digest(std::string_view version) { return version.starts_with(kDigestPrefix); }
+
+bool try_sync_file(const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (descriptor < 0) return false;
+  const bool is_synced = ::fsync(descriptor) == 0;
+  ::close(descriptor);
+  return is_synced;
 }
 
 }  // namespace exactsplit

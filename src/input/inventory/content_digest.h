@@ -15,8 +15,20 @@ void set_digest_cache_directory(const std::filesystem::path& cache_directory);
 std::string compute_content_digest(const std::string& uri, const FileStatus& status,
                                    const std::filesystem::path& data_directory);
 
-// The same for the checksum of the 64 KiB in the middle of the file, which tells most files apart.
+// The same for the checksum of 64 KiB each from the middle and the end of the file, which tells most files apart.
 uint64_t compute_sample_checksum(const std::string& uri, const FileStatus& status,
                                  const std::filesystem::path& data_directory);
+
+// The same for a version that identifies one copy of a local:// file: its status and its sample checksum. Cloned
+// machines can give different files the same status.
+std::string compute_copy_version(const std::string& uri, const FileStatus& status,
+                                 const std::filesystem::path& data_directory);
+
+// Returns whether `version` is a result of compute_content_digest.
+bool is_content_digest(std::string_view version);
+
+// Returns whether the file's content is now durable. After a power loss, a file that was not synced may have the same
+// status and other content.
+bool try_sync_file(const std::filesystem::path& path);
 
 }  // namespace exactsplit

@@ -73,4 +73,18 @@ void check_no_duplicates(const std::vector<InputFile>& files, TaskRunner& task_r
   }
 }
 
+std::vector<size_t> select_files_to_hash(const std::vector<InputFile>& files) {
+  std::map<std::pair<uint64_t, uint64_t>, size_t> counts;
+  const auto get_count = [&](const InputFile& file) -> size_t& {
+    return counts[{file.size_bytes, file.partial_checksum}];
+  };
+  for (const InputFile& file : files) get_count(file) += is_local_uri(file.uri) ? 1 : 0;
+  std::vector<size_t> indices;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const InputFile& file = files[index];
+    if (is_local_uri(file.uri) && !is_content_digest(file.version) && get_count(file) > 1) indices.push_back(index);
+  }
+  return indices;
+}
+
 }  // namespace exactsplit

@@ -12,4 +12,8 @@ namespace exactsplit {
 // samples all bytes. Throws as FileReader does.
 void check_no_duplicates(const std::vector<InputFile>& files, TaskRunner& task_runner);
 
+// Returns the ascending indices of the local:// files that must be pinned by content but are not: those that may equal
+// another of `files`, as its replica or under another path.
+std::vector<size_t> select_files_to_hash(const std::vector<InputFile>& files);
+
 }  // namespace exactsplit

@@ -91,8 +91,12 @@ std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, c
 
 }  // namespace
 
+LocalPin get_default_pin(const JobInput& input) {
+  return input.reader_version >= 3 ? LocalPin::kCopy : LocalPin::kContent;
+}
+
 InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
-                       const std::filesystem::path& data_directory, TaskRunner& task_runner) {
+                       const std::filesystem::path& data_directory, TaskRunner& task_runner, LocalPin pin) {
   if (uri.starts_with(kSyntheticScheme)) return inspect_synthetic(uri);
   static FileMemo<InputFile> memo;
   const std::string options_key =
@@ -103,7 +107,10 @@ InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
     InputFile file = memo.find_or_compute(uri, status, data_directory, options_key, [&](const FileReader& reader) {
       return inspect_content(reader, csv_options, task_runner);
     });
-    if (is_local_uri(uri)) file.version = compute_content_digest(uri, status, data_directory);
+    if (!is_local_uri(uri)) return file;
+    const bool pins_copy = pin == LocalPin::kCopy && try_sync_file(resolve_file_path(uri, data_directory));
+    file.version = (pins_copy ? compute_copy_version : compute_content_digest)(uri, status, data_directory);
+    file.partial_checksum = compute_sample_checksum(uri, status, data_directory);
     return file;
   } catch (const Error&) {
     check_read_permission(uri, data_directory);
@@ -112,17 +119,20 @@ InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
 }
 
 std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const CsvOptions& csv_options,
-                                     const std::filesystem::path& data_directory, TaskRunner& task_runner) {
+                                     const std::filesystem::path& data_directory, TaskRunner& task_runner,
+                                     LocalPin pin) {
   std::vector<InputFile> files(uris.size());
   task_runner.run_parallel(uris.size(), [&](size_t index) {
-    files[index] = inspect_file(uris[index], csv_options, data_directory, task_runner);
+    files[index] = inspect_file(uris[index], csv_options, data_directory, task_runner, pin);
   });
   return files;
 }
 
 Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner) {
   const std::vector<std::string> uris = list_input_files(input.paths, data_directory, input.reader_version);
-  std::vector<InputFile> files = inspect_files(uris, input.csv, data_directory, task_runner);
+  std::vector<InputFile> files = inspect_files(uris, input.csv, data_directory, task_runner, get_default_pin(input));
+  for (const size_t index : select_files_to_hash(files))
+    files[index] = inspect_file(uris[index], input.csv, data_directory, task_runner, LocalPin::kContent);
   if (input.reader_version >= 3) check_no_duplicates(files, task_runner);
   return assemble_inventory(std::move(files), input);
 }

@@ -15,14 +15,25 @@ namespace exactsplit {
 // All functions are thread-safe. They throw kRefused, naming the file, for invalid content or a file that changes
 // meanwhile, and kUnavailable if this process cannot reach the file.
 
-// Reads a Parquet footer or indexes a whole CSV file, and hashes a local:// file. The process remembers the result by
-// version, so that a repeated call costs one stat or HEAD request.
+// How a local:// file is pinned.
+enum class LocalPin : uint8_t {
+  kCopy,     // By compute_copy_version. No other copy can replace it.
+  kContent,  // By compute_content_digest, which reads all of it.
+};
+
+// Returns how local:// files are pinned unless select_files_to_hash names them.
+LocalPin get_default_pin(const JobInput& input);
+
+// Reads a Parquet footer or indexes a whole CSV file. The process remembers the result by version, so that a repeated
+// call costs one stat or HEAD request.
 InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
-                       const std::filesystem::path& data_directory, TaskRunner& task_runner);
+                       const std::filesystem::path& data_directory, TaskRunner& task_runner,
+                       LocalPin pin = LocalPin::kContent);
 
 // Calls inspect_file for each of `uris` in parallel, and returns the results in the same order.
 std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const CsvOptions& csv_options,
-                                     const std::filesystem::path& data_directory, TaskRunner& task_runner);
+                                     const std::filesystem::path& data_directory, TaskRunner& task_runner,
+                                     LocalPin pin);
 
 // Lists, inspects and assembles input.paths in this process alone.
 Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner);

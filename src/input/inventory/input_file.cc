@@ -2,7 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/canonical_json.h"
 #include "common/error.h"
+#include "common/hash.h"
 #include "input/csv/csv_limits.h"
 #include "model/json_field.h"
 
@@ -57,6 +59,8 @@ void to_json(nlohmann::json& document, const InputFile& file) {
   if (file.csv) document["csv"] = encode_layout(*file.csv);
   if (file.row_count == 0) document["column_names"] = file.column_names;
 }
+
+std::string compute_file_identity(const InputFile& file) { return compute_sha256(encode_canonical_json(file)); }
 
 void from_json(const nlohmann::json& document, InputFile& file) {
   const JsonField root(document, "inventory entry");

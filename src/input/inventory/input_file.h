@@ -46,7 +46,7 @@ struct CsvLayout {
 // One pinned file of an inventory.
 struct InputFile {
   std::string uri;      // An absolute path, or an s3://, local:// or synthetic:// URI.
-  std::string version;  // Path: size, inode, mtime and ctime. s3://: the ETag. local://: the SHA-256 of the content.
+  std::string version;  // Path: size, inode, mtime and ctime. s3://: the ETag. local://: see LocalPin.
   uint64_t size_bytes = 0;
   uint64_t row_count = 0;
   std::optional<CsvLayout> csv;           // Absent for Parquet, and for a CSV file without content.
@@ -55,6 +55,11 @@ struct InputFile {
 
   bool operator==(const InputFile&) const = default;
 };
+
+// Returns a digest of the URI, the version and the CSV layout, which determine the stored cells. It is equal on all
+// workers and in all inventories that pin the file alike. A local:// file's changes when it gains or loses its
+// replicas.
+std::string compute_file_identity(const InputFile& file);
 
 // Conversions for nlohmann::json. from_json validates the document and throws kRefused.
 void to_json(nlohmann::json& document, const InputFile& file);

@@ -86,9 +86,9 @@ std::shared_ptr<const FileReader> PinnedFiles::find_prefetch_reader(size_t file_
 
 FileStatus PinnedFiles::fetch_checked_status(const InputFile& file) const {
   FileStatus status = fetch_file_status(file.uri, data_directory_);
-  const bool needs_digest = is_local_uri(file.uri) && status.size_bytes == file.size_bytes;
-  check_same_version(file.uri,
-                     needs_digest ? compute_content_digest(file.uri, status, data_directory_) : status.version,
+  const bool may_be_copy = is_local_uri(file.uri) && status.size_bytes == file.size_bytes;
+  const auto compute_version = is_content_digest(file.version) ? compute_content_digest : compute_copy_version;
+  check_same_version(file.uri, may_be_copy ? compute_version(file.uri, status, data_directory_) : status.version,
                      file.version);
   return status;
 }

@@ -20,7 +20,7 @@ class FileObjectCache {
 
   // `files` and `cache` must outlive the object.
   FileObjectCache(std::string_view type_name, PinnedFiles& files, JobCache& cache, Loader load)
-      : key_prefix_(fmt::format("{}/{}/", type_name, files.get_inventory().digest)),
+      : key_prefix_(fmt::format("{}/", type_name)),
         files_(files),
         cache_(cache),
         load_(std::move(load)),
@@ -31,8 +31,8 @@ class FileObjectCache {
     const std::lock_guard lock(slot.mutex);
     std::shared_ptr<const Object> object = slot.object.lock();
     if (object) return object;
-    object = cache_.find_or_create_object<const Object>({key_prefix_ + std::to_string(file_index)},
-                                                        [&] { return load_object(file_index); });
+    const CacheKey key{key_prefix_ + compute_file_identity(files_.get_inventory().files[file_index])};
+    object = cache_.find_or_create_object<const Object>(key, [&] { return load_object(file_index); });
     slot.object = object;
     return object;
   }

@@ -10,7 +10,6 @@
 #include "common/io_task_runner.h"
 #include "input/inventory/column_order.h"
 #include "input/inventory/duplicate_files.h"
-#include "input/inventory/file_inspection.h"
 #include "input/inventory/file_listing.h"
 #include "input/inventory/path_pattern.h"
 #include "input/io/file_uri.h"
@@ -93,7 +92,7 @@ Inventory FileInspector::build_inventory(const nlohmann::json& job_document, Tas
   std::vector<std::string> column_order = read_column_order(files, job.input);
   std::vector<std::string> unreachable_addresses;
   if (std::ranges::any_of(job.input.paths, is_local_uri))
-    unreachable_addresses = collect_local_files(job_document, files);
+    unreachable_addresses = collect_local_files(job_document, get_default_pin(job.input), files);
   try {
     check_local_paths_have_files(job.input, files);
     return assemble_inventory(std::move(files), job.input, std::move(column_order));
@@ -166,23 +165,45 @@ void FileInspector::delegate_batches(Inspection& inspection, const WorkerIdentit
   }
 }
 
-std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json& job_document,
+std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json& job_document, LocalPin pin,
                                                             std::vector<InputFile>& files) const {
   const std::vector<WorkerIdentity> workers = worker_directory_.list_workers(milliseconds(0));
   std::vector<std::string> unreachable_addresses;
   std::mutex mutex;
-  IoTaskRunner(workers.size()).run_parallel(workers.size(), [&](size_t index) {
-    const std::string& address = workers[index].api_address;
+  // Returns no files for an unreachable worker.
+  const auto request_files = [&](const WorkerIdentity& worker, const nlohmann::json& request) {
     try {
-      std::vector<InputFile> worker_files = request_inspection(workers[index], {{"job", job_document}});
-      const std::scoped_lock lock(mutex);
-      std::ranges::move(worker_files, std::back_inserter(files));
+      return request_inspection(worker, request);
     } catch (const Error& error) {
-      if (error.get_kind() == ErrorKind::kRefused) throw_refused("worker={}: {}", address, error.what());
-      log_warning({}, "cannot get the local:// files of worker={}: {}", address, error.what());
+      if (error.get_kind() == ErrorKind::kRefused) throw_refused("worker={}: {}", worker.api_address, error.what());
+      log_warning({}, "cannot get the local:// files of worker={}: {}", worker.api_address, error.what());
       const std::scoped_lock lock(mutex);
-      unreachable_addresses.push_back(address);
+      unreachable_addresses.push_back(worker.api_address);
+      return std::vector<InputFile>();
     }
+  };
+  IoTaskRunner task_runner(workers.size());
+  std::vector<InputFile> copies;
+  std::vector<size_t> holder_indices;  // For each copy.
+  task_runner.run_parallel(workers.size(), [&](size_t index) {
+    std::vector<InputFile> own_copies =
+        request_files(workers[index], {{"job", job_document}, {"pins_copies", pin == LocalPin::kCopy}});
+    const std::scoped_lock lock(mutex);
+    std::ranges::move(own_copies, std::back_inserter(copies));
+    holder_indices.resize(copies.size(), index);
+  });
+
+  std::vector<std::vector<std::string>> uris_to_hash(workers.size());
+  for (const size_t index : select_files_to_hash(copies))
+    uris_to_hash[holder_indices[index]].push_back(std::exchange(copies[index].uri, {}));
+  std::erase_if(copies, [](const InputFile& copy) { return copy.uri.empty(); });
+  std::ranges::move(copies, std::back_inserter(files));
+  task_runner.run_parallel(workers.size(), [&](size_t index) {
+    if (uris_to_hash[index].empty()) return;
+    std::vector<InputFile> replicas =
+        request_files(workers[index], {{"job", job_document}, {"uris", uris_to_hash[index]}});
+    const std::scoped_lock lock(mutex);
+    std::ranges::move(replicas, std::back_inserter(files));
   });
   return unreachable_addresses;
 }
@@ -210,7 +231,8 @@ Bytes FileInspector::serve_inspection(const nlohmann::json& request) const {
             : list_input_files(select_paths(job, /*is_local=*/true), data_directory_, job.input.reader_version);
     check_inventory_memory(uris, memory_limit_);
     IoTaskRunner task_runner;
-    const std::vector<InputFile> files = inspect_files(uris, job.input.csv, data_directory_, task_runner);
+    const LocalPin pin = request.value("pins_copies", false) ? LocalPin::kCopy : LocalPin::kContent;
+    const std::vector<InputFile> files = inspect_files(uris, job.input.csv, data_directory_, task_runner, pin);
     response = {{"files", files}, {"checksums", nlohmann::json::array()}};
     for (const InputFile& file : files) response["checksums"].push_back(file.partial_checksum);
   } catch (const Error& error) {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/task_runner.h"
-#include "input/inventory/inventory.h"
+#include "input/inventory/file_inspection.h"
 #include "net/http/http_server.h"
 #include "worker/relay/peer_client.h"
 
@@ -35,7 +35,9 @@ class FileInspector {
   void share_inspection(Inspection& inspection) const;
   void delegate_batches(Inspection& inspection, const WorkerIdentity& peer, size_t batch_size) const;
   // Appends every reachable worker's local:// files to `files`, and returns the addresses of the other workers.
-  std::vector<std::string> collect_local_files(const nlohmann::json& job_document, std::vector<InputFile>& files) const;
+  // Files that may be replicas are inspected again, and pinned by content.
+  std::vector<std::string> collect_local_files(const nlohmann::json& job_document, LocalPin pin,
+                                               std::vector<InputFile>& files) const;
   [[nodiscard]] std::vector<InputFile> request_inspection(const WorkerIdentity& peer,
                                                           const nlohmann::json& request) const;
   [[nodiscard]] Bytes serve_inspection(const nlohmann::json& request) const;

@@ -75,6 +75,8 @@ std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Err
       break;
     case PlanBlocker::Kind::kRowsUnreachable:
       progress.detail = "no reachable worker can read " + loader_.describe_rows(blocker.unreachable_rows);
+      if (progress.detail.find("local://") != std::string::npos)
+        progress.detail += "; a file that was changed or copied since needs a new `exactsplit inventory`";
       if (last_error) progress.detail += fmt::format("; last error: {}", last_error->what());
       break;
   }

@@ -90,7 +90,7 @@ TEST_F(DatasetTest, IsUnavailableWhileTheDirectoryIsMissing) {
 }
 
 TEST_F(DatasetTest, ReadsOnlyLocalReplicasWithThePinnedContent) {
-  job_.input.paths = {"local://"};
+  job_.input = {.paths = {"local://"}, .reader_version = 2};
   for (const int value : {0, 1, 2}) write_file(std::to_string(value), encode_x(fmt::format("[{}]", value)));
   const Inventory inventory = pin_input();
   EXPECT_EQ(inventory.files[0].version, "sha256:" + compute_sha256(encode_x("[0]")));
@@ -102,6 +102,30 @@ TEST_F(DatasetTest, ReadsOnlyLocalReplicasWithThePinnedContent) {
   EXPECT_THAT([&] { read_numbers(dataset, "x", RowRange{1, 2}); }, is_unavailable("local://1"));
   write_file("1", encode_x("[1]"));
   EXPECT_EQ(read_numbers(dataset, "x", RowRange{1, 3}), (Numbers{1, 2}));
+}
+
+TEST_F(DatasetTest, ReadsOnlyThePinnedCopyOfALocalFileWithoutReplicas) {
+  job_.input.paths = {"local://"};
+  for (const int value : {0, 1, 2}) write_file(std::to_string(value), encode_x(fmt::format("[{}]", value)));
+  Inventory inventory = pin_input();
+  // The status of file 0 with another sample, as on a cloned machine.
+  inventory.files[0].version.back() ^= 1;
+  write_file("1", encode_x("[1]"));
+  const Dataset dataset = open_dataset(inventory);
+  EXPECT_EQ(dataset.find_readable_rows(), RangeSet({2, 3}));
+  EXPECT_THAT([&] { read_numbers(dataset, "x", RowRange{0, 1}); }, is_unavailable("local://0"));
+  EXPECT_THAT([&] { read_numbers(dataset, "x", RowRange{1, 2}); }, is_unavailable("local://1"));
+  EXPECT_EQ(read_numbers(dataset, "x", RowRange{2, 3}), Numbers{2});
+}
+
+TEST_F(DatasetTest, KeepsIdentityOfLocalFileUntilItChanges) {
+  job_.input.paths = {"local://"};
+  write_file("b", encode_x("[1]"));
+  const std::string identity = compute_file_identity(pin_input().files.back());
+  write_file("a", encode_x("[2]"));
+  EXPECT_EQ(compute_file_identity(decode_inventory(encode_inventory(pin_input())).files.back()), identity);
+  write_file("b", encode_x("[3]"));
+  EXPECT_NE(compute_file_identity(pin_input().files.back()), identity);
 }
 
 TEST_F(DatasetTest, ReadsS3ObjectsAndRefusesAReplacedOne) {
