@@ -39,3 +39,4 @@ A policy does not say whether `1234567890123456800` is exact or a rounded float6
 | A send time that the control lacks, a body `weight`, 60 creatives of 3 offers, versions `1.1` and `1.10` | Refused, with the column and the remedy | The rows equal those of a real defect |
 | A hand-written job with `North` and `NORTH`, or with `NA` and nulls | `run` accepts it, and `evaluate` needs `--distinct-spellings` | A job keeps its bytes. Accepting a column that has both would misroute inputs from two writers |
 | A DataFrame with some of the training rows | `training_overlap` is `unknown`, without a warning | Every separate holdout would warn too |
+| Integer codes, `Y` for `t`, translated booleans or a no-break space, in exported SQL | Other decisions, while `apply` refuses | Only the drift of a batch reveals them, and the query decides each row alone |
