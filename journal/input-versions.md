@@ -48,6 +48,9 @@ alternating runs, and adds to the one above. The start lasts from submission to 
 | The manifest's columns are decoded in parallel | | | 0.30 to 0.37 | 272 to 307 |
 | A relayed object's buffer is reserved | | | 0.30 to 0.33 | 210 to 212 |
 
+The sync has a cost: 10,000 small cached files take 0.68 to 0.76 s instead of 0.52 to 0.57 (three alternating runs), and 1.6 s right
+after they were written.
+
 I expected footers, which both the inventory and the job parse, to matter. They are within the inventory's 0.03 CPU seconds a
 worker, so they are still parsed twice. Parsed footers are now cached by file identity, so later inventories share them. With 25
 workers on the one machine, the start took about 1 s before and after, of which the manifest's relay, hashing and pages were the
