@@ -22,6 +22,7 @@ SPLIT_TYPES = {
     "criterion": "string",
 }
 NODE_TYPES = {"node": "int64", "depth": "int64", "is_leaf": "bool", "treatment": "string"} | COUNT_TYPES | SPLIT_TYPES
+RUNNER_UP_TYPES = {"node": "int64"} | SPLIT_TYPES | {"gap": "float64"}
 CUTOFF_TYPES = (
     {"name": "string", "node": "int64"}
     | dict.fromkeys(["score", "select", "objective", "status", "treatment"], "string")
@@ -63,7 +64,21 @@ class Policy:
     @cached_property
     def nodes(self) -> pd.DataFrame:
         """One row for each node. The columns of the split are missing in a leaf."""
-        return _create_table(map(_flatten_node, self.document["nodes"]), NODE_TYPES)
+        is_steered = "fixed_splits" in (self.document["settings"]["tree"] or {})
+        column_types = NODE_TYPES | ({"fixed": "bool"} if is_steered else {})
+        return _create_table(map(_flatten_node, self.document["nodes"]), column_types)
+
+    @cached_property
+    def runner_ups(self) -> pd.DataFrame:
+        """One row for each runner-up, best first. `gap` is its gain minus that of the node's split, if there is one."""
+        rows = (
+            node
+            | split
+            | {"node": node["id"], "gap": node["split"] and float(split["gain"]) - float(node["split"]["gain"])}
+            for node in self.document["nodes"]
+            for split in node.get("runner_ups", [])
+        )
+        return _create_table(rows, RUNNER_UP_TYPES)
 
     @cached_property
     def leaves(self) -> pd.DataFrame:

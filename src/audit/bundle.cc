@@ -86,6 +86,8 @@ Bytes encode_bundle(const Bundle& bundle) {
   return fmt::format("{} {} {}\n", kSignature, kFormat, compute_sha256(content)) + content;
 }
 
+bool has_bundle_signature(ByteView bytes) { return bytes.starts_with(kSignature); }
+
 Bundle decode_bundle(ByteView bytes) {
   if (take_token(bytes, ' ') != kSignature) {
     throw_refused("invalid bundle: expected the output of `export --bundle`, which begins with \"{}\"", kSignature);

@@ -34,6 +34,9 @@ OutcomeSummary parse_outcome_summary(ByteView outcome);
 
 Bytes encode_bundle(const Bundle& bundle);
 
+// Returns whether `bytes` begin as a bundle of any format does.
+bool has_bundle_signature(ByteView bytes);
+
 // Throws kRefused for another format, a wrong checksum, or a section that is malformed or contradicts the outcome.
 Bundle decode_bundle(ByteView bytes);
 

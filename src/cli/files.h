@@ -14,6 +14,7 @@ namespace exactsplit {
 // Returns the directory of the user's default credentials and store: $EXACTSPLIT_HOME, $XDG_STATE_HOME/exactsplit or
 // ~/.local/state/exactsplit.
 std::filesystem::path get_home_directory();
+inline std::filesystem::path get_default_store() { return get_home_directory() / "store"; }
 
 // Creates `directory` with mode 0700, and its ancestors, unless it exists. Throws kRefused.
 void create_private_directory(const std::filesystem::path& directory);

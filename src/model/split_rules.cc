@@ -106,7 +106,7 @@ std::string describe_neighboring_edges(const SplitRule& rule, const ManifestColu
                                : fmt::format("the neighboring edges of {} are {}", name, fmt::join(neighbors, " and "));
 }
 
-uint32_t find_rule_bin(const SplitRule& rule, const ManifestColumn& column, std::string_view subject) {
+std::optional<uint32_t> find_rule_bin(const SplitRule& rule, const ManifestColumn& column) {
   if (rule.category) {
     const auto edges = std::ranges::equal_range(column.categories, *rule.category);
     if (!edges.empty()) return edges.begin() - column.categories.begin();
@@ -115,9 +115,14 @@ uint32_t find_rule_bin(const SplitRule& rule, const ManifestColumn& column, std:
     if (!edges.empty() || rule.threshold == std::numeric_limits<double>::infinity())
       return edges.begin() - column.edges.begin();
   }
-  throw_refused("{}: {} is no edge of the manifest; {}", subject,
-                rule.category ? "category " + quote_text(*rule.category) : "threshold " + format_number(rule.threshold),
-                describe_neighboring_edges(rule, column));
+  return std::nullopt;
+}
+
+std::string describe_unknown_edge(const SplitRule& rule, const ManifestColumn& column) {
+  return fmt::format(
+      "{} is no edge of the manifest; {}",
+      rule.category ? "category " + quote_text(*rule.category) : "threshold " + format_number(rule.threshold),
+      describe_neighboring_edges(rule, column));
 }
 
 }  // namespace exactsplit

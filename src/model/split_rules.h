@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
-#include <string_view>
 
 #include "model/json_field.h"
 #include "model/manifest.h"
@@ -19,9 +19,10 @@ nlohmann::json convert_rule_to_json(const SplitRule& rule);
 void read_fixed_nodes(const JsonField& tree, Settings& settings);
 nlohmann::json convert_fixed_node_to_json(const FixedNode& node);
 
-// Returns the last bin that `rule` sends left. If `column` has no such edge, throws kRefused with a message that
-// follows `subject` and names the neighboring edges.
-uint32_t find_rule_bin(const SplitRule& rule, const ManifestColumn& column, std::string_view subject);
+// Returns the last bin that `rule` sends left, or nothing if `column` has no such edge.
+std::optional<uint32_t> find_rule_bin(const SplitRule& rule, const ManifestColumn& column);
+// Returns the error text for the second case.
+std::string describe_unknown_edge(const SplitRule& rule, const ManifestColumn& column);
 
 // Returns a text such as `the neighboring edges of "fico" are 675 and 690`.
 std::string describe_neighboring_edges(const SplitRule& rule, const ManifestColumn& column);

@@ -7,6 +7,7 @@
 
 #include "render/evidence_text.h"
 #include "render/rule_text.h"
+#include "render/runner_up_table.h"
 
 namespace exactsplit {
 namespace {
@@ -45,9 +46,13 @@ std::string render_summary(const Policy& policy) {
 void append_subtree(const Policy& policy, const PolicyNode& node, std::string_view condition, std::string& text) {
   text.append(2 * std::bit_width(node.id), ' ').append(condition);
   if (!node.split) {
-    text += fmt::format(": leaf {} {}\n", format_node_id(node),
+    text += fmt::format(": leaf {}{} {}\n", format_node_id(node), format_fixed_mark(policy.settings, node),
                         describe_decision(policy.settings, node.counts, node.treatment));
     return;
+  }
+  // Runner-ups and `init --regrow` refer to inner nodes by id.
+  if (lists_runner_ups(policy.settings, node.id) || !policy.settings.fixed_nodes.empty()) {
+    text += fmt::format(": node {}{}", format_node_id(node), format_fixed_mark(policy.settings, node));
   }
   text += '\n';
   append_subtree(policy, *policy.find_node(2 * node.id, node.stratum), describe_branch(*node.split, /*is_left=*/true),
@@ -97,6 +102,9 @@ std::string render_policy_text(const Policy& policy) {
   }
   text += render_leaves(policy);
   for (const CutoffSettings& settings : policy.settings.cutoffs) text += render_cutoff(policy, settings);
+  if (const TextTable table = create_runner_up_table(policy); !table.empty()) {
+    text += fmt::format("\nRunner-ups\n  {}\n{}", kRunnerUpText, align_columns(table));
+  }
   return text;
 }
 

@@ -26,6 +26,11 @@ std::string describe_branch(const PolicySplit& split, bool is_left);
 std::string format_node_id(uint32_t id, const std::optional<std::string>& stratum);
 inline std::string format_node_id(const PolicyNode& node) { return format_node_id(node.id, node.stratum); }
 
+// Returns ` [fixed]` for a node of tree.fixed_splits, or else the empty string.
+inline std::string_view format_fixed_mark(const Settings& settings, const PolicyNode& node) {
+  return settings.find_fixed_node(node.id, node.stratum) != nullptr ? " [fixed]" : "";
+}
+
 // Returns the rows of a root: `risk == "HIGH"`, `risk is missing`, or without a stratum `all rows`.
 std::string describe_stratum(const Settings& settings, const std::optional<std::string>& stratum);
 

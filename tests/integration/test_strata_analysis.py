@@ -100,11 +100,13 @@ def test_show_and_report_name_each_stratum(cluster, directory, tmp_path):
         assert expected in report_path.read_text()
 
 
-def test_diff_counts_the_changes_of_one_stratum(cluster, directory, tmp_path):
-    policy = json.loads((directory / "policy.json").read_text())
-    next(node for node in policy["nodes"] if node["stratum"] == "low")["treatment"] = "a"
-    (tmp_path / "new.json").write_text(json.dumps(policy))
-    result = read_json("diff", directory / "policy.json", tmp_path / "new.json", directory / "data", *cluster.arguments)
+def test_diff_counts_the_changes_of_one_stratum(cluster, tmp_path):
+    """The old policy saw only the control in the stratum "low"."""
+    job, paths = create_job(treatment=TREATMENT, tree={"max_depth": 0}, cutoffs=None), []
+    for name, columns in [("old", {"offer": ["control"] * 1500}), ("new", {})]:
+        tables = [create_table(tier=["high"] * 1200), create_table(1500, tier=["low"] * 1500, **columns)]
+        paths.append(save_policy(cluster, write_job(tmp_path / name, job, tables))[0])
+    result = read_json("diff", *paths, tmp_path / "new/data", *cluster.arguments)
     assert result["changed_row_count"] == 1500
 
 

@@ -32,7 +32,7 @@ std::vector<std::string> parse_addresses(std::string_view text) {
 
 std::string create_default_store() {
   create_private_directory(get_home_directory());
-  return get_home_directory() / "store";
+  return get_default_store();
 }
 
 }  // namespace

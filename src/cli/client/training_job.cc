@@ -12,6 +12,7 @@ using Json = nlohmann::json;
 
 constexpr int kFirstListedJobCount = 100;
 constexpr int kRecentJobCount = 1000;
+constexpr int kMaxListedJobCount = 10000;
 
 // Returns an identity for each input file with rows. That of a stored file does not depend on its path.
 std::set<Json> list_file_identities(ClusterClient& client, const Json& status) {
@@ -38,6 +39,14 @@ std::optional<Json> find_job_of_policy(ClusterClient& client, const std::string&
     if (std::ssize(jobs) < limit) break;
   }
   return std::nullopt;
+}
+
+Json get_job_of_policy(ClusterClient& client, const std::string& policy_digest) {
+  if (const auto status = find_job_of_policy(client, policy_digest, kMaxListedJobCount)) return *status;
+  throw_refused(
+      "cannot find a job with policy digest={} among the store's newest {} jobs; give the --store or --cluster that "
+      "ran it",
+      policy_digest, kMaxListedJobCount);
 }
 
 bool shares_training_file(ClusterClient& client, const Json& status, const std::string& policy_digest) {

@@ -7,13 +7,13 @@
 #include "cli/files.h"
 #include "cli/options/training_filter_options.h"
 #include "common/hash.h"
+#include "model/manifest_encoding.h"
 #include "render/policy_sql.h"
+#include "scoring/policy_check.h"
 #include "worker/job_store/job_record.h"
 
 namespace exactsplit {
 namespace {
-
-constexpr int kMaxListedJobCount = 10000;
 
 // A query sees only the table's cells, so it cannot check how DuckDB has read them.
 constexpr std::string_view kReaderComment =
@@ -34,14 +34,6 @@ struct ExportOptions {
   [[nodiscard]] bool has_job_id() const { return is_job_id(source) && !std::filesystem::exists(source); }
 };
 
-nlohmann::json get_job_of_policy(ClusterClient& client, const std::string& policy_digest) {
-  if (const auto status = find_job_of_policy(client, policy_digest, kMaxListedJobCount)) return *status;
-  throw_refused(
-      "cannot find a job with policy digest={} among the store's newest {} jobs; give the --store or --cluster that "
-      "ran it, or its job id",
-      policy_digest, kMaxListedJobCount);
-}
-
 nlohmann::json wait_for_train_job(ClusterClient& client, const std::string& job_id) {
   nlohmann::json status = wait_for_job(client, job_id);
   if (status.at("kind") != "train") {
@@ -56,8 +48,24 @@ Bytes load_policy_bytes(const ExportOptions& options) {
   return fetch_job_result(client, wait_for_train_job(client, options.source));
 }
 
+// Starts no workers for a default store that lacks the manifest.
+std::optional<Manifest> find_manifest(const ClusterOptions& cluster, const std::string& digest) {
+  try {
+    if (cluster.addresses.empty() && cluster.store_uri.empty() &&
+        !std::filesystem::exists(get_default_store() / get_manifest_key(digest)))
+      return std::nullopt;
+    ClusterClient client(cluster);
+    return decode_manifest(fetch_encoded_manifest(client, digest));
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kUnavailable) throw;
+    return std::nullopt;
+  }
+}
+
 void export_sql(const ExportOptions& options) {
   Policy policy = parse_policy(load_policy_bytes(options));
+  check_policy_counts(policy);
+  if (const auto manifest = find_manifest(options.cluster, policy.manifest)) check_policy_edges(policy, *manifest);
   const std::string digest = compute_sha256(encode_policy(policy));
   options.training_filter.check_choice(policy.settings.filter);
   if (options.training_filter.omits_filter) policy.settings.filter.clear();

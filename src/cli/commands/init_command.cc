@@ -9,6 +9,7 @@
 #include "cli/files.h"
 #include "cli/init/category_check.h"
 #include "cli/init/feature_selection.h"
+#include "cli/init/policy_draft.h"
 #include "common/canonical_json.h"
 #include "model/job.h"
 #include "model/text.h"
@@ -20,6 +21,8 @@ namespace {
 namespace fs = std::filesystem;
 using Draft = nlohmann::ordered_json;
 
+constexpr uint32_t kDraftRunnerUpCount = 3;
+
 struct InitOptions {
   InputOptions input;
   ClusterOptions cluster;
@@ -29,6 +32,7 @@ struct InitOptions {
   std::string control;
   FeatureOptions features;
   bool has_distinct_spellings = false;
+  PolicyDraftOptions policy;
   fs::path output_path;
 };
 
@@ -149,7 +153,26 @@ void draft_features(ClusterClient& client, const InitOptions& options, nlohmann:
                draft.value("categorical", std::vector<std::string>()));
 }
 
-void draft_job(const InitOptions& options) {
+Draft draft_from_policy(const InitOptions& options) {
+  const FeatureOptions& features = options.features;
+  if (!(options.label_column + options.positive_label + options.treatment_column + options.control +
+        features.strata_column)
+           .empty() ||
+      !features.excluded_columns.empty() || !features.categorical_columns.empty() ||
+      !features.included_columns.empty() || !features.missing_values.empty()) {
+    throw_refused(
+        "--from keeps the columns of the policy's job, so it excludes the options that select columns or values");
+  }
+  const nlohmann::json job = draft_job_from_policy(options.policy, options.input, options.cluster);
+  Draft draft = {{"format", job.at("format")}, {"input", nullptr}};
+  draft.update(job);
+  draft["input"] = draft_input(job.at("input"), options.output_path);
+  return draft;
+}
+
+Draft draft_from_data(const InitOptions& options) {
+  if (options.label_column.empty()) throw_refused("--label is required, unless --from is given");
+  if (!options.policy.regrown_nodes.empty()) throw_refused("--regrow requires --from");
   if (options.treatment_column.empty() && !options.control.empty()) throw_refused("--control requires --treatment");
   if (options.treatment_column == options.label_column)
     throw_refused("--label and --treatment must name different columns");
@@ -159,17 +182,15 @@ void draft_job(const InitOptions& options) {
                                                   options.features.strata_column == options.treatment_column)) {
     throw_refused("--strata must name a column other than those of --label and --treatment");
   }
-  if (fs::is_regular_file(options.output_path)) {
-    throw_refused("cannot write {}: it exists; remove it or name another file", options.output_path.string());
-  }
-  check_output_path(options.output_path);
   const nlohmann::json job = {{"input", options.input.build_input()}, {"label", {{"column", options.label_column}}}};
   ClusterClient client(options.cluster);
   const nlohmann::json description = describe_input(client, options, job);
   Draft draft = {{"format", kLatestResultFormat}, {"input", draft_input(job.at("input"), options.output_path)}};
   draft["label"] = draft_label(options, description);
   if (!options.treatment_column.empty()) draft["treatment"] = draft_treatment(options, description);
-  draft["tree"] = {{"max_depth", TreeSettings().max_depth}, {"min_leaf_rows", TreeSettings().min_leaf_rows}};
+  draft["tree"] = {{"max_depth", TreeSettings().max_depth},
+                   {"min_leaf_rows", TreeSettings().min_leaf_rows},
+                   {"runner_up_count", kDraftRunnerUpCount}};
   draft["cutoffs"] = Draft::array();
   draft_features(client, options, job, description, draft);
   nlohmann::json resolved_job = draft;
@@ -182,6 +203,15 @@ void draft_job(const InitOptions& options) {
     values.insert(values.end(), tokens.begin(), tokens.end());
     draft["missing_values"][column_name] = values;
   }
+  return draft;
+}
+
+void draft_job(const InitOptions& options) {
+  if (fs::is_regular_file(options.output_path)) {
+    throw_refused("cannot write {}: it exists; remove it or name another file", options.output_path.string());
+  }
+  check_output_path(options.output_path);
+  const Draft draft = options.policy.source_path.empty() ? draft_from_data(options) : draft_from_policy(options);
   write_output(options.output_path, draft.dump(2) + "\n");
 }
 
@@ -189,10 +219,11 @@ void draft_job(const InitOptions& options) {
 
 void add_init_command(CommandLine parent) {
   const auto options = std::make_shared<InitOptions>();
-  CommandLine command = parent.add_command("init", "Draft a job file from the data",
-                                           "init loans/data --label accepted --treatment offer --output job.json");
+  CommandLine command = parent.add_command("init", "Draft a job file from the data, or from a policy",
+                                           "init loans/data --label accepted --treatment offer --output job.json\n"
+                                           "  exactsplit init --from policy.json --regrow 5 --output steered.json");
   options->input.add_options(command);
-  command.add_option("--label", options->label_column, "Column with the binary outcome", Presence::kRequired);
+  command.add_option("--label", options->label_column, "Column with the binary outcome. Required without --from");
   command.add_option("--positive", options->positive_label, "The positive label. Default: 1 or true, else a prompt");
   command.add_option("--treatment", options->treatment_column, "Column with the treatment, if there is one");
   command.add_option("--control", options->control, "The control's value in that column. Default: a prompt");
@@ -209,6 +240,9 @@ void add_init_command(CommandLine parent) {
                    "Accept several rows for each identifier. If they are correlated, the tree fits noise");
   command.add_flag("--distinct-spellings", options->has_distinct_spellings,
                    "Accept categories that differ only in case or number notation");
+  command.add_option("--from", options->policy.source_path, "Policy or bundle whose job, manifest and tree to keep");
+  command.add_repeated_option("--regrow", options->policy.regrown_nodes,
+                              "Node of that tree to search again, such as 5 or STRATUM/5. Repeatable");
   command.add_option("--output", options->output_path, "Create this file instead of writing to standard output");
   options->cluster.add_job_options(command);
   command.set_action(draft_job, options);

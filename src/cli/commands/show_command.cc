@@ -1,12 +1,15 @@
 #include "cli/commands/commands.h"
 #include "cli/files.h"
 #include "render/policy_text.h"
+#include "scoring/policy_check.h"
 
 namespace exactsplit {
 namespace {
 
 void show_policy(const std::filesystem::path& policy_path) {
-  write_output({}, render_policy_text(parse_policy(read_user_file(policy_path))));
+  const Policy policy = parse_policy(read_user_file(policy_path));
+  check_policy_counts(policy);
+  write_output({}, render_policy_text(policy));
 }
 
 }  // namespace

@@ -51,8 +51,12 @@ void InputOptions::add_options(CommandLine command) {
 
 nlohmann::json InputOptions::build_input() const {
   if (paths.empty() && job_path.empty()) throw_refused("no input: name data files or directories, or pass --job");
+  return build_input(nlohmann::json::object());
+}
+
+nlohmann::json InputOptions::build_input(const nlohmann::json& default_input) const {
   // Every job has a label, but the validation of its input does not depend on it.
-  nlohmann::json job = {{"label", {{"column", "label"}}}, {"input", nlohmann::json::object()}};
+  nlohmann::json job = {{"label", {{"column", "label"}}}, {"input", default_input}};
   nlohmann::json& input = job["input"];
   if (!job_path.empty()) {
     const nlohmann::json document = parse_job_document(read_user_file(job_path, kMaxJobBytes));

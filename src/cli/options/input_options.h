@@ -20,6 +20,8 @@ struct InputOptions {
   void add_options(CommandLine command);
   // Returns the `input` object of a job, with absolute paths. Throws kRefused.
   [[nodiscard]] nlohmann::json build_input() const;
+  // The same, with `default_input` in the place of an absent --job.
+  [[nodiscard]] nlohmann::json build_input(const nlohmann::json& default_input) const;
 };
 
 }  // namespace exactsplit

@@ -32,8 +32,9 @@ FixedTree::FixedTree(const BinSource& source, const Manifest& manifest, StratumS
       node_indices_[{stratum_index, 2 * node.id + side}] = roots_->size() + 2 * splits_.size() + side;
     }
     const ManifestColumn& column = *manifest.find_column(node.rule->feature);
-    NodeSplit split = create_node_split(column, find_rule_bin(*node.rule, column, failure),
-                                        node.rule->missing_goes_left, get_default_criterion(settings_));
+    const std::optional<uint32_t> bin = find_rule_bin(*node.rule, column);
+    if (!bin) throw_refused("{}: {}", failure, describe_unknown_edge(*node.rule, column));
+    NodeSplit split = create_node_split(column, *bin, node.rule->missing_goes_left, get_default_criterion(settings_));
     split.is_fixed = true;
     splits_.push_back({.node_index = node_index, .split = split});
   }

@@ -6,6 +6,7 @@
 #include "render/evidence_text.h"
 #include "render/html/sections.h"
 #include "render/rule_text.h"
+#include "render/runner_up_table.h"
 
 namespace exactsplit {
 namespace {
@@ -141,9 +142,10 @@ class TreeRenderer {
   // Appends one table row for each leaf under `node`. The first begins with `cells`, the ancestors that start there.
   void append_diagram_rows(const PolicyNode& node, std::string_view condition, Markup cells, Markup& rows) const {
     const auto [row_count, leaf_count] = totals_[get_index(node)];
-    cells += format_markup(R"(<td rowspan="{0}" colspan="{1}" style="background:{2}"><div><i>{4}</i> {3}</div></td>)",
-                           leaf_count, node.split ? 1 : level_count_ + 1 - std::bit_width(node.id),
-                           get_treatment_color(node.treatment), render_wrappable_text(condition), node.id);
+    cells += format_markup(
+        R"(<td rowspan="{0}" colspan="{1}" style="background:{2}"><div><i>{4}{5}</i> {3}</div></td>)", leaf_count,
+        node.split ? 1 : level_count_ + 1 - std::bit_width(node.id), get_treatment_color(node.treatment),
+        render_wrappable_text(condition), node.id, format_fixed_mark(policy_.settings, node));
     if (!node.split) {
       rows += format_markup(R"(<tr>{}<td><a href="#node-{}">Leaf {}</a></td>{}<td>{}</td></tr>)"
                             "\n",
@@ -177,12 +179,19 @@ class TreeRenderer {
   double max_uplift_ = 0;
 };
 
+Markup render_runner_ups(const Policy& policy) {
+  const TextTable table = create_runner_up_table(policy);
+  if (table.empty()) return {};
+  return format_markup(R"(<h2 id="runner-ups">Runner-ups in training</h2><p>{}</p>{})", kRunnerUpText,
+                       render_table(table));
+}
+
 }  // namespace
 
 Markup render_tree_sections(const EvaluationView& evaluation) {
   const TreeRenderer renderer(evaluation);
-  return format_markup("{}\n{}{}", renderer.render_diagram(), renderer.render_leaf_table(),
-                       renderer.render_uplift_tables());
+  return format_markup("{}\n{}{}{}", renderer.render_diagram(), renderer.render_leaf_table(),
+                       renderer.render_uplift_tables(), render_runner_ups(evaluation.policy));
 }
 
 }  // namespace exactsplit

@@ -7,6 +7,7 @@
 #include "worker/api/inventory_service.h"
 #include "worker/api/job_status.h"
 #include "worker/api/request_memory.h"
+#include "worker/api/submitted_policies.h"
 #include "worker/job_store/job_store.h"
 #include "worker/not_found_error.h"
 #include "worker/process/log.h"
@@ -49,6 +50,7 @@ void validate_submission(ApiContext& context, const JobRecord& record) {
   const Job job = parse_job(record.job_document);
   const auto manifest = job.manifest ? load_manifest_for_request(context, *job.manifest) : nullptr;
   validate_request(record.kind, record.parameters, job, manifest.get());
+  check_submitted_policies(context, record.parameters);
   context.services.inventory_service.validate_input(job);
 }
 
