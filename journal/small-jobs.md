@@ -58,5 +58,11 @@ A small job on 25 workers, with 8,000 rows each. Core-seconds of all workers, in
 | A TLS handshake for each member's fetch of the record | 0.38, 0.38 | 0.84, 0.86 |
 | Connections between workers' APIs are kept | 0.31, 0.28 | 0.73, 0.69 |
 
-A new job also skips 8 of about 40 serial S3 requests, which looked for its own record, a plan and a pin. That count is from
-the code, and the gain was not timed. Control messages, mostly credits, take 30% to 40% of what remains.
+Control messages, mostly credits, take 30% to 40% of what remains.
+
+With MinIO as the store, its requests are most of the smallest job's 0.14 to 0.2 s: about 40 serial ones, 8 of them puts.
+
+| Change | Milliseconds, in alternating runs |
+|---|---|
+| A new job does not look for its own record, a plan or a pin | Submission and pin: 100 and 59 before, 78 and 47 after |
+| The pin and the plans get no durability barrier, because a job survives their loss | Pin and plan: 39, 38 and 35 before, 29, 23 and 21 after |

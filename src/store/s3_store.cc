@@ -16,14 +16,17 @@ class S3Store final : public Store {
   }
 
   bool put_if_absent(const std::string& key, ByteView bytes) override {
+    const bool is_created = put_without_barrier(key, bytes);
+    run_barrier();
+    return is_created;
+  }
+
+  bool put_without_barrier(const std::string& key, ByteView bytes) override {
     // MinIO serializes the conditional puts of one key. The HEAD request keeps late losers out of that queue.
     auto marker_check = std::async(std::launch::async, [this] { check_marker(); });
     const bool exists = probe_object(key);
     marker_check.get();
-    const bool is_created =
-        !exists && call_client(&S3Client::put_object_if_absent, get_location(key), encode_object(bytes));
-    run_barrier();
-    return is_created;
+    return !exists && call_client(&S3Client::put_object_if_absent, get_location(key), encode_object(bytes));
   }
 
   std::optional<Bytes> get(const std::string& key) override {

@@ -31,6 +31,9 @@ class Store {
   // is durable on return.
   virtual bool put_if_absent(const std::string& key, ByteView bytes) = 0;
 
+  // The same, but a power loss may remove the object until the next durable put. Saves a put on S3.
+  virtual bool put_without_barrier(const std::string& key, ByteView bytes) { return put_if_absent(key, bytes); }
+
   // Returns the object, after making it durable. Costs an fsync, or a put on S3, if the object exists.
   [[nodiscard]] virtual std::optional<Bytes> get(const std::string& key) = 0;
 

@@ -82,7 +82,8 @@ std::string InventoryService::pin_inventory(const JobRecord& record, const Job& 
   const std::string key = fmt::format("{}{:016x}/inventory", get_job_prefix(record.id), record.checksum);
   if (std::optional<Bytes> digest = is_new_job ? std::nullopt : store_.get(key)) return *digest;
   const auto inventory = create_inventory(record.job_document, task_runner);
-  if (store_.put_if_absent(key, inventory->digest)) return inventory->digest;
+  // A job that loses its pin and its plans starts again.
+  if (store_.put_without_barrier(key, inventory->digest)) return inventory->digest;
   if (std::optional<Bytes> digest = store_.get_without_barrier(key)) return *digest;
   throw_unavailable("cannot read key={}, which the store reports as present", key);
 }

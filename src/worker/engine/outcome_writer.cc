@@ -42,7 +42,7 @@ void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore&
     outcome = create_outcome(*completion.executor, completion.error);
   } catch (const Error&) {
     // If the store accepts the plan again, the job's own output failed, which must not cost the worker its lease.
-    if (completion.plan) std::ignore = loader.get_recovery_store().store_plan(completion.plan);
+    if (completion.plan) std::ignore = loader.get_recovery_store().store_plan(completion.plan, /*needs_barrier=*/true);
     loader.set_write_pending(false);
     throw;
   }

@@ -49,11 +49,12 @@ PlanPointer RecoveryStore::load_latest_plan() const {
   return nullptr;
 }
 
-PlanPointer RecoveryStore::store_plan(const PlanPointer& plan) const {
+PlanPointer RecoveryStore::store_plan(const PlanPointer& plan, bool needs_barrier) const {
+  const auto put_object = needs_barrier ? &Store::put_if_absent : &Store::put_without_barrier;
   // If a skipped plan has the epoch's key, all proposers continue with the same next key.
   std::string key = append_number(prefix_ + "plans/", plan->get_epoch());
   for (size_t key_count = 0; key_count < kMaxKeysPerEpoch; ++key_count, key += '_') {
-    if (store_.put_if_absent(key, plan->get_bytes())) return plan;
+    if ((store_.*put_object)(key, plan->get_bytes())) return plan;
     if (PlanPointer stored_plan = read_plan(key)) return stored_plan;
   }
   throw_internal("cannot store the plan of epoch={}: {} keys hold unusable plans", plan->get_epoch(), kMaxKeysPerEpoch);

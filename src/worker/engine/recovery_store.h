@@ -25,8 +25,9 @@ class RecoveryStore {
 
   // Returns null if the job has no plan.
   [[nodiscard]] PlanPointer load_latest_plan() const;
-  // Returns the plan of `plan`'s epoch, which is another one if that was stored first.
-  [[nodiscard]] PlanPointer store_plan(const PlanPointer& plan) const;
+  // Returns the plan of `plan`'s epoch, which is another one if that was stored first. No result depends on
+  // a plan's durability, so `needs_barrier` only tests that the store takes durable writes.
+  [[nodiscard]] PlanPointer store_plan(const PlanPointer& plan, bool needs_barrier = false) const;
 
   // Returns the stored decisions from the first step up to the first gap.
   [[nodiscard]] DecisionLog load_checkpoints(const Plan& plan) const;
