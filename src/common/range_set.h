@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <string>
@@ -14,6 +15,10 @@ struct Range {
 
   [[nodiscard]] uint64_t size() const { return end - begin; }
   [[nodiscard]] bool empty() const { return begin >= end; }
+  // If the result is empty, its size() is meaningless.
+  [[nodiscard]] Range compute_intersection(Range other) const {
+    return {std::max(begin, other.begin), std::min(end, other.end)};
+  }
   auto operator<=>(const Range&) const = default;
 };
 

@@ -20,6 +20,12 @@ struct StepToken {
   bool operator==(const StepToken&) const = default;
 };
 
+struct ReceivedMessage {
+  WorkerIdentity sender;
+  wire::Message message;
+  Bytes payload;
+};
+
 // Replies to actions.
 
 struct PreparedStep {
@@ -120,6 +126,30 @@ struct ImportShardState {
   Bytes state;
 };
 
+// The next two actions outlast epochs, and always have a reply. Unless their step is prepared, they do nothing else.
+
+// Remove the state of `shard`, and convert it for each of `parts`. Reply: handle_state_split.
+struct SplitShardState {
+  uint32_t step_index = 0;
+  RowRange shard;
+  std::vector<RowRange> parts;
+};
+
+// Convert `state`, which is of `rows`, for each of `shards`, and import it. Reply: handle_state_merged.
+struct MergeShardState {
+  uint32_t step_index = 0;
+  RowRange rows;
+  Bytes state;
+  std::vector<RowRange> shards;
+};
+
+// Build the state that the tasks of `tiles` would have left for `shard`.
+struct RebuildShardState {
+  StepToken token;
+  RowRange shard;
+  RangeSet tiles;
+};
+
 // Reply: TileMerged.
 struct MergeTile {
   StepToken token;
@@ -146,6 +176,9 @@ struct LoadStoreSnapshot {
   bool needs_checkpoints = false;
 };
 
+// List the leased workers. Reply, unless that fails: handle_worker_list.
+struct ListWorkers {};
+
 // Put the plan if its epoch has none. Reply: handle_plan_stored.
 struct StorePlan {
   PlanPointer plan;
@@ -168,8 +201,9 @@ struct StoreOutcome {
 };
 
 using Action = std::variant<SendMessage, BeginEpoch, PrepareStep, AnnounceTiles, ComputeTile, ExportShardState,
-                            ImportShardState, MergeTile, FinalizeTile, RequestAdmission, ReleaseAdmission,
-                            LoadStoreSnapshot, StorePlan, StoreCheckpoints, RecordStatistics, StoreOutcome>;
+                            ImportShardState, SplitShardState, MergeShardState, RebuildShardState, ListWorkers,
+                            MergeTile, FinalizeTile, RequestAdmission, ReleaseAdmission, LoadStoreSnapshot, StorePlan,
+                            StoreCheckpoints, RecordStatistics, StoreOutcome>;
 using ActionQueue = std::vector<Action>;
 
 }  // namespace exactsplit

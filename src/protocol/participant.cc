@@ -5,21 +5,33 @@
 #include "protocol/reduction/coverage.h"
 
 namespace exactsplit {
-namespace {
 
-// Many members may find the same error. Each slot waits this much longer before it writes to the store.
-constexpr Seconds kErrorDelayPerSlot = 0.005;
-
-}  // namespace
-
-Participant::Participant(ParticipantOptions options) : state_{.options = std::move(options)}, proposer_(state_) {}
+Participant::Participant(ParticipantOptions options)
+    : state_{.options = std::move(options)}, proposer_(std::in_place, state_, join_policy_) {}
 
 ActionQueue Participant::take_actions() {
-  monitor_completion();
+  if (status_ == Status::kActive && is_leaving_ && handover_.is_idle() && proposer_->is_idle())
+    status_ = Status::kDetached;
+  observe_reducer();
+  if (status_ == Status::kActive && sequencer_ && sequencer_->is_complete()) saver_.store_output_when_due();
   for (Action& action : state_.actions) {
     if (auto* send = std::get_if<SendMessage>(&action)) send->message.set_job_id(state_.options.job_id);
   }
   return std::exchange(state_.actions, {});
+}
+
+void Participant::observe_reducer() {
+  const TileReducer* reducer = get_reducer();
+  if (reducer == nullptr) return;
+  const StepLayout& layout = sequencer_->get_layout();
+  PaceMonitor& pace_monitor = monitor_->get_pace_monitor();
+  if (running_step_index_ != state_.history.get_step_index()) {
+    const bool has_state = layout.tiles.back().reads_shard_state;
+    if (!running_step_index_ && has_state) handover_.rebuild_lost_state(sequencer_->list_skipped_tiles());
+    running_step_index_ = state_.history.get_step_index();
+    pace_monitor.begin_step(layout, links_->get_peer_count());
+  }
+  pace_monitor.record_progress(layout.tiles.size() - reducer->get_unacknowledged_count());
 }
 
 void Participant::adopt_job() {
@@ -35,24 +47,16 @@ void Participant::finish_job() {
   for (const Slot slot : neighbors) state_.actions.emplace_back(SendMessage{state_.plan->get_identity(slot), message});
 }
 
-void Participant::fail_job(const Error& error) {
-  if (error_store_time_) return;
-  pending_error_ = error;
-  error_store_time_ = state_.now + (links_ ? kErrorDelayPerSlot * links_->get_slot() : 0);
-  handle_tick(0);
-}
-
-void Participant::restart_epoch() {
-  if (!links_) return;
-  has_epoch_failed_ = true;
-  request_plan(true);
+void Participant::restart_epoch(const Error& error) {
+  if (monitor_) monitor_->record_failure(error.what());
 }
 
 void Participant::drain_worker() {
-  is_draining_ = true;
+  state_.is_draining = true;
   if (links_) {
-    restart_epoch();
-  } else {
+    sequencer_->send_result_backup();
+    monitor_->check_links(/*is_heartbeat_due=*/true);
+  } else if (!is_leaving_) {
     status_ = Status::kDetached;
   }
 }
@@ -62,163 +66,76 @@ void Participant::handle_tick(Seconds elapsed) {
   elapsed = std::min(elapsed, timeouts.get_heartbeat_interval());
   state_.now += elapsed;
   proposer_->advance_time();
-  if (pending_error_ && state_.now >= *error_store_time_) {
-    state_.actions.emplace_back(StoreOutcome{std::exchange(pending_error_, std::nullopt)});
-  }
-  const bool has_no_successor = is_draining_ && proposer_->get_blocker().kind != PlanBlocker::Kind::kNone;
-  const bool is_unused = !links_ && proposer_->is_idle() && state_.now - poll_time_ > timeouts.get_standby_timeout();
+  saver_.advance_time();
+  handover_.advance_time();
+  const bool has_no_successor = state_.is_draining && proposer_->get_blocker().kind != PlanBlocker::Kind::kNone;
+  const bool is_unused = !links_ && !is_leaving_ && proposer_->is_idle() &&
+                         state_.now - poll_responder_.get_last_poll_time() > timeouts.get_standby_timeout();
   if (has_no_successor || is_unused) status_ = Status::kDetached;
   if (!links_) return;
-  monitor_decisions();
+  if (state_.is_root() && !sequencer_->is_complete()) proposer_->look_for_workers();
+  if (!sequencer_->has_pending_task() && links_->is_receiving_slowly(state_.now)) {
+    monitor_->get_pace_monitor().add_busy_time(elapsed);
+  }
   sequencer_->advance_time(elapsed);
   const bool is_heartbeat_due = state_.now - heartbeat_time_ >= timeouts.get_heartbeat_interval();
-  if (is_heartbeat_due) {
-    send_heartbeats();
-    monitor_own_load();
-  }
-  monitor_peers(is_heartbeat_due);
+  if (is_heartbeat_due) send_heartbeats();
+  monitor_->check_links(is_heartbeat_due);
 }
 
 void Participant::send_heartbeats() {
   heartbeat_time_ = state_.now;
-  relayed_request_urgency_.reset();
+  sequencer_->send_result_backup();
   wire::Heartbeat heartbeat;
-  *heartbeat.mutable_load() = sequencer_->get_load();
-  // Stolen tasks would delay the evidence for this member's eviction.
-  const bool seems_too_slow = compute_latest_relative_load(heartbeat.load(), links_->list_loads()) >= kEvictionLoad;
-  if (const TileReducer* reducer = get_reducer(); reducer != nullptr && !seems_too_slow) {
+  monitor_->check_progress(sequencer_->has_pending_task(), heartbeat);
+  if (const TileReducer* reducer = get_reducer()) {
     heartbeat.set_backlog_seconds(static_cast<float>(reducer->estimate_backlog()));
   }
   links_->send_heartbeats(state_.history.get_step_index(), std::move(heartbeat), state_.now);
 }
 
-void Participant::monitor_peers(bool is_heartbeat_due) {
-  // The request is repeated, because it may be lost and its receiver may fail.
-  if (has_epoch_failed_ ? is_heartbeat_due : !links_->list_suspects(state_.now).empty()) restart_epoch();
-  if (!links_->list_slow_peers(state_.now).empty()) request_eviction();
-}
-
-// Asks for a new plan if this member delays the others.
-void Participant::monitor_own_load() {
-  // One tile of billions of rows may outlast the stall timeout, so the task of each shard counts as progress.
-  const Seconds task_seconds = state_.options.collect_statistics().task_seconds();
-  const bool has_completed_task = std::exchange(observed_task_seconds_, task_seconds) != task_seconds;
-  if (has_completed_task) links_->record_activity();
-  if (has_completed_task || !sequencer_->has_pending_task()) task_completion_time_ = state_.now;
-  if (links_->get_peer_count() == 0) return;
-  std::vector<const wire::Load*> loads = links_->list_loads();
-  loads.push_back(&sequencer_->get_load());
-  const std::vector<double> relative =
-      compute_relative_loads(loads, state_.get_timeouts().get_tolerated_lag(state_.plan->get_member_count()));
-  if (is_stalled() || (!relative.empty() && relative.back() >= kEvictionLoad)) request_eviction();
-}
-
-void Participant::request_eviction() {
-  if (state_.now < next_eviction_request_time_) return;
-  next_eviction_request_time_ = state_.now + state_.get_timeouts().failure / 3;
-  request_plan(false);
-}
-
-// At a step boundary, the root writes checkpoints and looks for new workers. A short job does neither.
-void Participant::monitor_decisions() {
-  if (links_->get_decision_links().parent || checkpoint_count_ == state_.history.get_step_index()) return;
-  if (state_.now - checkpoint_time_ < state_.get_timeouts().failure / 2) return;
-  checkpoint_count_ = state_.history.get_step_index();
-  checkpoint_time_ = state_.now;
-  state_.actions.emplace_back(StoreCheckpoints{state_.history.get_decisions()});
-  if (state_.plan->get_member_count() < compute_useful_worker_count(state_.plan->get_content().job())) {
-    proposer_->schedule_proposal(0, ProposalPurpose::kAddWorkers);
-  }
-}
-
-// Every member holds the last decision, so each takes its turn to save the output if those before it cannot.
-void Participant::monitor_completion() {
-  if (status_ != Status::kActive || is_storing_output_ || !sequencer_ || !sequencer_->is_complete()) return;
-  if (!completion_time_) completion_time_ = state_.now;
-  const std::vector<Slot>& members = state_.plan->get_topology().get_members();
-  const auto rank = static_cast<double>(std::ranges::lower_bound(members, links_->get_slot()) - members.begin());
-  if (state_.now - *completion_time_ < rank * state_.get_timeouts().failure) return;
-  is_storing_output_ = true;
-  state_.actions.emplace_back(StoreOutcome{});
-}
-
-// Asks the first unsuspected member for a plan. For a required plan, this member also proposes after a delay.
-void Participant::request_plan(bool is_required) {
-  const size_t rank = send_replan_request(is_required);
-  if (!is_required) return;
-  proposer_->schedule_proposal(state_.get_timeouts().get_proposal_delay(rank), ProposalPurpose::kRequired);
-}
-
-// The request travels along the grid, so that the first member does not get a connection from every other.
-size_t Participant::send_replan_request(bool is_required) {
-  const std::vector<Incarnation> suspects = links_->list_suspects(state_.now, 0.5);
-  const std::vector<Incarnation> slow_peers = links_->list_slow_peers(state_.now);
-  std::vector<Slot> predecessors;
-  for (const Slot slot : state_.plan->get_topology().get_members()) {
-    if (slot == links_->get_slot()) break;
-    const Incarnation member = state_.plan->get_member(slot).incarnation();
-    if (!std::ranges::binary_search(suspects, member) && !std::ranges::binary_search(slow_peers, member) &&
-        !state_.terminated_workers.contains(member)) {
-      predecessors.push_back(slot);
-    }
-  }
-  wire::Message message;
-  message.set_epoch(state_.get_epoch());
-  message.mutable_replan_request()->set_is_required(is_required);
-  Slot receiver = predecessors.empty() ? links_->get_slot() : predecessors.front();
-  if (const auto neighbor = std::ranges::find_first_of(predecessors, links_->list_peers());
-      neighbor != predecessors.end()) {
-    message.mutable_replan_request()->set_is_relayed(*neighbor != receiver);
-    receiver = *neighbor;
-  }
-  state_.actions.emplace_back(SendMessage{state_.plan->get_identity(receiver), std::move(message)});
-  return predecessors.size();
-}
-
-void Participant::handle_replan_request(const wire::ReplanRequest& request) {
-  if (!request.is_relayed()) {
-    proposer_->schedule_proposal(
-        0, request.is_required() ? ProposalPurpose::kRequired : ProposalPurpose::kEvictStragglers);
-  } else if (relayed_request_urgency_ < request.is_required()) {
-    relayed_request_urgency_ = request.is_required();
-    send_replan_request(request.is_required());
-  }
-}
-
-bool Participant::is_stalled() const {
-  return state_.now - task_completion_time_ > state_.get_timeouts().get_stall_timeout();
-}
-
-void Participant::handle_connection_failure(Incarnation peer, bool is_terminated) {
+void Participant::handle_connection_failure(Incarnation peer, bool is_terminated, std::string_view error) {
   const bool is_new_termination = is_terminated && state_.terminated_workers.insert(peer).second;
   if (is_new_termination) proposer_->handle_termination(peer);
   if (!links_) return;
-  const bool is_new_reset = links_->record_connection_failure(peer);
-  if (is_new_reset || (is_new_termination && state_.plan->find_slot(peer))) restart_epoch();
+  if (const auto slot = state_.plan->find_slot(peer); slot && is_new_termination) {
+    monitor_->record_failure(fmt::format("{} refuses connections", state_.plan->get_member(*slot).api_address()), peer);
+  }
+  if (links_->record_connection_failure(peer, is_terminated, error)) monitor_->request_plan(true);
 }
 
 void Participant::learn_plan(const PlanPointer& plan) {
   if (plan->get_epoch() <= state_.get_epoch()) return;
   state_.plan = plan;
-  proposer_.emplace(state_);
+  monitor_.reset();
   sequencer_.reset();
+  proposer_.emplace(state_, join_policy_);
   const std::unique_ptr<PeerLinks> previous_links = std::move(links_);
-  const std::optional<Slot> slot = plan->find_slot(state_.options.identity.incarnation);
-  if (!slot) {
-    status_ = Status::kDetached;
-    return;
+  const std::optional<Slot> slot = state_.find_own_slot();
+  is_leaving_ = !slot;
+  if (slot) {
+    begin_epoch(*slot, previous_links.get());
+  } else {
+    handover_.begin_epoch({});
   }
-  has_epoch_failed_ = is_draining_;
-  epoch_start_time_ = task_completion_time_ = state_.now;
+  for (ReceivedMessage& received : std::exchange(early_messages_, {})) handle_epoch_message(std::move(received));
+}
+
+void Participant::begin_epoch(Slot slot, const PeerLinks* previous_links) {
+  epoch_start_time_ = state_.now;
+  running_step_index_.reset();
   const ParticipantOptions& options = state_.options;
-  MemberResources resources{plan->list_shards(*slot, options.shard_rows), readable_rows_, options.shard_rows,
-                            options.thread_count};
-  state_.actions.emplace_back(BeginEpoch{plan, *slot, resources.shards});
+  // Every tile would wait for a slow thief.
+  MemberResources resources{state_.plan->list_shards(slot, options.shard_rows),
+                            state_.plan->get_member(slot).is_slow() ? RangeSet() : poll_responder_.get_readable_rows(),
+                            options.shard_rows, options.thread_count};
+  state_.actions.emplace_back(BeginEpoch{state_.plan, slot, resources.shards});
+  handover_.begin_epoch(resources.shards);
   links_ =
-      std::make_unique<PeerLinks>(plan, *slot, state_.get_timeouts(), state_.now, previous_links.get(), state_.actions);
+      std::make_unique<PeerLinks>(state_.plan, slot, state_.get_timeouts(), state_.now, previous_links, state_.actions);
+  monitor_.emplace(state_, *links_, *proposer_);
   sequencer_ = std::make_unique<StepSequencer>(*links_, state_.history, state_.actions, std::move(resources),
                                                options.collect_statistics);
-  for (ReceivedMessage& received : std::exchange(early_messages_, {})) handle_epoch_message(std::move(received));
 }
 
 void Participant::announce_plan(const WorkerIdentity& peer) {
@@ -236,7 +153,8 @@ void Participant::handle_message(ReceivedMessage received) {
   if (message.relay_targets_size() != 0) {
     poll_relay_.forward_request(received.sender, std::move(received.message));
   } else if (message.has_poll()) {
-    handle_poll(received);
+    if (received.sender != state_.options.identity) proposer_->defer_proposal();
+    poll_responder_.handle_poll(received.sender, message.poll());
   } else if (message.has_poll_reply()) {
     handle_poll_reply(received.sender.incarnation, message.poll_reply());
   } else if (message.has_poll_cancellation()) {
@@ -244,8 +162,8 @@ void Participant::handle_message(ReceivedMessage received) {
   } else if (message.has_job_finished()) {
     finish_job();
   } else if (message.has_replan_request()) {
-    if (links_ && message.epoch() == state_.get_epoch()) handle_replan_request(message.replan_request());
-  } else if (!message.has_plan_announcement()) {
+    if (links_ && message.epoch() == state_.get_epoch()) monitor_->handle_replan_request(message.replan_request());
+  } else if (!message.has_plan_announcement() && !message.has_bulk_connection_request()) {
     handle_epoch_message(std::move(received));
   }
 }
@@ -256,9 +174,13 @@ void Participant::handle_epoch_message(ReceivedMessage received) {
     return message.has_heartbeat() ? answer_early_heartbeat(received.sender)
                                    : early_messages_.push_back(std::move(received));
   }
+  if (message.has_handover() || message.has_handover_receipt()) return handover_.handle_message(std::move(received));
   if (!links_) return;
   links_->record_message(received.sender.incarnation, message, state_.now);
   if (is_from_plan(message, *state_.plan)) {
+    if (const auto sender = state_.plan->find_slot(received.sender.incarnation); sender && message.has_heartbeat()) {
+      monitor_->get_pace_monitor().record_peer_pace(*sender, message.heartbeat().pace());
+    }
     sequencer_->handle_message(std::move(received));
   } else if (message.has_heartbeat() && message.epoch() < state_.get_epoch() &&
              (message.heartbeat().needs_plan() || state_.now - epoch_start_time_ > state_.get_timeouts().failure / 2)) {
@@ -276,41 +198,13 @@ void Participant::answer_early_heartbeat(const WorkerIdentity& sender) {
   state_.actions.emplace_back(SendMessage{sender, std::move(reply)});
 }
 
-void Participant::handle_poll(const ReceivedMessage& received) {
-  poll_time_ = state_.now;
-  if (received.sender != state_.options.identity) proposer_->defer_proposal();
-  if (pending_polls_.empty()) state_.actions.emplace_back(RequestAdmission{received.message.poll().job()});
-  pending_polls_.emplace_back(received.sender, received.message.poll().poll_id());
-}
-
 void Participant::handle_poll_reply(Incarnation sender, const wire::PollReply& reply) {
   if (reply.responder() == 0) poll_relay_.forward_reply(sender, reply);
   proposer_->handle_poll_reply(reply.responder() == 0 ? sender : reply.responder(), reply);
 }
 
 void Participant::handle_admission(const std::optional<Admission>& admission) {
-  wire::Message message;
-  wire::PollReply& reply = *message.mutable_poll_reply();
-  if (is_draining_ || !admission) {
-    reply.set_status(is_draining_ ? wire::PollReply::DRAINING : wire::PollReply::BUSY);
-  } else {
-    readable_rows_ = admission->readable_rows;
-    *reply.mutable_capacity() = admission->capacity;
-    *reply.mutable_readable_rows() = encode_range_set(admission->readable_rows);
-  }
-  if (links_) {
-    // Workers that fail together are noticed up to a heartbeat interval apart, and should leave in one epoch.
-    for (const Incarnation suspect : links_->list_suspects(state_.now, 0.5)) reply.add_suspects(suspect);
-    for (const Incarnation peer : links_->list_slow_peers(state_.now, state_.get_timeouts().get_heartbeat_interval())) {
-      reply.add_slow_peers(peer);
-    }
-    reply.set_is_stalled(is_stalled());
-    *reply.mutable_load() = sequencer_->get_load();
-  }
-  for (const auto& [proposer, poll_id] : std::exchange(pending_polls_, {})) {
-    reply.set_poll_id(poll_id);
-    state_.actions.emplace_back(SendMessage{proposer, message});
-  }
+  poll_responder_.send_replies(admission, monitor_ ? monitor_->collect_evidence() : wire::PollReply());
 }
 
 void Participant::handle_snapshot(const std::optional<StoreSnapshot>& snapshot) {
@@ -335,21 +229,37 @@ void Participant::handle_snapshot(const std::optional<StoreSnapshot>& snapshot) 
 
 void Participant::handle_plan_stored(const PlanPointer& winning_plan) {
   if (!winning_plan) return proposer_->handle_store_failure();
+  const std::vector<WorkerIdentity> previous_members =
+      links_ ? state_.plan->list_members() : std::vector<WorkerIdentity>();
   learn_plan(winning_plan);
   announce_plan(state_.plan->get_identity(state_.plan->get_topology().get_members().front()));
-}
-
-StepSequencer* Participant::record_task_completion() {
-  task_completion_time_ = state_.now;
-  return sequencer_.get();
+  // The decision tree does not reach the members that leave.
+  for (const WorkerIdentity& worker : previous_members) {
+    const Incarnation incarnation = worker.incarnation;
+    if (worker != state_.options.identity && !state_.plan->find_slot(incarnation) &&
+        !state_.terminated_workers.contains(incarnation))
+      announce_plan(worker);
+  }
 }
 
 void Participant::handle_step_prepared(StepToken token, PreparedStep step) {
-  if (auto* sequencer = record_task_completion()) sequencer->handle_step_prepared(token, std::move(step));
+  if (!links_ || token != StepToken{state_.get_epoch(), state_.history.get_step_index()}) return;
+  monitor_->record_task_completion();
+  handover_.handle_step_prepared(token.step_index);
+  sequencer_->handle_step_prepared(token, std::move(step));
 }
 
 void Participant::handle_task_result(StepToken token, TaskResult result) {
-  if (auto* sequencer = record_task_completion()) sequencer->handle_task_result(token, std::move(result));
+  if (!links_) return;
+  monitor_->record_task_completion();
+  const auto* computed = std::get_if<TileComputed>(&result);
+  if (computed != nullptr && token.epoch == state_.get_epoch() && token.step_index == running_step_index_) {
+    uint64_t row_count = 0;
+    for (const RowRange& shard : computed->shards) row_count += shard.size();
+    monitor_->get_pace_monitor().record_progress(computed->tile_index + 1, row_count);
+  }
+  sequencer_->handle_task_result(token, std::move(result));
+  if (state_.is_draining) sequencer_->send_result_backup();
 }
 
 }  // namespace exactsplit

@@ -4,9 +4,12 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/job_saver.h"
+#include "protocol/membership/epoch_monitor.h"
 #include "protocol/membership/poll_relay.h"
-#include "protocol/membership/proposer.h"
+#include "protocol/membership/poll_responder.h"
 #include "protocol/reduction/step_sequencer.h"
+#include "protocol/state_handover.h"
 
 namespace exactsplit {
 
@@ -33,17 +36,17 @@ class Participant {
   // Stops the job on all members. Call it when the store has an outcome.
   void finish_job();
   // Stores `error` as the outcome, unless another member stores one first.
-  void fail_job(const Error& error);
+  void fail_job(const Error& error) { saver_.schedule_error(error); }
   // Abandons the epoch's partial sums after a failed task, and asks for a new plan.
-  void restart_epoch();
-  // Asks for a plan without this worker, and declines later polls.
+  void restart_epoch(const Error& error);
+  // Asks for a plan without this worker, hands its shard state over, and declines later polls.
   void drain_worker();
 
   // Call it about every 50 ms. Time during which this process did not run is not counted against its peers.
   void handle_tick(Seconds elapsed);
   void handle_message(ReceivedMessage received);
   // Messages to `peer` may have been lost. `is_terminated` means that its incarnation no longer exists.
-  void handle_connection_failure(Incarnation peer, bool is_terminated);
+  void handle_connection_failure(Incarnation peer, bool is_terminated, std::string_view error = {});
 
   // Replies to actions. An empty argument means that the worker is busy, or that the store is unavailable.
   void handle_admission(const std::optional<Admission>& admission);
@@ -51,8 +54,13 @@ class Participant {
   void handle_plan_stored(const PlanPointer& winning_plan);
   void handle_step_prepared(StepToken token, PreparedStep step);
   void handle_task_result(StepToken token, TaskResult result);
+  void handle_worker_list(const std::vector<WorkerIdentity>& workers) { proposer_->handle_worker_list(workers); }
+  void handle_state_split(std::vector<Bytes> parts) { handover_.handle_state_split(std::move(parts)); }
+  void handle_state_merged() { handover_.handle_state_merged(); }
 
   [[nodiscard]] Status get_status() const { return status_; }
+  // True while a worker that the latest plan omits hands its shard state over.
+  [[nodiscard]] bool is_leaving() const { return is_leaving_; }
   [[nodiscard]] const ParticipantState& get_state() const { return state_; }
   [[nodiscard]] const Proposer& get_proposer() const { return *proposer_; }
   // Returns null unless this worker is reducing a step's tiles.
@@ -62,53 +70,33 @@ class Participant {
 
  private:
   void learn_plan(const PlanPointer& plan);
+  void begin_epoch(Slot slot, const PeerLinks* previous_links);
   void announce_plan(const WorkerIdentity& peer);
   void handle_epoch_message(ReceivedMessage received);
   void answer_early_heartbeat(const WorkerIdentity& sender);
-  void handle_poll(const ReceivedMessage& received);
   void handle_poll_reply(Incarnation sender, const wire::PollReply& reply);
-  void handle_replan_request(const wire::ReplanRequest& request);
   void send_heartbeats();
-  void monitor_peers(bool is_heartbeat_due);
-  void monitor_own_load();
-  void monitor_decisions();
-  void monitor_completion();
-  void request_plan(bool is_required);
-  void request_eviction();
-  // Returns the number of unsuspected members before this one.
-  size_t send_replan_request(bool is_required);
-  // Notes that a task completed. Returns null unless this worker is a member.
-  StepSequencer* record_task_completion();
-  [[nodiscard]] bool is_stalled() const;
+  void observe_reducer();
 
   ParticipantState state_;
   Status status_ = Status::kActive;
-  bool is_draining_ = false;
+  bool is_leaving_ = false;
+  JoinPolicy join_policy_;
   std::optional<Proposer> proposer_;  // Always set. Replaced with each plan.
   PollRelay poll_relay_{state_.actions};
-  RangeSet readable_rows_;  // As of the last poll.
-  std::vector<std::pair<WorkerIdentity, uint64_t>> pending_polls_;
+  PollResponder poll_responder_{state_};
+  JobSaver saver_{state_};
+  StateHandover handover_{state_};
   std::vector<ReceivedMessage> early_messages_;  // Of an epoch whose plan has not arrived.
-  std::optional<Error> pending_error_;
-  std::optional<Seconds> error_store_time_;
-  std::optional<Seconds> completion_time_;
-  bool is_storing_output_ = false;
-  Seconds poll_time_ = 0;
   Seconds next_plan_request_time_ = 0;
-  uint32_t checkpoint_count_ = 0;
-  Seconds checkpoint_time_ = 0;
 
   // Set while this worker is a member of the latest known plan.
   std::unique_ptr<PeerLinks> links_;
+  std::optional<EpochMonitor> monitor_;
   std::unique_ptr<StepSequencer> sequencer_;
-  bool has_epoch_failed_ = false;
+  std::optional<uint32_t> running_step_index_;  // Of the last reduction in this epoch.
   Seconds epoch_start_time_ = 0;
   Seconds heartbeat_time_ = 0;
-  Seconds task_completion_time_ = 0;
-  Seconds observed_task_seconds_ = 0;
-  Seconds next_eviction_request_time_ = 0;
-  // Whether the most urgent request that was relayed since the last heartbeat was for a required plan.
-  std::optional<bool> relayed_request_urgency_;
 };
 
 }  // namespace exactsplit

@@ -19,17 +19,22 @@ struct ParticipantOptions {
   std::function<wire::MemberStatistics()> collect_statistics = [] { return wire::MemberStatistics(); };
 };
 
-// The state that a Participant shares with its Proposer.
+// The state that a Participant shares with its parts.
 struct ParticipantState {
   ParticipantOptions options;
   Seconds now = 0;
   PlanPointer plan;  // The latest known plan, or null. This worker need not be a member.
   JobHistory history;
   std::set<Incarnation> terminated_workers;
+  bool is_draining = false;
   ActionQueue actions;
 
   [[nodiscard]] uint64_t get_epoch() const { return plan ? plan->get_epoch() : 0; }
-  [[nodiscard]] bool is_member() const { return plan && plan->find_slot(options.identity.incarnation); }
+  [[nodiscard]] std::optional<Slot> find_own_slot() const {
+    return plan ? plan->find_slot(options.identity.incarnation) : std::nullopt;
+  }
+  [[nodiscard]] bool is_member() const { return find_own_slot().has_value(); }
+  [[nodiscard]] bool is_root() const { return plan && find_own_slot() == plan->get_topology().get_members().front(); }
   [[nodiscard]] Timeouts get_timeouts() const {
     return options.timeouts.scale_for_host(plan ? plan->get_colocated_count() : 1);
   }

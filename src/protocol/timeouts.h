@@ -23,6 +23,8 @@ struct Timeouts {
   [[nodiscard]] Seconds get_first_contact_timeout(size_t member_count) const {
     return failure * (4 + static_cast<double>(member_count) / 250);
   }
+  // Two members that both answer polls lose their link after this much silence. Until then TCP may deliver.
+  [[nodiscard]] Seconds get_link_timeout() const { return 3 * failure; }
   // A longer interval between two messages of a peer is an interruption. The constant covers late ticks.
   [[nodiscard]] Seconds get_max_message_interval() const {
     return get_heartbeat_interval() + std::max(0.3, failure / 10);
@@ -49,10 +51,14 @@ struct Timeouts {
   }
   // A polled worker keeps its participant for this long without a plan.
   [[nodiscard]] Seconds get_standby_timeout() const { return 20 * failure; }
-  // A very slow member is evicted when it has lost this much time to its peers, which is more than an epoch costs. In a
-  // large plan an epoch costs more.
+  // The estimated job time that a new plan costs if no member has stalled.
+  [[nodiscard]] Seconds get_epoch_cost(size_t member_count) const { return get_poll_timeout(member_count) / 12; }
+  [[nodiscard]] Seconds get_worker_listing_interval(size_t member_count) const {
+    return 4 * get_epoch_cost(member_count);
+  }
+  // A member becomes slow when it has lost this much time to its peers.
   [[nodiscard]] Seconds get_tolerated_lag(size_t member_count) const {
-    return failure * (0.5 + static_cast<double>(member_count) / 1800);
+    return failure / 2 + get_epoch_cost(member_count);
   }
   // A member waits this long for the `rank` unsuspected members before it to propose a plan.
   [[nodiscard]] Seconds get_proposal_delay(size_t rank) const {

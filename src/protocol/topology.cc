@@ -25,7 +25,7 @@ uint32_t compute_side_length(uint32_t radix, size_t slot_count) {
   return side;
 }
 
-Topology::Topology(std::vector<bool> is_occupied, uint32_t radix)
+Topology::Topology(std::vector<bool> is_occupied, uint32_t radix, RangeSet slow_members)
     : is_occupied_(std::move(is_occupied)),
       block_sizes_(list_powers(compute_side_length(radix, is_occupied_.size()), is_occupied_.size())),
       decision_links_(is_occupied_.size()) {
@@ -35,11 +35,21 @@ Topology::Topology(std::vector<bool> is_occupied, uint32_t radix)
     member_set_.insert(slot);
   }
   build_decision_tree();
+  slow_members_ = std::move(slow_members);  // They keep their positions in the decision tree.
+}
+
+bool Topology::can_merge(Slot slot) const {
+  return slot < is_occupied_.size() && is_occupied_[slot] && !slow_members_.contains(slot);
+}
+
+std::vector<Slot> Topology::list_grid_row(Slot slot) const {
+  if (block_sizes_.size() == 1) return {slot};
+  return list_contributors(1, slot - slot % block_sizes_[1], slot);
 }
 
 Slot Topology::find_owner(uint32_t group_index) const {
   Slot slot = group_index % is_occupied_.size();
-  for (uint64_t attempt = 1; !is_occupied_[slot]; ++attempt) {
+  for (uint64_t attempt = 1; !can_merge(slot); ++attempt) {
     slot = mix_bits(attempt << 32 | group_index) % is_occupied_.size();
   }
   return slot;
@@ -48,10 +58,13 @@ Slot Topology::find_owner(uint32_t group_index) const {
 std::optional<Slot> Topology::find_merger(size_t stage, Slot block_begin, Slot owner) const {
   const uint32_t block_size = block_sizes_[stage];
   const Slot aligned = block_begin + owner % block_size;
-  if (aligned < is_occupied_.size() && is_occupied_[aligned]) return aligned;
-  if (stage == 0) return std::nullopt;
+  if (can_merge(aligned)) return aligned;
+  if (stage == 0) return member_set_.contains(aligned) ? std::optional(aligned) : std::nullopt;
   // Each owner picks another substitute, so the work of a vacant slot is spread over its whole block.
-  const std::vector<Slot> contributors = list_contributors(stage, block_begin, owner);
+  std::vector<Slot> contributors = list_contributors(stage, block_begin, owner);
+  if (std::ranges::any_of(contributors, [this](Slot slot) { return can_merge(slot); })) {
+    std::erase_if(contributors, [this](Slot slot) { return !can_merge(slot); });
+  }
   if (contributors.empty()) return std::nullopt;
   return contributors[(owner / block_size + owner % block_size) % contributors.size()];
 }

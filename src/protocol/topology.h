@@ -24,14 +24,18 @@ uint32_t compute_side_length(uint32_t radix, size_t slot_count);
 // owner and the decision tree. Immutable.
 class Topology {
  public:
-  // `is_occupied` has one element for each slot, and at least one is true. `radix` is at least 2.
-  Topology(std::vector<bool> is_occupied, uint32_t radix);
+  // `is_occupied` has one element for each slot, and at least one is true. `radix` is at least 2. The `slow_members`
+  // own no tile, and merge only in a block of the grid that has no other member. They must not be all members.
+  Topology(std::vector<bool> is_occupied, uint32_t radix, RangeSet slow_members = {});
 
   // Returns the occupied slots in increasing order. A member's index in it is its rank.
   [[nodiscard]] const std::vector<Slot>& get_members() const { return members_; }
   [[nodiscard]] const RangeSet& get_member_set() const { return member_set_; }
 
-  // Returns the owner of a tile group. It changes only if that member leaves, or a vacant slot is filled.
+  // Returns the members whose slots differ from `slot` only in the first dimension, including `slot`.
+  [[nodiscard]] std::vector<Slot> list_grid_row(Slot slot) const;
+
+  // Returns the owner of a tile group. It changes only if that member leaves or is slow, or a vacant slot is filled.
   [[nodiscard]] Slot find_owner(uint32_t group_index) const;
 
   // Returns the edges of `slot` in the reduction tree whose root is `owner`.
@@ -45,11 +49,13 @@ class Topology {
   // Returns the member that holds the sum of the block of block_sizes_[stage] slots that begins at `block_begin`.
   [[nodiscard]] std::optional<Slot> find_merger(size_t stage, Slot block_begin, Slot owner) const;
   [[nodiscard]] std::vector<Slot> list_contributors(size_t stage, Slot block_begin, Slot owner) const;
+  [[nodiscard]] bool can_merge(Slot slot) const;
   void build_decision_tree();
 
   std::vector<bool> is_occupied_;
   std::vector<Slot> members_;
   RangeSet member_set_;
+  RangeSet slow_members_;
   std::vector<uint32_t> block_sizes_;  // 1, r, r^2, ..., up to the first that holds all slots.
   std::vector<TreeLinks> decision_links_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <mutex>
 #include <shared_mutex>
 #include <unordered_map>
@@ -50,7 +51,49 @@ void initialize_row_sums(const BinSource& source, RowRange shard, std::span<uint
   }
 }
 
+// By column name: how often it is in some rows' sums.
+using Multiplicities = std::unordered_map<std::string, uint64_t>;
+
+// Exported row sums are a sequence of these.
+struct EncodedSegment {
+  Range rows;  // Relative to the shard.
+  ByteView multiplicities;
+  ByteView sums;
+};
+
+std::vector<EncodedSegment> decode_segments(ByteView encoded) {
+  std::vector<EncodedSegment> segments;
+  for (ByteReader reader(encoded); !reader.is_at_end();) {
+    const uint64_t begin = reader.read_fixed<uint32_t>();
+    const ByteView multiplicities = reader.read_string();
+    const ByteView sums = reader.read_string();
+    segments.push_back({{begin, begin + sums.size() / sizeof(uint64_t)}, multiplicities, sums});
+  }
+  return segments;
+}
+
+void write_segment(const EncodedSegment& segment, ByteWriter& writer) {
+  writer.write_fixed(static_cast<uint32_t>(segment.rows.begin));
+  writer.write_string(segment.multiplicities);
+  writer.write_string(segment.sums);
+}
+
 }  // namespace
+
+Bytes convert_row_sums(RowRange shard, ByteView encoded, RowRange rows) {
+  ByteWriter writer;
+  for (const EncodedSegment& segment : decode_segments(encoded)) {
+    const RowRange source{shard.begin + segment.rows.begin, shard.begin + segment.rows.end};
+    const RowRange common = source.compute_intersection(rows);
+    if (common.empty()) continue;
+    write_segment(
+        {{common.begin - rows.begin, common.end - rows.begin},
+         segment.multiplicities,
+         segment.sums.substr((common.begin - source.begin) * sizeof(uint64_t), common.size() * sizeof(uint64_t))},
+        writer);
+  }
+  return writer.take_bytes();
+}
 
 class ShardFingerprints::RowSums {
  public:
@@ -59,7 +102,8 @@ class ShardFingerprints::RowSums {
       : buffer_(std::move(buffer)),
         sums_(buffer_.get_span<uint64_t>()),
         stripes_(sums_.size()),
-        batch_size_(batch_size) {}
+        batch_size_(batch_size),
+        segments_{{sums_.size(), {}}} {}
 
   // Returns the lock that a thread holds while it reads columns and passes them to add_column.
   [[nodiscard]] std::shared_lock<std::shared_mutex> begin_addition() { return std::shared_lock(addition_mutex_); }
@@ -68,7 +112,9 @@ class ShardFingerprints::RowSums {
   [[nodiscard]] std::vector<const ManifestColumn*> list_incorrect_columns(std::vector<const ManifestColumn*> columns) {
     const std::scoped_lock lock(addition_mutex_);
     accepts_imports_ = false;
-    std::erase_if(columns, [&](const ManifestColumn* column) { return multiplicities_[column->name] == 1; });
+    std::erase_if(columns, [&](const ManifestColumn* column) {
+      return std::ranges::all_of(segments_, [&](auto& segment) { return segment.second[column->name] == 1; });
+    });
     return columns;
   }
 
@@ -76,7 +122,19 @@ class ShardFingerprints::RowSums {
   void add_column(const ManifestColumn& column, BinColumn bins) {
     const uint64_t key = compute_fingerprint_key(column.name);
     std::unique_lock lock(batch_mutex_);
-    const uint64_t factor = 1 - std::exchange(multiplicities_[column.name], 1);
+    std::vector<std::pair<Range, uint64_t>> factors;
+    for (auto& [end, multiplicities] : segments_) {
+      const uint64_t factor = 1 - std::exchange(multiplicities[column.name], 1);
+      if (factors.empty() || factors.back().second != factor) {
+        factors.emplace_back(Range{factors.empty() ? 0 : factors.back().first.end}, factor);
+      }
+      factors.back().first.end = end;
+    }
+    if (factors.size() > 1) {
+      lock.unlock();
+      return add_column_by_segment({key, bins.view}, factors);
+    }
+    const uint64_t factor = factors.front().second;
     if (factor == 0) return;
     batch_.columns.push_back({factor * key, bins.view});
     batch_.buffers.push_back(std::move(bins.buffer));
@@ -86,45 +144,30 @@ class ShardFingerprints::RowSums {
     add_batch(batch);
   }
 
-  // Waits for the additions in progress, and encodes what the columns have added to `initial`.
-  Bytes encode_difference(const RowSums& initial) {
+  // Waits for the additions in progress, and encodes what the columns have added to `initial`, which it overwrites.
+  Bytes encode_difference(RowSums& initial) {
     const std::scoped_lock lock(addition_mutex_);
     add_batch(std::exchange(batch_, {}));
+    std::ranges::transform(sums_, initial.sums_, initial.sums_.begin(), std::minus());
     ByteWriter writer;
-    for (const auto& [name, multiplicity] : multiplicities_) {
-      writer.write_string(name);
-      writer.write_fixed(multiplicity);
+    Range rows;
+    for (const auto& [end, multiplicities] : segments_) {
+      rows = {rows.end, end};
+      ByteWriter names;
+      for (const auto& [name, multiplicity] : multiplicities) {
+        names.write_string(name);
+        names.write_fixed(multiplicity);
+      }
+      const auto* differences = reinterpret_cast<const char*>(&initial.sums_[rows.begin]);
+      write_segment({rows, names.take_bytes(), {differences, rows.size() * sizeof(uint64_t)}}, writer);
     }
-    Bytes encoded = writer.take_bytes();
-    encoded.insert(0, sums_.size_bytes(), '\0');
-    char* const output = encoded.data();
-    for (size_t row = 0; row < sums_.size(); ++row) {
-      const uint64_t difference = sums_[row] - initial.sums_[row];
-      std::memcpy(output + row * sizeof(difference), &difference, sizeof(difference));
-    }
-    return encoded;
+    return writer.take_bytes();
   }
 
   void add_difference(ByteView encoded) {
-    if (encoded.size() < sums_.size_bytes()) {
-      throw_internal("cannot import row sums of {} bytes: expected at least {}", encoded.size(), sums_.size_bytes());
-    }
-    std::vector<std::pair<std::string, uint64_t>> multiplicities;
-    for (ByteReader reader(encoded.substr(sums_.size_bytes())); !reader.is_at_end();) {
-      const ByteView name = reader.read_string();
-      multiplicities.emplace_back(name, reader.read_fixed<uint64_t>());
-    }
     const auto addition_lock = begin_addition();
     if (!accepts_imports_) return;
-    stripes_.visit_stripes([&](Range rows) {
-      for (size_t row = rows.begin; row < rows.end; ++row) {
-        uint64_t difference = 0;
-        std::memcpy(&difference, encoded.data() + row * sizeof(difference), sizeof(difference));
-        sums_[row] += difference;
-      }
-    });
-    const std::scoped_lock lock(batch_mutex_);
-    for (const auto& [name, multiplicity] : multiplicities) multiplicities_[name] += multiplicity;
+    for (const EncodedSegment& segment : decode_segments(encoded)) add_segment(segment);
   }
 
   // Waits for the additions in progress. Every column must have been passed to add_column.
@@ -154,6 +197,46 @@ class ShardFingerprints::RowSums {
     });
   }
 
+  void add_column_by_segment(const FingerprintColumn& column, std::span<const std::pair<Range, uint64_t>> factors) {
+    std::vector<uint64_t> terms;
+    stripes_.visit_stripes([&](Range stripe) {
+      terms.assign(stripe.size(), 0);
+      add_fingerprint_columns({&column, 1}, stripe.begin, terms);
+      for (const auto& [segment, factor] : factors) {
+        const Range rows = segment.compute_intersection(stripe);
+        for (size_t row = rows.begin; row < rows.end; ++row) sums_[row] += factor * terms[row - stripe.begin];
+      }
+    });
+  }
+
+  void add_segment(const EncodedSegment& segment) {
+    if (segment.rows.end > sums_.size()) {
+      throw_internal("cannot import row sums: end={}, expected at most row_count={}", segment.rows.end, sums_.size());
+    }
+    std::vector<std::pair<std::string, uint64_t>> multiplicities;
+    for (ByteReader reader(segment.multiplicities); !reader.is_at_end();) {
+      const ByteView name = reader.read_string();
+      multiplicities.emplace_back(name, reader.read_fixed<uint64_t>());
+    }
+    stripes_.visit_stripes([&](Range stripe) {
+      const Range rows = segment.rows.compute_intersection(stripe);
+      for (size_t row = rows.begin; row < rows.end; ++row) {
+        uint64_t difference = 0;
+        std::memcpy(&difference, segment.sums.data() + (row - segment.rows.begin) * sizeof(difference),
+                    sizeof(difference));
+        sums_[row] += difference;
+      }
+    });
+    const std::scoped_lock lock(batch_mutex_);
+    for (const uint64_t bound : {segment.rows.begin, segment.rows.end}) {
+      if (bound != 0) segments_.try_emplace(bound, segments_.lower_bound(bound)->second);
+    }
+    for (auto& [end, sum] :
+         std::ranges::subrange(segments_.upper_bound(segment.rows.begin), segments_.upper_bound(segment.rows.end))) {
+      for (const auto& [name, multiplicity] : multiplicities) sum[name] += multiplicity;
+    }
+  }
+
   Buffer buffer_;
   std::span<uint64_t> sums_;
   StripedLock stripes_;
@@ -161,8 +244,8 @@ class ShardFingerprints::RowSums {
   std::shared_mutex addition_mutex_;
   std::mutex batch_mutex_;
   Batch batch_;
-  // By column name: how often it is in the sums, in batch_, or being added.
-  std::unordered_map<std::string, uint64_t> multiplicities_;
+  // By the end of each segment of the rows. They include the columns that are in batch_, or being added.
+  std::map<uint64_t, Multiplicities> segments_;
   bool accepts_imports_ = true;
 };
 

@@ -44,4 +44,7 @@ class ShardFingerprints {
   std::string digest_;  // Of everything but the shard that determines a fingerprint.
 };
 
+// Returns what `encoded`, the exported row sums of `shard`, holds for `rows`, as row sums that `rows` can import.
+Bytes convert_row_sums(RowRange shard, ByteView encoded, RowRange rows);
+
 }  // namespace exactsplit

@@ -54,6 +54,13 @@ class Step {
   // may be lost, late or duplicated, or cover a task that the member also ran. None of that may change a result.
   virtual Bytes export_shard_state(RowRange /*shard*/) { return {}; }
   virtual void import_shard_state(RowRange /*shard*/, ByteView /*state*/) {}
+  // When a plan moves rows, their state follows. Returns what `state`, which is of `shard`, holds for `rows`, as a
+  // state of `rows`, or nothing.
+  [[nodiscard]] virtual Bytes convert_shard_state(RowRange shard, ByteView state, RowRange rows) const {
+    return Bytes(shard == rows ? state : ByteView());
+  }
+  // Builds the state that a finished tile's task left on a worker that has failed. Omitting it changes no result.
+  virtual void rebuild_shard_state(uint32_t /*tile_index*/, RowRange /*shard*/) {}
 
   // Returns the encoded sum of two or more `partials`, which cover disjoint rows and have no particular order.
   virtual Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) = 0;

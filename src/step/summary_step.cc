@@ -35,6 +35,14 @@ class ExtendedStep final : public Step {
 
   void import_shard_state(RowRange shard, ByteView state) override { summary_->import_shard_state(shard, state); }
 
+  [[nodiscard]] Bytes convert_shard_state(RowRange shard, ByteView state, RowRange rows) const override {
+    return summary_->convert_shard_state(shard, state, rows);
+  }
+
+  void rebuild_shard_state(uint32_t tile_index, RowRange shard) override {
+    select_step({tile_index}).rebuild_shard_state(tile_index, shard);
+  }
+
   Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) override {
     return select_step(task).merge_partials(task, partials);
   }

@@ -27,6 +27,7 @@ struct SimulationOptions {
   Seconds tile_seconds = 0.05;  // For one tile of an equal share of the rows.
   size_t replica_count = 0;     // Machines that can read each row. 0 means all.
   uint32_t shards_per_machine = 3;
+  Seconds merge_seconds = 0;  // Of the compute thread, for each merged partial sum.
 };
 
 struct NetworkConditions {

@@ -6,6 +6,8 @@ namespace exactsplit {
 namespace {
 
 constexpr Seconds kTickInterval = 0.25;
+// Of building the shard state of a tile, relative to its task.
+constexpr double kRebuildCost = 0.5;
 
 }  // namespace
 
@@ -53,8 +55,11 @@ void SimulatedWorker::run_next_task() {
   is_computing_ = !queued_tasks_.empty();
   if (!is_computing_) return;
   ComputeTask task = std::move(queued_tasks_.extract(queued_tasks_.begin()).mapped());
-  schedule_result(task.seconds, task.token, std::move(task.result));
-  schedule_event(task.seconds, [this] { run_next_task(); });
+  if (task.result) schedule_result(task.seconds, task.token, std::move(*task.result));
+  schedule_event(task.seconds, [this, seconds = task.seconds] {
+    task_seconds_ += seconds;
+    run_next_task();
+  });
 }
 
 Seconds SimulatedWorker::reserve_uplink() {
@@ -115,11 +120,16 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
   if (!participant_) {
     if (!may_create || is_draining_) return;
     const SimulationOptions& options = cluster_.options;
-    participant_ = std::make_shared<Participant>(ParticipantOptions{
-        .job_id = "job",
-        .identity = identity,
-        .radix = options.radix,
-        .shard_rows = options.job.row_count / options.machine_count / options.shards_per_machine + 1});
+    participant_ = std::make_shared<Participant>(
+        ParticipantOptions{.job_id = "job",
+                           .identity = identity,
+                           .radix = options.radix,
+                           .shard_rows = options.job.row_count / options.machine_count / options.shards_per_machine + 1,
+                           .collect_statistics = [this] {
+                             wire::MemberStatistics statistics;
+                             statistics.set_task_seconds(task_seconds_);
+                             return statistics;
+                           }});
     queued_tasks_.clear();
     retained_tiles_.clear();
   }
@@ -136,7 +146,7 @@ void SimulatedWorker::perform_action(const BeginEpoch& /*action*/) { queued_task
 
 void SimulatedWorker::perform_action(const PrepareStep& action) {
   cluster_.check_decisions(action.decisions);
-  if (std::exchange(step_index_, action.token.step_index) != action.token.step_index) shard_states_.clear();
+  if (std::exchange(step_index_, action.token.step_index) != action.token.step_index) shard_states_ = {};
   state_ = ModelJob::compute_state(action.decisions);
   const PreparedStep step = cluster_.options.job.prepare_step(action.decisions);
   layouts_[action.token.step_index] = step.layout;
@@ -145,12 +155,17 @@ void SimulatedWorker::perform_action(const PrepareStep& action) {
   });
 }
 
-Bytes SimulatedWorker::compute_partial(const TileTask& task, RowRange shard, Seconds& seconds) {
+Seconds SimulatedWorker::compute_task_seconds(RowRange shard) {
   const SimulationOptions& options = cluster_.options;
-  const double share =
-      static_cast<double>(shard.size() * options.machine_count) / static_cast<double>(options.job.row_count);
-  seconds += options.tile_seconds * share * slowdown * (0.95 + cluster_.draw_number(0.1));
-  shard_states_[shard].insert(task.tile_index);
+  const uint64_t share_count =
+      std::min<uint64_t>(options.machine_count, options.job.row_count);  // A row is indivisible.
+  const double share = static_cast<double>(shard.size() * share_count) / static_cast<double>(options.job.row_count);
+  return options.tile_seconds * share * slowdown * (0.95 + cluster_.draw_number(0.1));
+}
+
+Bytes SimulatedWorker::compute_partial(const TileTask& task, RowRange shard, Seconds& seconds) {
+  seconds += compute_task_seconds(shard);
+  shard_states_.add_tiles(shard, RangeSet({task.tile_index, task.tile_index + 1}));
   return ModelJob::compute_partial(state_, task, shard);
 }
 
@@ -164,26 +179,67 @@ void SimulatedWorker::perform_action(const ComputeTile& action) {
     }
     result.partials.push_back(compute_partial(action.task, shard, result.seconds));
     if (tiles[result.tile_index].reads_shard_state) {
-      cluster_.missing_state_count += tiles.size() - shard_states_[shard].size();
+      const uint64_t missing_count = shard_states_.count_missing_tiles(shard, tiles.size());
+      cluster_.missing_state_count += missing_count;
+      result.seconds += kRebuildCost * static_cast<double>(missing_count) * compute_task_seconds(shard);
     }
   }
   enqueue_task(action.task.tile_index, {action.token, result.seconds, std::move(result)});
 }
 
 void SimulatedWorker::perform_action(const ExportShardState& action) {
-  const Bytes state = encode_range_set(std::exchange(shard_states_[action.shard], {})).SerializeAsString();
+  const Bytes state = shard_states_.export_state(action.shard);
   schedule_result(cluster_.draw_number(0.02), action.token, ShardStateExported{action.shard, state});
 }
 
 void SimulatedWorker::perform_action(const ImportShardState& action) {
-  wire::RangeSet tiles;
-  if (tiles.ParseFromString(action.state)) shard_states_[action.shard].insert(decode_range_set(tiles));
+  shard_states_.import_state(action.shard, action.state);
   schedule_result(cluster_.draw_number(0.02), action.token, ShardStateImported{});
 }
 
+void SimulatedWorker::perform_action(const SplitShardState& action) {
+  std::vector<Bytes> parts(action.parts.size());
+  if (action.step_index == step_index_) {
+    const Bytes state = shard_states_.export_state(action.shard);
+    std::ranges::transform(action.parts, parts.begin(),
+                           [&](RowRange rows) { return ModelShardStates::slice_state(state, rows); });
+  }
+  schedule_reply(cluster_.draw_number(0.05),
+                 [parts](Participant& participant) { participant.handle_state_split(parts); });
+}
+
+void SimulatedWorker::perform_action(const MergeShardState& action) {
+  for (const RowRange& shard : action.shards) {
+    if (action.step_index == step_index_) shard_states_.import_state(shard, action.state);
+  }
+  schedule_reply(cluster_.draw_number(0.05), &Participant::handle_state_merged);
+}
+
+void SimulatedWorker::perform_action(const RebuildShardState& action) {
+  shard_states_.add_tiles(action.shard, action.tiles);
+  enqueue_task(
+      0, {action.token, kRebuildCost * static_cast<double>(action.tiles.size()) * compute_task_seconds(action.shard)});
+}
+
+void SimulatedWorker::perform_action(const ListWorkers& /*action*/) {
+  schedule_store_request([&cluster = cluster_](bool is_answered) -> Event {
+    if (!is_answered) return [](Participant&) {};
+    return [workers = cluster.list_leased_workers()](Participant& participant) {
+      participant.handle_worker_list(workers);
+    };
+  });
+}
+
+void SimulatedWorker::schedule_merge(Seconds delay, StepToken token, uint32_t tile_index, size_t partial_count,
+                                     TaskResult result) {
+  const Seconds seconds = cluster_.options.merge_seconds * static_cast<double>(partial_count) * slowdown;
+  if (seconds == 0) return schedule_result(delay, token, std::move(result));
+  enqueue_task(tile_index, {token, seconds, std::move(result)});
+}
+
 void SimulatedWorker::perform_action(const MergeTile& action) {
-  schedule_result(cluster_.draw_number(0.005), action.token,
-                  TileMerged{action.task.tile_index, ModelJob::merge_partials(action.partials)});
+  schedule_merge(cluster_.draw_number(0.005), action.token, action.task.tile_index, action.partials.size(),
+                 TileMerged{action.task.tile_index, ModelJob::merge_partials(action.partials)});
 }
 
 void SimulatedWorker::perform_action(const FinalizeTile& action) {
@@ -200,7 +256,8 @@ void SimulatedWorker::perform_action(const FinalizeTile& action) {
                           cluster_.draw_number() < 0.9};
   if (result.retained_state) retained_tiles_.emplace(step_index, action.task.tile_index);
   ++cluster_.finalized_tile_count;
-  schedule_result(cluster_.draw_number(0.02), action.token, TileFinalized{action.task.tile_index, result});
+  schedule_merge(cluster_.draw_number(0.02), action.token, action.task.tile_index, action.partials.size(),
+                 TileFinalized{action.task.tile_index, result});
 }
 
 RangeSet SimulatedWorker::list_readable_rows() const {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <set>
 
+#include "simulation/model_shard_states.h"
 #include "simulation/simulated_cluster.h"
 
 namespace exactsplit {
@@ -33,7 +34,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   struct ComputeTask {
     StepToken token;
     Seconds seconds = 0;
-    TaskResult result;
+    std::optional<TaskResult> result;
   };
 
   // Runs `event` after `delay` and any pause, unless the worker has crashed.
@@ -47,6 +48,9 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   // One thread runs the tasks, those of the lowest tile first.
   void enqueue_task(uint32_t tile_index, ComputeTask task);
   void run_next_task();
+  // Schedules the result of a merge or finalization of `partial_count` sums.
+  void schedule_merge(Seconds delay, StepToken token, uint32_t tile_index, size_t partial_count, TaskResult result);
+  Seconds compute_task_seconds(RowRange shard);
   // Returns the partial sum, and adds its time to `seconds`.
   Bytes compute_partial(const TileTask& task, RowRange shard, Seconds& seconds);
   [[nodiscard]] RangeSet list_readable_rows() const;
@@ -59,6 +63,10 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void perform_action(const ComputeTile& action);
   void perform_action(const ExportShardState& action);
   void perform_action(const ImportShardState& action);
+  void perform_action(const SplitShardState& action);
+  void perform_action(const MergeShardState& action);
+  void perform_action(const RebuildShardState& action);
+  void perform_action(const ListWorkers& action);
   void perform_action(const MergeTile& action);
   void perform_action(const FinalizeTile& action);
   void perform_action(const RequestAdmission& action);
@@ -78,9 +86,10 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   Seconds uplink_end_time_ = 0;
   std::multimap<uint32_t, ComputeTask> queued_tasks_;
   bool is_computing_ = false;
+  Seconds task_seconds_ = 0;
   std::shared_ptr<Participant> participant_;
   uint32_t step_index_ = 0;
-  std::map<RowRange, RangeSet> shard_states_;  // The step's tiles that were computed over each shard.
+  ModelShardStates shard_states_;
   uint64_t state_ = 0;
   std::map<uint32_t, StepLayout> layouts_;                  // By step index.
   std::set<std::pair<uint32_t, uint32_t>> retained_tiles_;  // Step index and tile index.

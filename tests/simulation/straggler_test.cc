@@ -143,10 +143,12 @@ TEST_P(StragglerTest, EvictsAMemberThatStallsInBursts) {
   expect_one_timely_eviction();
 }
 
-TEST_P(StragglerTest, EvictsAMemberThatComputesSlowly) {
+TEST_P(StragglerTest, MovesTheWorkOfAMemberThatComputesSlowly) {
   cluster_.run_until_outcome(kFaultTime);
   worker_.slowdown = 10;
-  expect_one_timely_eviction();
+  EXPECT_LT(measure_lost_time(cluster_), kMaxLostTime);
+  EXPECT_LE(cluster_.store.plans.size(), 2);
+  EXPECT_EQ(cluster_.get_latest_plan()->get_member_count(), 49);
 }
 
 TEST_P(StragglerTest, EvictsAMemberThatSendsSlowly) {
@@ -157,14 +159,17 @@ TEST_P(StragglerTest, EvictsAMemberThatSendsSlowly) {
 
 INSTANTIATE_TEST_SUITE_P(Machines, StragglerTest, testing::Values(0, 7, 47));
 
-TEST(EvictionTest, DoesNotReadmitAMemberThatSendsSlowly) {
+TEST(EvictionTest, ReadmitsAMemberThatSendsSlowlyTooRarelyToLoseMuch) {
   SimulationOptions options = create_options(9);
   options.job = {
       .row_count = 1'000'000, .step_count = 40, .min_tile_count = 20, .max_tile_count = 20, .group_count = 20};
   SimulatedCluster cluster(options);
   cluster.workers[3]->bulk_message_seconds = 1;
+  cluster.run_until([&] { return cluster.store.plans.size() == 2; }, 60);
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.store.plans.size() > 2; }, 30));
   measure_job(cluster);
-  EXPECT_EQ(cluster.store.plans.size(), 2);
+  EXPECT_EQ(cluster.store.plans.size(), 4);
+  EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 8);
 }
 
 TEST(PollTest, StartsWithAllWorkersInOneEpochWhenConnectionsOpenSlowly) {

@@ -28,6 +28,10 @@ class FingerprintStep final : public SummaryStep {
 
   void import_shard_state(RowRange shard, ByteView state) override { fingerprints_.import_row_sums(shard, state); }
 
+  [[nodiscard]] Bytes convert_shard_state(RowRange shard, ByteView state, RowRange rows) const override {
+    return convert_row_sums(shard, state, rows);
+  }
+
   Bytes merge_partials(const TileTask& /*task*/, std::span<const ByteView> partials) override {
     Fingerprint sum;
     for (const ByteView partial : partials) sum += decode_fingerprint(partial);

@@ -54,6 +54,13 @@ ColumnReads HistogramStep::list_reads(uint32_t tile_index, RowRange shard) const
   return input_.source.list_reads(shard, get_columns({tile_index}));
 }
 
+void HistogramStep::rebuild_shard_state(uint32_t tile_index, RowRange shard) {
+  const ColumnObserver observe = input_.create_observer ? input_.create_observer(shard) : ColumnObserver();
+  if (!observe) return;
+  for (const ManifestColumn* column : get_columns({tile_index}))
+    observe(*column, input_.source.get_column(shard, *column, input_.reuse));
+}
+
 Bytes HistogramStep::merge_partials(const TileTask& task, std::span<const ByteView> partials) {
   const ColumnSpan columns = get_columns(task);
   const size_t node_count = count_histograms(partials.front()) / columns.size();

@@ -47,6 +47,7 @@ class HistogramStep : public Step {
   Bytes compute_partial(const TileTask& task, RowRange shard) final;
   std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) final;
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const final;
+  void rebuild_shard_state(uint32_t tile_index, RowRange shard) final;
   Bytes merge_partials(const TileTask& task, std::span<const ByteView> partials) final;
 
  protected:

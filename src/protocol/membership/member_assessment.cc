@@ -4,8 +4,6 @@
 #include <cmath>
 #include <map>
 
-#include "protocol/membership/load.h"
-
 namespace exactsplit {
 namespace {
 
@@ -34,10 +32,14 @@ void assess_links(const Plan& previous, const Members& members, MemberAssessment
   const std::set<Incarnation> previous_link_ends(failed_link_ends.begin(), failed_link_ends.end());
   std::set<FailedLink> repeated_failures;
   for (const auto& [member, reply] : members) {
-    for (const Incarnation suspect : reply->suspects()) {
-      if (!members.contains(suspect)) continue;
+    for (const wire::Failure& failure : reply->failures()) {
+      const Incarnation suspect = failure.peer();
+      if (suspect != 0 && !members.contains(suspect)) continue;
+      assessment.failures.push_back(
+          fmt::format("{}: {}", previous.get_member(*previous.find_slot(member)).api_address(), failure.description()));
+      if (suspect == 0) continue;
       assessment.failed_link_ends.insert({member, suspect});
-      if (previous_link_ends.contains(member) || previous_link_ends.contains(suspect)) {
+      if (failure.is_silent() || previous_link_ends.contains(member) || previous_link_ends.contains(suspect)) {
         repeated_failures.insert(std::minmax(member, suspect));
       }
     }
@@ -54,22 +56,21 @@ void assess_slow_reports(const Plan& previous, const Members& members, MemberAss
   std::erase_if(report_counts, [quorum](const auto& entry) { return entry.second < quorum; });
   // If many members are slow, at once or in turn, the network is, and evictions would not help.
   constexpr size_t kMinMembersPerSlowMember = 16;
-  const size_t evicted_count = std::ranges::count_if(previous.get_content().evictions(), &wire::Eviction::is_final);
+  const size_t evicted_count =
+      std::ranges::count_if(previous.get_content().evictions(), [&previous](const wire::Eviction& eviction) {
+        return eviction.is_straggler() && !previous.find_slot(eviction.incarnation());
+      });
   if (evicted_count + report_counts.size() > 1 + previous.get_member_count() / kMinMembersPerSlowMember) return;
   for (const auto& [peer, report_count] : report_counts)
     assessment.stragglers.emplace(peer, "pauses often or sends too slowly");
 }
 
-void assess_loads(const PlanRequest& request, const Members& members, MemberAssessment& assessment) {
-  std::vector<const wire::Load*> loads;
+void assess_paces(const Plan& previous, const Members& members, MemberAssessment& assessment) {
   for (const auto& [member, reply] : members) {
-    loads.push_back(&reply->load());
+    const bool was_slow = previous.get_member(*previous.find_slot(member)).is_slow();
+    if (reply->is_lagging() || (was_slow && !reply->has_recovered())) assessment.slow_members.insert(member);
     if (reply->is_stalled()) assessment.stragglers.emplace(member, "completes no task");
-  }
-  auto member = members.begin();
-  for (const double relative_load : compute_relative_loads(loads, request.tolerated_lag)) {
-    if (relative_load >= kEvictionLoad) assessment.stragglers.emplace(member->first, "computes too slowly");
-    ++member;
+    if (reply->is_lagging() && was_slow) assessment.stragglers.emplace(member, "cannot carry the least share");
   }
 }
 
@@ -87,9 +88,10 @@ MemberAssessment assess_members(const PlanRequest& request) {
     if (request.previous->find_slot(identity.incarnation)) members[identity.incarnation] = &reply;
   }
   assess_links(*request.previous, members, assessment);
-  assess_loads(request, members, assessment);
+  assess_paces(*request.previous, members, assessment);
   assess_slow_reports(*request.previous, members, assessment);
   if (2 * assessment.stragglers.size() > members.size()) assessment.stragglers.clear();
+  if (2 * assessment.slow_members.size() > members.size()) assessment.slow_members.clear();
   return assessment;
 }
 

@@ -11,8 +11,11 @@ namespace exactsplit {
 // What the replies to a poll show about the candidates that are members of the previous plan.
 struct MemberAssessment {
   std::set<Incarnation> failed_link_ends;  // Both ends of each failed link between two candidates.
-  std::set<Incarnation> disconnected;      // One end of each such link with an end that was on a failed link before.
+  // One end of each such link that is silent, or has an end that was on a failed link before.
+  std::set<Incarnation> disconnected;
   std::map<Incarnation, std::string_view> stragglers;  // With the evidence. Never more than half of the members.
+  std::set<Incarnation> slow_members;                  // Never more than half, either.
+  std::vector<std::string> failures;  // What the members report, except about workers that are no candidates.
 };
 
 // Returns how many members must name a peer as slow for its eviction. One row of a grid of three dimensions suffices.

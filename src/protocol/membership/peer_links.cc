@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <ranges>
 
 namespace exactsplit {
 namespace {
@@ -29,10 +30,14 @@ PeerLinks::PeerLinks(PlanPointer plan, Slot slot, Timeouts timeouts, Seconds now
     add_neighbors(reduction_links_[owner]);
   }
   add_neighbors(get_decision_links());
+  TreeLinks grid_row{.children = plan_->get_topology().list_grid_row(slot_)};
+  std::erase(grid_row.children, slot_);
+  add_neighbors(grid_row);
   for (auto& [peer, link] : links_) {
-    link.heard_time = now;
-    link.has_received_message =
-        previous != nullptr && previous->links_.contains(peer) && previous->links_.at(peer).has_received_message;
+    link.last_arrival_time = now;
+    if (previous == nullptr || !previous->links_.contains(peer)) continue;
+    link.has_received_message = previous->links_.at(peer).has_received_message;
+    link.is_bulk_connection_open = previous->links_.at(peer).is_bulk_connection_open;
   }
 }
 
@@ -58,7 +63,13 @@ void PeerLinks::send_message(Slot peer, uint32_t step_index, wire::Message messa
 void PeerLinks::send_heartbeats(uint32_t step_index, wire::Heartbeat heartbeat, Seconds now) {
   heartbeat.set_activity_count(activity_count_);
   heartbeat.mutable_contacted_slots()->assign(contacted_slots_.begin(), contacted_slots_.end());
-  for (const auto& [peer, link] : links_) {
+  for (auto& [peer, link] : links_) {
+    // The first tiles would otherwise wait for the handshakes.
+    if (link.has_received_message && !std::exchange(link.is_bulk_connection_open, true)) {
+      wire::Message request;
+      request.mutable_bulk_connection_request();
+      enqueue_message(link.slot, std::move(request), {});
+    }
     heartbeat.set_last_sequence_number(link.sent_count);
     heartbeat.set_suspects_receiver(is_silent(link, now, 1));
     wire::Message message;
@@ -91,7 +102,7 @@ void PeerLinks::record_message(Incarnation sender, const wire::Message& message,
 }
 
 void PeerLinks::record_arrival(Link& link, Seconds now) {
-  const Seconds interval = now - std::exchange(link.heard_time, now);
+  const Seconds interval = now - std::exchange(link.last_arrival_time, now);
   const bool was_interrupted = link.has_received_message && interval > timeouts_.get_max_message_interval();
   link.interruption_seconds =
       std::max(0.0, link.interruption_seconds + (was_interrupted ? interval : -kInterruptionDecayRate * interval));
@@ -104,7 +115,6 @@ void PeerLinks::record_heartbeat(Link& link, const wire::Heartbeat& heartbeat, S
     link.announcements.emplace_back(heartbeat.last_sequence_number(), now);
   }
   link.is_suspected_by_peer = heartbeat.suspects_receiver();
-  link.load = heartbeat.load();
   activity_count_ = std::max(activity_count_, heartbeat.activity_count());
   for (size_t index = 0; index < std::min(contacted_slots_.size(), heartbeat.contacted_slots().size()); ++index) {
     add_contacted_slots(index, heartbeat.contacted_slots()[index], now);
@@ -116,15 +126,18 @@ void PeerLinks::add_contacted_slots(size_t byte_index, uint8_t bits, Seconds now
   contacted_slots_[byte_index] |= bits;
 }
 
-bool PeerLinks::record_connection_failure(Incarnation peer) {
+bool PeerLinks::record_connection_failure(Incarnation peer, bool is_terminated, std::string_view error) {
   const auto entry = links_.find(peer);
-  return entry != links_.end() && !std::exchange(entry->second.was_reset, true);
+  if (entry == links_.end() || entry->second.connection_error) return false;
+  if (entry->second.sent_count == 0 && !is_terminated) return false;
+  entry->second.connection_error = error.empty() ? "connection reset" : error;
+  return true;
 }
 
 // One connection may take long to open. But a peer that has reached no member, while no other is still making its first
 // contact, has probably failed.
 bool PeerLinks::is_silent(const Link& link, Seconds now, double timeout_fraction) const {
-  const Seconds silence = (now - link.heard_time) / timeout_fraction;
+  const Seconds silence = (now - link.last_arrival_time) / timeout_fraction;
   if (link.has_received_message) return silence > timeouts_.failure;
   const bool has_contact = (contacted_slots_[link.slot / CHAR_BIT] >> link.slot % CHAR_BIT & 1) != 0;
   const bool is_isolated = !has_contact && (now - contact_time_) / timeout_fraction > timeouts_.failure * 2 / 3;
@@ -132,22 +145,49 @@ bool PeerLinks::is_silent(const Link& link, Seconds now, double timeout_fraction
                                 : timeouts_.get_first_contact_timeout(plan_->get_member_count()));
 }
 
+bool PeerLinks::is_stalled(const Link& link, Seconds now, double timeout_fraction) const {
+  return !link.announcements.empty() && now - link.delivery_time > timeout_fraction * timeouts_.get_stall_timeout();
+}
+
 std::vector<Incarnation> PeerLinks::list_suspects(Seconds now, double timeout_fraction) const {
   std::vector<Incarnation> suspects;
   for (const auto& [peer, link] : links_) {
-    const bool is_stalled =
-        !link.announcements.empty() && now - link.delivery_time > timeout_fraction * timeouts_.get_stall_timeout();
-    if (link.was_reset || link.is_suspected_by_peer || is_stalled || is_silent(link, now, timeout_fraction)) {
+    if (link.connection_error || link.is_suspected_by_peer || is_stalled(link, now, timeout_fraction) ||
+        is_silent(link, now, timeout_fraction)) {
       suspects.push_back(peer);
     }
   }
   return suspects;
 }
 
+std::vector<wire::Failure> PeerLinks::list_failures(Seconds now) const {
+  std::vector<wire::Failure> failures;
+  for (const auto& [peer, link] : links_) {
+    const Seconds silence = now - link.last_arrival_time;
+    const bool is_silent =
+        silence > (link.has_received_message ? timeouts_.get_link_timeout()
+                                             : timeouts_.get_first_contact_timeout(plan_->get_member_count()));
+    if (!link.connection_error && !is_silent && !is_stalled(link, now, 1)) continue;
+    const std::string& address = plan_->get_member(link.slot).api_address();
+    wire::Failure& failure = failures.emplace_back();
+    failure.set_peer(peer);
+    failure.set_is_silent(is_silent);
+    if (link.connection_error) {
+      failure.set_description(fmt::format("cannot send to {}: {}", address, *link.connection_error));
+    } else if (is_silent) {
+      failure.set_description(fmt::format("no message from {} for {:.1f} s", address, silence));
+    } else {
+      failure.set_description(
+          fmt::format("sequence_number={} from {} is missing", link.get_lowest_missing_number(), address));
+    }
+  }
+  return failures;
+}
+
 bool PeerLinks::has_low_bandwidth(const Link& link, Seconds tolerance) const {
   if (link.announcements.empty()) return false;
   // A pause also delays messages, but says nothing about bandwidth.
-  const Seconds end_time = link.heard_time - link.interruption_seconds + tolerance;
+  const Seconds end_time = link.last_arrival_time - link.interruption_seconds + tolerance;
   return end_time - link.delivery_time > timeouts_.get_max_transfer_time() ||
          end_time - link.announcements.front().second > timeouts_.get_max_queue_time();
 }
@@ -155,7 +195,7 @@ bool PeerLinks::has_low_bandwidth(const Link& link, Seconds tolerance) const {
 std::vector<Incarnation> PeerLinks::list_slow_peers(Seconds now, Seconds tolerance) const {
   std::vector<Incarnation> slow_peers;
   for (const auto& [peer, link] : links_) {
-    const Seconds silence = now - link.heard_time + tolerance;
+    const Seconds silence = now - link.last_arrival_time + tolerance;
     const bool is_interrupted = link.has_received_message && silence > timeouts_.get_max_message_interval();
     const bool is_often_interrupted =
         link.interruption_seconds > 0 && link.interruption_seconds + (is_interrupted ? silence : 0) > timeouts_.failure;
@@ -165,11 +205,11 @@ std::vector<Incarnation> PeerLinks::list_slow_peers(Seconds now, Seconds toleran
   return slow_peers;
 }
 
-std::vector<const wire::Load*> PeerLinks::list_loads() const {
-  std::vector<const wire::Load*> loads;
-  loads.reserve(links_.size());
-  for (const auto& [peer, link] : links_) loads.push_back(&link.load);
-  return loads;
+bool PeerLinks::is_receiving_slowly(Seconds now) const {
+  const size_t late_count = std::ranges::count_if(links_ | std::views::values, [&](const Link& link) {
+    return !link.announcements.empty() && now - link.announcements.front().second > timeouts_.get_heartbeat_interval();
+  });
+  return 2 * late_count > links_.size();
 }
 
 }  // namespace exactsplit

@@ -31,16 +31,18 @@ class PeerLinks {
   void send_heartbeats(uint32_t step_index, wire::Heartbeat heartbeat, Seconds now);
 
   void record_message(Incarnation sender, const wire::Message& message, Seconds now);
-  // Returns whether `peer` is a neighbor whose link had not been reset before.
-  bool record_connection_failure(Incarnation peer);
+  // Returns whether this fails a link for the first time. It does not if only heartbeats can have been lost.
+  bool record_connection_failure(Incarnation peer, bool is_terminated, std::string_view error);
 
   // Returns the peers whose link was reset, or has waited for `timeout_fraction` of its timeout, in order.
   [[nodiscard]] std::vector<Incarnation> list_suspects(Seconds now, double timeout_fraction = 1) const;
   // Returns the peers that are interrupted again and again, or whose messages arrive late. Returns none if most are,
   // because the cause is then at this member. `tolerance` shortens the timeouts.
   [[nodiscard]] std::vector<Incarnation> list_slow_peers(Seconds now, Seconds tolerance = 0) const;
-  // Returns the load in each peer's last heartbeat.
-  [[nodiscard]] std::vector<const wire::Load*> list_loads() const;
+  // Returns the links that cannot finish this epoch, even if their peers are alive.
+  [[nodiscard]] std::vector<wire::Failure> list_failures(Seconds now) const;
+  // True if most peers announced a message a heartbeat interval ago that has not arrived.
+  [[nodiscard]] bool is_receiving_slowly(Seconds now) const;
 
   // The activity count is a logical clock. A member increments it after completing tasks, and adopts any greater count
   // from a heartbeat. So it grows on all members for as long as one of them completes tasks.
@@ -51,16 +53,16 @@ class PeerLinks {
   struct Link {
     Slot slot = 0;
     bool has_received_message = false;
-    bool was_reset = false;
+    bool is_bulk_connection_open = false;
+    std::optional<std::string> connection_error;  // Set if messages may have been lost.
     bool is_suspected_by_peer = false;
-    Seconds heard_time = 0;
+    Seconds last_arrival_time = 0;
     Seconds interruption_seconds = 0;  // A decaying sum of the finished interruptions.
     Seconds delivery_time = 0;         // When the lowest outstanding message last arrived, or none was outstanding.
     uint64_t sent_count = 0;
     RangeSet received_sequence_numbers{{0, 1}};
     // The last sequence number and the time of each heartbeat that announced a message that is still outstanding.
     std::deque<std::pair<uint64_t, Seconds>> announcements;
-    wire::Load load;
 
     [[nodiscard]] uint64_t get_lowest_missing_number() const {
       return received_sequence_numbers.get_ranges().front().end;
@@ -72,6 +74,7 @@ class PeerLinks {
   void add_contacted_slots(size_t byte_index, uint8_t bits, Seconds now);
   [[nodiscard]] bool has_low_bandwidth(const Link& link, Seconds tolerance) const;
   [[nodiscard]] bool is_silent(const Link& link, Seconds now, double timeout_fraction) const;
+  [[nodiscard]] bool is_stalled(const Link& link, Seconds now, double timeout_fraction) const;
   void enqueue_message(Slot peer, wire::Message message, Bytes payload);
 
   PlanPointer plan_;

@@ -15,13 +15,18 @@ wire::Plan parse_plan(const Bytes& bytes) {
 
 Topology build_topology(const wire::Plan& content) {
   std::vector<bool> is_occupied;
-  for (const wire::Member& member : content.slots()) is_occupied.push_back(member.incarnation() != 0);
-  const auto member_count = std::count(is_occupied.begin(), is_occupied.end(), true);
-  if (content.radix() < 2 || member_count == 0 || content.slots_size() > Plan::kMaxSlotCount) {
-    throw_internal("invalid plan: radix={}, slot_count={}, member_count={}", content.radix(), content.slots_size(),
-                   member_count);
+  RangeSet slow_members;
+  size_t merger_count = 0;
+  for (const wire::Member& member : content.slots()) {
+    if (member.is_slow()) slow_members.insert(is_occupied.size());
+    is_occupied.push_back(member.incarnation() != 0);
+    if (is_occupied.back() && !member.is_slow()) ++merger_count;
   }
-  return {std::move(is_occupied), content.radix()};
+  if (content.radix() < 2 || merger_count == 0 || content.slots_size() > Plan::kMaxSlotCount) {
+    throw_internal("invalid plan: radix={}, slot_count={}, merger_count={}", content.radix(), content.slots_size(),
+                   merger_count);
+  }
+  return {std::move(is_occupied), content.radix(), std::move(slow_members)};
 }
 
 }  // namespace

@@ -13,6 +13,9 @@ namespace {
 constexpr uint64_t kMinRowsPerWorker = 65'536;
 constexpr uint64_t kMinCellsPerWorker = 4'000'000;
 constexpr uint32_t kMaxBackoffExponent = 16;
+// A slow member keeps enough rows to notice that it has recovered.
+constexpr double kSlowMemberWeight = 1.0 / 32;
+constexpr size_t kMaxListedReasonCount = 8;
 
 using Grid = std::vector<const PlanCandidate*>;  // By slot. Null is a vacancy.
 
@@ -57,7 +60,10 @@ class PlanBuilder {
       : request_(request),
         assessment_(assessment),
         previous_(request.previous.get()),
-        grid_(arrange_grid(previous_, std::move(members))) {}
+        grid_(arrange_grid(previous_, std::move(members))),
+        has_fast_member_(std::ranges::any_of(grid_, [&assessment](const PlanCandidate* member) {
+          return member != nullptr && !assessment.slow_members.contains(member->identity.incarnation);
+        })) {}
 
   PlanProposal build_proposal() {
     std::vector<RowHolder> holders;
@@ -68,24 +74,34 @@ class PlanBuilder {
     const bool is_quarantined = request_.has_crashed_reader && previous_ != nullptr;
     RangeSet unreachable_rows =
         assign_rows(request_.job.row_count(), holders,
-                    {.may_move_rows = !is_quarantined && joined_count_ > 0, .may_spread_rows = !is_quarantined});
+                    {.may_move_rows = !is_quarantined && (joined_count_ > 0 || has_new_weights_),
+                     .may_spread_rows = !is_quarantined});
     if (!unreachable_rows.empty()) return {.unreachable_rows = std::move(unreachable_rows)};
 
     plan_ = previous_ != nullptr ? previous_->get_content() : create_first_plan(request_);
     plan_.set_epoch(plan_.epoch() + 1);
     plan_.mutable_failed_link_ends()->Assign(assessment_.failed_link_ends.begin(), assessment_.failed_link_ends.end());
     write_slots(holders);
-    if (previous_ != nullptr) record_evictions();
+    plan_.clear_lost_rows();
+    if (previous_ != nullptr) record_departures();
+    std::ranges::copy(assessment_.failures, std::back_inserter(reasons_));
     if (joined_count_ > 0) reasons_.push_back(fmt::format("{} joined", joined_count_));
-    const bool changes_assignment = has_moved_rows_ || !reasons_.empty();
-    if (reasons_.empty()) reasons_.emplace_back("a connection or a task failed");
+    if (has_moved_rows_ && reasons_.empty()) reasons_.emplace_back("the members' readable rows changed");
+    if (reasons_.size() > kMaxListedReasonCount + 1) {
+      reasons_[kMaxListedReasonCount] = fmt::format("and {} more", reasons_.size() - kMaxListedReasonCount);
+      reasons_.resize(kMaxListedReasonCount + 1);
+    }
     plan_.set_reason(fmt::format("{}", fmt::join(reasons_, "; ")));
-    return {.plan = std::make_shared<const Plan>(plan_.SerializeAsString()), .changes_assignment = changes_assignment};
+    return {.plan = std::make_shared<const Plan>(plan_.SerializeAsString()), .is_needed = !reasons_.empty()};
   }
 
  private:
   [[nodiscard]] std::optional<Slot> find_previous_slot(const PlanCandidate& member) const {
     return previous_ != nullptr ? previous_->find_slot(member.identity.incarnation) : std::nullopt;
+  }
+
+  [[nodiscard]] bool is_slow(const PlanCandidate& member) const {
+    return has_fast_member_ && assessment_.slow_members.contains(member.identity.incarnation);
   }
 
   RowHolder create_holder(const PlanCandidate& member) {
@@ -97,6 +113,12 @@ class PlanBuilder {
       return holder;
     }
     holder.rows = previous_->list_rows(*slot);
+    if (is_slow(member)) holder.weight *= kSlowMemberWeight;
+    if (is_slow(member) != previous_->get_member(*slot).is_slow()) {
+      has_new_weights_ = true;
+      reasons_.push_back(
+          fmt::format("{} {}", member.identity.api_address, is_slow(member) ? "is slow" : "has recovered"));
+    }
     return holder;
   }
 
@@ -109,40 +131,58 @@ class PlanBuilder {
       member = encode_identity(candidate->identity);
       member.set_weight(holder->weight);
       for (const RowRange& range : holder->rows) *member.add_rows() = encode_range(range);
-      if (const auto slot = find_previous_slot(*candidate))
+      member.set_is_slow(is_slow(*candidate));
+      member.set_reads_all_rows(!member.is_slow() && holder->readable_rows.size() >= request_.job.row_count());
+      if (const auto slot = find_previous_slot(*candidate)) {
         has_moved_rows_ |= holder->rows != previous_->list_rows(*slot);
+        const wire::Member& before = previous_->get_member(*slot);
+        member.set_demotion_count(before.demotion_count() + (member.is_slow() && !before.is_slow() ? 1 : 0));
+      }
       ++holder;
     }
   }
 
-  void record_evictions() {
+  [[nodiscard]] std::string_view describe_departure(Incarnation worker) const {
+    if (request_.draining_workers.contains(worker)) return "drains";
+    if (request_.terminated_workers.contains(worker)) return "has terminated";
+    if (assessment_.stragglers.contains(worker)) return assessment_.stragglers.at(worker);
+    return assessment_.disconnected.contains(worker) ? "has a failed link" : "does not answer";
+  }
+
+  void record_departures() {
     std::set<Incarnation> members;
     for (const wire::Member& member : plan_.slots()) members.insert(member.incarnation());
-    for (const WorkerIdentity& worker : previous_->list_members()) {
+    RangeSet lost_rows;
+    for (const Slot slot : previous_->get_topology().get_members()) {
+      const WorkerIdentity worker = previous_->get_identity(slot);
       if (members.contains(worker.incarnation)) continue;
-      const bool is_straggler = assessment_.stragglers.contains(worker.incarnation);
-      reasons_.push_back(fmt::format("{} {}", worker.api_address,
-                                     is_straggler ? assessment_.stragglers.at(worker.incarnation) : "left"));
-      const auto known =
-          std::ranges::find(*plan_.mutable_evictions(), worker.api_address, &wire::Eviction::api_address);
-      wire::Eviction& eviction = known != plan_.mutable_evictions()->end() ? *known : *plan_.add_evictions();
-      const uint32_t exponent = std::min(kMaxBackoffExponent, eviction.backoff_exponent() + 1);
-      // A process that is slow or fails twice will probably do so again, whereas a restarted one is probably healthy.
-      eviction.set_is_final(is_straggler || assessment_.disconnected.contains(worker.incarnation) ||
-                            eviction.incarnation() == worker.incarnation);
-      eviction.set_incarnation(worker.incarnation);
-      eviction.set_api_address(worker.api_address);
-      eviction.set_backoff_exponent(exponent);
-      eviction.set_rejoin_step_index(request_.step_index + (1U << (exponent - 1)));
+      reasons_.push_back(fmt::format("{} {}", worker.api_address, describe_departure(worker.incarnation)));
+      if (request_.draining_workers.contains(worker.incarnation)) continue;
+      for (const RowRange& range : previous_->list_rows(slot)) lost_rows.insert(range);
+      record_eviction(worker);
     }
+    *plan_.mutable_lost_rows() = encode_range_set(lost_rows);
+  }
+
+  void record_eviction(const WorkerIdentity& worker) {
+    const auto known = std::ranges::find(*plan_.mutable_evictions(), worker.api_address, &wire::Eviction::api_address);
+    wire::Eviction& eviction = known != plan_.mutable_evictions()->end() ? *known : *plan_.add_evictions();
+    eviction.set_api_address(worker.api_address);
+    eviction.set_incarnation(worker.incarnation);
+    eviction.set_is_straggler(assessment_.stragglers.contains(worker.incarnation));
+    // A live process with a fault probably keeps it, and finding that again costs about 16 times as much as an epoch.
+    const bool is_alive = eviction.is_straggler() || assessment_.disconnected.contains(worker.incarnation);
+    eviction.set_backoff_exponent(std::clamp(eviction.backoff_exponent() + 1, is_alive ? 4U : 1U, kMaxBackoffExponent));
   }
 
   const PlanRequest& request_;
   const MemberAssessment& assessment_;
   const Plan* previous_;
   Grid grid_;
+  bool has_fast_member_;
   wire::Plan plan_;
   size_t joined_count_ = 0;
+  bool has_new_weights_ = false;
   bool has_moved_rows_ = false;
   std::vector<std::string> reasons_;
 };

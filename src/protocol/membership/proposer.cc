@@ -6,14 +6,13 @@
 #include "common/hash.h"
 
 namespace exactsplit {
-namespace {
-
-// Fewer new workers gain less than a new epoch and the moving of rows cost.
-constexpr size_t kMaxMembersPerNewWorker = 32;
-
-}  // namespace
 
 void Proposer::schedule_proposal(Seconds delay, ProposalPurpose purpose) {
+  // The replies to an optional poll may predate the failure, and it would then wait for the failed member.
+  if (phase_ == Phase::kPolling && !is_required() && purpose == ProposalPurpose::kRequired) {
+    poll_.reset();
+    phase_ = Phase::kIdle;
+  }
   purpose_ = is_idle() ? purpose : std::max(purpose_, purpose);
   if (phase_ == Phase::kIdle || (phase_ == Phase::kScheduled && delay < delay_)) {
     phase_ = Phase::kScheduled;
@@ -26,6 +25,25 @@ void Proposer::schedule_proposal(Seconds delay, ProposalPurpose purpose) {
 void Proposer::defer_proposal() {
   if (phase_ != Phase::kScheduled || !state_.plan || std::exchange(was_deferred_, true)) return;
   start_time_ += state_.get_timeouts().get_poll_timeout(state_.plan->get_member_count());
+}
+
+void Proposer::cancel_delayed_proposal() {
+  if (phase_ == Phase::kScheduled && failure_count_ == 0) phase_ = Phase::kIdle;
+}
+
+void Proposer::look_for_workers() {
+  const size_t member_count = state_.plan->get_member_count();
+  if (member_count >= compute_useful_worker_count(state_.plan->get_content().job())) return;
+  if (state_.now - listing_time_ < state_.get_timeouts().get_worker_listing_interval(member_count)) return;
+  listing_time_ = state_.now;
+  state_.actions.emplace_back(ListWorkers{});
+}
+
+void Proposer::handle_worker_list(std::vector<WorkerIdentity> workers) {
+  if (!state_.is_member()) return;
+  std::erase_if(workers, [this](const auto& worker) { return state_.terminated_workers.contains(worker.incarnation); });
+  join_policy_.record_workers(*state_.plan, workers, state_.now);
+  if (join_policy_.is_join_due(*state_.plan, state_.get_timeouts())) schedule_proposal(0, ProposalPurpose::kAddWorkers);
 }
 
 void Proposer::advance_time() {
@@ -53,20 +71,12 @@ std::vector<WorkerIdentity> Proposer::list_leased_members(const StoreSnapshot& s
 
 // Prefers the same workers for the same input (rendezvous hashing), because they may have its bins cached.
 std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) const {
-  std::set<std::string_view> backed_off_addresses;
-  std::set<Incarnation> excluded_workers = state_.terminated_workers;
-  if (state_.plan && blocker_.kind != PlanBlocker::Kind::kRowsUnreachable) {
-    for (const wire::Eviction& eviction : state_.plan->get_content().evictions()) {
-      if (eviction.is_final()) excluded_workers.insert(eviction.incarnation());
-      if (eviction.rejoin_step_index() > state_.history.get_step_index()) {
-        backed_off_addresses.insert(eviction.api_address());
-      }
-    }
-  }
+  const bool is_optional = state_.is_member() && blocker_.kind != PlanBlocker::Kind::kRowsUnreachable;
   std::vector<WorkerIdentity> workers = snapshot_.leased_workers;
   std::erase_if(workers, [&](const WorkerIdentity& worker) {
     return (state_.plan && state_.plan->find_slot(worker.incarnation)) ||
-           excluded_workers.contains(worker.incarnation) || backed_off_addresses.contains(worker.api_address);
+           state_.terminated_workers.contains(worker.incarnation) ||
+           (is_optional && !join_policy_.may_join(*state_.plan, state_.get_timeouts(), worker));
   });
   const uint64_t seed = compute_checksum(snapshot_.job.inventory_digest());
   std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
@@ -86,26 +96,35 @@ void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
   std::vector<WorkerIdentity> targets =
       state_.is_member() ? state_.plan->list_members() : std::vector<WorkerIdentity>();
   std::erase_if(targets, [this](const auto& member) { return state_.terminated_workers.contains(member.incarnation); });
-  // Adding workers moves rows, so a recovery in the middle of a step adds them only if it cannot do without.
-  if (purpose_ == ProposalPurpose::kAddWorkers || targets.empty() ||
-      blocker_.kind == PlanBlocker::Kind::kRowsUnreachable) {
-    const size_t available_count = std::ranges::count_if(
-        targets, [this](const WorkerIdentity& member) { return !unavailable_workers_.contains(member.incarnation); });
-    const std::vector<WorkerIdentity> new_workers = select_new_workers(available_count);
-    if (new_workers.size() * kMaxMembersPerNewWorker <= available_count && purpose_ == ProposalPurpose::kAddWorkers) {
-      phase_ = Phase::kIdle;
-      return;
+  std::set<Incarnation> leased_workers;
+  for (const WorkerIdentity& worker : snapshot.leased_workers) leased_workers.insert(worker.incarnation);
+  const auto is_leased = [&](const WorkerIdentity& member) { return leased_workers.contains(member.incarnation); };
+  const bool needs_workers = targets.empty() || blocker_.kind == PlanBlocker::Kind::kRowsUnreachable;
+  // A draining member has removed its lease, and a new worker can take its slot and shard state.
+  std::set<Incarnation> optional_targets;
+  if (needs_workers || purpose_ == ProposalPurpose::kAddWorkers || !std::ranges::all_of(targets, is_leased)) {
+    const size_t available_count = std::ranges::count_if(targets, [&](const WorkerIdentity& member) {
+      return is_leased(member) && !(needs_workers && unavailable_workers_.contains(member.incarnation));
+    });
+    for (WorkerIdentity& worker : select_new_workers(available_count)) {
+      if (!needs_workers) optional_targets.insert(worker.incarnation);
+      join_policy_.record_attempt(worker.incarnation);
+      targets.push_back(std::move(worker));
     }
-    std::ranges::copy(new_workers, std::back_inserter(targets));
   }
+  start_poll(std::move(targets), std::move(optional_targets));
+}
+
+void Proposer::start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnation> optional_targets) {
   wire::Poll request;
   request.set_poll_id(mix_bits(std::bit_cast<uint64_t>(state_.now) + mix_bits(state_.options.identity.incarnation)) +
                       state_.get_epoch());
-  *request.mutable_job() = snapshot.job;
+  *request.mutable_job() = snapshot_.job;
   poll_.emplace(std::move(request),
                 group_poll_targets(std::move(targets), state_.plan.get(), state_.options.identity.incarnation,
                                    state_.options.radix),
-                PollOptions{state_.get_timeouts(), state_.options.radix, is_required()}, state_.now, state_.actions);
+                PollOptions{state_.get_timeouts(), state_.options.radix, is_required(), std::move(optional_targets)},
+                state_.now, state_.actions);
   phase_ = Phase::kPolling;
   advance_time();
 }
@@ -130,9 +149,7 @@ void Proposer::handle_termination(Incarnation worker) {
 bool Proposer::check_majority() {
   const std::vector<WorkerIdentity> members = list_leased_members(snapshot_);
   if (members.empty()) return true;
-  const auto has_replied = [this](const WorkerIdentity& member) {
-    return poll_->get_replies().contains(member.incarnation);
-  };
+  const auto has_replied = std::bind_front(&WorkerPoll::has_replied, &*poll_);
   const bool has_first_member = has_replied(members.front());
   const size_t reply_count = std::ranges::count_if(members, has_replied);
   if (2 * reply_count + (has_first_member ? 1 : 0) > members.size()) return true;
@@ -150,29 +167,39 @@ void Proposer::finish_poll() {
                       .job = snapshot_.job,
                       .previous = state_.plan,
                       .radix = state_.options.radix,
-                      .step_index = state_.history.get_step_index(),
-                      .tolerated_lag = state_.get_timeouts().get_tolerated_lag(poll_->get_replies().size()),
+                      .terminated_workers = state_.terminated_workers,
                       .has_crashed_reader = snapshot_.has_crashed_reader};
   bool has_busy_worker = false;
   for (const auto& [incarnation, worker] : poll_->get_pending_targets()) unavailable_workers_.insert(incarnation);
   for (const auto& [incarnation, candidate] : poll_->get_replies()) {
     if (candidate.reply.status() == wire::PollReply::READY) request.candidates.push_back(candidate);
+    if (candidate.reply.status() == wire::PollReply::DRAINING) request.draining_workers.insert(incarnation);
     has_busy_worker |= candidate.reply.status() == wire::PollReply::BUSY;
     if (candidate.reply.status() != wire::PollReply::BUSY &&
         decode_range_set(candidate.reply.readable_rows()).size() < snapshot_.job.row_count()) {
       unavailable_workers_.insert(incarnation);
     }
   }
+  // The rows of a failed member are spread over the survivors, because their state must be rebuilt.
+  if (state_.is_member() &&
+      !std::ranges::all_of(state_.plan->list_members(), std::bind_front(&WorkerPoll::has_replied, &*poll_))) {
+    std::erase_if(request.candidates, [this](const PlanCandidate& candidate) {
+      return poll_->is_optional(candidate.identity.incarnation);
+    });
+  }
   // A job waits for its busy workers, because it would keep a smaller plan long after they are free.
   if (has_busy_worker && !state_.is_member()) return fail_attempt({PlanBlocker::Kind::kWorkersBusy});
   if (!check_majority()) return fail_attempt({PlanBlocker::Kind::kNoMajority});
   PlanProposal proposal = build_plan(request);
   if (!proposal.plan) return fail_attempt({PlanBlocker::Kind::kRowsUnreachable, std::move(proposal.unreachable_rows)});
-  if (is_required() || proposal.changes_assignment) {
+  if (proposal.is_needed) {
     phase_ = Phase::kStoring;
     state_.actions.emplace_back(StorePlan{std::move(proposal.plan)});
   } else {
     phase_ = Phase::kIdle;
+    blocker_ = {};
+    failure_count_ = 0;
+    first_minority_time_.reset();
   }
 }
 

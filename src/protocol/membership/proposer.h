@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "protocol/membership/join_policy.h"
 #include "protocol/membership/worker_poll.h"
 #include "protocol/participant_state.h"
 
@@ -18,23 +19,31 @@ struct PlanBlocker {
 
 // In increasing urgency.
 enum class ProposalPurpose {
-  kAddWorkers,       // One attempt, which ends without a poll if the store lists too few new workers.
-  kEvictStragglers,  // One attempt, which writes a plan only if it changes the members or their rows.
-  kRequired,         // Retried until there is a newer plan.
+  kAddWorkers,  // One attempt, which also polls the workers that may join.
+  kRebalance,   // One attempt.
+  kRequired,    // Retried until there is a newer plan, or a poll shows that the current one is intact.
 };
 
 // Tries to write the plan that follows the latest known one: read the store, poll the workers, put the plan.
 // Any number of workers may propose at once, because the store keeps one plan for each epoch. Not thread-safe.
 class Proposer {
  public:
-  // `state` must outlive the proposer.
-  explicit Proposer(ParticipantState& state) : state_(state) {}
+  // The arguments must outlive the proposer.
+  Proposer(ParticipantState& state, JoinPolicy& join_policy)
+      : state_(state), join_policy_(join_policy), listing_time_(state.now) {}
 
   // Starts an attempt within `delay`, unless one is in progress.
   void schedule_proposal(Seconds delay, ProposalPurpose purpose);
   // Gives another proposer time to finish. Only the first call has an effect, so a faulty one cannot block the job.
   void defer_proposal();
+  // Forgets a scheduled attempt that waits for other proposers.
+  void cancel_delayed_proposal();
   void advance_time();
+
+  // Lists the workers now and then, if the job could use more, and proposes a plan when JoinPolicy wants them. The root
+  // calls it at each tick.
+  void look_for_workers();
+  void handle_worker_list(std::vector<WorkerIdentity> workers);
 
   [[nodiscard]] bool is_loading_snapshot() const { return phase_ == Phase::kLoadingSnapshot; }
   [[nodiscard]] bool is_idle() const { return phase_ == Phase::kIdle; }
@@ -54,11 +63,14 @@ class Proposer {
 
   [[nodiscard]] std::vector<WorkerIdentity> select_new_workers(size_t member_count) const;
   [[nodiscard]] bool is_required() const { return purpose_ == ProposalPurpose::kRequired; }
+  void start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnation> optional_targets);
   void finish_poll();
   bool check_majority();
   void fail_attempt(PlanBlocker blocker);
 
   ParticipantState& state_;
+  JoinPolicy& join_policy_;
+  Seconds listing_time_;
   Phase phase_ = Phase::kIdle;
   ProposalPurpose purpose_ = ProposalPurpose::kAddWorkers;
   bool was_deferred_ = false;

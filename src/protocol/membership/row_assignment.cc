@@ -51,9 +51,12 @@ void remove_excess_rows(uint64_t row_count, std::span<RowHolder> holders) {
     if (static_cast<double>(count_rows(holder)) <= share * kShareTolerance) continue;
     for (uint64_t excess = count_rows(holder) - static_cast<uint64_t>(share); excess > 0;) {
       RowRange& last = holder.rows.back();
-      const RowRange removed{last.end - std::min(excess, last.size()), last.end};
+      // A small remainder would cost a shard of its own, and keep the removed rows from forming one range.
+      const bool has_remainder =
+          static_cast<double>(last.size()) > static_cast<double>(excess) + share * (kShareTolerance - 1);
+      const RowRange removed{has_remainder ? last.end - excess : last.begin, last.end};
       if (!RangeSet(removed).compute_difference(replicated).empty()) break;
-      excess -= removed.size();
+      excess -= std::min(excess, removed.size());
       last.end = removed.begin;
       if (last.empty()) holder.rows.pop_back();
     }
@@ -122,13 +125,17 @@ void distribute_rows(const RowClass& row_class, std::span<RowHolder> holders) {
   auto next_range = row_class.rows.get_ranges().begin();
   RowRange available;
   for (size_t index = 0; index < row_class.readers.size(); ++index) {
+    std::vector<RowRange>& rows = holders[row_class.readers[index]].rows;
+    const auto kept_count = std::ssize(rows);
     for (uint64_t quota = row_class.quotas[index]; quota > 0;) {
       if (available.empty()) available = *next_range++;
       const RowRange piece{available.begin, available.begin + std::min(quota, available.size())};
-      holders[row_class.readers[index]].rows.push_back(piece);
+      rows.push_back(piece);
       available.begin = piece.end;
       quota -= piece.size();
     }
+    // The successor of a holder gives up that holder's small ranges first too, so that they can join again.
+    std::ranges::stable_sort(rows.begin() + kept_count, rows.end(), std::greater(), &RowRange::size);
   }
 }
 

@@ -42,7 +42,7 @@ std::vector<PollGroup> group_poll_targets(std::vector<WorkerIdentity> targets, c
 
 WorkerPoll::WorkerPoll(wire::Poll request, std::vector<PollGroup> groups, PollOptions options, Seconds now,
                        ActionQueue& actions)
-    : options_(options), start_time_(now), reply_time_(now), actions_(actions) {
+    : options_(std::move(options)), start_time_(now), reply_time_(now), actions_(actions) {
   *request_.mutable_poll() = std::move(request);
   for (PollGroup& group : groups) {
     for (const WorkerIdentity& target : group) pending_.emplace(target.incarnation, target);
@@ -76,7 +76,9 @@ bool WorkerPoll::is_finished(Seconds now) const {
     return true;
   }
   return now - start_time_ >= timeouts.get_suspect_reply_timeout() &&
-         std::ranges::all_of(pending_, [this](const auto& target) { return suspects_.contains(target.first); });
+         std::ranges::all_of(pending_, [this](const auto& target) {
+           return suspects_.contains(target.first) || is_optional(target.first);
+         });
 }
 
 bool WorkerPoll::can_relay(const WorkerIdentity& worker) const {

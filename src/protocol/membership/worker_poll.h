@@ -6,6 +6,7 @@
 
 #include "protocol/actions.h"
 #include "protocol/membership/plan_builder.h"
+#include "protocol/timeouts.h"
 
 namespace exactsplit {
 
@@ -19,8 +20,9 @@ std::vector<PollGroup> group_poll_targets(std::vector<WorkerIdentity> targets, c
 
 struct PollOptions {
   Timeouts timeouts;
-  size_t max_direct_count = 32;        // Up to this many unanswered targets are polled without relays.
-  bool waits_for_slow_workers = true;  // For those that the replies name as slow_peers.
+  size_t max_direct_count = 32;            // Up to this many unanswered targets are polled without relays.
+  bool waits_for_slow_workers = true;      // For those that the replies name as slow_peers.
+  std::set<Incarnation> optional_targets;  // The poll waits for them only as long as for suspects.
 };
 
 // One round of asking workers whether they can be members of the next plan. Not thread-safe.
@@ -40,6 +42,8 @@ class WorkerPoll {
 
   [[nodiscard]] const std::map<Incarnation, PlanCandidate>& get_replies() const { return replies_; }
   [[nodiscard]] const std::map<Incarnation, WorkerIdentity>& get_pending_targets() const { return pending_; }
+  [[nodiscard]] bool has_replied(const WorkerIdentity& target) const { return replies_.contains(target.incarnation); }
+  [[nodiscard]] bool is_optional(Incarnation target) const { return options_.optional_targets.contains(target); }
 
  private:
   struct Group {

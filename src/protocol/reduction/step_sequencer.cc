@@ -31,6 +31,10 @@ void StepSequencer::handle_message(ReceivedMessage received) {
     decision_counts_.try_emplace(*sender, message.sync().decision_count());
   } else if (message.has_report()) {
     handle_report(*sender, std::move(message));
+  } else if (message.has_result_backup()) {
+    if (step_ && requested_step_ == get_token() && message.step_index() == history_.get_step_index()) {
+      history_.add_reported_results(*step_, message.result_backup());
+    }
   } else if (message.has_start()) {
     // The first Start of an epoch may repeat the current step. Each later one begins a new step.
     if (state_ != State::kAwaitingStart || message.step_index() < history_.get_step_index() + (reducer_ ? 1 : 0))
@@ -75,6 +79,7 @@ void StepSequencer::handle_task_result(StepToken token, TaskResult result) {
   if (token != get_token()) return;
   if (const auto* finalized = std::get_if<TileFinalized>(&result)) {
     history_.add_own_result(*step_, finalized->tile_index, finalized->result);
+    add_to_backup(RangeSet({finalized->tile_index, finalized->tile_index + 1}), finalized->result.entries);
   }
   reducer_->handle_result(std::move(result));
   advance_state();
@@ -82,6 +87,20 @@ void StepSequencer::handle_task_result(StepToken token, TaskResult result) {
 
 void StepSequencer::advance_time(Seconds elapsed) {
   if (reducer_) reducer_->advance_time(elapsed);
+}
+
+void StepSequencer::add_to_backup(const RangeSet& tiles, const ResultEntries& entries) {
+  if (links_.get_peer_count() == 0) return;
+  backup_.mutable_finished_tiles()->MergeFrom(encode_range_set(tiles));
+  backup_.mutable_entries()->MergeFrom(encode_entries(entries));
+}
+
+void StepSequencer::send_result_backup() {
+  if (state_ != State::kRunning || backup_.finished_tiles().ranges().empty()) return;
+  const TreeLinks& tree = links_.get_decision_links();
+  wire::Message message;
+  *message.mutable_result_backup() = std::exchange(backup_, {});
+  links_.send_message(tree.parent ? *tree.parent : tree.children.back(), history_.get_step_index(), std::move(message));
 }
 
 bool StepSequencer::has_pending_task() const { return !step_ || (reducer_ && reducer_->has_pending_task()); }
@@ -117,6 +136,9 @@ bool StepSequencer::prepare_step() {
 void StepSequencer::start_step(wire::Start start) {
   state_ = State::kRunning;
   reducer_.reset();
+  backup_.Clear();
+  // The root has just collected the results of earlier epochs, of which it may hold the only copy.
+  if (!links_.get_decision_links().parent) add_to_backup(history_.get_finished_tiles(), history_.get_entries());
   start_ = std::move(start);
   start_.clear_decisions();
   for (const Slot child : links_.get_decision_links().children) {

@@ -9,12 +9,6 @@
 
 namespace exactsplit {
 
-struct ReceivedMessage {
-  WorkerIdentity sender;
-  wire::Message message;
-  Bytes payload;
-};
-
 // Runs a job's steps on one member for one epoch, in rounds over the decision tree:
 //   1. Sync goes down, and Reports bring every decision and finished tile that any member holds to the root.
 //   2. Start goes down with the decisions that each child lacks, and the members reduce the unfinished tiles.
@@ -31,12 +25,17 @@ class StepSequencer {
   void handle_step_prepared(StepToken token, PreparedStep step);
   void handle_task_result(StepToken token, TaskResult result);
   void advance_time(Seconds elapsed);
+  // Copies the results since the last call to a neighbor, so that their tiles are not repeated if this member leaves.
+  void send_result_backup();
 
   // Returns null between steps.
   [[nodiscard]] const TileReducer* get_reducer() const { return reducer_ ? &*reducer_ : nullptr; }
   [[nodiscard]] bool has_pending_task() const;
   [[nodiscard]] bool is_complete() const { return state_ == State::kComplete; }
-  [[nodiscard]] const wire::Load& get_load() const { return context_.load_meter.get_load(); }
+  // Requires get_reducer().
+  [[nodiscard]] const StepLayout& get_layout() const { return step_->layout; }
+  // Returns the tiles of the running step that earlier epochs finished.
+  [[nodiscard]] RangeSet list_skipped_tiles() const { return decode_range_set(start_.finished_tiles()); }
 
  private:
   enum class State { kSynchronizing, kAwaitingStart, kRunning, kComplete };
@@ -49,6 +48,7 @@ class StepSequencer {
   bool prepare_step();
   void start_step(wire::Start start);
   void start_reduction();
+  void add_to_backup(const RangeSet& tiles, const ResultEntries& entries);
   void finish_round();
   void merge_child_results();
   wire::Report merge_child_reports();
@@ -65,6 +65,7 @@ class StepSequencer {
   std::optional<PreparedStep> step_;
   wire::Start start_;
   RangeSet required_tiles_;
+  wire::Report backup_;
   std::optional<TileReducer> reducer_;
   std::vector<ReceivedMessage> early_messages_;
 };

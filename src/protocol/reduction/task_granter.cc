@@ -24,7 +24,7 @@ Seconds TaskGranter::estimate_backlog() const {
 // A thief that has a shard's classes and row routing can help with a shorter backlog.
 bool TaskGranter::has_tasks_for_known_thief() const {
   return !is_closed_ && tasks_.estimate_duration(tasks_.get_runnable_positions()) >=
-                            links_.get_timeouts().get_min_stealable_backlog() / 3;
+                            links_.get_timeouts().get_min_stealable_backlog() / 6;
 }
 
 Seconds TaskGranter::estimate_import_time(size_t added_state_count) const {

@@ -27,7 +27,7 @@ TileReducer::TileReducer(StepToken token, const StepLayout& layout, const wire::
     : token_(token),
       links_(context.links),
       actions_(context.actions),
-      load_meter_(context.load_meter),
+      history_(context.history),
       tasks_(token, list_unfinished_tiles(token, layout, start), context.resources, links_.get_peer_count() != 0,
              actions_),
       granter_(tasks_, links_, actions_),
@@ -41,7 +41,6 @@ TileReducer::TileReducer(StepToken token, const StepLayout& layout, const wire::
                       .missing_input_count = links.children.size() + 1});
     if (links.parent) ++unsent_count_;
   }
-  load_meter_.begin_step(tiles_.size());
   advance_tiles();
 }
 
@@ -64,7 +63,7 @@ void TileReducer::advance_time(Seconds elapsed) {
 
 void TileReducer::advance_tiles() {
   advance_window();
-  tasks_.start_tasks(granter_.has_shard_state());
+  tasks_.start_tasks(granter_.has_shard_state() && !history_.is_awaiting_shard_state());
   granter_.close_if_nearly_finished();
   while (auto finished = tasks_.take_finished_tile()) {
     add_input(tiles_[finished->first], links_.get_slot(), std::move(finished->second));
@@ -125,7 +124,6 @@ void TileReducer::apply_result(TileComputed result) {
   if (!result.shards.empty() && std::ranges::count(tasks_.get_resources().shards, result.shards.front()) == 0) {
     return stealer_.handle_task_computed(position, std::move(result.partials.front()), result.seconds);
   }
-  load_meter_.record_tile(position, tasks_.has_given_task(position) ? std::nullopt : std::optional(result.seconds));
   tasks_.add_own_result(position, std::move(result.partials));
 }
 

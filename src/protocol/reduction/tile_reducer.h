@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "protocol/job_history.h"
-#include "protocol/membership/load.h"
 #include "protocol/reduction/task_granter.h"
 #include "protocol/reduction/task_stealer.h"
 
@@ -15,7 +14,6 @@ struct EpochContext {
   JobHistory& history;
   ActionQueue& actions;
   MemberResources resources;
-  LoadMeter load_meter{links.get_plan().get_epoch()};
 };
 
 // Moves one member's partial sums up the reduction trees of one step's unfinished tiles, in one epoch.
@@ -72,7 +70,7 @@ class TileReducer {
   StepToken token_;
   PeerLinks& links_;
   ActionQueue& actions_;
-  LoadMeter& load_meter_;
+  const JobHistory& history_;
   TileTasks tasks_;
   TaskGranter granter_;
   TaskStealer stealer_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/membership/load.h"
 #include "protocol/reduction/coverage.h"
 
 namespace exactsplit {
@@ -97,7 +96,6 @@ Seconds TileTasks::estimate_duration(Range positions) const {
 
 bool TileTasks::can_give_task(size_t position, size_t shard_index) const {
   const Tile& tile = tiles_.at(position);
-  if (is_load_probe(position, tiles_.size()) && window_end_ < tiles_.size()) return false;
   return position >= next_position_ && is_stealable(tile.schedule.layout) && !tile.given_shards.contains(shard_index);
 }
 

@@ -301,9 +301,10 @@ void JobEngine::handle_frame(const WorkerIdentity& sender, ByteView header, Byte
 void JobEngine::handle_connection_failure(const WorkerIdentity& peer, bool is_terminated, const std::string& error) {
   log_debug({}, "lost the link to {}: {}", peer.api_address, error);
   if (is_terminated) implementation_->resources.services.worker_directory.remove_lease(peer);
-  implementation_->resources.event_loop.post_event([engine = implementation_.get(), peer, is_terminated] {
-    engine->update_all_jobs(
-        [&](Participant& participant) { participant.handle_connection_failure(peer.incarnation, is_terminated); });
+  implementation_->resources.event_loop.post_event([engine = implementation_.get(), peer, is_terminated, error] {
+    engine->update_all_jobs([&](Participant& participant) {
+      participant.handle_connection_failure(peer.incarnation, is_terminated, error);
+    });
   });
 }
 

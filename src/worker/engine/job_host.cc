@@ -62,7 +62,7 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
   try {
     event(participant_);
   } catch (const std::exception& exception) {
-    if (record_error(convert_to_error(exception))) participant_.restart_epoch();
+    if (const Error error = convert_to_error(exception); record_error(error)) participant_.restart_epoch(error);
   }
   is_obsolete_ = is_obsolete_ || !check_plan_lineage();
   if (is_obsolete_) return handle_update_(*this);
@@ -146,7 +146,7 @@ void JobHost::perform_action(SendMessage action) {
     resources_.services.transport.send_frame(action.peer, channel, std::move(header), std::move(action.payload),
                                              compute_checksum(get_job_id()));
   } catch (const Error& error) {
-    if (record_error(error)) participant_.restart_epoch();
+    if (record_error(error)) participant_.restart_epoch(error);
   }
 }
 
@@ -204,6 +204,16 @@ void JobHost::perform_action(const LoadStoreSnapshot& action) {
         record_error(error);
         participant_.handle_snapshot(std::nullopt);
       });
+}
+
+void JobHost::perform_action(const ListWorkers& /*action*/) {
+  const std::chrono::duration<double> max_age(participant_.get_state().get_timeouts().get_heartbeat_interval());
+  call_store(
+      [&directory = resources_.services.worker_directory, max_age](JobLoader&) -> Reply {
+        return [workers = directory.list_workers(std::chrono::ceil<std::chrono::milliseconds>(max_age))](
+                   Participant& participant) { participant.handle_worker_list(workers); };
+      },
+      [this](const Error& error) { log_debug(get_job_id(), "cannot list the workers: {}", error.what()); });
 }
 
 void JobHost::perform_action(const StorePlan& action) {
@@ -267,7 +277,7 @@ void JobHost::handle_task_error(StepToken token, const Error& error, RowRange sh
         shard.empty() ? RowRange{0, participant_.get_state().plan->get_content().job().row_count()} : shard);
   }
   const bool is_first_error = is_current(token) && error_policy_.record_failed_epoch(token.epoch);
-  if ((is_first_error || is_job_refusal(error)) && record_error(error)) participant_.restart_epoch();
+  if ((is_first_error || is_job_refusal(error)) && record_error(error)) participant_.restart_epoch(error);
 }
 
 bool JobHost::record_error(const Error& error) {

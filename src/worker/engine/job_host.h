@@ -57,6 +57,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   void perform_action(const RequestAdmission& action);
   void perform_action(const ReleaseAdmission& action);
   void perform_action(const LoadStoreSnapshot& action);
+  void perform_action(const ListWorkers& action);
   void perform_action(const StorePlan& action);
   void perform_action(const StoreCheckpoints& action);
   void perform_action(const RecordStatistics& action);

@@ -46,7 +46,7 @@ void ProgressTracker::observe_participant() {
 
 std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Error>& last_error) const {
   const ParticipantState& state = participant_.get_state();
-  if (!state.is_member() && participant_.get_proposer().is_idle()) return std::nullopt;
+  if (!state.is_member() && !participant_.is_leaving() && participant_.get_proposer().is_idle()) return std::nullopt;
   const double step_fraction =
       static_cast<double>(finished_tile_count_) / static_cast<double>(std::max<size_t>(1, layout_.tiles.size()));
   JobProgress progress{.state = "running",

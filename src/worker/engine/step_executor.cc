@@ -4,6 +4,7 @@
 #include "input/io/read_statistics.h"
 #include "input/read_plan.h"
 #include "worker/engine/crash_reporter.h"
+#include "worker/process/log.h"
 
 namespace exactsplit {
 namespace {
@@ -237,6 +238,59 @@ void StepExecutor::start_action(ImportShardState action) {
                 step_->import_shard_state(shard, state);
                 post_result(token, ShardStateImported{});
               });
+}
+
+void StepExecutor::submit_handover_task(uint32_t step_index, std::function<void()> work,
+                                        std::function<void(Participant&)> reply) {
+  auto task = [self = shared_from_this(), step_index, work = std::move(work), reply = std::move(reply)] {
+    try {
+      const std::shared_lock lock(self->step_mutex_);
+      if (self->step_ && self->applied_decision_count_ == step_index) work();
+    } catch (const std::exception& exception) {
+      log_warning(self->loader_->get_job_id(), "cannot hand over shard state: {}", exception.what());
+    }
+    self->callbacks_.post_reply(reply);
+  };
+  loader_->get_task_queue().submit_task(0, std::move(task), {Activity::kShardState});
+}
+
+void StepExecutor::start_action(SplitShardState action) {
+  const auto parts = std::make_shared<std::vector<Bytes>>(action.parts.size());
+  const uint32_t step_index = action.step_index;
+  submit_handover_task(
+      step_index,
+      [this, parts, action = std::move(action)] {
+        const Bytes state = step_->export_shard_state(action.shard);
+        for (size_t index = 0; !state.empty() && index < parts->size(); ++index) {
+          (*parts)[index] = step_->convert_shard_state(action.shard, state, action.parts[index]);
+        }
+      },
+      [parts](Participant& participant) { participant.handle_state_split(std::move(*parts)); });
+}
+
+void StepExecutor::start_action(MergeShardState action) {
+  const uint32_t step_index = action.step_index;
+  submit_handover_task(
+      step_index,
+      [this, action = std::move(action)] {
+        for (const RowRange& shard : action.shards) {
+          const Bytes state = step_->convert_shard_state(action.rows, action.state, shard);
+          if (!state.empty()) step_->import_shard_state(shard, state);
+        }
+      },
+      &Participant::handle_state_merged);
+}
+
+void StepExecutor::start_action(const RebuildShardState& action) {
+  for (const Range& range : action.tiles.get_ranges()) {
+    for (auto tile_index = static_cast<uint32_t>(range.begin); tile_index < range.end; ++tile_index) {
+      submit_task(Activity::kShardState, action.token, {tile_index}, action.shard,
+                  [this, tile_index, shard = action.shard] {
+                    const ReadingScope scope(loader_->get_job_id(), shard);
+                    step_->rebuild_shard_state(tile_index, shard);
+                  });
+    }
+  }
 }
 
 void StepExecutor::start_action(MergeTile action) {

@@ -32,6 +32,9 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   void start_action(ComputeTile action);
   void start_action(const ExportShardState& action);
   void start_action(ImportShardState action);
+  void start_action(SplitShardState action);
+  void start_action(MergeShardState action);
+  void start_action(const RebuildShardState& action);
   void start_action(MergeTile action);
   void start_action(FinalizeTile action);
   void cancel_tasks();
@@ -53,6 +56,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
                                    std::function<void()> work);
   void submit_task(Activity activity, StepToken token, const TileTask& task, RowRange shard, std::function<void()> work,
                    TaskRank rank = TaskRank::kTile);
+  // Calls `work` in any epoch, if `step_index` is prepared by then, and then posts `reply`. An error only loses state.
+  void submit_handover_task(uint32_t step_index, std::function<void()> work, std::function<void(Participant&)> reply);
   void post_result(StepToken token, TaskResult result) const;
   // Returns the ReadPlan's task index for each shard of `action`, and skips the announced tasks that it omits.
   std::vector<uint64_t> select_planned_tasks(const ComputeTile& action, ReadPlan& read_plan);

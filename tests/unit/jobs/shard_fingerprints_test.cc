@@ -84,6 +84,27 @@ TEST(ShardFingerprintsTest, UsesImportedSumsInsteadOfReadingTheirColumns) {
   EXPECT_NE(victim.compute_fingerprint({1, 9'001}), FingerprintWorker().compute_fingerprint({1, 9'001}));
 }
 
+TEST(ShardFingerprintsTest, CountsEachColumnOnceWhenRowsMoveBetweenShardsWithOtherBounds) {
+  const RowRange shard{5'000, 25'001};
+  for (const size_t own_column_count : {0, 7, 26}) {
+    const FingerprintWorker receiver;
+    receiver.add_first_columns(shard, own_column_count / 2);
+    for (const auto& [rows, column_count] :
+         {std::pair<RowRange, size_t>{{0, 9'003}, 11}, {{8'000, 20'000}, 4}, {{21'000, 30'000}, 26}}) {
+      const FingerprintWorker sender;
+      sender.add_first_columns(rows, column_count);
+      receiver.fingerprints->import_row_sums(shard,
+                                             convert_row_sums(rows, sender.fingerprints->export_row_sums(rows), shard));
+    }
+    receiver.add_first_columns(shard, own_column_count);
+    const RowRange part{8'500, 22'000};
+    const FingerprintWorker next_receiver;
+    next_receiver.fingerprints->import_row_sums(
+        part, convert_row_sums(shard, receiver.fingerprints->export_row_sums(shard), part));
+    EXPECT_EQ(next_receiver.compute_fingerprint(part), FingerprintWorker().compute_fingerprint(part));
+  }
+}
+
 TEST(ShardFingerprintsTest, ObservesNoColumnOfShardWithCachedFingerprint) {
   const FingerprintWorker worker;
   std::ignore = worker.compute_fingerprint({0, 9'000});

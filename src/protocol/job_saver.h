@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/participant_state.h"
+
+namespace exactsplit {
+
+// Decides when one worker writes a job's checkpoints and its outcome. Not thread-safe.
+class JobSaver {
+ public:
+  // `state` must outlive the saver.
+  explicit JobSaver(ParticipantState& state) : state_(state) {}
+
+  // Stores the first such `error` as the outcome, after a delay that grows with this worker's rank.
+  void schedule_error(const Error& error);
+  // Stores the error if it is due, and on the root the new decisions. A short job writes no checkpoint.
+  void advance_time();
+  // Call it repeatedly once this member holds the last decision. Every member does, so each takes its turn to store the
+  // output if those before it cannot.
+  void store_output_when_due();
+
+ private:
+  [[nodiscard]] double get_rank() const;
+
+  ParticipantState& state_;
+  std::optional<Error> pending_error_;
+  std::optional<Seconds> error_store_time_;
+  std::optional<Seconds> completion_time_;
+  bool is_storing_output_ = false;
+  uint32_t checkpoint_count_ = 0;
+  Seconds checkpoint_time_ = 0;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,116 @@
+#include "protocol/membership/epoch_monitor.h"
+
+#include <algorithm>
+
+namespace exactsplit {
+
+EpochMonitor::EpochMonitor(ParticipantState& state, PeerLinks& links, Proposer& proposer)
+    : state_(state),
+      links_(links),
+      proposer_(proposer),
+      pace_monitor_(links.get_plan(), links.get_slot(), state.options.thread_count, state.get_timeouts()),
+      task_completion_time_(state.now),
+      initial_task_seconds_(state.options.collect_statistics().task_seconds()),
+      observed_task_seconds_(initial_task_seconds_) {}
+
+void EpochMonitor::record_failure(std::string description, Incarnation peer) {
+  if (std::ranges::find(failures_, peer, &wire::Failure::peer) == failures_.end()) {
+    failures_.emplace_back().set_description(std::move(description));
+    failures_.back().set_peer(peer);
+  }
+  request_plan(true);
+}
+
+void EpochMonitor::check_links(bool is_heartbeat_due) {
+  const bool needs_plan = !failures_.empty() || state_.is_draining || !links_.list_suspects(state_.now).empty();
+  const bool has_changed = std::exchange(needs_plan_, needs_plan) != needs_plan;
+  // The request is repeated, because it may be lost and its receiver may fail.
+  if (needs_plan && (has_changed || is_heartbeat_due)) request_plan(true);
+  if (!needs_plan && has_changed) proposer_.cancel_delayed_proposal();
+  if (!links_.list_slow_peers(state_.now).empty()) request_optional_plan();
+}
+
+void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartbeat) {
+  relayed_request_urgency_.reset();
+  // One tile of billions of rows may outlast the stall timeout, so the task of each shard counts as progress.
+  const Seconds task_seconds = state_.options.collect_statistics().task_seconds();
+  const bool has_completed_task = std::exchange(observed_task_seconds_, task_seconds) != task_seconds;
+  if (has_completed_task) links_.record_activity();
+  if (has_completed_task || !has_pending_task) record_task_completion();
+  if (links_.get_peer_count() == 0) return;
+  *heartbeat.mutable_pace() = pace_monitor_.compare_paces(task_seconds - initial_task_seconds_);
+  // A slow member is evicted if it still lags, which helps only if others can read its rows.
+  const bool can_shed_work =
+      !state_.plan->get_member(links_.get_slot()).is_slow() || !state_.plan->get_content().job().has_local_input();
+  if (is_stalled() || (can_shed_work && pace_monitor_.get_relative_lag() >= 1) || pace_monitor_.has_recovered()) {
+    request_optional_plan();
+  }
+}
+
+bool EpochMonitor::is_stalled() const {
+  return state_.now - task_completion_time_ > state_.get_timeouts().get_stall_timeout();
+}
+
+wire::PollReply EpochMonitor::collect_evidence() const {
+  wire::PollReply reply;
+  // Workers that fail together are noticed up to a heartbeat interval apart, and should leave in one epoch.
+  for (const Incarnation suspect : links_.list_suspects(state_.now, 0.5)) reply.add_suspects(suspect);
+  for (const Incarnation peer : links_.list_slow_peers(state_.now, state_.get_timeouts().get_heartbeat_interval())) {
+    reply.add_slow_peers(peer);
+  }
+  for (wire::Failure& failure : links_.list_failures(state_.now)) *reply.add_failures() = std::move(failure);
+  reply.mutable_failures()->Add(failures_.begin(), failures_.end());
+  reply.set_is_stalled(is_stalled());
+  reply.set_is_lagging(pace_monitor_.get_relative_lag() >= 0.75);
+  reply.set_has_recovered(pace_monitor_.has_recovered());
+  return reply;
+}
+
+void EpochMonitor::request_optional_plan() {
+  if (state_.now < next_optional_request_time_) return;
+  next_optional_request_time_ = state_.now + state_.get_timeouts().failure / 3;
+  request_plan(false);
+}
+
+void EpochMonitor::request_plan(bool is_required) {
+  const size_t rank = send_replan_request(is_required);
+  if (!is_required) return;
+  proposer_.schedule_proposal(state_.get_timeouts().get_proposal_delay(rank), ProposalPurpose::kRequired);
+}
+
+// The request travels along the grid, so that the first member does not get a connection from every other.
+size_t EpochMonitor::send_replan_request(bool is_required) {
+  const std::vector<Incarnation> suspects = links_.list_suspects(state_.now, 0.5);
+  const std::vector<Incarnation> slow_peers = links_.list_slow_peers(state_.now);
+  std::vector<Slot> predecessors;
+  for (const Slot slot : state_.plan->get_topology().get_members()) {
+    if (slot == links_.get_slot()) break;
+    const Incarnation member = state_.plan->get_member(slot).incarnation();
+    if (!std::ranges::binary_search(suspects, member) && !std::ranges::binary_search(slow_peers, member) &&
+        !state_.terminated_workers.contains(member)) {
+      predecessors.push_back(slot);
+    }
+  }
+  wire::Message message;
+  message.set_epoch(state_.get_epoch());
+  message.mutable_replan_request()->set_is_required(is_required);
+  Slot receiver = predecessors.empty() ? links_.get_slot() : predecessors.front();
+  if (const auto neighbor = std::ranges::find_first_of(predecessors, links_.list_peers());
+      neighbor != predecessors.end()) {
+    message.mutable_replan_request()->set_is_relayed(*neighbor != receiver);
+    receiver = *neighbor;
+  }
+  state_.actions.emplace_back(SendMessage{state_.plan->get_identity(receiver), std::move(message)});
+  return predecessors.size();
+}
+
+void EpochMonitor::handle_replan_request(const wire::ReplanRequest& request) {
+  if (!request.is_relayed()) {
+    proposer_.schedule_proposal(0, request.is_required() ? ProposalPurpose::kRequired : ProposalPurpose::kRebalance);
+  } else if (relayed_request_urgency_ < request.is_required()) {
+    relayed_request_urgency_ = request.is_required();
+    send_replan_request(request.is_required());
+  }
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/membership/pace_monitor.h"
+#include "protocol/membership/peer_links.h"
+#include "protocol/membership/proposer.h"
+
+namespace exactsplit {
+
+// Watches one member's links and pace in one epoch, asks for a new plan when they need one, and gives polls the
+// evidence. Not thread-safe.
+class EpochMonitor {
+ public:
+  // The arguments must outlive the monitor.
+  EpochMonitor(ParticipantState& state, PeerLinks& links, Proposer& proposer);
+
+  // Notes that the epoch cannot finish, and asks for a new plan. `description` becomes a part of that plan's reason.
+  // `peer` is the member that caused it, if any.
+  void record_failure(std::string description, Incarnation peer = 0);
+  void record_task_completion() { task_completion_time_ = state_.now; }
+  // Asks the first unsuspected member for a plan. For a required plan, this member also proposes after a delay.
+  void request_plan(bool is_required);
+  void handle_replan_request(const wire::ReplanRequest& request);
+
+  // Call it at each tick.
+  void check_links(bool is_heartbeat_due);
+  // Call it before each heartbeat, which it completes.
+  void check_progress(bool has_pending_task, wire::Heartbeat& heartbeat);
+
+  [[nodiscard]] PaceMonitor& get_pace_monitor() { return pace_monitor_; }
+  [[nodiscard]] wire::PollReply collect_evidence() const;
+
+ private:
+  void request_optional_plan();
+  // Returns the number of unsuspected members before this one.
+  size_t send_replan_request(bool is_required);
+  [[nodiscard]] bool is_stalled() const;
+
+  ParticipantState& state_;
+  PeerLinks& links_;
+  Proposer& proposer_;
+  PaceMonitor pace_monitor_;
+  std::vector<wire::Failure> failures_;
+  bool needs_plan_ = false;
+  Seconds task_completion_time_;
+  Seconds initial_task_seconds_;
+  Seconds observed_task_seconds_;
+  Seconds next_optional_request_time_ = 0;
+  // Whether the most urgent request that was relayed since the last heartbeat was for a required plan.
+  std::optional<bool> relayed_request_urgency_;
+};
+
+}  // namespace exactsplit

@@ -1,0 +1,51 @@
+#include "protocol/membership/join_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "protocol/membership/plan_builder.h"
+
+namespace exactsplit {
+namespace {
+
+uint32_t find_backoff_exponent(const Plan& plan, const std::string& api_address) {
+  const auto& evictions = plan.get_content().evictions();
+  const auto eviction = std::ranges::find(evictions, api_address, &wire::Eviction::api_address);
+  return eviction == evictions.end() ? 0 : eviction->backoff_exponent();
+}
+
+}  // namespace
+
+void JoinPolicy::record_workers(const Plan& plan, const std::vector<WorkerIdentity>& workers, Seconds now) {
+  const std::map<Incarnation, WaitingWorker> known_workers = std::exchange(waiting_workers_, {});
+  for (const WorkerIdentity& worker : workers) {
+    if (plan.find_slot(worker.incarnation)) continue;
+    const auto known = known_workers.find(worker.incarnation);
+    waiting_workers_[worker.incarnation] =
+        known != known_workers.end() ? known->second : WaitingWorker{worker.api_address, listing_time_.value_or(0)};
+  }
+  listing_time_ = now;
+}
+
+bool JoinPolicy::has_waited(const Plan& plan, const Timeouts& timeouts, const WaitingWorker& worker) const {
+  const size_t member_count = plan.get_member_count();
+  const size_t useful_count = std::max(member_count + 1, compute_useful_worker_count(plan.get_content().job()));
+  const size_t joined_count = std::min(member_count + waiting_workers_.size(), useful_count);
+  const double saved_fraction = 1 - static_cast<double>(member_count) / static_cast<double>(joined_count);
+  return (*listing_time_ - worker.appearance_time) * saved_fraction >=
+         std::ldexp(timeouts.get_epoch_cost(member_count),
+                    static_cast<int>(find_backoff_exponent(plan, worker.api_address)));
+}
+
+bool JoinPolicy::is_join_due(const Plan& plan, const Timeouts& timeouts) const {
+  return std::ranges::any_of(waiting_workers_,
+                             [&](const auto& entry) { return has_waited(plan, timeouts, entry.second); });
+}
+
+bool JoinPolicy::may_join(const Plan& plan, const Timeouts& timeouts, const WorkerIdentity& worker) const {
+  const auto waiting = waiting_workers_.find(worker.incarnation);
+  return find_backoff_exponent(plan, worker.api_address) == 0 ||
+         (waiting != waiting_workers_.end() && has_waited(plan, timeouts, waiting->second));
+}
+
+}  // namespace exactsplit

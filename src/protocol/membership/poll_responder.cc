@@ -1,0 +1,27 @@
+#include "protocol/membership/poll_responder.h"
+
+namespace exactsplit {
+
+void PollResponder::handle_poll(const WorkerIdentity& proposer, const wire::Poll& poll) {
+  last_poll_time_ = state_.now;
+  if (pending_polls_.empty()) state_.actions.emplace_back(RequestAdmission{poll.job()});
+  pending_polls_.emplace_back(proposer, poll.poll_id());
+}
+
+void PollResponder::send_replies(const std::optional<Admission>& admission, wire::PollReply reply) {
+  if (state_.is_draining || !admission) {
+    reply.set_status(state_.is_draining ? wire::PollReply::DRAINING : wire::PollReply::BUSY);
+  } else {
+    readable_rows_ = admission->readable_rows;
+    *reply.mutable_capacity() = admission->capacity;
+    *reply.mutable_readable_rows() = encode_range_set(admission->readable_rows);
+  }
+  wire::Message message;
+  *message.mutable_poll_reply() = std::move(reply);
+  for (const auto& [proposer, poll_id] : std::exchange(pending_polls_, {})) {
+    message.mutable_poll_reply()->set_poll_id(poll_id);
+    state_.actions.emplace_back(SendMessage{proposer, message});
+  }
+}
+
+}  // namespace exactsplit
