@@ -109,7 +109,7 @@ struct AnnounceTiles {
 struct ComputeTile {
   StepToken token;
   TileTask task;
-  std::vector<RowRange> shards;  // Disjoint.
+  std::vector<RowRange> shards;  // Disjoint, and at least one.
   bool is_stolen = false;
 };
 

@@ -29,6 +29,10 @@ struct StepLayout {
   // Estimated fractions of the job that are complete before and after this step.
   double progress_begin = 0;
   double progress_end = 0;
+  // Up to this many members share their rows, so that each stealable tile has one table for all of them.
+  uint32_t team_size = 1;
+  // The time to prepare another member's shard and to return its state, in units of counting one tile of that shard.
+  double shard_setup_cost = 4;
 };
 
 struct TileTask {

@@ -7,6 +7,7 @@ from file_faults import FileFaults
 from promise_check.near_tie import create_near_tie_table
 from promise_check.preparation import split_evenly, write_layout
 from promise_check.workload import Case
+from stalled_member import create_stealable_jobs
 from support.reference import run_reference
 
 
@@ -38,3 +39,13 @@ def workload_directory(tmp_path_factory):
     command = [sys.executable, Path(__file__).with_name("check_promises.py"), "prepare", directory]
     subprocess.run([*command, "--long-rows", "1500000"], check=True)
     return directory
+
+
+@pytest.fixture(scope="session")
+def stealable_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("stealable")
+
+
+@pytest.fixture(scope="session")
+def stealable_jobs(stealable_directory):
+    return create_stealable_jobs(stealable_directory)

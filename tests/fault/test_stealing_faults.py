@@ -1,94 +1,118 @@
-"""Faults hit a thief, its victim, or what one returns to the other. FaultCluster checks policies and fingerprints."""
+"""Faults hit a thief, a victim, a teammate, or their messages. FaultCluster checks policies and fingerprints."""
 
 import contextlib
-import json
 import threading
 from dataclasses import replace
 
 import pytest
 from fault_cluster import FaultCluster
-from faults import NODE_FAULTS, duplicate_frame, flip_bit, intercept_frames, throttle_nodes
+from faults import NODE_FAULTS, duplicate_frame, flip_bit, intercept_frames
 from promise_check.preparation import compute_fingerprints, create_stealable_case
 from promise_check.workload import Case
-from proxy import SHARD_STATE, STOLEN_PARTIAL
-from support.program import wait_until
+from proxy import PARTIAL, SHARD_STATE
+from stalled_member import is_grant, run_until_grant, submit_stealable_job
+from support.program import count_phase_steps, wait_until
 
-# Whether the job cites a manifest, which makes the fingerprint's pass its first long step, and the message type.
-STEAL_POINTS = {
-    "freezing_state": (False, SHARD_STATE),
-    "counts": (True, STOLEN_PARTIAL),
-    "fingerprint_state": (True, SHARD_STATE),
-}
+
+def is_shard_state(frame):
+    return frame.get_body_field() == SHARD_STATE and frame.payload
 
 
 @pytest.fixture(scope="module")
-def stealable_case():
-    case = Case("stealable", **create_stealable_case())
-    return replace(case, fingerprint=compute_fingerprints([case])[case.name])
-
-
-def cite_manifest(cluster, case):
-    job_path = cluster.directory / "job.json"
-    job_path.write_text(json.dumps(case.job))
-    manifest = cluster.read_output("manifest", "freeze", job_path, "--cluster", cluster.client.addresses[0]).strip()
-    job = {key: value for key, value in case.job.items() if key != "max_bins"}
-    return replace(case, job=job | {"manifest": manifest})
+def team_case():
+    """Generated rows with strata, whose passes two teams of two members count."""
+    case = Case("teams", **create_stealable_case())
+    fingerprint = compute_fingerprints([case])[case.name]
+    return replace(case, fingerprint=fingerprint, parameters={"team_size": 2, "speculation": True})
 
 
 @contextlib.contextmanager
-def suspend_steal(cluster, case, cites_manifest, body_field):
-    """Throttles two of three members until a thief sends `body_field` with a payload. Blocks and yields that frame."""
+def suspend_first_frame(cluster, predicate, start_job):
+    """Blocks and yields the first frame that satisfies `predicate`, and then waits for the job."""
     frames = []
     release_event = threading.Event()
 
     def block_first_frame(frame):
-        if frame.get_body_field() == body_field and frame.payload:
+        if predicate(frame):
             frames.append(frame)
             if frame is frames[0]:
                 release_event.wait()
 
-    def run_job_until_frame():
-        with throttle_nodes(nodes[1:]):
-            job = cluster.submit_job(case, nodes[0])
-            wait_until(lambda: frames or (cluster.store / "outcomes" / job.job_id).exists())
-        return job
-
-    nodes = cluster.add_nodes(3)
-    case = cite_manifest(cluster, case) if cites_manifest else case
     with intercept_frames(cluster, block_first_frame), contextlib.ExitStack() as stack:
         stack.callback(release_event.set)
-        job = run_job_until_frame()
-        # Stealing depends on measured speeds, so a job may end without it. The restart empties the caches.
-        while not frames:
-            for node in nodes:
-                node.restart_process()
-            job = run_job_until_frame()
+        job = start_job()
+        wait_until(lambda: frames)
         yield frames[0]
     cluster.wait_for_outcome(job)
 
 
+def suspend_steal(cluster, job, file_faults, predicate):
+    nodes = cluster.add_nodes(2) + cluster.add_nodes(1, launcher=file_faults.launcher)
+
+    def start_job():
+        block_reads = file_faults.enable_fault("blocked_read", "*.parquet")
+        return run_until_grant(
+            cluster, nodes[2], job.step_index, block_reads, lambda: submit_stealable_job(cluster, job, nodes[0])
+        )
+
+    def is_selected(frame):
+        has_victim = nodes[2].address in (frame.sender, frame.receiver)
+        return has_victim and frame.get_step_index() == job.step_index and predicate(frame)
+
+    return suspend_first_frame(cluster, is_selected, start_job)
+
+
+def suspend_team(cluster, case, body_field):
+    def is_selected(frame):
+        if frame.get_body_field() != body_field or not frame.payload:
+            return False
+        return count_phase_steps(cluster.nodes[frame.sender].read_log())["level 0"] > 0
+
+    cluster.add_nodes(4)
+    return suspend_first_frame(cluster, is_selected, lambda: cluster.submit_job(case))
+
+
+@pytest.fixture(params=["freezing_state", "grant", "fingerprint_state", "team_counts", "team_state"])
+def suspend_point(request, file_faults):
+    """Returns a function that starts a job on a cluster, and returns the context that blocks and yields its frame."""
+    if request.param.startswith("team"):
+        case = request.getfixturevalue("team_case")
+        return lambda cluster: suspend_team(cluster, case, PARTIAL if request.param == "team_counts" else SHARD_STATE)
+    job = request.getfixturevalue("stealable_jobs")["freezing" if request.param == "freezing_state" else "pass"]
+    predicate = is_grant if request.param == "grant" else is_shard_state
+    return lambda cluster: suspend_steal(cluster, job, file_faults, predicate)
+
+
 @pytest.mark.parametrize("inject_fault", NODE_FAULTS)
-@pytest.mark.parametrize("role", ["sender", "receiver"], ids=["thief", "victim"])
-@pytest.mark.parametrize("point", STEAL_POINTS)
-def test_result_is_exact_after_fault_within_steal(tmp_path, stealable_case, point, role, inject_fault):
+@pytest.mark.parametrize("role", ["sender", "receiver"])
+def test_result_is_exact_after_fault_of_either_member(tmp_path, suspend_point, role, inject_fault):
     with (
         FaultCluster(tmp_path, "proxy") as cluster,
-        suspend_steal(cluster, stealable_case, *STEAL_POINTS[point]) as frame,
+        suspend_point(cluster) as frame,
         inject_fault(cluster.nodes[getattr(frame, role)]),
     ):
         cluster.wait_for_epoch_after(frame.get_epoch())
 
 
 def corrupt_frame(frame):
-    """The thief and the victim then continue in a new epoch, with the state that each still holds."""
-    flip_bit(frame.payload, 835)
+    """Both members then continue in a new epoch, with the state that each still holds."""
+    flip_bit(frame.payload or frame.header, 835)
 
 
 @pytest.mark.parametrize("change_frame", [duplicate_frame, corrupt_frame])
-@pytest.mark.parametrize("point", STEAL_POINTS)
-def test_each_stolen_task_counts_once(tmp_path, stealable_case, point, change_frame):
-    with (
-        FaultCluster(tmp_path, "proxy") as cluster,
-        suspend_steal(cluster, stealable_case, *STEAL_POINTS[point]) as frame,
-    ):
+def test_each_task_counts_once(tmp_path, suspend_point, change_frame):
+    with FaultCluster(tmp_path, "proxy") as cluster, suspend_point(cluster) as frame:
         change_frame(frame)
+
+
+@pytest.mark.parametrize("team_size", [3, 5])
+def test_teams_send_fewer_sums_for_the_same_result(tmp_path, team_case, team_size):
+    with FaultCluster(tmp_path, "proxy") as cluster:
+        partial_counts = []
+        cluster.add_nodes(5)
+        for size in (1, team_size):
+            frames = []
+            with intercept_frames(cluster, frames.append):
+                cluster.run_job(replace(team_case, parameters={"team_size": size, "speculation": False}))
+            partial_counts.append(sum(frame.get_body_field() == PARTIAL for frame in frames))
+        assert partial_counts[1] < partial_counts[0]

@@ -1,76 +1,74 @@
-"""Two of three workers are slow, which is too many to evict, so the third computes some of their tasks."""
+"""One of three members cannot read its input for a while, so the others count its rows. FaultCluster checks policies
+and fingerprints."""
 
-import json
+import contextlib
+import threading
+from urllib.parse import urlsplit
 
 import pyarrow.fs
-import pytest
-from deployment import Deployment, replace_input
-from faults import throttle_process
+from fault_cluster import PORTS, PUBLIC_HOST, FaultCluster
+from proxy import run_proxy
 from s3_servers import ACCESS_KEY, BUCKET, run_minio
-from support.jobs import generate_job
-
-ROW_COUNT = 150_000
-FEATURE_COUNT = 400
+from stalled_member import run_until_grant, submit_stealable_job
 
 
-@pytest.fixture(scope="module")
-def job_directory(tmp_path_factory):
-    return generate_job(tmp_path_factory.mktemp("loans"), ROW_COUNT, FEATURE_COUNT, "--files", 3).parent
-
-
-def assert_stealing_keeps_result(deployment, job, *options):
-    workers = [deployment.start_worker("--failure-timeout", "1s", *options) for _ in range(3)]
-    job = replace_input(job, inventory=workers[0].request_document("/v1/inventories", {"job": job})["digest"])
-    # With a stored manifest, the first long step is the one that also computes the fingerprint.
-    job_file = deployment.directory / "pinned.json"
-    job_file.write_text(json.dumps(job))
-    job["manifest"] = deployment.read_output("manifest", "freeze", job_file, "--cluster", workers[0].address).strip()
-    job.pop("max_bins", None)
-    job["tree"]["max_depth"] = 1
-    with throttle_process(workers[1].process), throttle_process(workers[2].process):
-        job_path = workers[0].submit_job(job, worker_count=3)
-        policy = workers[0].wait_for_result(job_path)
-    status = workers[0].request_document(job_path)
-    report = workers[0].request_document(job_path + "/report")
+def assert_tasks_are_stolen(cluster, job, block_reads, victim_launcher, *options, **input_members):
+    nodes = cluster.add_nodes(2, *options) + cluster.add_nodes(1, *options, launcher=victim_launcher)
+    submitted_job = run_until_grant(
+        cluster,
+        nodes[2],
+        job.step_index,
+        block_reads,
+        lambda: submit_stealable_job(cluster, job, nodes[0], **input_members),
+    )
+    cluster.wait_for_outcome(submitted_job)
+    report = nodes[0].worker.request_document(f"/v1/jobs/{submitted_job.job_id}/report")
     assert sum(worker["stolen_task_seconds"] for worker in report["workers"]) > 0, report
 
-    reference_worker = deployment.start_worker("--pool", "reference", *options)
-    reference_path = reference_worker.submit_job(job)
-    assert policy == reference_worker.wait_for_result(reference_path)
-    assert (
-        status["details"]["data_fingerprint"]
-        == reference_worker.request_document(reference_path)["details"]["data_fingerprint"]
-    )
+
+def test_steals_rows_of_shared_files(tmp_path, stealable_jobs, file_faults):
+    with FaultCluster(tmp_path, "proxy") as cluster:
+        block_reads = file_faults.enable_fault("blocked_read", "*.parquet")
+        assert_tasks_are_stolen(cluster, stealable_jobs["pass"], block_reads, file_faults.launcher)
 
 
-def read_job(job_directory, path):
-    return replace_input(json.loads((job_directory / "job.json").read_text()), paths=[str(path)])
-
-
-def test_steals_generated_rows(tmp_path):
-    job = json.loads(generate_job(tmp_path, ROW_COUNT, FEATURE_COUNT, "--job-only").read_text())
-    with Deployment(tmp_path) as deployment:
-        assert_stealing_keeps_result(deployment, job)
-
-
-def test_steals_rows_of_shared_files(tmp_path, job_directory):
-    with Deployment(tmp_path) as deployment:
-        assert_stealing_keeps_result(deployment, read_job(job_directory, job_directory / "data"))
-
-
-def test_steals_rows_of_local_replicas(tmp_path, job_directory):
-    with Deployment(tmp_path) as deployment:
-        job = replace_input(read_job(job_directory, "local://data"), expected_row_count=ROW_COUNT)
-        assert_stealing_keeps_result(deployment, job, "--data-directory", job_directory)
-
-
-def test_steals_rows_on_s3(tmp_path, job_directory):
-    with run_minio(tmp_path / "minio") as variables, Deployment(tmp_path, variables=variables) as deployment:
-        bucket = pyarrow.fs.S3FileSystem(
-            access_key=ACCESS_KEY,
-            secret_key=ACCESS_KEY,
-            region="us-east-1",
-            endpoint_override=variables["AWS_ENDPOINT_URL"],
+def test_steals_rows_of_local_replicas(tmp_path, stealable_jobs, stealable_directory, file_faults):
+    with FaultCluster(tmp_path, "proxy") as cluster:
+        assert_tasks_are_stolen(
+            cluster,
+            stealable_jobs["pass"],
+            file_faults.enable_fault("blocked_read", "*.parquet"),
+            file_faults.launcher,
+            *["--data-directory", stealable_directory],
+            paths=["local://data"],
         )
-        pyarrow.fs.copy_files(job_directory / "data", f"{BUCKET}/data", destination_filesystem=bucket)
-        assert_stealing_keeps_result(deployment, read_job(job_directory, f"s3://{BUCKET}/data"))
+
+
+def test_steals_rows_on_s3(tmp_path, stealable_jobs, stealable_directory):
+    is_open = threading.Event()
+    is_open.set()
+
+    def forward_requests(source, destination):
+        while data := source.recv(1 << 16):
+            is_open.wait()
+            destination.sendall(data)
+
+    @contextlib.contextmanager
+    def block_requests():
+        is_open.clear()
+        try:
+            yield
+        finally:
+            is_open.set()
+
+    with run_minio(tmp_path / "minio") as variables, FaultCluster(tmp_path, "proxy", variables=variables) as cluster:
+        endpoint = urlsplit(variables["AWS_ENDPOINT_URL"])
+        bucket = pyarrow.fs.S3FileSystem(
+            access_key=ACCESS_KEY, secret_key=ACCESS_KEY, region="us-east-1", endpoint_override=endpoint.geturl()
+        )
+        pyarrow.fs.copy_files(stealable_directory / "data", f"{BUCKET}/data", destination_filesystem=bucket)
+        port = next(PORTS)
+        cluster.enter_context(run_proxy((PUBLIC_HOST, port), (endpoint.hostname, endpoint.port), forward_requests))
+        launcher = ["env", f"AWS_ENDPOINT_URL=http://{PUBLIC_HOST}:{port}"]
+        paths = [f"s3://{BUCKET}/data"]
+        assert_tasks_are_stolen(cluster, stealable_jobs["pass"], block_requests(), launcher, paths=paths)

@@ -1,11 +1,13 @@
-add_library(exactsplit_simulator STATIC model_job.cc model_shard_states.cc random_faults.cc simulated_cluster.cc simulated_worker.cc)
+add_library(exactsplit_simulator STATIC model_job.cc model_shard_states.cc partial_memory.cc random_faults.cc
+  simulated_cluster.cc simulated_worker.cc)
 target_include_directories(exactsplit_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(exactsplit_simulator PUBLIC exactsplit_protocol GTest::gtest_main)
 
 # A run allocates millions of messages. A large thread cache and huge pages halve its time.
 set(malloc_tunables GLIBC_TUNABLES=glibc.malloc.tcache_count=65535:glibc.malloc.hugetlb=1)
 
-add_executable(simulation_test membership_test.cc random_faults_test.cc recovery_test.cc straggler_test.cc)
+add_executable(simulation_test membership_test.cc random_faults_test.cc recovery_test.cc reduction_test.cc
+  straggler_test.cc)
 target_link_libraries(simulation_test PRIVATE exactsplit_simulator)
 
 # Divides the simulation tests that match FILTER among SHARD_COUNT tests, named NAME_<index % 8>_<index / 8>.

@@ -9,7 +9,9 @@ namespace {
 Bytes encode_sum(uint64_t sum) {
   ByteWriter writer;
   writer.write_fixed(sum);
-  return writer.take_bytes();
+  Bytes encoded = writer.take_bytes();
+  encoded.resize(sizeof(sum) + mix_bits(sum) % (ModelJob::kMaxPartialBytes + 1 - sizeof(sum)));
+  return encoded;
 }
 
 uint64_t decode_sum(ByteView bytes) { return ByteReader(bytes).read_fixed<uint64_t>(); }
@@ -30,6 +32,8 @@ PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
   for (uint32_t index = 0; index < tile_count; ++index)
     step.layout.tiles.push_back({index % group_count, kPartialBytes});
   if (tile_count != 0) step.layout.tiles.back().reads_shard_state = decisions.size() % 2 == 1;
+  step.layout.team_size = team_size;
+  step.layout.shard_setup_cost = shard_setup_cost;
   return step;
 }
 

@@ -15,7 +15,11 @@ struct ModelJob {
   uint32_t min_tile_count = 1;
   uint32_t max_tile_count = 0;
   uint32_t group_count = 0;
-  static constexpr uint64_t kPartialBytes = 1000;
+  uint32_t team_size = 1;
+  double shard_setup_cost = 0;
+  // The estimate of an encoded sum's size. Actual sizes vary around it.
+  static constexpr uint64_t kPartialBytes = 12;
+  static constexpr uint64_t kMaxPartialBytes = 15;
 
   // Returns the state that follows `decisions`.
   [[nodiscard]] static uint64_t compute_state(const DecisionLog& decisions);

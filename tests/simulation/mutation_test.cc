@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/reduction/coverage.h"
+#include "simulation/partial_memory.h"
 #include "simulation/random_faults.h"
 
 namespace exactsplit {
@@ -14,30 +15,79 @@ namespace production {
 
 namespace {
 
-enum class Check { kNone, kPlan, kRowCoverage, kTileCoverage, kStolenTask };
+enum class Check {
+  kNone,
+  kPlan,
+  kRowCoverage,
+  kTileCoverage,
+  kGridRowCoverage,
+  kRequest,
+  kReply,
+  kLinkBudget,
+  kMergerBudget
+};
 Check disabled_check = Check::kNone;
 
-bool find_wrong_result(Check check, uint64_t seed_count = 300) {
+// kError means that one of the remaining checks stopped the job.
+enum class Outcome { kExact, kWrongResult, kExcessMemory, kError, kNoProgress };
+
+Outcome run_seed(uint64_t seed) {
+  try {
+    return run_with_random_faults(create_random_options(seed)) ? Outcome::kExact : Outcome::kNoProgress;
+  } catch (const MemoryViolation&) {
+    return Outcome::kExcessMemory;
+  } catch (const SafetyViolation&) {
+    return Outcome::kWrongResult;
+  } catch (const std::exception&) {
+    return Outcome::kError;
+  }
+}
+
+bool find_outcome(Check check, Outcome outcome, uint64_t seed_count = 300) {
   disabled_check = check;
   for (uint64_t seed = 0; seed < seed_count; ++seed) {
-    try {
-      run_with_random_faults(create_random_options(seed));
-    } catch (const SafetyViolation& violation) {
-      fmt::println("seed={}: {}", seed, violation.what());
-      return true;
-    } catch (const std::exception&) {
-      EXPECT_NE(check, Check::kNone) << "seed=" << seed;  // One of the remaining checks stopped the job.
-    }
+    if (run_seed(seed) != outcome) continue;
+    fmt::println("seed={}", seed);
+    return true;
   }
   return false;
 }
 
-TEST(MutationTest, FindsNoWrongResultWithAllChecks) { EXPECT_FALSE(find_wrong_result(Check::kNone)); }
+TEST(MutationTest, FinishesExactlyWithAllChecks) {
+  disabled_check = Check::kNone;
+  for (uint64_t seed = 0; seed < 300; ++seed) EXPECT_EQ(run_seed(seed), Outcome::kExact) << "seed=" << seed;
+}
+
 // Row coverage also rejects most sums of another plan, so few seeds give a wrong result.
-TEST(MutationTest, FindsWrongResultWithoutPlanCheck) { EXPECT_TRUE(find_wrong_result(Check::kPlan, 6000)); }
-TEST(MutationTest, FindsWrongResultWithoutRowCoverage) { EXPECT_TRUE(find_wrong_result(Check::kRowCoverage)); }
-TEST(MutationTest, FindsWrongResultWithoutTileCoverage) { EXPECT_TRUE(find_wrong_result(Check::kTileCoverage)); }
-TEST(MutationTest, FindsWrongResultWithoutStolenTaskCheck) { EXPECT_TRUE(find_wrong_result(Check::kStolenTask)); }
+TEST(MutationTest, FindsWrongResultWithoutPlanCheck) {
+  EXPECT_TRUE(find_outcome(Check::kPlan, Outcome::kWrongResult, 6000));
+}
+
+TEST(MutationTest, FindsWrongResultWithoutRowCoverage) {
+  EXPECT_TRUE(find_outcome(Check::kRowCoverage, Outcome::kWrongResult));
+}
+
+TEST(MutationTest, FindsWrongResultWithoutTileCoverage) {
+  EXPECT_TRUE(find_outcome(Check::kTileCoverage, Outcome::kWrongResult));
+}
+
+TEST(MutationTest, FindsMissingRowsWithoutGridRowCoverage) {
+  EXPECT_TRUE(find_outcome(Check::kGridRowCoverage, Outcome::kError));
+}
+
+TEST(MutationTest, FindsLostTasksWithoutRequestCheck) {
+  EXPECT_TRUE(find_outcome(Check::kRequest, Outcome::kNoProgress));
+}
+
+TEST(MutationTest, FindsRepeatedRowsWithoutReplyCheck) { EXPECT_TRUE(find_outcome(Check::kReply, Outcome::kError)); }
+
+TEST(MutationTest, FindsExcessMemoryWithoutLinkBudget) {
+  EXPECT_TRUE(find_outcome(Check::kLinkBudget, Outcome::kExcessMemory));
+}
+
+TEST(MutationTest, FindsExcessMemoryWithoutMergerBudget) {
+  EXPECT_TRUE(find_outcome(Check::kMergerBudget, Outcome::kExcessMemory));
+}
 
 }  // namespace
 
@@ -45,12 +95,30 @@ bool is_from_plan(const wire::Message& message, const Plan& plan) {
   return disabled_check == Check::kPlan || production::exactsplit::is_from_plan(message, plan);
 }
 
-bool is_task_pending(const RangeSet& pending_rows, RowRange shard) {
-  return disabled_check == Check::kStolenTask || production::exactsplit::is_task_pending(pending_rows, shard);
+bool covers_grid_row(const RangeSet& merged_rows, const RangeSet& grid_row_input) {
+  return disabled_check == Check::kGridRowCoverage ||
+         production::exactsplit::covers_grid_row(merged_rows, grid_row_input);
 }
 
-bool is_first_partial(const RangeSet& merged_senders, Slot sender) {
-  return disabled_check == Check::kRowCoverage || production::exactsplit::is_first_partial(merged_senders, sender);
+bool is_new_request(uint32_t last_request_id, uint32_t request_id) {
+  return disabled_check == Check::kRequest || production::exactsplit::is_new_request(last_request_id, request_id);
+}
+
+bool is_awaited_reply(uint32_t awaited_request_id, uint32_t request_id) {
+  return disabled_check == Check::kReply || production::exactsplit::is_awaited_reply(awaited_request_id, request_id);
+}
+
+bool fits_in_link_budget(uint64_t size_bytes, uint64_t budget_bytes) {
+  return disabled_check == Check::kLinkBudget || production::exactsplit::fits_in_link_budget(size_bytes, budget_bytes);
+}
+
+bool fits_in_merger_budget(uint64_t size_bytes, uint64_t budget_bytes) {
+  return disabled_check == Check::kMergerBudget ||
+         production::exactsplit::fits_in_merger_budget(size_bytes, budget_bytes);
+}
+
+bool is_first_partial(const RangeSet& merged_ids, uint32_t partial_id) {
+  return disabled_check == Check::kRowCoverage || production::exactsplit::is_first_partial(merged_ids, partial_id);
 }
 
 bool are_rows_disjoint(const RangeSet& merged_rows, const RangeSet& added_rows) {

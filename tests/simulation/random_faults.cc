@@ -62,16 +62,20 @@ void inject_random_fault(SimulatedCluster& cluster) {
 SimulationOptions create_random_options(uint64_t seed) {
   std::mt19937_64 random(~seed);
   const auto draw_up_to = [&random](uint32_t maximum) { return static_cast<uint32_t>(1 + random() % maximum); };
-  return {.seed = seed,
-          .machine_count = draw_up_to(1U << draw_up_to(6)),
-          .radix = 1 + draw_up_to(8),
-          .window_tile_count = draw_up_to(12),
-          .job = {.row_count = draw_up_to(4) == 1 ? draw_up_to(40) : uint64_t{draw_up_to(40'000)} * 1'000'003,
-                  .step_count = draw_up_to(6),
-                  .max_tile_count = draw_up_to(48),
-                  .group_count = draw_up_to(32)},
-          .tile_seconds = 0.02 * draw_up_to(10),
-          .replica_count = draw_up_to(4) == 1 ? draw_up_to(3) : 0};
+  SimulationOptions options{
+      .seed = seed,
+      .machine_count = draw_up_to(1U << draw_up_to(6)),
+      .radix = 1 + draw_up_to(8),
+      .window_tile_count = draw_up_to(12),
+      .job = {.row_count = draw_up_to(4) == 1 ? draw_up_to(40) : uint64_t{draw_up_to(40'000)} * 1'000'003,
+              .step_count = draw_up_to(6),
+              .max_tile_count = draw_up_to(48),
+              .group_count = draw_up_to(32)},
+      .tile_seconds = 0.02 * draw_up_to(10),
+      .replica_count = draw_up_to(4) == 1 ? draw_up_to(3) : 0};
+  options.job.team_size = draw_up_to(2) == 1 ? 1 : draw_up_to(8);
+  options.job.shard_setup_cost = draw_up_to(2) - 1;
+  return options;
 }
 
 bool run_with_random_faults(const SimulationOptions& options) {

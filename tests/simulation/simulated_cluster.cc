@@ -67,7 +67,7 @@ void SimulatedCluster::send_message(const SimulatedWorker& sender, SendMessage a
   const auto [contact, is_new] = contacts[from].try_emplace(to, now);
   if (is_new && is_remote && network.max_connect_time > 0) contact->second += draw_number(network.max_connect_time);
   if (is_new) contacts[to][from] = contact->second;
-  if (action.message.has_stolen_partial()) ++returned_task_count;
+  ++message_counts[action.message.body_case()];
   const Seconds queue_delay =
       std::max(contact->second - now, is_bulk_message(action.message) ? workers[from]->reserve_uplink() : 0);
   if (is_remote && draw_number() < network.loss_probability) {

@@ -28,6 +28,7 @@ struct SimulationOptions {
   size_t replica_count = 0;     // Machines that can read each row. 0 means all.
   uint32_t shards_per_machine = 3;
   Seconds merge_seconds = 0;  // Of the compute thread, for each merged partial sum.
+  Seconds table_seconds = 0;  // For each task, however few rows it has.
 };
 
 struct NetworkConditions {
@@ -80,7 +81,9 @@ class SimulatedCluster {
   size_t computed_tile_count = 0;
   size_t finalized_tile_count = 0;
   size_t stolen_task_count = 0;
-  size_t returned_task_count = 0;
+  size_t prepared_shard_count = 0;  // The sum over steps and members of the shards that each counted.
+  std::map<wire::Message::BodyCase, size_t> message_counts;
+  size_t merge_count = 0;
   size_t missing_state_count = 0;  // Tasks whose shard state a tile needed and its member lacked.
   // By machine: those that it has exchanged a message with, and when their connection opened.
   std::vector<std::map<size_t, Seconds>> contacts;

@@ -15,7 +15,8 @@ SimulatedWorker::SimulatedWorker(SimulatedCluster& cluster, size_t machine, Inca
     : identity{incarnation, fmt::format("m{:04}:1", machine), fmt::format("m{:04}:2", machine)},
       cluster_(cluster),
       machine_(machine),
-      tick_time_(cluster.now) {}
+      tick_time_(cluster.now),
+      partial_memory_(cluster.options.window_tile_count * ModelJob::kPartialBytes) {}
 
 void SimulatedWorker::start_timers() {
   cluster_.store.leases[identity.incarnation] = {identity, cluster_.now};
@@ -41,7 +42,8 @@ void SimulatedWorker::schedule_reply(Seconds delay, Event reply) {
 }
 
 void SimulatedWorker::schedule_result(Seconds delay, StepToken token, TaskResult result) {
-  schedule_reply(delay, [token, result = std::move(result)](Participant& participant) {
+  schedule_reply(delay, [this, token, result = std::move(result)](Participant& participant) {
+    partial_memory_.record_result(token, result);
     participant.handle_task_result(token, result);
   });
 }
@@ -104,7 +106,8 @@ void SimulatedWorker::drain_worker() {
 
 void SimulatedWorker::receive_message(std::shared_ptr<ReceivedMessage> received) {
   schedule_event(0, [this, received = std::move(received)] {
-    const auto handle_message = [&received](Participant& participant) {
+    const auto handle_message = [this, &received](Participant& participant) {
+      partial_memory_.record_arrival(*received);
       participant.handle_message(received.use_count() == 1 ? std::move(*received) : *received);
     };
     update_participant(handle_message, can_create_participant(received->message));
@@ -132,6 +135,7 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                            }});
     queued_tasks_.clear();
     retained_tiles_.clear();
+    partial_memory_.clear_usage();
   }
   event(*participant_);
   for (Action& action : participant_->take_actions()) {
@@ -140,13 +144,19 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
   if (participant_->get_status() != Participant::Status::kActive) participant_.reset();
 }
 
-void SimulatedWorker::perform_action(SendMessage& action) { cluster_.send_message(*this, std::move(action)); }
+void SimulatedWorker::perform_action(SendMessage& action) {
+  partial_memory_.record_departure(action);
+  cluster_.send_message(*this, std::move(action));
+}
 
 void SimulatedWorker::perform_action(const BeginEpoch& /*action*/) { queued_tasks_.clear(); }
 
 void SimulatedWorker::perform_action(const PrepareStep& action) {
   cluster_.check_decisions(action.decisions);
-  if (std::exchange(step_index_, action.token.step_index) != action.token.step_index) shard_states_ = {};
+  if (std::exchange(step_index_, action.token.step_index) != action.token.step_index) {
+    shard_states_ = {};
+    prepared_shards_.clear();
+  }
   state_ = ModelJob::compute_state(action.decisions);
   const PreparedStep step = cluster_.options.job.prepare_step(action.decisions);
   layouts_[action.token.step_index] = step.layout;
@@ -155,46 +165,53 @@ void SimulatedWorker::perform_action(const PrepareStep& action) {
   });
 }
 
-Seconds SimulatedWorker::compute_task_seconds(RowRange shard) {
+Seconds SimulatedWorker::draw_task_time(RowRange shard, double cost) {
   const SimulationOptions& options = cluster_.options;
   const uint64_t share_count =
       std::min<uint64_t>(options.machine_count, options.job.row_count);  // A row is indivisible.
   const double share = static_cast<double>(shard.size() * share_count) / static_cast<double>(options.job.row_count);
-  return options.tile_seconds * share * slowdown * (0.95 + cluster_.draw_number(0.1));
-}
-
-Bytes SimulatedWorker::compute_partial(const TileTask& task, RowRange shard, Seconds& seconds) {
-  seconds += compute_task_seconds(shard);
-  shard_states_.add_tiles(shard, RangeSet({task.tile_index, task.tile_index + 1}));
-  return ModelJob::compute_partial(state_, task, shard);
+  return options.tile_seconds * cost * share * slowdown * (0.95 + cluster_.draw_number(0.1));
 }
 
 void SimulatedWorker::perform_action(const ComputeTile& action) {
   ++(action.is_stolen ? cluster_.stolen_task_count : cluster_.computed_tile_count);
   TileComputed result{action.task.tile_index, action.shards};
+  Seconds seconds = cluster_.options.table_seconds * slowdown;
   const std::vector<TileLayout>& tiles = layouts_.at(step_index_).tiles;
   for (const RowRange shard : action.shards) {
     if (!RangeSet(shard).compute_difference(list_readable_rows()).empty()) {
       throw SafetyViolation(fmt::format("machine={} cannot read rows {}", machine_, RangeSet(shard).to_string()));
     }
-    result.partials.push_back(compute_partial(action.task, shard, result.seconds));
+    // The other half of the setup cost is the transfer of the shard's state.
+    const bool is_new = prepared_shards_.insert(shard).second;
+    cluster_.prepared_shard_count += is_new ? 1 : 0;
+    seconds += draw_task_time(shard, is_new ? 1 + cluster_.options.job.shard_setup_cost / 2 : 1);
+    shard_states_.add_tiles(shard, RangeSet({result.tile_index, result.tile_index + 1}));
+    result.partials.push_back(ModelJob::compute_partial(state_, action.task, shard));
     if (tiles[result.tile_index].reads_shard_state) {
       const uint64_t missing_count = shard_states_.count_missing_tiles(shard, tiles.size());
       cluster_.missing_state_count += missing_count;
-      result.seconds += kRebuildCost * static_cast<double>(missing_count) * compute_task_seconds(shard);
+      seconds += draw_task_time(shard, kRebuildCost * static_cast<double>(missing_count));
     }
   }
-  enqueue_task(action.task.tile_index, {action.token, result.seconds, std::move(result)});
+  // A task may return several sums.
+  const size_t kept_count = result.tile_index % 4 == 0 && result.partials.size() > 1 ? 1 : 0;
+  const Bytes sum = ModelJob::merge_partials(std::span(result.partials).subspan(kept_count));
+  result.partials.resize(kept_count);
+  result.partials.push_back(sum);
+  enqueue_task(action.task.tile_index, {action.token, seconds, std::move(result)});
 }
 
 void SimulatedWorker::perform_action(const ExportShardState& action) {
   const Bytes state = shard_states_.export_state(action.shard);
-  schedule_result(cluster_.draw_number(0.02), action.token, ShardStateExported{action.shard, state});
+  enqueue_task(0, {action.token, draw_task_time(action.shard, cluster_.options.job.shard_setup_cost / 4),
+                   ShardStateExported{action.shard, state}});
 }
 
 void SimulatedWorker::perform_action(const ImportShardState& action) {
   shard_states_.import_state(action.shard, action.state);
-  schedule_result(cluster_.draw_number(0.02), action.token, ShardStateImported{});
+  enqueue_task(
+      0, {action.token, draw_task_time(action.shard, cluster_.options.job.shard_setup_cost / 4), ShardStateImported{}});
 }
 
 void SimulatedWorker::perform_action(const SplitShardState& action) {
@@ -217,8 +234,8 @@ void SimulatedWorker::perform_action(const MergeShardState& action) {
 
 void SimulatedWorker::perform_action(const RebuildShardState& action) {
   shard_states_.add_tiles(action.shard, action.tiles);
-  enqueue_task(
-      0, {action.token, kRebuildCost * static_cast<double>(action.tiles.size()) * compute_task_seconds(action.shard)});
+  enqueue_task(0,
+               {action.token, draw_task_time(action.shard, kRebuildCost * static_cast<double>(action.tiles.size()))});
 }
 
 void SimulatedWorker::perform_action(const ListWorkers& /*action*/) {
@@ -238,6 +255,8 @@ void SimulatedWorker::schedule_merge(Seconds delay, StepToken token, uint32_t ti
 }
 
 void SimulatedWorker::perform_action(const MergeTile& action) {
+  ++cluster_.merge_count;
+  partial_memory_.record_inputs(action.token, action.task.tile_index, action.partials);
   schedule_merge(cluster_.draw_number(0.005), action.token, action.task.tile_index, action.partials.size(),
                  TileMerged{action.task.tile_index, ModelJob::merge_partials(action.partials)});
 }
@@ -256,6 +275,7 @@ void SimulatedWorker::perform_action(const FinalizeTile& action) {
                           cluster_.draw_number() < 0.9};
   if (result.retained_state) retained_tiles_.emplace(step_index, action.task.tile_index);
   ++cluster_.finalized_tile_count;
+  partial_memory_.record_inputs(action.token, action.task.tile_index, action.partials);
   schedule_merge(cluster_.draw_number(0.02), action.token, action.task.tile_index, action.partials.size(),
                  TileFinalized{action.task.tile_index, result});
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "simulation/model_shard_states.h"
+#include "simulation/partial_memory.h"
 #include "simulation/simulated_cluster.h"
 
 namespace exactsplit {
@@ -50,9 +51,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void run_next_task();
   // Schedules the result of a merge or finalization of `partial_count` sums.
   void schedule_merge(Seconds delay, StepToken token, uint32_t tile_index, size_t partial_count, TaskResult result);
-  Seconds compute_task_seconds(RowRange shard);
-  // Returns the partial sum, and adds its time to `seconds`.
-  Bytes compute_partial(const TileTask& task, RowRange shard, Seconds& seconds);
+  // Returns the time of `cost` tiles over `shard`.
+  Seconds draw_task_time(RowRange shard, double cost);
   [[nodiscard]] RangeSet list_readable_rows() const;
   void handle_tick();
   void update_participant(const Event& event, bool may_create);
@@ -84,12 +84,14 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   Seconds tick_time_;
   Seconds next_scan_time_ = 0;
   Seconds uplink_end_time_ = 0;
+  PartialMemory partial_memory_;
   std::multimap<uint32_t, ComputeTask> queued_tasks_;
   bool is_computing_ = false;
   Seconds task_seconds_ = 0;
   std::shared_ptr<Participant> participant_;
   uint32_t step_index_ = 0;
   ModelShardStates shard_states_;
+  std::set<RowRange> prepared_shards_;  // In this step.
   uint64_t state_ = 0;
   std::map<uint32_t, StepLayout> layouts_;                  // By step index.
   std::set<std::pair<uint32_t, uint32_t>> retained_tiles_;  // Step index and tile index.

@@ -30,8 +30,7 @@ Seconds measure_job(SimulatedCluster& cluster) {
 Seconds measure_lost_time(SimulatedCluster& cluster) {
   SimulatedCluster healthy_cluster(cluster.options);
   const Seconds lost_time = measure_job(cluster) - measure_job(healthy_cluster);
-  fmt::println("lost {:.2f} s in {} epochs; {} tasks stolen, {} returned", lost_time, cluster.store.plans.size(),
-               cluster.stolen_task_count, cluster.returned_task_count);
+  fmt::println("lost {:.2f} s in {} epochs", lost_time, cluster.store.plans.size());
   return lost_time;
 }
 
@@ -40,71 +39,8 @@ void stall_in_bursts(SimulatedCluster& cluster, size_t machine) {
   cluster.schedule_event(2.5, [&cluster, machine] { stall_in_bursts(cluster, machine); });
 }
 
-void alternate_speed(SimulatedCluster& cluster, size_t machine) {
-  cluster.workers[machine]->slowdown = cluster.draw_number() < 0.5 ? 0.75 : 1.5;  // The mean speed is 1.
-  cluster.schedule_event(cluster.draw_number(10), [&cluster, machine] { alternate_speed(cluster, machine); });
-}
-
 size_t count_max_contacts(const SimulatedCluster& cluster) {
   return std::ranges::max(cluster.contacts, {}, [](const auto& contacts) { return contacts.size(); }).size();
-}
-
-TEST(StealingTest, StealsNothingAmongEqualMembers) {
-  SimulatedCluster cluster(create_options(25));
-  measure_job(cluster);
-  EXPECT_EQ(cluster.stolen_task_count, 0);
-}
-
-TEST(StealingTest, BalancesAMemberOfHalfTheSpeedWithoutANewPlan) {
-  for (const size_t replica_count : {0, 3}) {
-    SimulationOptions options = create_options(25);
-    options.replica_count = replica_count;
-    SimulatedCluster cluster(options);
-    cluster.workers[3]->slowdown = 2;
-    // Without stealing it loses 20 s. Three members that share its rows perfectly lose 4 s.
-    EXPECT_LT(measure_lost_time(cluster), replica_count == 0 ? 2 : 6);
-    EXPECT_EQ(cluster.store.plans.size(), 1);
-    EXPECT_EQ(cluster.missing_state_count, 0);
-  }
-}
-
-TEST(StealingTest, StealsNothingWithoutReplicas) {
-  SimulationOptions options = create_options(9);
-  options.replica_count = 1;
-  SimulatedCluster cluster(options);
-  cluster.workers[3]->slowdown = 2;
-  measure_job(cluster);
-  EXPECT_EQ(cluster.stolen_task_count, 0);
-}
-
-TEST(StealingTest, BalancesAStepThatFitsInTheCreditWindow) {
-  SimulationOptions options = create_options(25);
-  options.window_tile_count = 200;
-  SimulatedCluster cluster(options);
-  cluster.workers[3]->slowdown = 2;
-  EXPECT_LT(measure_lost_time(cluster), 3);
-  EXPECT_EQ(cluster.returned_task_count, cluster.stolen_task_count);
-  EXPECT_EQ(cluster.missing_state_count, 0);
-}
-
-TEST(StealingTest, FollowsSpeedsThatChangeWithinAStep) {
-  SimulatedCluster cluster(create_options());
-  for (size_t machine = 0; machine < cluster.workers.size(); ++machine) alternate_speed(cluster, machine);
-  EXPECT_LT(measure_lost_time(cluster), 3);
-  EXPECT_EQ(cluster.store.plans.size(), 1);
-  EXPECT_EQ(cluster.missing_state_count, 0);
-}
-
-TEST(StealingTest, ReturnsShardStateOfAnEarlierEpoch) {
-  SimulatedCluster cluster(create_options(25));
-  cluster.run_until([&] { return cluster.decision_count == 1; }, 60);
-  cluster.workers[3]->slowdown = 2;
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.finalized_tile_count > 320; }, 60));
-  ASSERT_GT(cluster.stolen_task_count, 0);
-  cluster.workers[5]->report_connection_failure(cluster.workers[6]->identity.incarnation, /*is_terminated=*/false);
-  measure_job(cluster);
-  EXPECT_EQ(cluster.store.plans.size(), 2);
-  EXPECT_EQ(cluster.missing_state_count, 0);
 }
 
 // The parameter is the machine that fails: the root, a relay of the root's polls, or a leaf.

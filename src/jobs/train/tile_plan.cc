@@ -10,8 +10,6 @@
 namespace exactsplit {
 namespace {
 
-// Row classes, nodes, segments and fingerprint sums.
-constexpr uint64_t kShardStateBytesPerRow = 24;
 // Scoring time follows the node count, so small batches spread it over the owner's threads. With too few columns and
 // shards for the threads, batches are smaller still.
 constexpr uint64_t kMinNodeSetLimit = 64;

@@ -10,6 +10,9 @@
 
 namespace exactsplit {
 
+// Row classes, nodes, segments and fingerprint sums.
+inline constexpr uint64_t kShardStateBytesPerRow = 24;
+
 // Nodes that must be in the same tile, such as two siblings.
 struct NodeSetSize {
   uint64_t node_count = 0;

@@ -5,6 +5,7 @@
 #include "jobs/train/cutoff_builder.h"
 #include "jobs/train/fingerprint_step.h"
 #include "jobs/train/policy_nodes.h"
+#include "jobs/train/team_size.h"
 #include "jobs/train/tree_builder.h"
 #include "model/job.h"
 #include "model/json_field.h"
@@ -21,7 +22,7 @@ constexpr double kTreeEndProgress = 0.99;
 Speculation parse_speculation(const nlohmann::json& parameters) {
   if (parameters.is_null()) return Speculation::kAutomatic;
   const JsonField field(parameters, "parameters");
-  field.check_keys({"speculation"});
+  field.check_keys({"speculation", "team_size"});
   const std::optional<JsonField> member = field.find_member("speculation");
   if (!member) return Speculation::kAutomatic;
   return member->get_boolean() ? Speculation::kAlways : Speculation::kNever;
@@ -142,7 +143,10 @@ class TrainProgram final : public StagedProgram {
 
 }  // namespace
 
-void validate_train_request(const nlohmann::json& parameters, const Job& /*job*/) { parse_speculation(parameters); }
+void validate_train_request(const nlohmann::json& parameters, const Job& /*job*/) {
+  parse_speculation(parameters);
+  parse_team_size(parameters);
+}
 
 std::unique_ptr<JobProgram> create_train_program(const JobContext& context) {
   return std::make_unique<TrainProgram>(context);

@@ -1,10 +1,13 @@
 #pragma once
 
-#include <vector>
+#include <deque>
+#include <map>
 
 #include "protocol/job_history.h"
+#include "protocol/reduction/shard_state_exchange.h"
 #include "protocol/reduction/task_granter.h"
 #include "protocol/reduction/task_stealer.h"
+#include "protocol/reduction/tile_merger.h"
 
 namespace exactsplit {
 
@@ -16,11 +19,8 @@ struct EpochContext {
   MemberResources resources;
 };
 
-// Moves one member's partial sums up the reduction trees of one step's unfinished tiles, in one epoch.
-//
-// Flow control: tiles start in their global order, while the tiles from the lowest unacknowledged one onward fit in the
-// plan's credit_bytes. A parent acknowledges a tile when it has merged it. The lowest tile always starts, so credits
-// cannot deadlock, and a merger receives only tiles within one window of its lowest unmerged tile. Not thread-safe.
+// One member's part in the unfinished tiles of one step, in one epoch: it counts its own and stolen tasks, sends each
+// result to the tile's merger in its grid row, and merges other tiles. Not thread-safe.
 class TileReducer {
  public:
   // `context` must outlive the reducer. `start` lists the tiles to skip and the retained groups.
@@ -28,28 +28,27 @@ class TileReducer {
   TileReducer(const TileReducer&) = delete;
   TileReducer& operator=(const TileReducer&) = delete;
 
-  // Takes a Heartbeat, a Partial, a Credit or a message of task stealing. Duplicates, and tiles that this epoch skips,
-  // are ignored.
+  // Takes a Heartbeat, or a message about partial sums, stolen tasks or shard state. Duplicates, and tiles that this
+  // epoch skips, are ignored.
   void handle_message(Slot sender, const wire::Message& message, Bytes payload);
   void handle_result(TaskResult result);
   void advance_time(Seconds elapsed);
 
-  // True when every tile that another member owns has been sent toward it.
-  [[nodiscard]] bool has_sent_all_tiles() const { return unsent_count_ == 0; }
-  [[nodiscard]] size_t get_unacknowledged_count() const { return tiles_.size() - window_begin_; }
-  [[nodiscard]] bool has_tiles_beyond_window() const { return window_end_ < tiles_.size(); }
+  // True when the member has no task left, and has sent every sum that another member needs.
+  [[nodiscard]] bool has_sent_all_tiles() const;
+  // Returns the number of tiles from the lowest one that this member has yet to count.
+  [[nodiscard]] size_t get_unacknowledged_count() const {
+    return schedule_.tiles.size() - tasks_.get_lowest_position();
+  }
+  [[nodiscard]] bool has_tiles_beyond_window() const { return tasks_.is_window_full(); }
   [[nodiscard]] bool has_pending_task() const;
   [[nodiscard]] Seconds estimate_backlog() const { return granter_.estimate_backlog(); }
 
  private:
-  struct Tile {
-    TileTask task;
-    uint64_t credit_bytes = 0;
-    const TreeLinks* links = nullptr;
-    size_t missing_input_count = 0;
-    bool is_acknowledged = false;
-    RangeSet senders;
+  // The result of a task that must become one partial before it is sent.
+  struct LocalMerge {
     PartialSums sums;
+    std::function<void()> release;
   };
 
   void apply_result(TileComputed result);
@@ -58,28 +57,20 @@ class TileReducer {
   void apply_result(ShardStateExported result);
   void apply_result(ShardStateImported result);
 
-  Tile* find_tile(uint32_t tile_index);
-  // Starts the tasks and sends the sums that the last event has made possible.
+  void start_local_merge(size_t position);
+  void send_result(size_t position, PartialSums sums);
+  // Starts the tasks and sends the messages that the last event has made possible.
   void advance_tiles();
-  void advance_window();
-  void handle_partial(Slot sender, const wire::Partial& partial, Bytes payload);
-  void add_input(Tile& tile, Slot sender, PartialSums sums);
-  void send_partial(Tile& tile, Bytes partial);
-  void send_credits(const Tile& tile);
 
-  StepToken token_;
-  PeerLinks& links_;
-  ActionQueue& actions_;
   const JobHistory& history_;
+  StepSchedule schedule_;
+  ShardStateExchange states_;
   TileTasks tasks_;
   TaskGranter granter_;
   TaskStealer stealer_;
-  std::vector<Tile> tiles_;  // By position.
-  size_t window_begin_ = 0;
-  size_t window_end_ = 0;
-  uint64_t window_bytes_ = 0;
-  size_t unsent_count_ = 0;
-  size_t pending_merge_count_ = 0;  // Includes finalizations.
+  PartialSender sender_;
+  TileMerger merger_;
+  std::map<size_t, std::deque<LocalMerge>> local_merges_;  // By position. The first of each is running.
 };
 
 }  // namespace exactsplit

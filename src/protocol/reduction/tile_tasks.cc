@@ -3,127 +3,148 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/reduction/coverage.h"
-
 namespace exactsplit {
 namespace {
 
-// Enough to keep the threads busy until the protocol's thread starts further tasks.
-constexpr size_t kRunningTasksPerThread = 4;
-constexpr size_t kMinRunningTileCount = 2;
+// Both keep the threads busy until the protocol's thread starts further tasks.
+constexpr size_t kRunningTasksPerThread = 2;
+constexpr size_t kRunningShardsPerThread = 4;
 constexpr Seconds kSpeedDecayTime = 1;
-constexpr Seconds kMinMeasuredTime = 0.1;
-
-bool is_stealable(const TileLayout& tile) { return tile.is_stealable && !tile.reads_shard_state; }
 
 }  // namespace
 
-TileTasks::TileTasks(StepToken token, const std::vector<ScheduledTile>& tiles, const MemberResources& resources,
-                     bool has_peers, ActionQueue& actions)
-    : token_(token),
-      resources_(resources),
-      actions_(actions),
-      max_running_task_count_(has_peers ? kRunningTasksPerThread * resources.thread_count : SIZE_MAX) {
-  AnnounceTiles announcement{.shards = resources.shards};
-  uint64_t row_count = 0;
-  for (const RowRange& shard : resources.shards) row_count += shard.size();
-  for (const ScheduledTile& tile : tiles) {
-    tiles_.push_back({.schedule = tile, .own_row_count = row_count});
-    uses_shard_state_ |= tile.layout.reads_shard_state;
-    if (is_stealable(tile.layout)) stealable_end_ = tiles_.size();
-    announcement.tile_indices.push_back(tile.task.tile_index);
+std::vector<RowRange> select_shards(std::span<const RowRange> shards, const RangeSet& rows) {
+  std::vector<RowRange> selected;
+  std::ranges::copy_if(shards, std::back_inserter(selected),
+                       [&](RowRange shard) { return rows.contains(shard.begin); });
+  return selected;
+}
+
+TileTasks::TileTasks(const StepSchedule& schedule, std::function<void(std::span<const RowRange>)> handle_start)
+    : schedule_(schedule), handle_start_(std::move(handle_start)) {
+  const Slot slot = schedule.links.get_slot();
+  RangeSet team_rows;
+  for (const Slot member : schedule.team.get_members()) {
+    team_rows.insert(schedule.team.get_member_rows(member));
+    std::ranges::copy(schedule.links.get_plan().list_shards(member, schedule.resources.max_shard_rows),
+                      std::back_inserter(shards_));
   }
-  actions_.emplace_back(std::move(announcement));
-}
-
-std::optional<size_t> TileTasks::find_position(uint32_t tile_index) const {
-  const auto get_index = [](const Tile& tile) { return tile.schedule.task.tile_index; };
-  const auto tile = std::ranges::lower_bound(tiles_, tile_index, {}, get_index);
-  if (tile == tiles_.end() || get_index(*tile) != tile_index) return std::nullopt;
-  return tile - tiles_.begin();
-}
-
-size_t TileTasks::count_own_tasks(const Tile& tile) const {
-  return resources_.shards.size() - tile.given_shards.size();
-}
-
-void TileTasks::start_tasks(bool has_shard_state) {
-  for (; next_position_ < window_end_; ++next_position_) {
-    const Tile& tile = tiles_[next_position_];
-    if (running_tile_count_ >= kMinRunningTileCount && running_task_count_ >= max_running_task_count_) return;
-    if (tile.schedule.layout.reads_shard_state && !has_shard_state) return;
-    ++running_tile_count_;
-    running_task_count_ += count_own_tasks(tile);
-    ComputeTile action{token_, tile.schedule.task};
-    for (size_t index = 0; index < resources_.shards.size(); ++index) {
-      if (!tile.given_shards.contains(index)) action.shards.push_back(resources_.shards[index]);
+  AnnounceTiles announcement{.shards = shards_};
+  for (size_t position = 0; position < schedule.tiles.size(); ++position) {
+    max_result_bytes_ = std::max(max_result_bytes_, estimate_result_size(position));
+    CountingTask task{position};
+    if (!is_stealable(task)) {
+      task.rows = schedule.team.get_member_rows(slot);
+    } else if (schedule.team.find_counting_member(schedule.tiles[position].layout.group_index) == slot) {
+      task.rows = team_rows;
     }
-    actions_.emplace_back(std::move(action));
+    if (task.rows.empty()) continue;
+    announcement.tile_indices.push_back(schedule.tiles[position].task.tile_index);
+    queue_.push_back(std::move(task));
+  }
+  schedule.actions.emplace_back(std::move(announcement));
+}
+
+size_t TileTasks::get_next_position() const { return queue_.empty() ? schedule_.tiles.size() : queue_[0].position; }
+
+size_t TileTasks::get_lowest_position() const {
+  return has_running_task() ? std::min(*running_positions_.begin(), get_next_position()) : get_next_position();
+}
+
+bool TileTasks::is_stealable(const CountingTask& task) const {
+  const TileLayout& tile = schedule_.tiles[task.position].layout;
+  return tile.is_stealable && !tile.reads_shard_state;
+}
+
+bool TileTasks::has_stealable_task() const {
+  return std::ranges::any_of(queue_, [this](const CountingTask& task) { return is_stealable(task); });
+}
+
+bool TileTasks::has_free_capacity() const {
+  const size_t thread_count = schedule_.resources.thread_count;
+  return schedule_.links.get_peer_count() == 0 || running_positions_.size() < kRunningTasksPerThread * thread_count ||
+         running_shards_.size() < kRunningShardsPerThread * thread_count;
+}
+
+uint64_t TileTasks::estimate_result_size(size_t position) const {
+  return schedule_.tiles.at(position).layout.partial_bytes;
+}
+
+// All charged tasks precede the queued ones, so the lowest unfinished tile can always start.
+bool TileTasks::is_window_full() const {
+  return !queue_.empty() && has_charge() &&
+         charged_bytes_ + estimate_result_size(queue_[0].position) > schedule_.get_window_bytes();
+}
+
+size_t TileTasks::count_stealing_credits() const {
+  const uint64_t limit = schedule_.get_stealing_window_bytes();
+  const uint64_t credit_count = (limit - std::min(limit, charged_bytes_)) / max_result_bytes_;
+  return has_charge() ? credit_count : std::max<uint64_t>(1, credit_count);
+}
+
+void TileTasks::start_queued_tasks(bool has_shard_state) {
+  for (; !queue_.empty() && has_free_capacity() && !is_window_full(); queue_.pop_front()) {
+    if (schedule_.tiles[queue_[0].position].layout.reads_shard_state && !has_shard_state) return;
+    start_task(queue_[0], shards_, /*is_stolen=*/false);
   }
 }
 
-void TileTasks::add_own_result(size_t position, std::vector<Bytes> partials) {
-  Tile& tile = tiles_[position];
-  --running_tile_count_;
-  running_task_count_ -= count_own_tasks(tile);
-  recent_row_count_ += static_cast<double>(tile.own_row_count);
-  for (size_t index = 0; index < resources_.shards.size(); ++index) {
-    if (!tile.given_shards.contains(index)) tile.sums.rows.insert(resources_.shards[index]);
+void TileTasks::start_stolen_task(const CountingTask& task, std::span<const RowRange> shards) {
+  start_task(task, shards, /*is_stolen=*/true);
+}
+
+void TileTasks::start_task(const CountingTask& task, std::span<const RowRange> shards, bool is_stolen) {
+  ComputeTile action{schedule_.token, schedule_.tiles.at(task.position).task, select_shards(shards, task.rows),
+                     is_stolen};
+  running_row_count_ += task.rows.size();
+  running_shards_.insert(action.shards.begin(), action.shards.end());
+  charged_bytes_ += estimate_result_size(task.position);
+  running_positions_.insert(task.position);
+  handle_start_(action.shards);
+  schedule_.actions.emplace_back(std::move(action));
+}
+
+void TileTasks::remove_tasks(std::span<const CountingTask> tasks) {
+  for (const CountingTask& task : tasks) {
+    const auto queued = std::ranges::lower_bound(queue_, task.position, {}, &CountingTask::position);
+    queued->rows = queued->rows.compute_difference(task.rows);
+    if (queued->rows.empty()) queue_.erase(queued);
   }
-  std::ranges::move(partials, std::back_inserter(tile.sums.partials));
-  computed_positions_.insert(position);
+}
+
+PartialSums TileTasks::finish_task(TileComputed result) {
+  PartialSums sums{.partials = std::move(result.partials)};
+  for (const RowRange shard : result.shards) {
+    sums.rows.insert(shard);
+    running_shards_.extract(shard);
+  }
+  const size_t position = *schedule_.find_position(result.tile_index);
+  running_row_count_ -= sums.rows.size();
+  charged_bytes_ -= estimate_result_size(position);
+  running_positions_.extract(position);
+  const double decay = std::exp(-seconds_since_completion_ / kSpeedDecayTime);
+  recent_row_count_ = recent_row_count_ * decay + static_cast<double>(sums.rows.size());
+  recent_seconds_ = recent_seconds_ * decay + std::exchange(seconds_since_completion_, 0);
+  return sums;
+}
+
+std::function<void()> TileTasks::charge_result(uint64_t size_bytes) {
+  charged_bytes_ += size_bytes;
+  ++charged_result_count_;
+  return [this, size_bytes] {
+    charged_bytes_ -= size_bytes;
+    --charged_result_count_;
+  };
 }
 
 void TileTasks::advance_time(Seconds elapsed) {
-  // The first tile also builds the state of each shard, so it says little about the others.
-  if (!has_running_task() || recent_row_count_ == 0) return;
-  const double decay = std::exp(-elapsed / kSpeedDecayTime);
-  recent_row_count_ = std::max(1.0, recent_row_count_ * decay);
-  recent_seconds_ = recent_seconds_ * decay + elapsed;
+  if (has_running_task()) seconds_since_completion_ += elapsed;
 }
 
+// The running tasks give a lower bound, so a member that completes none still attracts thieves.
 Seconds TileTasks::estimate_row_duration() const {
-  return recent_seconds_ < kMinMeasuredTime ? 0 : recent_seconds_ / recent_row_count_;
-}
-
-Seconds TileTasks::estimate_duration(Range positions) const {
-  uint64_t row_count = 0;
-  for (size_t position = positions.begin; position < positions.end; ++position) {
-    row_count += tiles_[position].own_row_count;
-  }
-  return static_cast<double>(row_count) * estimate_row_duration();
-}
-
-bool TileTasks::can_give_task(size_t position, size_t shard_index) const {
-  const Tile& tile = tiles_.at(position);
-  return position >= next_position_ && is_stealable(tile.schedule.layout) && !tile.given_shards.contains(shard_index);
-}
-
-void TileTasks::give_task(size_t position, size_t shard_index, bool is_returned) {
-  Tile& tile = tiles_[position];
-  tile.given_shards.insert(shard_index);
-  tile.own_row_count -= resources_.shards[shard_index].size();
-  if (is_returned) tile.pending_rows.insert(resources_.shards[shard_index]);
-}
-
-void TileTasks::add_stolen_task(size_t position, RowRange shard) { tiles_.at(position).pending_rows.insert(shard); }
-
-void TileTasks::add_stolen_result(size_t position, RowRange shard, Bytes partial) {
-  Tile& tile = tiles_.at(position);
-  if (!is_task_pending(tile.pending_rows, shard)) return;
-  tile.pending_rows = tile.pending_rows.compute_difference(RangeSet(shard));
-  tile.sums.rows.insert(shard);
-  tile.sums.partials.push_back(std::move(partial));
-}
-
-std::optional<std::pair<size_t, PartialSums>> TileTasks::take_finished_tile() {
-  const auto finished = std::ranges::find_if(computed_positions_, [this](size_t position) {
-    const bool is_held = held_positions_.begin <= position && position < held_positions_.end;
-    return !is_held && tiles_[position].pending_rows.empty();
-  });
-  if (finished == computed_positions_.end()) return std::nullopt;
-  const size_t position = computed_positions_.extract(finished).value();
-  return std::pair(position, std::exchange(tiles_[position].sums, {}));
+  return std::max(recent_seconds_ / std::max(1.0, recent_row_count_),
+                  seconds_since_completion_ / static_cast<double>(std::max<uint64_t>(1, running_row_count_)));
 }
 
 }  // namespace exactsplit

@@ -14,6 +14,7 @@ class TileReducerTest : public testing::Test {
 
   void deliver_partial(Slot slot, RowRange rows) {
     wire::Message message;
+    message.mutable_partial()->set_partial_id(rows.begin);
     *message.mutable_partial()->mutable_rows() = encode_range_set(RangeSet(rows));
     reducer_.handle_message(slot, message, fmt::format("slot {}", slot));
   }
@@ -21,7 +22,7 @@ class TileReducerTest : public testing::Test {
   ActionQueue actions_;
   PeerLinks links_{create_plan_of_three_equal_shards(), 0, {}, 0, nullptr, actions_};
   JobHistory history_;
-  EpochContext context_{links_, history_, actions_, {.shards = {{0, 100}}}};
+  EpochContext context_{links_, history_, actions_, {.shards = {{0, 100}}, .max_shard_rows = 100}};
   TileReducer reducer_{{1, 0}, {.tiles = {TileLayout()}}, {}, context_};
 };
 
@@ -35,7 +36,9 @@ TEST_F(TileReducerTest, DoesNotScoreWhenOneShardArrivesTwiceAndAnEqualOneIsDropp
 
 TEST_F(TileReducerTest, RefusesToScoreASumThatCoversOtherRows) {
   deliver_partial(1, {100, 200});
-  EXPECT_THROW(deliver_partial(2, {201, 301}), Error);
+  deliver_partial(2, {201, 301});
+  EXPECT_FALSE(std::holds_alternative<FinalizeTile>(actions_.back()));
+  EXPECT_THROW(deliver_partial(2, {200, 201}), Error);
 }
 
 TEST_F(TileReducerTest, RefusesToMergeRowsThatBothVictimAndThiefCounted) {

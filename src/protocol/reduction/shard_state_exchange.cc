@@ -1,0 +1,80 @@
+#include "protocol/reduction/shard_state_exchange.h"
+
+#include <algorithm>
+
+namespace exactsplit {
+namespace {
+
+// Bounds the memory of states that are in transit, and lets their export, transfer and import overlap.
+constexpr size_t kMaxRequestedStateCount = 4;
+
+}  // namespace
+
+ShardStateExchange::ShardStateExchange(const StepSchedule& schedule, std::set<RowRange>& held_shards)
+    : schedule_(schedule), held_shards_(held_shards) {
+  announce_shards(std::vector(held_shards.begin(), held_shards.end()));
+}
+
+void ShardStateExchange::announce_shards(std::span<const RowRange> shards) {
+  if (!schedule_.uses_shard_state) return;
+  const RangeSet& own_rows = schedule_.team.get_member_rows(schedule_.links.get_slot());
+  std::map<Slot, wire::Message> messages;
+  for (const RowRange shard : shards) {
+    if (own_rows.contains(shard.begin) || !announced_shards_.try_emplace(shard, false).second) continue;
+    held_shards_.insert(shard);
+    if (const std::optional<Slot> member = schedule_.team.find_assigned_member(shard.begin)) {
+      *messages[*member].mutable_shard_state_announcement()->add_shards() = encode_range(shard);
+    }
+  }
+  for (auto& [member, message] : messages) schedule_.send_message(member, std::move(message));
+}
+
+void ShardStateExchange::handle_announcement(Slot holder, const wire::ShardStateAnnouncement& announcement) {
+  for (const wire::Range& encoded : announcement.shards()) {
+    const HeldState state{holder, decode_range(encoded)};
+    if (std::ranges::count(schedule_.resources.shards, state.second) == 0 || !known_states_.insert(state).second)
+      continue;
+    // In the order of shards, so that concurrent requests go to different holders.
+    unrequested_.insert(std::ranges::upper_bound(unrequested_, state.second, {}, &HeldState::second), state);
+  }
+}
+
+void ShardStateExchange::request_states() {
+  for (; !unrequested_.empty() && requested_.size() + import_count_ < kMaxRequestedStateCount;
+       unrequested_.pop_front()) {
+    const auto& [holder, shard] = *requested_.insert(unrequested_.front()).first;
+    wire::Message message;
+    *message.mutable_shard_state_request() = encode_range(shard);
+    schedule_.send_message(holder, std::move(message));
+  }
+}
+
+void ShardStateExchange::handle_request(RowRange shard) {
+  const auto entry = announced_shards_.find(shard);
+  if (entry != announced_shards_.end() && !std::exchange(entry->second, true)) due_shards_.insert(shard);
+}
+
+void ShardStateExchange::start_exports(const TileTasks& tasks) {
+  std::erase_if(due_shards_, [&](RowRange shard) {
+    if (tasks.is_counting(shard)) return false;
+    ++export_count_;
+    schedule_.actions.emplace_back(ExportShardState{schedule_.token, shard});
+    return true;
+  });
+}
+
+void ShardStateExchange::handle_state_exported(RowRange shard, Bytes state) {
+  --export_count_;
+  held_shards_.erase(shard);
+  wire::Message message;
+  *message.mutable_shard_state() = encode_range(shard);
+  schedule_.send_message(*schedule_.team.find_assigned_member(shard.begin), std::move(message), std::move(state));
+}
+
+void ShardStateExchange::handle_state(Slot holder, RowRange shard, Bytes state) {
+  if (requested_.erase({holder, shard}) == 0 || state.empty()) return;
+  ++import_count_;
+  schedule_.actions.emplace_back(ImportShardState{schedule_.token, shard, std::move(state)});
+}
+
+}  // namespace exactsplit

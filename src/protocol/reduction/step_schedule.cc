@@ -1,0 +1,57 @@
+#include "protocol/reduction/step_schedule.h"
+
+#include <algorithm>
+
+namespace exactsplit {
+
+uint64_t PartialSums::count_bytes() const {
+  uint64_t size_bytes = 0;
+  for (const Bytes& partial : partials) size_bytes += partial.size();
+  return size_bytes;
+}
+
+StepSchedule::StepSchedule(StepToken step_token, const StepLayout& layout, const wire::Start& start,
+                           PeerLinks& peer_links, ActionQueue& action_queue, const MemberResources& member_resources)
+    : token(step_token),
+      links(peer_links),
+      actions(action_queue),
+      resources(member_resources),
+      team(links.get_plan(), links.get_slot(), layout.team_size),
+      shard_setup_cost(layout.shard_setup_cost) {
+  const RangeSet finished_tiles = decode_range_set(start.finished_tiles());
+  const auto retained = start.retained_groups().find(token.step_index - 1);
+  const RangeSet retained_groups =
+      retained == start.retained_groups().end() ? RangeSet() : decode_range_set(retained->second);
+  for (uint32_t tile_index = 0; tile_index < layout.tiles.size(); ++tile_index) {
+    if (finished_tiles.contains(tile_index)) continue;
+    const TileLayout& tile = layout.tiles[tile_index];
+    tiles.push_back({{tile_index, retained_groups.contains(tile.group_index)}, tile});
+    uses_shard_state |= tile.reads_shard_state;
+  }
+}
+
+std::optional<size_t> StepSchedule::find_position(uint32_t tile_index) const {
+  const auto get_index = [](const ScheduledTile& tile) { return tile.task.tile_index; };
+  const auto tile = std::ranges::lower_bound(tiles, tile_index, {}, get_index);
+  if (tile == tiles.end() || get_index(*tile) != tile_index) return std::nullopt;
+  return tile - tiles.begin();
+}
+
+const TreeLinks& StepSchedule::get_links(size_t position) const {
+  return links.get_reduction_links(tiles.at(position).layout.group_index);
+}
+
+Slot StepSchedule::find_first_merger(size_t position) const {
+  const TreeLinks& tree = get_links(position);
+  return tree.children.empty() && tree.parent && team.is_in_grid_row(*tree.parent) ? *tree.parent : links.get_slot();
+}
+
+void StepSchedule::send_message(Slot peer, wire::Message message, Bytes payload) const {
+  links.send_message(peer, token.step_index, std::move(message), std::move(payload));
+}
+
+uint64_t StepSchedule::get_window_bytes() const {
+  return links.get_plan().get_content().initial_capacity().credit_bytes();
+}
+
+}  // namespace exactsplit

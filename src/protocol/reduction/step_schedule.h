@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/membership/peer_links.h"
+#include "protocol/reduction/team.h"
+
+namespace exactsplit {
+
+// What a member can compute in one epoch.
+struct MemberResources {
+  std::vector<RowRange> shards;  // Of its own rows.
+  RangeSet readable_rows;
+  uint64_t max_shard_rows = 0;
+  uint32_t thread_count = 1;
+};
+
+// An unfinished tile. Its position among a step's unfinished tiles is the same on all members of an epoch.
+struct ScheduledTile {
+  TileTask task;
+  TileLayout layout;
+};
+
+// Encoded sums of one tile that together cover each of `rows` once.
+struct PartialSums {
+  RangeSet rows;
+  std::vector<Bytes> partials;
+
+  [[nodiscard]] uint64_t count_bytes() const;
+};
+
+// What the parts of a TileReducer share. Constant for one step in one epoch.
+struct StepSchedule {
+  // `start` lists the tiles to skip and the retained groups. The other references must outlive the schedule.
+  StepSchedule(StepToken step_token, const StepLayout& layout, const wire::Start& start, PeerLinks& peer_links,
+               ActionQueue& action_queue, const MemberResources& member_resources);
+
+  [[nodiscard]] std::optional<size_t> find_position(uint32_t tile_index) const;
+  [[nodiscard]] const TreeLinks& get_links(size_t position) const;
+  // Returns the member that sums the tile over the rows of this member's grid row.
+  [[nodiscard]] Slot find_first_merger(size_t position) const;
+  void send_message(Slot peer, wire::Message message, Bytes payload = {}) const;
+
+  // Admission reserves three credit windows for partial sums, which these limits divide.
+  // A member's own results, until their merger has passed them on.
+  [[nodiscard]] uint64_t get_window_bytes() const;
+  // The same, with the results of stolen tasks.
+  [[nodiscard]] uint64_t get_stealing_window_bytes() const { return get_window_bytes() * 3 / 2; }
+  // What a merger receives after offers, and again what all its peers together may send without one.
+  [[nodiscard]] uint64_t get_receive_bytes() const { return get_window_bytes() * 3 / 4; }
+
+  StepToken token;
+  PeerLinks& links;
+  ActionQueue& actions;
+  const MemberResources& resources;
+  std::vector<ScheduledTile> tiles;  // By position.
+  Team team;
+  double shard_setup_cost = 0;
+  bool uses_shard_state = false;
+};
+
+}  // namespace exactsplit

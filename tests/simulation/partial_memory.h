@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "simulation/simulated_cluster.h"
+
+namespace exactsplit {
+
+class MemoryViolation : public SafetyViolation {
+  using SafetyViolation::SafetyViolation;
+};
+
+// Counts the bytes of the partial sums that one worker holds in each step and epoch, from what enters and leaves its
+// Participant. Throws MemoryViolation if they exceed what admission reserves and the sums of a few tiles.
+class PartialMemory {
+ public:
+  explicit PartialMemory(uint64_t credit_bytes);
+
+  void clear_usage() { usages_.clear(); }
+  void record_arrival(const ReceivedMessage& received);
+  void record_departure(const SendMessage& action);
+  // The inputs of a merge or finalization are freed with its result.
+  void record_inputs(StepToken token, uint32_t tile_index, std::span<const Bytes> partials);
+  void record_result(StepToken token, const TaskResult& result);
+
+ private:
+  struct Usage {
+    uint64_t size_bytes = 0;
+    std::map<Incarnation, RangeSet> sequence_numbers;
+    std::map<uint32_t, uint64_t> input_bytes;  // By tile index.
+  };
+
+  Usage& get_usage(StepToken token) { return usages_[{token.epoch, token.step_index}]; }
+  void add_bytes(Usage& usage, uint64_t size_bytes) const;
+
+  uint64_t limit_bytes_;
+  std::map<std::pair<uint64_t, uint32_t>, Usage> usages_;
+};
+
+}  // namespace exactsplit

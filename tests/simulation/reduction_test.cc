@@ -1,0 +1,180 @@
+// Bounds the simulated time, messages and merges of teams and task stealing.
+
+#include <gtest/gtest.h>
+
+#include "simulation/simulated_cluster.h"
+#include "simulation/simulated_worker.h"
+
+namespace exactsplit {
+namespace {
+
+// Two steps of 10 s, with a credit window of 2 s. The second uses shard state.
+SimulationOptions create_options(size_t machine_count, uint32_t team_size = 1) {
+  return {.machine_count = machine_count,
+          .window_tile_count = 40,
+          .job = {.row_count = 4'000'000'000,
+                  .step_count = 2,
+                  .min_tile_count = 200,
+                  .max_tile_count = 200,
+                  .group_count = 200,
+                  .team_size = team_size}};
+}
+
+// Two steps with the costs of a guessed pass at full size, in which tables take 40% of the time without teams.
+SimulationOptions create_pass_options(uint32_t team_size) {
+  SimulationOptions options = create_options(25, team_size);
+  options.window_tile_count = 75;
+  options.job.min_tile_count = options.job.max_tile_count = options.job.group_count = 1000;
+  options.job.shard_setup_cost = 40;
+  options.tile_seconds = 0.018;
+  options.table_seconds = 0.012;
+  return options;
+}
+
+Seconds measure_job(SimulatedCluster& cluster) {
+  EXPECT_TRUE(cluster.run_until_outcome(400));
+  fmt::println("{:.2f} s in {} epochs; {} tasks stolen, {} shards prepared, {} offers", cluster.now,
+               cluster.store.plans.size(), cluster.stolen_task_count, cluster.prepared_shard_count,
+               cluster.message_counts[wire::Message::kPartialOffer]);
+  return cluster.now;
+}
+
+Seconds measure_lost_time(SimulatedCluster& cluster) {
+  SimulatedCluster healthy_cluster(cluster.options);
+  const Seconds healthy_time = measure_job(healthy_cluster);
+  return measure_job(cluster) - healthy_time;
+}
+
+void alternate_speed(SimulatedCluster& cluster, size_t machine) {
+  cluster.workers[machine]->slowdown = cluster.draw_number() < 0.5 ? 0.75 : 1.5;  // The mean speed is 1.
+  cluster.schedule_event(cluster.draw_number(10), [&cluster, machine] { alternate_speed(cluster, machine); });
+}
+
+void alternate_speeds(SimulatedCluster& cluster) {
+  for (size_t machine = 0; machine < cluster.workers.size(); ++machine) alternate_speed(cluster, machine);
+}
+
+void expect_one_epoch_with_all_state(const SimulatedCluster& cluster) {
+  EXPECT_EQ(cluster.store.plans.size(), 1);
+  EXPECT_EQ(cluster.missing_state_count, 0);
+}
+
+TEST(MergerTest, MergesEachTileOnceWhileItsInputsFitInMemory) {
+  SimulatedCluster cluster(create_options(25));
+  measure_job(cluster);
+  // The model returns two sums for a quarter of the tiles, and their owners do not merge them.
+  EXPECT_EQ(cluster.merge_count, 2 * 50 * 24);
+}
+
+TEST(MergerTest, FoldsInputsWhenOneTileFillsTheWindow) {
+  SimulationOptions options = create_options(32);
+  options.window_tile_count = 1;
+  options.job.group_count = 1;
+  SimulatedCluster cluster(options);
+  measure_job(cluster);  // PartialMemory checks the bound.
+  EXPECT_GT(cluster.merge_count, 2 * 200 * 20);
+}
+
+TEST(StealingTest, StealsNothingAmongEqualMembers) {
+  SimulatedCluster cluster(create_options(25));
+  measure_job(cluster);
+  EXPECT_EQ(cluster.stolen_task_count, 0);
+}
+
+TEST(StealingTest, BalancesAMemberOfHalfTheSpeedWithoutANewPlan) {
+  for (const size_t replica_count : {0, 3}) {
+    SimulationOptions options = create_options(25);
+    options.replica_count = replica_count;
+    SimulatedCluster cluster(options);
+    cluster.workers[3]->slowdown = 2;
+    // Without stealing it loses 20 s. Three members that share its rows perfectly lose 4 s.
+    EXPECT_LT(measure_lost_time(cluster), replica_count == 0 ? 2 : 6);
+    expect_one_epoch_with_all_state(cluster);
+  }
+}
+
+TEST(StealingTest, StealsNothingAndFormsNoTeamWithoutReplicas) {
+  SimulationOptions options = create_options(9, /*team_size=*/3);
+  options.replica_count = 1;
+  SimulatedCluster cluster(options);
+  cluster.workers[3]->slowdown = 2;
+  measure_job(cluster);
+  EXPECT_EQ(cluster.stolen_task_count, 0);
+  EXPECT_EQ(cluster.computed_tile_count, 9 * 400);
+}
+
+TEST(StealingTest, BalancesAStepThatFitsInTheCreditWindow) {
+  SimulationOptions options = create_options(25);
+  options.window_tile_count = 200;
+  SimulatedCluster cluster(options);
+  cluster.workers[3]->slowdown = 2;
+  EXPECT_LT(measure_lost_time(cluster), 3);
+  expect_one_epoch_with_all_state(cluster);
+}
+
+TEST(StealingTest, FollowsSpeedsThatChangeWithinAStep) {
+  SimulatedCluster cluster(create_options(49));
+  alternate_speeds(cluster);
+  EXPECT_LT(measure_lost_time(cluster), 3);
+  expect_one_epoch_with_all_state(cluster);
+}
+
+TEST(StealingTest, ReturnsShardStateOfAnEarlierEpoch) {
+  for (const uint32_t team_size : {1, 4}) {
+    SimulatedCluster cluster(create_options(25, team_size));
+    cluster.run_until([&] { return cluster.decision_count == 1; }, 60);
+    cluster.workers[3]->slowdown = 2;
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.finalized_tile_count > 320; }, 60));
+    ASSERT_GT(cluster.stolen_task_count, 0);
+    cluster.workers[5]->report_connection_failure(cluster.workers[6]->identity.incarnation, /*is_terminated=*/false);
+    measure_job(cluster);
+    EXPECT_EQ(cluster.store.plans.size(), 2);
+    EXPECT_EQ(cluster.missing_state_count, 0);
+  }
+}
+
+TEST(StealingTest, FollowsSpeedsWhenShardsAndTablesHaveCosts) {
+  for (const uint32_t team_size : {1, 4}) {
+    SimulatedCluster cluster(create_pass_options(team_size));
+    alternate_speeds(cluster);
+    // Without stealing, members alone lose 23 s.
+    EXPECT_LT(measure_lost_time(cluster), 6);
+    expect_one_epoch_with_all_state(cluster);
+  }
+}
+
+TEST(TeamTest, GivesASlowMemberFewerTilesWithoutPreparingFurtherShards) {
+  SimulationOptions options = create_options(4, /*team_size=*/4);
+  SimulatedCluster cluster(options);
+  cluster.workers[3]->slowdown = 2;
+  // An eighth of the team's speed is missing, which must cost 2.9 s.
+  EXPECT_LT(measure_lost_time(cluster), 4);
+  EXPECT_EQ(cluster.prepared_shard_count, 2 * 4 * 4 * options.shards_per_machine);
+  expect_one_epoch_with_all_state(cluster);
+}
+
+TEST(TeamTest, ReturnsTilesToAMemberThatRecovers) {
+  SimulatedCluster cluster(create_options(4, /*team_size=*/4));
+  cluster.workers[3]->slowdown = 2;
+  cluster.run_until_outcome(5);
+  ASSERT_GT(cluster.stolen_task_count, 0);
+  cluster.workers[3]->slowdown = 1;
+  cluster.run_until_outcome(2);
+  const size_t stolen_task_count = cluster.stolen_task_count;
+  cluster.run_until_outcome(2);
+  EXPECT_EQ(cluster.stolen_task_count, stolen_task_count);
+}
+
+TEST(TeamTest, SendsOneSumAndOneCreditForEachTeamAndTile) {
+  SimulatedCluster cluster(create_options(24, /*team_size=*/4));
+  measure_job(cluster);
+  // Every member counts its own rows for the tile that reads shard state.
+  constexpr size_t kTaskCount = 6 * 399 + 24;
+  EXPECT_EQ(cluster.computed_tile_count + cluster.stolen_task_count, kTaskCount);
+  EXPECT_LE(cluster.message_counts[wire::Message::kPartial], kTaskCount);
+  EXPECT_LE(cluster.message_counts[wire::Message::kCredit], kTaskCount);
+  expect_one_epoch_with_all_state(cluster);
+}
+
+}  // namespace
+}  // namespace exactsplit
