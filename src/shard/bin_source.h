@@ -50,7 +50,9 @@ class BinSource {
   [[nodiscard]] CacheKey get_state_prefix(std::string_view type) const;
 
   // True if workers with enough room cache the bins. Equal on all members.
-  [[nodiscard]] bool caches_bins() const { return is_caching_cheaper_; }
+  [[nodiscard]] bool caches_bins(Reuse reuse) const {
+    return is_caching_cheaper_ && (reuse == Reuse::kExpected || fits_in_memory_);
+  }
 
   [[nodiscard]] size_t count_rows(RowRange shard) const;
   [[nodiscard]] std::shared_ptr<const RowClasses> get_classes(RowRange shard) const;

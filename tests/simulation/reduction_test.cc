@@ -66,6 +66,15 @@ TEST(MergerTest, MergesEachTileOnceWhileItsInputsFitInMemory) {
   EXPECT_EQ(cluster.merge_count, 2 * 50 * 24);
 }
 
+TEST(MergerTest, ReturnsNoCreditInAStepThatFitsInMemory) {
+  SimulationOptions options = create_options(25);
+  options.window_tile_count = 400;
+  SimulatedCluster cluster(options);
+  measure_job(cluster);
+  EXPECT_EQ(cluster.message_counts[wire::Message::kPartial], 400 * 24);
+  EXPECT_EQ(cluster.message_counts[wire::Message::kCredit], 0);
+}
+
 TEST(MergerTest, FoldsInputsWhenOneTileFillsTheWindow) {
   SimulationOptions options = create_options(32);
   options.window_tile_count = 1;

@@ -1,3 +1,5 @@
+#include <cstdlib>
+
 #include "cli/client/job_client.h"
 #include "cli/commands/commands.h"
 #include "cli/files.h"
@@ -26,7 +28,11 @@ void compute_policy(const RunOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   if (!options.request_id.empty() && options.cluster.addresses.empty())
     throw_refused("--request-id requires --cluster");
-  const JobRequest request{.job = load_job_file(options.job_path), .request_id = options.request_id};
+  JobRequest request{.job = load_job_file(options.job_path), .request_id = options.request_id};
+  // For comparisons such as those of journal/teams.md. The policy is the same.
+  if (const char* parameters = std::getenv("EXACTSPLIT_PARAMETERS")) {
+    request.parameters = nlohmann::json::parse(parameters);
+  }
   options.files.check_paths(list_input_paths(request.job, options.job_path));
   ClusterClient client(options.cluster);
   client.discover_workers();

@@ -35,8 +35,9 @@ StepLayout HistogramStep::get_layout() const {
   StepLayout layout{input_.phase, std::vector<TileLayout>(tiles_.size()), input_.progress.begin, input_.progress.end};
   std::ranges::transform(tiles_, layout.tiles.begin(), &HistogramTile::layout);
   const bool is_pass = input_.phase.starts_with("level");
-  choose_team_size(create_team_input(input_.source, *input_.tree, is_pass, input_.create_observer != nullptr),
-                   input_.columns, input_.node_sets, layout);
+  choose_team_size(
+      create_team_input(input_.source, *input_.tree, input_.reuse, is_pass, input_.create_observer != nullptr),
+      input_.columns, input_.node_sets, layout);
   return layout;
 }
 

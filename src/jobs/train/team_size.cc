@@ -16,6 +16,7 @@ namespace {
 // CPU nanoseconds on a virtual machine with an encrypted network.
 constexpr double kCellTime = 2.6;          // To bin, fingerprint and count one value.
 constexpr double kRoutingTime = 5;         // To move one row by one split column, beyond reading it.
+constexpr double kNewByteTime = 4;         // To touch one byte of a new page.
 constexpr double kLocalByteTime = 4;       // To read and decode one byte of input.
 constexpr double kNetworkByteTime = 16;    // To send and receive one byte.
 constexpr double kTableByteTime = 14;      // To encode, send and merge one byte of estimate_encoded_size.
@@ -66,7 +67,7 @@ std::optional<uint32_t> parse_team_size(const nlohmann::json& parameters) {
   return member->get_integer(1, 64);
 }
 
-TeamInput create_team_input(const BinSource& source, const Tree& tree, bool is_pass, bool has_row_sums) {
+TeamInput create_team_input(const BinSource& source, const Tree& tree, Reuse reuse, bool is_pass, bool has_row_sums) {
   const JobContext& context = source.get_context();
   std::set<const ManifestColumn*> split_columns;
   for (uint32_t index = 0; index < tree.size(); ++index) {
@@ -74,6 +75,7 @@ TeamInput create_team_input(const BinSource& source, const Tree& tree, bool is_p
   }
   const uint64_t row_count = context.dataset->get_row_count();
   const double cell_count = static_cast<double>(row_count) * static_cast<double>(context.job->columns.size());
+  // Freezing caches the bins of a job that cites no manifest.
   return {.cluster = context.cluster,
           .input_row_count = source.count_rows({0, row_count}),
           .class_count = context.job->settings.get_class_count(),
@@ -81,7 +83,7 @@ TeamInput create_team_input(const BinSource& source, const Tree& tree, bool is_p
           .input_bytes_per_cell = static_cast<double>(context.dataset->get_stored_bytes()) / std::max(1.0, cell_count),
           .is_remote = context.dataset->is_remote(),
           .has_row_sums = has_row_sums,
-          .caches_bins = source.caches_bins(),
+          .caches_bins = source.caches_bins(context.job->manifest ? reuse : Reuse::kExpected),
           .forced_team_size = is_pass ? parse_team_size(context.parameters) : std::nullopt};
 }
 
@@ -92,6 +94,7 @@ void choose_team_size(const TeamInput& input, ColumnSpan columns, std::span<cons
   const double cell_time =
       kCellTime + input.input_bytes_per_cell * (kLocalByteTime + (input.is_remote ? kNetworkByteTime : 0));
   const double setup_time = row_count * ((kClassColumnCount + input.routing_column_count) * (cell_time + kRoutingTime) +
+                                         kShardStateBytesPerRow * kNewByteTime +
                                          (input.has_row_sums ? sizeof(uint64_t) * kNetworkByteTime : 0));
   const auto estimate_tile_time = [&](uint32_t team_size) {
     return row_count * static_cast<double>(columns.size()) * cell_time +

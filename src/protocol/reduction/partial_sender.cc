@@ -4,6 +4,12 @@
 
 namespace exactsplit {
 
+PartialSender::PartialSender(const StepSchedule& schedule) : schedule_(schedule) {
+  uint64_t size_bytes = 0;
+  for (const ScheduledTile& tile : schedule.tiles) size_bytes += tile.layout.partial_bytes;
+  needs_credits_ = size_bytes > schedule.get_receive_bytes();
+}
+
 void PartialSender::send_partial(Slot merger, size_t position, PartialSums sums, Callbacks callbacks) {
   const uint32_t partial_id = next_partial_id_++;
   const uint32_t tile_index = schedule_.tiles[position].task.tile_index;
@@ -17,10 +23,14 @@ void PartialSender::send_partial(Slot merger, size_t position, PartialSums sums,
   uint64_t& link_bytes = unsolicited_bytes_[merger];
   if (fits_in_link_budget(link_bytes + payload.size(),
                           schedule_.get_receive_bytes() / schedule_.links.get_peer_count())) {
-    transfer.unsolicited_bytes = payload.size();
     link_bytes += payload.size();
-    return start_transfer(std::move(message), std::move(payload));
+    transfer.unsolicited_bytes = needs_credits_ ? payload.size() : 0;
+    message.mutable_partial()->set_needs_credit(needs_credits_);
+    start_transfer(std::move(message), std::move(payload));
+    if (!needs_credits_) handle_credit(partial_id);
+    return;
   }
+  message.mutable_partial()->set_needs_credit(true);
   wire::Message offer;
   offer.mutable_partial_offer()->set_tile_index(tile_index);
   offer.mutable_partial_offer()->set_partial_id(partial_id);

@@ -18,7 +18,7 @@ class PartialSender {
   };
 
   // `schedule` must outlive the sender.
-  explicit PartialSender(const StepSchedule& schedule) : schedule_(schedule) {}
+  explicit PartialSender(const StepSchedule& schedule);
 
   // `sums` has at most one partial.
   void send_partial(Slot merger, size_t position, PartialSums sums, Callbacks callbacks);
@@ -32,13 +32,14 @@ class PartialSender {
  private:
   struct Transfer {
     Slot merger = 0;
-    uint64_t unsolicited_bytes = 0;  // 0 if the sum was offered.
+    uint64_t unsolicited_bytes = 0;  // That its credit returns to the link.
     Callbacks callbacks;
   };
 
   void start_transfer(wire::Message message, Bytes payload);
 
   const StepSchedule& schedule_;
+  bool needs_credits_ = true;  // False if the whole step should fit in the links, whose budgets are then used once.
   uint32_t next_partial_id_ = 0;
   std::map<uint32_t, Transfer> transfers_;  // Without a credit, by partial_id.
   std::map<uint32_t, std::pair<wire::Message, Bytes>> offered_partials_;

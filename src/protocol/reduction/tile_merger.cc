@@ -61,7 +61,8 @@ void TileMerger::handle_partial(Slot sender, const wire::Partial& partial, Bytes
   if (!schedule_.team.is_in_grid_row(sender)) --tile->missing_child_count;
   PartialSums sums{decode_range_set(partial.rows())};
   if (!sums.rows.empty()) sums.partials.push_back(std::move(payload));
-  add_input(*position, std::move(sums), [this, sender, partial_id] {
+  add_input(*position, std::move(sums), [this, sender, partial_id, needs_credit = partial.needs_credit()] {
+    if (!needs_credit) return;
     wire::Message message;
     message.mutable_credit()->set_partial_id(partial_id);
     schedule_.send_message(sender, std::move(message));

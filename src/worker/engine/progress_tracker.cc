@@ -31,8 +31,8 @@ void ProgressTracker::begin_step(StepToken token, const StepLayout& layout) {
   layout_ = layout;
   finished_tile_count_ = 0;
   initial_activity_count_ = participant_.get_activity_count();
-  log_debug(loader_.get_job_id(), "step_index={} begins: phase={}, tile_count={}", token.step_index, layout_.phase,
-            layout_.tiles.size());
+  log_debug(loader_.get_job_id(), "step_index={} begins: phase={}, tile_count={}, team_size={}", token.step_index,
+            layout_.phase, layout_.tiles.size(), layout_.team_size);
 }
 
 void ProgressTracker::observe_participant() {
