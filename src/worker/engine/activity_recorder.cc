@@ -36,14 +36,26 @@ void ActivityRecorder::record_waits(size_t lane_index) {
   for (size_t index = 0; index < wait_seconds_.size(); ++index) {
     add_span(lane_index, {Activity(index)}, wait_seconds_[index] - lane.initial_wait_seconds[index]);
   }
-  lane = {false, timeline_.end_time, wait_seconds_};
+  lane = {std::nullopt, timeline_.end_time, wait_seconds_};
 }
 
 void ActivityRecorder::record_all_waits() {
   advance_time();
   for (size_t index = 0; index < lanes_.size(); ++index) {
-    if (!lanes_[index].is_busy) record_waits(index);
+    if (!lanes_[index].task) record_waits(index);
   }
+}
+
+ActivityRecorder::ActivitySeconds ActivityRecorder::measure_running_tasks() const {
+  ActivitySeconds seconds{};
+  for (const Lane& lane : lanes_) {
+    if (lane.task) seconds[static_cast<size_t>(lane.task->activity)] += timeline_.end_time - lane.begin_time;
+  }
+  return seconds;
+}
+
+void ActivityRecorder::restart_step() {
+  std::ranges::transform(measure_running_tasks(), step_seconds_.begin(), std::negate());
 }
 
 void ActivityRecorder::set_wait_reason(std::optional<Activity> reason) {
@@ -59,30 +71,29 @@ void ActivityRecorder::record_submission() {
   ++queued_task_count_;
 }
 
-size_t ActivityRecorder::begin_task() {
+size_t ActivityRecorder::begin_task(TaskLabel label) {
   const std::lock_guard lock(mutex_);
   advance_time();
   --queued_task_count_;
-  const size_t lane_index = std::ranges::find(lanes_, false, &Lane::is_busy) - lanes_.begin();
+  const size_t lane_index = std::ranges::find_if(lanes_, [](const Lane& lane) { return !lane.task; }) - lanes_.begin();
   record_waits(lane_index);
-  lanes_[lane_index].is_busy = true;
+  lanes_[lane_index].task = label;
   return lane_index;
 }
 
-void ActivityRecorder::end_task(size_t lane_index, TaskLabel label, double input_wait_seconds,
-                                double suspended_seconds) {
+void ActivityRecorder::end_task(size_t lane_index, double input_wait_seconds, double suspended_seconds) {
   const std::lock_guard lock(mutex_);
   advance_time();
   add_span(lane_index, {Activity::kThreadWait}, suspended_seconds);
   add_span(lane_index, {Activity::kInputWait}, input_wait_seconds);
-  add_span(lane_index, label, std::max(0.0, timeline_.end_time - lanes_[lane_index].begin_time));
-  lanes_[lane_index] = {false, timeline_.end_time, wait_seconds_};
+  add_span(lane_index, *lanes_[lane_index].task, std::max(0.0, timeline_.end_time - lanes_[lane_index].begin_time));
+  lanes_[lane_index] = {std::nullopt, timeline_.end_time, wait_seconds_};
 }
 
 void ActivityRecorder::begin_step(uint64_t epoch, uint32_t step_index) {
   const std::lock_guard lock(mutex_);
   record_all_waits();
-  if (timeline_.steps.empty() || timeline_.steps.back().step_index != step_index) step_seconds_ = {};
+  if (timeline_.steps.empty() || timeline_.steps.back().step_index != step_index) restart_step();
   timeline_.steps.push_back({timeline_.end_time, "load", epoch, step_index});
 }
 
@@ -91,7 +102,7 @@ void ActivityRecorder::set_phase(const std::string& phase) {
   if (timeline_.steps.size() == 1) {
     // The first step's preparation has loaded the job.
     record_all_waits();
-    step_seconds_ = {};
+    restart_step();
     timeline_.steps.push_back(timeline_.steps.back());
     timeline_.steps.back().begin_time = timeline_.end_time;
   }
@@ -101,9 +112,10 @@ void ActivityRecorder::set_phase(const std::string& phase) {
 std::vector<float> ActivityRecorder::get_step_seconds() {
   const std::lock_guard lock(mutex_);
   record_all_waits();
-  std::vector<float> seconds;
-  for (const double sum : step_seconds_)
-    seconds.push_back(static_cast<float>(sum / static_cast<double>(lanes_.size())));
+  std::vector<float> seconds(step_seconds_.size());
+  std::ranges::transform(step_seconds_, measure_running_tasks(), seconds.begin(), [this](double ended, double running) {
+    return static_cast<float>(std::max(0.0, ended + running) / static_cast<double>(lanes_.size()));
+  });
   return seconds;
 }
 

@@ -25,14 +25,14 @@ class ActivityRecorder {
 
   void record_submission();
   // Returns the task's lane. At most `thread_count` tasks may run at once.
-  size_t begin_task();
+  size_t begin_task(TaskLabel label);
   // The task's waits appear at its beginning.
-  void end_task(size_t lane_index, TaskLabel label, double input_wait_seconds, double suspended_seconds);
+  void end_task(size_t lane_index, double input_wait_seconds, double suspended_seconds);
 
   // Restarts get_step_seconds, unless the step is repeated in a new epoch.
   void begin_step(uint64_t epoch, uint32_t step_index);
   void set_phase(const std::string& phase);
-  // Returns the seconds of each activity in the current step, divided by the thread count, without running tasks.
+  // Returns the seconds of each activity in the current step, divided by the thread count.
   [[nodiscard]] std::vector<float> get_step_seconds();
 
   [[nodiscard]] Timeline get_timeline();
@@ -42,7 +42,7 @@ class ActivityRecorder {
   using ActivitySeconds = std::array<double, kActivityNames.size()>;
 
   struct Lane {
-    bool is_busy = false;
+    std::optional<TaskLabel> task;
     double begin_time = 0;                   // Of the task or the wait.
     ActivitySeconds initial_wait_seconds{};  // wait_seconds_ at begin_time.
   };
@@ -52,6 +52,9 @@ class ActivityRecorder {
   void add_span(size_t lane_index, TaskLabel label, double seconds);
   void record_waits(size_t lane_index);
   void record_all_waits();
+  // A step can end while the task that completed it has not yet returned.
+  [[nodiscard]] ActivitySeconds measure_running_tasks() const;
+  void restart_step();
 
   mutable std::mutex mutex_;
   const double initial_time_ =

@@ -150,15 +150,14 @@ void TaskPool::run_next_task(const std::shared_ptr<QueueState>& queue, std::uniq
   lock.unlock();
   const Stopwatch stopwatch;
   const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
-  const size_t lane_index = queue->recorder->begin_task();
   current_label = task.mapped().label;
+  const size_t lane_index = queue->recorder->begin_task(current_label);
   suspended_seconds = 0;
   Preemptor::current = &group == &regular_ ? static_cast<Preemptor*>(this) : nullptr;
   yield_to_small_jobs();
   task.mapped().function();
   task = {};
-  queue->recorder->end_task(lane_index, current_label, InputWaitScope::get_thread_seconds() - initial_wait_seconds,
-                            suspended_seconds);
+  queue->recorder->end_task(lane_index, InputWaitScope::get_thread_seconds() - initial_wait_seconds, suspended_seconds);
   lock.lock();
 
   --queue->running_count;

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 #include <random>
+#include <thread>
 
 #include "worker/engine/activity_recorder.h"
 
@@ -37,13 +38,27 @@ TEST(TimelineTest, KeepsTheTimeOfEachActivityWithinTheEventLimit) {
   for (const auto& [name, expected] : expected_seconds) EXPECT_NEAR(seconds[name], expected, 0.001) << name;
 }
 
+TEST(ActivityRecorderTest, CountsARunningTaskInTheStepThatItCompletes) {
+  constexpr auto kIndex = static_cast<size_t>(Activity::kFinalize);
+  ActivityRecorder recorder(1);
+  recorder.begin_step(1, 0);
+  recorder.record_submission();
+  const size_t lane_index = recorder.begin_task({Activity::kFinalize, 0});
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  EXPECT_GE(recorder.get_step_seconds()[kIndex], 0.019);
+  const Stopwatch stopwatch;
+  recorder.begin_step(1, 1);
+  recorder.end_task(lane_index, 0, 0);
+  EXPECT_LE(recorder.get_step_seconds()[kIndex], stopwatch.get_seconds() + 1e-5);
+}
+
 TEST(ActivityArchiveTest, KeepsRunningAndRecentJobsInBoundedMemory) {
   ActivityArchive archive(1);
   const auto running_job = archive.open_recorder("running");
   running_job->begin_step(1, 0);
   for (int index = 0; index < 100'000; ++index) {
     running_job->record_submission();
-    running_job->end_task(running_job->begin_task(), {Activity::kCount, index}, 0, 0);
+    running_job->end_task(running_job->begin_task({Activity::kCount, index}), 0, 0);
   }
   for (int index = 0; index < 1000; ++index) archive.open_recorder(std::to_string(index))->begin_step(1, 0);
   EXPECT_THAT(archive.get_timeline("running").spans.size(), testing::AllOf(testing::Gt(0), testing::Le(16384)));
