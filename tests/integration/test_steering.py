@@ -26,15 +26,10 @@ CATEGORY_SPLIT = {"node": 1, "feature": "channel", "category": "web", "missing":
 
 
 @pytest.fixture(scope="module")
-def deployment(tmp_path_factory):
+def worker(tmp_path_factory):
     with Deployment(tmp_path_factory.mktemp("deployment")) as deployment:
         deployment.thread_count = 2
-        yield deployment
-
-
-@pytest.fixture(scope="module")
-def worker(deployment):
-    return [deployment.start_worker() for _ in range(3)][-1]
+        yield [deployment.start_worker() for _ in range(3)][-1]
 
 
 def load_job(job_path):
