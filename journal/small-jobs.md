@@ -66,3 +66,16 @@ With MinIO as the store, its requests are most of the smallest job's 0.14 to 0.2
 |---|---|
 | A new job does not look for its own record, a plan or a pin | Submission and pin: 100 and 59 before, 78 and 47 after |
 | The pin and the plans get no durability barrier, because a job survives their loss | Pin and plan: 39, 38 and 35 before, 29, 23 and 21 after |
+
+Wrong guess: that the root sends the manifest to all members, and that chains would shorten a job's start. The decision tree
+already has three children for each member, and the bytes that each worker sent did not change.
+
+## 25 two-core machines
+
+20 analysts with stored manifests beside the `loans` job, with own connections and threads but before the fixed costs above were
+cut. Large tasks were suspended only at their start. One run, with about 50 small jobs of each kind.
+
+| Seconds | Cutoffs, median / p95 | Depth 3, median / p95 | The large job, and alone |
+|---|---|---|---|
+| 0.3.0, on other machines | 0.8 / 1.3 | 1.5 / 3.3 | 51.2, about 41 |
+| Own connections and threads | 0.53 / 0.65 | 0.90 / 1.32 | 51.2, 43.6 and 44.4 |

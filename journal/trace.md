@@ -16,3 +16,12 @@ activity instead, over intervals that double until the limit holds. At 1,000 mem
 
 The root's summary of each step, about 130 bytes, goes down with the next `Start`. Sending the table of workers too would take
 100 KB for each of 1,000 members and each step, so another saver still leaves it empty.
+
+## First findings
+
+The first version booked each step's last task as a wait for peers, because the step ended before the task had returned.
+
+On 25 machines with generated rows, a step ends 3 to 30 ms after its slowest member's counting, and `Start` reaches all members
+in under 10 ms. With worker-local files and a page cache that had just been dropped, single machines delayed `Start` and small partial
+sums by 100 to 300 ms while all threads were idle, which cost 3 s before the pass. Two workers with local files on one machine showed
+no such delay, so the suspect is the virtual machines' network device. A worker now logs when its event loop is the cause.

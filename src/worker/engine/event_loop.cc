@@ -1,11 +1,13 @@
 #include "worker/engine/event_loop.h"
 
 #include "common/stopwatch.h"
+#include "worker/process/log.h"
 
 namespace exactsplit {
 namespace {
 
 constexpr double kTickSeconds = 0.05;
+constexpr double kMinLoggedDelaySeconds = 0.1;
 
 }  // namespace
 
@@ -48,7 +50,11 @@ void EventLoop::run_events(const std::function<void(double)>& handle_tick) {
       events.swap(events_);
       is_last_batch = is_stopping_;
     }
+    const Stopwatch stopwatch;
     for (std::function<void()>& event : events) std::exchange(event, nullptr)();
+    if (const double seconds = stopwatch.get_seconds(); seconds > kMinLoggedDelaySeconds) {
+      log_info({}, "event_count={} took {:.3f} s, which delayed all jobs' messages", events.size(), seconds);
+    }
     if (since_tick.get_seconds() < kTickSeconds) continue;
     handle_tick(since_tick.restart());
     blocking_calls_.remove_if(
