@@ -224,7 +224,7 @@ std::vector<ColumnDescription> Dataset::describe_file(uint64_t row) const {
 void Dataset::check_versions(RowRange rows) const {
   std::vector<FileSlice> slices = implementation_->split_rows(rows);
   PinnedFiles& files = implementation_->files_;
-  std::erase_if(slices, [&](const FileSlice& slice) { return files.is_recently_checked(slice.file_index); });
+  std::erase_if(slices, [&](const FileSlice& slice) { return files.is_version_confirmed(slice.file_index); });
   const auto check_version = [&](size_t index) { files.check_version(slices[index].file_index); };
   if (is_remote()) {
     const InputWaitScope scope;

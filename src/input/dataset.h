@@ -74,7 +74,8 @@ class Dataset {
   // Returns the columns of the file that holds `row`, partition columns included.
   [[nodiscard]] std::vector<ColumnDescription> describe_file(uint64_t row) const;
 
-  // Throws as a read of `rows` would if a file has changed or is unreachable. Costs one stat or HEAD request a file.
+  // Throws as a read of `rows` would if a file has changed or is unreachable. Costs one stat a file.
+  // An S3 object costs one HEAD request in the dataset's lifetime, or none after a read.
   void check_versions(RowRange rows) const;
 
   // Returns the indices of `column_names` in the order in which their reads merge best. It is equal on all workers.

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <random>
@@ -15,6 +16,7 @@
 #include <thread>
 
 #include "common/hash.h"
+#include "store/request_pacer.h"
 #include "store/s3_sdk.h"
 #include "store/span_stream.h"
 
@@ -31,15 +33,19 @@ constexpr std::chrono::milliseconds kMaxBackoff{1000};
 constexpr int kMaxDenialCount = 3;
 constexpr const char* kWriterMetadataName = "exactsplit-writer";
 
-bool is_transient(const S3Error& error) {
-  using Aws::S3::S3Errors;
+// The response to a HEAD request has no error code.
+bool is_throttling(const S3Error& error) {
   const int status = static_cast<int>(error.GetResponseCode());
-  const S3Errors type = error.GetErrorType();
+  return status == 503 || status == 429 || error.GetErrorType() == Aws::S3::S3Errors::THROTTLING ||
+         error.GetErrorType() == Aws::S3::S3Errors::SLOW_DOWN;
+}
+
+bool is_transient(const S3Error& error) {
+  const int status = static_cast<int>(error.GetResponseCode());
   if (status == 501) return false;
   // Below 300, the connection failed or the response is incomplete. 409 reports a concurrent conditional write.
-  return status < 300 || status >= 500 || status == 307 || status == 408 || status == 409 || status == 429 ||
-         status == 499 || type == S3Errors::REQUEST_TIMEOUT || type == S3Errors::THROTTLING ||
-         type == S3Errors::SLOW_DOWN;
+  return status < 300 || status >= 500 || status == 307 || status == 408 || status == 409 || status == 499 ||
+         error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT || is_throttling(error);
 }
 
 // S3 reports an object in an archive storage class with the status 403.
@@ -164,20 +170,38 @@ class S3Client::Implementation {
   // Calls `send_attempt(sdk_client)` with randomized exponential backoff, and returns the last outcome.
   template <typename Function>
   auto send_with_retries(const std::string& bucket, const Function& send_attempt) {
-    const auto deadline = std::chrono::steady_clock::now() + options_.timeout;
+    RequestPacer& pacer = get_pacer(bucket);
+    pacer.wait_to_send();
+    auto deadline = std::chrono::steady_clock::now() + options_.timeout;
     int denial_count = 0;
     for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
       const Aws::S3::S3Client& client = get_sdk_client(bucket);
       auto outcome = send_attempt(client);
-      if (outcome.IsSuccess()) return outcome;
+      if (outcome.IsSuccess()) {
+        pacer.record_success();
+        ++success_count_;
+        return outcome;
+      }
       const S3Error& error = outcome.GetError();
+      if (options_.is_paced && is_throttling(error)) {
+        pacer.record_throttling();
+        deadline = std::max(deadline, pacer.get_last_success_time() + options_.timeout);
+      }
       const bool has_moved = &get_sdk_client(bucket, find_bucket_region(error)) != &client;
       const bool may_retry = has_moved || (is_denial(error) ? ++denial_count < kMaxDenialCount : is_transient(error));
       if (!may_retry || std::chrono::steady_clock::now() + backoff > deadline) return outcome;
       std::random_device random_device;
       std::this_thread::sleep_for(backoff * std::uniform_real_distribution(0.5, 1.0)(random_device));
+      pacer.wait_to_send();
     }
   }
+
+  RequestPacer& get_pacer(const std::string& bucket) {
+    const std::lock_guard lock(mutex_);
+    return pacers_by_bucket_[bucket];
+  }
+
+  [[nodiscard]] uint64_t get_success_count() const { return success_count_; }
 
   std::optional<s3::HeadObjectResult> send_head(const S3Location& location) {
     const auto request = create_request<s3::HeadObjectRequest>(location);
@@ -214,7 +238,9 @@ class S3Client::Implementation {
   }
 
   const S3Options options_;
+  std::atomic<uint64_t> success_count_ = 0;
   std::mutex mutex_;
+  std::map<std::string, RequestPacer> pacers_by_bucket_;
   std::map<std::string, std::string> regions_by_bucket_;  // An empty region is the configured one.
   std::map<std::string, std::unique_ptr<Aws::S3::S3Client>> sdk_clients_by_region_;
 };
@@ -345,9 +371,20 @@ void S3Client::delete_object(const S3Location& location) {
   if (!is_object_absent(outcome)) check_outcome(outcome, "delete", location);
 }
 
+double S3Client::get_rate_limit(const std::string& bucket) {
+  return implementation_->get_pacer(bucket).get_rate_limit();
+}
+
+uint64_t S3Client::get_success_count() const { return implementation_->get_success_count(); }
+
 S3Client& get_s3_client() {
   // Never destroyed: the SDK's static state may be destroyed first, and other threads may have requests in progress.
   static auto* const client = new S3Client();
+  return *client;
+}
+
+S3Client& get_s3_store_client() {
+  static auto* const client = new S3Client({.is_paced = false});
   return *client;
 }
 

@@ -33,6 +33,7 @@ struct S3ObjectInfo {
 struct S3Options {
   std::string endpoint_url;                  // If empty: AWS_ENDPOINT_URL_S3, then AWS_ENDPOINT_URL, then Amazon S3.
   std::chrono::milliseconds timeout{30000};  // No attempt starts later than this after the first one.
+  bool is_paced = true;                      // Whether the requests to a bucket that throttles them are delayed.
 };
 
 // An S3 client configured by the standard AWS_* variables and profile files. It contacts the instance or container
@@ -40,7 +41,8 @@ struct S3Options {
 //
 // Transient failures are retried until `timeout`, and then throw kUnavailable. So does a request that is denied
 // three times, with the cause kAccessDenied. A missing bucket, an archived object, and a server that lacks ranges or
-// continuation tokens throw kRefused. Thread-safe.
+// continuation tokens throw kRefused. If `is_paced`, a throttled request is retried for as long as others to its bucket
+// succeed. Thread-safe.
 class S3Client {
  public:
   explicit S3Client(S3Options options = {});
@@ -71,6 +73,12 @@ class S3Client {
   // Does nothing if the object is absent.
   void delete_object(const S3Location& location);
 
+  // Returns the requests a second that the client now sends to `bucket` at most, or infinity.
+  [[nodiscard]] double get_rate_limit(const std::string& bucket);
+
+  // Returns the number of successful requests.
+  [[nodiscard]] uint64_t get_success_count() const;
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
@@ -78,6 +86,9 @@ class S3Client {
 
 // Returns the process-wide client with default options.
 S3Client& get_s3_client();
+
+// Returns the process-wide client of stores. It is not paced, so a lease never waits behind reads of input.
+S3Client& get_s3_store_client();
 
 // Returns the server's URL from the environment, or "" for AWS.
 std::string get_configured_endpoint();

@@ -17,7 +17,7 @@ std::optional<std::string> parse_store_directory(const std::string& uri) {
 
 std::unique_ptr<Store> open_store(const std::string& uri, const std::string& marker_key) {
   if (const auto directory = parse_store_directory(uri)) return open_directory_store(*directory, marker_key);
-  return open_s3_store(get_s3_client(), merge_slashes(parse_s3_uri(uri)), marker_key);
+  return open_s3_store(get_s3_store_client(), merge_slashes(parse_s3_uri(uri)), marker_key);
 }
 
 }  // namespace exactsplit

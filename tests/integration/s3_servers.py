@@ -7,6 +7,7 @@ import os
 import socket
 import subprocess
 import threading
+import time
 
 from deployment import send_request
 from support.program import wait_until
@@ -65,9 +66,57 @@ class UnconditionalHandler(http.server.BaseHTTPRequestHandler):
     do_HEAD = do_PUT = do_DELETE = send_success
 
 
-@contextlib.contextmanager
+class ThrottlingHandler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def forward_request(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        status, content = 503, b"<Error><Code>SlowDown</Code></Error>"
+        headers = [("Content-Length", len(content))]
+        if self.server.admit_request():
+            with contextlib.closing(http.client.HTTPConnection(self.server.target_address)) as connection:
+                connection.request(self.command, self.path, body, dict(self.headers))
+                response = connection.getresponse()
+                status, headers, content = response.status, response.getheaders(), response.read()
+        self.server.requests.append((self.command, self.path, status, len(content)))
+        self.send_response_only(status)
+        for name, value in headers:
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(b"" if self.command == "HEAD" else content)
+
+    do_GET = do_HEAD = do_PUT = do_DELETE = forward_request
+
+
+class ThrottlingProxy(http.server.ThreadingHTTPServer):
+    """Forwards `rate` requests a second, with bursts of 10, and answers the others with 503 SlowDown."""
+
+    request_queue_size = 256
+
+    def __init__(self, target_url, rate=1e9):
+        super().__init__(("127.0.0.1", 0), ThrottlingHandler)
+        self.target_address = target_url.removeprefix("http://")
+        self.rate, self.token_count, self.refill_time, self.lock = rate, 0, 0, threading.Lock()
+        self.requests = []  # The method, path, status and response size of each.
+
+    def admit_request(self):
+        with self.lock:
+            now = time.monotonic()
+            self.token_count = min(10, self.token_count + (now - self.refill_time) * self.rate)
+            self.refill_time = now
+            is_admitted = self.token_count >= 1
+            self.token_count -= is_admitted
+            return is_admitted
+
+
 def run_unconditional_server():
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), UnconditionalHandler) as server:
+    return run_server(http.server.ThreadingHTTPServer(("127.0.0.1", 0), UnconditionalHandler))
+
+
+@contextlib.contextmanager
+def run_server(server):
+    with server:
         threading.Thread(target=server.serve_forever).start()
         try:
             yield get_client_variables(f"127.0.0.1:{server.server_port}")

@@ -1,5 +1,6 @@
 """How many bytes and requests a job needs for files on S3 or on a cold disk."""
 
+import gzip
 import json
 import os
 
@@ -7,7 +8,7 @@ import numpy as np
 import pyarrow.fs
 import pyarrow.parquet
 import pytest
-from s3_servers import ACCESS_KEY, BUCKET, run_minio
+from s3_servers import ACCESS_KEY, BUCKET, ThrottlingProxy, run_minio, run_server
 from support.jobs import create_job, create_table, write_job
 from support.program import read_line, run_command
 
@@ -46,11 +47,24 @@ def upload_job(job_path, environment):
     )
 
 
-def run_job(job_path, environment=None):
+def run_job(job_path, environment=None, *options):
     """Returns the policy and the run report."""
     report_path = job_path.with_name("report.json")
-    options = ["--workers", 1, "--threads", 6, "--memory-limit", "512MiB", "--report", report_path]
+    options = [*options, "--workers", 1, "--threads", 6, "--memory-limit", "512MiB", "--report", report_path]
     return run_command("run", job_path, *options, env=environment).stdout, json.loads(report_path.read_text())
+
+
+def run_behind_proxy(job_path, environment, rate=1e9, *options):
+    """Returns the policy, the run report, and the requests for the objects of the job's input."""
+    proxy = ThrottlingProxy(environment["AWS_ENDPOINT_URL"], rate)
+    with run_server(proxy) as variables:
+        policy, report = run_job(job_path, environment | variables, *options)
+    prefix = json.loads(job_path.read_text())["input"]["paths"][0].removeprefix("s3:/") + "/"
+    return policy, report, [request for request in proxy.requests if request[1].startswith(prefix)]
+
+
+def sum_fetched_bytes(requests):
+    return sum(size for _, _, status, size in requests if status == 206)
 
 
 def evict_from_page_cache(path):
@@ -75,11 +89,29 @@ def test_freezing_shares_its_reads_with_the_job(job_path, environment, tmp_path)
     assert report["input_request_count"] <= 6 * len(FEATURES) / 4
 
 
-def test_csv_on_s3_is_fetched_once_by_the_tasks(tmp_path, environment):
-    job_path = write_job(tmp_path, create_job(), csv_tables=[create_table(30_000, seed) for seed in range(2)])
-    policy, report = run_job(upload_job(job_path, environment), environment)
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_csv_on_s3_is_fetched_once(tmp_path, environment, is_compressed):
+    job_path = write_job(tmp_path, create_job(), csv_tables=[create_table(30_000), create_table(ROW_COUNT, seed=1)])
+    for path in list(tmp_path.glob("data/*")) if is_compressed else []:
+        path.with_suffix(".csv.gz").write_bytes(gzip.compress(path.read_bytes(), 1))
+        path.unlink()
+    policy, _, requests = run_behind_proxy(upload_job(job_path, environment), environment)
     assert policy == run_job(job_path)[0]
-    assert report["input_bytes_read"] == sum(path.stat().st_size for path in tmp_path.glob("data/*"))
+    assert sum_fetched_bytes(requests) == sum(path.stat().st_size for path in tmp_path.glob("data/*"))
+
+
+def test_throttled_job_repeats_no_read_and_keeps_its_store(tmp_path, environment):
+    job_path = write_job(tmp_path, create_job(), [create_table(2000, seed) for seed in range(60)])
+    s3_job_path = upload_job(job_path, environment)
+    expected_policy, _, unthrottled_requests = run_behind_proxy(s3_job_path, environment)
+    options = ["--store", f"s3://{BUCKET}/throttled-store", "--timeout", "3s"]
+    policy, report, requests = run_behind_proxy(s3_job_path, environment, 30, *options)
+    rejected_count = sum(status == 503 for _, _, status, _ in requests)
+    assert policy == expected_policy
+    assert report["epochs"] == 1
+    assert 0 < rejected_count < len(requests) / 2
+    assert len(requests) - rejected_count <= 1.1 * len(unthrottled_requests)
+    assert sum(method == "HEAD" and status == 200 for method, _, status, _ in requests) == 60
 
 
 def test_cold_file_gives_the_policy_of_the_cached_file(job_path):

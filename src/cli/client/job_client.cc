@@ -29,11 +29,12 @@ bool check_outcome(const nlohmann::json& status) {
   return state == "succeeded";
 }
 
-// Returns a value that increases when the job advances. A new epoch or a change of state is no progress.
-std::tuple<uint64_t, uint64_t, double, uint64_t> get_position(const nlohmann::json& status) {
+// Returns a value that increases when the job advances. A further epoch or a change of state is no progress.
+std::tuple<uint64_t, uint64_t, double, bool, uint64_t> get_position(const nlohmann::json& status) {
   const nlohmann::json progress = get_progress(status);
   return {progress.value("step_index", uint64_t{0}), progress.value("finished_tile_count", uint64_t{0}),
-          progress.value("fraction", 0.0), progress.value("activity_count", uint64_t{0})};
+          progress.value("fraction", 0.0), progress.value("epoch", uint64_t{0}) > 0,
+          progress.value("activity_count", uint64_t{0})};
 }
 
 }  // namespace

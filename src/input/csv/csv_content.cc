@@ -69,6 +69,7 @@ CsvContent open_csv_content(const FileReader& reader, const std::string& encodin
   if (reader.get_size() == 0 && compression != Compression::UNCOMPRESSED)
     reader.throw_invalid("the compressed stream is truncated to 0 bytes");
   if (!needs_decoding(reader, encoding)) return {reader, nullptr};
+  reader.keep_fetched_bytes();
   if (encoding.empty() && compression == Compression::GZIP)
     return {reader, std::make_shared<GzipIndex>(reader, prefix_size)};
   return {reader, decode_to_temporary_file(reader, compression, encoding, prefix_size)};

@@ -135,6 +135,7 @@ void check_footer(const CsvContent& content, uint64_t offset, const CsvDialect& 
 }  // namespace
 
 CsvLayout index_csv(const CsvContent& whole_content, const CsvOptions& options, TaskRunner& task_runner) {
+  whole_content.reader.keep_fetched_bytes();
   const CsvContent content = remove_footer(whole_content, options.footer_line_count);
   CsvLayout layout = detect_csv_header(content, options);
   const size_t field_count = read_csv_names(content, layout).size();

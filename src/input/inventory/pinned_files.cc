@@ -52,13 +52,15 @@ PinnedFiles::~PinnedFiles() {
 void PinnedFiles::check_version(size_t file_index) {
   const InputFile& file = inventory_.files[file_index];
   if (!file.uri.starts_with(kSyntheticScheme)) std::ignore = fetch_checked_status(file);
-  if (file.uri.starts_with(kS3Scheme)) {
-    slots_[file_index].next_check_time = std::chrono::steady_clock::now() + std::chrono::seconds(5);
-  }
+  if (!file.uri.starts_with(kS3Scheme)) return;
+  slots_[file_index].is_version_confirmed = true;
+  ++counters_->request_count;
 }
 
-bool PinnedFiles::is_recently_checked(size_t file_index) const {
-  return std::chrono::steady_clock::now() < slots_[file_index].next_check_time.load();
+bool PinnedFiles::is_version_confirmed(size_t file_index) {
+  ReaderSlot& slot = slots_[file_index];
+  const std::lock_guard lock(slot.mutex);
+  return slot.is_version_confirmed || (slot.reader && slot.reader->has_confirmed_version());
 }
 
 void PinnedFiles::read_file(size_t file_index, const std::function<void(const FileReader&)>& read) {

@@ -25,8 +25,8 @@ class PinnedFiles {
   // Throws unless the file's URI now refers to the pinned version.
   void check_version(size_t file_index);
 
-  // Returns whether the file is an S3 object that passed check_version in the last 5 s.
-  [[nodiscard]] bool is_recently_checked(size_t file_index) const;
+  // Returns whether the file is an S3 object whose version a read or check_version has confirmed.
+  [[nodiscard]] bool is_version_confirmed(size_t file_index);
 
   // Calls `read` with the file's reader, and then checks the version.
   void read_file(size_t file_index, const std::function<void(const FileReader&)>& read);
@@ -39,7 +39,7 @@ class PinnedFiles {
   struct ReaderSlot {
     std::mutex mutex;
     std::shared_ptr<const FileReader> reader;
-    std::atomic<std::chrono::steady_clock::time_point> next_check_time;
+    std::atomic<bool> is_version_confirmed = false;
   };
 
   [[nodiscard]] FileStatus fetch_checked_status(const InputFile& file) const;

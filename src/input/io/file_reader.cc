@@ -13,6 +13,7 @@
 #include "common/canonical_json.h"
 #include "input/io/direct_read.h"
 #include "input/io/file_uri.h"
+#include "input/io/object_chunk_cache.h"
 #include "store/s3_client.h"
 
 namespace exactsplit {
@@ -71,6 +72,11 @@ class PosixFileReader final : public FileReader {
 
  private:
   void read_range(uint64_t offset, std::span<char> destination) const override {
+    read_descriptor(offset, destination);
+    count_request(destination.size());
+  }
+
+  void read_descriptor(uint64_t offset, std::span<char> destination) const {
     // Smaller files are left to the page cache, which then serves the next job.
     constexpr uint64_t kMinDirectFileSize = uint64_t{256} << 20;
     if (get_size() >= kMinDirectFileSize && !is_in_memory() && read_if_uncached(descriptor_, offset, destination)) {
@@ -105,17 +111,35 @@ class S3ObjectReader final : public FileReader {
       : FileReader(uri, status), location_(parse_s3_uri(uri)) {}
 
   [[nodiscard]] size_t get_efficient_read_size() const override { return size_t{4} << 20; }
+  // Larger requests touch more memory, so they are faster only if S3 limits their rate.
+  [[nodiscard]] size_t get_merged_read_size() const override {
+    constexpr double kTargetBytesPerSecond = 1 << 30;
+    const double size = kTargetBytesPerSecond / get_s3_client().get_rate_limit(location_.bucket);
+    return std::clamp(static_cast<size_t>(size), get_efficient_read_size(), size_t{64} << 20);
+  }
   [[nodiscard]] bool is_remote() const override { return true; }
+  [[nodiscard]] bool has_confirmed_version() const override { return has_confirmed_version_; }
+  void keep_fetched_bytes() const override { keeps_fetched_bytes_ = true; }
 
  private:
   void read_range(uint64_t offset, std::span<char> destination) const override {
     const InputWaitScope scope;
-    if (get_s3_client().read_range(location_, get_version(), offset, destination)) return;
-    check_same_version(get_uri(), fetch_file_status(get_uri(), {}).version, get_version());
-    throw_unreachable(get_uri(), EAGAIN);
+    ObjectChunkCache::read_range(*this, offset, destination, keeps_fetched_bytes_,
+                                 std::bind_front(&S3ObjectReader::fetch_range, this));
+  }
+
+  void fetch_range(uint64_t offset, std::span<char> destination) const {
+    if (!get_s3_client().read_range(location_, get_version(), offset, destination)) {
+      check_same_version(get_uri(), fetch_file_status(get_uri(), {}).version, get_version());
+      throw_unreachable(get_uri(), EAGAIN);
+    }
+    has_confirmed_version_ = true;
+    count_request(destination.size());
   }
 
   S3Location location_;
+  mutable std::atomic<bool> has_confirmed_version_ = false;
+  mutable std::atomic<bool> keeps_fetched_bytes_ = false;
 };
 
 }  // namespace
@@ -125,10 +149,12 @@ void FileReader::read_into(uint64_t offset, std::span<char> destination) const {
     throw_invalid(fmt::format("it is truncated: expected {} bytes at offset={}, but size_bytes={}", destination.size(),
                               offset, get_size()));
   }
-  if (destination.empty()) return;
-  read_range(offset, destination);
+  if (!destination.empty()) read_range(offset, destination);
+}
+
+void FileReader::count_request(size_t size_bytes) const {
   if (!counters_) return;
-  counters_->byte_count += destination.size();
+  counters_->byte_count += size_bytes;
   ++counters_->request_count;
 }
 

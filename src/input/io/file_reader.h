@@ -35,11 +35,20 @@ class FileReader {
   // Returns the size below which the overhead of a read dominates its cost.
   [[nodiscard]] virtual size_t get_efficient_read_size() const { return 0; }
 
+  // Returns the size up to which adjacent ranges should share a read, if memory allows. It may change at any time.
+  [[nodiscard]] virtual size_t get_merged_read_size() const { return size_t{1} << 20; }
+
   // Returns whether each read is an HTTP request.
   [[nodiscard]] virtual bool is_remote() const { return false; }
 
   // Returns whether the page cache recently held a sample of the file.
   [[nodiscard]] virtual bool is_in_memory() const { return !is_remote(); }
+
+  // Returns whether a request of this reader has found the remote object with its version.
+  [[nodiscard]] virtual bool has_confirmed_version() const { return false; }
+
+  // Declares that the file will be read again, possibly by another reader. A remote one then caches what it fetches.
+  virtual void keep_fetched_bytes() const {}
 
   // Call it before the reader is shared.
   void set_counters(std::shared_ptr<ReadCounters> counters) { counters_ = std::move(counters); }
@@ -54,6 +63,9 @@ class FileReader {
 
   // Throws kRefused: "cannot read file URI: REASON".
   [[noreturn]] void throw_invalid(std::string_view reason) const;
+
+ protected:
+  void count_request(size_t size_bytes) const;
 
  private:
   virtual void read_range(uint64_t offset, std::span<char> destination) const = 0;

@@ -17,7 +17,7 @@ ReadRequest::ReadRequest(std::shared_ptr<const FileReader> reader, Range bytes, 
                          std::shared_ptr<void> charge)
     : reader_(std::move(reader)),
       bytes_(align_range(*reader_, bytes)),
-      part_size_(uint64_t{reader_->is_remote() ? 8U : 2U} << 20),
+      part_size_(2 * reader_->get_merged_read_size()),
       parts_((bytes_.size() + part_size_ - 1) / part_size_),
       charge_(std::move(charge)),
       buffer_(cache.allocate_buffer(bytes_.size())) {}

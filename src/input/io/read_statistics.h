@@ -7,7 +7,7 @@
 
 namespace exactsplit {
 
-// Counts the reads of input files: system calls, or GET requests.
+// Counts the reads of input files: system calls, or S3 requests.
 struct ReadCounters {
   std::atomic<uint64_t> byte_count = 0;
   std::atomic<uint64_t> request_count = 0;

@@ -32,9 +32,13 @@ void EpochMonitor::check_links(bool is_heartbeat_due) {
 
 void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartbeat) {
   relayed_request_urgency_.reset();
-  // One tile of billions of rows may outlast the stall timeout, so the task of each shard counts as progress.
-  const Seconds task_seconds = state_.options.collect_statistics().task_seconds();
-  const bool has_completed_task = std::exchange(observed_task_seconds_, task_seconds) != task_seconds;
+  // One tile of billions of rows may outlast the stall timeout, so the task of each shard counts as progress. So does
+  // each finished read, because S3 may throttle them.
+  const wire::MemberStatistics statistics = state_.options.collect_statistics();
+  const Seconds task_seconds = statistics.task_seconds();
+  const bool has_read =
+      std::exchange(observed_request_count_, statistics.input_request_count()) != statistics.input_request_count();
+  const bool has_completed_task = std::exchange(observed_task_seconds_, task_seconds) != task_seconds || has_read;
   if (has_completed_task) links_.record_activity();
   if (has_completed_task || !has_pending_task) record_task_completion();
   if (links_.get_peer_count() == 0) return;

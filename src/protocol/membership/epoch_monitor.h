@@ -47,6 +47,7 @@ class EpochMonitor {
   Seconds task_completion_time_;
   Seconds initial_task_seconds_;
   Seconds observed_task_seconds_;
+  uint64_t observed_request_count_ = state_.options.collect_statistics().input_request_count();
   Seconds next_optional_request_time_ = 0;
   // Whether the most urgent request that was relayed since the last heartbeat was for a required plan.
   std::optional<bool> relayed_request_urgency_;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "common/error_json.h"
+#include "store/s3_client.h"
 #include "worker/api/handler.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -33,7 +34,10 @@ constexpr size_t kMaxCandidateCount = 3;
 // Waits until this worker stops running the job, or for `timeout`, and returns its progress then.
 std::optional<JobProgress> watch_local_job(JobEngine& engine, const std::string& job_id, milliseconds timeout) {
   engine.wait_for_job(job_id, timeout);
-  return engine.get_progress(job_id);
+  std::optional<JobProgress> progress = engine.get_progress(job_id);
+  // An inventory has no tasks, and takes minutes if S3 throttles its requests.
+  if (progress && progress->phase == "inventory") progress->activity_count = get_s3_client().get_success_count();
+  return progress;
 }
 
 // Follows one job for one request, on this worker or on another that runs it. Not thread-safe.

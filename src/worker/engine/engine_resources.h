@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cache/cache.h"
+#include "input/io/object_chunk_cache.h"
 #include "worker/engine/event_loop.h"
 #include "worker/engine/job_classifier.h"
 #include "worker/engine/job_engine.h"
@@ -15,6 +16,7 @@ struct EngineResources {
   EngineServices services;
   MemoryBudget memory_budget{options.memory_limit, options.thread_count};
   Cache cache{{memory_budget.get_cache_bytes(), options.disk_limit, options.cache_directory}};
+  ObjectChunkCache object_chunk_cache{cache};
   EventLoop event_loop;
   ActivityArchive activity_archive{memory_budget.get_thread_count()};
   TaskPool task_pool{memory_budget.get_thread_count()};

@@ -209,10 +209,11 @@ std::optional<Bytes> StepExecutor::add_shard(size_t shard_index, const TileAccum
   const PlannedReads reads = read_plan
                                  ? read_plan->start_task(accumulator.planned_task_indices.at(shard_index))
                                  : context_->dataset->prefetch_reads(step_->list_reads(action.task.tile_index, shard));
-  // Once a step, so that cached bins do not hide a changed file.
-  if (action.task.tile_index == 0) context_->dataset->check_versions(shard);
   const size_t next_index = accumulator.next_shard_index;
-  return builder.add_shard(shard, next_index < action.shards.size() ? action.shards[next_index] : RowRange());
+  auto partial = builder.add_shard(shard, next_index < action.shards.size() ? action.shards[next_index] : RowRange());
+  // Once a step, so that cached bins do not hide a changed file. An S3 object that was just read needs no request.
+  if (action.task.tile_index == 0) context_->dataset->check_versions(shard);
+  return partial;
 }
 
 void StepExecutor::add_partial(std::optional<Bytes> partial, TileAccumulator& accumulator) {

@@ -17,7 +17,9 @@ class FakeObjectReader final : public FileReader {
   explicit FakeObjectReader(ByteView content) : FileReader("s3://a/b", {"1", content.size()}), content_(content) {}
 
   [[nodiscard]] bool is_remote() const override { return true; }
+  [[nodiscard]] size_t get_merged_read_size() const override { return merged_read_size; }
 
+  size_t merged_read_size = size_t{4} << 20;
   std::atomic<bool> is_available = true;
   mutable std::atomic<int> failure_count = 0;
 
@@ -25,6 +27,7 @@ class FakeObjectReader final : public FileReader {
   void read_range(uint64_t offset, std::span<char> destination) const override {
     if (!is_available) throw_unavailable("outage {}", ++failure_count);
     content_.copy(destination.data(), destination.size(), offset);
+    count_request(destination.size());
   }
 
   ByteView content_;
@@ -93,6 +96,14 @@ TEST_F(ReadPipelineTest, FetchesEachByteOnceWhicheverThreadStartsFirst) {
   consume_all_reads(FourThreadRunner());
   EXPECT_EQ(counters_->byte_count, content_.size());
   EXPECT_TRUE(wait_until([this] { return cache_->get_statistics().reserved_bytes == 0; }));
+}
+
+TEST_F(ReadPipelineTest, MergesUpToTheSizeThatTheReaderPrefers) {
+  create_pipeline(uint64_t{1} << 30);
+  reader_->merged_read_size = 10 * kChunkBytes;
+  plan_columns(1);
+  consume_all_reads(TaskRunner());
+  EXPECT_EQ(counters_->request_count, kGroupCount * kColumnCount / 10);
 }
 
 TEST_F(ReadPipelineTest, MergesFewerColumnsWhenMemoryIsShort) {
