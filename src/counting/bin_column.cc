@@ -33,8 +33,10 @@ size_t get_bin_column_size(size_t row_count, uint32_t bin_count) {
   return get_chunk_offset(hwy::DivCeil(row_count, kChunkRowCount), get_bit_width(bin_count - 1));
 }
 
-BinColumnWriter::BinColumnWriter(uint32_t bin_count, std::span<std::byte> output)
-    : output_(output), max_bit_width_(get_bit_width(bin_count - 1)), bit_width_(get_bit_width(bin_count - 2)) {}
+BinColumnWriter::BinColumnWriter(uint32_t bin_count, std::span<std::byte> output, bool may_omit_bit)
+    : output_(output),
+      max_bit_width_(get_bit_width(bin_count - 1)),
+      bit_width_(may_omit_bit ? get_bit_width(bin_count - 2) : max_bit_width_) {}
 
 void BinColumnWriter::append_bins(std::span<const uint16_t> bins) {
   while (!bins.empty()) {

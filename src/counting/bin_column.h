@@ -20,8 +20,8 @@ size_t get_bin_column_size(size_t row_count, uint32_t bin_count);
 // Packs a column. A column without missing values may take one bit less for each row. Not thread-safe.
 class BinColumnWriter {
  public:
-  // `output` has get_bin_column_size bytes.
-  BinColumnWriter(uint32_t bin_count, std::span<std::byte> output);
+  // `output` has get_bin_column_size bytes. Without `may_omit_bit`, it saves the search for missing values.
+  BinColumnWriter(uint32_t bin_count, std::span<std::byte> output, bool may_omit_bit = true);
 
   void append_bins(std::span<const uint16_t> bins);
 

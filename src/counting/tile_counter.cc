@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/preemption.h"
+#include "counting/huge_page_buffer.h"
 #include "encoding/histogram_view.h"
 #include "encoding/scratch_buffer.h"
 
@@ -30,8 +31,13 @@ uint32_t* increment_counters(std::span<const uint16_t> bins, const uint16_t* tab
   constexpr size_t kPrefetchDistance = 1024;
   const hn::Rebind<uint16_t, decltype(kWordTag)> short_tag;
   const auto increment_counter = [&](uint32_t index) {
-    if (++counters[index] == 0) [[unlikely]]
-      *overflows++ = index;
+    uint8_t* const counter = counters + index;
+    if (++*counter == 0) [[unlikely]] {
+      // The barrier makes the compiler derive the index here, instead of copying it before every increment.
+      uint8_t* overflowed = counter;
+      asm("" : "+r"(overflowed));
+      *overflows++ = overflowed - counters;
+    }
   };
   HWY_ALIGN std::array<uint32_t, kBatchSize> indices;
   for (size_t first = 0; first < bins.size(); first += kBatchSize) {
@@ -81,7 +87,7 @@ constexpr size_t kMaxHeldRowCount = size_t{1} << 31;
 }  // namespace
 
 struct TileCounter::Scratch {
-  ScratchBuffer<uint8_t> counters;
+  HugePageBuffer counters;
   ScratchBuffer<uint32_t> overflows;
   ScratchBuffer<uint32_t> overflow_links;
   ScratchBuffer<uint32_t> counts;

@@ -15,12 +15,11 @@ namespace {
 
 constexpr std::string_view kSamplePrefix = "sample/";
 
-// A worker with one shard usually bins each column once.
 uint64_t choose_binner_cache_bytes(const JobContext& context) {
-  constexpr uint64_t kBytesPerColumn = uint64_t{1} << 17;
+  constexpr uint64_t kBytesPerThread = uint64_t{4} << 20;  // For the columns of its tile.
   const ClusterShape& cluster = context.cluster;
-  if (context.dataset->get_row_count() / cluster.worker_count <= cluster.shard_rows) return 0;
-  return std::min(context.job->columns.size() * kBytesPerColumn, cluster.cache_bytes / 64);
+  if (context.dataset->get_row_count() <= cluster.shard_rows) return 0;
+  return std::min(cluster.thread_count * kBytesPerThread, cluster.cache_bytes / 64);
 }
 
 double estimate_bin_bytes(const JobContext& context) {
@@ -174,7 +173,7 @@ void BinSource::bin_input(RowRange shard, const ManifestColumn& column, const Ro
 SharedBuffer BinSource::store_column(RowRange shard, const ManifestColumn& column, bool is_cached,
                                      const std::function<void(const BinConsumer&)>& write_bins) const {
   Buffer packed = cache_.allocate_buffer(get_bin_column_size(count_rows(shard), column.get_bin_count()));
-  BinColumnWriter writer(column.get_bin_count(), packed.get_span<std::byte>());
+  BinColumnWriter writer(column.get_bin_count(), packed.get_span<std::byte>(), /*may_omit_bit=*/is_cached);
   write_bins([&](std::span<const uint16_t> bins) { writer.append_bins(bins); });
   const size_t size_bytes = writer.finish_column();
   if (!is_cached) return std::make_shared<const Buffer>(std::move(packed));

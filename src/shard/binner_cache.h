@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <unordered_map>
@@ -11,7 +12,7 @@
 
 namespace exactsplit {
 
-// Keeps the first binners that fit in a fixed reservation, so that small shards do not rebuild their lookup tables.
+// Keeps the latest binners that fit in a fixed reservation, so that a task's shards share their lookup tables.
 // As cache entries they would find no room once shard state has filled the cache. Thread-safe.
 class BinnerCache {
  public:
@@ -27,6 +28,7 @@ class BinnerCache {
   std::mutex mutex_;
   uint64_t available_bytes_;
   std::unordered_map<const ManifestColumn*, NumericBinner> binners_;
+  std::deque<const ManifestColumn*> insertion_order_;
 };
 
 }  // namespace exactsplit

@@ -53,17 +53,17 @@ size_t get_max_counter_bytes(const JobContext& context) { return kCounterBytesPe
 // The tables follow the counts of all rows, so they are the same for every shard.
 std::vector<uint16_t> list_table_indices(const JobContext& context, const NodeBatch& nodes) {
   const uint32_t class_count = context.job->settings.get_class_count();
-  std::vector<uint64_t> member_row_counts;
+  std::vector<uint64_t> task_row_counts;
   for (const uint32_t node_index : nodes.node_indices) {
     const TreeNode& node = (*nodes.tree)[node_index];
     for (uint32_t class_index = 0; class_index < class_count; ++class_index) {
       // The counts of a stratum that lacks a treatment have other class indices.
       const uint64_t row_count =
           node.counts->size() == class_count ? (*node.counts)[class_index] : node.row_count / class_count;
-      member_row_counts.push_back(row_count / context.cluster.worker_count);
+      task_row_counts.push_back(row_count * nodes.team_size / context.cluster.worker_count);
     }
   }
-  return assign_tables(member_row_counts, HistogramShape{1, nodes.max_bin_count}.get_stride(),
+  return assign_tables(task_row_counts, HistogramShape{1, nodes.max_bin_count}.get_stride(),
                        get_max_counter_bytes(context));
 }
 
@@ -74,8 +74,7 @@ std::vector<uint32_t> list_bin_counts(ColumnSpan columns) {
 }
 
 CountCode choose_code(const JobContext& context) {
-  static const bool kPacked = getenv("PACKED") != nullptr;
-  return context.cluster.worker_count > 1 && !kPacked ? CountCode::kRice : CountCode::kPacked;
+  return context.cluster.worker_count > 1 ? CountCode::kRice : CountCode::kPacked;
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ struct NodeBatch {
   uint32_t max_bin_count = 0;          // Of the columns of all tiles.
   bool is_shared = false;  // Other tiles count the same nodes, so their segments are cached until the step ends.
   Reuse reuse = Reuse::kExpected;
+  uint32_t team_size = 1;  // A task counts the rows of this many members.
 };
 
 // Returns the observer of one shard's columns, which may be empty.

@@ -18,13 +18,8 @@ namespace {
 constexpr std::string_view kRowSumsType = "row_sums";
 // With up to this many columns, reading them again costs less than keeping the row sums of every shard.
 constexpr size_t kMaxRereadColumnCount = 16;
-
-// Returns how many columns wait in memory to share one pass over the row sums.
-size_t choose_batch_size(const JobContext& context) {
-  constexpr uint64_t kAmpleBytesPerRow = 256;
-  const uint64_t worker_row_count = context.dataset->get_row_count() / context.cluster.worker_count;
-  return worker_row_count * kAmpleBytesPerRow <= context.cluster.cache_bytes ? 8 : 4;
-}
+// This many columns wait in memory to share one pass over the row sums.
+constexpr size_t kBatchSize = 4;
 
 std::string compute_input_digest(const BinSource& source, ColumnSpan columns) {
   const JobContext& context = source.get_context();
@@ -40,15 +35,14 @@ std::string compute_input_digest(const BinSource& source, ColumnSpan columns) {
   return compute_sha256(writer.take_bytes());
 }
 
-void initialize_row_sums(const BinSource& source, RowRange shard, std::span<uint64_t> sums) {
+std::vector<uint64_t> add_stratum_terms(const BinSource& source, std::span<const uint8_t> strata,
+                                        std::span<const uint64_t> sums) {
   constexpr uint64_t kStratumOffset = 65'537;
-  if (const std::optional<std::string>& column_name = source.get_context().job->settings.treatment.strata) {
-    const uint64_t key = compute_fingerprint_key(*column_name);
-    std::ranges::transform(source.list_strata(shard), sums.begin(),
-                           [=](uint8_t index) { return key * (index + kStratumOffset); });
-  } else {
-    std::ranges::fill(sums, 0);
-  }
+  const uint64_t key = compute_fingerprint_key(*source.get_context().job->settings.treatment.strata);
+  std::vector<uint64_t> results(sums.size());
+  std::ranges::transform(strata, sums, results.begin(),
+                         [=](uint8_t index, uint64_t sum) { return sum + key * (index + kStratumOffset); });
+  return results;
 }
 
 // By column name: how often it is in some rows' sums.
@@ -97,13 +91,13 @@ Bytes convert_row_sums(RowRange shard, ByteView encoded, RowRange rows) {
 
 class ShardFingerprints::RowSums {
  public:
-  // `buffer` holds the initial sums.
-  RowSums(Buffer buffer, size_t batch_size)
+  explicit RowSums(Buffer buffer)
       : buffer_(std::move(buffer)),
         sums_(buffer_.get_span<uint64_t>()),
         stripes_(sums_.size()),
-        batch_size_(batch_size),
-        segments_{{sums_.size(), {}}} {}
+        segments_{{sums_.size(), {}}} {
+    std::ranges::fill(sums_, 0);
+  }
 
   // Returns the lock that a thread holds while it reads columns and passes them to add_column.
   [[nodiscard]] std::shared_lock<std::shared_mutex> begin_addition() { return std::shared_lock(addition_mutex_); }
@@ -138,17 +132,16 @@ class ShardFingerprints::RowSums {
     if (factor == 0) return;
     batch_.columns.push_back({factor * key, bins.view});
     batch_.buffers.push_back(std::move(bins.buffer));
-    if (batch_.columns.size() < batch_size_) return;
+    if (batch_.columns.size() < kBatchSize) return;
     const Batch batch = std::exchange(batch_, {});
     lock.unlock();
     add_batch(batch);
   }
 
-  // Waits for the additions in progress, and encodes what the columns have added to `initial`, which it overwrites.
-  Bytes encode_difference(RowSums& initial) {
+  // Waits for the additions in progress, and encodes the sums.
+  Bytes encode_sums() {
     const std::scoped_lock lock(addition_mutex_);
     add_batch(std::exchange(batch_, {}));
-    std::ranges::transform(sums_, initial.sums_, initial.sums_.begin(), std::minus());
     ByteWriter writer;
     Range rows;
     for (const auto& [end, multiplicities] : segments_) {
@@ -158,27 +151,37 @@ class ShardFingerprints::RowSums {
         names.write_string(name);
         names.write_fixed(multiplicity);
       }
-      const auto* differences = reinterpret_cast<const char*>(&initial.sums_[rows.begin]);
-      write_segment({rows, names.take_bytes(), {differences, rows.size() * sizeof(uint64_t)}}, writer);
+      const auto* sums = reinterpret_cast<const char*>(&sums_[rows.begin]);
+      write_segment({rows, names.take_bytes(), {sums, rows.size() * sizeof(uint64_t)}}, writer);
     }
     return writer.take_bytes();
   }
 
-  void add_difference(ByteView encoded) {
+  void add_encoded_sums(ByteView encoded) {
     const auto addition_lock = begin_addition();
     if (!accepts_imports_) return;
     for (const EncodedSegment& segment : decode_segments(encoded)) add_segment(segment);
   }
 
   // Waits for the additions in progress. Every column must have been passed to add_column.
-  Fingerprint compute_fingerprint(const RowClasses& classes, uint32_t class_count, TaskRunner& task_runner) {
+  Fingerprint compute_fingerprint(const BinSource& source, RowRange shard) {
+    const std::shared_ptr<const RowClasses> classes = source.get_classes(shard);
+    const uint32_t class_count = source.get_context().job->settings.get_class_count();
     const std::scoped_lock lock(addition_mutex_);
     add_batch(std::exchange(batch_, {}));
+    // The sums stay unchanged, because the computation may be repeated.
+    const std::vector<uint8_t> strata = source.has_strata() ? source.list_strata(shard) : std::vector<uint8_t>();
     std::vector<Fingerprint> stripe_fingerprints(stripes_.get_stripe_count());
-    task_runner.run_parallel(stripe_fingerprints.size(), [&](size_t index) {
+    source.get_context().task_runner->run_parallel(stripe_fingerprints.size(), [&](size_t index) {
       const Range rows = stripes_.get_stripe_rows(index);
-      stripe_fingerprints[index] = finish_fingerprint(sums_.subspan(rows.begin, rows.size()),
-                                                      std::span(classes).subspan(rows.begin, rows.size()), class_count);
+      std::span<const uint64_t> sums = sums_.subspan(rows.begin, rows.size());
+      std::vector<uint64_t> stratified_sums;
+      if (!strata.empty()) {
+        stratified_sums = add_stratum_terms(source, std::span(strata).subspan(rows.begin, rows.size()), sums);
+        sums = stratified_sums;
+      }
+      stripe_fingerprints[index] =
+          finish_fingerprint(sums, std::span(*classes).subspan(rows.begin, rows.size()), class_count);
     });
     Fingerprint fingerprint;
     for (const Fingerprint& stripe_fingerprint : stripe_fingerprints) fingerprint += stripe_fingerprint;
@@ -240,7 +243,6 @@ class ShardFingerprints::RowSums {
   Buffer buffer_;
   std::span<uint64_t> sums_;
   StripedLock stripes_;
-  size_t batch_size_;
   std::shared_mutex addition_mutex_;
   std::mutex batch_mutex_;
   Batch batch_;
@@ -265,10 +267,8 @@ CacheKey ShardFingerprints::get_fingerprint_key(RowRange shard) const {
 
 SizedObject<ShardFingerprints::RowSums> ShardFingerprints::create_row_sums(RowRange shard) const {
   Buffer buffer = context_.cache->allocate_buffer(shard.size() * sizeof(uint64_t));
-  initialize_row_sums(source_, shard, buffer.get_span<uint64_t>());
-  const size_t batch_size = choose_batch_size(context_);
-  const uint64_t size_bytes = buffer.capacity() + (batch_size - 1) * shard.size() * sizeof(uint16_t);
-  return {std::make_shared<RowSums>(std::move(buffer), batch_size), size_bytes};
+  const uint64_t size_bytes = buffer.capacity() + (kBatchSize - 1) * shard.size() * sizeof(uint16_t);
+  return {std::make_shared<RowSums>(std::move(buffer)), size_bytes};
 }
 
 std::shared_ptr<ShardFingerprints::RowSums> ShardFingerprints::find_or_create_row_sums(RowRange shard) const {
@@ -281,12 +281,12 @@ Bytes ShardFingerprints::export_row_sums(RowRange shard) const {
   const auto row_sums = context_.cache->find_object<RowSums>(key);
   if (!row_sums) return {};
   context_.cache->erase_entry(key);
-  return row_sums->encode_difference(*create_row_sums(shard).object);
+  return row_sums->encode_sums();
 }
 
 void ShardFingerprints::import_row_sums(RowRange shard, ByteView encoded) const {
   if (context_.cache->contains_entry(get_fingerprint_key(shard))) return;
-  find_or_create_row_sums(shard)->add_difference(encoded);
+  find_or_create_row_sums(shard)->add_encoded_sums(encoded);
 }
 
 ColumnObserver ShardFingerprints::create_observer(RowRange shard) const {
@@ -313,8 +313,7 @@ Fingerprint ShardFingerprints::compute_fingerprint(RowRange shard) const {
       row_sums->add_column(*incorrect_columns[index],
                            source_.get_column(shard, *incorrect_columns[index], Reuse::kUnlikely));
     });
-    const Fingerprint fingerprint = row_sums->compute_fingerprint(
-        *source_.get_classes(shard), context_.job->settings.get_class_count(), *context_.task_runner);
+    const Fingerprint fingerprint = row_sums->compute_fingerprint(source_, shard);
     return {std::make_shared<Fingerprint>(fingerprint), sizeof(Fingerprint)};
   };
   return *context_.cache->find_or_create_object<const Fingerprint>(get_fingerprint_key(shard), create_fingerprint);

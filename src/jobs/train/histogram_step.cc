@@ -29,9 +29,10 @@ HistogramStep::HistogramStep(HistogramStepInput input)
       input_(std::move(input)),
       max_bin_count_(find_max_bin_count(input_.columns)),
       tiles_(plan_tiles(create_tile_plan_input(input_.source), input_.columns, input_.node_sets)),
+      layout_(create_layout()),
       counter_(input_.source) {}
 
-StepLayout HistogramStep::get_layout() const {
+StepLayout HistogramStep::create_layout() const {
   StepLayout layout{input_.phase, std::vector<TileLayout>(tiles_.size()), input_.progress.begin, input_.progress.end};
   std::ranges::transform(tiles_, layout.tiles.begin(), &HistogramTile::layout);
   const bool is_pass = input_.phase.starts_with("level");
@@ -49,10 +50,11 @@ std::unique_ptr<PartialBuilder> HistogramStep::create_builder(const TileTask& ta
   const ColumnSpan columns = get_columns(task);
   // The tiles in between are already running on other threads.
   const auto next_tile_index = static_cast<uint32_t>(task.tile_index + context_.task_runner->get_thread_count());
-  return counter_.create_builder(
-      columns, next_tile_index < tiles_.size() ? get_columns({next_tile_index}) : ColumnSpan(),
-      {input_.tree, list_counted_nodes(task), max_bin_count_, columns.size() < input_.columns.size(), input_.reuse},
-      input_.create_observer);
+  return counter_.create_builder(columns,
+                                 next_tile_index < tiles_.size() ? get_columns({next_tile_index}) : ColumnSpan(),
+                                 {input_.tree, list_counted_nodes(task), max_bin_count_,
+                                  columns.size() < input_.columns.size(), input_.reuse, layout_.team_size},
+                                 input_.create_observer);
 }
 
 ColumnReads HistogramStep::list_reads(uint32_t tile_index, RowRange shard) const {

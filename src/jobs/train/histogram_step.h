@@ -43,7 +43,7 @@ struct HistogramStepInput {
 // A step whose partials are those of NodeCounter for the columns and nodes of a tile.
 class HistogramStep : public Step {
  public:
-  [[nodiscard]] StepLayout get_layout() const final;
+  [[nodiscard]] StepLayout get_layout() const final { return layout_; }
   Bytes compute_partial(const TileTask& task, RowRange shard) final;
   std::unique_ptr<PartialBuilder> create_builder(const TileTask& task) final;
   [[nodiscard]] ColumnReads list_reads(uint32_t tile_index, RowRange shard) const final;
@@ -63,10 +63,13 @@ class HistogramStep : public Step {
   [[nodiscard]] Buffer allocate_histogram(const TileTask& task) const;
 
  private:
+  [[nodiscard]] StepLayout create_layout() const;
+
   const JobContext& context_;
   HistogramStepInput input_;
   uint32_t max_bin_count_;
   std::vector<HistogramTile> tiles_;
+  StepLayout layout_;
   NodeCounter counter_;
 };
 
