@@ -118,6 +118,7 @@ def run_scenario(runner: JobRunner, arguments: argparse.Namespace, job: Path, na
     print(f"{name}: {end_time - start_time:.2f} s, {report['epochs']} epochs, {cpu_seconds:.0f} CPU s, {digest[:8]}")
     if arguments.log_directory:
         (arguments.log_directory / f"{name}.log").write_text(cluster.log_path.read_text())
+        shutil.copy(report_path, arguments.log_directory / f"{name}.json")
     sys.stdout.flush()
     return digest
 
@@ -139,7 +140,7 @@ def main() -> int:
     parser.add_argument("--features", type=int, default=800)
     parser.add_argument("--restart-interval", type=float, default=0.5, help="seconds from one start to the next stop")
     parser.add_argument("--repeats", type=int, default=1)
-    parser.add_argument("--log-directory", type=Path, help="keeps the workers' log of each scenario's last run")
+    parser.add_argument("--log-directory", type=Path, help="keeps the report and the workers' log of each scenario's last run")
     arguments = parser.parse_args()
 
     with create_runner(arguments.program, "--memory-limit", "2GiB") as runner:
