@@ -1,6 +1,7 @@
 """Frames between workers are corrupted, duplicated, dropped and blocked."""
 
 import itertools
+import re
 
 import pytest
 from fault_cluster import FaultCluster
@@ -35,6 +36,7 @@ def test_corrupt_frame_is_detected_and_repeated(tmp_path, near_tie_case, part):
             cluster, near_tie_case, PARTIAL, [lambda frame: flip_bit(getattr(frame, part), 835)]
         )
         assert "cannot decode frame" in cluster.read_logs()
+        assert re.search(r"epoch=2 begins .*: cannot send to [\d.:]+: bulk connection", cluster.read_logs())
 
 
 @pytest.mark.parametrize("body_field", [PARTIAL, REPORT], ids=["partial_sum", "winners"])

@@ -18,6 +18,7 @@ namespace {
 enum class Check {
   kNone,
   kPlan,
+  kStep,
   kRowCoverage,
   kTileCoverage,
   kGridRowCoverage,
@@ -63,6 +64,8 @@ TEST(MutationTest, FindsWrongResultWithoutPlanCheck) {
   EXPECT_TRUE(find_outcome(Check::kPlan, Outcome::kWrongResult, 6000));
 }
 
+TEST(MutationTest, FindsWrongResultWithoutStepCheck) { EXPECT_TRUE(find_outcome(Check::kStep, Outcome::kWrongResult)); }
+
 TEST(MutationTest, FindsWrongResultWithoutRowCoverage) {
   EXPECT_TRUE(find_outcome(Check::kRowCoverage, Outcome::kWrongResult));
 }
@@ -90,6 +93,10 @@ TEST(MutationTest, FindsExcessMemoryWithoutMergerBudget) {
 }
 
 }  // namespace
+
+bool is_from_step(const wire::Message& message, uint32_t step_index) {
+  return disabled_check == Check::kStep || production::exactsplit::is_from_step(message, step_index);
+}
 
 bool is_from_plan(const wire::Message& message, const Plan& plan) {
   return disabled_check == Check::kPlan || production::exactsplit::is_from_plan(message, plan);

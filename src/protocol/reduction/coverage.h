@@ -11,6 +11,9 @@ namespace exactsplit {
 // Plan check: `message` describes rows as `plan` assigns them.
 bool is_from_plan(const wire::Message& message, const Plan& plan);
 
+// Step check: `message` holds results of the step `step_index`.
+bool is_from_step(const wire::Message& message, uint32_t step_index);
+
 // Row coverage: the sender's partial sum `partial_id` was not merged.
 bool is_first_partial(const RangeSet& merged_ids, uint32_t partial_id);
 

@@ -32,7 +32,7 @@ void StepSequencer::handle_message(ReceivedMessage received) {
   } else if (message.has_report()) {
     handle_report(*sender, std::move(message));
   } else if (message.has_result_backup()) {
-    if (step_ && requested_step_ == get_token() && message.step_index() == history_.get_step_index()) {
+    if (step_ && requested_step_ == get_token() && is_from_step(message, history_.get_step_index())) {
       history_.add_reported_results(*step_, message.result_backup());
     }
   } else if (message.has_start()) {

@@ -1,0 +1,69 @@
+"""Workers start, restart and slow down within one step. FaultCluster checks policies and fingerprints."""
+
+import contextlib
+import re
+import signal
+
+import pytest
+from deployment import Deployment
+from fault_cluster import FaultCluster
+from faults import intercept_frames, stop_nodes, suspend_job, throttle_process
+from promise_check.workload import load_cases
+from proxy import HANDOVER, PARTIAL
+from support.program import wait_until
+
+
+@pytest.fixture(params=["synthetic_wide", "synthetic_wide_with_guess"])
+def wide_case(request, workload_directory):
+    return load_cases(workload_directory)[request.param]
+
+
+@contextlib.contextmanager
+def expect_row_sums_to_move(cluster):
+    senders = set()
+
+    def observe_frame(frame):
+        if frame.get_body_field() == HANDOVER and frame.payload:
+            senders.add(frame.sender)
+
+    with intercept_frames(cluster, observe_frame):
+        yield
+    assert senders
+
+
+def get_latest_worker_count(cluster):
+    plans = re.findall(r"epoch=(\d+) begins with worker_count=(\d+)", cluster.read_logs())
+    return max((int(epoch), int(count)) for epoch, count in plans)[1]
+
+
+def test_workers_join_within_pass(tmp_path, wide_case):
+    with FaultCluster(tmp_path, "proxy") as cluster, expect_row_sums_to_move(cluster):
+        nodes = cluster.add_nodes(5)
+        with contextlib.ExitStack() as suspension:
+            with stop_nodes(nodes[2:], signal.SIGTERM):
+                job, _ = suspension.enter_context(suspend_job(cluster, wide_case, "level 0", PARTIAL))
+            wait_until(lambda: get_latest_worker_count(cluster) == 5)
+        cluster.wait_for_outcome(job)
+
+
+def test_all_workers_restart_in_turn_within_pass(tmp_path, wide_case):
+    with FaultCluster(tmp_path, "proxy") as cluster, expect_row_sums_to_move(cluster):
+        nodes = cluster.add_nodes(4)
+        with suspend_job(cluster, wide_case, "level 0", PARTIAL) as (job, _):
+            for node in nodes:
+                with stop_nodes([node], signal.SIGTERM):
+                    wait_until(lambda address=node.address: f"{address} drains" in cluster.read_logs())
+                wait_until(lambda log_path=node.worker.log_path: "phase=level 0" in log_path.read_text())
+        cluster.wait_for_outcome(job)
+
+
+def test_slow_member_loses_work_and_regains_it(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job("--job-only", row_count=20_000_000)
+        job["input"]["paths"] = [job["input"]["paths"][0].replace("features=5", "features=20000")]
+        *_, worker, slow_worker = [deployment.start_worker() for _ in range(3)]
+        job_path = worker.submit_job(job)
+        wait_until(lambda: worker.request_document(job_path)["progress"]["phase"] == "freeze")
+        with throttle_process(slow_worker.process):
+            wait_until(lambda: f"{slow_worker.address} is slow" in worker.log_path.read_text())
+        wait_until(lambda: f"{slow_worker.address} has recovered" in worker.log_path.read_text())
