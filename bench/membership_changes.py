@@ -140,7 +140,9 @@ def main() -> int:
     parser.add_argument("--features", type=int, default=800)
     parser.add_argument("--restart-interval", type=float, default=0.5, help="seconds from one start to the next stop")
     parser.add_argument("--repeats", type=int, default=1)
-    parser.add_argument("--log-directory", type=Path, help="keeps the report and the workers' log of each scenario's last run")
+    parser.add_argument(
+        "--log-directory", type=Path, help="keeps the report and the workers' log of each scenario's last run"
+    )
     arguments = parser.parse_args()
 
     with create_runner(arguments.program, "--memory-limit", "2GiB") as runner:

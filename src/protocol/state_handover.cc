@@ -5,6 +5,9 @@
 namespace exactsplit {
 namespace {
 
+// Bounds the memory in transit, and lets exports, transfers and imports overlap.
+constexpr size_t kMaxMissingReceiptCount = 3;
+
 bool has_common_row(RowRange shard, const RangeSet& rows) {
   return !RangeSet(shard).compute_intersection(rows).empty();
 }
@@ -86,7 +89,7 @@ void StateHandover::start_tasks() {
       break;
     }
   }
-  if (!export_ && missing_receipt_count_ == 0 && !outgoing_shards_.empty()) {
+  if (!export_ && missing_receipt_count_ < kMaxMissingReceiptCount && !outgoing_shards_.empty()) {
     start_export(outgoing_shards_.extract(outgoing_shards_.begin()).value());
   }
   state_.history.set_awaiting_shard_state(!awaited_rows_.empty() || is_importing_);

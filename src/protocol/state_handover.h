@@ -12,7 +12,7 @@ namespace exactsplit {
 
 // Moves the current step's shard state (see Step::export_shard_state) to the members that a new plan gives its rows, so
 // that they need not read the columns of the finished tiles again. It also runs on a worker that the plan omits.
-// One shard is in transit at a time. A lost or repeated message costs only time. Not thread-safe.
+// A lost or repeated message costs only time. Not thread-safe.
 class StateHandover {
  public:
   // `state` must outlive the handover.

@@ -56,6 +56,11 @@ struct Timeouts {
   [[nodiscard]] Seconds get_worker_listing_interval(size_t member_count) const {
     return 4 * get_epoch_cost(member_count);
   }
+  // A draining member works on until an epoch that replaced another is this old, so that a rolling restart cannot fill
+  // the job with epochs. The constant leaves it time to hand over before its process exits.
+  [[nodiscard]] Seconds get_min_epoch_duration(size_t member_count) const {
+    return std::min(4 * get_epoch_cost(member_count), 8.0);
+  }
   // A member becomes slow when it has lost this much time to its peers.
   [[nodiscard]] Seconds get_tolerated_lag(size_t member_count) const {
     return failure / 2 + get_epoch_cost(member_count);

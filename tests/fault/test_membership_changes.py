@@ -59,8 +59,7 @@ def test_all_workers_restart_in_turn_within_pass(tmp_path, wide_case):
 
 def test_slow_member_loses_work_and_regains_it(tmp_path):
     with Deployment(tmp_path) as deployment:
-        job = deployment.generate_job("--job-only", row_count=20_000_000)
-        job["input"]["paths"] = [job["input"]["paths"][0].replace("features=5", "features=20000")]
+        job = deployment.generate_job("--job-only", row_count=20_000_000, feature_count=2000)
         *_, worker, slow_worker = [deployment.start_worker() for _ in range(3)]
         job_path = worker.submit_job(job)
         wait_until(lambda: worker.request_document(job_path)["progress"]["phase"] == "freeze")

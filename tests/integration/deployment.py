@@ -120,10 +120,10 @@ class Deployment(contextlib.ExitStack):
         token = json.loads(self.credentials_path.read_text().splitlines()[0])["token"]
         return Worker(process, address, {"Authorization": f"Bearer {token}"}, log_path)
 
-    def generate_job(self, *options, row_count=6000):
+    def generate_job(self, *options, row_count=6000, feature_count=5):
         """Writes DIRECTORY/loans<row_count>/{job.json,data/} and returns the job with absolute paths."""
         directory = self.directory / f"loans{row_count}"
-        self.read_output("generate", "--rows", row_count, "--features", 5, "--output", directory, *options)
+        self.read_output("generate", "--rows", row_count, "--features", feature_count, "--output", directory, *options)
         job = json.loads((directory / "job.json").read_text())
         job["input"]["paths"] = [path if "://" in path else str(directory / path) for path in job["input"]["paths"]]
         return job

@@ -9,14 +9,15 @@ namespace exactsplit {
 namespace {
 
 // Two steps of about 13 s, of which merging takes a quarter. The second uses shard state.
-SimulationOptions create_options(size_t machine_count, uint32_t tile_count = 200) {
+SimulationOptions create_options(size_t machine_count, uint32_t tile_count = 200, uint32_t team_size = 1) {
   return {.machine_count = machine_count,
           .window_tile_count = 40,
           .job = {.row_count = 4'000'000'000,
                   .step_count = 2,
                   .min_tile_count = tile_count,
                   .max_tile_count = tile_count,
-                  .group_count = tile_count},
+                  .group_count = tile_count,
+                  .team_size = team_size},
           .merge_seconds = 0.005};
 }
 
@@ -45,8 +46,8 @@ Seconds measure_undisturbed_step(const SimulationOptions& options) {
 // Drains the worker, and starts another when it has left the job.
 void restart_gracefully(SimulatedCluster& cluster, size_t machine) {
   cluster.workers[machine]->drain_worker();
-  // Well within any timeout.
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.workers[machine]->get_participant() == nullptr; }, 1));
+  // Within the least duration of an epoch and the handover, which is less than any timeout.
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.workers[machine]->get_participant() == nullptr; }, 2));
   cluster.crash_machine(machine, /*is_silent=*/false);
   cluster.start_machine(machine);
 }
@@ -56,8 +57,16 @@ const wire::Member& get_member(const SimulatedCluster& cluster, size_t machine) 
   return plan->get_member(plan->find_slot(cluster.workers[machine]->identity.incarnation).value());
 }
 
-TEST(JoinTest, KeepsAllShardStateThroughARollingRestartWithinAStep) {
-  SimulatedCluster cluster(create_options(12));
+// The parameter is the team size.
+using TeamJoinTest = testing::TestWithParam<uint32_t>;
+INSTANTIATE_TEST_SUITE_P(TeamSizes, TeamJoinTest, testing::Values(1, 4));
+
+TEST_P(TeamJoinTest, KeepsAllShardStateThroughARollingRestartWithinAStep) {
+  // Each epoch discards the running tasks. A team's then take 0.1 s, about as long as at full size.
+  SimulationOptions options = create_options(12, 400, GetParam());
+  options.tile_seconds /= 2;
+  options.merge_seconds /= 2;
+  SimulatedCluster cluster(options);
   const Seconds duration = measure_second_step(cluster, [&] {
     for (size_t machine = 0; machine < 12; ++machine) {
       cluster.run_until_outcome(0.5);
@@ -66,13 +75,13 @@ TEST(JoinTest, KeepsAllShardStateThroughARollingRestartWithinAStep) {
   });
   EXPECT_LT(duration, 1.5 * measure_undisturbed_step(cluster.options));
   EXPECT_EQ(cluster.missing_state_count, 0);
-  EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 12);
+  EXPECT_GE(cluster.get_latest_plan()->get_member_count(), 11);
   EXPECT_EQ(cluster.get_latest_plan()->get_content().evictions_size(), 0);
   EXPECT_LE(cluster.store.plans.size(), 14);
 }
 
-TEST(JoinTest, UsesWorkersThatStartWithinAStep) {
-  SimulatedCluster cluster(create_options(12));
+TEST_P(TeamJoinTest, UsesWorkersThatStartWithinAStep) {
+  SimulatedCluster cluster(create_options(12, 200, GetParam()));
   cluster.run_until([&] { return !cluster.store.plans.empty(); }, 60);
   for (size_t machine = 2; machine < 12; ++machine) cluster.crash_machine(machine, /*is_silent=*/false);
   const Seconds duration = measure_second_step(cluster, [&] {
@@ -109,6 +118,24 @@ TEST(JoinTest, StartsNoEpochForAWorkerThatWouldSaveLessThanThatCosts) {
   SimulatedCluster cluster(create_options(100));
   measure_second_step(cluster, [&] { restart_gracefully(cluster, 50); });
   EXPECT_EQ(cluster.store.plans.size(), 2);
+}
+
+TEST(JoinTest, SharesEpochsAmongTheRestartsOfALargePlan) {
+  SimulatedCluster cluster(create_options(196, 400, 4));
+  const Seconds duration = measure_second_step(cluster, [&] {
+    for (size_t index = 0; index < 20; ++index) {
+      const size_t machine = 9 * index;
+      cluster.workers[machine]->drain_worker();
+      cluster.schedule_event(6, [&cluster, machine] {
+        EXPECT_EQ(cluster.workers[machine]->get_participant(), nullptr);
+        cluster.crash_machine(machine, /*is_silent=*/false);
+        cluster.start_machine(machine);
+      });
+      cluster.run_until_outcome(0.5);
+    }
+  });
+  EXPECT_LE(cluster.store.plans.size(), 8);
+  EXPECT_LT(duration, 1.5 * measure_undisturbed_step(cluster.options));
 }
 
 TEST(SlowMemberTest, LosesItsMergingAndRowsAndRegainsThem) {

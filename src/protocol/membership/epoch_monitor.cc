@@ -3,15 +3,23 @@
 #include <algorithm>
 
 namespace exactsplit {
+namespace {
+
+// Waiting for input shows a cold cache or a slow store, which the rows' next member would meet too.
+Seconds get_compute_seconds(const wire::MemberStatistics& statistics) {
+  return statistics.task_seconds() - statistics.input_wait_seconds();
+}
+
+}  // namespace
 
 EpochMonitor::EpochMonitor(ParticipantState& state, PeerLinks& links, Proposer& proposer)
     : state_(state),
       links_(links),
       proposer_(proposer),
       pace_monitor_(links.get_plan(), links.get_slot(), state.options.thread_count, state.get_timeouts()),
+      start_time_(state.now),
       task_completion_time_(state.now),
-      initial_task_seconds_(state.options.collect_statistics().task_seconds()),
-      observed_task_seconds_(initial_task_seconds_) {}
+      initial_compute_seconds_(get_compute_seconds(state.options.collect_statistics())) {}
 
 void EpochMonitor::record_failure(std::string description, Incarnation peer) {
   if (std::ranges::find(failures_, peer, &wire::Failure::peer) == failures_.end()) {
@@ -22,7 +30,11 @@ void EpochMonitor::record_failure(std::string description, Incarnation peer) {
 }
 
 void EpochMonitor::check_links(bool is_heartbeat_due) {
-  const bool needs_plan = !failures_.empty() || state_.is_draining || !links_.list_suspects(state_.now).empty();
+  const bool may_leave =
+      state_.get_epoch() == 1 ||
+      state_.now - start_time_ >= state_.get_timeouts().get_min_epoch_duration(state_.plan->get_member_count());
+  const bool needs_plan =
+      !failures_.empty() || (state_.is_draining && may_leave) || !links_.list_suspects(state_.now).empty();
   const bool has_changed = std::exchange(needs_plan_, needs_plan) != needs_plan;
   // The request is repeated, because it may be lost and its receiver may fail.
   if (needs_plan && (has_changed || is_heartbeat_due)) request_plan(true);
@@ -42,7 +54,7 @@ void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartb
   if (has_completed_task) links_.record_activity();
   if (has_completed_task || !has_pending_task) record_task_completion();
   if (links_.get_peer_count() == 0) return;
-  *heartbeat.mutable_pace() = pace_monitor_.compare_paces(task_seconds - initial_task_seconds_);
+  *heartbeat.mutable_pace() = pace_monitor_.compare_paces(get_compute_seconds(statistics) - initial_compute_seconds_);
   // A slow member is evicted if it still lags, which helps only if others can read its rows.
   const bool can_shed_work =
       !state_.plan->get_member(links_.get_slot()).is_slow() || !state_.plan->get_content().job().has_local_input();

@@ -44,9 +44,10 @@ class EpochMonitor {
   PaceMonitor pace_monitor_;
   std::vector<wire::Failure> failures_;
   bool needs_plan_ = false;
+  Seconds start_time_;
   Seconds task_completion_time_;
-  Seconds initial_task_seconds_;
-  Seconds observed_task_seconds_;
+  Seconds initial_compute_seconds_;
+  Seconds observed_task_seconds_ = 0;
   uint64_t observed_request_count_ = state_.options.collect_statistics().input_request_count();
   Seconds next_optional_request_time_ = 0;
   // Whether the most urgent request that was relayed since the last heartbeat was for a required plan.

@@ -11,8 +11,8 @@ namespace {
 constexpr double kToleratedRatioPerShare = 3;
 // The same for a member that others have relieved of much of its counting.
 constexpr double kMinToleratedRatio = 1.5;
-// Few long tasks are no evidence of a member's rate.
-constexpr double kMinLaggingSampleCount = 3;
+// One long task is no evidence of a member's rate.
+constexpr double kMaxRelativeLagPerSample = 0.7;
 // The part of a tile's time that does not shrink with a member's rows.
 constexpr double kFixedCostFraction = 0.1;
 
@@ -82,7 +82,9 @@ wire::Pace PaceMonitor::compare_paces(Seconds task_seconds) {
     own_samples_.push_back(latest_sample_);
     latest_sample_.is_comparable = true;
   }
-  const Seconds max_increment = timeouts_.get_tolerated_lag(plan_.get_member_count()) / kMinLaggingSampleCount;
+  const Seconds max_increment = timeouts_.get_tolerated_lag(plan_.get_member_count()) * kMaxRelativeLagPerSample;
+  const bool has_full_share =
+      2 * plan_.count_rows(slot_) * plan_.get_member_count() > plan_.get_content().job().row_count();
   for (; own_samples_.size() > 1; own_samples_.pop_front()) {
     const Sample& begin = own_samples_[0];
     const Sample& end = own_samples_[1];
@@ -91,8 +93,14 @@ wire::Pace PaceMonitor::compare_paces(Seconds task_seconds) {
     if (!end.is_comparable || peer->counted_rows <= 0) continue;
     const Seconds own_seconds = end.busy_seconds - begin.busy_seconds;
     const double share = (end.counted_rows - begin.counted_rows) / peer->counted_rows;
-    const double tolerated_ratio = std::max(kMinToleratedRatio, kToleratedRatioPerShare * share);
-    lag_ = std::max(0.0, lag_ + std::min(max_increment, own_seconds - tolerated_ratio * peer->busy_seconds));
+    const Seconds excess = own_seconds - kToleratedRatioPerShare * share * peer->busy_seconds;
+    // A member that others have relieved has not shown that it is fast. If even the rest keeps it busy, it would delay
+    // the end of the step, where it exchanges shard state.
+    const double tolerated_ratio =
+        has_full_share ? std::min(kMinToleratedRatio, kToleratedRatioPerShare * (share + kFixedCostFraction))
+                       : kMinToleratedRatio;
+    const Seconds delay = std::max(0.0, own_seconds - tolerated_ratio * peer->busy_seconds);
+    lag_ = std::max(0.0, lag_ + std::min({excess, delay, max_increment}));
     const double recovered_ratio = kMinToleratedRatio * (share + kFixedCostFraction);
     surplus_ = std::max(0.0, surplus_ + peer->busy_seconds - own_seconds / recovered_ratio);
   }
