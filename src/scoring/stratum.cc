@@ -44,10 +44,6 @@ std::vector<Stratum> create_strata(const Settings& settings, const StratumCounts
       if (count_treatment_rows(class_counts, treatment) > 0) strata.back().treatments.push_back(treatment);
     }
   }
-  return replace_settings(std::move(strata), settings);
-}
-
-std::vector<Stratum> replace_settings(std::vector<Stratum> strata, const Settings& settings) {
   std::map<std::vector<uint32_t>, std::shared_ptr<const Settings>> settings_by_treatments;
   for (Stratum& stratum : strata) {
     std::shared_ptr<const Settings>& shared_settings = settings_by_treatments[stratum.treatments];

@@ -48,7 +48,4 @@ using StratumSpan = std::span<const Stratum>;
 // Returns the strata in byte order. Each has the control and the treatments with rows in `counts`.
 std::vector<Stratum> create_strata(const Settings& settings, const StratumCounts& counts);
 
-// Returns `strata` under other `settings` with the same declared treatments.
-std::vector<Stratum> replace_settings(std::vector<Stratum> strata, const Settings& settings);
-
 }  // namespace exactsplit

@@ -78,7 +78,7 @@ BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
       cache_(*context.cache),
       sample_(std::move(sample)),
       class_digest_(compute_row_class_digest(context)),
-      is_caching_cheaper_(!sample_.empty() || is_caching_cheaper(context)),
+      is_caching_cheaper_(sample_.empty() && is_caching_cheaper(context)),
       fits_in_memory_(estimate_cache_share(context) <= 1),
       binners_(cache_, sample_.empty() ? choose_binner_cache_bytes(context) : 0) {}
 

@@ -20,8 +20,8 @@ from support.program import wait_until
 
 # The phase, the message type and the step_offset.
 STEP_POINTS = {
-    "sample_merge": ("sample", PARTIAL, 1),
-    "after_sample_level": ("sample", REPORT, 2),
+    "sample_merge": ("sample", PARTIAL, 0),
+    "after_sample": ("sample", REPORT, 0),
     "guess_merge": ("guess", PARTIAL, 1),
     "after_guess_level": ("guess", REPORT, 1),
     "proof_merge": ("level 0", PARTIAL, 0),

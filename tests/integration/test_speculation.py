@@ -96,9 +96,10 @@ def mislead_deepest_node(matrix):
 
 
 def create_near_tie(matrix):
-    """x9 equals x0 but for one row outside the sample, in which only x9 predicts the label."""
+    """x9 equals x0 but for one row outside the sample, in which only x9 predicts the label. Copies of x0 fill the
+    candidates."""
     matrix[0, 100] = -1
-    matrix[9] = matrix[0]
+    matrix[3:10] = matrix[0]
     matrix[9, 100] = 1
     return np.where(np.arange(ROW_COUNT) == 100, 1, compute_planted_rates(matrix))
 
@@ -134,6 +135,19 @@ def test_wrong_guess_is_repaired(tmp_path, worker, compute_rates, root_feature):
     features, report = run_planted_job(tmp_path, worker, compute_rates)
     assert features[:3] == [root_feature, "x1", "x1"]
     assert report["passes"] > 1
+
+
+def hide_all_features_from_sample(matrix):
+    matrix[:, IS_SAMPLED] = 0
+    return compute_planted_rates(matrix)
+
+
+def test_first_pass_selects_candidates_when_sample_shows_no_effect(tmp_path, worker):
+    features, report = run_planted_job(tmp_path, worker, hide_all_features_from_sample)
+    assert features == ["x0", "x1", "x1", "x2", "x2", "x2", "x2"]
+    phases = [phase["name"] for phase in report["phases"]]
+    assert phases[phases.index("sample") :][:4] == ["sample", "level 0", "guess", "level 1"]
+    assert report["passes"] == 2
 
 
 def test_wrong_deepest_node_counts_only_its_rows_again(tmp_path, worker):

@@ -12,9 +12,9 @@ namespace exactsplit {
 namespace {
 
 constexpr uint64_t kMinChildPercentage = 15;
-constexpr size_t kFeaturesPerCandidate = 10;
-// A feature whose gain is below this share of the best one in every node is no candidate.
-constexpr float kMinGainShare = 0.25;
+constexpr size_t kFeaturesPerCandidate = 5;
+// A feature whose gain is below this share of the best one in a node is unlikely to win in the node's children.
+constexpr float kMinGainShare = 0.3;
 // A gain is encoded as the upper half of a float32.
 constexpr int kDroppedBits = 16;
 
@@ -23,40 +23,64 @@ Settings create_search_settings(const Settings& settings, Criterion criterion) {
   Settings result{.format = settings.format,
                   .treatment = settings.treatment,
                   .payoffs = settings.payoffs,
-                  .min_treatment_rows = settings.min_treatment_rows,
+                  .min_treatment_rows = std::min(settings.min_treatment_rows, Settings().min_treatment_rows),
                   .tree = settings.tree};
   result.tree->criterion = criterion;
   return result;
 }
 
-// Returns a statistic that has about a chi-squared distribution if the split has no effect.
-double compute_test_statistic(const Settings& settings, const Tree& tree, const TreeNode& node) {
-  const Criterion criterion = settings.tree->criterion == Criterion::kGini ? Criterion::kGini : Criterion::kInteraction;
-  const Rational gain = compute_gain(create_search_settings(settings, criterion), criterion,
-                                     *tree[node.left_index].counts, *tree[node.left_index + 1].counts);
-  if (criterion == Criterion::kInteraction) return round_to_double(gain);
-  const Rational rate = divide_counts(count_positives(*node.counts), node.row_count);
-  return round_to_double(gain * node.row_count / (2 * rate * (1 - rate)));
+// `payoff` ignores most of the evidence that a feature changes the effects, so `interaction` ranks in its place.
+Criterion get_ranking_criterion(Criterion criterion) {
+  return uses_payoff(criterion) ? Criterion::kInteraction : criterion;
+}
+
+// Returns the least of a node's `gains` whose feature may win in the node or in the `level_count` - 1 levels below it.
+float compute_min_gain(std::vector<float> gains, uint32_t level_count) {
+  const float near_best_gain = kMinGainShare * std::ranges::max(gains);
+  float negligible_gain = near_best_gain;
+  for (uint32_t level = 1; level < level_count; ++level) negligible_gain *= kMinGainShare;
+  // Most features have no effect, so the median measures noise.
+  const auto median = gains.begin() + gains.size() / 2;
+  std::ranges::nth_element(gains, median);
+  return std::clamp(2 * *median, negligible_gain, near_best_gain);
 }
 
 }  // namespace
 
 template <typename Count>
-float estimate_balanced_gain(const Settings& settings, const TreeNode& node, ColumnKind kind,
-                             HistogramView<const Count> histogram) {
+std::optional<Split> find_balanced_split(const Settings& settings, CountSpan node_counts, ColumnKind kind,
+                                         HistogramView<const Count> histogram) {
   Settings balanced_settings = create_search_settings(settings, get_ranking_criterion(settings.tree->criterion));
-  balanced_settings.tree->min_leaf_rows = 1 + node.row_count * kMinChildPercentage / 100;
-  SplitSearcher searcher(balanced_settings, *node.counts, 0);
+  balanced_settings.tree->min_leaf_rows = 1 + count_rows(node_counts) * kMinChildPercentage / 100;
+  SplitSearcher searcher(balanced_settings, node_counts, 0);
   searcher.add_feature(0, kind, histogram);
-  const std::vector<Split> winners = searcher.list_winners();
-  return winners.empty() ? 0 : static_cast<float>(winners.front().gain_bounds.upper);
+  std::vector<Split> winners = searcher.list_winners();
+  return winners.empty() ? std::nullopt : std::optional(std::move(winners.front()));
 }
 
-template float estimate_balanced_gain(const Settings&, const TreeNode&, ColumnKind, HistogramView<const uint32_t>);
-template float estimate_balanced_gain(const Settings&, const TreeNode&, ColumnKind, HistogramView<const uint64_t>);
+template std::optional<Split> find_balanced_split(const Settings&, CountSpan, ColumnKind,
+                                                  HistogramView<const uint32_t>);
+template std::optional<Split> find_balanced_split(const Settings&, CountSpan, ColumnKind,
+                                                  HistogramView<const uint64_t>);
 
-Criterion get_ranking_criterion(Criterion criterion) {
-  return uses_payoff(criterion) ? Criterion::kInteraction : criterion;
+float get_ranking_gain(const std::optional<Split>& split) {
+  if (!split) return 0;
+  // The bounds are multiplied by the row count, to which the gain of `interaction` is already proportional.
+  const uint64_t divisor = split->criterion == Criterion::kInteraction
+                               ? count_rows(split->left_counts) + count_rows(split->right_counts)
+                               : 1;
+  return static_cast<float>(split->gain_bounds.upper / static_cast<double>(divisor));
+}
+
+double compute_significance(const Settings& settings, const ClassCounts& left_counts, CountSpan right_counts) {
+  const Criterion criterion = settings.tree->criterion == Criterion::kGini ? Criterion::kGini : Criterion::kInteraction;
+  Rational statistic = compute_gain(create_search_settings(settings, criterion), criterion, left_counts, right_counts);
+  if (criterion == Criterion::kGini) {
+    const ClassCounts counts = add_counts(left_counts, right_counts);
+    const Rational rate = divide_counts(count_positives(counts), count_rows(counts));
+    statistic *= count_rows(counts) / (2 * rate * (1 - rate));
+  }
+  return round_to_double(statistic) / get_min_interaction_gain(settings);
 }
 
 Bytes encode_feature_gains(const TileGains& gains) {
@@ -70,18 +94,27 @@ Bytes encode_feature_gains(const TileGains& gains) {
   return writer.take_bytes();
 }
 
-bool are_splits_significant(StratumSpan strata, const Tree& tree, std::span<const uint32_t> nodes) {
+bool has_majority(const Tree& tree, std::span<const uint32_t> nodes, const std::function<bool(uint32_t)>& predicate) {
   uint64_t row_count = 0;
-  uint64_t significant_row_count = 0;
+  uint64_t matching_row_count = 0;
   for (const uint32_t index : nodes) {
     row_count += tree[index].row_count;
-    const Settings& settings = *strata[tree[index].stratum_index].settings;
-    if (tree[index].split->is_fixed ||
-        compute_test_statistic(settings, tree, tree[index]) > get_min_interaction_gain(settings)) {
-      significant_row_count += tree[index].row_count;
-    }
+    if (predicate(index)) matching_row_count += tree[index].row_count;
   }
-  return row_count > 0 && 2 * significant_row_count >= row_count;
+  return row_count > 0 && 2 * matching_row_count >= row_count;
+}
+
+bool are_splits_significant(StratumSpan strata, const Tree& tree, std::span<const uint32_t> nodes) {
+  return has_majority(tree, nodes, [&](uint32_t index) {
+    const TreeNode& node = tree[index];
+    return node.split->is_fixed ||
+           compute_significance(*strata[node.stratum_index].settings, *tree[node.left_index].counts,
+                                *tree[node.left_index + 1].counts) > 1;
+  });
+}
+
+void FeatureRanking::set_gain(uint32_t node_index, uint32_t feature_index, float gain) {
+  node_gains_.try_emplace(node_index, feature_count_).first->second.at(feature_index) = gain;
 }
 
 void FeatureRanking::add_decision(const ResultEntries& decision) {
@@ -95,28 +128,28 @@ void FeatureRanking::add_gains(ByteView entry) {
   const uint64_t first_index = reader.read_varint();
   const uint64_t end_index = first_index + reader.read_varint();
   while (!reader.is_at_end()) {
-    std::vector<float>& gains = node_gains_.try_emplace(reader.read_varint(), feature_count_).first->second;
+    const uint64_t node_index = reader.read_varint();
     for (uint64_t index = first_index; index < end_index; ++index) {
-      gains.at(index) = std::bit_cast<float>(uint32_t{reader.read_fixed<uint16_t>()} << kDroppedBits);
+      set_gain(node_index, index, std::bit_cast<float>(uint32_t{reader.read_fixed<uint16_t>()} << kDroppedBits));
     }
   }
 }
 
 std::vector<uint32_t> FeatureRanking::select_candidates(const Tree& tree, std::span<const uint32_t> nodes,
-                                                        GainPrecision precision) const {
+                                                        uint32_t end_depth) const {
   std::vector<double> scores(feature_count_);
   std::vector<bool> is_near_best(feature_count_);
   for (const uint32_t subtree_index : nodes) {
     for (const uint32_t node_index : tree.list_subtree(subtree_index)) {
       const auto entry = node_gains_.find(node_index);
-      const double best_gain = entry == node_gains_.end() ? 0 : std::ranges::max(entry->second);
-      const auto row_count = static_cast<double>(tree[node_index].row_count);
-      for (size_t index = 0; index < feature_count_ && best_gain > 0 && std::isfinite(best_gain); ++index) {
-        const double share = entry->second[index] / best_gain;
-        if (share >= kMinGainShare) is_near_best[index] = true;
-        // In a sample, the best features of a small node are mostly noise, so the gains are pooled.
-        scores[index] += precision == GainPrecision::kSampled ? row_count * entry->second[index]
-                                                              : std::sqrt(row_count) * share * share * share * share;
+      if (entry == node_gains_.end()) continue;
+      const std::vector<float>& gains = entry->second;
+      const TreeNode& node = tree[node_index];
+      const float min_gain =
+          compute_min_gain(gains, node.split ? 1 : end_depth - std::min(end_depth, node.get_depth()));
+      for (size_t index = 0; index < feature_count_ && min_gain > 0 && std::isfinite(min_gain); ++index) {
+        if (gains[index] >= min_gain) is_near_best[index] = true;
+        scores[index] += gains[index];
       }
     }
   }

@@ -1,13 +1,16 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "common/bytes.h"
 #include "encoding/histogram_view.h"
 #include "protocol/step_layout.h"
+#include "scoring/split/split.h"
 #include "scoring/stratum.h"
 #include "shard/tree.h"
 
@@ -15,14 +18,20 @@
 // they use only operations that IEEE 754 rounds exactly.
 namespace exactsplit {
 
-// `payoff` ignores most of the evidence that a feature changes the effects, so `interaction` ranks in its place.
-Criterion get_ranking_criterion(Criterion criterion);
-
-// Returns about the node's rows times the best gain of the splits that leave each child 15% of the rows. More uneven
-// splits mostly measure noise. Count is uint32_t or uint64_t.
+// Returns the best of the splits that leave each child 15% of the rows. More uneven splits mostly measure noise. Count
+// is uint32_t or uint64_t.
 template <typename Count>
-float estimate_balanced_gain(const Settings& settings, const TreeNode& node, ColumnKind kind,
-                             HistogramView<const Count> histogram);
+std::optional<Split> find_balanced_split(const Settings& settings, CountSpan node_counts, ColumnKind kind,
+                                         HistogramView<const Count> histogram);
+
+// Returns a gain that is proportional to the node's rows, so that the gains of several nodes can be summed.
+float get_ranking_gain(const std::optional<Split>& split);
+
+// Returns a split's chi-squared statistic, divided by the greatest that noise explains.
+double compute_significance(const Settings& settings, const ClassCounts& left_counts, CountSpan right_counts);
+
+// Returns whether those `nodes` that satisfy `predicate` hold at least half of the rows of all `nodes`.
+bool has_majority(const Tree& tree, std::span<const uint32_t> nodes, const std::function<bool(uint32_t)>& predicate);
 
 // The balanced gains of consecutive features.
 struct TileGains {
@@ -36,19 +45,19 @@ Bytes encode_feature_gains(const TileGains& gains);
 // which are split. Otherwise any feature may win below them, and a guess would fail.
 bool are_splits_significant(StratumSpan strata, const Tree& tree, std::span<const uint32_t> nodes);
 
-enum class GainPrecision { kSampled, kExact };
-
 // The balanced gain of every feature in some nodes of one tree. Not thread-safe.
 class FeatureRanking {
  public:
   explicit FeatureRanking(size_t feature_count) : feature_count_(feature_count) {}
 
+  void set_gain(uint32_t node_index, uint32_t feature_index, float gain);
   // Adds the gains in the decision of a pass.
   void add_decision(const ResultEntries& decision);
 
-  // Returns the ascending indices of at most a tenth of the features: those most likely to win in and below `nodes`.
+  // Returns the ascending indices of at most a fifth of the features: those most likely to win in and below `nodes`,
+  // above `end_depth`.
   [[nodiscard]] std::vector<uint32_t> select_candidates(const Tree& tree, std::span<const uint32_t> nodes,
-                                                        GainPrecision precision) const;
+                                                        uint32_t end_depth) const;
 
  private:
   void add_gains(ByteView entry);

@@ -3,13 +3,15 @@
 #include <algorithm>
 
 #include "input/dataset.h"
-#include "step/counter_step.h"
+#include "jobs/train/column_step.h"
+#include "jobs/train/feature_ranking.h"
 
 namespace exactsplit {
 namespace {
 
 constexpr size_t kSampleBinCount = 16;
-const std::string kPhase = "sample";
+// Features with a tenth of the best gain still win nodes, so the best must be far above noise.
+constexpr float kMinSignificance = 4;
 
 ManifestColumn coarsen_column(const ManifestColumn& column) {
   ManifestColumn coarse_column{.name = column.name, .kind = column.kind};
@@ -19,15 +21,29 @@ ManifestColumn coarsen_column(const ManifestColumn& column) {
   return coarse_column;
 }
 
+// Returns the entry of one feature in one node: its ranking gain and its significance.
+Bytes rank_histogram(const Settings& settings, ColumnKind kind, HistogramView<const uint64_t> histogram) {
+  ClassCounts counts(histogram.shape.class_count);
+  for (uint32_t index = 0; index < counts.size(); ++index)
+    counts[index] = count_rows(histogram.get_class_counts(index));
+  const std::optional<Split> split = find_balanced_split(settings, counts, kind, histogram);
+  ByteWriter writer;
+  writer.write_fixed(get_ranking_gain(split));
+  writer.write_fixed<float>(split ? compute_significance(settings, split->left_counts, split->right_counts) : 0);
+  return writer.take_bytes();
+}
+
 }  // namespace
 
-std::vector<RowRange> select_sample(std::span<const RowRange> files) {
-  constexpr uint64_t kMaxPeriod = uint64_t{1} << 20;
-  constexpr uint64_t kMinRangeCount = 16;
-  constexpr uint64_t kSufficientRowCount = 40'000'000;
+std::vector<RowRange> select_sample(std::span<const RowRange> files, uint32_t worker_count) {
+  constexpr uint64_t kMaxPeriod = uint64_t{1} << 23;
+  constexpr uint32_t kMinRangeCount = 16;
+  constexpr uint64_t kRowsPerSampledRow = 32;
   const uint64_t row_count = files.back().end;
-  const uint64_t period = std::clamp<uint64_t>(row_count / kMinRangeCount, 1, kMaxPeriod);
-  const uint64_t length = 1 + period / std::clamp<uint64_t>(row_count / kSufficientRowCount, 32, 100);
+  // Each range costs a read of every column, so a worker has about one.
+  const uint64_t range_count = std::max(kMinRangeCount, worker_count);
+  const uint64_t period = std::min((row_count + range_count - 1) / range_count, kMaxPeriod);
+  const uint64_t length = 1 + period / kRowsPerSampledRow;
   RangeSet sample;
   for (uint64_t row = 0; row < row_count; row += period) {
     const uint64_t file_begin = std::ranges::upper_bound(files, row, {}, &RowRange::end)->begin;
@@ -37,21 +53,12 @@ std::vector<RowRange> select_sample(std::span<const RowRange> files) {
   return sample.get_ranges();
 }
 
-SampleRanking::SampleRanking(const SearchInput& search, uint32_t level_count, bool is_forced)
-    : settings_(search.settings),
-      level_count_(level_count),
-      is_forced_(is_forced),
-      source_(search.source.get_context(), select_sample(search.source.get_context().dataset->list_file_rows())),
-      ranking_(search.features.size()) {
-  settings_.tree->criterion = get_ranking_criterion(settings_.tree->criterion);
-  const uint64_t row_count = source_.get_context().dataset->get_row_count();
-  const uint64_t divisor = row_count / source_.count_rows({0, row_count});
-  const auto scale_minimum = [=](uint64_t& minimum, uint64_t default_minimum) {
-    minimum = std::max(std::min(minimum, default_minimum), minimum / divisor);
-  };
-  scale_minimum(settings_.tree->min_leaf_rows, TreeSettings().min_leaf_rows);
-  scale_minimum(settings_.min_treatment_rows, Settings().min_treatment_rows);
-  strata_ = replace_settings({search.strata.begin(), search.strata.end()}, settings_);
+SampleRanking::SampleRanking(const SearchInput& search, TreePointer tree, std::vector<uint32_t> nodes)
+    : strata_(search.strata),
+      tree_(std::move(tree)),
+      nodes_(std::move(nodes)),
+      source_(search.source.get_context(), select_sample(search.source.get_context().dataset->list_file_rows(),
+                                                         search.source.get_context().cluster.worker_count)) {
   coarse_columns_.reserve(search.features.size());
   for (const ManifestColumn* feature : search.features) {
     const bool has_many_bins = feature->edges.size() >= HistogramShape::kStrideMultiple - 1;
@@ -59,50 +66,30 @@ SampleRanking::SampleRanking(const SearchInput& search, uint32_t level_count, bo
   }
 }
 
-std::vector<uint64_t> SampleRanking::count_classes(RowRange shard) const {
-  const size_t class_count = settings_.get_class_count();
-  Counters counts(strata_.size() * class_count);
-  const std::shared_ptr<const RowClasses> classes = source_.get_classes(shard);
-  const std::vector<uint8_t> row_strata =
-      source_.has_strata() ? source_.list_strata(shard) : std::vector<uint8_t>(classes->size());
-  for (size_t row = 0; row < classes->size(); ++row) {
-    if ((*classes)[row] != kFilteredRowClass) ++counts[row_strata[row] * class_count + (*classes)[row]];
+std::unique_ptr<Step> SampleRanking::create_step(double progress) const {
+  const auto rank_column = [this](const ManifestColumn& column, uint32_t node_index, HistogramView<uint64_t> histogram,
+                                  ResultEntries& entries) {
+    const uint64_t feature_index = std::ranges::find(features_, &column) - features_.begin();
+    const Stratum& stratum = strata_[(*tree_)[node_index].stratum_index];
+    stratum.visit_compacted_histogram(histogram, [&](HistogramView<const uint64_t> compacted) {
+      entries[feature_index << 32 | node_index] = rank_histogram(*stratum.settings, column.kind, compacted);
+    });
+  };
+  return create_column_step({source_, tree_, nodes_, features_, rank_column}, "sample", progress);
+}
+
+std::vector<uint32_t> SampleRanking::select_candidates(const ResultEntries& decision, uint32_t end_depth,
+                                                       bool is_forced) const {
+  FeatureRanking ranking(features_.size());
+  std::vector<bool> is_significant(tree_->size());
+  for (const auto& [key, entry] : decision) {
+    ByteReader reader(entry);
+    const auto node_index = static_cast<uint32_t>(key);
+    ranking.set_gain(node_index, key >> 32, reader.read_fixed<float>());
+    if (reader.read_fixed<float>() > kMinSignificance) is_significant.at(node_index) = true;
   }
-  return counts;
-}
-
-std::unique_ptr<Step> SampleRanking::create_step(ProgressRange progress) {
-  if (!grower_)
-    return std::make_unique<CounterStep>(kPhase, progress, [this](RowRange shard) { return count_classes(shard); });
-  if (is_noise_ || grower_->get_frontier().empty()) return nullptr;
-  return grower_->create_pass(grower_->get_tree(),
-                              {.phase = kPhase, .progress = progress, .ranked_depth = level_count_});
-}
-
-void SampleRanking::apply_decision(const ResultEntries& decision) {
-  if (!grower_) {
-    const Counters counts = CounterStep::read_decision(decision);
-    std::vector<ClassCounts> root_counts(strata_.size());
-    for (size_t index = 0; index < strata_.size(); ++index) {
-      root_counts[index] =
-          strata_[index].compact_counts(CountSpan(counts).subspan(index * settings_.get_class_count()));
-    }
-    const auto tree = std::make_shared<const Tree>(std::move(root_counts));
-    grower_.emplace(SearchInput{source_, settings_, strata_, features_}, level_count_, tree, tree->list_roots());
-    return;
-  }
-  const bool is_first_level = (*grower_->get_tree())[grower_->get_frontier().front()].id == kRootNodeId;
-  const std::vector<uint32_t> split_nodes = grower_->apply_decision(decision);
-  ranking_.add_decision(decision);
-  if (is_first_level) is_noise_ = !is_forced_ && !are_splits_significant(strata_, *grower_->get_tree(), split_nodes);
-}
-
-std::vector<uint32_t> SampleRanking::select_candidates() const {
-  if (is_noise_) return {};
-  const Tree& tree = *grower_->get_tree();
-  std::vector<uint32_t> candidates = ranking_.select_candidates(tree, tree.list_roots(), GainPrecision::kSampled);
-  if (is_forced_ && candidates.empty()) candidates = {0};
-  return candidates;
+  if (!is_forced && !has_majority(*tree_, nodes_, [&](uint32_t index) { return is_significant[index]; })) return {};
+  return ranking.select_candidates(*tree_, nodes_, end_depth);
 }
 
 }  // namespace exactsplit

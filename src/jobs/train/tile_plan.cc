@@ -33,7 +33,8 @@ struct NodeSetBatch {
   NodeSetSize size;
 };
 
-TileLimits choose_limits(const TilePlanInput& input, uint64_t column_count) {
+TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
+  const uint64_t column_count = columns.size();
   const ClusterShape& cluster = input.cluster;
   const uint64_t worker_row_count = input.input_row_count / cluster.worker_count;
   if (worker_row_count * kShardStateBytesPerRow > cluster.cache_bytes) {
@@ -47,8 +48,14 @@ TileLimits choose_limits(const TilePlanInput& input, uint64_t column_count) {
       std::clamp(worker_row_count / kRowsPerPartialByte, min_partial_bytes, max_partial_bytes);
   // Then each batch of nodes may read a column from disk again.
   const bool bins_exceed_cache = worker_row_count * column_count * sizeof(uint16_t) > cluster.cache_bytes;
-  const uint64_t max_group_column_count = std::clamp<uint64_t>(
-      std::min(kCellsPerMessage / (1 + worker_row_count), 1 + column_count / (2 * cluster.worker_count)), 4, 16);
+  // Few bins are scored so quickly that they need not be spread over all owners.
+  const bool has_few_bins = std::ranges::all_of(
+      columns, [](const ManifestColumn* column) { return column->edges.size() < HistogramShape::kStrideMultiple; });
+  const uint64_t max_group_column_count =
+      has_few_bins ? 16
+                   : std::clamp<uint64_t>(std::min(kCellsPerMessage / (1 + worker_row_count),
+                                                   1 + column_count / (2 * cluster.worker_count)),
+                                          4, 16);
   const uint64_t parallel_task_count = std::min<uint64_t>(cluster.thread_count * cluster.worker_count, 16);
   return {.group_column_count = std::bit_floor(
               std::clamp<uint64_t>(task_count / (kTilesPerThread * cluster.thread_count), 1, max_group_column_count)),
@@ -110,7 +117,7 @@ uint32_t find_max_bin_count(ColumnSpan columns) {
 
 std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
                                       std::span<const NodeSetSize> node_sets) {
-  const TileLimits limits = choose_limits(input, columns.size());
+  const TileLimits limits = choose_limits(input, columns);
   const std::vector<NodeSetBatch> batches = batch_node_sets(input, columns, node_sets, limits);
   std::vector<HistogramTile> tiles;
   for (uint64_t group_begin = 0; group_begin < columns.size(); group_begin += limits.group_column_count) {

@@ -31,7 +31,8 @@ void TileSearch::score_histogram(uint32_t feature_index, uint32_t node_index, Hi
   searcher.add_feature(input_.search.find_name_index(feature_index), feature.kind, histogram);
   if (node.get_depth() < options_.ranked_depth) {
     if (gains_.node_gains.empty()) gains_.first_feature_index = feature_index;
-    gains_.node_gains[node_index].push_back(estimate_balanced_gain(settings, node, feature.kind, histogram));
+    gains_.node_gains[node_index].push_back(
+        get_ranking_gain(find_balanced_split(settings, *node.counts, feature.kind, histogram)));
   }
 }
 

@@ -76,7 +76,7 @@ std::unique_ptr<Step> TreeBuilder::create_pass(ObserverFactory create_observer) 
       {.phase = fmt::format("level {}", depth),
        .progress = advance_progress(has_guess ? kGuessedPassShare : weight / (weight + max_depth_ - depth - 1)),
        .checks_confounding = are_roots_counted_ && needs_confounding_check(job_.settings),
-       .ranked_depth = has_guess ? max_depth_ - 1 : 0,
+       .ranked_depth = guesser_.get_ranked_depth(),
        .runner_up_count = job_.settings.tree->runner_up_count,
        .create_observer = std::move(create_observer)});
   if (statistics_.pass_count++ > 0) statistics_.recounted_row_count += grower_.get_counted_row_count();

@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "encoding/histogram_encoding.h"
+#include "jobs/train/feature_ranking.h"
 
 namespace exactsplit {
 namespace {
 
-// With fewer rows, noise decides most splits of realistic data. With fewer features, a tenth of them omits winners.
+// With fewer rows, noise decides most splits of realistic data. With fewer features, a fifth of them omits winners.
 constexpr uint64_t kMinRowCount = uint64_t{1} << 26;
 constexpr size_t kMinFeatureCount = 400;
 // The counters of more than 32 leaves overflow the CPU's cache.
@@ -23,10 +24,10 @@ TreeGuesser::TreeGuesser(const SearchInput& search, const TreeGrower& grower, Sp
       is_forced_(speculation == Speculation::kAlways),
       max_depth_(grower.get_frontier().empty() ? 0 : search.settings.tree->max_depth - 1) {
   uint64_t row_count = 0;
-  for (const uint32_t index : grower.get_frontier()) row_count += (*grower.get_tree())[index].row_count;
+  for (const uint32_t index : grower.get_tree()->list_roots()) row_count += (*grower.get_tree())[index].row_count;
   const bool is_large = row_count >= kMinRowCount && search.features.size() >= kMinFeatureCount;
   if (max_depth_ > 0 && (is_forced_ || (speculation == Speculation::kAutomatic && is_large))) {
-    sample_ranking_.emplace(search, std::min(max_depth_, kMaxLevelCount), is_forced_);
+    sample_ranking_.emplace(search, grower.get_tree(), grower.get_frontier());
   }
 }
 
@@ -46,6 +47,10 @@ bool TreeGuesser::fits_in_tile(const Tree& guess) const {
   return size_bytes <= cluster.credit_bytes / kMinTilesInFlight;
 }
 
+uint32_t TreeGuesser::get_end_depth() const {
+  return std::min(max_depth_, grower_.get_complete_depth() + kMaxLevelCount);
+}
+
 void TreeGuesser::start_guess(std::span<const uint32_t> feature_indices) {
   if (feature_indices.empty()) return;
   ++guess_count_;
@@ -58,8 +63,11 @@ void TreeGuesser::start_guess(std::span<const uint32_t> feature_indices) {
 
 std::unique_ptr<Step> TreeGuesser::create_step(ProgressRange progress) {
   if (sample_ranking_) {
-    if (std::unique_ptr<Step> step = sample_ranking_->create_step(progress)) return step;
-    start_guess(sample_ranking_->select_candidates());
+    if (!guess_) {
+      // Even without guessed splits, the first pass ranks the features.
+      guess_ = grower_.get_tree();
+      return sample_ranking_->create_step(progress.begin);
+    }
     sample_ranking_.reset();
   }
   if (candidate_grower_ && !candidate_grower_->get_frontier().empty() && guessed_level_count_ < kMaxLevelCount) {
@@ -70,7 +78,7 @@ std::unique_ptr<Step> TreeGuesser::create_step(ProgressRange progress) {
 }
 
 void TreeGuesser::apply_decision(const ResultEntries& decision) {
-  if (sample_ranking_) return sample_ranking_->apply_decision(decision);
+  if (sample_ranking_) return start_guess(sample_ranking_->select_candidates(decision, get_end_depth(), is_forced_));
   const std::vector<uint32_t> split_nodes = candidate_grower_->apply_decision(decision);
   const TreePointer tree = candidate_grower_->get_tree();
   if (!is_predictable(*tree, split_nodes) || !fits_in_tile(*tree)) return candidate_grower_.reset();
@@ -95,7 +103,7 @@ void TreeGuesser::observe_pass(const ResultEntries& decision) {
   if (!is_predictable(tree, shallowest_parents)) return;
   FeatureRanking ranking(search_.features.size());
   ranking.add_decision(decision);
-  start_guess(ranking.select_candidates(*guess, refuted_nodes, GainPrecision::kExact));
+  start_guess(ranking.select_candidates(*guess, refuted_nodes, get_end_depth()));
 }
 
 }  // namespace exactsplit

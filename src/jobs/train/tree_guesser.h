@@ -13,8 +13,8 @@ namespace exactsplit {
 enum class Speculation { kAutomatic, kAlways, kNever };
 
 // Guesses the next levels of a tree, so that one pass can prove them (journal/speculation.md). A guess is the exact
-// tree of a few candidate features. A sample selects the first candidates, and a pass that refutes a guess selects the
-// next. Not thread-safe.
+// tree of a few candidate features. A sample selects the first candidates, or else the first pass does. A pass that
+// refutes a guess selects the next. Not thread-safe.
 class TreeGuesser {
  public:
   // `grower`, which grows the job's tree, and the objects of `search` must outlive the guesser.
@@ -27,12 +27,17 @@ class TreeGuesser {
   // Returns the grower's tree, extended by the guessed splits if there are any.
   [[nodiscard]] TreePointer get_guess() const { return guess_ ? guess_ : grower_.get_tree(); }
 
+  // Returns PassOptions::ranked_depth for the next pass.
+  [[nodiscard]] uint32_t get_ranked_depth() const { return guess_ ? max_depth_ : 0; }
+
   // Prepares the next guess. Call it after the grower has applied `decision`.
   void observe_pass(const ResultEntries& decision);
 
  private:
   [[nodiscard]] bool is_predictable(const Tree& tree, std::span<const uint32_t> split_nodes) const;
   [[nodiscard]] bool fits_in_tile(const Tree& guess) const;
+  // Returns the depth of the leaves of the next guess, below the shallowest nodes of the frontier.
+  [[nodiscard]] uint32_t get_end_depth() const;
   void start_guess(std::span<const uint32_t> feature_indices);
 
   SearchInput search_;

@@ -35,18 +35,18 @@ INSTANTIATE_TEST_SUITE_P(, SpeculationTest,
                          testing::Values("euclidean", "chi_squared", "gini", "delta_delta_p", "auto"),
                          [](const auto& parameter) { return parameter.param; });
 
-TEST(SampleTest, SpreadsOnePercentOfBillionsOfRowsOverBeginningsOfFiles) {
+TEST(SampleTest, SpreadsThreePercentOfBillionsOfRowsOverBeginningsOfFiles) {
   constexpr uint64_t kFileRowCount = 700'000;
   std::vector<RowRange> files;
   for (uint64_t row = 0; row < 4'000'000'000; row += kFileRowCount) files.push_back({row, row + kFileRowCount});
   uint64_t row_count = 0;
   uint64_t previous_begin = 0;
-  for (const RowRange range : select_sample(files)) {
+  for (const RowRange range : select_sample(files, 600)) {
     EXPECT_EQ(range.begin % kFileRowCount, 0);
-    EXPECT_LE(range.begin - std::exchange(previous_begin, range.begin), 2 * kFileRowCount);
+    EXPECT_LE(range.begin - std::exchange(previous_begin, range.begin), 4'000'000'000 / 600 + kFileRowCount);
     row_count += range.size();
   }
-  EXPECT_NEAR(row_count, 40e6, 1e5);
+  EXPECT_NEAR(row_count, 125e6, 1e5);
 }
 
 }  // namespace
