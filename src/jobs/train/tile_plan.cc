@@ -38,8 +38,12 @@ TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
   const ClusterShape& cluster = input.cluster;
   const uint64_t worker_row_count = input.input_row_count / cluster.worker_count;
   if (worker_row_count * kShardStateBytesPerRow > cluster.cache_bytes) {
-    // Each tile recomputes the shard state that does not fit in the cache, so tiles are few and large.
-    return {.group_column_count = 64, .partial_bytes = cluster.credit_bytes, .batch_bytes = cluster.credit_bytes};
+    // Each tile recomputes the shard state that does not fit in the cache, so tiles are few and large. Their
+    // mergers fold the inputs one by one, so many workers need several groups, whose mergers work at the same time.
+    const uint64_t group_count = std::clamp<uint64_t>(cluster.worker_count / 4, 1, 8);
+    return {.group_column_count = std::min<uint64_t>(64, (column_count + group_count - 1) / group_count),
+            .partial_bytes = cluster.credit_bytes,
+            .batch_bytes = cluster.credit_bytes};
   }
   const uint64_t task_count = column_count * (1 + worker_row_count / cluster.shard_rows);
   const uint64_t min_partial_bytes = std::min(uint64_t{2} << 20, cluster.credit_bytes / 32);
