@@ -4,6 +4,8 @@
 1.15x to 1.7x the median's on 600 machines. [Moving rows](load-balancing.md) cannot follow that. With one long pass it also
 discards routing and row sums: it made five useless epochs in one job on 25 machines.
 
+The sections up to "Stealing whole tiles" describe release 0.3.0 (ce6b207).
+
 ## Where a stolen result goes
 
 | Option | Cost for one column of 2M rows | Decision |
@@ -50,7 +52,7 @@ slowest tasks 48.9 and 56.0 s. Two further runs exceeded their limits of 90 and 
 the machines' memory as their limit, and began 5 s into a restart of all workers. Workers join only between steps, so the pass
 may have lacked members. The same restart in the simulator, and the second run's three pauses among 100 processes, did not hang.
 
-## Next bottleneck
+## The bottleneck of release 0.3.0
 
 The pass still takes 5.5 s longer than its median tasks on 25 machines, and 17 s on 270.
 Sending and merging take about 40% of a machine and cannot be stolen.
@@ -66,3 +68,28 @@ Healthy but overloaded members are still evicted as slow: three of 1,000 in one 
 Small jobs beside a large one are slower than in 0.2.0. A depth-3 job with a stored manifest takes 0.5 to 0.7 s on 25 idle
 machines and 1.4 to 2.3 s during the pass, although its tasks take under 0.2 s on every worker. Each of its steps waits 0.1 to
 0.6 s. The cause is not isolated: the suspects are the pass's longer tasks, which are not preempted, and its queued frames.
+
+## Stealing whole tiles
+
+With [teams](teams.md), a merger waits for rows instead of senders, so a thief sends its sum there directly. That deleted returned
+results, held tiles, the limit on thieves and the estimates of receive and import times. A stolen task with all of its shards costs no further table.
+The price is that thieves must be in the victim's grid row.
+
+The simulator now charges for tables, for preparing a shard and for importing its state. Seconds for two passes on 25 members
+without teams, which take 61 s at equal speeds, and with no other relief for slow members:
+
+| Rule for a new thief | Speeds alternate | One member 2x slower | 10x slower |
+|---|---|---|---|
+| No stealing | 84 | 122 | Over 400 |
+| As few shards as the lag pays for (2,000 tiles instead of 1,000) | 75 | 71 | 119 |
+| As many shards as the backlog pays for, and earlier thieves steal whenever they lead | 66 | 68 | 106 |
+| The same, but at most 2 thieves for each shard | 64 | 66 | 71 |
+| The same, but the nth thief needs a delay of n^2 / 2 setups instead | 63 | 66 | 75 |
+
+I first blamed the tables of partial tasks, and then tuned thresholds by factors of 2 without effect. The cause was the victim:
+22 thieves each returned row sums to the one member that is slow to import them. With few direct thieves, the others steal from
+those, and the imports run in parallel. The fixed limit of 2 lost 4 s in a step that fits in one window, where nobody is
+idle before the end, so the last rule stayed. Without these costs, one half-speed member of 25 loses 0.8 s in 20 s, against 1.4 s before.
+
+**Next bottleneck.** Grid rows do not help each other, and a thief opens shards only once it is idle, which a large window delays.
+Steps of one tile are still not balanced.

@@ -1,0 +1,49 @@
+# Teams
+
+**Problem.** Half of a full-size pass was tables: 2.1M counters for each worker and feature, encoded, sent and merged. The pass
+also exceeded its median tasks by 12 s, because a machine's speed changes 2x within seconds.
+
+## Design
+
+g members share their rows, and one of them counts each tile over all of their shards. The sum goes straight to the merger of their
+grid row, which waits for the rows of that grid row instead of for senders. [Stealing](task-stealing.md) is then the same mechanism.
+
+| Choice | Reason |
+|---|---|
+| Tiles are dealt out by group, and an idle or leading teammate steals | A leader that hands out tiles needs messages for each tile, and is a single slow point. A fixed deal lets reads be planned, and finds cached bins again |
+| A member that counts nothing sends nothing | Empty sums and their credits would make up (g - 1)/g of the messages |
+| Teams are runs of slots | A lost member changes no other team |
+| The shard's member requests its row sums, a few at a time | Pushed sums would arrive all at once: 160 MB at g = 4. The exchange does not overlap with counting, since any teammate may count the last tile |
+| One cost model chooses g for files and generated rows | Tables fall as 1/g, routing and row sums grow as g - 1, and reading the input dilutes the gain. Cached bins belong to one member's rows, so they force g = 1 |
+
+## One machine
+
+Realistic 16M x 800, 4 one-thread workers on a busy machine, a forced guess, one run each. The digests are equal.
+
+| g | MB sent by the job | CPU seconds of the job | Peak MiB |
+|---|---|---|---|
+| 1 | 2,395 | 146 | 295 |
+| 2 | 1,381 | 150 | 407 |
+| 4 | 715 | 149 | 659 |
+
+I expected fewer CPU seconds even here. But once a member [encodes one table](counting.md) for all of its shards, the code
+takes only 6% of the time, and preparing the teammates' rows costs what teams save of it. Their gain is the network's cost.
+
+Jobs with cached bins form no teams. On 16 one-thread workers, medians of 7 alternating runs before and after the new reduction:
+2M x 500 took 0.74 and 0.76 s with 6.1 and 6.0 CPU seconds, and depth 3 on 10M x 50 took 0.18 and 0.17 s with 1,970 and 1,115 messages.
+
+## The simulator
+
+Two passes on 25 members, in which tables take 40% of the time at g = 1, and preparing a shard costs 40 of 1,000 tiles.
+
+| Seconds | g = 1 | g = 4 |
+|---|---|---|
+| Equal speeds | 60.9 | 47.2 |
+| Each member alternates between 1.33x and 0.67x | 64.0 | 50.5 |
+| One member is killed in the middle of the fingerprint's pass | | 49.1 |
+
+A lost member also takes 1/g of its teammates' row sums, which they recompute in the last tile.
+
+Teams hid a 10x slower member from the check that [relieves](stragglers.md) slow members: its teammates took its tiles, and at
+the end it exchanged its row sums ten times as slowly, which lost 16 s. The check now compares its time with the rows
+that it counted, and 3.9 s are lost.
