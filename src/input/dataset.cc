@@ -1,10 +1,14 @@
 #include "input/dataset.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <set>
+#include <shared_mutex>
+#include <unordered_map>
 
 #include "common/canonical_json.h"
+#include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "input/csv/csv_source.h"
 #include "input/inventory/file_inspection.h"
@@ -35,6 +39,10 @@ void append_repeated_text(std::string_view text, uint64_t row_count, ColumnSink&
   for (uint64_t row = 0; row < row_count; row += kMaxBatchRows) {
     sink.append_indices({kZeros.data(), std::min<uint64_t>(kMaxBatchRows, row_count - row)});
   }
+}
+
+uint64_t compute_file_checksum(const InputFile& file) {
+  return compute_checksum(file.uri, compute_checksum(file.version));
 }
 
 }  // namespace
@@ -100,6 +108,41 @@ class Dataset::Implementation {
     return std::move(*text);
   }
 
+  // Every read checks the columns of the files without rows, so they are among the rules.
+  [[nodiscard]] std::string compute_read_rules_digest(const Settings& settings) const {
+    std::set<Bytes> empty_schemas;
+    for (const auto& [file, names] : empty_files_) {
+      ByteWriter schema;
+      schema.write_varint(file->column_names.size());
+      for (const std::string& name : file->column_names) schema.write_string(name);
+      for (const PartitionColumn& partition : parse_partition_columns(file->uri)) schema.write_string(partition.name);
+      empty_schemas.insert(schema.take_bytes());
+    }
+    ByteWriter writer;
+    writer.write_varint(inventory_->reader_version);
+    writer.write_string(compute_cell_rules_digest(settings));
+    for (const Bytes& schema : empty_schemas) writer.write_string(schema);
+    return compute_sha256(writer.take_bytes());
+  }
+
+  [[nodiscard]] RowIdentity compute_identity(RowRange rows) {
+    RowIdentity identity{.row_count = rows.size()};
+    ByteWriter writer;
+    for (const FileSlice& slice : split_rows(rows)) {
+      const InputFile& file = inventory_->files[slice.file_index];
+      const std::string digest =
+          compute_sha256(files_.get_identity(slice.file_index) + partition_values_.encode_texts(file.uri));
+      FileSegment segment{.file_checksum = compute_file_checksum(file), .rows = slice.rows};
+      digest.copy(segment.file_digest.data(), segment.file_digest.size());
+      identity.segments.push_back(segment);
+      writer.write_string(digest);
+      writer.write_varint(slice.rows.begin);
+      writer.write_varint(slice.rows.end);
+    }
+    identity.digest = compute_sha256(writer.take_bytes());
+    return identity;
+  }
+
   void read_column(const std::string& column_name, RowRange rows, ColumnSink& sink) {
     for (const auto& [file, names] : empty_files_) {
       if (!names.find_index(column_name, file->uri)) std::ignore = get_partition_text(*file, column_name);
@@ -140,6 +183,10 @@ class Dataset::Implementation {
   std::vector<ColumnSource*> sources_;      // For each file. Null for Parquet.
   // The files without rows. Of unpartitioned files with equal columns, only the first.
   std::vector<std::pair<const InputFile*, ColumnNames>> empty_files_;
+  std::shared_mutex identity_mutex_;
+  std::map<RowRange, std::shared_ptr<const RowIdentity>> identities_;
+  std::once_flag file_indices_flag_;
+  std::unordered_map<uint64_t, size_t> file_indices_;  // By compute_file_checksum.
 };
 
 Dataset::Dataset(std::shared_ptr<const Inventory> inventory, const Job& job, std::filesystem::path data_directory,
@@ -148,12 +195,12 @@ Dataset::Dataset(std::shared_ptr<const Inventory> inventory, const Job& job, std
                                                        task_runner,
                                                        policy_settings != nullptr ? *policy_settings : job.settings)),
       settings_(std::make_unique<Settings>(policy_settings != nullptr ? *policy_settings : job.settings)),
-      cell_rules_digest_(compute_cell_rules_digest(*settings_)) {}
+      read_rules_digest_(implementation_->compute_read_rules_digest(*settings_)) {}
 
 Dataset::Dataset(const Dataset& source, const Settings& settings)
     : implementation_(source.implementation_),
       settings_(std::make_unique<Settings>(settings)),
-      cell_rules_digest_(compute_cell_rules_digest(settings)) {}
+      read_rules_digest_(implementation_->compute_read_rules_digest(settings)) {}
 
 Dataset::~Dataset() = default;
 
@@ -171,7 +218,7 @@ bool Dataset::is_remote() const { return implementation_->is_remote_; }
 
 uint32_t Dataset::get_reader_version() const { return implementation_->inventory_->reader_version; }
 
-const std::string& Dataset::get_cell_rules_digest() const { return cell_rules_digest_; }
+std::string Dataset::get_cell_rules_digest() const { return compute_cell_rules_digest(*settings_); }
 
 CellRules Dataset::get_cell_rules(const std::string& column_name) const {
   CellRules rules = create_cell_rules(*settings_, column_name);
@@ -196,6 +243,33 @@ RangeSet Dataset::find_readable_rows() const {
     }
   });
   return RangeSet({0, get_row_count()}).compute_difference(unreadable_rows);
+}
+
+std::shared_ptr<const RowIdentity> Dataset::identify_rows(RowRange rows) const {
+  auto& identities = implementation_->identities_;
+  if (const std::shared_lock lock(implementation_->identity_mutex_); identities.contains(rows))
+    return identities.at(rows);
+  const std::lock_guard lock(implementation_->identity_mutex_);
+  if (!identities.contains(rows))
+    identities.emplace(rows, std::make_shared<RowIdentity>(implementation_->compute_identity(rows)));
+  return identities.at(rows);
+}
+
+RangeSet Dataset::find_rows(const RowIdentity& identity) const {
+  const std::vector<InputFile>& files = implementation_->inventory_->files;
+  auto& file_indices = implementation_->file_indices_;
+  std::call_once(implementation_->file_indices_flag_, [&] {
+    for (size_t index = 0; index < files.size(); ++index) file_indices[compute_file_checksum(files[index])] = index;
+  });
+  RangeSet rows;
+  for (const FileSegment& segment : identity.segments) {
+    const auto entry = file_indices.find(segment.file_checksum);
+    // Other CSV options can give the same file fewer rows.
+    if (entry == file_indices.end() || segment.rows.end > files[entry->second].row_count) continue;
+    const uint64_t first_row = implementation_->first_rows_[entry->second];
+    rows.insert(Range{first_row + segment.rows.begin, first_row + segment.rows.end});
+  }
+  return rows;
 }
 
 RowLocation Dataset::locate_row(uint64_t row) const { return implementation_->locate_row(row); }

@@ -10,6 +10,7 @@
 #include "input/column_read.h"
 #include "input/column_values.h"
 #include "input/inventory/inventory.h"
+#include "input/row_identity.h"
 #include "model/cell_rules.h"
 
 namespace exactsplit {
@@ -51,9 +52,10 @@ class Dataset {
   [[nodiscard]] uint64_t get_row_count() const;
   // Returns the total size of the files. Generated rows take none.
   [[nodiscard]] uint64_t get_stored_bytes() const;
-  // The two digests determine every value, so with a row range and a column name they are a sufficient cache key.
   [[nodiscard]] const std::string& get_inventory_digest() const;
-  [[nodiscard]] const std::string& get_cell_rules_digest() const;
+  [[nodiscard]] std::string get_cell_rules_digest() const;
+  // With a RowIdentity and a column name, this determines the values and whether a read is refused.
+  [[nodiscard]] const std::string& get_read_rules_digest() const { return read_rules_digest_; }
   [[nodiscard]] uint32_t get_reader_version() const;
   // Returns whether any file is on S3.
   [[nodiscard]] bool is_remote() const;
@@ -64,6 +66,11 @@ class Dataset {
   // Returns all rows except those of local:// files of which this worker has no replica. The first call for a new
   // version of a file hashes it, which can take seconds. Later calls cost one stat for each file.
   [[nodiscard]] RangeSet find_readable_rows() const;
+
+  // The first call for `rows` takes time in proportion to their files.
+  [[nodiscard]] std::shared_ptr<const RowIdentity> identify_rows(RowRange rows) const;
+  // Returns the rows of `identity`, which may be of another inventory, that this one has too.
+  [[nodiscard]] RangeSet find_rows(const RowIdentity& identity) const;
 
   [[nodiscard]] RowLocation locate_row(uint64_t row) const;
   // Returns the URIs of the files that hold `rows`.
@@ -107,7 +114,7 @@ class Dataset {
   class Implementation;
   std::shared_ptr<Implementation> implementation_;
   std::unique_ptr<const Settings> settings_;  // The source of the CellRules.
-  std::string cell_rules_digest_;
+  std::string read_rules_digest_;
 };
 
 }  // namespace exactsplit

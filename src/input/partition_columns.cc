@@ -88,12 +88,22 @@ std::optional<std::string> PartitionValues::find_text(const std::string& uri, co
     }
     text = std::move(partition.text);
   }
-  if (!text || reader_version_ == 1) return text;
-  if (is_null(*text, reader_version_)) return "";
+  return text ? std::optional(normalize_text(column_name, *text)) : std::nullopt;
+}
+
+Bytes PartitionValues::encode_texts(const std::string& uri) const {
+  ByteWriter writer;
+  for (const auto& [name, text] : parse_partition_columns(uri)) writer.write_string(normalize_text(name, text));
+  return writer.take_bytes();
+}
+
+std::string PartitionValues::normalize_text(const std::string& column_name, const std::string& text) const {
+  if (reader_version_ == 1) return text;
+  if (is_null(text, reader_version_)) return "";
   const PossibleTypes& types = types_by_name_.at(column_name);
-  if (types.is_boolean) return parse_number(*text) == 1 ? "true" : "false";
-  if (types.decimal_scale && reader_version_ >= 3) return format_decimal_text(*text);
-  return types.is_float || types.decimal_scale ? normalize_number(*text) : *text;
+  if (types.is_boolean) return parse_number(text) == 1 ? "true" : "false";
+  if (types.decimal_scale && reader_version_ >= 3) return format_decimal_text(text);
+  return types.is_float || types.decimal_scale ? normalize_number(text) : text;
 }
 
 }  // namespace exactsplit

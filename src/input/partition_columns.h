@@ -27,7 +27,13 @@ class PartitionValues {
   // Returns nullopt unless a directory of the inventory's file `uri` supplies the column. Throws kRefused if two do.
   [[nodiscard]] std::optional<std::string> find_text(const std::string& uri, const std::string& column_name) const;
 
+  // Returns the texts of all directories of the inventory's file `uri`, for a cache key. They depend on the other
+  // files.
+  [[nodiscard]] Bytes encode_texts(const std::string& uri) const;
+
  private:
+  [[nodiscard]] std::string normalize_text(const std::string& column_name, const std::string& text) const;
+
   // The types of which all values of a column are valid spellings.
   struct PossibleTypes {
     bool is_boolean = true;

@@ -64,6 +64,7 @@ using TaskResult = std::variant<TileComputed, TileMerged, TileFinalized, ShardSt
 struct Admission {
   wire::Capacity capacity;
   RangeSet readable_rows;
+  RangeSet cached_rows;  // This worker's rows in its latest job on any of the files.
 };
 
 struct StoreSnapshot {

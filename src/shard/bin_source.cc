@@ -32,14 +32,6 @@ double estimate_cache_share(const JobContext& context) {
   return estimate_bin_bytes(context) / context.cluster.worker_count / context.cluster.cache_bytes;
 }
 
-// Many bins cost new pages or disk traffic, which pays only if reading the input again would move a comparable number
-// of bytes (journal/bin-overflow.md).
-bool is_caching_cheaper(const JobContext& context) {
-  constexpr double kInputByteCost = 8;  // Of fetching and decoding, relative to a spilled byte.
-  return estimate_cache_share(context) <= 0.25 ||
-         estimate_bin_bytes(context) <= kInputByteCost * context.dataset->get_stored_bytes();
-}
-
 // Bins those of the values from `first_row` that are in `selection`, or all if it is null.
 void bin_numbers(const NumericBinner& binner, NumericBatch batch, size_t first_row, const RowSelection* selection,
                  const BinConsumer& consume) {
@@ -71,13 +63,35 @@ void bin_texts(const ManifestColumn& column, const TextColumn& texts, size_t fir
   }
 }
 
+// Like bin_numbers, for the `rows` of a packed column.
+void copy_bins(const BinColumnView& column, Range rows, size_t first_row, const RowSelection* selection,
+               const BinConsumer& consume) {
+  alignas(64) BinChunk chunk;
+  alignas(64) std::array<uint16_t, kChunkRowCount + RowSelection::kPaddingCount> selected_bins;
+  for (size_t row = rows.begin; row < rows.end;) {
+    std::span<const uint16_t> bins = column.read_chunk(row - row % kChunkRowCount, chunk).subspan(row % kChunkRowCount);
+    bins = bins.first(std::min<size_t>(bins.size(), rows.end - row));
+    consume(selection != nullptr ? selection->select_values(first_row + (row - rows.begin), bins, selected_bins.data())
+                                 : bins);
+    row += bins.size();
+  }
+}
+
 }  // namespace
+
+// Many bins cost new pages or disk traffic, which pays only if reading the input again would move a comparable number
+// of bytes (journal/bin-overflow.md).
+bool is_caching_cheaper(const JobContext& context) {
+  constexpr double kInputByteCost = 8;  // Of fetching and decoding, relative to a spilled byte.
+  return estimate_cache_share(context) <= 0.25 ||
+         estimate_bin_bytes(context) <= kInputByteCost * context.dataset->get_stored_bytes();
+}
 
 BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
     : context_(context),
       cache_(*context.cache),
       sample_(std::move(sample)),
-      class_digest_(compute_row_class_digest(context)),
+      class_digest_(compute_class_rules_digest(context)),
       is_caching_cheaper_(sample_.empty() && is_caching_cheaper(context)),
       fits_in_memory_(estimate_cache_share(context) <= 1),
       binners_(cache_, sample_.empty() ? choose_binner_cache_bytes(context) : 0) {}
@@ -95,8 +109,12 @@ CacheKey BinSource::get_state_key(std::string_view type, RowRange shard) const {
 }
 
 CacheKey BinSource::get_column_key(RowRange shard, const ManifestColumn& column) const {
-  return {fmt::format("{}{}/{}/{}/{}", get_state_key("bins", shard).name, class_digest_, get_name(column.kind),
-                      column.sha256, column.name),
+  return get_column_key(*context_.dataset->identify_rows(shard), column);
+}
+
+CacheKey BinSource::get_column_key(const RowIdentity& rows, const ManifestColumn& column) const {
+  return {fmt::format("{}{:.32}/{:.32}/{}/{}/{}", get_state_prefix("bins").name, rows.digest, class_digest_,
+                      get_name(column.kind), column.sha256, column.name),
           sample_.empty() ? CacheScope::kWorker : CacheScope::kJob};
 }
 
@@ -108,6 +126,35 @@ std::vector<RowRange> BinSource::list_input_ranges(RowRange shard) const {
     ranges.push_back({std::max(range->begin, shard.begin), std::min(range->end, shard.end)});
   }
   return ranges;
+}
+
+std::vector<ShardOverlap> BinSource::list_parts(RowRange shard, const ManifestColumn& column) const {
+  if (is_caching_cheaper_) {
+    return split_by_source(
+        context_, shard, [&](const RowIdentity& rows) { return cache_.contains_entry(get_column_key(rows, column)); });
+  }
+  std::vector<ShardOverlap> parts;
+  for (const RowRange range : list_input_ranges(shard)) parts.push_back({range});
+  return parts;
+}
+
+// Without room for two copies, new bins would otherwise evict those that have not been copied yet.
+void BinSource::erase_sources(RowRange shard, const ManifestColumn& column) const {
+  if (estimate_cache_share(context_) <= 0.25) return;
+  const auto overlaps = get_shard_overlaps(context_, shard);
+  if (overlaps->empty()) return;
+  const std::vector<RowRange> own_shards =
+      ShardHistory::get_instance(cache_)->list_assigned_shards(context_.dataset->get_inventory_digest());
+  for (const ShardOverlap& overlap : *overlaps) {
+    const auto needs_source = [&](RowRange other) {
+      if (context_.dataset->identify_rows(other)->digest == overlap.source->digest) return true;
+      const auto other_overlaps = get_shard_overlaps(context_, other);
+      return std::ranges::count(*other_overlaps, overlap.source, &ShardOverlap::source) > 0 &&
+             !cache_.contains_entry(get_column_key(other, column));
+    };
+    const CacheKey key = get_column_key(*overlap.source, column);
+    if (cache_.contains_entry(key) && std::ranges::none_of(own_shards, needs_source)) cache_.erase_entry(key);
+  }
 }
 
 size_t BinSource::count_rows(RowRange shard) const {
@@ -136,7 +183,9 @@ std::vector<uint8_t> BinSource::list_strata(RowRange shard) const {
 }
 
 bool BinSource::was_read_by_earlier_job(RowRange shard) const {
-  const CacheKey key{get_state_key("first_reader", shard).name + class_digest_};
+  const auto overlaps = get_shard_overlaps(context_, shard);
+  if (std::ranges::any_of(*overlaps, &ShardOverlap::is_from_other_job)) return true;
+  const CacheKey key{fmt::format("first_reader/{}/{}", context_.dataset->identify_rows(shard)->digest, class_digest_)};
   const auto record_job = [this]() -> SizedObject<const std::string> {
     return {std::make_shared<std::string>(context_.job_id), context_.job_id.size()};
   };
@@ -154,10 +203,14 @@ bool BinSource::should_cache_column(RowRange shard, const ManifestColumn& column
 void BinSource::bin_input(RowRange shard, const ManifestColumn& column, const RowSelection* selection,
                           const BinConsumer& consume) const {
   std::optional<NumericBinner> binner;
-  if (column.kind == ColumnKind::kNumeric) binner = binners_.get_binner(column);
   size_t first_row = 0;
-  for (const RowRange range : list_input_ranges(shard)) {
-    if (binner) {
+  for (const ShardOverlap& part : list_parts(shard, column)) {
+    const RowRange range = part.rows;
+    if (const SharedBuffer source = part.source ? cache_.find_buffer(get_column_key(*part.source, column)) : nullptr) {
+      copy_bins({source->get_span<std::byte>(), part.source->row_count, column.get_bin_count()},
+                {part.source_offset, part.source_offset + range.size()}, first_row, selection, consume);
+    } else if (column.kind == ColumnKind::kNumeric) {
+      if (!binner) binner = binners_.get_binner(column);
       context_.dataset->read_numbers(column.name, range, [&](uint64_t offset, NumericBatch batch) {
         bin_numbers(*binner, batch, first_row + offset, selection, consume);
       });
@@ -178,7 +231,9 @@ SharedBuffer BinSource::store_column(RowRange shard, const ManifestColumn& colum
   const size_t size_bytes = writer.finish_column();
   if (!is_cached) return std::make_shared<const Buffer>(std::move(packed));
   packed.shrink_to(size_bytes);
-  return cache_.insert_buffer(get_column_key(shard, column), std::move(packed), SpillPolicy::kAllowed);
+  SharedBuffer buffer = cache_.insert_buffer(get_column_key(shard, column), std::move(packed), SpillPolicy::kAllowed);
+  erase_sources(shard, column);
+  return buffer;
 }
 
 BinColumn BinSource::create_view(RowRange shard, const ManifestColumn& column, const SharedBuffer& buffer) const {
@@ -219,7 +274,9 @@ ColumnReads BinSource::list_reads(RowRange shard, ColumnSpan columns) const {
   ColumnReads reads;
   for (const ManifestColumn* column : columns) {
     if (cache_.contains_entry(get_column_key(shard, *column))) continue;
-    for (const RowRange range : list_input_ranges(shard)) reads.push_back({column->name, range});
+    for (const ShardOverlap& part : list_parts(shard, *column)) {
+      if (!part.source) reads.push_back({column->name, part.rows});
+    }
   }
   return reads;
 }

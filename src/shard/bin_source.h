@@ -13,6 +13,7 @@
 #include "model/manifest.h"
 #include "shard/binner_cache.h"
 #include "shard/row_classes.h"
+#include "shard/shard_history.h"
 #include "step/job_context.h"
 
 namespace exactsplit {
@@ -31,9 +32,12 @@ using ColumnObserver = std::function<void(const ManifestColumn& column, BinColum
 // Whether this job will probably read the bins again.
 enum class Reuse : uint8_t { kExpected, kUnlikely };
 
-// The one reader of bins: from memory, from the spill file, or from the input. It caches the bins that it computes,
-// also for later jobs, if that costs less than reading the input again. Use it after the validation step. Methods throw
-// as Dataset's reads do. Thread-safe.
+// Returns whether caching the job's bins costs less than reading the input again.
+bool is_caching_cheaper(const JobContext& context);
+
+// The one reader of bins: from memory, from the spill file, from those of overlapping shards, or from the input. It
+// caches the bins that it computes, also for later jobs, if that costs less than reading the input again. Use it after
+// the validation step. Methods throw as Dataset's reads do. Thread-safe.
 class BinSource {
  public:
   // `context` must outlive the source. Except in insert_column, a `column` stays at its address until the last call.
@@ -84,6 +88,11 @@ class BinSource {
   [[nodiscard]] std::vector<RowRange> list_input_ranges(RowRange shard) const;
   [[nodiscard]] std::vector<uint8_t> select_sampled_rows(RowRange shard, std::span<const uint8_t> row_values) const;
   [[nodiscard]] CacheKey get_column_key(RowRange shard, const ManifestColumn& column) const;
+  [[nodiscard]] CacheKey get_column_key(const RowIdentity& rows, const ManifestColumn& column) const;
+  // Returns the shard's input ranges, split by where the column's bins are.
+  [[nodiscard]] std::vector<ShardOverlap> list_parts(RowRange shard, const ManifestColumn& column) const;
+  // Erases the column of each overlapping shard that this worker's shards no longer need.
+  void erase_sources(RowRange shard, const ManifestColumn& column) const;
   [[nodiscard]] bool was_read_by_earlier_job(RowRange shard) const;
   [[nodiscard]] bool should_cache_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const;
   [[nodiscard]] BinColumn create_view(RowRange shard, const ManifestColumn& column, const SharedBuffer& buffer) const;

@@ -1,6 +1,7 @@
 #include "shard/row_classes.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <span>
 
@@ -15,6 +16,7 @@
 #include "shard/class_summary.h"
 #include "shard/date_filter.h"
 #include "shard/numeric_filter.h"
+#include "shard/shard_history.h"
 #include "shard/text_order.h"
 #include "step/range_selection.h"
 
@@ -28,6 +30,7 @@ constexpr uint8_t kUnknownIndex = 255;
 struct ClassifiedShard {
   RowClasses classes;
   ClassSummary summary;
+  uint64_t first_row = 0;  // In the inventory by which `summary` numbers the rows of unknown values.
 };
 
 // The label or treatment column of a chunk, matched against the declared values.
@@ -136,9 +139,58 @@ std::vector<std::string> list_class_columns(const Settings& settings) {
   return names;
 }
 
+std::string compute_class_digest(const std::string& input_digest, const Settings& settings) {
+  ByteWriter writer;
+  writer.write_string(input_digest);
+  writer.write_string(settings.label.column);
+  for (const std::string& value : settings.label.values) writer.write_string(value);
+  writer.write_string(settings.treatment.column.value_or(""));
+  writer.write_varint(settings.treatment.values.size());
+  for (const std::string& value : settings.treatment.values) writer.write_string(value);
+  for (const FilterCondition& condition : settings.filter) {
+    writer.write_string(condition.column);
+    writer.write_string(get_name(condition.comparison));
+    writer.write_fixed(condition.is_numeric);
+    writer.write_fixed(condition.integer.has_value());
+    writer.write_string(condition.is_numeric ? condition.format_operand() : condition.text);
+  }
+  return compute_sha256(writer.take_bytes());
+}
+
+CacheKey get_classes_key(const JobContext& context, const RowIdentity& rows) {
+  return {fmt::format("classes/{}/{}", compute_class_rules_digest(context), rows.digest)};
+}
+
+// Copies the classes that the cache has under other shards, adds them to `summary`, and returns the remaining rows.
+std::vector<RowRange> copy_cached_classes(const JobContext& context, RowRange shard, RowClasses& classes,
+                                          ClassSummary& summary) {
+  std::map<std::string, std::shared_ptr<const ClassifiedShard>> sources;
+  const auto is_cached = [&](const RowIdentity& rows) {
+    auto& source = sources[rows.digest];
+    if (!source) source = context.cache->find_object<const ClassifiedShard>(get_classes_key(context, rows));
+    return source && source->summary.invalid_row_count == 0;
+  };
+  std::vector<RowRange> remaining_rows;
+  for (const ShardOverlap& part : split_by_source(context, shard, is_cached)) {
+    if (!part.source) {
+      remaining_rows.push_back(part.rows);
+      continue;
+    }
+    const auto copied =
+        std::span(sources.at(part.source->digest)->classes).subspan(part.source_offset, part.rows.size());
+    std::ranges::copy(copied, &classes[part.rows.begin - shard.begin]);
+    for (const uint8_t row_class : copied) {
+      ++(row_class == kFilteredRowClass ? summary.filtered_row_count : summary.class_counts[row_class]);
+    }
+  }
+  return remaining_rows;
+}
+
 SizedObject<const ClassifiedShard> classify_shard(const JobContext& context, RowRange shard) {
   RowClasses classes(shard.size());
-  const std::vector<RowRange> chunks = split_into_chunks({&shard, 1}, kChunkRows);
+  ClassSummary summary(context.job->settings.get_class_count());
+  const std::vector<RowRange> chunks =
+      split_into_chunks(copy_cached_classes(context, shard, classes, summary), kChunkRows);
   const PlannedReads reads = context.dataset->prefetch_chunks(list_class_columns(context.job->settings), chunks);
   std::vector<Bytes> chunk_summaries(chunks.size());
   context.task_runner->run_parallel(chunks.size(), [&](size_t index) {
@@ -147,14 +199,13 @@ SizedObject<const ClassifiedShard> classify_shard(const JobContext& context, Row
         classify_chunk(context, rows, std::span(classes).subspan(rows.begin - shard.begin, rows.size()))
             .encode_summary();
   });
-  ClassSummary summary(context.job->settings.get_class_count());
   for (const Bytes& encoded : chunk_summaries) summary.add_encoded_summary(encoded);
   const uint64_t size_bytes = classes.size() + summary.encode_summary().size();
-  return {std::make_shared<ClassifiedShard>(std::move(classes), std::move(summary)), size_bytes};
+  return {std::make_shared<ClassifiedShard>(std::move(classes), std::move(summary), shard.begin), size_bytes};
 }
 
 std::shared_ptr<const ClassifiedShard> get_classified_shard(const JobContext& context, RowRange shard) {
-  const CacheKey key{fmt::format("classes/{}/{}-{}", compute_row_class_digest(context), shard.begin, shard.end)};
+  const CacheKey key = get_classes_key(context, *context.dataset->identify_rows(shard));
   return context.cache->find_or_create_object<const ClassifiedShard>(key,
                                                                      [&] { return classify_shard(context, shard); });
 }
@@ -183,26 +234,20 @@ std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, Row
 }
 
 Bytes summarize_row_classes(const JobContext& context, RowRange shard) {
-  return get_classified_shard(context, shard)->summary.encode_summary();
+  auto classified = get_classified_shard(context, shard);
+  if (classified->summary.invalid_row_count > 0 && classified->first_row != shard.begin) {
+    classified = classify_shard(context, shard).object;
+  }
+  return classified->summary.encode_summary();
 }
 
 std::string compute_row_class_digest(const JobContext& context) {
-  const Settings& settings = context.job->settings;
-  ByteWriter writer;
-  writer.write_string(context.dataset->get_inventory_digest() + context.dataset->get_cell_rules_digest());
-  writer.write_string(settings.label.column);
-  for (const std::string& value : settings.label.values) writer.write_string(value);
-  writer.write_string(settings.treatment.column.value_or(""));
-  writer.write_varint(settings.treatment.values.size());
-  for (const std::string& value : settings.treatment.values) writer.write_string(value);
-  for (const FilterCondition& condition : settings.filter) {
-    writer.write_string(condition.column);
-    writer.write_string(get_name(condition.comparison));
-    writer.write_fixed(condition.is_numeric);
-    writer.write_fixed(condition.integer.has_value());
-    writer.write_string(condition.is_numeric ? condition.format_operand() : condition.text);
-  }
-  return compute_sha256(writer.take_bytes());
+  return compute_class_digest(context.dataset->get_inventory_digest() + context.dataset->get_cell_rules_digest(),
+                              context.job->settings);
+}
+
+std::string compute_class_rules_digest(const JobContext& context) {
+  return compute_class_digest(context.dataset->get_read_rules_digest(), context.job->settings);
 }
 
 }  // namespace exactsplit

@@ -78,7 +78,8 @@ SizedObject<const StrataChunks> read_chunks(const JobContext& context, RowRange 
 }
 
 std::shared_ptr<const StrataChunks> get_chunks(const JobContext& context, RowRange shard) {
-  const CacheKey key{fmt::format("strata/{}/{}-{}/{}", compute_row_class_digest(context), shard.begin, shard.end,
+  const CacheKey key{fmt::format("strata/{}/{}/{}", compute_class_rules_digest(context),
+                                 context.dataset->identify_rows(shard)->digest,
                                  context.job->settings.treatment.strata.value())};
   return context.cache->find_or_create_object<const StrataChunks>(key, [&] { return read_chunks(context, shard); });
 }

@@ -24,8 +24,10 @@ constexpr size_t kBatchSize = 4;
 std::string compute_input_digest(const BinSource& source, ColumnSpan columns) {
   const JobContext& context = source.get_context();
   ByteWriter writer;
-  writer.write_string(compute_row_class_digest(context));
-  writer.write_fixed(source.has_strata());
+  writer.write_string(compute_class_rules_digest(context));
+  // A row's stratum index depends on the strata of the other files.
+  writer.write_varint(source.get_stratum_texts().size());
+  for (const std::string& text : source.get_stratum_texts()) writer.write_string(text);
   writer.write_string(context.job->settings.treatment.strata.value_or(""));
   for (const ManifestColumn* column : columns) {
     writer.write_string(column->name);
@@ -262,7 +264,7 @@ ShardFingerprints::~ShardFingerprints() {
 }
 
 CacheKey ShardFingerprints::get_fingerprint_key(RowRange shard) const {
-  return {fmt::format("fingerprint/{}/{}-{}", digest_, shard.begin, shard.end)};
+  return {fmt::format("fingerprint/{}/{}", digest_, context_.dataset->identify_rows(shard)->digest)};
 }
 
 SizedObject<ShardFingerprints::RowSums> ShardFingerprints::create_row_sums(RowRange shard) const {

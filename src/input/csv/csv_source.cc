@@ -34,7 +34,7 @@ CsvSource::CsvSource(PinnedFiles& files, ReadPipeline& pipeline, const Job& job,
   if (blocks_.empty()) return;
   columns_ = list_columns(job, settings_);
   ByteWriter identity;
-  identity.write_string(files.get_inventory().digest);
+  identity.write_varint(files.get_inventory().reader_version);
   for (const Column& column : columns_) {
     identity.write_string(column.name);
     identity.write_fixed(column.is_numeric);
@@ -162,7 +162,10 @@ Range CsvSource::find_blocks(const FileSlice& first, const FileSlice& last) cons
 }
 
 CacheKey CsvSource::create_key(size_t block_index, size_t group_index) const {
-  return {fmt::format("{}/{}/{}", key_prefix_, group_index, block_index)};
+  const Block& block = blocks_[block_index];
+  // Half of each digest suffices, and there may be millions of keys.
+  return {fmt::format("{:.36}/{:.32}/{}/{}", key_prefix_, files_.get_identity(block.file_index), block.rows.begin,
+                      group_index)};
 }
 
 bool CsvSource::can_keep_block(const Block& block) const {

@@ -49,6 +49,12 @@ PinnedFiles::~PinnedFiles() {
   for (ReaderSlot& slot : slots_) release_reader(slot.reader);
 }
 
+const std::string& PinnedFiles::get_identity(size_t file_index) {
+  ReaderSlot& slot = slots_[file_index];
+  std::call_once(slot.identity_flag, [&] { slot.identity = compute_file_identity(inventory_.files[file_index]); });
+  return slot.identity;
+}
+
 void PinnedFiles::check_version(size_t file_index) {
   const InputFile& file = inventory_.files[file_index];
   if (!file.uri.starts_with(kSyntheticScheme)) std::ignore = fetch_checked_status(file);

@@ -22,6 +22,9 @@ class PinnedFiles {
   [[nodiscard]] const Inventory& get_inventory() const { return inventory_; }
   [[nodiscard]] const ReadCounters& get_counters() const { return *counters_; }
 
+  // Returns compute_file_identity of the file, which it calls once.
+  [[nodiscard]] const std::string& get_identity(size_t file_index);
+
   // Throws unless the file's URI now refers to the pinned version.
   void check_version(size_t file_index);
 
@@ -40,6 +43,8 @@ class PinnedFiles {
     std::mutex mutex;
     std::shared_ptr<const FileReader> reader;
     std::atomic<bool> is_version_confirmed = false;
+    std::once_flag identity_flag;
+    std::string identity;
   };
 
   [[nodiscard]] FileStatus fetch_checked_status(const InputFile& file) const;

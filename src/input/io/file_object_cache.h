@@ -31,7 +31,7 @@ class FileObjectCache {
     const std::lock_guard lock(slot.mutex);
     std::shared_ptr<const Object> object = slot.object.lock();
     if (object) return object;
-    const CacheKey key{key_prefix_ + compute_file_identity(files_.get_inventory().files[file_index])};
+    const CacheKey key{key_prefix_ + files_.get_identity(file_index)};
     object = cache_.find_or_create_object<const Object>(key, [&] { return load_object(file_index); });
     slot.object = object;
     return object;

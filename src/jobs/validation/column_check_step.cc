@@ -44,7 +44,7 @@ class ColumnCheckStep final : public Step {
         counter_count_(check_.strata.size() * class_count_),
         max_bin_count_(std::min(KeyHistogram::kMaxBinCount, kMaxCounterCount / counter_count_)) {
     ByteWriter writer;
-    writer.write_string(compute_row_class_digest(context));
+    writer.write_string(compute_class_rules_digest(context));
     writer.write_string(context.job->settings.treatment.strata.value_or(""));
     for (const auto& stratum : check_.strata) writer.write_string(stratum.value_or(""));
     cache_prefix_ = "keys/" + compute_sha256(writer.take_bytes());
@@ -103,7 +103,8 @@ class ColumnCheckStep final : public Step {
   }
 
   [[nodiscard]] CacheKey get_cache_key(uint32_t tile_index, RowRange shard) const {
-    return {fmt::format("{}/{}-{}/{}", cache_prefix_, shard.begin, shard.end, get_column_name(tile_index))};
+    return {fmt::format("{}/{}/{}", cache_prefix_, context_.dataset->identify_rows(shard)->digest,
+                        get_column_name(tile_index))};
   }
 
   [[nodiscard]] Bytes count_shard(const std::string& column_name, RowRange shard) const {

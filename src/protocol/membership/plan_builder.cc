@@ -73,9 +73,10 @@ class PlanBuilder {
     // Rows that may have crashed their reader go to one survivor, so that they cannot crash all of them.
     const bool is_quarantined = request_.has_crashed_reader && previous_ != nullptr;
     RangeSet unreachable_rows =
-        assign_rows(request_.job.row_count(), holders,
-                    {.may_move_rows = !is_quarantined && (joined_count_ > 0 || has_new_weights_),
-                     .may_spread_rows = !is_quarantined});
+        previous_ == nullptr ? assign_first_rows(request_.job.row_count(), holders)
+                             : assign_rows(request_.job.row_count(), holders,
+                                           {.may_move_rows = !is_quarantined && (joined_count_ > 0 || has_new_weights_),
+                                            .may_spread_rows = !is_quarantined});
     if (!unreachable_rows.empty()) return {.unreachable_rows = std::move(unreachable_rows)};
 
     plan_ = previous_ != nullptr ? previous_->get_content() : create_first_plan(request_);
@@ -106,7 +107,8 @@ class PlanBuilder {
 
   RowHolder create_holder(const PlanCandidate& member) {
     RowHolder holder{.weight = std::max<double>(1, member.reply.capacity().thread_count()),
-                     .readable_rows = decode_range_set(member.reply.readable_rows())};
+                     .readable_rows = decode_range_set(member.reply.readable_rows()),
+                     .cached_rows = decode_range_set(member.reply.cached_rows())};
     const std::optional<Slot> slot = find_previous_slot(member);
     if (!slot) {
       ++joined_count_;

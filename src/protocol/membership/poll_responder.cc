@@ -15,6 +15,7 @@ void PollResponder::send_replies(const std::optional<Admission>& admission, wire
     readable_rows_ = admission->readable_rows;
     *reply.mutable_capacity() = admission->capacity;
     *reply.mutable_readable_rows() = encode_range_set(admission->readable_rows);
+    *reply.mutable_cached_rows() = encode_range_set(admission->cached_rows);
   }
   wire::Message message;
   *message.mutable_poll_reply() = std::move(reply);

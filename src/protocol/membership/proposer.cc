@@ -78,7 +78,7 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
            state_.terminated_workers.contains(worker.incarnation) ||
            (is_optional && !join_policy_.may_join(*state_.plan, state_.get_timeouts(), worker));
   });
-  const uint64_t seed = compute_checksum(snapshot_.job.inventory_digest());
+  const uint64_t seed = snapshot_.job.location_checksum();
   std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
     // A worker that resumes a job must be a member, because it holds the checkpoints.
     const bool holds_decisions = worker == state_.options.identity && state_.history.get_step_index() > 0;

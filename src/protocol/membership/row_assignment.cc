@@ -14,6 +14,9 @@ constexpr uint64_t kMaxPiecesPerShare = 64;
 constexpr double kShareTolerance = 1.02;
 // Repeated water filling converges to the best split of rows whose replicas overlap.
 constexpr int kBalancingPassCount = 16;
+// Each range costs a shard. A holder may have this many more, and one for each kRowsPerExtraRange rows of its share.
+constexpr size_t kExtraRangeCount = 8;
+constexpr uint64_t kRowsPerExtraRange = uint64_t{1} << 18;
 
 // Unassigned rows that the same holders can read.
 struct RowClass {
@@ -88,7 +91,8 @@ std::vector<RowClass> classify_rows(const RangeSet& rows, std::span<const RowHol
 }
 
 // Recomputes the quotas by water filling: the least loaded readers rise to one common number of rows per weight.
-void fill_quotas(RowClass& row_class, size_t max_recipient_count, std::span<const RowHolder> holders,
+// A reader that is within the factor `tolerance` of that number receives nothing.
+void fill_quotas(RowClass& row_class, size_t max_recipient_count, double tolerance, std::span<const RowHolder> holders,
                  std::vector<uint64_t>& row_counts) {
   const std::vector<size_t>& readers = row_class.readers;
   for (size_t index = 0; index < readers.size(); ++index) {
@@ -110,7 +114,7 @@ void fill_quotas(RowClass& row_class, size_t max_recipient_count, std::span<cons
     total_weight += get_weight(order[recipient_count]);
     ++recipient_count;
   } while (recipient_count < std::min(order.size(), max_recipient_count) &&
-           get_level(order[recipient_count]) < total_rows / total_weight);
+           get_level(order[recipient_count]) * tolerance < total_rows / total_weight);
   order.resize(recipient_count);
   for (const size_t index : order) {
     const double deficit = std::max(0.0, std::ceil(total_rows / total_weight * get_weight(index) - get_rows(index)));
@@ -139,6 +143,41 @@ void distribute_rows(const RowClass& row_class, std::span<RowHolder> holders) {
   }
 }
 
+// The largest range comes first, so that it is given up last.
+void set_rows(RowHolder& holder, const RangeSet& rows) {
+  holder.rows = rows.get_ranges();
+  std::ranges::stable_sort(holder.rows, std::greater(), &RowRange::size);
+}
+
+// Holders with fewer cached rows choose first, because the others have rows to spare.
+void claim_cached_rows(uint64_t row_count, std::span<RowHolder> holders) {
+  std::vector<RowHolder*> order;
+  for (RowHolder& holder : holders) order.push_back(&holder);
+  std::ranges::stable_sort(order, {}, [](const RowHolder* holder) { return holder->cached_rows.size(); });
+  RangeSet unclaimed_rows({0, row_count});
+  for (RowHolder* holder : order) {
+    const RangeSet rows =
+        holder->cached_rows.compute_intersection(holder->readable_rows).compute_intersection(unclaimed_rows);
+    unclaimed_rows = unclaimed_rows.compute_difference(rows);
+    set_rows(*holder, rows);
+  }
+}
+
+// The greatest values among some holders.
+struct PeakLoad {
+  double rows_per_weight = 0;
+  size_t range_count = 0;
+};
+
+PeakLoad compute_peak_load(std::span<const RowHolder> holders) {
+  PeakLoad peak;
+  for (const RowHolder& holder : holders) {
+    peak.rows_per_weight = std::max(peak.rows_per_weight, static_cast<double>(count_rows(holder)) / holder.weight);
+    peak.range_count = std::max(peak.range_count, holder.rows.size());
+  }
+  return peak;
+}
+
 }  // namespace
 
 RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, AssignmentOptions options) {
@@ -155,7 +194,8 @@ RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, Assignmen
   for (int pass = 0; pass < kBalancingPassCount; ++pass) {
     for (RowClass& row_class : classes) {
       const uint64_t min_piece_rows = std::max<uint64_t>(1, row_count / holders.size() / kMaxPiecesPerShare);
-      fill_quotas(row_class, options.may_spread_rows ? row_class.rows.size() / min_piece_rows : 1, holders, row_counts);
+      fill_quotas(row_class, options.may_spread_rows ? row_class.rows.size() / min_piece_rows : 1,
+                  options.avoids_small_pieces ? kShareTolerance : 1, holders, row_counts);
     }
   }
   for (const RowClass& row_class : classes) {
@@ -163,6 +203,28 @@ RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, Assignmen
     assigned.insert(row_class.rows);
   }
   return all_rows.compute_difference(assigned);
+}
+
+RangeSet assign_first_rows(uint64_t row_count, std::span<RowHolder> holders) {
+  RangeSet unreadable_rows = assign_rows(row_count, holders, {});
+  const auto is_cold = [](const RowHolder& holder) { return holder.cached_rows.empty(); };
+  if (!unreadable_rows.empty() || std::ranges::all_of(holders, is_cold)) return unreadable_rows;
+
+  std::vector<RowHolder> warm_holders(holders.begin(), holders.end());
+  claim_cached_rows(row_count, warm_holders);
+  assign_rows(row_count, warm_holders, {.may_move_rows = true, .avoids_small_pieces = true});
+  for (RowHolder& holder : warm_holders) {
+    RangeSet rows;
+    for (const RowRange range : holder.rows) rows.insert(range);
+    set_rows(holder, rows);
+  }
+  const PeakLoad cold = compute_peak_load(holders);
+  const PeakLoad warm = compute_peak_load(warm_holders);
+  if (warm.rows_per_weight <= cold.rows_per_weight * kShareTolerance * kShareTolerance &&
+      warm.range_count <= cold.range_count + kExtraRangeCount + row_count / holders.size() / kRowsPerExtraRange) {
+    std::ranges::move(warm_holders, holders.begin());
+  }
+  return {};
 }
 
 }  // namespace exactsplit

@@ -11,16 +11,22 @@ struct RowHolder {
   double weight = 1;  // Greater than 0.
   RangeSet readable_rows;
   std::vector<RowRange> rows;  // In the order of assignment.
+  RangeSet cached_rows;        // Its rows in an earlier job. Other holders may have had them too.
 };
 
 struct AssignmentOptions {
-  bool may_move_rows = false;   // Holders with more than their share give up their last rows.
-  bool may_spread_rows = true;  // If false, unassigned rows with the same readers go to one of them.
+  bool may_move_rows = false;        // Holders with more than their share give up their last rows.
+  bool may_spread_rows = true;       // If false, unassigned rows with the same readers go to one of them.
+  bool avoids_small_pieces = false;  // Unassigned rows go to as few holders as nearly equal row counts allow.
 };
 
 // Completes the `rows` of `holders`, which must be disjoint, so that row counts follow weights as closely as
 // readability allows. Holders keep the rows that they can still read, and with them their cached bins.
 // Returns the rows below `row_count` that no holder can read.
 RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, AssignmentOptions options);
+
+// Like assign_rows, for holders without rows. They get their cached_rows as far as possible, unless that would leave
+// one of them with noticeably more rows, or many more ranges, than assign_rows does.
+RangeSet assign_first_rows(uint64_t row_count, std::span<RowHolder> holders);
 
 }  // namespace exactsplit

@@ -4,6 +4,8 @@
 #include "common/release.h"
 #include "input/dataset.h"
 #include "net/peer/transport.h"
+#include "protocol/membership/plan_builder.h"
+#include "shard/shard_history.h"
 #include "worker/engine/outcome_writer.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -170,21 +172,38 @@ void JobHost::perform_action(const RequestAdmission& action) {
 }
 
 void JobHost::answer_poll() {
-  const auto create_reply = [this](const RangeSet& rows) -> Reply {
-    return [this, rows](Participant& participant) {
+  const auto create_reply = [this](const RangeSet& readable_rows, const RangeSet& cached_rows) -> Reply {
+    return [=, this](Participant& participant) {
       const std::optional<wire::Capacity> capacity = admission_.get_capacity();
       if (!capacity) return participant.handle_admission(std::nullopt);
-      participant.handle_admission(Admission{*capacity, rows.compute_difference(error_policy_.get_unreadable_rows())});
+      participant.handle_admission(
+          Admission{*capacity, readable_rows.compute_difference(error_policy_.get_unreadable_rows()), cached_rows});
     };
   };
-  if (!polled_job_.has_local_input())
-    return create_reply_poster()(create_reply(RangeSet({0, polled_job_.row_count()})));
-  call_store([create_reply, digest = polled_job_.inventory_digest()](
-                 JobLoader& loader) { return create_reply(loader.load_dataset(digest).find_readable_rows()); },
-             [=, this](const Error& error) {
-               record_error(error);
-               create_reply({})(participant_);
-             });
+  const RangeSet all_rows({0, polled_job_.row_count()});
+  // Only a first plan with several members uses the cached rows.
+  const bool may_use_history = !participant_.get_state().plan && compute_useful_worker_count(polled_job_) > 1;
+  const auto history = may_use_history ? ShardHistory::find_instance(loader_->get_cache()) : nullptr;
+  RangeSet cached_rows;
+  if (history) {
+    for (const RowRange shard : history->list_assigned_shards(polled_job_.inventory_digest()))
+      cached_rows.insert(shard);
+  }
+  // Without a stored manifest, other files would give other bin edges.
+  const bool searches_history =
+      history && cached_rows.empty() && polled_job_.cites_manifest() && history->has_assignment();
+  const bool is_local = polled_job_.has_local_input();
+  if (!is_local && !searches_history) return create_reply_poster()(create_reply(all_rows, cached_rows));
+  call_store(
+      [=, digest = polled_job_.inventory_digest()](JobLoader& loader) {
+        const Dataset& dataset = loader.load_dataset(digest);
+        return create_reply(dataset.find_readable_rows(),
+                            searches_history ? history->find_assigned_rows(dataset) : cached_rows);
+      },
+      [=, this](const Error& error) {
+        if (is_local) record_error(error);
+        create_reply(is_local ? RangeSet() : all_rows, {})(participant_);
+      });
 }
 
 void JobHost::perform_action(const ReleaseAdmission& /*action*/) { admission_.release_admission(); }

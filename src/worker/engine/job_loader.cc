@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "common/hash.h"
 #include "input/dataset.h"
 #include "input/inventory/inventory.h"
 #include "jobs/memory_demand.h"
@@ -16,6 +17,18 @@
 #include "worker/relay/object_relay.h"
 
 namespace exactsplit {
+namespace {
+
+uint64_t compute_location_checksum(const Dataset& dataset) {
+  const std::string first_uri = dataset.locate_row(0).uri;
+  const std::string last_uri = dataset.locate_row(dataset.get_row_count() - 1).uri;
+  if (first_uri == last_uri) return compute_checksum(first_uri);
+  const std::string_view common(first_uri.begin(), std::ranges::mismatch(first_uri, last_uri).in1);
+  // Partition directories come and go too.
+  return compute_checksum(common.substr(0, common.rfind('/', common.find('='))));
+}
+
+}  // namespace
 
 JobLoader::JobLoader(EngineResources& resources, std::string job_id)
     : resources_(resources),
@@ -136,6 +149,8 @@ wire::JobSummary JobLoader::summarize_job(bool is_new_job) {
   summary.set_max_state_bytes(
       estimate_max_state_bytes(record->kind, record->parameters, *job, dataset.get_row_count()));
   summary.set_requested_worker_count(record->worker_count);
+  summary.set_location_checksum(compute_location_checksum(dataset));
+  summary.set_cites_manifest(job->manifest.has_value());
   summary.set_has_local_input(
       std::ranges::any_of(job->input.paths, [](const std::string& path) { return path.starts_with("local://"); }));
   return summary;

@@ -3,6 +3,7 @@
 #include "common/stopwatch.h"
 #include "input/io/read_statistics.h"
 #include "input/read_plan.h"
+#include "shard/bin_source.h"
 #include "worker/engine/crash_reporter.h"
 #include "worker/process/log.h"
 
@@ -96,6 +97,10 @@ void StepExecutor::start_action(PrepareStep action) {
 PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions) {
   replace_read_plan(nullptr);
   if (!context_) context_ = loader_->load_context(*epoch.plan, epoch.slot);
+  if (std::exchange(recorded_epoch_, epoch.plan->get_epoch()) != epoch.plan->get_epoch()) {
+    shard_history_ = ShardHistory::get_instance(*context_->cache);
+    if (is_caching_cheaper(*context_)) shard_history_->record_assignment(*context_, epoch.shards);
+  }
   if (!program_ || applied_decision_count_ < decisions.size()) advance_program(decisions);
   if (!step_) return {};
   return {step_->get_layout(), std::bind_front(&Step::merge_entry, step_.get())};

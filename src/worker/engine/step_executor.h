@@ -11,6 +11,7 @@
 namespace exactsplit {
 
 class ReadPlan;
+class ShardHistory;
 
 // Receives the results of a StepExecutor's tasks, on the tasks' threads.
 struct ExecutorCallbacks {
@@ -86,6 +87,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::mutex preparation_mutex_;  // Held for every use of program_.
   std::shared_mutex step_mutex_;  // Shared by tasks. Exclusive while the program advances.
   std::optional<JobContext> context_;
+  std::shared_ptr<ShardHistory> shard_history_;  // Referenced, so that the job does not evict it.
+  uint64_t recorded_epoch_ = 0;                  // In shard_history_.
   std::unique_ptr<JobProgram> program_;
   std::unique_ptr<Step> step_;
   size_t applied_decision_count_ = 0;

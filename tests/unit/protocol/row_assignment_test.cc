@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace exactsplit {
 namespace {
 
@@ -44,6 +46,55 @@ TEST(RowAssignmentTest, ReturnsRowsThatNoHolderCanRead) {
   std::vector<RowHolder> holders{{1, RangeSet({0, 500}), {{0, 1200}}}};
   EXPECT_EQ(assign_rows(1200, holders, {}), RangeSet({500, 1200}));
   EXPECT_EQ(assign_rows(1200, {}, {}), kAllRows);
+}
+
+TEST(RowAssignmentTest, GivesNewHolderOnlyTheLastCachedRowsOfTheOthers) {
+  std::vector<RowHolder> holders{
+      {1, kAllRows}, {1, kAllRows, {}, RangeSet({600, 1200})}, {1, kAllRows, {}, RangeSet({0, 600})}};
+  EXPECT_TRUE(assign_first_rows(1200, holders).empty());
+  EXPECT_THAT(holders[0].rows, ElementsAre(RowRange{400, 600}, RowRange{1000, 1200}));
+  EXPECT_THAT(holders[1].rows, ElementsAre(RowRange{600, 1000}));
+}
+
+TEST(RowAssignmentTest, GivesRowsThatTwoHoldersHaveCachedToTheOneWithFewer) {
+  std::vector<RowHolder> holders{{1, kAllRows, {}, kAllRows}, {1, kAllRows, {}, RangeSet({0, 600})}};
+  assign_first_rows(1200, holders);
+  EXPECT_THAT(holders[0].rows, ElementsAre(RowRange{600, 1200}));
+}
+
+TEST(RowAssignmentTest, FillsGapOfSlightlyLargerFileWithoutNewRanges) {
+  RangeSet remaining_rows({0, 200});
+  remaining_rows.insert({310, 605});
+  std::vector<RowHolder> holders{{1, kAllRows, {}, RangeSet({605, 1200})}, {1, kAllRows, {}, remaining_rows}};
+  assign_first_rows(1200, holders);
+  EXPECT_THAT(holders[1].rows, ElementsAre(RowRange{0, 605}));
+}
+
+TEST(RowAssignmentTest, StaysBalancedAndInFewRangesWhileWorkersComeAndGo) {
+  for (const auto& [row_count, worker_count] :
+       {std::pair<uint64_t, size_t>{4'000'000'000, 600}, {2'000'000, 16}, {100'000, 3}}) {
+    std::mt19937_64 random(worker_count);
+    const RowHolder new_holder{1, RangeSet({0, row_count})};
+    std::vector<RowHolder> holders(worker_count, new_holder);
+    for (int job_index = 0; job_index < 20; ++job_index) {
+      ASSERT_TRUE(assign_first_rows(row_count, holders).empty());
+      const uint64_t share = row_count / holders.size();
+      RangeSet assigned_rows;
+      uint64_t assigned_count = 0;
+      for (RowHolder& holder : holders) {
+        EXPECT_LE(holder.rows.size(), 9 + (share >> 18));
+        holder.cached_rows = {};
+        for (const RowRange range : std::exchange(holder.rows, {})) holder.cached_rows.insert(range);
+        EXPECT_LE(holder.cached_rows.size(), share * 1.05);
+        assigned_rows.insert(holder.cached_rows);
+        assigned_count += holder.cached_rows.size();
+      }
+      EXPECT_EQ(assigned_rows, new_holder.readable_rows);
+      EXPECT_EQ(assigned_count, row_count);
+      holders.erase(holders.begin() + static_cast<ptrdiff_t>(random() % holders.size()));
+      holders.resize(worker_count + random() % 3, new_holder);
+    }
+  }
 }
 
 }  // namespace

@@ -1,0 +1,134 @@
+"""Jobs on workers that have cached data of other files, or of other rows of the same files."""
+
+import json
+
+import numpy as np
+import pyarrow.csv
+import pyarrow.parquet
+import pytest
+from support.jobs import create_job, create_table, generate_job, replace_values, write_job
+from support.program import Cluster, read_line, run_command
+
+FEATURES = [f"f{index}" for index in range(20)]
+
+
+def write_file(path, seed, row_count=3001, **columns):
+    random = np.random.default_rng(seed)
+    table = create_table(row_count, seed, **{name: random.random(row_count) for name in FEATURES}, **columns)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    (pyarrow.csv.write_csv if path.suffix == ".csv" else pyarrow.parquet.write_table)(table, path)
+
+
+def freeze_job(cluster, directory, **members):
+    job = create_job(**{"features": ["x", "channel", *FEATURES], "max_bins": 200} | members)
+    manifest = read_line("manifest", "freeze", write_job(directory, job), *cluster.arguments)
+    del job["max_bins"]
+    return write_job(directory, job | {"manifest": manifest})
+
+
+def check_job(cluster, job_path, worker_count=None):
+    """Compares the policy with a new worker's, and returns the share of the input's bytes that the job read."""
+    report_path = job_path.with_name("report.json")
+    options = ["--workers", worker_count or cluster.worker_count, "--report", report_path]
+    policy = run_command("run", job_path, *cluster.arguments, *options).stdout
+    store = cluster.directory / "store"
+    assert policy == run_command("run", job_path, "--store", store, "--workers", 1, "--threads", 2).stdout
+    size_bytes = sum(path.stat().st_size for path in job_path.parent.glob("data/**/*.*") if path.is_file())
+    return json.loads(report_path.read_text())["input_bytes_read"] / size_bytes
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), 3) as started:
+        yield started
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_job_reads_only_new_files_and_rows_of_new_worker(tmp_path, suffix):
+    paths = [tmp_path / f"data/{index:02}.{suffix}" for index in range(33)]
+    for seed, path in enumerate(paths[:30]):
+        write_file(path, seed)
+    with Cluster(tmp_path / "cluster", 4) as cluster:
+        job_path = freeze_job(cluster, tmp_path)
+        check_job(cluster, job_path)
+        cluster.worker_count = 5
+        cluster.start_workers()
+        assert check_job(cluster, job_path) <= 0.3
+        write_file(paths[10], 100, row_count=3050)
+        assert check_job(cluster, job_path) <= 0.1
+        for index in range(3):
+            paths[index].unlink()
+            write_file(paths[30 + index], 30 + index)
+            assert check_job(cluster, job_path) <= 0.1
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_policy_follows_files_that_change_move_and_swap(cluster, tmp_path, seed):
+    random = np.random.default_rng(seed)
+    paths = [tmp_path / f"data/{index}.parquet" for index in range(8)]
+    for index, path in enumerate(paths[:6]):
+        write_file(path, index, row_count=random.integers(1, 6000))
+    job_filter = [{"column": "f0", "op": ">", "value": 0.2}]
+    job_path = freeze_job(cluster, tmp_path, input={"filter": job_filter})
+    for step in range(10):
+        first, second = (paths[index] for index in random.permutation(8)[:2])
+        if step % 3 == 0 or not first.exists():
+            write_file(first, 10 + step, row_count=random.integers(1, 6000))
+        else:
+            temporary = first.rename(tmp_path / "temporary")
+            if second.exists():
+                second.rename(first)
+            temporary.rename(second)
+        check_job(cluster, job_path, worker_count=random.integers(1, 4))
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_unknown_label_is_located_after_earlier_file_is_removed(cluster, tmp_path, worker_count):
+    tables = [create_table(seed=0), create_table(seed=1), replace_values(create_table(seed=2), "accepted", {7: "x"})]
+    job_path = write_job(tmp_path, create_job(), tables)
+    cluster.run_job(job_path, worker_count, exit_code=2)
+    (tmp_path / "data/part0.parquet").rename(tmp_path / "data/part3.parquet")
+    expected = run_command("run", job_path, exit_code=2).stderr.splitlines()[-1]
+    assert "part2.parquet" in expected
+    assert cluster.run_job(job_path, worker_count, exit_code=2).stderr.splitlines()[-1] == expected
+
+
+def test_partition_values_follow_type_that_other_files_decide(cluster, tmp_path):
+    for seed, version in enumerate(["1.0", "2.0", "beta"]):
+        write_file(tmp_path / f"data/version={version}/a.parquet", seed)
+    job_path = freeze_job(cluster, tmp_path, features=["x", "version"], categorical=["version"])
+    job = json.loads(job_path.read_text())
+    write_job(tmp_path, job | {"input": {"filter": [{"column": "version", "op": "!=", "value": "other"}]}})
+    check_job(cluster, job_path)
+    (tmp_path / "data/version=beta").rename(tmp_path / "data/version=3.0")
+    check_job(cluster, job_path)
+
+
+def test_fingerprint_follows_strata_of_other_files(cluster, tmp_path):
+    for seed, region in enumerate("abc"):
+        write_file(tmp_path / f"data/{region}.parquet", seed, region=[region] * 3001)
+    job_path = freeze_job(cluster, tmp_path, treatment=create_job()["treatment"] | {"strata": "region"})
+    check_job(cluster, job_path)
+    write_file(tmp_path / "data/a.parquet", 0, region=["d"] * 3001)
+    check_job(cluster, job_path)
+
+
+def test_new_empty_file_without_feature_is_refused(cluster, tmp_path):
+    write_file(tmp_path / "data/a.parquet", 0)
+    job_path = freeze_job(cluster, tmp_path)
+    check_job(cluster, job_path)
+    pyarrow.parquet.write_table(create_table().slice(0, 0), tmp_path / "data/b.parquet")
+    assert "is missing" in cluster.read_refusal(job_path)
+
+
+def test_shifted_shards_need_no_room_for_second_copy_of_bins(tmp_path):
+    job = json.loads(generate_job(tmp_path, 1_200_000, 100, "--files", 30).read_text())
+    options = ("--threads", 2, "--memory-limit", "512MiB", "--disk-limit", 0)
+    with Cluster(tmp_path / "cluster", 1, options) as cluster:
+        job |= {"input": {"paths": ["data"]}, "tree": {"max_depth": 2}}
+        manifest = read_line("manifest", "freeze", write_job(tmp_path, job), *cluster.arguments)
+        job.pop("max_bins", None)
+        job_path = write_job(tmp_path, job | {"manifest": manifest})
+        check_job(cluster, job_path)
+        min((tmp_path / "data").iterdir()).unlink()
+        assert check_job(cluster, job_path) <= 0.1
