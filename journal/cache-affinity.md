@@ -30,7 +30,7 @@ inventory in their keys.
 
 **Copying.** A worker's `ShardHistory` lists the shards that it has seen. A shard that is not cached copies the bins and
 classes of the cached shards that it overlaps, and reads only the remaining rows. Strata and checked columns are not copied:
-a changed shard reads those few columns again. So does the sample of a guessed job.
+a changed shard reads those few columns again. A guessed job also reads its sample again.
 
 **Affinity.** A poll reply names the rows that the worker had in its latest job on any of the files, which is a few ranges.
 The first plan starts from those and moves the excess. It ignores them all if a member would get 4% more rows, or about 8 more
