@@ -14,7 +14,7 @@ from pathlib import Path
 import pyarrow.fs
 from job_runner import JobRunner, create_runner, derive_job
 from measurement import run_command
-from s3_input import serve_directory
+from s3_input import RequestLimiter, serve_directory
 
 
 def copy_changes(data_directory: Path, added: Path, removed: Path | None, storage: str) -> None:
@@ -100,7 +100,7 @@ def main() -> None:
         spare_files = [Path(shutil.move(path, directory)) for path in paths]
         if arguments.storage == "s3":
             cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
-            stack.enter_context(serve_directory(directory / "data", cores, 0))
+            stack.enter_context(serve_directory(directory / "data", cores, RequestLimiter(0)))
         uri = {"path": "data", "s3": "s3://bench/data", "local": "local://data"}[arguments.storage]
         job_input = {"paths": [uri], "expected_row_count": arguments.rows // arguments.files * arguments.files}
         job = derive_job(
