@@ -290,7 +290,8 @@ components:
             old_policy: {type: object, description: "diff, required: the policy that `policy` replaces"}
             distinct_spellings: {type: boolean, default: false, description: "evaluate, apply and diff: accept other spellings of a category"}
             groups: {type: array, items: {type: string}, description: "evaluate: columns whose values' rates to compare"}
-            check_balance: {type: boolean, default: true, description: "evaluate: refuse confounded rows"}
+            check_balance: {type: boolean, default: true, description: "evaluate, and diff with value: refuse confounded rows"}
+            value: {type: boolean, default: false, description: "diff: also estimate the difference in value"}
             curves: {type: boolean, default: false, description: "evaluate: add each cutoff's curve"}
             reasons: {type: boolean, default: false, description: "apply: add each decision's conditions"}
             max_psi: {type: number, minimum: 0, description: "apply: refuse a greater population stability index"}

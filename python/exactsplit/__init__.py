@@ -4,11 +4,12 @@ from .client import Client
 from .delta import list_delta_files
 from .errors import ExactsplitError, RefusedError, UnavailableError
 from .iceberg import list_iceberg_files
-from .local import apply_policy, evaluate_policy, run_local_job
-from .results import Evaluation, JobResult, JobStatus, Policy, load_policy
+from .local import apply_policy, compare_policies, evaluate_policy, run_local_job
+from .results import Comparison, Evaluation, JobResult, JobStatus, Policy, load_policy
 
 __all__ = [
     "Client",
+    "Comparison",
     "Evaluation",
     "ExactsplitError",
     "JobResult",
@@ -17,6 +18,7 @@ __all__ = [
     "RefusedError",
     "UnavailableError",
     "apply_policy",
+    "compare_policies",
     "evaluate_policy",
     "list_delta_files",
     "list_iceberg_files",

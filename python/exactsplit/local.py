@@ -17,7 +17,7 @@ from .errors import RefusedError
 from .frames import convert_frame, write_columns
 from .jobs import JobArgument, PathArgument, iterate_column_names, load_job
 from .program import run_program
-from .results import Evaluation, JobResult, Policy, load_policy
+from .results import Comparison, Evaluation, JobResult, Policy, load_policy
 
 SUMMARY_PATTERN = re.compile(rb"^job ([0-9a-f]+) counted", re.MULTILINE)
 ROW_INDEX_COLUMN = "__exactsplit_row_index"
@@ -73,12 +73,39 @@ def evaluate_policy(
     `options` are further arguments of `exactsplit evaluate`. The other arguments are those of run_local_job.
     """
     with _create_directory() as directory:
-        arguments = ["evaluate", *_write_inputs(policy, data, options, directory, has_all_features=True), "--json"]
+        arguments = ["evaluate", *_write_inputs([policy], data, options, directory, has_all_features=True), "--json"]
         process = run_program(program, [*arguments, *_format_options(worker_count, store), *options])
     evaluation = Evaluation(json.loads(process.stdout))
     if message := WARNINGS_BY_TRAINING_OVERLAP.get(evaluation.training_overlap):
         warnings.warn(message, stacklevel=2)
     return evaluation
+
+
+def compare_policies(
+    old_policy: Policy | PathArgument,
+    new_policy: Policy | PathArgument,
+    data: pd.DataFrame,
+    *,
+    value: bool = False,
+    worker_count: int = 1,
+    store: PathArgument | None = None,
+    program: PathArgument | None = None,
+    options: Sequence[str] = (),
+) -> Comparison:
+    """Counts the rows of `data` whose decisions differ. Neither policy's filter applies.
+
+    `value` also estimates the difference in value, and warns of the new policy's training rows as evaluate_policy does.
+    `options` are further arguments of `exactsplit diff`. The other arguments are those of run_local_job.
+    """
+    options = [*options, *(["--value"] if value else [])]
+    has_value = not {"--value", "--require-improvement"}.isdisjoint(options)
+    with _create_directory() as directory:
+        paths = _write_inputs([old_policy, new_policy], data, options, directory, has_all_features=has_value)
+        process = run_program(program, ["diff", *paths, "--json", *_format_options(worker_count, store), *options])
+    document = json.loads(process.stdout)
+    if message := WARNINGS_BY_TRAINING_OVERLAP.get(document.get("training_overlap")):
+        warnings.warn(message, stacklevel=2)
+    return Comparison(document)
 
 
 def apply_policy(
@@ -98,7 +125,7 @@ def apply_policy(
         output_directory = directory / "decisions"
         arguments = [
             "apply",
-            *_write_inputs(policy, data, options, directory, has_all_features=False),
+            *_write_inputs([policy], data, options, directory, has_all_features=False),
             f"--key={ROW_INDEX_COLUMN}",
         ]
         arguments += [f"--output={output_directory}", *_format_options(worker_count, store)]
@@ -119,31 +146,31 @@ def _format_options(worker_count: int, store: PathArgument | None) -> list[str]:
 
 
 def _write_inputs(
-    policy: Policy | PathArgument,
+    policies: Sequence[Policy | PathArgument],
     data: pd.DataFrame,
     options: Sequence[str],
     directory: Path,
     *,
     has_all_features: bool,
 ) -> list[str]:
-    """Writes the policy, and the columns that it uses or that `options` name. Returns the two paths.
+    """Writes the policies, and the columns that they use or that `options` name. Returns all paths, the data's last.
 
     `has_all_features` adds the features without a split, which the confounding check reads.
     """
-    try:
-        policy = policy if isinstance(policy, Policy) else load_policy(policy)
-        settings = policy.document["settings"]
-        column_names = set(iterate_column_names([policy.document["nodes"], settings | {"features": []}]))
-        checked_names = set(settings["features"] if has_all_features else [])
-    except (KeyError, OSError, TypeError, ValueError) as error:
-        raise RefusedError(f"cannot load the policy: {type(error).__name__}: {error}") from error
+    policy_paths = [directory / f"policy-{index}.json" for index in range(len(policies))]
+    column_names: set[str] = set()
+    for argument, path in zip(policies, policy_paths, strict=True):
+        try:
+            policy = argument if isinstance(argument, Policy) else load_policy(argument)
+            settings = policy.document["settings"]
+            checked_settings = settings if has_all_features else settings | {"features": []}
+            column_names.update(iterate_column_names([policy.document["nodes"], checked_settings]))
+        except (KeyError, OSError, TypeError, ValueError) as error:
+            raise RefusedError(f"cannot load the policy: {type(error).__name__}: {error}") from error
+        policy.write_file(path)
     for name in map(str, getattr(data, "columns", [])):
-        if name in checked_names or any(
-            name in option and re.search(rf"(?<![\w-]){re.escape(name)}(?![\w-])", option) for option in options
-        ):
+        if any(name in option and re.search(rf"(?<![\w-]){re.escape(name)}(?![\w-])", option) for option in options):
             column_names.add(name)
     columns = convert_frame(data, column_names, settings) | {ROW_INDEX_COLUMN: pa.array(np.arange(len(data)))}
-    policy_path, data_path = directory / "policy.json", directory / "data"
-    policy.write_file(policy_path)
-    write_columns(columns, data_path)
-    return [str(policy_path), str(data_path)]
+    write_columns(columns, directory / "data")
+    return [str(path) for path in [*policy_paths, directory / "data"]]

@@ -10,6 +10,7 @@ from typing import Any, Literal
 
 import pandas as pd
 
+from .errors import RefusedError
 from .jobs import PathArgument
 
 COUNT_TYPES = {"row_count": "int64", "positive_count": "int64"}
@@ -131,6 +132,44 @@ class Evaluation:
     def cutoffs(self) -> pd.DataFrame:
         """One row for each cutoff and node, with the list of the constraints that its selected rows violate."""
         return _create_table(self.document["cutoffs"], EVALUATED_CUTOFF_TYPES)
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """The document of `exactsplit diff --json`, and tables derived from it. `cutoff` is missing for the tree."""
+
+    document: dict[str, Any] = field(repr=False)
+
+    def __repr__(self) -> str:
+        keys = [key for key in ("row_count", "changed_row_count", "is_improvement") if key in self.document]
+        return f"Comparison({', '.join(f'{key}={self.document[key]}' for key in keys)})"
+
+    @property
+    def is_improvement(self) -> bool:
+        """Whether the tree's interval is above 0, on rows that are not known to have trained the new policy."""
+        if "is_improvement" not in self.document:
+            raise RefusedError("the comparison has no values; call compare_policies with value=True")
+        return bool(self.document["is_improvement"])
+
+    @cached_property
+    def values(self) -> pd.DataFrame:
+        """The new value minus the old one, with its 95% interval: for the tree, and then for each uplift cutoff."""
+        rows = (
+            entry["value_difference"] | {"cutoff": entry.get("name")}
+            for entry in [self.document, *self.document["cutoffs"]]
+            if "value_difference" in entry
+        )
+        return _create_table(rows, {"cutoff": "string"} | INTERVAL_TYPES)
+
+    @cached_property
+    def transitions(self) -> pd.DataFrame:
+        """One row for each pair of an old and a new decision that has rows."""
+        rows = (
+            transition | {"cutoff": entry.get("name")}
+            for entry in [self.document, *self.document["cutoffs"]]
+            for transition in entry["transitions"]
+        )
+        return _create_table(rows, {"cutoff": "string", "old": "object", "new": "object", "row_count": "int64"})
 
 
 @dataclass(frozen=True)

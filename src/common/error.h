@@ -13,7 +13,7 @@ enum class ErrorKind {
   kInternal,     // A violated invariant or corrupt internal data. Exit code 1.
   kRefused,      // The job, its input or a request is invalid. A retry cannot succeed. Exit code 2.
   kUnavailable,  // A worker, the store or an input file is unreachable. A retry may succeed. Exit code 3.
-  kMismatch,     // `verify` found a difference. Exit code 4.
+  kMismatch,     // `verify` found a difference, or `diff` no required improvement. Exit code 4.
 };
 
 // Why an error occurred, where a caller acts on more than its kind.

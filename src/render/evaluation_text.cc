@@ -69,8 +69,7 @@ std::string describe_evaluated_rows(const EvaluationView& evaluation) {
   return text;
 }
 
-std::string describe_training_overlap(const EvaluationView& evaluation) {
-  const std::string overlap = evaluation.result.at("training_overlap");
+std::string describe_training_overlap(const std::string& overlap) {
   if (overlap == "none") return "are a holdout: the input has the training rows, and the filter excludes them";
   if (overlap == "disjoint_filters") {
     return "are not verified as a holdout: the policy's filter does not select the training rows from this input, so "
@@ -128,7 +127,8 @@ TextTable build_value_table(const EvaluationView& evaluation) {
 
 std::string render_evaluation_text(const EvaluationView& evaluation) {
   std::string text = fmt::format("Policy {} on {}; they {}\n", evaluation.result.value("policy", ""),
-                                 describe_evaluated_rows(evaluation), describe_training_overlap(evaluation));
+                                 describe_evaluated_rows(evaluation),
+                                 describe_training_overlap(evaluation.result.at("training_overlap")));
   if (evaluation.has_treatments()) text += describe_randomization(evaluation.result, evaluation.policy.settings) + "\n";
   if (const auto omission = describe_omitted_checks(evaluation.result)) text += *omission + "\n";
   text += align_columns(build_value_table(evaluation)) + align_columns(build_leaf_table(evaluation));

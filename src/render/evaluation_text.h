@@ -25,7 +25,7 @@ std::string format_bounds(const nlohmann::json& interval);
 // Returns text such as "5000 rows with holdout == 1 (20000 filtered out)".
 std::string describe_evaluated_rows(const EvaluationView& evaluation);
 // Returns a predicate of the rows, such as "match the training counts, so the estimates are optimistic".
-std::string describe_training_overlap(const EvaluationView& evaluation);
+std::string describe_training_overlap(const std::string& overlap);
 bool has_default_payoffs(const Settings& settings);
 // Returns "positive rate" for the default payoffs, and otherwise "mean payoff".
 std::string describe_value_unit(const Settings& settings);

@@ -1,7 +1,9 @@
 #include "cli/client/policy_job.h"
 #include "cli/commands/commands.h"
 #include "cli/files.h"
+#include "cli/options/evaluation_options.h"
 #include "render/diff_text.h"
+#include "render/evaluation_text.h"
 
 namespace exactsplit {
 namespace {
@@ -9,16 +11,60 @@ namespace {
 struct DiffOptions : RoutingOptions {
   std::filesystem::path old_policy_path;
   std::filesystem::path new_policy_path;
+  bool has_value = false;
+  bool requires_improvement = false;
+  BalanceCheckOption balance_check;
   bool prints_json = false;
 };
 
+bool has_training_rows(const nlohmann::json& result) {
+  return result.at("training_overlap") == "identical_counts" || result.at("training_overlap") == "shared_files";
+}
+
+nlohmann::json compare_values(const DiffOptions& options, JobRequest request, const Policy& old_policy,
+                              const Policy& new_policy) {
+  request.parameters["value"] = true;
+  options.balance_check.update_request(old_policy, request);
+  options.balance_check.update_request(new_policy, request);
+  ClusterClient client(options.cluster);
+  const nlohmann::json status = run_job(client, request);
+  nlohmann::json result = nlohmann::json::parse(fetch_job_result(client, status));
+  for (const auto& [key, policy] :
+       {std::pair("old_training_overlap", &old_policy), {"training_overlap", &new_policy}}) {
+    result[key] = refine_training_overlap(client, options, request, status, *policy, result.at(key));
+  }
+  if (has_training_rows(result)) result["is_improvement"] = false;
+  return result;
+}
+
+void require_improvement(const nlohmann::json& result) {
+  if (has_training_rows(result)) {
+    throw_refused("cannot test for an improvement: for the new policy, the rows {}; select a holdout with --filter",
+                  describe_training_overlap(result.at("training_overlap")));
+  }
+  if (result.at("is_improvement") == true) return;
+  throw Error(ErrorKind::kMismatch,
+              fmt::format("no improvement: the 95% interval of new - old is {}, expected it above 0",
+                          format_bounds(result.at("value_difference"))));
+}
+
 void compare_policies(const DiffOptions& options) {
+  const bool has_value = options.has_value || options.requires_improvement;
+  if (options.balance_check.omits_check && !has_value) throw_refused("--no-balance-check needs --value");
   const Policy old_policy = load_policy_file(options.old_policy_path);
   const Policy new_policy = load_policy_file(options.new_policy_path);
-  const nlohmann::json result = options.compute_result(options.create_request(
-      "diff", options.input.build_input(), {{"old_policy", &old_policy}, {"policy", &new_policy}}, {}));
-  if (options.prints_json) return print_json(result);
-  write_output({}, render_diff_text(result));
+  const JobRequest request = options.create_request("diff", options.input.build_input(),
+                                                    {{"old_policy", &old_policy}, {"policy", &new_policy}}, {});
+  const nlohmann::json result =
+      has_value ? compare_values(options, request, old_policy, new_policy) : options.compute_result(request);
+  if (options.prints_json) {
+    print_json(result);
+  } else {
+    write_output({},
+                 render_diff_text(result) +
+                     (has_value ? render_value_difference_text(result, old_policy.settings, new_policy.settings) : ""));
+  }
+  if (options.requires_improvement) require_improvement(result);
 }
 
 }  // namespace
@@ -30,6 +76,10 @@ void add_diff_command(CommandLine parent) {
   command.add_option("OLD", options->old_policy_path, "Policy file", Presence::kRequired);
   command.add_option("NEW", options->new_policy_path, "Policy file", Presence::kRequired);
   options->add_routing_options(command);
+  command.add_flag("--value", options->has_value, "On labeled rows, also estimate the value of NEW minus that of OLD");
+  command.add_flag("--require-improvement", options->requires_improvement,
+                   "Implies --value. Exit with code 4 unless the 95% interval of that difference is above 0");
+  options->balance_check.add_option(command);
   command.add_flag("--json", options->prints_json, "Print JSON, which also counts the unchanged decisions");
   command.set_action(compare_policies, options);
 }

@@ -4,18 +4,19 @@
 
 #include "cli/client/training_job.h"
 #include "cli/options/monitoring_options.h"
+#include "common/hash.h"
 #include "render/rule_text.h"
 
 namespace exactsplit {
 namespace {
 
-// Returns whether the policy's own filter selects rows with the training counts from the input of `job`. If not, the
+// Returns whether the policy's own filter selects rows with the training counts from `input`. If not, the
 // filter's columns may have been redrawn, and a disjoint filter proves nothing.
-bool contains_training_rows(ClusterClient& client, const RoutingOptions& options, const PolicyJob& job) {
-  nlohmann::json input = job.request.job.at("input");
+bool contains_training_rows(ClusterClient& client, const RoutingOptions& options, const Policy& policy,
+                            nlohmann::json input) {
   input.erase("filter");
-  inherit_conditions(job.policy.settings.filter, input);
-  JobRequest request = options.create_request("evaluate", input, {{"policy", &job.policy}}, {});
+  inherit_conditions(policy.settings.filter, input);
+  JobRequest request = options.create_request("evaluate", input, {{"policy", &policy}}, {});
   request.parameters["check_balance"] = false;
   request.parameters["distinct_spellings"] = true;
   try {
@@ -29,12 +30,39 @@ bool contains_training_rows(ClusterClient& client, const RoutingOptions& options
 
 }  // namespace
 
+void BalanceCheckOption::add_option(CommandLine command) {
+  command.add_flag("--no-balance-check", omits_check,
+                   "Accept rows whose treatment depends on a column. Their uplift estimates are biased");
+}
+
+void BalanceCheckOption::update_request(const Policy& policy, JobRequest& request) const {
+  if (omits_check) {
+    request.parameters["check_balance"] = false;
+  } else if (policy.settings.treatment.column) {
+    // The check reads every feature, and CSV is parsed once for all columns of the job.
+    auto names = request.job.at("features").get<std::set<std::string>>();
+    names.insert(policy.settings.features.begin(), policy.settings.features.end());
+    request.job["features"] = names;
+  }
+}
+
+std::string refine_training_overlap(ClusterClient& client, const RoutingOptions& options, const JobRequest& request,
+                                    const nlohmann::json& status, const Policy& policy,
+                                    const std::string& job_overlap) {
+  if (job_overlap == "unknown" && shares_training_file(client, status, compute_sha256(encode_policy(policy)))) {
+    return "shared_files";
+  }
+  if (job_overlap == "disjoint_filters" && contains_training_rows(client, options, policy, request.job.at("input"))) {
+    return "none";
+  }
+  return job_overlap;
+}
+
 void EvaluationOptions::add_options(CommandLine command) {
   policy_job.add_options(command);
   command.add_repeated_option("--group", group_columns,
                               "Compare the decision rates of this column's values. Repeatable");
-  command.add_flag("--no-balance-check", omits_balance_check,
-                   "Accept rows whose treatment depends on a column. Their uplift estimates are biased");
+  balance_check.add_option(command);
 }
 
 PolicyJob EvaluationOptions::load_job() const {
@@ -44,14 +72,7 @@ PolicyJob EvaluationOptions::load_job() const {
                  describe_filter(job.training_conditions));
   }
   if (!group_columns.empty()) job.request.parameters["groups"] = group_columns;
-  if (omits_balance_check) {
-    job.request.parameters["check_balance"] = false;
-  } else if (job.policy.settings.treatment.column) {
-    // The check reads every feature, and CSV is parsed once for all columns of the job.
-    auto names = job.request.job.at("features").get<std::set<std::string>>();
-    names.insert(job.policy.settings.features.begin(), job.policy.settings.features.end());
-    job.request.job["features"] = names;
-  }
+  balance_check.update_request(job.policy, job.request);
   return job;
 }
 
@@ -59,11 +80,8 @@ nlohmann::json EvaluationOptions::compute_evaluation(const PolicyJob& job) const
   ClusterClient client(policy_job.cluster);
   const nlohmann::json status = run_job(client, job.request);
   nlohmann::json evaluation = nlohmann::json::parse(fetch_job_result(client, status));
-  if (evaluation.at("training_overlap") == "unknown" && shares_training_file(client, status, evaluation.at("policy"))) {
-    evaluation["training_overlap"] = "shared_files";
-  }
-  if (evaluation.at("training_overlap") == "disjoint_filters" && contains_training_rows(client, policy_job, job))
-    evaluation["training_overlap"] = "none";
+  evaluation["training_overlap"] =
+      refine_training_overlap(client, policy_job, job.request, status, job.policy, evaluation.at("training_overlap"));
   warn_of_drift(evaluation);
   return evaluation;
 }

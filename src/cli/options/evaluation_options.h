@@ -4,17 +4,31 @@
 
 namespace exactsplit {
 
+// The flag --no-balance-check.
+struct BalanceCheckOption {
+  bool omits_check = false;
+
+  void add_option(CommandLine command);
+  // Adds the flag's parameter, or else the columns that the check of `policy` reads.
+  void update_request(const Policy& policy, JobRequest& request) const;
+};
+
+// Returns the "training_overlap" of `policy`, given the `job_overlap` in the result of the finished job with this
+// `request` and `status`. It also reflects the input files of the policy's job if the store has that, and is "none" for
+// a verified holdout. Throws as run_job does.
+std::string refine_training_overlap(ClusterClient& client, const RoutingOptions& options, const JobRequest& request,
+                                    const nlohmann::json& status, const Policy& policy, const std::string& job_overlap);
+
 // The arguments that `evaluate` and `report` share.
 struct EvaluationOptions {
   PolicyJobOptions policy_job;
   std::vector<std::string> group_columns;
-  bool omits_balance_check = false;
+  BalanceCheckOption balance_check;
 
   void add_options(CommandLine command);
   // Throws kRefused.
   [[nodiscard]] PolicyJob load_job() const;
-  // Runs the job and returns its result, whose "training_overlap" also reflects the input files of the policy's job
-  // if the store has that, and is "none" for a verified holdout. Throws as run_job does.
+  // Runs the job and returns its result, after refine_training_overlap. Throws as run_job does.
   [[nodiscard]] nlohmann::json compute_evaluation(const PolicyJob& job) const;
 };
 

@@ -3,10 +3,12 @@
 #include <set>
 
 #include "common/hash.h"
-#include "jobs/policy_router.h"
+#include "jobs/diff/policy_alignment.h"
+#include "jobs/diff/value_difference.h"
+#include "jobs/evaluate/labeled_program.h"
+#include "jobs/evaluate/policy_counter.h"
 #include "jobs/row_chunks.h"
 #include "shard/row_classes.h"
-#include "step/staged_program.h"
 
 namespace exactsplit {
 namespace {
@@ -16,14 +18,20 @@ using Json = nlohmann::json;
 constexpr uint64_t kMaxCounterCount = uint64_t{1} << 22;
 
 // The counters begin with these two. A matrix of old by new decision follows for the tree, and for each cutoff.
+// With "value", those of ValueDifference follow for the same decisions, and then those of each PolicyCounter.
 constexpr size_t kRowCountIndex = 0;
 constexpr size_t kChangedRowCountIndex = 1;
 constexpr size_t kFirstMatrixIndex = 2;
+
+constexpr uint8_t kFirstTreatmentDecision = 2;
 
 struct DiffParameters {
   Policy old_policy;
   Policy new_policy;
   SpellingVariants spelling_variants;
+  bool has_value = false;  // If so, the policies are aligned.
+  bool checks_balance = true;
+  Json digests;
   std::set<std::string> cutoff_names;  // Of both policies.
   // A decision is an index in this array: false and true for a cutoff, and then the treatments of both policies.
   Json decisions = {false, true};
@@ -31,7 +39,18 @@ struct DiffParameters {
   [[nodiscard]] size_t get_matrix_offset(size_t matrix_index) const {
     return kFirstMatrixIndex + matrix_index * decisions.size() * decisions.size();
   }
-  [[nodiscard]] size_t get_counter_count() const { return get_matrix_offset(1 + cutoff_names.size()); }
+  // Returns the policy whose strata group the rows: the new one, unless only the old one has strata.
+  [[nodiscard]] const Policy& get_base_policy() const {
+    return old_policy.settings.treatment.strata && !new_policy.settings.treatment.strata ? old_policy : new_policy;
+  }
+  // Returns whether a policy has the cutoff with an objective other than `uplift`, so that it assigns no treatments.
+  [[nodiscard]] bool has_other_objective(const std::string& name) const {
+    const auto matches = [&](const CutoffSettings& cutoff) {
+      return cutoff.name == name && cutoff.objective != Objective::kUplift;
+    };
+    return std::ranges::any_of(old_policy.settings.cutoffs, matches) ||
+           std::ranges::any_of(new_policy.settings.cutoffs, matches);
+  }
   [[nodiscard]] size_t find_decision(const Json& decision) const {
     return std::find(decisions.begin(), decisions.end(), decision) - decisions.begin();
   }
@@ -39,18 +58,30 @@ struct DiffParameters {
 
 DiffParameters parse_parameters(const Json& document) {
   const JsonField field(document, "parameters");
-  field.check_keys({"old_policy", "policy", "distinct_spellings"});
+  field.check_keys({"old_policy", "policy", "distinct_spellings", "value", "check_balance"});
   DiffParameters parameters{parse_policy(field.get_member("old_policy").get_json().dump()),
                             parse_policy(field.get_member("policy").get_json().dump()), parse_spelling_variants(field)};
+  if (const auto member = field.find_member("value")) parameters.has_value = member->get_boolean();
+  parameters.checks_balance = parse_check_balance(field);
+  parameters.digests = {{"old_policy", compute_sha256(encode_policy(parameters.old_policy))},
+                        {"policy", compute_sha256(encode_policy(parameters.new_policy))}};
+  if (parameters.has_value) align_policies(parameters.old_policy, parameters.new_policy);
   for (const Policy* policy : {&parameters.old_policy, &parameters.new_policy}) {
     for (const CutoffSettings& cutoff : policy->settings.cutoffs) parameters.cutoff_names.insert(cutoff.name);
     for (const std::string& name : policy->settings.treatment.values) {
       if (parameters.find_decision(name) == parameters.decisions.size()) parameters.decisions.push_back(name);
     }
   }
-  if (parameters.get_counter_count() > kMaxCounterCount) {
+  const size_t matrix_count = 1 + parameters.cutoff_names.size();
+  uint64_t counter_count = parameters.get_matrix_offset(matrix_count);
+  if (parameters.has_value) {
+    counter_count += matrix_count * ValueDifference(parameters.get_base_policy()).get_counter_count() +
+                     PolicyCounter::compute_max_counter_count(parameters.old_policy, 1) +
+                     PolicyCounter::compute_max_counter_count(parameters.new_policy, 1);
+  }
+  if (counter_count > kMaxCounterCount) {
     throw_refused("cannot compare the policies: their cutoffs and treatments need {} counters, expected at most {}",
-                  parameters.get_counter_count(), kMaxCounterCount);
+                  counter_count, kMaxCounterCount);
   }
   return parameters;
 }
@@ -59,7 +90,10 @@ DiffParameters parse_parameters(const Json& document) {
 class PolicyDecider {
  public:
   PolicyDecider(const Policy& policy, const DiffParameters& parameters, const Dataset& dataset)
-      : settings_(policy.settings), dataset_(dataset, policy.settings), router_(policy, parameters.spelling_variants) {
+      : settings_(policy.settings),
+        dataset_(dataset, policy.settings),
+        counter_(policy, parameters.spelling_variants, {}),
+        router_(counter_.get_router()) {
     const std::vector<std::string>& names = settings_.treatment.values;
     for (const PolicyNode& node : policy.nodes)
       node_decisions_.push_back(parameters.find_decision(names[node.treatment]));
@@ -68,6 +102,9 @@ class PolicyDecider {
     }
   }
 
+  [[nodiscard]] Dataset& get_dataset() { return dataset_; }
+  [[nodiscard]] const Dataset& get_dataset() const { return dataset_; }
+  [[nodiscard]] const PolicyCounter& get_counter() const { return counter_; }
   [[nodiscard]] std::vector<std::string> list_read_columns() const { return router_.list_read_columns(); }
 
   [[nodiscard]] std::vector<uint32_t> route_rows(RowRange rows, std::span<const uint8_t> classes) const {
@@ -97,69 +134,151 @@ class PolicyDecider {
  private:
   const Settings& settings_;
   Dataset dataset_;
-  PolicyRouter router_;
+  PolicyCounter counter_;
+  const PolicyRouter& router_;
   std::vector<uint8_t> node_decisions_;
   std::vector<uint8_t> rule_decisions_;  // For the rows that each rule selects.
 };
 
-class DiffProgram final : public StagedProgram {
+class DiffProgram final : public LabeledProgram {
  public:
   explicit DiffProgram(const JobContext& context)
-      : context_(context),
+      : LabeledProgram(context),
         parameters_(parse_parameters(context.parameters)),
         old_decider_(parameters_.old_policy, parameters_, *context.dataset),
-        new_decider_(parameters_.new_policy, parameters_, *context.dataset) {
-    const auto count_shard = [this](RowRange shard) {
-      std::vector<std::string> column_names = old_decider_.list_read_columns();
-      std::ranges::move(new_decider_.list_read_columns(), std::back_inserter(column_names));
-      return sum_chunk_counters(context_, shard, column_names, parameters_.get_counter_count(),
-                                std::bind_front(&DiffProgram::count_chunk, this));
-    };
-    add_stage([=] { return std::make_unique<CounterStep>("diff", ProgressRange{0, 1}, count_shard); },
-              [this](const ResultEntries& decision) { counters_ = CounterStep::read_decision(decision); });
+        new_decider_(parameters_.new_policy, parameters_, *context.dataset),
+        difference_(parameters_.get_base_policy()) {
+    if (parameters_.has_value) {
+      context_.dataset = &(is_base_policy_old() ? old_decider_ : new_decider_).get_dataset();
+      add_validation_stage(parameters_.get_base_policy());
+      if (parameters_.checks_balance) add_balance_stages(parameters_.spelling_variants);
+    }
+    const ProgressRange progress = {parameters_.has_value ? kBalanceProgress : 0, 1};
+    add_stage(
+        [=, this] {
+          return std::make_unique<CounterStep>("diff", progress, std::bind_front(&DiffProgram::count_shard, this));
+        },
+        [this](const ResultEntries& decision) {
+          counters_ = CounterStep::read_decision(decision);
+          if (!parameters_.has_value) return;
+          checks_ = describe_checks(parameters_.checks_balance);
+          checks_["old_training_overlap"] = check_policy(parameters_.old_policy, old_decider_, get_old_policy_offset());
+          checks_["training_overlap"] = check_policy(parameters_.new_policy, new_decider_, get_new_policy_offset());
+        });
   }
 
   JobOutput build_output() override {
-    const Json details = {{"row_count", counters_[kRowCountIndex]},
-                          {"filtered_row_count", context_.dataset->get_row_count() - counters_[kRowCountIndex]},
-                          {"old_policy", compute_sha256(encode_policy(parameters_.old_policy))},
-                          {"policy", compute_sha256(encode_policy(parameters_.new_policy))}};
+    Json details = {{"row_count", counters_[kRowCountIndex]},
+                    {"filtered_row_count", context_.dataset->get_row_count() - counters_[kRowCountIndex]}};
+    details.update(parameters_.digests);
     Json cutoffs = Json::array();
     for (const std::string& name : parameters_.cutoff_names) {
-      cutoffs.push_back({{"name", name}, {"transitions", list_transitions(1 + cutoffs.size())}});
+      cutoffs.push_back(describe_changes(1 + cutoffs.size(), has_cutoff_value(name)));
+      cutoffs.back()["name"] = name;
     }
-    Json result = {{"format", 1},
-                   {"changed_row_count", counters_[kChangedRowCountIndex]},
-                   {"transitions", list_transitions(0)},
-                   {"cutoffs", cutoffs}};
+    Json result = describe_changes(0, parameters_.has_value);
+    result.update({{"format", 1}, {"changed_row_count", counters_[kChangedRowCountIndex]}, {"cutoffs", cutoffs}});
     result.update(details);
+    if (parameters_.has_value) {
+      result.update(checks_);
+      result["is_improvement"] =
+          result.at("value_difference").at("lower") > 0 && checks_.at("training_overlap") != "identical_counts";
+    }
     return {result.dump() + "\n", details};
   }
 
  private:
-  void count_chunk(RowRange rows, Counters& counters) const {
-    RowClasses classes(rows.size());
-    mark_filtered_rows(context_, rows, classes);
+  [[nodiscard]] bool is_base_policy_old() const { return &parameters_.get_base_policy() == &parameters_.old_policy; }
+  [[nodiscard]] bool has_cutoff_value(const std::string& name) const {
+    return parameters_.has_value && !parameters_.has_other_objective(name);
+  }
+
+  [[nodiscard]] size_t get_difference_offset(size_t matrix_index) const {
+    return parameters_.get_matrix_offset(1 + parameters_.cutoff_names.size()) +
+           matrix_index * difference_.get_counter_count();
+  }
+  [[nodiscard]] size_t get_old_policy_offset() const {
+    return get_difference_offset(1 + parameters_.cutoff_names.size());
+  }
+  [[nodiscard]] size_t get_new_policy_offset() const {
+    return get_old_policy_offset() + old_decider_.get_counter().get_counter_count();
+  }
+
+  [[nodiscard]] Counters count_shard(RowRange shard) const {
+    std::vector<std::string> column_names = old_decider_.list_read_columns();
+    std::ranges::move(new_decider_.list_read_columns(), std::back_inserter(column_names));
+    if (!parameters_.has_value) {
+      return sum_chunk_counters(context_, shard, column_names, get_difference_offset(0),
+                                [this](RowRange rows, Counters& counters) {
+                                  RowClasses classes(rows.size());
+                                  mark_filtered_rows(context_, rows, classes);
+                                  count_chunk(rows, classes, counters);
+                                });
+    }
+    const auto classes = get_row_classes(context_, shard);
+    const size_t counter_count = get_new_policy_offset() + new_decider_.get_counter().get_counter_count();
+    return sum_chunk_counters(context_, shard, column_names, counter_count, [&](RowRange rows, Counters& counters) {
+      count_chunk(rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()), counters);
+    });
+  }
+
+  void count_chunk(RowRange rows, std::span<const uint8_t> classes, std::span<uint64_t> counters) const {
     const std::vector<uint32_t> offsets = list_unfiltered_offsets(classes);
     const std::vector<uint32_t> old_leaves = old_decider_.route_rows(rows, classes);
     const std::vector<uint32_t> new_leaves = new_decider_.route_rows(rows, classes);
+    const std::vector<uint32_t>& base_leaves = is_base_policy_old() ? old_leaves : new_leaves;
     std::vector<uint8_t> is_changed(rows.size());
-    size_t matrix_index = 0;
-    const auto count_transitions = [&](std::span<const uint8_t> old_decisions, std::span<const uint8_t> new_decisions) {
-      const auto matrix = std::span(counters).subspan(parameters_.get_matrix_offset(matrix_index++));
+    const auto count_changes = [&](size_t matrix_index, bool has_value, std::span<const uint8_t> old_decisions,
+                                   std::span<const uint8_t> new_decisions) {
+      const auto matrix = counters.subspan(parameters_.get_matrix_offset(matrix_index));
       const size_t decision_count = parameters_.decisions.size();
       for (const uint32_t offset : offsets) {
         ++matrix[old_decisions[offset] * decision_count + new_decisions[offset]];
         is_changed[offset] |= old_decisions[offset] != new_decisions[offset];
       }
+      if (!has_value) return;
+      // A row that an uplift cutoff does not select gets the control.
+      const auto get_treatment = [](uint8_t decision) { return std::max(decision - kFirstTreatmentDecision, 0); };
+      const auto groups = counters.subspan(get_difference_offset(matrix_index));
+      for (const uint32_t offset : offsets) {
+        difference_.count_row(base_leaves[offset], get_treatment(old_decisions[offset]),
+                              get_treatment(new_decisions[offset]), classes[offset], groups);
+      }
     };
-    count_transitions(old_decider_.decide_treatments(old_leaves), new_decider_.decide_treatments(new_leaves));
-    for (const std::string& name : parameters_.cutoff_names) {
-      count_transitions(old_decider_.decide_cutoff(name, rows, old_leaves),
-                        new_decider_.decide_cutoff(name, rows, new_leaves));
+    count_changes(0, parameters_.has_value, old_decider_.decide_treatments(old_leaves),
+                  new_decider_.decide_treatments(new_leaves));
+    for (size_t matrix_index = 1; const std::string& name : parameters_.cutoff_names) {
+      count_changes(matrix_index++, has_cutoff_value(name), old_decider_.decide_cutoff(name, rows, old_leaves),
+                    new_decider_.decide_cutoff(name, rows, new_leaves));
     }
     counters[kRowCountIndex] = offsets.size();
     counters[kChangedRowCountIndex] = std::ranges::count(is_changed, 1);
+    if (!parameters_.has_value) return;
+    old_decider_.get_counter().count_chunk(old_decider_.get_dataset(), rows, classes, old_leaves,
+                                           counters.subspan(get_old_policy_offset()));
+    new_decider_.get_counter().count_chunk(new_decider_.get_dataset(), rows, classes, new_leaves,
+                                           counters.subspan(get_new_policy_offset()));
+  }
+
+  // Checks the policy's leaves and selections for confounding, and returns its training overlap.
+  [[nodiscard]] const char* check_policy(const Policy& policy, const PolicyDecider& decider,
+                                         size_t counter_offset) const {
+    const DecisionCounts counts =
+        decider.get_counter().get_decision_counts(std::span(counters_).subspan(counter_offset));
+    // If only the other policy has strata, the leaves of this one mix rows with different treatment shares.
+    if (parameters_.checks_balance && policy.settings.treatment.strata == context_.job->settings.treatment.strata) {
+      check_decision_balance(policy, counts);
+    }
+    return classify_training_overlap(policy, decider.get_counter().get_router(), counts);
+  }
+
+  [[nodiscard]] Json describe_changes(size_t matrix_index, bool has_value) const {
+    Json changes = {{"transitions", list_transitions(matrix_index)}};
+    if (has_value) {
+      changes.update(difference_.describe_difference(std::span(counters_).subspan(get_difference_offset(matrix_index)),
+                                                     counters_[kRowCountIndex]));
+    }
+    return changes;
   }
 
   [[nodiscard]] Json list_transitions(size_t matrix_index) const {
@@ -175,11 +294,12 @@ class DiffProgram final : public StagedProgram {
     return transitions;
   }
 
-  JobContext context_;
   DiffParameters parameters_;
   PolicyDecider old_decider_;
   PolicyDecider new_decider_;
+  ValueDifference difference_;
   Counters counters_;
+  Json checks_;
 };
 
 }  // namespace

@@ -2,7 +2,8 @@
 
 #include "step/job_context.h"
 
-// The job kind "diff": counts the rows whose decisions differ between two saved policies. See docs/analysis.md.
+// The job kind "diff": counts the rows whose decisions differ between two saved policies, and optionally estimates the
+// difference of their values. See docs/analysis.md.
 namespace exactsplit {
 
 // Throws kRefused for invalid `parameters`.

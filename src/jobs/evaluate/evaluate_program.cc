@@ -1,23 +1,16 @@
 #include "jobs/evaluate/evaluate_program.h"
 
-#include <fmt/ranges.h>
-
 #include <set>
 
 #include "common/hash.h"
-#include "jobs/evaluate/disjoint_filters.h"
 #include "jobs/evaluate/evaluation.h"
-#include "jobs/evaluate/evaluation_balance.h"
 #include "jobs/evaluate/group_counter.h"
-#include "jobs/evaluate/interval_estimate.h"
+#include "jobs/evaluate/labeled_program.h"
 #include "jobs/evaluate/text_sample_step.h"
 #include "jobs/freeze/freezer.h"
-#include "jobs/inspect/schema_step.h"
-#include "jobs/validation/validation_step.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/settings_fields.h"
-#include "step/staged_program.h"
 
 namespace exactsplit {
 namespace {
@@ -26,10 +19,6 @@ constexpr uint32_t kPercentileCount = 100;
 // Bound a task's memory, and the size of the result.
 constexpr uint64_t kMaxCounterCount = uint64_t{1} << 22;
 constexpr size_t kMaxCurveCount = 2048;
-constexpr double kValidationProgress = 0.1;
-constexpr ProgressRange kSamplingProgress = {kValidationProgress, kValidationProgress};
-constexpr double kColumnCheckProgress = 0.5;
-constexpr double kBalanceProgress = 0.8;
 constexpr double kCountingProgress = 0.95;
 
 struct EvaluateParameters {
@@ -45,9 +34,8 @@ EvaluateParameters parse_parameters(const nlohmann::json& parameters) {
   field.check_keys({"policy", "curves", "check_balance", "distinct_spellings", "groups"});
   const std::optional<JsonField> groups = field.find_member("groups");
   const std::optional<JsonField> curves = field.find_member("curves");
-  const std::optional<JsonField> check_balance = field.find_member("check_balance");
   return {parse_policy(field.get_member("policy").get_json().dump()), curves && curves->get_boolean(),
-          !check_balance || check_balance->get_boolean(), parse_spelling_variants(field),
+          parse_check_balance(field), parse_spelling_variants(field),
           groups ? parse_distinct_strings(*groups, 0) : std::vector<std::string>()};
 }
 
@@ -59,30 +47,16 @@ uint32_t select_curve_bin_count(const Policy& policy) {
   return std::clamp<uint64_t>(kPreferredCounterCount / counters_per_bin, kPercentileCount, kMaxCurveBinCount);
 }
 
-// Replaces the job of `context` with one that has the policy's label and treatment, and these numeric columns.
-void adopt_policy_settings(const Policy& policy, const std::set<std::string>& numeric_columns, uint32_t max_bins,
-                           JobContext& context) {
-  Job job{.input = context.job->input, .settings = policy.settings, .max_bins = max_bins};
-  job.settings.filter = context.job->settings.filter;
-  for (const std::string& name : numeric_columns) job.columns.push_back({.name = name});
-  context.job = std::make_shared<const Job>(std::move(job));
-}
-
-class EvaluateProgram final : public StagedProgram {
+class EvaluateProgram final : public LabeledProgram {
  public:
   explicit EvaluateProgram(const JobContext& context)
-      : parameters_(parse_parameters(context.parameters)), context_(context), balance_(context_, parameters_.policy) {
-    adopt_policy_settings(parameters_.policy, {}, kPercentileCount, context_);
-    add_stage([this] { return create_validation_step(context_, kValidationProgress); },
-              [this](const ResultEntries& decision) {
-                totals_ = read_validation_decision(context_, decision);
-                balance_.set_totals(totals_.class_counts);
-              });
+      : LabeledProgram(context), parameters_(parse_parameters(context.parameters)) {
+    add_validation_stage(parameters_.policy);
     add_stage([this] { return create_sampling_step(); },
               [this](const ResultEntries& decision) { text_samples_ = read_text_sample_decision(decision); });
     add_repeated_stage([this] { return create_curve_freezing_step(); },
                        [this](const ResultEntries& decision) { freezer_->apply_decision(decision); });
-    if (needs_balance_check()) add_balance_stages();
+    if (needs_balance_check()) add_balance_stages(parameters_.spelling_variants);
     add_stage([this] { return create_counting_step(); },
               [this](const ResultEntries& decision) {
                 counters_ = CounterStep::read_decision(decision);
@@ -100,46 +74,25 @@ class EvaluateProgram final : public StagedProgram {
   JobOutput build_output() override {
     const Policy& policy = parameters_.policy;
     const DecisionCounts counts = counter_->get_decision_counts(counters_);
-    if (counts.total != totals_.class_counts) {
-      throw_internal("cannot evaluate the policy: the leaves have the counts {}, expected {}", counts.total,
-                     totals_.class_counts);
-    }
+    const char* training_overlap = classify_training_overlap(policy, counter_->get_router(), counts);
     const nlohmann::json details = {{"row_count", totals_.row_count},
                                     {"filtered_row_count", totals_.filtered_row_count},
                                     {"policy", compute_sha256(encode_policy(policy))}};
     nlohmann::json result = build_evaluation(policy, *counter_, counters_, parameters_.has_curves);
     result.update(details);
+    result.update(describe_checks(parameters_.checks_balance));
     result.update({{"format", 1},
-                   {"confidence_level", kConfidenceLevel},
                    {"treatments", policy.settings.treatment.values},
                    {"groups", groups_},
-                   {"check_balance", parameters_.checks_balance},
-                   {"checked_columns", balance_.get_checked_columns()},
-                   {"unchecked_columns", balance_.get_unchecked_columns()},
-                   {"training_overlap", classify_training_overlap(counts)}});
+                   {"training_overlap", training_overlap}});
     return {result.dump() + "\n", details};
   }
 
  private:
+  static constexpr ProgressRange kSamplingProgress = {kValidationProgress, kValidationProgress};
+
   [[nodiscard]] bool needs_balance_check() const {
     return parameters_.checks_balance && parameters_.policy.settings.treatment.column;
-  }
-
-  [[nodiscard]] const char* classify_training_overlap(const DecisionCounts& counts) const {
-    if (counts == get_training_counts(parameters_.policy, counter_->get_router())) return "identical_counts";
-    return are_filters_disjoint(parameters_.policy.settings.filter, context_.job->settings.filter) ? "disjoint_filters"
-                                                                                                   : "unknown";
-  }
-
-  void add_balance_stages() {
-    add_stage([this] { return balance_.create_stratum_step(parameters_.spelling_variants, kSamplingProgress); },
-              [this](const ResultEntries& decision) { balance_.set_totals(CounterStep::read_decision(decision)); });
-    add_stage([this] { return create_schema_step(context_); },
-              std::bind_front(&EvaluationBalance::apply_schema_decision, &balance_));
-    add_stage([this] { return balance_.create_column_step({kValidationProgress, kColumnCheckProgress}); },
-              std::bind_front(&EvaluationBalance::apply_column_decision, &balance_));
-    add_stage([this] { return balance_.create_joint_step({kColumnCheckProgress, kBalanceProgress}); },
-              std::bind_front(&EvaluationBalance::apply_joint_decision, &balance_));
   }
 
   std::unique_ptr<Step> create_sampling_step() {
@@ -158,8 +111,7 @@ class EvaluateProgram final : public StagedProgram {
   // Returns null after the last step, and then sets curve_edges_.
   std::unique_ptr<Step> create_curve_freezing_step() {
     if (!freezer_) {
-      adopt_policy_settings(parameters_.policy, list_curve_scores(), select_curve_bin_count(parameters_.policy),
-                            context_);
+      adopt_policy_settings(parameters_.policy, list_curve_scores(), select_curve_bin_count(parameters_.policy));
       freezer_.emplace(context_, nullptr);
     }
     std::unique_ptr<Step> step = freezer_->create_step(kSamplingProgress.begin, kSamplingProgress.end);
@@ -184,9 +136,6 @@ class EvaluateProgram final : public StagedProgram {
   }
 
   EvaluateParameters parameters_;
-  JobContext context_;
-  RowTotals totals_;
-  EvaluationBalance balance_;
   TextSamples text_samples_;
   std::optional<Freezer> freezer_;
   Manifest curve_edges_;

@@ -1,7 +1,5 @@
 #include "jobs/evaluate/evaluation_balance.h"
 
-#include <set>
-
 #include "common/canonical_json.h"
 #include "input/dataset.h"
 #include "jobs/inspect/schema_step.h"
@@ -24,6 +22,14 @@ void check_groups(const std::vector<ClassCounts>& groups, std::string_view group
 }
 
 }  // namespace
+
+std::set<std::string> list_checked_columns(const Settings& settings) {
+  std::set<std::string> names(settings.features.begin(), settings.features.end());
+  names.insert(settings.treatment.check_columns.begin(), settings.treatment.check_columns.end());
+  for (const FilterCondition& condition : settings.filter) names.insert(condition.column);
+  for (const CutoffSettings& cutoff : settings.cutoffs) names.insert(cutoff.score);
+  return names;
+}
 
 EvaluationBalance::EvaluationBalance(const JobContext& context, const Policy& policy)
     : context_(context), policy_(policy) {
@@ -53,11 +59,8 @@ std::unique_ptr<Step> EvaluationBalance::create_stratum_step(SpellingVariants sp
 
 void EvaluationBalance::apply_schema_decision(const ResultEntries& decision) {
   const Settings& settings = policy_.settings;
-  std::set<std::string> names(settings.features.begin(), settings.features.end());
-  names.insert(settings.treatment.check_columns.begin(), settings.treatment.check_columns.end());
-  for (const FilterCondition& condition : settings.filter) names.insert(condition.column);
+  std::set<std::string> names = list_checked_columns(settings);
   for (const FilterCondition& condition : context_.job->settings.filter) names.insert(condition.column);
-  for (const CutoffSettings& cutoff : settings.cutoffs) names.insert(cutoff.score);
   // A filter may use these two, and a treatment that works always depends on both.
   names.erase(settings.label.column);
   names.erase(settings.treatment.column.value());

@@ -1,11 +1,15 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "jobs/decision_counts.h"
 #include "jobs/evaluate/joint_scorer.h"
 
 namespace exactsplit {
+
+// Returns the features, scores, filter columns and treatment.check_columns.
+std::set<std::string> list_checked_columns(const Settings& settings);
 
 // The steps that check the columns of an evaluation for confounding, in the order of their methods. Each create method
 // returns null if its step is not needed. Not thread-safe.
@@ -20,7 +24,7 @@ class EvaluationBalance {
   // Takes the result of that step, or the class counts if there are no strata.
   void set_totals(Counters totals) { totals_ = std::move(totals); }
 
-  // Selects those of the features, scores, filter columns and treatment.check_columns that all files have.
+  // Selects those of list_checked_columns, and of the job's filter columns, that all files have.
   void apply_schema_decision(const ResultEntries& decision);
 
   // Checks each column. Applying the decision throws kRefused if one is confounded.

@@ -1,5 +1,6 @@
 #include "jobs/evaluate/interval_estimate.h"
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -32,6 +33,17 @@ void IntervalEstimate::add_mean_payoff(const Rational& weight, CountSpan counts,
   lower_margin_ = std::hypot(lower_margin_, slope * compute_upper_margin(1 - rate, row_count));
 }
 
+void IntervalEstimate::add_unobserved_payoff(const Rational& weight, CountSpan counts, uint32_t treatment) {
+  if (!sum_) return;
+  const Rational negative_term = weight * settings_.payoffs[treatment][0];
+  const Rational positive_term = weight * settings_.payoffs[treatment][1];
+  const Rational term =
+      negative_term + (positive_term - negative_term) * divide_counts(count_positives(counts), count_rows(counts));
+  *sum_ += term;
+  lower_bias_ += round_to_double(term - std::min(negative_term, positive_term));
+  upper_bias_ += round_to_double(std::max(negative_term, positive_term) - term);
+}
+
 void IntervalEstimate::add_difference(const Rational& weight, CountSpan counts, uint32_t treatment, uint32_t baseline) {
   if (treatment == baseline) return;
   add_mean_payoff(weight, counts, treatment);
@@ -41,7 +53,9 @@ void IntervalEstimate::add_difference(const Rational& weight, CountSpan counts, 
 nlohmann::json IntervalEstimate::convert_to_json() const {
   if (!sum_) return nullptr;
   const double estimate = round_to_double(*sum_);
-  return {{"estimate", estimate}, {"lower", estimate - lower_margin_}, {"upper", estimate + upper_margin_}};
+  return {{"estimate", estimate},
+          {"lower", estimate - lower_margin_ - lower_bias_},
+          {"upper", estimate + upper_margin_ + upper_bias_}};
 }
 
 }  // namespace exactsplit

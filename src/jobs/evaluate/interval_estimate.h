@@ -19,6 +19,9 @@ class IntervalEstimate {
 
   // Adds `weight` times the mean payoff of the rows of `treatment`. Without such rows the sum becomes undefined.
   void add_mean_payoff(const Rational& weight, CountSpan counts, uint32_t treatment);
+  // Replaces add_mean_payoff if `counts` has rows, but none of `treatment`. The estimate takes their pooled positive
+  // rate, and the interval widens to admit every rate from 0 to 1.
+  void add_unobserved_payoff(const Rational& weight, CountSpan counts, uint32_t treatment);
   // Adds `weight` times the mean payoff of `treatment` minus that of `baseline`, which is exactly 0 if they are equal.
   void add_difference(const Rational& weight, CountSpan counts, uint32_t treatment, uint32_t baseline);
 
@@ -31,6 +34,9 @@ class IntervalEstimate {
   std::optional<Rational> sum_ = 0;
   double lower_margin_ = 0;
   double upper_margin_ = 0;
+  // These bound the error of unobserved payoffs, which is not random, so they add linearly.
+  double lower_bias_ = 0;
+  double upper_bias_ = 0;
 };
 
 }  // namespace exactsplit

@@ -42,16 +42,16 @@ uint64_t PolicyCounter::compute_max_counter_count(const Policy& policy, uint32_t
 
 Counters PolicyCounter::count_shard(const JobContext& context, RowRange shard) const {
   const auto classes = get_row_classes(context, shard);
-  return sum_chunk_counters(context, shard, router_.list_read_columns(), counter_count_,
-                            [&](RowRange rows, Counters& counters) {
-                              count_chunk(*context.dataset, rows,
-                                          std::span(*classes).subspan(rows.begin - shard.begin, rows.size()), counters);
-                            });
+  return sum_chunk_counters(
+      context, shard, router_.list_read_columns(), counter_count_, [&](RowRange rows, Counters& counters) {
+        const auto chunk_classes = std::span(*classes).subspan(rows.begin - shard.begin, rows.size());
+        count_chunk(*context.dataset, rows, chunk_classes, router_.route_rows(*context.dataset, rows, chunk_classes),
+                    counters);
+      });
 }
 
 void PolicyCounter::count_chunk(const Dataset& dataset, RowRange rows, std::span<const uint8_t> classes,
-                                Counters& counters) const {
-  const std::vector<uint32_t> leaves = router_.route_rows(dataset, rows, classes);
+                                std::span<const uint32_t> leaves, std::span<uint64_t> counters) const {
   for (size_t offset = 0; offset < leaves.size(); ++offset) {
     if (classes[offset] != kFilteredRowClass) ++counters[leaves[offset] * class_count_ + classes[offset]];
   }
@@ -64,10 +64,10 @@ void PolicyCounter::count_chunk(const Dataset& dataset, RowRange rows, std::span
   }
 }
 
-DecisionCounts PolicyCounter::get_decision_counts(const Counters& counters) const {
+DecisionCounts PolicyCounter::get_decision_counts(CountSpan counters) const {
   std::vector<ClassCounts> leaves(policy_.nodes.size());
   for (size_t index = 0; index < leaves.size(); ++index) {
-    accumulate_counts(std::span(counters).subspan(index * class_count_, class_count_), leaves[index]);
+    accumulate_counts(counters.subspan(index * class_count_, class_count_), leaves[index]);
   }
   std::vector<ClassCounts> selections(rules_.size(), ClassCounts(class_count_));
   for (size_t index = 0; index < rules_.size(); ++index) {
@@ -81,8 +81,8 @@ DecisionCounts PolicyCounter::get_decision_counts(const Counters& counters) cons
   return {policy_, router_, std::move(leaves), std::move(selections)};
 }
 
-CountSpan PolicyCounter::get_bin_counts(const Counters& counters, size_t rule_index, size_t bin) const {
-  return std::span(counters).subspan(rules_[rule_index].first_counter + bin * class_count_, class_count_);
+CountSpan PolicyCounter::get_bin_counts(CountSpan counters, size_t rule_index, size_t bin) const {
+  return counters.subspan(rules_[rule_index].first_counter + bin * class_count_, class_count_);
 }
 
 }  // namespace exactsplit

@@ -24,10 +24,15 @@ class PolicyCounter {
   // Returns counters that may be summed over shards. Call it after the validation step.
   [[nodiscard]] Counters count_shard(const JobContext& context, RowRange shard) const;
 
+  // The same for one chunk. `leaves` is the result of route_rows, and `counters` has get_counter_count elements.
+  void count_chunk(const Dataset& dataset, RowRange rows, std::span<const uint8_t> classes,
+                   std::span<const uint32_t> leaves, std::span<uint64_t> counters) const;
+
+  [[nodiscard]] size_t get_counter_count() const { return counter_count_; }
   [[nodiscard]] const std::vector<double>& get_edges(size_t rule_index) const { return rules_[rule_index].edges; }
   // These two select from a sum of count_shard's results.
-  [[nodiscard]] DecisionCounts get_decision_counts(const Counters& counters) const;
-  [[nodiscard]] CountSpan get_bin_counts(const Counters& counters, size_t rule_index, size_t bin) const;
+  [[nodiscard]] DecisionCounts get_decision_counts(CountSpan counters) const;
+  [[nodiscard]] CountSpan get_bin_counts(CountSpan counters, size_t rule_index, size_t bin) const;
   [[nodiscard]] const PolicyRouter& get_router() const { return router_; }
 
  private:
@@ -37,8 +42,6 @@ class PolicyCounter {
     std::vector<double> edges;
     size_t first_counter = 0;
   };
-
-  void count_chunk(const Dataset& dataset, RowRange rows, std::span<const uint8_t> classes, Counters& counters) const;
 
   const Policy& policy_;
   PolicyRouter router_;

@@ -76,7 +76,7 @@ Markup render_verdict(const EvaluationView& evaluation) {
   if (evaluation.has_treatments()) findings.push_back(describe_randomization(result, evaluation.policy.settings));
   if (const auto omission = describe_omitted_checks(result)) warnings.push_back(*omission);
   (result.at("training_overlap") == "none" ? findings : warnings)
-      .push_back(fmt::format("The rows {}.", describe_training_overlap(evaluation)));
+      .push_back(fmt::format("The rows {}.", describe_training_overlap(evaluation.result.at("training_overlap"))));
   return format_markup(R"(<div class="verdict"><b>Verdict</b> {}<ul>{}</ul><ul class="violation">{}</ul></div>)",
                        evaluation.has_treatments() ? fmt::format("(differences in {}, with 95% intervals)",
                                                                  describe_value_unit(evaluation.policy.settings))

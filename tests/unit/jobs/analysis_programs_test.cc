@@ -40,6 +40,17 @@ TEST_F(AnalysisProgramsTest, ReturnIdenticalBytesUnderReshardingAndRestarts) {
   }
 }
 
+TEST_F(AnalysisProgramsTest, DiffReturnsIdenticalValuesUnderReshardingAndRestarts) {
+  nlohmann::json new_job = create_synthetic_job(40000, 6);
+  new_job["payoffs"] =
+      R"({"control": {"negative": 0, "positive": 9}, "offer_1": {"negative": -1, "positive": 8}})"_json;
+  const auto new_policy = nlohmann::json::parse(SimulatedCluster().run_job(new_job).result);
+  const nlohmann::json parameters = {{"old_policy", policy_}, {"policy", new_policy}, {"value", true}};
+  const Bytes result = compute_result("diff", parameters);
+  EXPECT_NE(nlohmann::json::parse(result).at("value_difference").at("estimate"), 0);
+  EXPECT_EQ(compute_result("diff", parameters, kFaultyDriver), result);
+}
+
 TEST_F(AnalysisProgramsTest, ApplyWritesIdenticalFilesUnderReshardingAndRepeatedTiles) {
   const auto write_output = [this](const std::string& name, DriverOptions driver) {
     const fs::path output = directory_.get_path() / name;
