@@ -62,3 +62,11 @@ The last row is why a worker whose bins exceed a quarter of its cache erases a s
 Otherwise the copies evict sources that are still needed, and the used sources then crowd out the copies. The cost is that
 two jobs which alternate between overlapping inputs on such a worker read their difference each time. With more room, both
 copies stay.
+
+A first job pays for hashing its files' identities. Three alternating runs against a build of a few commits earlier, without a
+manifest, on one 16-thread worker of a busy machine, with equal policies:
+
+| Input | Before | After |
+|---|---|---|
+| 2M x 20 in 10,000 files | 1.46, 1.44, 0.94 s | 1.47, 1.49, 1.02 s |
+| 2M x 1,000 in 16 files | 1.71, 1.53, 1.34 s | 1.30, 1.18, 1.17 s (this change cannot explain a gain) |
