@@ -98,14 +98,10 @@ TEST(RecoveryTest, EvictsOneEndOfAPermanentlyBlockedLink) {
   for (const auto& [epoch, plan] : cluster->store.plans) EXPECT_GE(plan->get_member_count(), 15);
 }
 
-TEST(RecoveryTest, MovesTheWorkOfAWorkerThatIsTenTimesSlower) {
+TEST(RecoveryTest, MovesTheRowsOfAWorkerThatIsTenTimesSlower) {
   const auto cluster = start_job(25);
   cluster->workers[3]->slowdown = 10;
-  cluster->run_until_outcome(5);
-  // A healthy cluster finishes 20 tiles a second, and this worker 2.
-  const size_t tile_count = cluster->finalized_tile_count;
-  cluster->run_until_outcome(10);
-  EXPECT_GT(cluster->finalized_tile_count - tile_count, 160);
+  EXPECT_TRUE(cluster->run_until([&] { return get_row_share(*cluster, 3) < 0.002; }, 5));
   EXPECT_EQ(cluster->get_latest_plan()->get_member_count(), 25);
 }
 

@@ -174,6 +174,26 @@ TEST(TeamTest, ReturnsTilesToAMemberThatRecovers) {
   EXPECT_EQ(cluster.stolen_task_count, stolen_task_count);
 }
 
+TEST(TeamTest, RecomputesOnlyTheShardStateThatALostMemberHeld) {
+  SimulatedCluster cluster(create_pass_options(/*team_size=*/4));
+  cluster.run_until([&] { return cluster.finalized_tile_count >= 1500; }, 60);
+  cluster.crash_machine(2, /*is_silent=*/false);
+  EXPECT_LT(measure_lost_time(cluster), 4);
+  EXPECT_EQ(cluster.store.plans.size(), 2);
+  // It had counted a quarter of 500 tiles over the shards of three teammates.
+  EXPECT_NEAR(cluster.missing_state_count, 125 * 3 * cluster.options.shards_per_machine, 200);
+}
+
+TEST(TeamTest, ToleratesAVerySlowOrPausedMember) {
+  for (const bool is_paused : {false, true}) {
+    SimulatedCluster cluster(create_pass_options(/*team_size=*/4));
+    cluster.run_until([&] { return cluster.finalized_tile_count >= 1500; }, 60);
+    cluster.workers[2]->slowdown = 10;
+    if (is_paused) cluster.workers[2]->pause_end_time = 1000;
+    EXPECT_LT(measure_lost_time(cluster), 6);
+  }
+}
+
 TEST(TeamTest, SendsOneSumAndOneCreditForEachTeamAndTile) {
   SimulatedCluster cluster(create_options(24, /*team_size=*/4));
   measure_job(cluster);
