@@ -32,6 +32,20 @@ takes only 6% of the time, and preparing the teammates' rows costs what teams sa
 Jobs with cached bins form no teams. On 16 one-thread workers, medians of 7 alternating runs before and after the new reduction:
 2M x 500 took 0.74 and 0.76 s with 6.1 and 6.0 CPU seconds, and depth 3 on 10M x 50 took 0.18 and 0.17 s with 1,970 and 1,115 messages.
 
+## S3
+
+Realistic 1M x 1,000 in 24 row groups, with 30 ms of latency, level by level, one run each on a busy machine:
+
+| Workers | g | Seconds | Requests | Bytes read, relative to the input |
+|---|---|---|---|---|
+| 4 | 1 | 6.9 | 1,230 | 1.00 |
+| 4 | 4 | 22.8 | 7,754 | 2.03 |
+| 8 | 1 | 9.4 | 1,313 | 1.03 |
+| 8 | 4 | 22.2 | 5,998 | 2.21 |
+
+A member's columns are no longer adjacent, so their reads do not merge. Longer runs of columns would not help: g times the row
+groups share the same read-ahead memory. Input on S3 therefore forms no teams.
+
 ## The simulator
 
 Two passes on 25 members, in which tables take 40% of the time at g = 1, and preparing a shard costs 40 of 1,000 tiles.

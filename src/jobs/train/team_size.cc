@@ -17,7 +17,7 @@ namespace {
 constexpr double kCellTime = 2.6;          // To bin, fingerprint and count one value.
 constexpr double kRoutingTime = 5;         // To move one row by one split column, beyond reading it.
 constexpr double kNewByteTime = 4;         // To touch one byte of a new page.
-constexpr double kLocalByteTime = 4;       // To read and decode one byte of input.
+constexpr double kInputByteTime = 4;       // To read and decode one byte of input.
 constexpr double kNetworkByteTime = 16;    // To send and receive one byte.
 constexpr double kTableByteTime = 14;      // To encode, send and merge one byte of estimate_encoded_size.
 constexpr uint32_t kClassColumnCount = 2;  // The treatment and the label.
@@ -51,8 +51,9 @@ double estimate_table_bytes(const TeamInput& input, ColumnSpan columns, std::spa
 
 uint32_t compute_max_team_size(const TeamInput& input, size_t tile_count) {
   const ClusterShape& cluster = input.cluster;
-  // A member finds cached bins only for the rows and columns that it has counted before.
-  if (input.caches_bins || cluster.shard_rows < kMaxShardRows) return 1;
+  // A member finds cached bins only for the rows and columns that it has counted before. On S3, each member
+  // would read narrow ranges from several times the row groups, in as many more requests.
+  if (input.caches_bins || input.is_remote || cluster.shard_rows < kMaxShardRows) return 1;
   const uint64_t state_bytes = (1 + input.input_row_count / cluster.worker_count) * kShardStateBytesPerRow;
   return std::min<uint64_t>({kMaxTeamSize, cluster.worker_count, cluster.cache_bytes / 4 / state_bytes,
                              tile_count / (kMinTilesPerThread * cluster.thread_count)});
@@ -91,8 +92,7 @@ void choose_team_size(const TeamInput& input, ColumnSpan columns, std::span<cons
                       StepLayout& layout) {
   if (input.cluster.worker_count == 1) return;
   const double row_count = 1 + static_cast<double>(input.input_row_count) / input.cluster.worker_count;
-  const double cell_time =
-      kCellTime + input.input_bytes_per_cell * (kLocalByteTime + (input.is_remote ? kNetworkByteTime : 0));
+  const double cell_time = kCellTime + input.input_bytes_per_cell * kInputByteTime;
   const double setup_time = row_count * ((kClassColumnCount + input.routing_column_count) * (cell_time + kRoutingTime) +
                                          kShardStateBytesPerRow * kNewByteTime +
                                          (input.has_row_sums ? sizeof(uint64_t) * kNetworkByteTime : 0));

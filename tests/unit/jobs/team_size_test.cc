@@ -43,7 +43,11 @@ TEST_F(TeamSizeTest, FormsNoTeamIfBinsAreCached) {
 }
 
 TEST_F(TeamSizeTest, FormsNoTeamIfReadingTakesMostOfTheTime) {
-  input_.input_bytes_per_cell = 4;
+  input_.input_bytes_per_cell = 8;
+  EXPECT_EQ(choose_size(), 1);
+}
+
+TEST_F(TeamSizeTest, FormsNoTeamOnS3) {
   input_.is_remote = true;
   EXPECT_EQ(choose_size(), 1);
 }
