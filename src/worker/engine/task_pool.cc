@@ -13,6 +13,8 @@ namespace {
 
 // Small jobs may have all threads for this long, if they have left them to the others for as long before.
 constexpr double kMaxBurstSeconds = 1;
+// Beyond that, their next task waits until the others have made up for this much.
+constexpr double kMaxDebtSeconds = 0.05;
 
 thread_local TaskLabel current_label;
 thread_local double suspended_seconds = 0;  // Of the current task.
@@ -97,8 +99,9 @@ void TaskPool::notify_all_threads() {
 
 void TaskPool::update_small_job_credit() {
   const double rate = static_cast<double>(regular_.running_count) - static_cast<double>(small_.running_count);
-  const double limit = kMaxBurstSeconds * static_cast<double>(thread_count_);
-  small_job_credit_seconds_ = std::clamp(small_job_credit_seconds_ + rate * credit_stopwatch_.restart(), -limit, limit);
+  const auto thread_count = static_cast<double>(thread_count_);
+  small_job_credit_seconds_ = std::clamp(small_job_credit_seconds_ + rate * credit_stopwatch_.restart(),
+                                         -kMaxDebtSeconds * thread_count, kMaxBurstSeconds * thread_count);
 }
 
 void TaskPool::change_running_count(Group& group, int change) {
@@ -125,7 +128,11 @@ void TaskPool::run_tasks(const std::shared_ptr<void>& scratch_memory) {
   const bool is_small_job_thread = scratch_memory != nullptr;
   std::unique_lock lock(mutex_);
   while (!is_small_job_thread || scratch_memory == small_job_memory_) {
-    if (const std::shared_ptr<QueueState> queue = select_queue(is_small_job_thread)) {
+    const std::shared_ptr<QueueState> queue = select_queue(is_small_job_thread);
+    // The kernel's shares would give small jobs more than half, because their I/O threads compete too.
+    if (queue && is_small_job_thread && small_job_credit_seconds_ < 0 && regular_.running_count != 0) {
+      small_.task_available.wait_for(lock, std::chrono::duration<double>(kMaxDebtSeconds / 4));
+    } else if (queue) {
       run_next_task(queue, lock);
     } else if (is_stopping_) {
       return;
