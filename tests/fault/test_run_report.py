@@ -1,6 +1,6 @@
 """The run report is complete whichever member saves the outcome."""
 
-from deployment import Deployment
+from deployment import Deployment, replace_input
 from support.program import wait_until
 
 
@@ -21,3 +21,20 @@ def test_report_has_activities_when_root_fails_before_it_saves(tmp_path, near_ti
         assert report["bytes_sent"] > 0
         trace = survivor.request_document(job_path + "/trace")
         assert sum(event["name"] == "process_name" for event in trace["traceEvents"]) == 2
+
+
+def test_report_keeps_phases_and_plans_when_all_members_are_replaced(tmp_path, near_tie_case, file_faults):
+    with Deployment(tmp_path) as deployment, file_faults.enable_fault("blocked_read", "*.parquet"):
+        old_worker = deployment.start_worker(launcher=file_faults.launcher)
+        inspector = deployment.start_worker("--pool", "inventory")
+        inventory = inspector.request_document("/v1/inventories", {"job": near_tie_case.job})["digest"]
+        job_path = old_worker.submit_job(replace_input(near_tie_case.job, inventory=inventory), worker_count=2)
+        file_faults.wait_for_injection("blocked_read")
+        new_worker = deployment.start_worker()
+        wait_until(lambda: "begins with worker_count=2" in new_worker.log_path.read_text())
+        wait_until(lambda: new_worker.request_document(job_path)["progress"]["phase"] == "validate")
+        old_worker.process.kill()
+        assert new_worker.wait_for_result(job_path).decode() == near_tie_case.policy
+        report = new_worker.request_document(job_path + "/report")
+        assert [plan["worker_count"] for plan in report["plans"]] == [1, 2, 1]
+        assert sum(phase["seconds"] for phase in report["phases"]) > report["plans"][1]["begin_seconds"] > 0

@@ -72,7 +72,11 @@ class JobEngine::Implementation {
     } else if (hosts_.contains(job_id) || can_create_participant(received.message)) {
       if (received.message.has_poll())
         discard_host_of_other_record(job_id, received.message.poll().job().record_checksum());
-      update_job(job_id, [&received](Participant& participant) { participant.handle_message(std::move(received)); });
+      update_job(job_id, [&](Participant& participant) {
+        if (const Bytes& history = received.message.run_history(); !history.empty())
+          hosts_.at(job_id)->adopt_earlier_history(history);
+        participant.handle_message(std::move(received));
+      });
     }
   }
 

@@ -25,6 +25,11 @@ Channel select_channel(const wire::Message& message, size_t header_size, bool is
   return is_small_job ? Channel::kSmallJobs : Channel::kBulk;
 }
 
+bool is_first_round(const wire::Message& message) {
+  return message.has_sync() || message.report().is_sync_reply() ||
+         (message.has_start() && !message.start().has_summary());
+}
+
 int64_t get_queue_time(const Participant& participant, const JobRecord& record) {
   if (participant.get_state().is_member()) return kRunningJobQueueTime;
   const bool is_queued = participant.get_proposer().get_blocker().kind == PlanBlocker::Kind::kWorkersBusy;
@@ -138,6 +143,9 @@ void JobHost::perform_action(SendMessage action) {
     ReceivedMessage received{action.peer, std::move(action.message), std::move(action.payload)};
     create_reply_poster()([received](Participant& participant) { participant.handle_message(received); });
     return;
+  }
+  if (is_first_round(action.message) && action.message.epoch() > 1) {
+    action.message.set_run_history(progress_.get_report().encode_history());
   }
   action.message.set_release(get_release());
   Bytes header = action.message.SerializeAsString();

@@ -23,6 +23,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   // Gives the participant an event, and performs the actions that follow from it.
   void update_participant(const std::function<void(Participant&)>& event);
 
+  void adopt_earlier_history(ByteView history) { progress_.adopt_earlier_history(history); }
   void handle_tick(Seconds elapsed);
 
   // See JobLoader::bind_record.

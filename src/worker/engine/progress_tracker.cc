@@ -12,9 +12,14 @@ void ProgressTracker::begin_epoch(const BeginEpoch& action) {
   const wire::Plan& plan = action.plan->get_content();
   log_info(loader_.get_job_id(), "epoch={} begins with worker_count={}, slot={}: {}", plan.epoch(),
            action.plan->get_member_count(), action.slot, plan.reason());
-  if (layout_.tiles.empty()) report_.begin_phase("load");
+  if (!report_.has_plan()) report_.begin_phase("load");
   report_.record_plan(action.plan);
   initial_activity_count_ = 0;
+}
+
+void ProgressTracker::adopt_earlier_history(ByteView history) {
+  report_.adopt_earlier_history(history);
+  if (!layout_.phase.empty()) report_.begin_phase(layout_.phase);
 }
 
 void ProgressTracker::begin_preparation(StepToken token) {

@@ -22,6 +22,7 @@ class ProgressTracker {
   void begin_step(StepToken token, const StepLayout& layout);
   // Call it after each of the participant's events.
   void observe_participant();
+  void adopt_earlier_history(ByteView history);
   void record_statistics(const RecordStatistics& action) { report_.record_statistics(action.summary, action.members); }
 
   // Returns nothing if this worker neither plans the job nor is a member.

@@ -7,13 +7,14 @@
 namespace exactsplit {
 
 void RunReport::begin_phase(const std::string& name, double elapsed_seconds) {
-  if (name != get_phase()) phases_.push_back({name, stopwatch_.get_seconds() - elapsed_seconds});
+  if (name != get_phase()) phases_.push_back({name, get_seconds() - elapsed_seconds});
 }
 
 void RunReport::record_plan(const PlanPointer& plan) {
   plan_ = plan;
+  if (has_plan() && plans_.back().at("epoch") >= plan->get_epoch()) return;
   plans_.push_back({{"epoch", plan->get_epoch()},
-                    {"begin_seconds", stopwatch_.get_seconds()},
+                    {"begin_seconds", get_seconds()},
                     {"phase", get_phase()},
                     {"worker_count", plan->get_member_count()},
                     {"reason", plan->get_content().reason()}});
@@ -33,10 +34,23 @@ void RunReport::record_statistics(const wire::StepSummary& summary,
   }
 }
 
+Bytes RunReport::encode_history() const {
+  const nlohmann::json history{{"seconds", get_seconds()}, {"phases", phases_}, {"plans", plans_}};
+  return history.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+void RunReport::adopt_earlier_history(ByteView bytes) {
+  nlohmann::json history = nlohmann::json::parse(bytes);
+  if (has_plan() && plans_[0].at("epoch") <= history.at("plans").at(0).at("epoch")) return;
+  initial_seconds_ = history.at("seconds").get<double>() - stopwatch_.get_seconds();
+  history.at("phases").get_to(phases_);
+  plans_ = std::move(history.at("plans"));
+}
+
 nlohmann::json RunReport::build_document(double total_seconds) const {
   nlohmann::json phases = nlohmann::json::array();
   for (auto phase = phases_.begin(); phase != phases_.end(); ++phase) {
-    const double end_seconds = phase + 1 == phases_.end() ? stopwatch_.get_seconds() : phase[1].begin_seconds;
+    const double end_seconds = phase + 1 == phases_.end() ? get_seconds() : phase[1].begin_seconds;
     nlohmann::json activities = nlohmann::json::object();
     for (size_t index = 0; index < kActivityNames.size(); ++index) {
       if (phase->max_seconds[index] <= 0) continue;

@@ -18,9 +18,14 @@ class RunReport {
   void begin_phase(const std::string& name, double elapsed_seconds = 0);
   [[nodiscard]] const std::string& get_phase() const { return phases_.back().name; }
 
+  [[nodiscard]] bool has_plan() const { return !plans_.empty(); }
   void record_plan(const PlanPointer& plan);
   // Takes the statistics at the end of a step. `members` is empty, or has those of the current plan's members.
   void record_statistics(const wire::StepSummary& summary, const std::vector<wire::MemberStatistics>& members);
+
+  // A member that joins later takes the phases and plans from one that has been in an earlier epoch.
+  [[nodiscard]] Bytes encode_history() const;
+  void adopt_earlier_history(ByteView bytes);
 
   // Returns the document that docs/architecture.md describes. `total_seconds` is the time since submission.
   [[nodiscard]] nlohmann::json build_document(double total_seconds) const;
@@ -33,9 +38,15 @@ class RunReport {
     double max_task_seconds = 0;
     std::array<double, kActivityNames.size()> mean_seconds{};
     std::array<double, kActivityNames.size()> max_seconds{};
+
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Phase, name, begin_seconds, median_task_seconds, max_task_seconds, mean_seconds,
+                                   max_seconds)
   };
 
+  [[nodiscard]] double get_seconds() const { return initial_seconds_ + stopwatch_.get_seconds(); }
+
   Stopwatch stopwatch_;
+  double initial_seconds_ = 0;
   std::vector<Phase> phases_{{.name = "inventory"}};
   wire::StepSummary last_summary_;
   PlanPointer plan_;
