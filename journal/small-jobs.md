@@ -46,6 +46,20 @@ job has some 25 serial messages.
 The further threads' scratch memory is reserved while a small job runs. Without room they do not start, and small jobs go
 first at task boundaries.
 
+Four workers on two pinned cores each, beside 68M x 420, with 20 analysts who pause for 6 s. Depth 3 on 1.6M x 50, in three
+alternating runs. Other processes used the same cores, and took some of the time that a suspended task gave up.
+
+| Seconds | Median | p95 | Large job |
+|---|---|---|---|
+| First at task boundaries | 0.57, 0.71, 0.63 | 0.76, 1.09, 0.92 | 14.0, 19.5, 17.2 |
+| Further threads | 0.27, 0.25, 0.24 | 0.39, 0.33, 0.41 | 18.0, 19.8, 17.4 |
+| And suspension | 0.25, 0.33, 0.25 | 0.34, 0.45, 0.30 | 19.7, 28.9, 19.8 |
+
+So the threads are the gain, and suspension shows none on this machine. It has not been compared on dedicated cores.
+
+With analysts who never pause, the large job took 2.35 times as long as alone, because the small jobs' I/O threads compete for
+the cores too. Small tasks now wait once they have had half of the time, which gave 1.91. One run each.
+
 Wrong guess: that a small job's many thread wake-ups wait for the kernel's time slice. A slice of 0.5 ms for all but the
 large job's threads (`sched_setattr`) gave 0.15 and 0.17 s beside busy loops, against 0.14 and 0.15 s without. It was dropped.
 
