@@ -164,7 +164,8 @@ def _write_inputs(
             policy = argument if isinstance(argument, Policy) else load_policy(argument)
             settings = policy.document["settings"]
             checked_settings = settings if has_all_features else settings | {"features": []}
-            column_names.update(iterate_column_names([policy.document["nodes"], checked_settings]))
+            splits = [node["split"] for node in policy.document["nodes"]]
+            column_names.update(iterate_column_names([splits, checked_settings]))
         except (KeyError, OSError, TypeError, ValueError) as error:
             raise RefusedError(f"cannot load the policy: {type(error).__name__}: {error}") from error
         policy.write_file(path)

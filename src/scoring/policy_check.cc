@@ -72,8 +72,13 @@ void check_cutoff(const Policy& policy, const PolicyCutoff& cutoff, CountSpan sc
     throw_edited(describe_cutoff(cutoff), fmt::format("its status is {}, but it counts {} rows",
                                                       get_name(cutoff.status), count_rows(cutoff.counts)));
   }
-  const auto objective =
-      compute_objective(policy.settings, get_cutoff_settings(policy, cutoff), scope_counts, cutoff.counts);
+  const CutoffSettings& settings = get_cutoff_settings(policy, cutoff);
+  const SelectionConstraints constraints(settings, count_rows(scope_counts));
+  if (constraints.accepts_selection(count_rows(cutoff.counts), count_positives(cutoff.counts)) ==
+      (cutoff.status == CutoffStatus::kInfeasible)) {
+    throw_edited(describe_cutoff(cutoff), "its status and counts contradict its constraints in settings.cutoffs");
+  }
+  const auto objective = compute_objective(policy.settings, settings, scope_counts, cutoff.counts);
   if (!objective || round_to_double(objective->value) != cutoff.value || objective->treatment != cutoff.treatment) {
     throw_edited(describe_cutoff(cutoff), "its value or treatment is not the one that its counts give");
   }

@@ -131,6 +131,7 @@ def swap_treatment(policy):
         (lambda policy: policy["settings"]["tree"].update(min_leaf_rows=5000), "a child has fewer rows"),
         (lambda policy: policy["cutoffs"][0].update(treatment="b"), 'cutoff "mail" of node 1: its value or treatment'),
         (lambda policy: policy["cutoffs"][0].update(status="empty"), "its status is empty"),
+        (lambda policy: policy["settings"]["cutoffs"][0].update(max_selected_fraction="1/100"), "its constraints"),
         (lambda policy: policy["nodes"][0]["split"].update(threshold="0.25"), "node 1: threshold 0.25 is no edge"),
         (lambda policy: policy["cutoffs"][0].update(threshold="0.25"), "of node 1: threshold 0.25 is no edge"),
     ],

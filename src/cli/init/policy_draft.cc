@@ -69,7 +69,7 @@ Json draft_job_from_policy(const PolicyDraftOptions& options, const InputOptions
     job["tree"] = convert_settings_to_json(policy.settings).at("tree");  // Format 2 has other defaults.
   }
   fmt::println(stderr, "fixed {} of the policy's {} nodes", fixed_nodes.size(), policy.nodes.size());
-  if (policy.settings.tree->runner_up_count > 0) {
+  if (policy.settings.tree->runner_up_count > 0 && !fixed_nodes.empty()) {
     fmt::println(stderr, "their runner-ups need a search of all rows; set tree.runner_up_count to 0 for a faster job");
   }
   job["tree"]["fixed_splits"] = std::move(fixed_nodes);
