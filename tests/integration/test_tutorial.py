@@ -3,7 +3,7 @@ import re
 import subprocess
 import sys
 
-from support.program import PROGRAM, REPOSITORY, run_command
+from support.program import PROGRAM, REPOSITORY, read_json, run_command
 
 INTERPRETERS = {"sh": ["bash", "-euo", "pipefail", "-c"], "python": [sys.executable, "-c"]}
 
@@ -27,3 +27,7 @@ def test_tutorial_commands_succeed_and_print_the_quoted_output(tmp_path):
             run_command("cluster", "down", "--directory", tmp_path / "cluster")
     assert "# TYPE exactsplit_" in output
     assert (tmp_path / "report.html").exists()
+    evaluation = read_json("evaluate", tmp_path / "policy.json", tmp_path / "loans.parquet", "--filter=holdout == 1")
+    assert evaluation["training_overlap"] == "none"
+    assert not any(cutoff["violations"] for cutoff in evaluation["cutoffs"])
+    assert {cutoff["name"] for cutoff in evaluation["cutoffs"] if cutoff["row_count"] > 0} == {"mail", "approve"}
