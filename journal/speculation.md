@@ -8,14 +8,14 @@ screening and 0.06 s without it.
 
 A guess is the exact tree of a few candidate features. One pass counts all features by the guess's leaves, and owners sum
 the leaves to score every node. A node's winner is accepted if every guessed split above it has won too. Below a refuted
-split, the next pass counts only that subtree's rows. Level by level is the same pass without a guess, and the sample's
-tree, the candidates' tree and the job's tree are three instances of `TreeGrower`.
+split, the next pass counts only that subtree's rows. Level by level is the same pass without a guess, and the
+candidates' tree and the job's tree are two instances of `TreeGrower`.
 
 | Choice | Reason |
 |---|---|
 | The sample is a function of the row number | A repeated tile must give the same counts on any worker |
 | The sample comes before any full pass, also for files | Reading the root first would make the sample free, but a right guess would then take two passes |
-| A candidate must reach a quarter of the best gain in some node | With strong effects that leaves a few features, not 200: the guess of `loans` takes 0.5 s instead of 6.5 s |
+| A candidate needs twice the median gain in some node, and 0.3 of the best for each level that the node stands for | With strong effects that leaves a few features, not 200: the guess of `loans` takes 0.5 s instead of 6.5 s |
 | A guess stops at the first level whose splits noise can explain | Any feature may win there. The test is the `interaction` statistic against its own threshold |
 | A refuted guess selects the next candidates by exact gains | The pass has just scored every feature in the refuted subtree |
 | Balance checks wait until all shallower nodes are final | Otherwise a guess could change which error a refused job reports |
@@ -34,15 +34,74 @@ pairs gave equal digests.
 | 70M x 200 generated | `euclidean` | 4, with three guesses: 22.9 s, of which the first pass took 6.2 | Not run |
 | 48M x 120 Parquet, 3 GiB, guess forced | `euclidean` | 6, 325%, 69 | 6, 149%, 39 |
 
-The last two rows set the limits of 400 features and 2^26 rows. A family of correlated features has up to 50 members, noise
+The last two rows, measured with a tenth of the features as candidates, set the limits of 400 features and 2^26 rows. A family of correlated features has up to 50 members, noise
 chooses among them, and a tenth of 200 features cannot hold even one family.
 
 I expected the guess to be right whenever the winners are candidates. That is false for `auto`. In the 4-billion-row job,
 the refuted node's winner was a candidate, and won under `interaction`. The guess had taken another candidate. That is
 possible only if the candidates' `payoff` winner passed the z test, while a feature outside them had a greater payoff and
-failed it. No choice of candidates prevents that.
+failed it. I concluded that no choice of candidates prevents that, which was wrong too: see below.
+
+## One step for the sample
+
+**Problem.** At 4 billion x 2,000 on 600 workers, release 0.3.0 spent 4.1 s in the sample, 7.9 s in the guess and 14 s in a
+repair. Its sample was a tree of five levels on 1% of the rows: six steps of 500 tiles, with cached bins.
+
+**Method.** A test of one seed at that size takes about 13 core-hours. I multiplied the generator's effects by 40 and its base rate
+by 10, and scaled the payoffs to match. 17M rows then have the z scores of 4 billion, and a job takes 150 core-seconds. This
+surrogate is not the same data, but under 0.3.0's ranking its first seed also needed one repair, for 24% of the rows. I logged every
+feature's gains in every node of 10 seeds under `auto` and 3 under `euclidean`, and tried rules on the logs.
+
+| Ranking | Worst rank that a job's 31 guessed nodes need, for each seed of `auto` | `euclidean` |
+|---|---|---|
+| 1% of the rows, five levels (0.3.0) | 256, 255, 125, 110, 161, 118, 80, 1222, 143, 146 | 110, 82, 176 |
+| 3% of the rows, the root alone (chosen) | 120, 199, 122, 118, 136, 124, 81, 194, 147, 130 | 75, 95, 201 |
+| All rows, the root alone | 103, 166, 114, 114, 132, 104, 76, 203, 142, 202 | 85, 95, 178 |
+
+No repair in these logs came from a near tie in the z test, which remains possible. Noise in the sample had dropped features that win under
+`payoff`, and whose `interaction` gain is a tenth or a fifth of the best. The deeper levels hardly changed the ranks (309, 275 and 255
+for one winner with 1, 3 and 5 levels), because pooling their gains adds as much noise as signal. More rows at the root do.
+
+| Change | Its own gain |
+|---|---|
+| The root alone, in one step whose owners derive the class counts from the histograms | 1 step instead of 6, and no cached bins. For one worker's share of that job, 0.8 core-seconds on 3% of the rows, against 1.6 on 1%, together with the new counting path |
+| 3% of the rows | Seeds 1 and 2 take one pass instead of two. Seed 8 still takes two, and counts 17% of the rows again instead of 59% |
+| Twice the median gain as the threshold, and at most a fifth of the features instead of a tenth | 120 to 280 candidates on realistic rows, about 205 on average. On `loans` 2.7M x 500, noise in the sample's small nodes had filled all 50 slots: the guess fell from 0.79 to 0.24 s, together with the new counting path |
+| One range for each worker instead of one for each 2^20 rows | A worker with 2.7M rows reads a prefix of one row group instead of three. Not timed apart |
+| Tiles of 16 columns with few bins | 125 tiles instead of 500 at 600 workers. Not timed apart |
+
+The cost: a feature whose effects cancel at the root is no longer a candidate, and the job then takes a repair.
+
+## Samples that show only noise
+
+Such a job went level by level, in up to 6 passes. Now its root pass ranks the features, and a guess follows. On the
+surrogate for 67M and 167M rows x 2,000 under `auto`, 4 seeds each:
+
+| Candidates come from | Passes | Rows counted again |
+|---|---|---|
+| The sample, however weak | 2 | 3% to 100% |
+| The root pass | 2, or 3 in 3 of 8 jobs | 100% to 110% |
+
+I expected the root pass to win clearly wherever the sample is weak, and first required 4 times the noise threshold. But a
+weak sample still finds the features of the top levels, so its repair counts fewer rows. On 67.5M x 600 generated rows, level
+by level took 248 core-seconds, the root pass and a guess 201, and 0.3.0's guess from the sample 142, in single runs on a
+busy machine. So the sample decides whenever it shows any effect. With a fifth of all features as candidates, a weak sample's guess costs
+more than it saves, so the threshold of twice the median applies there too.
 
 ## What did not pay
+
+The guess itself did not become cheaper on realistic rows. For one candidate, the root costs 1.4 ns a row, and each further level
+0.86, of which half is reading and selecting rows that are not counted. These were estimated from those costs and the logs, and not built:
+
+- **Dropping candidates by the exact gains of earlier levels.** Any member of a family can win a small node, and a level uses
+  4 or 5 families. After three levels, 165 features were still needed. The smaller set also loses its parents' histograms once,
+  which cancels the gain.
+- **Guessing the guess** from the best 40 features. Winners at depth 1 and 2 have ranks up to 160. For the root alone, it would save at most 15% of the guess.
+- **Ranking by the main effect too.** It found the missing winners only at ranks 140 to 170, so the union needs about 250 candidates.
+- **Skipping the candidates in the pass.** The fingerprint must read them in that step anyway, and the guess would need a sixth level. About 1 s of 75.
+- **Hedging near ties** by counting both subtrees costs about as much as the repair.
+
+Earlier:
 
 - **Keeping the candidates' bins in memory** for generated rows. By the costs in [bin-overflow.md](bin-overflow.md), touching
   2 GB takes about as long as generating them five times. Estimated, not built. Candidates from files are cached like any column.

@@ -36,13 +36,13 @@ Criterion get_ranking_criterion(Criterion criterion) {
 
 // Returns the least of a node's `gains` whose feature may win in the node or in the `level_count` - 1 levels below it.
 float compute_min_gain(std::vector<float> gains, uint32_t level_count) {
-  const float near_best_gain = kMinGainShare * std::ranges::max(gains);
-  float negligible_gain = near_best_gain;
+  const float best_gain = std::ranges::max(gains);
+  float negligible_gain = kMinGainShare * best_gain;
   for (uint32_t level = 1; level < level_count; ++level) negligible_gain *= kMinGainShare;
   // Most features have no effect, so the median measures noise.
   const auto median = gains.begin() + gains.size() / 2;
   std::ranges::nth_element(gains, median);
-  return std::clamp(2 * *median, negligible_gain, near_best_gain);
+  return std::clamp(2 * *median, negligible_gain, best_gain);
 }
 
 }  // namespace

@@ -10,8 +10,6 @@ namespace exactsplit {
 namespace {
 
 constexpr size_t kSampleBinCount = 16;
-// Features with a tenth of the best gain still win nodes, so the best must be far above noise.
-constexpr float kMinSignificance = 4;
 
 ManifestColumn coarsen_column(const ManifestColumn& column) {
   ManifestColumn coarse_column{.name = column.name, .kind = column.kind};
@@ -86,7 +84,7 @@ std::vector<uint32_t> SampleRanking::select_candidates(const ResultEntries& deci
     ByteReader reader(entry);
     const auto node_index = static_cast<uint32_t>(key);
     ranking.set_gain(node_index, key >> 32, reader.read_fixed<float>());
-    if (reader.read_fixed<float>() > kMinSignificance) is_significant.at(node_index) = true;
+    if (reader.read_fixed<float>() > 1) is_significant.at(node_index) = true;
   }
   if (!is_forced && !has_majority(*tree_, nodes_, [&](uint32_t index) { return is_significant[index]; })) return {};
   return ranking.select_candidates(*tree_, nodes_, end_depth);

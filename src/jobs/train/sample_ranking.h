@@ -22,7 +22,7 @@ class SampleRanking {
   [[nodiscard]] std::unique_ptr<Step> create_step(double progress) const;
 
   // Returns the indices of the features that may win above `end_depth`, given the step's decision. Unless `is_forced`,
-  // returns none if the effects are too weak for the sample to rank them.
+  // returns none if the sample shows only noise.
   [[nodiscard]] std::vector<uint32_t> select_candidates(const ResultEntries& decision, uint32_t end_depth,
                                                         bool is_forced) const;
 
