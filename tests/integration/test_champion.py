@@ -175,3 +175,13 @@ def test_python_returns_the_tables_of_the_command(cluster, policies, tmp_path):
     assert list(comparison.transitions.groupby("cutoff", dropna=False).row_count.sum()) == [ROW_COUNT] * 2
     with pytest.raises(exactsplit.RefusedError, match="value=True"):
         assert comparison.is_improvement
+
+
+def test_python_needs_the_holdout_filter_for_an_improvement(policies):
+    rows = create_rows(2)
+    job = create_job(format=2, input={"filter": [{"column": "id", "op": "<", "value": 6000}]})
+    arguments = [policies[0], exactsplit.run_local_job(job, rows, program=PROGRAM).policy, rows]
+    with pytest.warns(UserWarning, match="training rows"):
+        assert not exactsplit.compare_policies(*arguments, value=True, program=PROGRAM).is_improvement
+    comparison = exactsplit.compare_policies(*arguments, value=True, program=PROGRAM, options=["--filter=id >= 6000"])
+    assert (comparison.is_improvement, comparison.document["training_overlap"]) == (True, "none")

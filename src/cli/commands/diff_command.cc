@@ -33,6 +33,11 @@ nlohmann::json compare_values(const DiffOptions& options, JobRequest request, co
        {std::pair("old_training_overlap", &old_policy), {"training_overlap", &new_policy}}) {
     result[key] = refine_training_overlap(client, options, request, status, *policy, result.at(key));
   }
+  // A copy of the training files, such as a DataFrame's, must not promote the policy either.
+  if (result.at("training_overlap") == "unknown" && result.at("is_improvement") == true &&
+      contains_training_rows(client, options, new_policy, request.job.at("input"))) {
+    result["training_overlap"] = "shared_files";
+  }
   if (has_training_rows(result)) result["is_improvement"] = false;
   return result;
 }

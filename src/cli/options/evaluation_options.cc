@@ -8,10 +8,7 @@
 #include "render/rule_text.h"
 
 namespace exactsplit {
-namespace {
 
-// Returns whether the policy's own filter selects rows with the training counts from `input`. If not, the
-// filter's columns may have been redrawn, and a disjoint filter proves nothing.
 bool contains_training_rows(ClusterClient& client, const RoutingOptions& options, const Policy& policy,
                             nlohmann::json input) {
   input.erase("filter");
@@ -27,8 +24,6 @@ bool contains_training_rows(ClusterClient& client, const RoutingOptions& options
     return false;
   }
 }
-
-}  // namespace
 
 void BalanceCheckOption::add_option(CommandLine command) {
   command.add_flag("--no-balance-check", omits_check,

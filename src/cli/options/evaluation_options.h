@@ -13,6 +13,11 @@ struct BalanceCheckOption {
   void update_request(const Policy& policy, JobRequest& request) const;
 };
 
+// Returns whether the policy's own filter selects rows with the training counts from `input`, the `input` object of a
+// job. If not, the filter's columns may have been redrawn, and a disjoint filter proves nothing. Runs one job.
+bool contains_training_rows(ClusterClient& client, const RoutingOptions& options, const Policy& policy,
+                            nlohmann::json input);
+
 // Returns the "training_overlap" of `policy`, given the `job_overlap` in the result of the finished job with this
 // `request` and `status`. It also reflects the input files of the policy's job if the store has that, and is "none" for
 // a verified holdout. Throws as run_job does.

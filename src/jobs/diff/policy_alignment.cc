@@ -59,6 +59,7 @@ Settings merge_treatments(const Settings& old_settings, const Settings& new_sett
 void adopt_treatments(const Settings& merged, Policy& policy) {
   const std::vector<std::string>& names = merged.treatment.values;
   std::vector<uint32_t> merged_indices;
+  merged_indices.reserve(policy.settings.get_treatment_count());
   for (const std::string& name : policy.settings.treatment.values) {
     merged_indices.push_back(std::ranges::find(names, name) - names.begin());
   }
