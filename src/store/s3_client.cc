@@ -31,6 +31,7 @@ constexpr std::chrono::milliseconds kInitialBackoff{20};
 constexpr std::chrono::milliseconds kMaxBackoff{1000};
 // A further attempt may have refreshed credentials, or a clock that the SDK has corrected from the response.
 constexpr int kMaxDenialCount = 3;
+constexpr std::chrono::seconds kThrottlingDuration{10};
 constexpr const char* kWriterMetadataName = "exactsplit-writer";
 
 // The response to a HEAD request has no error code.
@@ -185,6 +186,7 @@ class S3Client::Implementation {
       const S3Error& error = outcome.GetError();
       if (options_.is_paced && is_throttling(error)) {
         pacer.record_throttling();
+        throttling_end_time_ = std::chrono::steady_clock::now() + kThrottlingDuration;
         deadline = std::max(deadline, pacer.get_last_success_time() + options_.timeout);
       }
       const bool has_moved = &get_sdk_client(bucket, find_bucket_region(error)) != &client;
@@ -201,6 +203,7 @@ class S3Client::Implementation {
     return pacers_by_bucket_[bucket];
   }
 
+  [[nodiscard]] bool is_throttled() const { return std::chrono::steady_clock::now() < throttling_end_time_.load(); }
   [[nodiscard]] uint64_t get_success_count() const { return success_count_; }
 
   std::optional<s3::HeadObjectResult> send_head(const S3Location& location) {
@@ -238,6 +241,7 @@ class S3Client::Implementation {
   }
 
   const S3Options options_;
+  std::atomic<std::chrono::steady_clock::time_point> throttling_end_time_;
   std::atomic<uint64_t> success_count_ = 0;
   std::mutex mutex_;
   std::map<std::string, RequestPacer> pacers_by_bucket_;
@@ -374,6 +378,8 @@ void S3Client::delete_object(const S3Location& location) {
 double S3Client::get_rate_limit(const std::string& bucket) {
   return implementation_->get_pacer(bucket).get_rate_limit();
 }
+
+bool S3Client::is_throttled() const { return implementation_->is_throttled(); }
 
 uint64_t S3Client::get_success_count() const { return implementation_->get_success_count(); }
 

@@ -76,6 +76,9 @@ class S3Client {
   // Returns the requests a second that the client now sends to `bucket` at most, or infinity.
   [[nodiscard]] double get_rate_limit(const std::string& bucket);
 
+  // Returns whether any bucket has throttled a paced request in the last 10 s.
+  [[nodiscard]] bool is_throttled() const;
+
   // Returns the number of successful requests.
   [[nodiscard]] uint64_t get_success_count() const;
 

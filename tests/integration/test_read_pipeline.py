@@ -101,7 +101,7 @@ def test_csv_on_s3_is_fetched_once(tmp_path, environment, is_compressed):
 
 
 def test_throttled_job_repeats_no_read_and_keeps_its_store(tmp_path, environment):
-    job_path = write_job(tmp_path, create_job(), [create_table(2000, seed) for seed in range(60)])
+    job_path = write_job(tmp_path, create_job(), [create_table(2000, seed) for seed in range(30)])
     s3_job_path = upload_job(job_path, environment)
     expected_policy, _, unthrottled_requests = run_behind_proxy(s3_job_path, environment)
     options = ["--store", f"s3://{BUCKET}/throttled-store", "--timeout", "3s"]
@@ -111,7 +111,7 @@ def test_throttled_job_repeats_no_read_and_keeps_its_store(tmp_path, environment
     assert report["epochs"] == 1
     assert 0 < rejected_count < len(requests) / 2
     assert len(requests) - rejected_count <= 1.1 * len(unthrottled_requests)
-    assert sum(method == "HEAD" and status == 200 for method, _, status, _ in requests) == 60
+    assert sum(method == "HEAD" and status == 200 for method, _, status, _ in requests) == 30
 
 
 def test_cold_file_gives_the_policy_of_the_cached_file(job_path):

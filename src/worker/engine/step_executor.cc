@@ -4,6 +4,7 @@
 #include "input/io/read_statistics.h"
 #include "input/read_plan.h"
 #include "shard/bin_source.h"
+#include "store/s3_client.h"
 #include "worker/engine/crash_reporter.h"
 #include "worker/process/log.h"
 
@@ -72,6 +73,7 @@ void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
   if (const Dataset* dataset = loader_->find_dataset()) {
     statistics.set_input_bytes_read(dataset->get_read_counters().byte_count);
     statistics.set_input_request_count(dataset->get_read_counters().request_count);
+    statistics.set_is_input_throttled(dataset->is_remote() && get_s3_client().is_throttled());
   }
 }
 
