@@ -90,6 +90,14 @@ TEST(StealingTest, StealsNothingAmongEqualMembers) {
   EXPECT_EQ(cluster.stolen_task_count, 0);
 }
 
+TEST(StealingTest, StealsNothingWhileInputIsThrottled) {
+  SimulatedCluster cluster(create_options(25));
+  cluster.workers[3]->slowdown = 2;
+  for (const auto& worker : cluster.workers) worker->is_input_throttled = true;
+  measure_job(cluster);
+  EXPECT_EQ(cluster.stolen_task_count, 0);
+}
+
 TEST(StealingTest, BalancesAMemberOfHalfTheSpeedWithoutANewPlan) {
   for (const size_t replica_count : {0, 3}) {
     SimulationOptions options = create_options(25);

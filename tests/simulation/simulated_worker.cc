@@ -131,6 +131,7 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                            .collect_statistics = [this] {
                              wire::MemberStatistics statistics;
                              statistics.set_task_seconds(task_seconds_);
+                             statistics.set_is_input_throttled(is_input_throttled);
                              return statistics;
                            }});
     queued_tasks_.clear();

@@ -27,6 +27,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   const WorkerIdentity identity;
   Seconds pause_end_time = 0;
   double slowdown = 1;
+  bool is_input_throttled = false;
   Seconds bulk_message_seconds = 0;
 
  private:
