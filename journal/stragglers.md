@@ -1,5 +1,7 @@
 # Stragglers and cold starts
 
+[Membership within a step](membership-within-a-step.md) has replaced the eviction for slow tasks.
+
 **Problem.** In release 0.2.0, a worker that stalled in bursts made a job 4x slower, one with 20 Mbit/s was evicted three
 times, and a pause just after the first plan cost 13 s. The target is 4 s lost.
 
