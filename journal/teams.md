@@ -13,8 +13,19 @@ grid row, which waits for the rows of that grid row instead of for senders. [Ste
 | Tiles are dealt out by group, and an idle or leading teammate steals | A leader that hands out tiles needs messages for each tile, and is a single slow point. A fixed deal lets reads be planned, and finds cached bins again |
 | A member that counts nothing sends nothing | Empty sums and their credits would make up (g - 1)/g of the messages |
 | Teams are runs of slots | A lost member changes no other team |
-| The shard's member requests its row sums, a few at a time | Pushed sums would arrive all at once: 160 MB at g = 4. The exchange does not overlap with counting, since any teammate may count the last tile |
+| The shard's member requests its row sums, within its credit window | Pushed sums would arrive all at once: 160 MB at g = 4. The exchange does not overlap with counting, since any teammate may count the last tile |
 | One cost model chooses g for files and generated rows | Tables fall as 1/g, routing and row sums grow as g - 1, and reading the input dilutes the gain. Cached bins belong to one member's rows, so they force g = 1 |
+
+## 25 two-core machines
+
+6.67M x 2,000 a worker, one run each. `loans` took 46.6 s without teams, 32.1 s with the size that the model chose, and 32.9 s with g = 8.
+
+In the realistic pass, all members stopped counting within 0.5 s of each other, at 25 s. The exchange of row sums then took 3.3 s: about 1.4 s
+among teammates, and the rest for the sums of a few thieves, each of which came last and over one connection. A member therefore now asks all
+holders at once instead of for four sums in all, and a thief's shards belong to different members. That gain is not measured here.
+
+**Next bottleneck.** The exchange does not overlap with counting. It could, if each member fingerprinted the guess's candidates over its own
+rows and the pass counted those columns last. The guess's steps are too short for stealing, and wait a quarter of their time for the slowest member.
 
 ## One machine
 

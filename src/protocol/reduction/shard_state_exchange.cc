@@ -5,8 +5,9 @@
 namespace exactsplit {
 namespace {
 
-// Bounds the memory of states that are in transit, and lets their export, transfer and import overlap.
-constexpr size_t kMaxRequestedStateCount = 4;
+// A second request lets a state's export overlap with the transfer of the previous one.
+constexpr size_t kMaxRequestsPerHolder = 2;
+constexpr uint64_t kStateBytesPerRow = 8;
 
 }  // namespace
 
@@ -32,20 +33,29 @@ void ShardStateExchange::announce_shards(std::span<const RowRange> shards) {
 void ShardStateExchange::handle_announcement(Slot holder, const wire::ShardStateAnnouncement& announcement) {
   for (const wire::Range& encoded : announcement.shards()) {
     const HeldState state{holder, decode_range(encoded)};
-    if (std::ranges::count(schedule_.resources.shards, state.second) == 0 || !known_states_.insert(state).second)
-      continue;
-    // In the order of shards, so that concurrent requests go to different holders.
-    unrequested_.insert(std::ranges::upper_bound(unrequested_, state.second, {}, &HeldState::second), state);
+    if (std::ranges::count(schedule_.resources.shards, state.second) != 0 && known_states_.insert(state).second) {
+      unrequested_.push_back(state);
+    }
   }
 }
 
+size_t ShardStateExchange::count_requests(Slot holder) const {
+  return std::ranges::count(requested_, holder, &HeldState::first);
+}
+
+// One connection may be slow, so all holders send at once, as far as the states fit in the credit window.
 void ShardStateExchange::request_states() {
-  for (; !unrequested_.empty() && requested_.size() + import_count_ < kMaxRequestedStateCount;
-       unrequested_.pop_front()) {
-    const auto& [holder, shard] = *requested_.insert(unrequested_.front()).first;
+  const uint64_t max_count = std::max<uint64_t>(
+      kMaxRequestsPerHolder, schedule_.get_window_bytes() / kStateBytesPerRow / schedule_.resources.max_shard_rows);
+  while (!unrequested_.empty() && requested_.size() + import_count_ < max_count) {
+    const auto next = std::ranges::min_element(unrequested_, {},
+                                               [this](const HeldState& state) { return count_requests(state.first); });
+    if (count_requests(next->first) == kMaxRequestsPerHolder) return;
     wire::Message message;
-    *message.mutable_shard_state_request() = encode_range(shard);
-    schedule_.send_message(holder, std::move(message));
+    *message.mutable_shard_state_request() = encode_range(next->second);
+    schedule_.send_message(next->first, std::move(message));
+    requested_.insert(*next);
+    unrequested_.erase(next);
   }
 }
 

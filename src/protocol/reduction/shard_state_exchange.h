@@ -38,6 +38,8 @@ class ShardStateExchange {
  private:
   using HeldState = std::pair<Slot, RowRange>;
 
+  [[nodiscard]] size_t count_requests(Slot holder) const;
+
   const StepSchedule& schedule_;
   // As a holder.
   std::set<RowRange>& held_shards_;

@@ -1,6 +1,7 @@
 #include "protocol/reduction/task_granter.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/reduction/coverage.h"
 
@@ -16,6 +17,13 @@ TaskGranter::TaskGranter(const StepSchedule& schedule, TileTasks& tasks) : sched
   const std::vector<Slot>& members = schedule.team.get_members();
   const size_t rank = std::ranges::find(members, schedule.links.get_slot()) - members.begin();
   first_shard_index_ = rank * tasks.get_shards().size() / members.size();
+  // A thief's shards belong to different members, so it returns their state over several connections.
+  std::map<std::optional<Slot>, size_t> shard_counts;
+  std::multimap<size_t, RowRange> shards;
+  for (const RowRange shard : tasks.get_shards()) {
+    shards.emplace(shard_counts[schedule.team.find_assigned_member(shard.begin)]++, shard);
+  }
+  std::ranges::copy(shards | std::views::values, std::back_inserter(interleaved_shards_));
 }
 
 Seconds TaskGranter::estimate_duration(size_t end_position) const {
@@ -40,7 +48,7 @@ RangeSet TaskGranter::select_rows(const wire::StealRequest& request) {
   const RangeSet prepared_rows = decode_range_set(request.prepared_rows());
   const RangeSet readable_rows = decode_range_set(request.readable_rows());
   const Seconds max_setup_time = kMaxSetupShare * estimate_backlog();
-  const std::vector<RowRange>& shards = tasks_.get_shards();
+  const std::vector<RowRange>& shards = interleaved_shards_;
   RangeSet rows;
   RangeSet new_rows;
   size_t new_shard_count = 0;
