@@ -38,6 +38,10 @@ first listing, one joins 11 after about 3 s, and one joins 599 only in an epoch 
 | The same, tolerating 3x for the rows that the member counted itself | Its relief by thieves counted as health. With teams, a process stopped 90% of the time was never marked, and the pass took about 2.2x |
 | Relief neither adds nor cancels lag (chosen) | Marked after 9 s if it slows just as the pass starts, because its first task takes that long. A machine at a third of its speed for 4 s starts no epoch |
 
+Beside 20 analysts on 25 machines, the worker that accepted all their jobs was marked slow, probably because its API and
+I/O threads lengthened its tasks. A member now gathers no lag while it waits for other jobs' tasks and its process gets
+most of its cores. Only the simulator has tested that.
+
 A slow member stays in the plan with 1/32 of a share, because an idle process cannot tell whether it has recovered.
 Moving the duty to merge without an epoch was not built: all members must agree on each tile's tree.
 

@@ -182,6 +182,18 @@ TEST(SlowMemberTest, StartsNoEpochForAMachineThatIsBusyForFourSeconds) {
   }
 }
 
+TEST(SlowMemberTest, IsNotMarkedForTheCpuTimeThatItsOtherJobsUse) {
+  for (const double cpu_share : {1.0, 0.1}) {
+    SimulatedCluster cluster(create_options(9));
+    measure_second_step(cluster, [&] {
+      cluster.workers[3]->slowdown = 10;
+      cluster.workers[3]->cpu_share = cpu_share;
+      cluster.workers[3]->has_other_jobs = true;
+    });
+    EXPECT_EQ(cluster.store.plans.size(), cpu_share == 1 ? 1 : 2);
+  }
+}
+
 TEST(EpochReasonTest, NamesThePeerOfAFailedConnection) {
   SimulatedCluster cluster(create_options(9));
   measure_second_step(cluster, [&] {

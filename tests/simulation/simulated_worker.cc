@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/step_summary.h"
+
 namespace exactsplit {
 namespace {
 
@@ -131,6 +133,9 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                            .collect_statistics = [this] {
                              wire::MemberStatistics statistics;
                              statistics.set_task_seconds(task_seconds_);
+                             statistics.set_process_cpu_seconds(cpu_share * cluster_.now);
+                             statistics.mutable_step_seconds()->Resize(
+                                 kActivityNames.size(), has_other_jobs ? static_cast<float>(cluster_.now / 2) : 0);
                              statistics.set_is_input_throttled(is_input_throttled);
                              return statistics;
                            }});

@@ -27,6 +27,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   const WorkerIdentity identity;
   Seconds pause_end_time = 0;
   double slowdown = 1;
+  double cpu_share = 1;  // The part of its core that the process gets.
+  bool has_other_jobs = false;
   bool is_input_throttled = false;
   Seconds bulk_message_seconds = 0;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/step_summary.h"
+
 namespace exactsplit {
 namespace {
 
@@ -54,6 +56,7 @@ void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartb
   if (has_completed_task) links_.record_activity();
   if (has_completed_task || !has_pending_task) record_task_completion();
   if (links_.get_peer_count() == 0) return;
+  check_competing_jobs(statistics);
   *heartbeat.mutable_pace() = pace_monitor_.compare_paces(get_compute_seconds(statistics) - initial_compute_seconds_);
   // A slow member is evicted if it still lags, which helps only if others can read its rows.
   const bool can_shed_work =
@@ -61,6 +64,18 @@ void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartb
   if (is_stalled() || (can_shed_work && pace_monitor_.get_relative_lag() >= 1) || pace_monitor_.has_recovered()) {
     request_optional_plan();
   }
+}
+
+// The I/O and API threads of other jobs also lengthen this job's tasks. A process that gets little CPU time is slow
+// whether or not it has other jobs.
+void EpochMonitor::check_competing_jobs(const wire::MemberStatistics& statistics) {
+  const auto index = static_cast<int>(Activity::kThreadWait);
+  const Seconds thread_wait = index < statistics.step_seconds_size() ? statistics.step_seconds(index) : 0;
+  const Seconds elapsed = state_.now - std::exchange(observation_time_, state_.now);
+  const Seconds cpu_seconds =
+      statistics.process_cpu_seconds() - std::exchange(observed_cpu_seconds_, statistics.process_cpu_seconds());
+  const bool has_waited = thread_wait - std::exchange(observed_thread_wait_, thread_wait) > elapsed / 20;
+  if (has_waited && 2 * cpu_seconds > elapsed * state_.options.thread_count) pace_monitor_.record_competing_jobs();
 }
 
 bool EpochMonitor::is_stalled() const {

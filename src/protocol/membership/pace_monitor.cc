@@ -81,6 +81,7 @@ wire::Pace PaceMonitor::compare_paces(Seconds task_seconds) {
   if (latest_sample_.tile_count > own_samples_.back().tile_count) {
     own_samples_.push_back(latest_sample_);
     latest_sample_.is_comparable = true;
+    latest_sample_.has_competing_jobs = false;
   }
   const Seconds max_increment = timeouts_.get_tolerated_lag(plan_.get_member_count()) * kMaxRelativeLagPerSample;
   const bool has_full_share =
@@ -100,7 +101,7 @@ wire::Pace PaceMonitor::compare_paces(Seconds task_seconds) {
         has_full_share ? std::min(kMinToleratedRatio, kToleratedRatioPerShare * (share + kFixedCostFraction))
                        : kMinToleratedRatio;
     const Seconds delay = std::max(0.0, own_seconds - tolerated_ratio * peer->busy_seconds);
-    lag_ = std::max(0.0, lag_ + std::min({excess, delay, max_increment}));
+    lag_ = std::max(0.0, lag_ + std::min({excess, delay, end.has_competing_jobs ? 0 : max_increment}));
     const double recovered_ratio = kMinToleratedRatio * (share + kFixedCostFraction);
     surplus_ = std::max(0.0, surplus_ + peer->busy_seconds - own_seconds / recovered_ratio);
   }

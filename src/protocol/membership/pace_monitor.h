@@ -21,6 +21,8 @@ class PaceMonitor {
   void begin_step(const StepLayout& layout, size_t peer_count);
   // Counts time in which this member runs no task and yet cannot keep up.
   void add_busy_time(Seconds seconds) { added_seconds_ += seconds; }
+  // Notes that other jobs of this process, rather than a fault, may have slowed the current tasks.
+  void record_competing_jobs() { latest_sample_.has_competing_jobs = true; }
   // Notes that this member has computed its part of the step's first `tile_count` tiles, and just counted `row_count`
   // rows for one of them.
   void record_progress(uint64_t tile_count, uint64_t row_count = 0);
@@ -39,7 +41,8 @@ class PaceMonitor {
     uint64_t tile_count = 0;
     Seconds busy_seconds = 0;
     double counted_rows = 0;
-    bool is_comparable = true;  // For the tiles since the previous sample.
+    bool is_comparable = true;        // For the tiles since the previous sample.
+    bool has_competing_jobs = false;  // The same.
   };
 
   // Returns the median time and rows of the peers that counted any of the tiles between two samples, or nothing if too
