@@ -65,7 +65,7 @@ for one winner with 1, 3 and 5 levels), because pooling their gains adds as much
 | Change | Its own gain |
 |---|---|
 | The root alone, in one step whose owners derive the class counts from the histograms | 1 step instead of 6, and no cached bins. For one worker's share of that job, 0.8 core-seconds on 3% of the rows, against 1.6 on 1%, together with the new counting path |
-| 3% of the rows | Seeds 1 and 2 take one pass instead of two. Seed 8 still takes two, and counts 17% of the rows again instead of 59% |
+| 3% of the rows | 11 of the 13 jobs take one pass instead of 9, with equal digests. Under `auto`, only seed 8 still takes two, and counts 17% of the rows again instead of 59% |
 | Twice the median gain as the threshold, and at most a fifth of the features instead of a tenth | 120 to 280 candidates on realistic rows, about 205 on average. On `loans` 2.7M x 500, noise in the sample's small nodes had filled all 50 slots: the guess fell from 0.79 to 0.24 s, together with the new counting path |
 | One range for each worker instead of one for each 2^20 rows | A worker with 2.7M rows reads a prefix of one row group instead of three. Not timed apart |
 | Tiles of 16 columns with few bins | 125 tiles instead of 500 at 600 workers. Not timed apart |
@@ -97,6 +97,9 @@ The guess itself did not become cheaper on realistic rows. For one candidate, th
   4 or 5 families. After three levels, 165 features were still needed. The smaller set also loses its parents' histograms once,
   which cancels the gain.
 - **Guessing the guess** from the best 40 features. Winners at depth 1 and 2 have ranks up to 160. For the root alone, it would save at most 15% of the guess.
+- **A sample before each level**, to select that level's candidates. Below depth 2 it shows only noise, and four more steps cancel the 25% that it saves above.
+- **A stricter threshold.** At 2, 2.5 and 3 times the median, a job has about 205, 177 and 155 candidates, and 2, 2 and 4 of the 13 jobs
+  need a repair. The expected time is about the same. On average the winners need 135.
 - **Ranking by the main effect too.** It found the missing winners only at ranks 140 to 170, so the union needs about 250 candidates.
 - **Skipping the candidates in the pass.** The fingerprint must read them in that step anyway, and the guess would need a sixth level. About 1 s of 75.
 - **Hedging near ties** by counting both subtrees costs about as much as the repair.
