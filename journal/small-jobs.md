@@ -93,3 +93,23 @@ cut. Large tasks were suspended only at their start. One run, with about 50 smal
 |---|---|---|---|
 | 0.3.0, on other machines | 0.8 / 1.3 | 1.5 / 3.3 | 51.2, about 41 |
 | Own connections and threads | 0.53 / 0.65 | 0.90 / 1.32 | 51.2, 43.6 and 44.4 |
+| With lower fixed costs and suspension, on other machines | 0.47 / 1.10 | 0.69 / 1.89 | 1.05x |
+| The same, and the small jobs freeze | 0.82 / 1.90 | 1.44 / 5.08 | 1.5x |
+
+Each p95 of the last two rows is one burst of submissions. Outside it, depth 3 took at most 0.8 s from acceptance to save, and
+1.6 s with freezing. Equal shares made all jobs of a burst end as late as the last. So the smallest and oldest now goes first.
+Bursts of six depth-3 jobs with freezing, on the four local workers, in three alternating runs:
+
+| Seconds | Median | Slowest |
+|---|---|---|
+| Equal shares | 3.5, 3.4, 2.6 | 3.9, 4.4, 3.2 |
+| In order | 1.8, 2.5, 1.7 | 3.8, 4.3, 3.1 |
+
+Bursts of jobs a quarter of that size showed no difference. With freezing, the worker that accepted every job was demoted as slow.
+Suspended time no longer counts toward a member's pace.
+
+## Next bottleneck
+
+A burst is bound by the small jobs' own work, most of it freezing the same columns again. And only time is divided in half, not the
+cache: under `--memory-limit 400MiB`, a flood of freezing jobs made a large job's counting take 21 s instead of 3.7, probably by
+evicting its bins.

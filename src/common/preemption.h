@@ -9,6 +9,8 @@ class Preemptor {
  public:
   // Null on a thread that is never suspended.
   static inline thread_local Preemptor* current = nullptr;
+  // The time for which the calling thread's current task has been suspended.
+  static inline thread_local double suspended_seconds = 0;
 
   std::atomic<bool> is_preemption_possible = false;
 

@@ -32,7 +32,7 @@ void JobClassifier::classify_jobs() {
     reserved_bytes_ = memory ? scratch_bytes : 0;
     pool_.replace_small_job_threads(std::move(memory));
   }
-  for (const auto& [queue, size] : jobs_) queue->set_small(is_small(size));
+  for (const auto& [queue, size] : jobs_) queue->set_size(size.cell_count, is_small(size));
 }
 
 }  // namespace exactsplit

@@ -52,11 +52,14 @@ std::function<void()> StepExecutor::guard_task(typename Lock::mutex_type& mutex,
 void StepExecutor::submit_task(Activity activity, StepToken token, const TileTask& task, RowRange shard,
                                std::function<void()> work, TaskRank rank) {
   auto timed_work = [this, work = std::move(work)] {
+    // Time that is lent to small jobs is no sign of a slow member.
+    const double initial_suspended_seconds = Preemptor::suspended_seconds;
     const Stopwatch stopwatch;
     const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
     work();
     const uint32_t thread_count = resources_.memory_budget.get_thread_count();
-    task_seconds_ += stopwatch.get_seconds() / thread_count;
+    task_seconds_ +=
+        (stopwatch.get_seconds() + initial_suspended_seconds - Preemptor::suspended_seconds) / thread_count;
     input_wait_seconds_ += (InputWaitScope::get_thread_seconds() - initial_wait_seconds) / thread_count;
   };
   // Lower tiles run first, so a tile is merged and scored while its counts are still in the CPU's cache.

@@ -1,6 +1,7 @@
 #include "worker/engine/task_pool.h"
 
 #include <algorithm>
+#include <limits>
 #include <optional>
 
 #include "common/error.h"
@@ -15,9 +16,11 @@ namespace {
 constexpr double kMaxBurstSeconds = 1;
 // Beyond that, their next task waits until the others have made up for this much.
 constexpr double kMaxDebtSeconds = 0.05;
+// With equal shares, all small jobs of a burst would end as late as the last. So the smallest and oldest goes first,
+// until it has had all threads for this much longer than another.
+constexpr double kMaxLeadSeconds = 1;
 
 thread_local TaskLabel current_label;
-thread_local double suspended_seconds = 0;  // Of the current task.
 
 // The shared state of one run_parallel call. Its helper tasks may start after the call has returned.
 class ParallelLoop {
@@ -112,8 +115,16 @@ void TaskPool::change_running_count(Group& group, int change) {
 
 std::shared_ptr<TaskPool::QueueState> TaskPool::select_queue(bool is_small_job_thread) {
   update_small_job_credit();
-  const auto get_order = [this](const QueueState& queue) {
-    return std::pair(queue.is_small == (small_job_credit_seconds_ < 0), queue.virtual_seconds);
+  double max_virtual_seconds = std::numeric_limits<double>::max();
+  for (const std::shared_ptr<QueueState>& queue : ready_queues_) {
+    if (!queue->is_small) continue;
+    max_virtual_seconds =
+        std::min(max_virtual_seconds, queue->virtual_seconds + kMaxLeadSeconds * static_cast<double>(thread_count_));
+  }
+  const auto get_order = [&](const QueueState& queue) {
+    const bool may_lead = queue.is_small && queue.virtual_seconds <= max_virtual_seconds;
+    return std::tuple(queue.is_small == (small_job_credit_seconds_ < 0), !may_lead,
+                      may_lead ? queue.cell_count : queue.virtual_seconds, queue.creation_time);
   };
   std::shared_ptr<QueueState> selected;
   for (const std::shared_ptr<QueueState>& queue : ready_queues_) {
@@ -207,8 +218,9 @@ void TaskQueue::submit_task(uint64_t priority, std::function<void()> task, TaskL
   group.task_available.notify_one();
 }
 
-void TaskQueue::set_small(bool is_small) {
+void TaskQueue::set_size(double cell_count, bool is_small) {
   const std::lock_guard lock(pool_.mutex_);
+  state_->cell_count = cell_count;
   if (state_->is_small.exchange(is_small) == is_small) return;
   state_->virtual_seconds = pool_.get_group(*state_).virtual_seconds;
   if (!state_->tasks.empty()) pool_.notify_all_threads();

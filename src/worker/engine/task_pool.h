@@ -45,6 +45,8 @@ class TaskPool final : private Preemptor {
     std::shared_ptr<ActivityRecorder> recorder;
     std::multimap<uint64_t, Task> tasks;
     std::atomic<bool> is_small = false;
+    double cell_count = 0;
+    std::chrono::steady_clock::time_point creation_time = std::chrono::steady_clock::now();
     size_t running_count = 0;
     double virtual_seconds = 0;
     double last_task_seconds = 0;
@@ -95,7 +97,7 @@ class TaskQueue : public TaskRunner {
   // Tasks start in the order of `priority`, lowest first, then of submission. `task` must not throw.
   void submit_task(uint64_t priority, std::function<void()> task, TaskLabel label = {});
 
-  void set_small(bool is_small);
+  void set_size(double cell_count, bool is_small);
   [[nodiscard]] bool is_small() const { return state_->is_small; }
 
   // Makes current and later calls of run_parallel throw kUnavailable.

@@ -43,7 +43,7 @@ TEST(TaskPoolTest, SuspendsARunningTaskForASmallJobButOnlyForABoundedTime) {
   TaskQueue large_job(pool, std::make_shared<ActivityRecorder>(1));
   TaskQueue small_job(pool, std::make_shared<ActivityRecorder>(1));
   pool.replace_small_job_threads(std::make_shared<int>());
-  small_job.set_small(true);
+  small_job.set_size(1, true);
   large_job.submit_task(0, [&] {
     for (; !is_finished; ++iteration_count) yield_to_small_jobs();
   });
@@ -66,7 +66,7 @@ TEST(TaskPoolTest, GivesALargeJobHalfOfTheThreadBesideManySmallJobs) {
     std::list<TaskQueue> jobs;
     for (int job_index = 0; job_index < 10; ++job_index) {
       TaskQueue& job = jobs.emplace_back(pool, std::make_shared<ActivityRecorder>(1));
-      job.set_small(job_index != 0);
+      job.set_size(1, job_index != 0);
       for (int index = 0; index < (job_index == 0 ? 100 : 20); ++index) {
         job.submit_task(0, [&, job_index] {
           submitted.wait();
@@ -79,6 +79,33 @@ TEST(TaskPoolTest, GivesALargeJobHalfOfTheThreadBesideManySmallJobs) {
   }
   // Equal shares for all jobs would give it 20 of the first 200 tasks.
   EXPECT_GE(std::ranges::count(order.substr(0, 200), 'L'), 60);
+}
+
+TEST(TaskPoolTest, FinishesTheSmallestAndOldestSmallJobFirstWithoutStarvingTheOthers) {
+  std::string order;
+  std::latch started(1);
+  std::latch submitted(1);
+  {
+    TaskPool pool(1);
+    std::list<TaskQueue> jobs;
+    jobs.emplace_back(pool, std::make_shared<ActivityRecorder>(1)).submit_task(0, [&] {
+      started.count_down();
+      submitted.wait();
+    });
+    started.wait();
+    for (const auto& [name, cell_count] : {std::pair('b', 2), {'c', 2}, {'a', 1}, {'z', 3}}) {
+      TaskQueue& job = jobs.emplace_back(pool, std::make_shared<ActivityRecorder>(1));
+      job.set_size(cell_count, /*is_small=*/true);
+      for (int index = 0; index < 2; ++index) {
+        job.submit_task(0, [&order, name] {
+          order += name;
+          if (order == "aabbc") std::this_thread::sleep_for(std::chrono::milliseconds(1100));
+        });
+      }
+    }
+    submitted.count_down();
+  }
+  EXPECT_EQ(order, "aabbczzc");
 }
 
 TEST(TaskPoolTest, RunsEachIndexOfNestedLoopsOnce) {
