@@ -16,10 +16,31 @@ namespace exactsplit::HWY_NAMESPACE {
 namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
+// Moves the lanes of `vector` whose bits are set to the front. Without AVX-512, Highway derives the shuffle of 16-bit
+// lanes from a smaller table, which takes twice as long (journal/counting.md).
+template <typename Tag>
+HWY_INLINE hn::Vec<Tag> compress_lanes([[maybe_unused]] Tag tag, hn::Vec<Tag> vector, uint64_t bits) {
+#if HWY_TARGET != HWY_SCALAR
+  if constexpr (sizeof(hn::TFromD<Tag>) == 2 && hn::MaxLanes(Tag()) == 8) {
+    alignas(16) static constexpr auto kShuffles = [] {
+      std::array<std::array<uint16_t, 8>, 256> shuffles{};
+      for (uint32_t mask = 0; mask < shuffles.size(); ++mask) {
+        for (uint32_t rest = mask, lane = 0; rest != 0; rest &= rest - 1)
+          shuffles[mask][lane++] = 0x0100 + 0x0202 * std::countr_zero(rest);
+      }
+      return shuffles;
+    }();
+    return hn::TableLookupBytes(vector, hn::Load(tag, kShuffles[bits].data()));
+  }
+#endif
+  return hn::CompressBits(vector, reinterpret_cast<const uint8_t*>(&bits));
+}
+
 template <typename Value>
 size_t compress_values(const uint8_t* mask, size_t first_row, std::span<const Value> values, Value* output) {
+  constexpr size_t kGroupSize = 32;
   // Older targets compress more than eight 16-bit lanes slowly.
-  const hn::CappedTag<Value, HWY_TARGET <= HWY_AVX3_DL || sizeof(Value) != 2 ? 32 : 8> tag;
+  const hn::CappedTag<Value, HWY_TARGET <= HWY_AVX3_DL || sizeof(Value) != 2 ? kGroupSize : 8> tag;
   const auto load_bits = [=](size_t index) {
     uint64_t bits = 0;
     std::memcpy(&bits, mask + (first_row + index) / 8, sizeof(bits));
@@ -27,11 +48,14 @@ size_t compress_values(const uint8_t* mask, size_t first_row, std::span<const Va
   };
   size_t count = 0;
   size_t index = 0;
-  for (; index + hn::Lanes(tag) <= values.size(); index += hn::Lanes(tag)) {
-    const uint64_t bits = load_bits(index);
-    hn::StoreU(hn::CompressBits(hn::LoadU(tag, &values[index]), reinterpret_cast<const uint8_t*>(&bits)), tag,
-               output + count);
-    count += hwy::PopCount(bits & ((uint64_t{1} << hn::Lanes(tag)) - 1));
+  for (; index + kGroupSize <= values.size(); index += kGroupSize) {
+    const uint64_t group_bits = load_bits(index);
+    HWY_UNROLL(8)
+    for (size_t lane = 0; lane < kGroupSize; lane += hn::Lanes(tag)) {
+      const uint64_t bits = group_bits >> lane & ((uint64_t{1} << hn::Lanes(tag)) - 1);
+      hn::StoreU(compress_lanes(tag, hn::LoadU(tag, &values[index + lane]), bits), tag, output + count);
+      count += hwy::PopCount(bits);
+    }
   }
   for (; index < values.size(); ++index) {
     output[count] = values[index];
