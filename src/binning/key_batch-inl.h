@@ -36,6 +36,14 @@ HWY_INLINE KeyVector compute_keys(KeyVector bits) {
   return hn::IfNegativeThenNegOrUndefIfZero(bits, get_magnitudes(bits));
 }
 
+// Returns (key >> shift) + offset, modulo 2^kOffsetBits. Each of `parameters` has the shift above the offset's bits.
+template <int kOffsetBits>
+HWY_INLINE KeyVector find_cells(KeyVector keys, KeyVector parameters) {
+  const auto shifts = hn::ShiftRight<kOffsetBits>(hn::BitCast(hn::RebindToUnsigned<KeyTag>(), parameters));
+  return hn::And(hn::Add(hn::Shr(keys, hn::BitCast(kKeyTag, shifts)), parameters),
+                 hn::Set(kKeyTag, (1 << kOffsetBits) - 1));
+}
+
 // A batch of float32 values.
 class FloatKeys {
  public:

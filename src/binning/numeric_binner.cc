@@ -26,12 +26,6 @@ constexpr size_t kMaxGroupValueCount = kGroupSize * kMaxLaneCount;
 constexpr int32_t kInfinityKey = 0x7F800000;
 constexpr hn::RebindToUnsigned<KeyTag> kCellTag;
 
-HWY_INLINE KeyVector find_cells(KeyVector keys, KeyVector parameters) {
-  constexpr int kIndexBits = BinLookupTable::kCellIndexBits;
-  const KeyVector shifts = hn::BitCast(kKeyTag, hn::ShiftRight<kIndexBits>(hn::BitCast(kCellTag, parameters)));
-  return hn::And(hn::Add(hn::Shr(keys, shifts), parameters), hn::Set(kKeyTag, (1 << kIndexBits) - 1));
-}
-
 HWY_INLINE KeyMask is_present(KeyVector magnitudes) { return hn::Lt(magnitudes, hn::Set(kKeyTag, kInfinityKey + 1)); }
 
 HWY_INLINE void store_bins(KeyVector values, uint16_t* bins) {
@@ -100,7 +94,8 @@ HWY_INLINE void locate_cells(const BinLookupTable& table, const Keys& inputs, si
     HWY_UNROLL(8)
     for (size_t vector = 0; vector < kGroupSize; ++vector) {
       const size_t index = first + vector * kLaneCount;
-      const KeyVector cells = find_cells(keys[vector], get_parameters(table, paths[vector]));
+      const KeyVector cells =
+          find_cells<BinLookupTable::kCellIndexBits>(keys[vector], get_parameters(table, paths[vector]));
       hn::Store(keys[vector], kKeyTag, &batch.keys[index]);
       hn::Store(hn::IfThenElseZero(has_value[vector], cells), kKeyTag, &batch.cells[index]);
     }
@@ -143,7 +138,8 @@ class SubgridSearch {
       const KeyVector keys = hn::Clamp(hn::Load(kKeyTag, &batch_.keys[index]), load_field(table_.subgrid_min_keys),
                                        load_field(table_.subgrid_max_keys));
       hn::Store(keys, kKeyTag, &batch_.keys[index]);
-      hn::Store(find_cells(keys, load_field(table_.subgrid_parameters)), kKeyTag, &batch_.cells[index]);
+      hn::Store(find_cells<BinLookupTable::kCellIndexBits>(keys, load_field(table_.subgrid_parameters)), kKeyTag,
+                &batch_.cells[index]);
     }
     HWY_ALIGN std::array<int32_t, kBatchSize> results;
     for (size_t index = 0; index < count; index += kLaneCount) {

@@ -29,8 +29,21 @@ struct LocatedValues {
   KeyMask is_other;  // Neither the frequent value nor NaN.
 };
 
+// Has each segment's shift above its offset, so that one lookup finds both.
+struct PackedGrid : ValueGrid {
+  static constexpr int kOffsetBits = 27;
+  static constexpr int32_t kOffsetMask = (1 << kOffsetBits) - 1;
+
+  explicit PackedGrid(const ValueGrid& grid) : ValueGrid(grid) {
+    std::ranges::transform(cell_shifts, cell_offsets, parameters.begin(),
+                           [](int32_t shift, int32_t offset) { return shift << kOffsetBits | (offset & kOffsetMask); });
+  }
+
+  std::array<int32_t, kSegmentCount> parameters{};
+};
+
 template <typename Keys>
-HWY_INLINE LocatedValues locate_values(const ValueGrid& grid, const Keys& inputs, size_t index) {
+HWY_INLINE LocatedValues locate_values(const PackedGrid& grid, const Keys& inputs, size_t index) {
   constexpr hn::RebindToFloat<KeyTag> kFloatTag;
   constexpr size_t kSegmentCount = ValueGrid::kSegmentCount;
   const KeyVector bits = inputs.load_bits(index);
@@ -39,8 +52,8 @@ HWY_INLINE LocatedValues locate_values(const ValueGrid& grid, const Keys& inputs
                                    hn::Set(kKeyTag, grid.max_key));
   const KeyVector segments =
       hn::And(hn::Shr(keys, hn::Set(kKeyTag, grid.segment_shift)), hn::Set(kKeyTag, kSegmentCount - 1));
-  const KeyVector cells = hn::Add(hn::Shr(keys, look_up_lanes<kSegmentCount>(grid.cell_shifts.data(), segments)),
-                                  look_up_lanes<kSegmentCount>(grid.cell_offsets.data(), segments));
+  const KeyVector cells =
+      find_cells<PackedGrid::kOffsetBits>(keys, look_up_lanes<kSegmentCount>(grid.parameters.data(), segments));
 
   const auto values = hn::BitCast(kFloatTag, bits);
   const auto frequent_value = hn::Set(kFloatTag, grid.frequent_value);
@@ -74,8 +87,9 @@ class CellCounter {
     size_t other_count = 0;
     size_t frequent_count = 0;
     KeyMask is_rounded = hn::MaskFalse(kKeyTag);
+    const PackedGrid grid = grid_;  // A local copy stays in registers.
     for (size_t index = 0; index < kBatchSize; index += kLaneCount) {
-      const LocatedValues located = locate_values(grid_, inputs, index);
+      const LocatedValues located = locate_values(grid, inputs, index);
       other_count += append_lanes(located.cells, located.is_other, &cells[other_count]);
       frequent_count += hn::CountTrue(kKeyTag, located.is_frequent);
       if constexpr (std::is_same_v<Value, double>) is_rounded = hn::Or(is_rounded, inputs.is_rounded(index));
@@ -96,7 +110,7 @@ class CellCounter {
   }
 
  private:
-  const ValueGrid grid_;
+  const PackedGrid grid_;
   std::vector<uint8_t> low_bytes_;
   std::vector<uint32_t> counts_;
 };
@@ -118,7 +132,7 @@ class CellCopier {
     HWY_ALIGN BatchIndices word_indices;
     HWY_ALIGN BatchIndices bits;
     HWY_ALIGN BatchIndices selected_indices;
-    const ValueGrid grid = grid_;  // A local copy stays in registers.
+    const PackedGrid grid = grid_;  // A local copy stays in registers.
     const uint32_t* const bitmap = bitmap_.data();
     size_t count = 0;
     const auto locate_vector = [&](size_t index) HWY_ATTR {
@@ -148,7 +162,7 @@ class CellCopier {
   [[nodiscard]] size_t get_value_count() const { return value_count_; }
 
  private:
-  const ValueGrid grid_;
+  const PackedGrid grid_;
   std::vector<uint32_t> bitmap_;
   std::span<Output> output_;
   size_t value_count_ = 0;
