@@ -50,8 +50,9 @@ TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
   const uint64_t max_partial_bytes = cluster.credit_bytes / 2;
   const uint64_t partial_bytes =
       std::clamp(worker_row_count / kRowsPerPartialByte, min_partial_bytes, max_partial_bytes);
-  // Then each batch of nodes may read a column from disk again.
+  // Each batch of nodes reads a column again, and from disk if the bins exceed the cache.
   const bool bins_exceed_cache = worker_row_count * column_count * sizeof(uint16_t) > cluster.cache_bytes;
+  const uint64_t max_batch_bytes = bins_exceed_cache ? max_partial_bytes : cluster.credit_bytes / 16;
   // Few bins are scored so quickly that they need not be spread over all owners.
   const bool has_few_bins = std::ranges::all_of(
       columns, [](const ManifestColumn* column) { return column->edges.size() < HistogramShape::kStrideMultiple; });
@@ -64,8 +65,7 @@ TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
   return {.group_column_count = std::bit_floor(
               std::clamp<uint64_t>(task_count / (kTilesPerThread * cluster.thread_count), 1, max_group_column_count)),
           .partial_bytes = partial_bytes,
-          .batch_bytes = bins_exceed_cache ? std::max(partial_bytes, std::min(max_partial_bytes, uint64_t{8} << 20))
-                                           : partial_bytes,
+          .batch_bytes = std::max(partial_bytes, std::min(max_batch_bytes, uint64_t{8} << 20)),
           .min_node_set_limit = kMinNodeSetLimit * std::min(task_count, parallel_task_count) / parallel_task_count};
 }
 
