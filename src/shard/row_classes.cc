@@ -13,18 +13,16 @@
 #include "input/value_text.h"
 #include "model/job.h"
 #include "model/text.h"
+#include "shard/chunked_read.h"
 #include "shard/class_summary.h"
 #include "shard/date_filter.h"
 #include "shard/numeric_filter.h"
 #include "shard/shard_history.h"
 #include "shard/text_order.h"
-#include "step/range_selection.h"
 
 namespace exactsplit {
 namespace {
 
-// Lets idle threads share a shard.
-constexpr uint64_t kChunkRows = uint64_t{1} << 18;
 constexpr uint8_t kUnknownIndex = 255;
 
 struct ClassifiedShard {
@@ -189,16 +187,12 @@ std::vector<RowRange> copy_cached_classes(const JobContext& context, RowRange sh
 SizedObject<const ClassifiedShard> classify_shard(const JobContext& context, RowRange shard) {
   RowClasses classes(shard.size());
   ClassSummary summary(context.job->settings.get_class_count());
-  const std::vector<RowRange> chunks =
-      split_into_chunks(copy_cached_classes(context, shard, classes, summary), kChunkRows);
-  const PlannedReads reads = context.dataset->prefetch_chunks(list_class_columns(context.job->settings), chunks);
-  std::vector<Bytes> chunk_summaries(chunks.size());
-  context.task_runner->run_parallel(chunks.size(), [&](size_t index) {
-    const RowRange rows = chunks[index];
-    chunk_summaries[index] =
-        classify_chunk(context, rows, std::span(classes).subspan(rows.begin - shard.begin, rows.size()))
+  const std::vector<RowRange> uncached_rows = copy_cached_classes(context, shard, classes, summary);
+  const std::vector<Bytes> chunk_summaries =
+      read_in_chunks(context, list_class_columns(context.job->settings), uncached_rows, [&](RowRange rows) {
+        return classify_chunk(context, rows, std::span(classes).subspan(rows.begin - shard.begin, rows.size()))
             .encode_summary();
-  });
+      });
   for (const Bytes& encoded : chunk_summaries) summary.add_encoded_summary(encoded);
   const uint64_t size_bytes = classes.size() + summary.encode_summary().size();
   return {std::make_shared<ClassifiedShard>(std::move(classes), std::move(summary), shard.begin), size_bytes};

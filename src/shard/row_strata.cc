@@ -7,14 +7,11 @@
 #include "cache/cache.h"
 #include "input/dataset.h"
 #include "model/job.h"
+#include "shard/chunked_read.h"
 #include "shard/row_classes.h"
-#include "step/range_selection.h"
 
 namespace exactsplit {
 namespace {
-
-// Bounds the texts in memory when every row has a distinct value, and lets idle threads share a shard.
-constexpr uint64_t kChunkRows = uint64_t{1} << 18;
 
 struct StrataChunk {
   std::vector<uint8_t> codes;  // By row, the index in `texts`. Meaningless with more than kMaxStratumCount texts.
@@ -64,14 +61,10 @@ StrataChunk read_chunk(const JobContext& context, RowRange rows, std::span<const
 
 SizedObject<const StrataChunks> read_chunks(const JobContext& context, RowRange shard) {
   const std::shared_ptr<const RowClasses> classes = get_row_classes(context, shard);
-  const std::vector<RowRange> chunk_rows = split_into_chunks({&shard, 1}, kChunkRows);
-  const PlannedReads reads =
-      context.dataset->prefetch_chunks({&context.job->settings.treatment.strata.value(), 1}, chunk_rows);
-  const auto chunks = std::make_shared<StrataChunks>(chunk_rows.size());
-  context.task_runner->run_parallel(chunks->size(), [&](size_t index) {
-    const RowRange rows = chunk_rows[index];
-    (*chunks)[index] = read_chunk(context, rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()));
-  });
+  const auto chunks = std::make_shared<StrataChunks>(
+      read_in_chunks(context, {&context.job->settings.treatment.strata.value(), 1}, {&shard, 1}, [&](RowRange rows) {
+        return read_chunk(context, rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()));
+      }));
   uint64_t size_bytes = shard.size();
   for (const StrataChunk& chunk : *chunks) size_bytes += 2 * chunk.summary.size() + std::span(chunk.texts).size_bytes();
   return {chunks, size_bytes};
