@@ -146,6 +146,7 @@ wire::JobSummary JobLoader::summarize_job(bool is_new_job) {
   summary.set_record_checksum(record->checksum);
   summary.set_row_count(dataset.get_row_count());
   summary.set_column_count(job->columns.size());
+  summary.set_class_count(job->settings.get_class_count());
   summary.set_max_state_bytes(
       estimate_max_state_bytes(record->kind, record->parameters, *job, dataset.get_row_count()));
   summary.set_requested_worker_count(record->worker_count);

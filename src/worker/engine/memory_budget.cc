@@ -7,7 +7,9 @@
 namespace exactsplit {
 namespace {
 
-constexpr uint64_t kCreditBytesPerColumn = kMebibyte / 4;
+// A column's counts grow with the classes. Its other partial sums take as much as the counts of kMinClassCount.
+constexpr uint64_t kCreditBytesPerClass = kMebibyte / 64;
+constexpr uint32_t kMinClassCount = 16;
 // A window of tiles may be held three times: computed, received from children, and queued for sending.
 constexpr uint64_t kBytesPerCreditByte = 3;
 constexpr uint64_t kCreditDivisor = 32;
@@ -21,7 +23,8 @@ MemoryBudget::MemoryBudget(uint64_t memory_limit, uint32_t thread_count)
 std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced,
                                                     bool is_small_pool_only) {
   const uint64_t max_credit_bytes = division_.cache_bytes / kCreditDivisor;
-  const uint64_t bytes_per_column = std::min(kCreditBytesPerColumn / sizeof(double), job.row_count()) * sizeof(double);
+  const uint64_t max_bytes_per_column = kCreditBytesPerClass * std::max(job.class_count(), kMinClassCount);
+  const uint64_t bytes_per_column = std::min(max_bytes_per_column / sizeof(double), job.row_count()) * sizeof(double);
   const uint64_t credit_bytes =
       std::min(max_credit_bytes, (uint64_t{job.column_count()} + 16) * bytes_per_column + kMebibyte);
   const uint64_t size_bytes = kBytesPerCreditByte * credit_bytes;

@@ -29,7 +29,7 @@ TEST_F(TilePlanTest, CoversEachHistogramOnceWithStableGroupsAndBoundedPartials) 
   for (const uint64_t node_set_count : {1, 16, 4096}) {
     std::vector<int> tile_counts(kColumnCount * node_set_count);
     for (const HistogramTile& tile : plan_level(kColumnCount, node_set_count)) {
-      EXPECT_LE(tile.layout.partial_bytes, input_.cluster.credit_bytes / 32);
+      EXPECT_LE(tile.layout.partial_bytes, input_.cluster.credit_bytes / (tile.columns.size() == 1 ? 16 : 32));
       for (uint64_t column = tile.columns.begin; column < tile.columns.end; ++column) {
         EXPECT_EQ(tile.layout.group_index, column / 4);
         for (uint64_t set = tile.node_sets.begin; set < tile.node_sets.end; ++set) {
@@ -44,6 +44,12 @@ TEST_F(TilePlanTest, CoversEachHistogramOnceWithStableGroupsAndBoundedPartials) 
 TEST_F(TilePlanTest, ReadsEachColumnOnceWhenBinsExceedCache) {
   input_.cluster.credit_bytes = 8 << 20;
   EXPECT_EQ(plan_level(1000, 16).size(), 1000U);
+}
+
+TEST_F(TilePlanTest, ReadsEachColumnOnceWithManyClasses) {
+  input_ = {.input_row_count = 4'000'000, .class_count = 128};
+  input_.cluster.credit_bytes = 200 << 20;
+  EXPECT_EQ(plan_level(100, 16).size(), 100U);
 }
 
 TEST_F(TilePlanTest, UsesOneTileWhenShardStateExceedsCache) {

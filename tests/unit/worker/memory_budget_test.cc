@@ -40,6 +40,21 @@ TEST(MemoryBudgetTest, LargestJobLeavesOnlySmallPoolToJobsAndRequests) {
   EXPECT_TRUE(budget.try_reserve_memory(UINT64_MAX, cache));
 }
 
+TEST(MemoryBudgetTest, GivesMoreCreditForMoreClasses) {
+  MemoryBudget budget(uint64_t{16} << 30, 2);
+  Cache cache({.memory_bytes = budget.get_cache_bytes()});
+  JobCache job_cache(cache);
+  wire::JobSummary job;
+  job.set_row_count(10'000'000);
+  job.set_column_count(100);
+  const auto get_credit_bytes = [&](uint32_t class_count) {
+    job.set_class_count(class_count);
+    return budget.admit_job(job, job_cache, false).value().capacity.credit_bytes();
+  };
+  EXPECT_EQ(get_credit_bytes(2), get_credit_bytes(16));
+  EXPECT_GT(get_credit_bytes(128), 7 * get_credit_bytes(16));
+}
+
 TEST(MemoryBudgetTest, UsesFewerThreadsAndSmallerShardsUnderALowLimit) {
   const MemoryBudget budget(uint64_t{256} << 20, 64);
   EXPECT_EQ(budget.get_thread_count(), 3);
