@@ -11,19 +11,24 @@
 
 namespace exactsplit {
 
-// Bounds the texts in memory when every row has a distinct value, and lets idle threads share a shard.
+// Bounds a task's memory, also when every row has a distinct text, and lets idle threads share a shard.
 inline constexpr uint64_t kReadChunkRowCount = uint64_t{1} << 18;
 
 // Cuts `ranges` into chunks, prefetches their `column_names`, and calls `read_chunk` for each in parallel. Returns its
-// results in row order.
+// results, if any, in row order.
 template <typename ReadChunk>
 auto read_in_chunks(const JobContext& context, std::span<const std::string> column_names,
                     std::span<const RowRange> ranges, const ReadChunk& read_chunk) {
   const std::vector<RowRange> chunks = split_into_chunks(ranges, kReadChunkRowCount);
   const PlannedReads reads = context.dataset->prefetch_chunks(column_names, chunks);
-  std::vector<std::invoke_result_t<ReadChunk, RowRange>> results(chunks.size());
-  context.task_runner->run_parallel(chunks.size(), [&](size_t index) { results[index] = read_chunk(chunks[index]); });
-  return results;
+  using Result = std::invoke_result_t<ReadChunk, RowRange>;
+  if constexpr (std::is_void_v<Result>) {
+    context.task_runner->run_parallel(chunks.size(), [&](size_t index) { read_chunk(chunks[index]); });
+  } else {
+    std::vector<Result> results(chunks.size());
+    context.task_runner->run_parallel(chunks.size(), [&](size_t index) { results[index] = read_chunk(chunks[index]); });
+    return results;
+  }
 }
 
 }  // namespace exactsplit
