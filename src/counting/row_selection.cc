@@ -106,9 +106,14 @@ void RowSelection::read_bins(const BinColumnView& column, const BinConsumer& con
     }
     return;
   }
-  alignas(64) std::array<uint16_t, kChunkRowCount + kPaddingCount> selected_bins;
+  // Each call of `consume` has a fixed cost, so it gets the selected bins of several chunks.
+  alignas(64) std::array<uint16_t, 2 * kChunkRowCount + kPaddingCount> buffer;
+  size_t count = 0;
   for (size_t row = 0; row < row_count_; row += kChunkRowCount) {
-    consume(select_values(row, column.read_chunk(row, bins), selected_bins.data()));
+    const std::span<const uint16_t> selected = select_values(row, column.read_chunk(row, bins), &buffer[count]);
+    const uint16_t* const first = selected.data() - count;
+    count += selected.size();
+    if (count >= kChunkRowCount || row + kChunkRowCount >= row_count_) consume({first, std::exchange(count, 0)});
   }
 }
 
