@@ -76,6 +76,7 @@ size_t ActivityRecorder::begin_task(TaskLabel label) {
   advance_time();
   --queued_task_count_;
   const size_t lane_index = std::ranges::find_if(lanes_, [](const Lane& lane) { return !lane.task; }) - lanes_.begin();
+  if (lane_index == lanes_.size()) lanes_.push_back({std::nullopt, timeline_.end_time, wait_seconds_});
   record_waits(lane_index);
   lanes_[lane_index].task = label;
   return lane_index;

@@ -24,7 +24,7 @@ class ActivityRecorder {
   void set_wait_reason(std::optional<Activity> reason);
 
   void record_submission();
-  // Returns the task's lane. At most `thread_count` tasks may run at once.
+  // Returns the task's lane. Adds a lane if all are busy, as when the tasks of a job's earlier host still run.
   size_t begin_task(TaskLabel label);
   // The task's waits appear at its beginning.
   void end_task(size_t lane_index, double input_wait_seconds, double suspended_seconds);

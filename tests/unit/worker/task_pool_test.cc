@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <latch>
+#include <set>
 
 #include "common/error.h"
 #include "unit/wait_until.h"
@@ -56,6 +57,26 @@ TEST(TaskPoolTest, SuspendsARunningTaskForASmallJobButOnlyForABoundedTime) {
     checked.set_value();
   });
   checked.get_future().wait();
+}
+
+// A job has two queues while a task of its earlier host on this worker still runs.
+TEST(TaskPoolTest, RecordsConcurrentTasksOfTwoQueuesOfOneJob) {
+  const auto recorder = std::make_shared<ActivityRecorder>(1);
+  std::latch started(2);
+  {
+    TaskPool pool(1);
+    TaskQueue earlier_queue(pool, recorder);
+    TaskQueue later_queue(pool, recorder);
+    pool.replace_small_job_threads(std::make_shared<int>());
+    earlier_queue.set_size(1, true);
+    earlier_queue.submit_task(0, [&] { started.arrive_and_wait(); }, {Activity::kCount, 0});
+    later_queue.submit_task(0, [&] { started.arrive_and_wait(); }, {Activity::kCount, 1});
+    started.wait();
+  }
+  const Timeline timeline = recorder->get_timeline();
+  std::set<uint16_t> lane_indices;
+  for (const auto& span : timeline.spans) lane_indices.insert(span.lane_index);
+  EXPECT_THAT(lane_indices, testing::ElementsAre(0, 1));
 }
 
 TEST(TaskPoolTest, GivesALargeJobHalfOfTheThreadBesideManySmallJobs) {
