@@ -46,8 +46,8 @@ Seconds measure_undisturbed_step(const SimulationOptions& options) {
 // Drains the worker, and starts another when it has left the job.
 void restart_gracefully(SimulatedCluster& cluster, size_t machine) {
   cluster.workers[machine]->drain_worker();
-  // Within the least duration of an epoch and the handover, which is less than any timeout.
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.workers[machine]->get_participant() == nullptr; }, 2));
+  // Well within any timeout.
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.workers[machine]->get_participant() == nullptr; }, 1));
   cluster.crash_machine(machine, /*is_silent=*/false);
   cluster.start_machine(machine);
 }
@@ -55,6 +55,31 @@ void restart_gracefully(SimulatedCluster& cluster, size_t machine) {
 const wire::Member& get_member(const SimulatedCluster& cluster, size_t machine) {
   const PlanPointer plan = cluster.get_latest_plan();
   return plan->get_member(plan->find_slot(cluster.workers[machine]->identity.incarnation).value());
+}
+
+// Returns the size of the last plan.
+size_t check_rolling_restart(const SimulationOptions& options) {
+  SimulatedCluster cluster(options);
+  const Seconds duration = measure_second_step(cluster, [&] {
+    for (size_t machine = 0; machine < 12; ++machine) {
+      cluster.run_until_outcome(0.5);
+      restart_gracefully(cluster, machine);
+    }
+  });
+  EXPECT_LT(duration, 1.5 * measure_undisturbed_step(options));
+  EXPECT_EQ(cluster.missing_state_count, 0);
+  EXPECT_EQ(cluster.get_latest_plan()->get_content().evictions_size(), 0);
+  EXPECT_LE(cluster.store.plans.size(), 14);
+  return cluster.get_latest_plan()->get_member_count();
+}
+
+// The step ends before the last worker has waited long enough to join.
+TEST(JoinTest, KeepsAllShardStateThroughARollingRestartThatFillsAStep) {
+  EXPECT_GE(check_rolling_restart(create_options(12)), 11);
+}
+
+TEST(JoinTest, RegainsAllMembersAfterARollingRestartWithinAStep) {
+  EXPECT_EQ(check_rolling_restart(create_options(12, 400)), 12);
 }
 
 // The parameter is the team size.
@@ -66,18 +91,7 @@ TEST_P(TeamJoinTest, KeepsAllShardStateThroughARollingRestartWithinAStep) {
   SimulationOptions options = create_options(12, 400, GetParam());
   options.tile_seconds /= 2;
   options.merge_seconds /= 2;
-  SimulatedCluster cluster(options);
-  const Seconds duration = measure_second_step(cluster, [&] {
-    for (size_t machine = 0; machine < 12; ++machine) {
-      cluster.run_until_outcome(0.5);
-      restart_gracefully(cluster, machine);
-    }
-  });
-  EXPECT_LT(duration, 1.5 * measure_undisturbed_step(cluster.options));
-  EXPECT_EQ(cluster.missing_state_count, 0);
-  EXPECT_GE(cluster.get_latest_plan()->get_member_count(), 11);
-  EXPECT_EQ(cluster.get_latest_plan()->get_content().evictions_size(), 0);
-  EXPECT_LE(cluster.store.plans.size(), 14);
+  EXPECT_GE(check_rolling_restart(options), 11);
 }
 
 TEST_P(TeamJoinTest, UsesWorkersThatStartWithinAStep) {

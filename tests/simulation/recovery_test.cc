@@ -105,12 +105,12 @@ TEST(RecoveryTest, MovesTheRowsOfAWorkerThatIsTenTimesSlower) {
   EXPECT_EQ(cluster->get_latest_plan()->get_member_count(), 25);
 }
 
-TEST(RecoveryTest, AddsARestartedWorker) {
+TEST(RecoveryTest, AddsARestartedWorkerWithinTheStep) {
   const auto cluster = start_job(16);
   cluster->crash_machine(0, /*is_silent=*/false);
   cluster->start_machine(0);
   ASSERT_TRUE(cluster->run_until([&] { return get_row_share(*cluster, 0) > 0; }, 60));
-  EXPECT_LE(cluster->decision_count, 3);
+  EXPECT_EQ(cluster->decision_count, 1);
   EXPECT_NEAR(get_row_share(*cluster, 0), 1.0 / 16, 1e-6);
 }
 
