@@ -2,7 +2,8 @@
 """Checks a running cluster against docs/guarantees.md while faults are injected from outside.
 
 Run `prepare` once, `record` any number of times, `audit` after the last fault, and `check`. All but `prepare` need only
-the standard library. Keep the history on one machine, in a directory that the faults do not affect.
+the standard library, and curl to change files on S3.
+Keep the history on one machine, in a directory that the faults do not affect.
 """
 
 import argparse
@@ -16,15 +17,22 @@ from promise_check.checker import find_violations, summarize_history
 from promise_check.client import RecordingClient
 from promise_check.history import HistoryWriter, read_events
 from promise_check.load import LoadGenerator, audit_jobs
-from promise_check.workload import load_cases
+from promise_check.revisions import ChangingInput
+from promise_check.workload import create_team_cases, load_cases
+
+REVISION_DIRECTORY_NAME = "revisions"
 
 
 def run_preparation(options):
     tests_directory = Path(__file__).resolve().parents[1]
     sys.path += [str(tests_directory), str(tests_directory / "integration")]
-    from promise_check.preparation import prepare_workload  # Imports NumPy and pyarrow.
+    # These import NumPy and pyarrow.
+    from promise_check.preparation import prepare_workload
+    from promise_check.revision_preparation import prepare_revisions
 
     prepare_workload(options.directory, options.long_rows)
+    if options.revisions:
+        prepare_revisions(options.directory / REVISION_DIRECTORY_NAME)
 
 
 def create_client(options):
@@ -35,9 +43,15 @@ def create_client(options):
 def run_recording(options):
     client = create_client(options)
     cases = load_cases(options.workload, is_local=not options.shared_mount)
-    selected_cases = [cases[name] for name in options.cases or cases]
+    cases = {name: cases[name] for name in options.cases or cases}
+    if options.teams:
+        cases |= create_team_cases(cases)
+    max_worker_count = options.max_workers or len(client.addresses)
     with LoadGenerator(client, options.seed) as load:
-        load.start_submitters(options.submitters, selected_cases, options.max_workers or len(client.addresses))
+        load.start_submitters(options.submitters, cases.values(), max_worker_count)
+        for parent in options.changing_inputs:
+            changing_input = ChangingInput(options.workload / REVISION_DIRECTORY_NAME, parent)
+            load.start_changing_submitter(changing_input, max_worker_count)
         load.start_readers(options.readers)
         time.sleep(options.seconds)
         if options.exit_on_result:
@@ -72,6 +86,7 @@ def parse_arguments():
     prepare = commands.add_parser("prepare", help="write input files, jobs and expected results")
     prepare.add_argument("directory", type=Path)
     prepare.add_argument("--long-rows", type=int, default=50_000_000, help="row count of the case synthetic_long")
+    prepare.add_argument("--revisions", action="store_true", help="also write the files for --changing-inputs")
     prepare.set_defaults(action=run_preparation)
 
     record = commands.add_parser("record", parents=[client], help="submit, cancel and read jobs")
@@ -80,6 +95,13 @@ def parse_arguments():
     record.add_argument("--seconds", type=float, required=True)
     record.add_argument("--exit-on-result", action="store_true", help="after --seconds, exit at the next saved result")
     record.add_argument("--cases", nargs="+", help="names in the workload's cases.json. Default: all")
+    record.add_argument("--teams", action="store_true", help="also submit each case with several values of team_size")
+    record.add_argument(
+        "--changing-inputs",
+        nargs="+",
+        default=[],
+        help="shared directories or s3:// prefixes. One more submitter for each changes files there between its jobs",
+    )
     record.add_argument("--submitters", type=int, default=4)
     record.add_argument("--readers", type=int, default=4)
     record.add_argument("--max-workers", type=int, help="greatest worker_count of a job. Default: that of --cluster")

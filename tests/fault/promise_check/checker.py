@@ -8,6 +8,7 @@ from promise_check.history import FINAL_STATES, get_state, is_acknowledgment
 
 RESULT_STATUSES = {"succeeded": 200, "refused": 400, "cancelled": 500, "failed": 500}
 EXPECTED_STATUSES = {"submit": {200, 201}, "submit_conflict": {400}, "result": set(RESULT_STATUSES.values())}
+PLAN_REASONS = ("joined", "drains", "is slow")
 
 
 @dataclass(frozen=True)
@@ -199,7 +200,13 @@ def find_violations(events):
 def summarize_reports(jobs):
     """Counts the jobs that used each mechanism. A report covers only what its job's last root observed."""
     job_counts = Counter()
-    for report in (report for job in jobs for report in job.list_reports()[:1]):
+    for job in filter(JobHistory.list_reports, jobs):
+        report = job.list_reports()[0]
+        parameters = job.expected["submission"].get("parameters", {})
+        job_counts["teams"] += parameters.get("team_size", 1) > 1 and report["worker_count"] > 1
+        job_counts["changed_files"] += job.expected["case"].startswith("revision_")
+        for keyword in PLAN_REASONS:
+            job_counts[keyword] += any(keyword in plan["reason"] for plan in report["plans"] if plan["epoch"] > 1)
         job_counts["new_epoch"] += report["epochs"] > 1
         job_counts["stolen_tasks"] += any(worker["stolen_task_seconds"] > 0 for worker in report["workers"])
         has_guess = any(phase["name"] == "guess" for phase in report["phases"])

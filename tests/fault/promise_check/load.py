@@ -51,6 +51,16 @@ class LoadGenerator(contextlib.AbstractContextManager):
         pinned_cases = [self.client.pin_inventory(case) if case.is_local() else case for case in cases]
         self.start_threads(thread_count, self.run_job, pinned_cases, max_worker_count)
 
+    def start_changing_submitter(self, changing_input, max_worker_count):
+        self.start_threads(1, self.run_job_on_next_revision, changing_input, max_worker_count)
+
+    def run_job_on_next_revision(self, generator, changing_input, max_worker_count):
+        case = changing_input.write_next_revision(generator)
+        response = self.run_job(
+            generator, [self.client.pin_inventory(case) if case.is_local() else case], max_worker_count
+        )
+        changing_input.has_manifest |= get_state(response) == "succeeded"
+
     def read_job(self, generator):
         if self.jobs:
             job = generator.choice(self.jobs[-RECENT_JOB_COUNT:] if generator.random() < 0.8 else self.jobs)
@@ -58,10 +68,11 @@ class LoadGenerator(contextlib.AbstractContextManager):
         self.stop_event.wait(READ_INTERVAL)
 
     def run_job(self, generator, cases, max_worker_count):
+        """Returns the last response with the job's status, or {} if the submission is refused."""
         job = self.client.create_job(generator.choice(cases), generator.randint(0, max_worker_count))
         self.client.submit_job(job)
         if not job.job_id:
-            return
+            return {}
         self.jobs.append(job)
         self.send_optional_request(generator, job)
         response = self.client.retry_request(
@@ -72,6 +83,7 @@ class LoadGenerator(contextlib.AbstractContextManager):
             if get_state(response) == "succeeded":
                 self.success_event.set()
             self.client.send_request("result", job)
+        return response
 
     def send_optional_request(self, generator, job):
         match generator.choices(["submit", "submit_conflict", "cancel", None], weights=[10, 5, 10, 75])[0]:

@@ -4,6 +4,7 @@ import json
 from dataclasses import dataclass, field, replace
 
 INDEX_NAME = "cases.json"
+TEAM_SIZES = (2, 3, 8)
 
 
 @dataclass(frozen=True)
@@ -33,3 +34,13 @@ def load_cases(directory, is_local=False):
         paths = [path if "://" in path else prefix + path for path in members["job"]["input"]["paths"]]
         cases[name] = Case(name, **members).replace_input(paths=paths)
     return cases
+
+
+def create_team_cases(cases):
+    """Returns a copy of each case for each of TEAM_SIZES, by name."""
+    copies = (
+        replace(case, name=f"{name}_in_teams_of_{size}", parameters=(case.parameters or {}) | {"team_size": size})
+        for name, case in cases.items()
+        for size in TEAM_SIZES
+    )
+    return {case.name: case for case in copies}
