@@ -15,13 +15,6 @@ size_t count_histograms(ByteView partial) {
   return histogram_count;
 }
 
-std::vector<HistogramTile> plan_step_tiles(const HistogramStepInput& input) {
-  TilePlanInput plan_input = create_tile_plan_input(input.source);
-  plan_input.reads_cached_bins =
-      input.phase.starts_with("level") && input.phase != "level 0" && input.source.caches_bins(Reuse::kExpected);
-  return plan_tiles(plan_input, input.columns, input.node_sets);
-}
-
 }  // namespace
 
 std::span<const ByteView> HistogramReader::read_histograms() {
@@ -35,7 +28,7 @@ HistogramStep::HistogramStep(HistogramStepInput input)
     : context_(input.source.get_context()),
       input_(std::move(input)),
       max_bin_count_(find_max_bin_count(input_.columns)),
-      tiles_(plan_step_tiles(input_)),
+      tiles_(plan_tiles(create_tile_plan_input(input_.source), input_.columns, input_.node_sets)),
       layout_(create_layout()),
       counter_(input_.source) {}
 

@@ -33,11 +33,6 @@ struct NodeSetBatch {
   NodeSetSize size;
 };
 
-bool do_bins_exceed_cache(const TilePlanInput& input, uint64_t column_count) {
-  const uint64_t worker_row_count = input.input_row_count / input.cluster.worker_count;
-  return worker_row_count * column_count * sizeof(uint16_t) > input.cluster.cache_bytes;
-}
-
 TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
   const uint64_t column_count = columns.size();
   const ClusterShape& cluster = input.cluster;
@@ -56,8 +51,8 @@ TileLimits choose_limits(const TilePlanInput& input, ColumnSpan columns) {
   const uint64_t partial_bytes =
       std::clamp(worker_row_count / kRowsPerPartialByte, min_partial_bytes, max_partial_bytes);
   // Each batch of nodes reads a column again, and from disk if the bins exceed the cache.
-  const uint64_t max_batch_bytes =
-      do_bins_exceed_cache(input, column_count) ? max_partial_bytes : cluster.credit_bytes / 16;
+  const bool bins_exceed_cache = worker_row_count * column_count * sizeof(uint16_t) > cluster.cache_bytes;
+  const uint64_t max_batch_bytes = bins_exceed_cache ? max_partial_bytes : cluster.credit_bytes / 16;
   // Few bins are scored so quickly that they need not be spread over all owners.
   const bool has_few_bins = std::ranges::all_of(
       columns, [](const ManifestColumn* column) { return column->edges.size() < HistogramShape::kStrideMultiple; });
@@ -112,14 +107,6 @@ void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_
   });
 }
 
-// The first pass leaves its first groups in memory and spills the others. In the order of their Fibonacci hashes, the
-// former are spread evenly among the latter, so the disk reads while they are counted (journal/bin-overflow.md).
-void spread_spilled_groups(std::vector<HistogramTile>& tiles) {
-  constexpr uint32_t kGoldenRatioMultiplier = 0x9E3779B9;
-  std::ranges::stable_sort(tiles, {},
-                           [](const HistogramTile& tile) { return tile.layout.group_index * kGoldenRatioMultiplier; });
-}
-
 }  // namespace
 
 TilePlanInput create_tile_plan_input(const BinSource& source) {
@@ -151,12 +138,7 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan col
       }
     }
   }
-  if (input.keeps_column_order) return tiles;
-  if (input.reads_cached_bins && do_bins_exceed_cache(input, columns.size())) {
-    spread_spilled_groups(tiles);
-  } else {
-    interleave_groups(tiles, limits.group_column_count);
-  }
+  if (!input.keeps_column_order) interleave_groups(tiles, limits.group_column_count);
   return tiles;
 }
 

@@ -30,7 +30,6 @@ struct TilePlanInput {
   uint64_t input_row_count = 0;
   uint32_t class_count = 0;
   bool keeps_column_order = false;  // Lets the reads of adjacent columns merge within little memory.
-  bool reads_cached_bins = false;   // An earlier pass of the job has cached the columns, in their order.
 };
 
 TilePlanInput create_tile_plan_input(const BinSource& source);

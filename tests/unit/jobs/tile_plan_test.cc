@@ -52,17 +52,6 @@ TEST_F(TilePlanTest, ReadsEachColumnOnceWithManyClasses) {
   EXPECT_EQ(plan_level(100, 16).size(), 100U);
 }
 
-TEST_F(TilePlanTest, AlternatesBetweenGroupsInMemoryAndSpilledGroups) {
-  constexpr uint32_t kInMemoryColumnCount = 300;
-  input_.reads_cached_bins = true;
-  const std::vector<HistogramTile> tiles = plan_level(1000, 1);
-  ASSERT_EQ(tiles.size(), 250U);
-  const auto is_in_memory = [](const HistogramTile& tile) { return tile.columns.end <= kInMemoryColumnCount; };
-  for (size_t first = 0; first < tiles.size(); first += 10) {
-    EXPECT_NEAR(std::ranges::count_if(std::span(tiles).subspan(first, 10), is_in_memory), 3, 2);
-  }
-}
-
 TEST_F(TilePlanTest, UsesOneTileWhenShardStateExceedsCache) {
   input_.input_row_count = 5'000'000'000;
   EXPECT_EQ(plan_level(3, 4).size(), 1U);
