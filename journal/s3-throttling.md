@@ -37,6 +37,9 @@ instead of 1,313 on 8, for twice the bytes. So jobs on S3 form none.
 
 ## Not gained
 
+On an idle machine the unthrottled large job takes 1.40 to 1.51 times the local time under `euclidean`, and 1.66 to 1.82 under the
+default criterion, whose tree has one leaf. The target is 1.5, and 0.3.0 had 1.40 to 1.48 and 1.56 to 1.66 with less load beside it.
+
 - Without throttling, the large job needs about 2 core-seconds more than from memory: 0.4 s in the kernel, 0.35 s for libcurl's
   copy, 0.5 s for decoding bytes that have left the CPU's cache, and the rest in the SDK and libcurl. Seven
   sequential round trips precede counting, and take 0.6 s.
