@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/range_set.h"
 
 namespace exactsplit {
 
@@ -33,6 +34,9 @@ struct StepLayout {
   uint32_t team_size = 1;
   // The time to prepare another member's shard and to return its state, in units of counting one tile of that shard.
   double shard_setup_cost = 4;
+  // The tasks of these last tiles before the one that reads shard state build none. Each shard's member builds it for
+  // them (Step::rebuild_shard_state), so that the state of the earlier tiles can travel while these are counted.
+  Range stateless_tiles;
 };
 
 struct TileTask {

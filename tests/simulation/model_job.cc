@@ -32,6 +32,9 @@ PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
   for (uint32_t index = 0; index < tile_count; ++index)
     step.layout.tiles.push_back({index % group_count, kPartialBytes});
   if (tile_count != 0) step.layout.tiles.back().reads_shard_state = decisions.size() % 2 == 1;
+  if (tile_count != 0 && step.layout.tiles.back().reads_shard_state) {
+    step.layout.stateless_tiles = {tile_count - 1 - (tile_count - 1) * stateless_percent / 100, tile_count - 1};
+  }
   step.layout.team_size = team_size;
   step.layout.shard_setup_cost = shard_setup_cost;
   return step;

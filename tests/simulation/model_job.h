@@ -17,6 +17,7 @@ struct ModelJob {
   uint32_t group_count = 0;
   uint32_t team_size = 1;
   double shard_setup_cost = 0;
+  uint32_t stateless_percent = 0;  // Of the tiles of a step that uses shard state.
   // The estimate of an encoded sum's size. Actual sizes vary around it.
   static constexpr uint64_t kPartialBytes = 12;
   static constexpr uint64_t kMaxPartialBytes = 15;

@@ -202,6 +202,28 @@ TEST(TeamTest, ToleratesAVerySlowOrPausedMember) {
   }
 }
 
+TEST(TeamTest, ExchangesShardStateWhileStatelessTilesAreCounted) {
+  SimulationOptions options = create_pass_options(/*team_size=*/4);
+  options.job.stateless_percent = 25;
+  SimulatedCluster cluster(options);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.finalized_tile_count >= 1950; }, 400));
+  // Each member has three teammates, except in the last team of the grid row.
+  const size_t state_count = cluster.message_counts[wire::Message::kShardState];
+  EXPECT_GE(state_count, 21 * 3 * options.shards_per_machine / 2);
+  measure_job(cluster);
+  EXPECT_EQ(cluster.message_counts[wire::Message::kShardState], state_count);
+  expect_one_epoch_with_all_state(cluster);
+}
+
+TEST(TeamTest, RecomputesLittleShardStateWithStatelessTilesAndChangingSpeeds) {
+  SimulationOptions options = create_pass_options(/*team_size=*/4);
+  options.job.stateless_percent = 25;
+  SimulatedCluster cluster(options);
+  alternate_speeds(cluster);
+  EXPECT_LT(measure_lost_time(cluster), 6);
+  EXPECT_LT(cluster.missing_state_count, 25 * options.shards_per_machine * options.job.max_tile_count / 100);
+}
+
 TEST(TeamTest, SendsOneSumAndOneCreditForEachTeamAndTile) {
   SimulatedCluster cluster(create_options(24, /*team_size=*/4));
   measure_job(cluster);

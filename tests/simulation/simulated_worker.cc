@@ -192,7 +192,8 @@ void SimulatedWorker::perform_action(const ComputeTile& action) {
     const bool is_new = prepared_shards_.insert(shard).second;
     cluster_.prepared_shard_count += is_new ? 1 : 0;
     seconds += draw_task_time(shard, is_new ? 1 + cluster_.options.job.shard_setup_cost / 2 : 1);
-    shard_states_.add_tiles(shard, RangeSet({result.tile_index, result.tile_index + 1}));
+    shard_states_.add_tiles(shard, RangeSet({result.tile_index, result.tile_index + 1})
+                                       .compute_difference(RangeSet(layouts_.at(step_index_).stateless_tiles)));
     result.partials.push_back(ModelJob::compute_partial(state_, action.task, shard));
     if (tiles[result.tile_index].reads_shard_state) {
       const uint64_t missing_count = shard_states_.count_missing_tiles(shard, tiles.size());

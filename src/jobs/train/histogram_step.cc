@@ -50,11 +50,12 @@ std::unique_ptr<PartialBuilder> HistogramStep::create_builder(const TileTask& ta
   const ColumnSpan columns = get_columns(task);
   // The tiles in between are already running on other threads.
   const auto next_tile_index = static_cast<uint32_t>(task.tile_index + context_.task_runner->get_thread_count());
+  const bool is_stateless = RangeSet(layout_.stateless_tiles).contains(task.tile_index);
   return counter_.create_builder(columns,
                                  next_tile_index < tiles_.size() ? get_columns({next_tile_index}) : ColumnSpan(),
                                  {input_.tree, list_counted_nodes(task), max_bin_count_,
                                   columns.size() < input_.columns.size(), input_.reuse, layout_.team_size},
-                                 input_.create_observer);
+                                 is_stateless ? ObserverFactory() : input_.create_observer);
 }
 
 ColumnReads HistogramStep::list_reads(uint32_t tile_index, RowRange shard) const {

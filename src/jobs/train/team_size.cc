@@ -22,6 +22,11 @@ constexpr double kNetworkByteTime = 16;    // To send and receive one byte.
 constexpr double kTableByteTime = 14;      // To encode, send and merge one byte of estimate_encoded_size.
 constexpr uint32_t kClassColumnCount = 2;  // The treatment and the label.
 
+// Elapsed nanoseconds for a byte of row sums, while all members send theirs.
+constexpr double kExchangeByteDelay = 24;
+// The columns of stateless tiles are read twice.
+constexpr double kMaxStatelessShare = 0.25;
+
 constexpr uint32_t kMaxTeamSize = 8;
 // Teams must save this part of the step's time, because a lost member also costs its teammates' row sums.
 constexpr double kMinSaving = 0.15;
@@ -110,6 +115,12 @@ void choose_team_size(const TeamInput& input, ColumnSpan columns, std::span<cons
   layout.team_size = input.forced_team_size.value_or(layout.team_size);
   layout.shard_setup_cost =
       setup_time / estimate_tile_time(layout.team_size) * static_cast<double>(layout.tiles.size());
+  if (!input.has_row_sums) return;
+  const double exchange_time = (layout.team_size - 1) * row_count * sizeof(uint64_t) * kExchangeByteDelay;
+  const double step_time = estimate_tile_time(layout.team_size) / input.cluster.thread_count;
+  const auto stateless_count = static_cast<uint64_t>(std::min(kMaxStatelessShare, exchange_time / step_time) *
+                                                     static_cast<double>(layout.tiles.size()));
+  layout.stateless_tiles = {layout.tiles.size() - stateless_count, layout.tiles.size()};
 }
 
 }  // namespace exactsplit

@@ -23,8 +23,8 @@ struct TeamInput {
 // `is_pass` means that the step counts all features, and so obeys the job's parameter `team_size`.
 TeamInput create_team_input(const BinSource& source, const Tree& tree, Reuse reuse, bool is_pass, bool has_row_sums);
 
-// Sets team_size and shard_setup_cost. A team of g members builds and sends one table instead of g, and each member
-// prepares g times the rows (journal/teams.md).
+// Sets team_size, shard_setup_cost and stateless_tiles. A team of g members builds and sends one table instead of g,
+// and each member prepares g times the rows (journal/teams.md).
 void choose_team_size(const TeamInput& input, ColumnSpan columns, std::span<const NodeSetSize> node_sets,
                       StepLayout& layout);
 

@@ -66,7 +66,7 @@ void ShardStateExchange::handle_request(RowRange shard) {
 
 void ShardStateExchange::start_exports(const TileTasks& tasks) {
   std::erase_if(due_shards_, [&](RowRange shard) {
-    if (tasks.is_counting(shard)) return false;
+    if (tasks.is_building_state(shard)) return false;
     ++export_count_;
     schedule_.actions.emplace_back(ExportShardState{schedule_.token, shard});
     return true;

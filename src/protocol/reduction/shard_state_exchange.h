@@ -9,8 +9,9 @@
 namespace exactsplit {
 
 // Returns the state that tasks build for a shard to the shard's member, in a step whose last tile reads it. A holder
-// announces each shard when it first counts it, and the member requests a few states at a time once its team has no
-// stealable task left. A state that is lost or late costs only time. Not thread-safe.
+// announces each shard when it first counts it, and the member requests a few states at a time once it has reached the
+// stateless tiles, or its team has no stealable task left. A state that is lost or late costs only time. Not
+// thread-safe.
 class ShardStateExchange {
  public:
   // The arguments must outlive this object. `held_shards` lists the other members' shards of which this member holds
@@ -29,7 +30,7 @@ class ShardStateExchange {
 
   // Exports the requested states that no task of `tasks` adds to. No stolen task may be on its way.
   void start_exports(const TileTasks& tasks);
-  // Call it only when the team has no stealable task left.
+  // Call it only when the team's tasks that build state have all but ended.
   void request_states();
   // True if every announced state of this member's shards was imported.
   [[nodiscard]] bool is_complete() const { return unrequested_.empty() && requested_.empty() && import_count_ == 0; }

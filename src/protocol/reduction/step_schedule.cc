@@ -19,6 +19,7 @@ StepSchedule::StepSchedule(StepToken step_token, const StepLayout& layout, const
       team(links.get_plan(), links.get_slot(), layout.team_size),
       shard_setup_cost(layout.shard_setup_cost) {
   const RangeSet finished_tiles = decode_range_set(start.finished_tiles());
+  stateless_tiles = RangeSet(layout.stateless_tiles).compute_difference(finished_tiles);
   const auto retained = start.retained_groups().find(token.step_index - 1);
   const RangeSet retained_groups =
       retained == start.retained_groups().end() ? RangeSet() : decode_range_set(retained->second);
@@ -35,6 +36,10 @@ std::optional<size_t> StepSchedule::find_position(uint32_t tile_index) const {
   const auto tile = std::ranges::lower_bound(tiles, tile_index, {}, get_index);
   if (tile == tiles.end() || get_index(*tile) != tile_index) return std::nullopt;
   return tile - tiles.begin();
+}
+
+bool StepSchedule::is_stateless(size_t position) const {
+  return position < tiles.size() && stateless_tiles.contains(tiles[position].task.tile_index);
 }
 
 const TreeLinks& StepSchedule::get_links(size_t position) const {

@@ -43,6 +43,10 @@ TileTasks::TileTasks(const StepSchedule& schedule, std::function<void(std::span<
     queue_.push_back(std::move(task));
   }
   schedule.actions.emplace_back(std::move(announcement));
+  if (schedule.stateless_tiles.empty()) return;
+  for (const RowRange shard : schedule.resources.shards) {
+    schedule.actions.emplace_back(RebuildShardState{schedule.token, shard, schedule.stateless_tiles});
+  }
 }
 
 size_t TileTasks::get_next_position() const { return queue_.empty() ? schedule_.tiles.size() : queue_[0].position; }
@@ -58,6 +62,11 @@ bool TileTasks::is_stealable(const CountingTask& task) const {
 
 bool TileTasks::has_stealable_task() const {
   return std::ranges::any_of(queue_, [this](const CountingTask& task) { return is_stealable(task); });
+}
+
+bool TileTasks::is_building_state(RowRange shard) const {
+  return building_shards_.contains(shard) ||
+         (!queue_.empty() && queue_[0].rows.contains(shard.begin) && !schedule_.is_stateless(queue_[0].position));
 }
 
 bool TileTasks::has_free_capacity() const {
@@ -100,7 +109,10 @@ void TileTasks::start_task(const CountingTask& task, std::span<const RowRange> s
   running_shards_.insert(action.shards.begin(), action.shards.end());
   charged_bytes_ += estimate_result_size(task.position);
   running_positions_.insert(task.position);
-  handle_start_(action.shards);
+  if (!schedule_.is_stateless(task.position)) {
+    building_shards_.insert(action.shards.begin(), action.shards.end());
+    handle_start_(action.shards);
+  }
   schedule_.actions.emplace_back(std::move(action));
 }
 
@@ -114,11 +126,12 @@ void TileTasks::remove_tasks(std::span<const CountingTask> tasks) {
 
 PartialSums TileTasks::finish_task(TileComputed result) {
   PartialSums sums{.partials = std::move(result.partials)};
+  const size_t position = *schedule_.find_position(result.tile_index);
   for (const RowRange shard : result.shards) {
     sums.rows.insert(shard);
     running_shards_.extract(shard);
+    if (!schedule_.is_stateless(position)) building_shards_.extract(shard);
   }
-  const size_t position = *schedule_.find_position(result.tile_index);
   running_row_count_ -= sums.rows.size();
   charged_bytes_ -= estimate_result_size(position);
   running_positions_.extract(position);

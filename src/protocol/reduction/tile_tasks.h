@@ -24,7 +24,7 @@ std::vector<RowRange> select_shards(std::span<const RowRange> shards, const Rang
 // window. Not thread-safe.
 class TileTasks {
  public:
-  // `schedule` must outlive this object. `handle_start` gets the shards of each started task.
+  // `schedule` must outlive this object. `handle_start` gets the shards of each started task that is not stateless.
   TileTasks(const StepSchedule& schedule, std::function<void(std::span<const RowRange>)> handle_start);
 
   // Of the team.
@@ -38,7 +38,8 @@ class TileTasks {
   [[nodiscard]] bool is_stealable(const CountingTask& task) const;
   [[nodiscard]] bool has_stealable_task() const;
   [[nodiscard]] bool has_running_task() const { return !running_positions_.empty(); }
-  [[nodiscard]] bool is_counting(RowRange shard) const { return running_shards_.contains(shard); }
+  // True if a running or queued task adds to the state of another member's `shard`.
+  [[nodiscard]] bool is_building_state(RowRange shard) const;
   // True if the threads need another task.
   [[nodiscard]] bool has_free_capacity() const;
   // True if the first queued task waits for credit.
@@ -77,7 +78,8 @@ class TileTasks {
   std::multiset<size_t> running_positions_;
   uint64_t running_row_count_ = 0;
   std::multiset<RowRange> running_shards_;
-  Seconds seconds_since_completion_ = 0;  // In which a task was running.
+  std::multiset<RowRange> building_shards_;  // Those of the tasks that are not stateless.
+  Seconds seconds_since_completion_ = 0;     // In which a task was running.
   // Exponentially decaying sums over the finished tasks.
   double recent_row_count_ = 0;
   Seconds recent_seconds_ = 0;

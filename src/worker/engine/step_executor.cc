@@ -17,6 +17,20 @@ constexpr size_t kLocalMergeCount = 8;
 
 std::vector<ByteView> list_views(const std::vector<Bytes>& partials) { return {partials.begin(), partials.end()}; }
 
+struct TaskTimes {
+  double seconds = 0;  // Without the time that is lent to small jobs, which is no sign of a slow member.
+  double input_wait_seconds = 0;
+};
+
+// Returns the calling thread's times since its previous call.
+TaskTimes take_task_times() {
+  thread_local const Stopwatch stopwatch;
+  thread_local TaskTimes totals;
+  const TaskTimes previous = std::exchange(
+      totals, {stopwatch.get_seconds() - Preemptor::suspended_seconds, InputWaitScope::get_thread_seconds()});
+  return {totals.seconds - previous.seconds, totals.input_wait_seconds - previous.input_wait_seconds};
+}
+
 }  // namespace
 
 struct StepExecutor::TileAccumulator {
@@ -52,21 +66,22 @@ std::function<void()> StepExecutor::guard_task(typename Lock::mutex_type& mutex,
 void StepExecutor::submit_task(Activity activity, StepToken token, const TileTask& task, RowRange shard,
                                std::function<void()> work, TaskRank rank) {
   auto timed_work = [this, work = std::move(work)] {
-    // Time that is lent to small jobs is no sign of a slow member.
-    const double initial_suspended_seconds = Preemptor::suspended_seconds;
-    const Stopwatch stopwatch;
-    const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
+    take_task_times();
     work();
-    const uint32_t thread_count = resources_.memory_budget.get_thread_count();
-    task_seconds_ +=
-        (stopwatch.get_seconds() + initial_suspended_seconds - Preemptor::suspended_seconds) / thread_count;
-    input_wait_seconds_ += (InputWaitScope::get_thread_seconds() - initial_wait_seconds) / thread_count;
+    record_task_times();
   };
   // Lower tiles run first, so a tile is merged and scored while its counts are still in the CPU's cache.
   loader_->get_task_queue().submit_task(
       (uint64_t{static_cast<uint8_t>(rank)} << 32) + task.tile_index + 1,
       guard_task<std::shared_lock<std::shared_mutex>>(step_mutex_, token, shard, std::move(timed_work)),
       {activity, task.tile_index});
+}
+
+void StepExecutor::record_task_times() {
+  const TaskTimes times = take_task_times();
+  const uint32_t thread_count = resources_.memory_budget.get_thread_count();
+  task_seconds_ += times.seconds / thread_count;
+  input_wait_seconds_ += times.input_wait_seconds / thread_count;
 }
 
 void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
@@ -196,6 +211,8 @@ void StepExecutor::sum_shards(size_t first_shard_index, TileAccumulator& accumul
       return callbacks_.post_error(action.token, convert_to_error(exception), action.shards[index]);
     }
     ++shard_count;
+    // One tile may take hours, so each shard counts as progress.
+    record_task_times();
   }
   add_partial(builder->flush(), accumulator);
 

@@ -59,6 +59,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
                    TaskRank rank = TaskRank::kTile);
   // Calls `work` in any epoch, if `step_index` is prepared by then, and then posts `reply`. An error only loses state.
   void submit_handover_task(uint32_t step_index, std::function<void()> work, std::function<void(Participant&)> reply);
+  void record_task_times();
   void post_result(StepToken token, TaskResult result) const;
   // Returns the ReadPlan's task index for each shard of `action`, and skips the announced tasks that it omits.
   std::vector<uint64_t> select_planned_tasks(const ComputeTile& action, ReadPlan& read_plan);
