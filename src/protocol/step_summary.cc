@@ -14,8 +14,8 @@ float sum_seconds(std::span<const float> seconds) { return std::reduce(seconds.b
 
 wire::StepSummary summarize_step(const google::protobuf::RepeatedPtrField<wire::MemberStatistics>& statistics) {
   wire::StepSummary summary;
-  summary.mutable_mean_seconds()->Resize(kActivityNames.size(), 0);
-  summary.mutable_max_seconds()->Resize(kActivityNames.size(), 0);
+  summary.mutable_mean_seconds()->resize(kActivityNames.size(), 0);
+  summary.mutable_max_seconds()->resize(kActivityNames.size(), 0);
   float step_seconds = 0;
   for (const wire::MemberStatistics& member : statistics) {
     step_seconds = std::max(step_seconds, sum_seconds(member.step_seconds()));

@@ -134,7 +134,7 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                              wire::MemberStatistics statistics;
                              statistics.set_task_seconds(task_seconds_);
                              statistics.set_process_cpu_seconds(cpu_share * cluster_.now);
-                             statistics.mutable_step_seconds()->Resize(
+                             statistics.mutable_step_seconds()->resize(
                                  kActivityNames.size(), has_other_jobs ? static_cast<float>(cluster_.now / 2) : 0);
                              statistics.set_is_input_throttled(is_input_throttled);
                              return statistics;
