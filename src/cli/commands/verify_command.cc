@@ -37,7 +37,7 @@ nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory&
   input.erase("expected_row_count");
   input["reader_version"] = inventory.reader_version;
   nlohmann::json paths = options.input_paths;
-  if (paths.empty()) {
+  if (options.input_paths.empty()) {
     for (const InputFile& file : inventory.files) paths.push_back(file.uri);
   }
   // If the URIs would not fit into a job, the original paths are listed again.
