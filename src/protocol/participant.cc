@@ -184,6 +184,9 @@ void Participant::handle_epoch_message(ReceivedMessage received) {
       monitor_->get_pace_monitor().record_peer_pace(*sender, message.heartbeat().pace());
     }
     sequencer_->handle_message(std::move(received));
+  } else if (message.epoch() == state_.get_epoch() && state_.plan->find_slot(received.sender.incarnation)) {
+    // The store has lost the first plan of this epoch, and accepted a second one.
+    monitor_->record_failure(fmt::format("{} has another plan of this epoch", received.sender.api_address));
   } else if (message.has_heartbeat() && message.epoch() < state_.get_epoch() &&
              (message.heartbeat().needs_plan() || state_.now - epoch_start_time_ > state_.get_timeouts().failure / 2)) {
     announce_plan(received.sender);  // The sender was evicted, or the plan did not reach it.

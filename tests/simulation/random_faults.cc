@@ -57,6 +57,13 @@ void inject_random_fault(SimulatedCluster& cluster) {
   }
 }
 
+// Plans get no durability barrier, so a power loss of the store may remove the latest one.
+void lose_plans_until(SimulatedCluster& cluster, Seconds end_time) {
+  if (cluster.now > end_time) return;
+  if (!cluster.store.plans.empty()) cluster.store.plans.erase(std::prev(cluster.store.plans.end()));
+  cluster.schedule_event(cluster.draw_number(0.1), [&cluster, end_time] { lose_plans_until(cluster, end_time); });
+}
+
 }  // namespace
 
 SimulationOptions create_random_options(uint64_t seed) {
@@ -79,7 +86,7 @@ SimulationOptions create_random_options(uint64_t seed) {
   return options;
 }
 
-bool run_with_random_faults(const SimulationOptions& options) {
+bool run_with_random_faults(const SimulationOptions& options, bool loses_plans) {
   SimulatedCluster cluster(options);
   const auto machine_count = static_cast<double>(options.machine_count);
   const auto draw_probability = [&cluster](double limit) {
@@ -94,6 +101,7 @@ bool run_with_random_faults(const SimulationOptions& options) {
     cluster.schedule_event(time, [&cluster] { inject_random_fault(cluster); });
   }
   const Seconds repair_time = fault_period + 10 + kMaxFaultDuration;
+  if (loses_plans) lose_plans_until(cluster, repair_time);
   cluster.schedule_event(repair_time, [&cluster] { cluster.network = {}; });
   const auto has_left_job = [](const std::shared_ptr<SimulatedWorker>& worker) {
     return !worker || worker->get_participant() == nullptr || !worker->get_participant()->get_state().is_member();

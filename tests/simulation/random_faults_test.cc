@@ -7,9 +7,9 @@ namespace {
 
 constexpr uint64_t kSeedsPerBatch = 250;
 
-void expect_exact_completion(const SimulationOptions& options) {
+void expect_exact_completion(const SimulationOptions& options, bool loses_plans = false) {
   try {
-    EXPECT_TRUE(run_with_random_faults(options)) << "no progress with seed=" << options.seed;
+    EXPECT_TRUE(run_with_random_faults(options, loses_plans)) << "no progress with seed=" << options.seed;
   } catch (const std::exception& exception) {
     ADD_FAILURE() << exception.what() << " with seed=" << options.seed;
   }
@@ -24,6 +24,12 @@ TEST_P(SmallClusterTest, FinishesExactlyUnderRandomFaults) {
 }
 
 INSTANTIATE_TEST_SUITE_P(SeedBatches, SmallClusterTest, testing::Range<uint64_t>(0, 24));
+
+TEST(LostPlanTest, FinishesExactlyUnderRandomFaults) {
+  for (uint64_t seed = 0; seed < kSeedsPerBatch; ++seed) {
+    expect_exact_completion(create_random_options(seed), /*loses_plans=*/true);
+  }
+}
 
 using ThousandWorkerTest = testing::TestWithParam<uint64_t>;
 

@@ -53,6 +53,25 @@ TEST(RecoveryTest, KeepsTheResultsOfAFailedOwner) {
   }
 }
 
+// A power loss of the store removes one proposer's plan, so the put of another proposer succeeds too.
+TEST(RecoveryTest, FinishesWhenMembersAdoptDifferentPlansOfOneEpoch) {
+  for (const size_t machine : {1, 8}) {
+    const auto cluster = start_job(9);
+    wire::Plan content = cluster->get_latest_plan()->get_content();
+    content.set_epoch(2);
+    for (const size_t proposer : {size_t{0}, machine}) {
+      content.set_reason(std::to_string(proposer));
+      const PlanPointer plan = cluster->store.plans[2] = std::make_shared<const Plan>(content.SerializeAsString());
+      SimulatedWorker& worker = *cluster->workers[proposer];
+      const auto received = std::make_shared<ReceivedMessage>(worker.identity, wire::Message(), plan->get_bytes());
+      received->message.set_epoch(2);
+      received->message.mutable_plan_announcement();
+      worker.receive_message(received);
+    }
+    EXPECT_TRUE(cluster->run_until_outcome(400)) << "machine=" << machine;
+  }
+}
+
 TEST(RecoveryTest, NeedsOneEpochWhenATenthOfTheWorkersVanish) {
   const auto cluster = start_job(200);
   for (size_t machine = 0; machine < 200; machine += 10) cluster->crash_machine(machine, /*is_silent=*/true);
