@@ -3,6 +3,7 @@
 #include "cli/client/job_client.h"
 #include "cli/commands/commands.h"
 #include "cli/files.h"
+#include "model/json_field.h"
 
 namespace exactsplit {
 namespace {
@@ -31,7 +32,7 @@ void compute_policy(const RunOptions& options) {
   JobRequest request{.job = load_job_file(options.job_path), .request_id = options.request_id};
   // For comparisons such as those of journal/teams.md. The policy is the same.
   if (const char* parameters = std::getenv("EXACTSPLIT_PARAMETERS")) {
-    request.parameters = nlohmann::json::parse(parameters);
+    request.parameters = parse_strict_json(parameters, "EXACTSPLIT_PARAMETERS");
   }
   options.files.check_paths(list_input_paths(request.job, options.job_path));
   ClusterClient client(options.cluster);
