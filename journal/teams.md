@@ -13,7 +13,7 @@ grid row, which waits for the rows of that grid row instead of for senders. [Ste
 | Tiles are dealt out by group, and an idle or leading teammate steals | A leader that hands out tiles needs messages for each tile, and is a single slow point. A fixed deal lets reads be planned, and finds cached bins again |
 | A member that counts nothing sends nothing | Empty sums and their credits would make up (g - 1)/g of the messages |
 | Teams are runs of slots | A lost member changes no other team |
-| The shard's member requests its row sums, within its credit window | Pushed sums would arrive all at once: 160 MB at g = 4. The exchange does not overlap with counting, since any teammate may count the last tile |
+| The shard's member requests its row sums, within its credit window | Pushed sums would arrive all at once: 160 MB at g = 4. |
 | One cost model chooses g for files and generated rows | Tables fall as 1/g, routing and row sums grow as g - 1, and reading the input dilutes the gain. Cached bins belong to one member's rows, so they force g = 1 |
 
 ## 25 two-core machines
@@ -22,10 +22,26 @@ grid row, which waits for the rows of that grid row instead of for senders. [Ste
 
 In the realistic pass, all members stopped counting within 0.5 s of each other, at 25 s. The exchange of row sums then took 3.3 s: about 1.4 s
 among teammates, and the rest for the sums of a few thieves, each of which came last and over one connection. A member therefore now asks all
-holders at once instead of for four sums in all, and a thief's shards belong to different members. That gain is not measured here.
+holders at once instead of for four sums in all, and a thief's shards belong to different members.
 
-**Next bottleneck.** The exchange does not overlap with counting. It could, if each member fingerprinted the guess's candidates over its own
-rows and the pass counted those columns last. The guess's steps are too short for stealing, and wait a quarter of their time for the slowest member.
+## 300 two-core machines
+
+Realistic, 6.67M x 2,000 a worker, one run each:
+
+| | The pass | Median tasks | Mean wait for peers | Median GB sent |
+|---|---|---|---|---|
+| No teams | 36.8 | 32.4 | 4.0 | 1.14 |
+| Teams | 36.3 | 26.2 | 9.8 | 0.66 |
+| Teams that ask all holders at once, another seed | 34.2 | 25.7 | 8.3 | |
+
+Teams saved a fifth of the work and no time. The median member stopped counting at 26 s, and the row sums then took until 36 s. All
+machines sent them at once, and one thief's link carried only 40 MB/s. We had priced the exchange in CPU time, not as a burst.
+
+| Way to overlap the exchange | Estimated cost | Decision |
+|---|---|---|
+| Count the last tiles without teams | 1.9 s of tables, and thieves still have sums to return at the end | Not built |
+| Fingerprint the guess's candidates during the guess, and count them last | None, but they cover 2.5 s of a realistic pass and none of `loans` | Not built |
+| The last tiles build no row sums, and each member reads their columns again for its own rows | A third of those tiles' time, about 2 s | Chosen |
 
 ## One machine
 
@@ -37,7 +53,7 @@ Realistic 16M x 800, 4 one-thread workers on a busy machine, a forced guess, one
 | 2 | 1,381 | 150 | 407 |
 | 4 | 715 | 149 | 659 |
 
-I expected fewer CPU seconds even here. But once a member [encodes one table](counting.md) for all of its shards, the code
+I expected fewer CPU seconds even here. But once a member [encodes one table](streamed-pass.md) for all of its shards, the code
 takes only 6% of the time, and preparing the teammates' rows costs what teams save of it. Their gain is the network's cost.
 
 Jobs with cached bins form no teams. On 16 one-thread workers, medians of 7 alternating runs before and after the new reduction:

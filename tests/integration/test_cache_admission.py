@@ -1,0 +1,31 @@
+"""Bins that exceed the memory are spilled only if something will read them again."""
+
+import re
+
+import pytest
+from deployment import Deployment
+
+
+def read_spilled_bytes(worker):
+    metrics = worker.send_request("GET", "/metrics").body.decode()
+    return float(re.search(r"^\w*cache_disk_bytes (\S+)$", metrics, re.MULTILINE)[1])
+
+
+@pytest.mark.parametrize(("max_depth", "is_guessed"), [(1, False), (3, True), (3, False)])
+def test_spills_bins_only_for_a_further_pass_or_a_second_job(tmp_path, max_depth, is_guessed):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job(row_count=600_000, feature_count=100)
+        job_path = tmp_path / "loans600000/job.json"
+        manifest = deployment.read_output("manifest", "freeze", job_path, "--store", deployment.store).strip()
+        job |= {"manifest": manifest, "tree": {"criterion": "euclidean", "max_depth": max_depth}}
+        deployment.memory_limit = "160MiB"
+        worker = deployment.start_worker()
+
+        def run_job():
+            return worker.wait_for_result(worker.submit_job(job, parameters={"speculation": is_guessed}))
+
+        policy = run_job()
+        has_further_pass = max_depth > 1 and not is_guessed
+        assert (read_spilled_bytes(worker) > 0) == has_further_pass
+        assert run_job() == policy
+        assert read_spilled_bytes(worker) > 0
