@@ -15,7 +15,7 @@ candidates' tree and the job's tree are two instances of `TreeGrower`.
 |---|---|
 | The sample is a function of the row number | A repeated tile must give the same counts on any worker |
 | The sample comes before any full pass, also for files | Reading the root first would make the sample free, but a right guess would then take two passes |
-| A candidate needs twice the median gain in some node, and 0.3 of the best for each level that the node stands for | With strong effects that leaves a few features, not 200: the guess of `loans` takes 0.5 s instead of 6.5 s |
+| A candidate needs a gain above noise in some node, and 0.3 of the best for each level that the node stands for | With strong effects that leaves a few features, not 200: the guess of `loans` takes 0.5 s instead of 6.5 s |
 | A guess stops at the first level whose splits noise can explain | Any feature may win there. The test is the `interaction` statistic against its own threshold |
 | A refuted guess selects the next candidates by exact gains | The pass has just scored every feature in the refuted subtree |
 | Balance checks wait until all shallower nodes are final | Otherwise a guess could change which error a refused job reports |
@@ -72,6 +72,34 @@ for one winner with 1, 3 and 5 levels), because pooling their gains adds as much
 
 The cost: a feature whose effects cancel at the root is no longer a candidate, and the job then takes a repair.
 
+## The noise threshold at full size
+
+Three seeds of 4 billion x 2,000 under `auto` ran once each on 64 x 8 cores, with the sample's ranges of 600 workers and twice the median as
+the threshold. Workers logged every feature's gains in every node.
+
+| Seed | Candidates | Passes | Seconds: job, guess, repair | Lower quartile / median of the sample's gains | Candidates under the chosen rule |
+|---|---|---|---|---|---|
+| 1 | 175 | 1 | 82, 14, none | 0.80 | 197 |
+| 2 | 238 | 2 | 113, 14, 38 | 0.86 | 314 |
+| 3 | 309 | 1 | 79, 18, none | 0.75 | 310 |
+
+In seed 1, the `payoff` winner of node 4, which fails the z test, now has the rank 84.
+Seed 2 lost the `payoff` winners of nodes 2 and 12, which had the ranks 249 and 299, and 2.0
+and 1.7 times the median gain. The sample was not too small: all rows rank them 242 and 263. The threshold cut through a group
+of about 100 weak features, although that seed's noise ends at 1.5 times the median. The spread of noise differs between
+inputs, so the threshold now uses it. I replayed rules on these logs and on the surrogate's 13, at 3 s for 100
+candidates and 18 s for a repair. The chosen rule has not run at full size, and the same logs selected its factor.
+
+| Threshold, for the median m and the lower quartile q | Mean candidates and repairs: full size | Surrogate | Expected seconds |
+|---|---|---|---|
+| 2 m | 241, 1 of 3 | 205, 2 of 13 | 9.7 |
+| 1.5 m | 322, 0 | 303, 0 | 9.2 |
+| m + min(m, 3 (m - q)) | 302, 0 | 252, 1 | 9.0 |
+| m + min(m, 4 (m - q)) (chosen) | 274, 0 | 225, 1 | 8.2 |
+| m + min(m, 5 (m - q)) | 263, 0 | 210, 2 | 8.8 |
+
+The bound of 2 m protects inputs in which a quarter of the features have no balanced split, so that q is 0.
+
 ## Samples that show only noise
 
 Such a job went level by level, in up to 6 passes. Now its root pass ranks the features, and a guess follows. On the
@@ -86,7 +114,7 @@ I expected the root pass to win clearly wherever the sample is weak, and first r
 weak sample still finds the features of the top levels, so its repair counts fewer rows. On 67.5M x 600 generated rows, level
 by level took 248 core-seconds, the root pass and a guess 201, and 0.3.0's guess from the sample 142, in single runs on a
 busy machine. So the sample decides whenever it shows any effect. With a fifth of all features as candidates, a weak sample's guess costs
-more than it saves, so the threshold of twice the median applies there too.
+more than it saves, so the noise threshold applies there too.
 
 ## What did not pay
 

@@ -15,6 +15,8 @@ constexpr uint64_t kMinChildPercentage = 15;
 constexpr size_t kFeaturesPerCandidate = 5;
 // A feature whose gain is below this share of the best one in a node is unlikely to win in the node's children.
 constexpr float kMinGainShare = 0.3;
+// A gain is noise unless it exceeds the median by this multiple of the distance from the lower quartile to the median.
+constexpr float kNoiseSpreadCount = 4;
 // A gain is encoded as the upper half of a float32.
 constexpr int kDroppedBits = 16;
 
@@ -39,10 +41,14 @@ float compute_min_gain(std::vector<float> gains, uint32_t level_count) {
   const float best_gain = std::ranges::max(gains);
   float negligible_gain = kMinGainShare * best_gain;
   for (uint32_t level = 1; level < level_count; ++level) negligible_gain *= kMinGainShare;
-  // Most features have no effect, so the median measures noise.
+  // Most features have no effect, so the lower half of the gains measures the level and the spread of noise.
   const auto median = gains.begin() + gains.size() / 2;
   std::ranges::nth_element(gains, median);
-  return std::clamp(2 * *median, negligible_gain, best_gain);
+  const auto quartile = gains.begin() + gains.size() / 4;
+  std::ranges::nth_element(gains.begin(), quartile, median);
+  // Features without a balanced split have the gain 0 and inflate the spread, so the median bounds the margin.
+  const float margin = std::min(*median, kNoiseSpreadCount * (*median - *quartile));
+  return std::clamp(*median + margin, negligible_gain, best_gain);
 }
 
 }  // namespace
