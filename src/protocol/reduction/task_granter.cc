@@ -11,19 +11,26 @@ namespace {
 // The part of a victim's backlog that a thief may spend on preparing its shards.
 constexpr double kMaxSetupShare = 0.25;
 
+// A thief's shards belong to different members, so it returns their state over several connections.
+std::vector<RowRange> interleave_shards(const StepSchedule& schedule, std::span<const RowRange> shards) {
+  std::map<std::optional<Slot>, size_t> shard_counts;
+  std::vector<std::pair<size_t, size_t>> keys;  // The index among its member's shards, and in `shards`.
+  for (size_t index = 0; index < shards.size(); ++index) {
+    keys.emplace_back(shard_counts[schedule.team.find_assigned_member(shards[index].begin)]++, index);
+  }
+  std::ranges::sort(keys);
+  std::vector<RowRange> interleaved;
+  interleaved.reserve(shards.size());
+  for (const size_t index : keys | std::views::values) interleaved.push_back(shards[index]);
+  return interleaved;
+}
+
 }  // namespace
 
 TaskGranter::TaskGranter(const StepSchedule& schedule, TileTasks& tasks) : schedule_(schedule), tasks_(tasks) {
   const std::vector<Slot>& members = schedule.team.get_members();
   const size_t rank = std::ranges::find(members, schedule.links.get_slot()) - members.begin();
   first_shard_index_ = rank * tasks.get_shards().size() / members.size();
-  // A thief's shards belong to different members, so it returns their state over several connections.
-  std::map<std::optional<Slot>, size_t> shard_counts;
-  std::multimap<size_t, RowRange> shards;
-  for (const RowRange shard : tasks.get_shards()) {
-    shards.emplace(shard_counts[schedule.team.find_assigned_member(shard.begin)]++, shard);
-  }
-  std::ranges::copy(shards | std::views::values, std::back_inserter(interleaved_shards_));
 }
 
 Seconds TaskGranter::estimate_duration(size_t end_position) const {
@@ -48,6 +55,7 @@ RangeSet TaskGranter::select_rows(const wire::StealRequest& request) {
   const RangeSet prepared_rows = decode_range_set(request.prepared_rows());
   const RangeSet readable_rows = decode_range_set(request.readable_rows());
   const Seconds max_setup_time = kMaxSetupShare * estimate_backlog();
+  if (interleaved_shards_.empty()) interleaved_shards_ = interleave_shards(schedule_, tasks_.get_shards());
   const std::vector<RowRange>& shards = interleaved_shards_;
   RangeSet rows;
   RangeSet new_rows;

@@ -30,9 +30,9 @@ class TaskGranter {
   const StepSchedule& schedule_;
   TileTasks& tasks_;
   std::map<Slot, uint32_t> last_request_ids_;
-  std::vector<RowRange> interleaved_shards_;
-  size_t first_shard_index_ = 0;    // Teammates begin with different shards.
-  size_t granted_shard_count_ = 0;  // That thieves outside the team had to prepare.
+  std::vector<RowRange> interleaved_shards_;  // Empty until a thief asks.
+  size_t first_shard_index_ = 0;              // Teammates begin with different shards.
+  size_t granted_shard_count_ = 0;            // That thieves outside the team had to prepare.
 };
 
 }  // namespace exactsplit

@@ -72,7 +72,7 @@ bool TileTasks::is_building_state(RowRange shard) const {
 bool TileTasks::has_free_capacity() const {
   const size_t thread_count = schedule_.resources.thread_count;
   return schedule_.links.get_peer_count() == 0 || running_positions_.size() < kRunningTasksPerThread * thread_count ||
-         running_shards_.size() < kRunningShardsPerThread * thread_count;
+         running_shard_count_ < kRunningShardsPerThread * thread_count;
 }
 
 uint64_t TileTasks::estimate_result_size(size_t position) const {
@@ -106,7 +106,7 @@ void TileTasks::start_task(const CountingTask& task, std::span<const RowRange> s
   ComputeTile action{schedule_.token, schedule_.tiles.at(task.position).task, select_shards(shards, task.rows),
                      is_stolen};
   running_row_count_ += task.rows.size();
-  running_shards_.insert(action.shards.begin(), action.shards.end());
+  running_shard_count_ += action.shards.size();
   charged_bytes_ += estimate_result_size(task.position);
   running_positions_.insert(task.position);
   if (!schedule_.is_stateless(task.position)) {
@@ -129,10 +129,10 @@ PartialSums TileTasks::finish_task(TileComputed result) {
   const size_t position = *schedule_.find_position(result.tile_index);
   for (const RowRange shard : result.shards) {
     sums.rows.insert(shard);
-    running_shards_.extract(shard);
     if (!schedule_.is_stateless(position)) building_shards_.extract(shard);
   }
   running_row_count_ -= sums.rows.size();
+  running_shard_count_ -= result.shards.size();
   charged_bytes_ -= estimate_result_size(position);
   running_positions_.extract(position);
   const double decay = std::exp(-seconds_since_completion_ / kSpeedDecayTime);
