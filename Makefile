@@ -32,7 +32,7 @@ export ARROW_DEFAULT_MEMORY_POOL := system
 endif
 
 .PHONY: build environment configure generate build-all test test-unit test-end-to-end build-fuzzers fuzz lint \
-	lint-format lint-python lint-cpp demo dist wheel clean
+	lint-format lint-python lint-type-names lint-cpp demo dist wheel clean
 .NOTPARALLEL:
 
 build: configure
@@ -67,7 +67,7 @@ fuzz: build-fuzzers
 	basename -s .cc tests/fuzz/*_fuzzer.cc | xargs -P $(JOBS) -I {} \
 	  env build/clang/bin/{} -max_total_time=$(FUZZ_SECONDS) -verbosity=0 -print_funcs=0 -artifact_prefix=build/clang/{}-
 
-lint: lint-format lint-python lint-cpp
+lint: lint-format lint-python lint-type-names lint-cpp
 
 lint-format: environment
 	$(LIST_FILES) '*.cc' '*.h' | xargs clang-format --dry-run --Werror
@@ -79,6 +79,10 @@ lint-python: environment
 
 lint-cpp: generate
 	$(LIST_FILES) '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy --quiet -p $(BUILD_DIRECTORY)
+
+# The linker silently merges the inline members of two types with one name.
+lint-type-names:
+	! $(LIST_FILES) 'src/*.h' | xargs sed -nE 's/^(class|struct|enum class) (\w+) .*\{.*/\2/p' | sort | uniq -d | grep .
 
 demo: build
 	rm -rf build/demo

@@ -32,7 +32,7 @@ std::optional<Bytes> check_column(const std::string& column_name, const std::vec
   return std::nullopt;
 }
 
-// One tile for each column. Its partial sums are KeyHistograms with a counter for each stratum and class.
+// One tile for each column. Its partial sums are CellKeyHistograms with a counter for each stratum and class.
 class ColumnCheckStep final : public Step {
  public:
   ColumnCheckStep(const JobContext& context, ColumnCheck check, ProgressRange progress)
@@ -42,7 +42,7 @@ class ColumnCheckStep final : public Step {
         column_indices_(context.dataset->sort_by_storage_order(check_.column_names)),
         class_count_(context.job->settings.get_class_count()),
         counter_count_(check_.strata.size() * class_count_),
-        max_bin_count_(std::min(KeyHistogram::kMaxBinCount, kMaxCounterCount / counter_count_)) {
+        max_bin_count_(std::min(CellKeyHistogram::kMaxBinCount, kMaxCounterCount / counter_count_)) {
     ByteWriter writer;
     writer.write_string(compute_class_rules_digest(context));
     writer.write_string(context.job->settings.treatment.strata.value_or(""));
@@ -110,7 +110,7 @@ class ColumnCheckStep final : public Step {
   [[nodiscard]] Bytes count_shard(const std::string& column_name, RowRange shard) const {
     const auto classes = get_row_classes(context_, shard);
     const std::vector<uint8_t> stratum_indices = check_.list_stratum_indices(context_, shard);
-    KeyHistogram histogram(counter_count_, max_bin_count_);
+    CellKeyHistogram histogram(counter_count_, max_bin_count_);
     read_cell_keys(*context_.dataset, column_name, shard, [&](uint64_t offset, std::span<const CellKey> keys) {
       const uint8_t* row_classes = classes->data() + offset;
       const uint8_t* row_strata = stratum_indices.empty() ? nullptr : stratum_indices.data() + offset;
@@ -130,8 +130,8 @@ class ColumnCheckStep final : public Step {
     return histogram.encode_histogram();
   }
 
-  [[nodiscard]] KeyHistogram sum_partials(std::span<const ByteView> partials) const {
-    KeyHistogram histogram(counter_count_, max_bin_count_);
+  [[nodiscard]] CellKeyHistogram sum_partials(std::span<const ByteView> partials) const {
+    CellKeyHistogram histogram(counter_count_, max_bin_count_);
     for (const ByteView partial : partials) histogram.add_encoded_histogram(partial);
     return histogram;
   }

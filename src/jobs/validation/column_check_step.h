@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "jobs/validation/key_histogram.h"
+#include "jobs/validation/cell_key_histogram.h"
 #include "step/job_context.h"
 #include "step/summary_step.h"
 

@@ -3,7 +3,7 @@
 #include <span>
 #include <string_view>
 
-#include "jobs/validation/key_histogram.h"
+#include "jobs/validation/cell_key_histogram.h"
 #include "scoring/randomization/advice.h"
 
 namespace exactsplit {

@@ -1,4 +1,4 @@
-#include "jobs/validation/key_histogram.h"
+#include "jobs/validation/cell_key_histogram.h"
 
 #include <algorithm>
 #include <map>
@@ -7,10 +7,10 @@
 
 namespace exactsplit {
 
-KeyHistogram::KeyHistogram(size_t counter_count, size_t max_bin_count)
+CellKeyHistogram::CellKeyHistogram(size_t counter_count, size_t max_bin_count)
     : counter_count_(counter_count), max_bin_count_(max_bin_count), bin_numbers_(kSlotCount) {}
 
-uint64_t* KeyHistogram::insert_bin(CellKey key) {
+uint64_t* CellKeyHistogram::insert_bin(CellKey key) {
   if (prefixes_.size() == 2 * max_bin_count_) {
     limit_bin_count();
     return get_counters(key);
@@ -24,7 +24,7 @@ uint64_t* KeyHistogram::insert_bin(CellKey key) {
 }
 
 // Two adjacent prefixes become equal when all bits up to their highest different one are dropped.
-void KeyHistogram::limit_bin_count() {
+void CellKeyHistogram::limit_bin_count() {
   if (prefixes_.size() <= max_bin_count_) return;
   std::vector<uint64_t> sorted_prefixes = prefixes_;
   std::ranges::sort(sorted_prefixes);
@@ -37,7 +37,7 @@ void KeyHistogram::limit_bin_count() {
   drop_bits(*last_merged);
 }
 
-void KeyHistogram::drop_bits(int bit_count) {
+void CellKeyHistogram::drop_bits(int bit_count) {
   const std::vector<uint64_t> prefixes = std::exchange(prefixes_, {});
   const std::vector<uint64_t> counters = std::exchange(counters_, {});
   const int old_shift = std::exchange(shift_, shift_ + bit_count);
@@ -48,7 +48,7 @@ void KeyHistogram::drop_bits(int bit_count) {
   }
 }
 
-std::vector<KeyBin> KeyHistogram::list_bins() {
+std::vector<KeyBin> CellKeyHistogram::list_bins() {
   limit_bin_count();
   std::vector<KeyBin> bins;
   for (size_t index = 0; index < prefixes_.size(); ++index) {
@@ -59,7 +59,7 @@ std::vector<KeyBin> KeyHistogram::list_bins() {
   return bins;
 }
 
-Bytes KeyHistogram::encode_histogram() {
+Bytes CellKeyHistogram::encode_histogram() {
   limit_bin_count();
   ByteWriter writer;
   writer.write_varint(shift_);
@@ -72,7 +72,7 @@ Bytes KeyHistogram::encode_histogram() {
   return writer.take_bytes();
 }
 
-void KeyHistogram::add_encoded_histogram(ByteView encoded) {
+void CellKeyHistogram::add_encoded_histogram(ByteView encoded) {
   ByteReader reader(encoded);
   const uint64_t shift = reader.read_varint();
   if (shift > kCellKindShift) throw_internal("cannot decode key histogram: shift={}", shift);

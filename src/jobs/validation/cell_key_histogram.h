@@ -18,12 +18,12 @@ struct KeyBin {
 // Counters for each prefix of the keys of a column. It drops the fewest low bits that leave at most `max_bin_count`
 // prefixes, so it needs no edges and only one read, and its bins do not depend on the order of rows and merges.
 // Not thread-safe.
-class KeyHistogram {
+class CellKeyHistogram {
  public:
   static constexpr size_t kMaxBinCount = 1024;
 
   // Each bin has `counter_count` counters. `max_bin_count` is 4 to kMaxBinCount, so that a bin has one CellKind.
-  KeyHistogram(size_t counter_count, size_t max_bin_count);
+  CellKeyHistogram(size_t counter_count, size_t max_bin_count);
 
   // Returns the counters of the bin of `key`, which are valid until the next call.
   uint64_t* get_counters(CellKey key) {
