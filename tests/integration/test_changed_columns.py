@@ -104,7 +104,7 @@ def test_refuses_spellings_in_joined_levels_of_sql(saved_policy):
     for category, variant in [("t", [True]), ("NULL", pa.array([None], pa.string()))]:
         for node in policy["nodes"]:
             if node["split"]:
-                node["split"] |= {"missing": "right", "category": category if node is split_node else "other"}
+                node["split"] |= {"missing": "right", "category": category if node is split_node else "code 0"}
         saved_policy.policy_path.write_text(json.dumps(policy))
         saved_policy.assert_spelling_refused(variant)
 
