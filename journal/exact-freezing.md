@@ -31,6 +31,10 @@ it is the list of distinct values.
 - With one worker and one shard, or at most 65,536 rows, there is one round. If one shard covers all rows, its values
   are binned before they are freed. The round count is chosen from the cluster shape, not from the actual shards: choosing it
   from the shards would let two plans decide one step differently.
+- So a job that begins as one shard of over 65,536 rows on one worker stays on one. When it grew to five, they sent all
+  distinct values: 600,000 x 400 froze in 14 s with 303 MiB of traffic, against 0.6 s on one worker, and never finished
+  under a test's repeated faults. Further rounds for every job that might grow would slow all one-worker clusters. A job
+  with `local://` input still adds workers.
 
 ### Options
 

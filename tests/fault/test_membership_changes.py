@@ -46,6 +46,20 @@ def test_workers_join_within_pass(tmp_path, wide_case):
         cluster.wait_for_outcome(job)
 
 
+def test_job_that_begins_as_one_shard_on_one_worker_adds_no_workers(tmp_path, workload_directory):
+    wide_case = load_cases(workload_directory)["synthetic_wide"]
+    with FaultCluster(tmp_path) as cluster:
+        first_node, *other_nodes = cluster.add_nodes(3)
+        with contextlib.ExitStack() as throttling:
+            with stop_nodes(other_nodes, signal.SIGTERM):
+                throttling.enter_context(throttle_process(first_node.worker.process))
+                job = cluster.submit_job(wide_case, first_node)
+                wait_until(lambda: "phase=freeze" in first_node.read_log())
+            wait_until(lambda: "phase=confounding" in first_node.read_log())
+        assert cluster.wait_for_outcome(job)["state"] == "succeeded"
+        assert set(re.findall(r"begins with worker_count=(\d+)", cluster.read_logs())) == {"1"}
+
+
 def test_all_workers_restart_in_turn_within_pass(tmp_path, wide_case):
     with FaultCluster(tmp_path, "proxy") as cluster, expect_row_sums_to_move(cluster):
         nodes = cluster.add_nodes(4)

@@ -50,6 +50,12 @@ wire::Plan create_first_plan(const PlanRequest& request) {
     minimum.set_cache_bytes(std::min(minimum.cache_bytes(), capacity.cache_bytes()));
     minimum.set_credit_bytes(std::min(minimum.credit_bytes(), capacity.credit_bytes()));
   }
+  // One worker freezes one shard in a single round, for which further members would have to send all their values.
+  const uint64_t row_count = request.job.row_count();
+  if (request.candidates.size() == 1 && !request.job.cites_manifest() && row_count > kMinRowsPerWorker &&
+      row_count <= minimum.shard_rows()) {
+    plan.mutable_job()->set_requested_worker_count(1);
+  }
   return plan;
 }
 
