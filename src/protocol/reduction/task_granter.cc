@@ -15,6 +15,7 @@ constexpr double kMaxSetupShare = 0.25;
 std::vector<RowRange> interleave_shards(const StepSchedule& schedule, std::span<const RowRange> shards) {
   std::map<std::optional<Slot>, size_t> shard_counts;
   std::vector<std::pair<size_t, size_t>> keys;  // The index among its member's shards, and in `shards`.
+  keys.reserve(shards.size());
   for (size_t index = 0; index < shards.size(); ++index) {
     keys.emplace_back(shard_counts[schedule.team.find_assigned_member(shards[index].begin)]++, index);
   }
