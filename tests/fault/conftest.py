@@ -1,3 +1,5 @@
+import fcntl
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -35,9 +37,17 @@ def file_faults(file_fault_library, tmp_path):
 
 @pytest.fixture(scope="session")
 def workload_directory(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("workload")
-    command = [sys.executable, Path(__file__).with_name("check_promises.py"), "prepare", directory]
-    subprocess.run([*command, "--long-rows", "1500000"], check=True)
+    """All pytest-xdist processes share the directory, so tests must not change it."""
+    base_directory = tmp_path_factory.getbasetemp()
+    directory = (base_directory.parent if "PYTEST_XDIST_WORKER" in os.environ else base_directory) / "workload"
+    marker_path = directory.with_suffix(".prepared")
+    with directory.with_suffix(".lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not marker_path.exists():
+            directory.mkdir()
+            command = [sys.executable, Path(__file__).with_name("check_promises.py"), "prepare", directory]
+            subprocess.run([*command, "--long-rows", "1500000"], check=True)
+            marker_path.touch()
     return directory
 
 
