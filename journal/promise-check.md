@@ -35,6 +35,10 @@ ends with an audit and that check. The second group needs a particular fault, so
 | Promise | File in `tests/` |
 |---|---|
 | A stolen task counts once, and the fingerprint and the edges stay the same, if the thief or the victim fails, or if a returned count or state is duplicated or corrupted | `fault/test_stealing_faults.py`, `fault/test_task_stealing.py` |
+| Teams, joins, rolling restarts and lost plans change only time, and cached bins of replaced, swapped or removed files change nothing | `fault/test_changes_under_load.py`, `fault/test_membership_changes.py`, `simulation/membership_test.cc` |
+| A `local://` job reads only the pinned copy, or a replica with its digest | `fault/test_local_replicas.py` |
+| Throttled S3 input repeats no read and costs no epoch; an empty S3 volume acknowledges nothing | `integration/test_read_pipeline.py`, `fault/test_s3_volume.py` |
+| A merger's partial sums stay within its budget | `simulation/reduction_test.cc`, `simulation/mutation_test.cc` |
 | A guess changes only time: faults, partitions and checkpoints in the sample, the guess, its proof and a repair | `fault/test_speculation_faults.py` |
 | Promises 1 to 4 hold for format 2 with strata, and in each of the four rounds of freezing files | `fault/test_strata_faults.py` |
 | A job is planned although its proposer or a relay fails within the poll | `fault/test_poll_faults.py` |
@@ -56,7 +60,11 @@ ends with an audit and that check. The second group needs a particular fault, so
 The random load has 17 cases: five layouts of a near tie, two of a job with strata, two wide jobs with guesses, three
 with unknown values, and five with generated rows. Expected policies come from the reference implementation, except for
 four generated cases that are too large for it. Those, and all expected fingerprints, come from one worker without
-faults. The audit reads each run report, and counts the jobs with steals and guesses.
+faults. The audit reads each run report, and counts the jobs with steals, guesses, teams and joins.
+
+A changing input has eight revisions. One file is replaced by one of the same size, inode and mtime, of another size, or
+with an unknown label; two files swap; a window advances once or twice. Its submitter rewrites only the files that differ,
+between its jobs. The jobs cite one manifest, and their expected policies come from the reference.
 
 ## Decisions
 
@@ -70,6 +78,70 @@ faults. The audit reads each run report, and counts the jobs with steals and gue
   reads, writes and `fsync`. The product has no test hook, and each injection leaves a marker that the test asserts.
 - **The recorder never calls fsync**, which on a shared file system could commit the writes that a power loss should drop.
 - **Several machines use `local://`**, because copies of a file have different inodes, and so different versions.
+
+## Release 0.4.0
+
+A model that had written none of the product made this check. It then wrote the two fixes below, which nobody else reviewed.
+
+| Commit | Run | Jobs under load and faults | Succeeded, refused, cancelled | Succeeded with a new epoch, a later join, teams, steals, a guess | Violations |
+|---|---|---|---|---|---|
+| 5854a8c | 13 machines | 451 | 343, 57, 51 | 49, 23, 113, 103, 160 | 0 |
+| 41b9ab9 | Random faults, seeds 9300 to 9304 | 1,227 | 940, 191, 96 | 225, 156, 0, 145, 267 | 0 |
+| 41b9ab9 | Changing files and workers, seeds 9300 to 9302 | 702 | 585, 71, 46 | 100, 67, 218, 193, 282 | 0 |
+
+The last two rows are part of one run of `tests/fault/` on 8 cores, in which all 477 tests passed. In the last, 520 jobs
+succeeded on changing files, and 69 of them read between one and three files of six or more.
+
+**13 machines** of two cores each: 12 workers with a reduction radix of 4 and mutual TLS, and one for a default MinIO and the
+clients. Six submitters ran for about four minutes:
+
+- the 17 cases from `local://` replicas, four of them from S3, and one from single copies that nothing had synced before the
+  inventory; all also with `team_size` 2, 3 and 8
+- two changing inputs on S3: 176 jobs succeeded, and 16 of them read under 80% of the input's bytes
+- generated rows with 400 features on all workers: 8 jobs of 12 or 16 million rows, and 2 of 68 million, which guess by default.
+  Their expected policies and fingerprints came from release 0.3.0. Workers joined four of them within the pass at level 0
+
+The faults followed a fixed schedule: a rolling restart, an even split, a one-way partition, 10 workers that left and returned,
+three workers cut off from the store, a paused machine, two workers stopped 90% of the time, a three-way partition, and four
+power losses: of one worker, of the store, and two of all machines. No worker exited by itself, and all 22 drains ended with
+exit code 0. The longest job took 140 s, through three power losses.
+
+That build lacked 8a49237, which repairs a destructor on error paths, and e4065a9, which keeps some small jobs on one worker.
+
+### Findings
+
+No run returned a wrong policy, fingerprint, row count or refusal, or lost an acknowledged job or outcome.
+
+| Finding | How it was found | Action |
+|---|---|---|
+| A job that left a worker and returned had two task queues with one activity recorder, which wrote past its last lane | A worker aborted in `free` in the first run of the new test. A second crashed in about 400 drains beside a large job | The recorder adds a lane. Then 769 such drains had no crash |
+| Plans have no durability barrier, so after a power loss the store can accept a second plan of one epoch. Members of the two took each other's heartbeats for health, and the job never ended | Reading the source, then a simulation that hands out both plans | Such a message starts an epoch |
+| A job no longer resumes when the only copy of a `local://` file is restored from elsewhere. It waits until it is cancelled | A changed test | Intended and documented |
+
+### Wrong guesses
+
+- The crash was first blamed on the order of destruction at exit. 764 drains without a large job beside the small ones showed
+  nothing, even with freed memory overwritten: only small jobs' own threads let two queues run at once.
+- Removing plans at random was expected to show the hang. 4,000 seeds did not: two proposers must race, with plans that differ
+  and include each other's members. The directed test hung at once.
+- The first count of joins included every job, because a first plan's reason is "N joined".
+
+### Review of the tests changed since ce6b207
+
+| Change | As strict? | Action |
+|---|---|---|
+| baa164a loosened the simulated rolling restart after it failed: 2 s for a drain, 11 final members, and tasks of half the length | No | The limit of 1 s and the first workload are back. That step ends before the last worker joins, so a longer one requires all 12. With teams of 4 the first workload takes 1.55x against the limit of 1.5x, and a drain in the longer one exceeds 1 s. Teams are therefore tested only with the short tasks |
+| A restarted worker had to join at decision 2, and then by decision 3 | No | It must join within the step, at decision 1 |
+| A slow member keeps 1/32 of a share, and a member that sends slowly is admitted again | The behavior changed on purpose. The bounds on lost time are the same | None |
+| After seed 1380 exceeded its time limit, a simulated task costs at most one machine's share | The model was wrong: that job has one row on 17 machines, and paid 17 times. At 5af7aa3 all 6,000 seeds also pass with the old model | None |
+| The tests of stealing block a victim's reads instead of throttling it, and no longer resubmit | Stricter: the steal is certain, and there are five points instead of three. But no test requires a steal of generated rows, and a thief's sum is held only as a teammate's | None |
+| The simulated tests of stealing moved to `reduction_test.cc` | Yes: the same bounds. The count of returned tasks went with that message | None |
+| A sum of other rows is refused only when it completes the tile, because a sender may now send several | Yes: the test also requires that nothing is scored before | None |
+| The sample's fault points moved to its only step | Yes | None |
+| The mutation tests have nine checks instead of four, and the unmutated run must also finish | Stricter | None |
+| `tests/unit/counting/` follows the tile counter | Yes: every earlier case remains, and several shards and columns are added | None |
+| The test of `local://` replicas restarts the holder instead of starting a copy | No: see the third finding | It asserts the new behavior. `test_local_replicas.py` covers failover to a replica |
+| A job is no longer hidden from release 0.2.0 | That promise was withdrawn | None |
 
 ## Release 0.3.0
 
@@ -246,11 +318,14 @@ So did the 10 tests of `test_upgrade.py` with the real 0.1.0 executable as `EXAC
   over is tested only for a full disk and a failed or blocked `fsync`.
 - Memory refusals are tested on one worker without faults, and not in `verify`. The example limits in `docs/cli.md` have no test.
 - No test asserts that repeated work is not progress for `--timeout`.
-- Guesses were forced by `speculation`. No job under faults had the 2^26 rows from which it guesses by default, and no
-  check on machines had more than 10 workers, so relays and evictions at hundreds of members are only simulated here.
-- `test_stealing_faults.py` holds only messages that a thief returns. Faults during stolen tasks whose results the thief
-  keeps are covered by the simulation and by the run with low memory, whose script is not committed.
+- No check on machines had more than 12 workers, so relays and evictions at hundreds of members are only simulated here. Only two
+  jobs there guessed by default, and only one of them met faults.
+- Teams were forced by `team_size`, and are counted from that parameter. No job under faults chose them by itself, as far as the
+  record shows. Only passes with row sums and enough tiles have stateless tiles, and the report does not show them.
+- Files change only between a submitter's jobs, and only as Parquet. On machines they changed only on S3. Their shards are
+  far smaller than 2^21 rows, and their bins never spill to disk.
+- Nothing limits memory, bandwidth or S3's request rate in the random load. The run with low memory was not repeated for 0.4.0.
+- No fault run has a real 0.3.0 worker beside 0.4.0.
 - Admission order under faults was checked once, without a committed test.
 - Restores were tested only in a directory store. Crash records do not name their job record, so two reader crashes of a
   job that a restore lost could refuse a job that reuses its request id. That follows from the source, and was not reproduced.
-- `test_task_stealing.py` requires a steal in its first job, so the evictions described above could fail it under overload.
