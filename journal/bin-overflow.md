@@ -70,3 +70,11 @@ Realistic 48M x 120 Parquet in memory-backed storage, 2 threads, 3 GiB, one run 
 |---|---|---|---|
 | Spill | 27.8 s | 39 s | 2.8 to 3.2 s |
 | Read again (`--disk-limit 0`) | 54.2 s | 64 s | 5.8 to 9.7 s |
+
+## Keeping the disk busy
+
+The first pass leaves its first columns in memory, so I expected the disk to idle while a level counts those. Commit 3fe034c
+spread them among the spilled ones. On 24M x 60 with reads limited to 1.2 GB/s, levels 1 to 5 took 6.5 s before and 6.6 s
+after with 1,200 MiB, and 4.6 and 4.5 s with 1,700 MiB (medians of three). Both orders ran near the disk's limit, so it was
+reverted. Deeper read-ahead and fewer spilled bytes were not tried: on Zen 3, the 48M x 120 job now keeps its two cores 75%
+to 90% busy.

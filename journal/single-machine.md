@@ -63,3 +63,42 @@ For 0.2.0, a series on the idle machine just before the last change gave 11.9x, 
 gave 6.3x from cached bins: a microbenchmark was still running on one of its 16 cores, and LightGBM's tree took 3.6 s.
 Alternating with 0.1.0, the main job takes 1.74 s instead of 2.06 with freezing, 1.36 instead of 1.65 with a stored
 manifest, and 0.69 instead of 0.86 with cached bins.
+
+## Kernels with AVX2, after 0.3.0
+
+Shares of the profile of realistic 2M x 300 with freezing, on a busy Zen 5 machine with AVX-512 disabled. Pairs of runs
+differed by 5%, so none of these gains is established for the whole job.
+
+| Change | Its own effect |
+|---|---|
+| One shuffle from a table selects eight bins | 64 treatments, with the next row: 9.5 to 8.7 user seconds. The share of 4.2% in this job did not change |
+| One lookup for a grid cell's shift and offset, with the binner's kernel | The two freezing passes: 19.4% before, 18.3% to 19.3% after |
+| The selected bins of several chunks go to the counter in one call | Not timed alone |
+| Gather rows below a density of 1/48 or 1/96 instead of 1/24 | No gain. Not kept |
+| Skip the copy of a Parquet batch without nulls | Wrong: that copy turns -0 into 0. Not kept |
+
+The profile stays flat: increments 12%, each freezing pass and binning 9%, the kernel's copy 8%, Snappy 4%. 16x LightGBM needs
+a design with fewer passes over the values.
+
+`quantile/integer_encoding` keeps its own block packing. That of `segment_encoding` pads a block to 64 bytes, which would
+enlarge the short arrays of a broadcast decision. This was not measured.
+
+Medians of alternating runs on idle Zen 3 cores, in seconds, with equal digests. The first three rows of the second group are
+from 973bdb1, as are the documented figures of all suites but `settings`. The others are from 5854a8c.
+
+| Job, `euclidean` | 0.3.0 | After |
+|---|---|---|
+| Realistic 2M x 1,000, with freezing / cached | 1.40 / 0.42 | 1.35 / 0.45 |
+| Mixed-type 2M x 1,000, with freezing / cached | 1.70 / 0.43 | 1.68 / 0.43 |
+| 2M x 500 on 16 workers, cached | 0.58 | 0.56 |
+
+| Job, `euclidean` unless stated | 0.3.0 | After |
+|---|---|---|
+| 40M x 6 | 0.64 | 0.60 |
+| 2M x 200 in 256 MiB | 3.03 | 2.60 |
+| 48M x 120 in 3 GiB, alone | 28.0 (27.2 to 31.4) | 24.2 (21.9 to 26.6) |
+| The same, beside the next | 34.5 (34.1 to 35.6) | 28.2 (23.1 to 29.8) |
+| The same, default criterion | 33.0 (27.8 to 35.8) | 26.2 (25.6 to 27.6) |
+
+The ratios to LightGBM are lower than those documented for 0.3.0, although the two releases take the same time. LightGBM's
+tree took 1.08 s instead of 1.47, and the host was busy during the realistic series, in which our job took 1.71 s.

@@ -22,3 +22,15 @@ machine. Seconds: median (range) of 3 alternating runs, or 6 in the last row.
 | `euclidean`, stored manifest | 99, 666 | 3.05 (2.78 to 3.66) | 4.47 (4.08 to 5.15) |
 
 Finding the strata takes 0.02 s. Most of the difference is in the deep levels, which have more nodes.
+
+## Times of release 0.3.0
+
+Seconds on 16 cores of Zen 3. `exactsplit run --workers 1` on realistic 20M x 100, to which pyarrow added a random column of 8 values for
+`treatment.strata`.
+
+| Criterion | Strata | Leaves | With freezing | Peak GiB | Stored manifest |
+|---|---|---|---|---|---|
+| `euclidean` | None | 50 | 2.31 (2.10 to 2.62) | 3.50 | 1.41 (1.34 to 1.57) |
+| `euclidean` | 8 | 314 | 3.05 (2.78 to 3.35) | 3.54 | 2.18 (1.88 to 2.51) |
+| Default | None | 12 | 2.00 (1.69 to 2.40) | 3.50 | 1.20 (1.11 to 1.83) |
+| Default | 8 | 24 | 1.86 (1.69 to 2.66) | 3.54 | 1.32 (1.04 to 1.75) |

@@ -47,3 +47,18 @@ Groups of 8 features instead of 4 halve the passes over the fingerprint sums. Wi
 
 If shard state does not fit, every tile replays all splits from the root: 300 CPU ns a row for 200M x 3, against 120 for
 400M x 6 in memory. Spilling one node id for each row would avoid the replay.
+
+## Many treatments
+
+With 64 treatments, selecting rows took 21% of the profile with AVX2: a batch had under 1 MiB, so a level read each column
+once for every few nodes. 4M x 100 with a stored manifest, user seconds with AVX2, medians of six runs at the same time on the
+same cores:
+
+| Change | Before | After |
+|---|---|---|
+| Batches of 4, 8 and 16 MiB, as an experiment | 8.7 | 7.6, 7.3, 7.5 |
+| A batch may take a sixteenth of the credit, up to 8 MiB | Not timed alone | 8.5, against 10.8 for 0.3.0 |
+| The credit grows with the class count, so that such batches fit | 8.5 | 7.8 |
+
+On idle Zen 3 cores the job's wall time is 0.87 and 0.93 of 0.3.0's in two series, and its peak memory 1.39 instead of
+1.12 GiB. Depth 14 takes 0.95.
