@@ -185,7 +185,7 @@ std::vector<wire::Failure> PeerLinks::list_failures(Seconds now) const {
 }
 
 bool PeerLinks::has_low_bandwidth(const Link& link, Seconds tolerance) const {
-  if (link.announcements.empty()) return false;
+  if (link.announcements.empty() || large_message_senders_.contains(link.slot)) return false;
   // A pause also delays messages, but says nothing about bandwidth.
   const Seconds end_time = link.last_arrival_time - link.interruption_seconds + tolerance;
   return end_time - link.delivery_time > timeouts_.get_max_transfer_time() ||

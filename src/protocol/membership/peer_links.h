@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/actions.h"
@@ -49,6 +50,9 @@ class PeerLinks {
   void record_activity() { ++activity_count_; }
   [[nodiscard]] uint64_t get_activity_count() const { return activity_count_; }
 
+  // Declares the peers that owe this member a message of many megabytes, whose time says nothing about a slow link.
+  void set_large_message_senders(std::set<Slot> slots) { large_message_senders_ = std::move(slots); }
+
  private:
   struct Link {
     Slot slot = 0;
@@ -84,7 +88,8 @@ class PeerLinks {
   std::vector<TreeLinks> reduction_links_;  // By owner slot.
   std::map<Incarnation, Link> links_;
   std::vector<uint8_t> contacted_slots_;  // See wire::Heartbeat.
-  Seconds contact_time_;                  // When contacted_slots_ last grew.
+  std::set<Slot> large_message_senders_;
+  Seconds contact_time_;  // When contacted_slots_ last grew.
   uint64_t activity_count_ = 0;
 };
 

@@ -13,6 +13,7 @@ constexpr uint64_t kStateBytesPerRow = 8;
 
 ShardStateExchange::ShardStateExchange(const StepSchedule& schedule, std::set<RowRange>& held_shards)
     : schedule_(schedule), held_shards_(held_shards) {
+  declare_senders();
   announce_shards(std::vector(held_shards.begin(), held_shards.end()));
 }
 
@@ -43,20 +44,32 @@ size_t ShardStateExchange::count_requests(Slot holder) const {
   return std::ranges::count(requested_, holder, &HeldState::first);
 }
 
-// One connection may be slow, so all holders send at once, as far as the states fit in the credit window.
-void ShardStateExchange::request_states() {
-  const uint64_t max_count = std::max<uint64_t>(
-      kMaxRequestsPerHolder, schedule_.get_window_bytes() / kStateBytesPerRow / schedule_.resources.max_shard_rows);
-  while (!unrequested_.empty() && requested_.size() + import_count_ < max_count) {
-    const auto next = std::ranges::min_element(unrequested_, {},
-                                               [this](const HeldState& state) { return count_requests(state.first); });
+// While the member counts, one transfer at a time leaves the network to the partial sums. Afterwards all holders send
+// at once, as far as the states fit in the credit window, because one connection may be slow.
+void ShardStateExchange::request_states(bool is_counting) {
+  const uint64_t window_count = schedule_.get_window_bytes() / kStateBytesPerRow / schedule_.resources.max_shard_rows;
+  const uint64_t max_count = std::max<uint64_t>(kMaxRequestsPerHolder, window_count);
+  // Members begin with different holders.
+  const auto get_priority = [this](const HeldState& state) {
+    return std::pair(count_requests(state.first), static_cast<uint32_t>(state.first - schedule_.links.get_slot()));
+  };
+  while (!unrequested_.empty() && requested_.size() + import_count_ < max_count &&
+         (!is_counting || requested_.empty())) {
+    const auto next = std::ranges::min_element(unrequested_, {}, get_priority);
     if (count_requests(next->first) == kMaxRequestsPerHolder) return;
     wire::Message message;
     *message.mutable_shard_state_request() = encode_range(next->second);
     schedule_.send_message(next->first, std::move(message));
     requested_.insert(*next);
     unrequested_.erase(next);
+    declare_senders();
   }
+}
+
+void ShardStateExchange::declare_senders() const {
+  std::set<Slot> holders;
+  for (const HeldState& state : requested_) holders.insert(state.first);
+  schedule_.links.set_large_message_senders(std::move(holders));
 }
 
 void ShardStateExchange::handle_request(RowRange shard) {
@@ -82,7 +95,9 @@ void ShardStateExchange::handle_state_exported(RowRange shard, Bytes state) {
 }
 
 void ShardStateExchange::handle_state(Slot holder, RowRange shard, Bytes state) {
-  if (requested_.erase({holder, shard}) == 0 || state.empty()) return;
+  if (requested_.erase({holder, shard}) == 0) return;
+  declare_senders();
+  if (state.empty()) return;
   ++import_count_;
   schedule_.actions.emplace_back(ImportShardState{schedule_.token, shard, std::move(state)});
 }

@@ -31,7 +31,7 @@ class ShardStateExchange {
   // Exports the requested states that no task of `tasks` adds to. No stolen task may be on its way.
   void start_exports(const TileTasks& tasks);
   // Call it only when the team's tasks that build state have all but ended.
-  void request_states();
+  void request_states(bool is_counting);
   // True if every announced state of this member's shards was imported.
   [[nodiscard]] bool is_complete() const { return unrequested_.empty() && requested_.empty() && import_count_ == 0; }
   [[nodiscard]] bool has_running_task() const { return export_count_ + import_count_ != 0; }
@@ -40,6 +40,7 @@ class ShardStateExchange {
   using HeldState = std::pair<Slot, RowRange>;
 
   [[nodiscard]] size_t count_requests(Slot holder) const;
+  void declare_senders() const;
 
   const StepSchedule& schedule_;
   // As a holder.

@@ -34,7 +34,9 @@ void TileReducer::advance_tiles() {
   merger_.accept_offers();
   if (!stealer_.is_awaiting_reply()) states_.start_exports(tasks_);
   const bool is_team_finished = schedule_.uses_shard_state && stealer_.is_team_finished();
-  if (is_team_finished || schedule_.is_stateless(tasks_.get_lowest_position())) states_.request_states();
+  if (is_team_finished || schedule_.is_stateless(tasks_.get_lowest_position())) {
+    states_.request_states(/*is_counting=*/!is_team_finished);
+  }
   // A teammate's earlier tiles come before this member's next one.
   stealer_.start_request();
   // A team's tasks are long, and may reach this member's shards after the tile that reads their state has.
