@@ -13,7 +13,7 @@ from support.reference import run_reference
 from wide_jobs import FEATURE_GENERATORS, create_wide_job, create_wide_table
 
 ROW_COUNT = 16 * 1280
-IS_SAMPLED = np.arange(ROW_COUNT) % 1280 <= 40
+IS_SAMPLED = np.arange(ROW_COUNT) % 1280 <= 1280 // 7
 
 
 @pytest.fixture(scope="module")

@@ -108,16 +108,16 @@ std::vector<NodeSetSize> list_sizes(const PassInput& input) {
   return sizes;
 }
 
-// A guessed pass is the last one unless the guess is wrong.
+// A pass that searches the deepest level is the last one, unless its guess is wrong. A guess that ends above that level
+// has met noise, so a further pass is likely.
 Reuse predict_reuse(const PassInput& input) {
-  bool has_deeper_search = false;
   for (const SiblingSet& siblings : input.sibling_sets) {
     for (const PassNode& node : siblings.searched_nodes) {
-      if (node.leaves.size() > 1) return Reuse::kUnlikely;
-      has_deeper_search |= (*input.tree)[node.node_index].get_depth() + 1 < input.search.settings.tree->max_depth;
+      if ((*input.tree)[node.node_index].get_depth() + 1 >= input.search.settings.tree->max_depth)
+        return Reuse::kUnlikely;
     }
   }
-  return has_deeper_search ? Reuse::kExpected : Reuse::kUnlikely;
+  return Reuse::kExpected;
 }
 
 class PassStep final : public HistogramStep {

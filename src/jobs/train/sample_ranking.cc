@@ -36,12 +36,16 @@ Bytes rank_histogram(const Settings& settings, ColumnKind kind, HistogramView<co
 std::vector<RowRange> select_sample(std::span<const RowRange> files, uint32_t worker_count) {
   constexpr uint64_t kMaxPeriod = uint64_t{1} << 23;
   constexpr uint32_t kMinRangeCount = 16;
-  constexpr uint64_t kRowsPerSampledRow = 32;
+  // Fewer sampled rows miss weak winners, which costs a further pass (journal/speculation.md).
+  constexpr uint64_t kSufficientRowCount = 24'000'000;
+  constexpr uint64_t kMinRowsPerSampledRow = 7;
+  constexpr uint64_t kMaxRowsPerSampledRow = 32;
   const uint64_t row_count = files.back().end;
   // Each range costs a read of every column, so a worker has about one.
   const uint64_t range_count = std::max(kMinRangeCount, worker_count);
   const uint64_t period = std::min((row_count + range_count - 1) / range_count, kMaxPeriod);
-  const uint64_t length = 1 + period / kRowsPerSampledRow;
+  const uint64_t length =
+      1 + period / std::clamp(row_count / kSufficientRowCount, kMinRowsPerSampledRow, kMaxRowsPerSampledRow);
   RangeSet sample;
   for (uint64_t row = 0; row < row_count; row += period) {
     const uint64_t file_begin = std::ranges::upper_bound(files, row, {}, &RowRange::end)->begin;

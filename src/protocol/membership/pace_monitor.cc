@@ -29,6 +29,8 @@ PaceMonitor::PaceMonitor(const Plan& plan, Slot slot, uint32_t thread_count, Tim
 
 void PaceMonitor::begin_step(const StepLayout& layout, size_t peer_count) {
   step_tiles_ = {step_tiles_.end, step_tiles_.end + layout.tiles.size()};
+  stateless_begin_ =
+      layout.stateless_tiles.empty() ? step_tiles_.end : step_tiles_.begin + layout.stateless_tiles.begin;
   std::set<Slot> owners;
   for (const TileLayout& tile : layout.tiles) owners.insert(plan_.get_topology().find_owner(tile.group_index));
   // One of a few owners has more work than its median peer.
@@ -39,6 +41,7 @@ void PaceMonitor::record_progress(uint64_t tile_count, uint64_t row_count) {
   latest_sample_.tile_count = std::max(latest_sample_.tile_count, step_tiles_.begin + tile_count);
   latest_sample_.counted_rows += static_cast<double>(row_count) / thread_count_;
   latest_sample_.is_comparable &= is_comparable_step_;
+  latest_sample_.has_stateless_tiles |= latest_sample_.tile_count > stateless_begin_;
 }
 
 void PaceMonitor::record_peer_pace(Slot peer, const wire::Pace& pace) {
@@ -82,6 +85,7 @@ wire::Pace PaceMonitor::compare_paces(Seconds task_seconds) {
     own_samples_.push_back(latest_sample_);
     latest_sample_.is_comparable = true;
     latest_sample_.has_competing_jobs = false;
+    latest_sample_.has_stateless_tiles = false;
   }
   const Seconds max_increment = timeouts_.get_tolerated_lag(plan_.get_member_count()) * kMaxRelativeLagPerSample;
   const bool has_full_share =
@@ -96,10 +100,11 @@ wire::Pace PaceMonitor::compare_paces(Seconds task_seconds) {
     const double share = (end.counted_rows - begin.counted_rows) / peer->counted_rows;
     const Seconds excess = own_seconds - kToleratedRatioPerShare * share * peer->busy_seconds;
     // A member that others have relieved has not shown that it is fast. If even the rest keeps it busy, it would delay
-    // the end of the step, where it exchanges shard state.
+    // the end of the step, where it exchanges shard state. Beside stateless tiles, that work keeps every member busy.
     const double tolerated_ratio =
-        has_full_share ? std::min(kMinToleratedRatio, kToleratedRatioPerShare * (share + kFixedCostFraction))
-                       : kMinToleratedRatio;
+        has_full_share && !end.has_stateless_tiles
+            ? std::min(kMinToleratedRatio, kToleratedRatioPerShare * (share + kFixedCostFraction))
+            : kMinToleratedRatio;
     const Seconds delay = std::max(0.0, own_seconds - tolerated_ratio * peer->busy_seconds);
     lag_ = std::max(0.0, lag_ + std::min({excess, delay, end.has_competing_jobs ? 0 : max_increment}));
     const double recovered_ratio = kMinToleratedRatio * (share + kFixedCostFraction);

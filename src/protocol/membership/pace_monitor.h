@@ -41,8 +41,9 @@ class PaceMonitor {
     uint64_t tile_count = 0;
     Seconds busy_seconds = 0;
     double counted_rows = 0;
-    bool is_comparable = true;        // For the tiles since the previous sample.
-    bool has_competing_jobs = false;  // The same.
+    bool is_comparable = true;         // For the tiles since the previous sample.
+    bool has_competing_jobs = false;   // The same.
+    bool has_stateless_tiles = false;  // The same.
   };
 
   // Returns the median time and rows of the peers that counted any of the tiles between two samples, or nothing if too
@@ -54,7 +55,8 @@ class PaceMonitor {
   uint32_t thread_count_;
   Timeouts timeouts_;
   bool is_comparable_step_ = true;
-  Range step_tiles_;  // In one numbering of the tiles of all steps of the epoch.
+  Range step_tiles_;              // In one numbering of the tiles of all steps of the epoch.
+  uint64_t stateless_begin_ = 0;  // The step's first stateless tile in that numbering, or else its end.
   Seconds added_seconds_ = 0;
   Sample latest_sample_;
   std::deque<Sample> own_samples_{{}};  // The first one has been compared.

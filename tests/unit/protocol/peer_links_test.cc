@@ -25,5 +25,19 @@ TEST(PeerLinksTest, ActivityCountGrowsOnIdleMemberOnlyWhilePeerCompletesTasks) {
   }
 }
 
+TEST(PeerLinksTest, DoesNotCallAPeerSlowWhileItOwesALargeMessage) {
+  const PlanPointer plan = create_plan_of_three_equal_shards();
+  ActionQueue actions;
+  PeerLinks receiver(plan, 0, {}, 0, nullptr, actions);
+  wire::Message message;
+  message.set_epoch(plan->get_epoch());
+  message.mutable_heartbeat()->set_last_sequence_number(1);
+  for (int index = 0; index <= 6; ++index)
+    receiver.record_message(plan->get_identity(1).incarnation, message, index * 0.5);
+  EXPECT_EQ(receiver.list_slow_peers(3, 0), std::vector{plan->get_identity(1).incarnation});
+  receiver.set_large_message_senders({1});
+  EXPECT_TRUE(receiver.list_slow_peers(3, 0).empty());
+}
+
 }  // namespace
 }  // namespace exactsplit
