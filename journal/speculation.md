@@ -88,7 +88,7 @@ Seed 2 lost the `payoff` winners of nodes 2 and 12, which had the ranks 249 and 
 and 1.7 times the median gain. The sample was not too small: all rows rank them 242 and 263. The threshold cut through a group
 of about 100 weak features, although that seed's noise ends at 1.5 times the median. The spread of noise differs between
 inputs, so the threshold now uses it. I replayed rules on these logs and on the surrogate's 13, at 3 s for 100
-candidates and 18 s for a repair. The chosen rule has not run at full size, and the same logs selected its factor.
+candidates and 18 s for a repair. Only seed 1 has run under the chosen rule, and the same logs selected its factor.
 
 | Threshold, for the median m and the lower quartile q | Mean candidates and repairs: full size | Surrogate | Expected seconds |
 |---|---|---|---|
@@ -149,3 +149,11 @@ Rice coding 3%. The guess takes a fifth as long as the pass.
 
 Jobs of tens of millions of rows whose bins spill are bound by the disk. Each of five further passes reads about 5 GB of
 48M x 120 at this machine's 1.8 GB/s, whatever the queue depth, while the first pass takes 11 s.
+
+## A larger sample for smaller inputs
+
+On 25 machines, the realistic job has 167M rows. With 3% of them, it missed a winner and took 47.0 and 48.6 s in two passes. Release 0.3.0's five
+sampled levels had found it, and took 46.5 to 47.3 s. A seventh of the rows costs 1.1 s more, and the job takes 36.7 and 38.3 s in one pass. The sample
+now aims at 24M rows, between 1/32 and 1/7 of the input. That size comes from this one job.
+
+At 4 billion rows on 600 machines, seed 1 takes one pass. The sample fell from 3.9 to 0.8 s, and the guess stayed at 7.5 to 7.9 s.

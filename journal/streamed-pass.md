@@ -13,7 +13,7 @@ shard also had a table of its own, which was cleared, widened and packed, and th
 | The counts of all rows decide which segments have tables | Each shard's own counts give other table indices, and mapping them costs a lookup a cell |
 | Tables that exceed a thread's scratch memory are encoded after each shard | A second counting path for small memory limits |
 | Row sums still wait for four packed columns | Adding each batch at once moves 16 bytes a cell, which saturates the memory of a shared host ([counting](counting.md#fingerprint)) |
-| A guessed or last pass caches bins only if all fit in memory, or if an earlier job read the same rows | Never spilling makes every repeated job read its input. Writing behind still touches the pages, and competes with the input for the disk; I did not build it |
+| A pass that searches the deepest level caches bins only if all fit in memory, or if an earlier job read the same rows | Never spilling makes every repeated job read its input. Writing behind still touches the pages, and competes with the input for the disk; I did not build it |
 
 ## Each change
 
@@ -54,3 +54,10 @@ tunnel 9%, listed rows 3%, Rice code 3%, scoring 2%. That is 3.8 ns a cell. An i
 beside a busy hardware thread, because the 1 MB of hot counters then leave the L2 cache.
 
 With worker-local files no rows can move, so the pass takes as long as the slowest machine: 16.6 s of counting against a mean of 10.8.
+
+## The price of no spill
+
+Realistic Parquet, 2.7M x 2,000 on each of 25 machines, under the default criterion: the guess is wrong at level 4. The first pass takes 24 s instead of
+release 0.3.0's 36, but the second takes 20 s instead of 3, because it reads 18 GB of Parquet again. The job takes 52.5 and 56.6 s against
+50.8, and only the cheaper inventory (0.3 s against 16) makes the night shorter. Spilling whenever a guess ends above the deepest
+level did not help, because this guess reaches it. Spilling only the rows below guessed splits with a small margin is the next design to try.

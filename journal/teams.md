@@ -43,6 +43,26 @@ machines sent them at once, and one thief's link carried only 40 MB/s. We had pr
 | Fingerprint the guess's candidates during the guess, and count them last | None, but they cover 2.5 s of a realistic pass and none of `loans` | Not built |
 | The last tiles build no row sums, and each member reads their columns again for its own rows | A third of those tiles' time, about 2 s | Chosen |
 
+The first overlapped version evicted healthy members in almost every job on 25 machines, and `loans` took 42 to 46 s. Row sums of many megabytes
+arrived beside the tiles' sums, and the link check took their time for low bandwidth. A member that still counts now collects one at a time, and the
+check skips their senders: 35 s, without evictions. The pace check then called members slow during the last tiles, in every cold job on one-core machines, so it
+tolerates more there. One two-core machine was still called slow twice after that.
+
+## 600 two-core machines
+
+The realistic default job of 7dd1bb8 against release 0.3.0, first pair of three:
+
+| | Start | Sample | Guess | Pass (median tasks) | Repair | Cutoffs | All | GB sent |
+|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 2.4 | 3.9 | 7.9 | 44.0 (33.3) | 14.1 | 1.0 | 74.0 | 1.53 |
+| Now | 3.0 | 0.8 | 7.9 | 34.1 (27.8) | | 1.3 | 48.2 | 0.66 |
+| Budget for 2x | 1.5 | 1.5 | 4 | 26 | 3 | 1 | 37 | |
+
+Most of the gain is the avoided repair, on a seed that helped to choose the [threshold](speculation.md#the-noise-threshold-at-full-size).
+
+**Next bottleneck.** The cost of a cell. Tasks take 28 s of the pass, and increments and binning are
+[over half](streamed-pass.md#where-the-time-goes) of them. Next come the pass's 7 s of waiting for peers, and the guess, whose five levels each generate and bin the candidates again.
+
 ## One machine
 
 Realistic 16M x 800, 4 one-thread workers on a busy machine, a forced guess, one run each. The digests are equal.
