@@ -99,7 +99,7 @@ clients. Six submitters ran for about four minutes:
   inventory; all also with `team_size` 2, 3 and 8
 - two changing inputs on S3: 176 jobs succeeded, and 16 of them read under 80% of the input's bytes
 - generated rows with 400 features on all workers: 8 jobs of 12 or 16 million rows, and 2 of 68 million, which guess by default.
-  Their expected policies and fingerprints came from release 0.3.0. Workers joined four of them within the pass at level 0
+  Their expected policies and fingerprints came from release 0.3.0. Workers joined three of them within the pass at level 0
 
 The faults followed a fixed schedule: a rolling restart, an even split, a one-way partition, 10 workers that left and returned,
 three workers cut off from the store, a paused machine, two workers stopped 90% of the time, a three-way partition, and four
