@@ -26,8 +26,9 @@ STEP_POINTS = {
     "after_guess_level": ("guess", REPORT, 1),
     "proof_merge": ("level 0", PARTIAL, 0),
     "after_proof": ("level 0", REPORT, 0),
-    "repair_merge": ("level 2", PARTIAL, 0),
 }
+# The phase of the pass that repairs each case's guess.
+REPAIR_PHASES = {"wide": "level 3", "wide_with_ties": "level 2"}
 
 
 @pytest.fixture(params=["wide", "wide_with_ties"])
@@ -37,11 +38,12 @@ def wide_case(request, workload_directory):
 
 @pytest.mark.parametrize("inject_fault", NODE_FAULTS)
 @pytest.mark.parametrize("role", ["sender", "receiver"])
-@pytest.mark.parametrize("point", STEP_POINTS)
+@pytest.mark.parametrize("point", [*STEP_POINTS, "repair_merge"])
 def test_result_is_exact_after_fault_within_speculation(tmp_path, wide_case, point, role, inject_fault):
+    points = STEP_POINTS | {"repair_merge": (REPAIR_PHASES[wide_case.name], PARTIAL, 0)}
     with FaultCluster(tmp_path, "proxy") as cluster:
         cluster.add_nodes(4, "--reduction-radix", 2)
-        run_job_with_node_fault(cluster, wide_case, STEP_POINTS[point], role, inject_fault)
+        run_job_with_node_fault(cluster, wide_case, points[point], role, inject_fault)
 
 
 @pytest.mark.parametrize(("sender_count", "is_one_way"), [(2, False), (1, True)], ids=["even_split", "cannot_send"])
