@@ -88,9 +88,14 @@ A model that had written none of the product made this check. It then wrote the 
 | 5854a8c | 13 machines | 451 | 343, 57, 51 | 49, 23, 113, 103, 160 | 0 |
 | 41b9ab9 | Random faults, seeds 9300 to 9304 | 1,227 | 940, 191, 96 | 225, 156, 0, 145, 267 | 0 |
 | 41b9ab9 | Changing files and workers, seeds 9300 to 9302 | 702 | 585, 71, 46 | 100, 67, 218, 193, 282 | 0 |
+| 7dd1bb8 | Random faults, seeds 9400 to 9404 | 1,096 | 812, 204, 80 | 262, 190, 0, 153, 205 | 0 |
+| 7dd1bb8 | Changing files and workers, seeds 9400 to 9402 | 646 | 538, 64, 44 | 62, 45, 236, 183, 286 | 0 |
 
-The last two rows are part of one run of `tests/fault/` on 8 cores, in which all 477 tests passed. In the last, 520 jobs
-succeeded on changing files, and 69 of them read between one and three files of six or more.
+All rows but the first come from two runs of all 477 tests of `tests/fault/` on 8 cores. 7dd1bb8 has the final `src/`.
+There, 435 jobs succeeded on changing files, and 48 of them read between one and three files of six or more.
+
+All tests passed at 41b9ab9, and 471 at 7dd1bb8. The other six waited for a repair at level 2, which the larger sample had
+moved to level 3, so they injected no fault. They pass with the fault at level 3, and no other change.
 
 **13 machines** of two cores each: 12 workers with a reduction radix of 4 and mutual TLS, and one for a default MinIO and the
 clients. Six submitters ran for about four minutes:
@@ -106,7 +111,8 @@ three workers cut off from the store, a paused machine, two workers stopped 90% 
 power losses: of one worker, of the store, and two of all machines. No worker exited by itself, and all 22 drains ended with
 exit code 0. The longest job took 140 s, through three power losses.
 
-That build lacked 8a49237, which repairs a destructor on error paths, and e4065a9, which keeps some small jobs on one worker.
+That run was not repeated after four later changes: 8a49237 (a destructor on error paths), e4065a9 (some small jobs stay on one
+worker), 5209aa9 (row sums travel one at a time) and 7dd1bb8 (a larger sample).
 
 ### Findings
 
