@@ -46,7 +46,8 @@ machines sent them at once, and one thief's link carried only 40 MB/s. We had pr
 The first overlapped version evicted healthy members in almost every job on 25 machines, and `loans` took 42 to 46 s. Row sums of many megabytes
 arrived beside the tiles' sums, and the link check took their time for low bandwidth. A member that still counts now collects one at a time, and the
 check skips their senders: 35 s, without evictions. The pace check then called members slow during the last tiles, in every cold job on one-core machines, so it
-tolerates more there. One two-core machine was still called slow twice after that.
+tolerates more there. That was not enough: on 800 one-core machines, three fault-free jobs had 4, 2 and 3 further epochs for slow members, all late in the
+job. Whether those members were really slow is not known.
 
 ## 600 two-core machines
 
