@@ -88,10 +88,11 @@ A model that had written none of the product made this check. It then wrote the 
 | 5854a8c | 13 machines | 451 | 343, 57, 51 | 49, 23, 113, 103, 160 | 0 |
 | 41b9ab9 | Random faults, seeds 9300 to 9304 | 1,227 | 940, 191, 96 | 225, 156, 0, 145, 267 | 0 |
 | 41b9ab9 | Changing files and workers, seeds 9300 to 9302 | 702 | 585, 71, 46 | 100, 67, 218, 193, 282 | 0 |
+| 7dd1bb8 | 13 machines | 437 | 352, 42, 43 | 34, 16, 108, 95, 144 | 0 |
 | 7dd1bb8 | Random faults, seeds 9400 to 9404 | 1,096 | 812, 204, 80 | 262, 190, 0, 153, 205 | 0 |
 | 7dd1bb8 | Changing files and workers, seeds 9400 to 9402 | 646 | 538, 64, 44 | 62, 45, 236, 183, 286 | 0 |
 
-All rows but the first come from two runs of all 477 tests of `tests/fault/` on 8 cores. 7dd1bb8 has the final `src/`.
+The rows with seeds come from two runs of all 477 tests of `tests/fault/` on 8 cores. 7dd1bb8 has the final `src/`.
 There, 435 jobs succeeded on changing files, and 48 of them read between one and three files of six or more.
 
 All tests passed at 41b9ab9, and 471 at 7dd1bb8. The other six waited for a repair at level 2, which the larger sample had
@@ -111,8 +112,9 @@ three workers cut off from the store, a paused machine, two workers stopped 90% 
 power losses: of one worker, of the store, and two of all machines. No worker exited by itself, and all 22 drains ended with
 exit code 0. The longest job took 140 s, through three power losses.
 
-That run was not repeated after four later changes: 8a49237 (a destructor on error paths), e4065a9 (some small jobs stay on one
-worker), 5209aa9 (row sums travel one at a time) and 7dd1bb8 (a larger sample).
+The run at 7dd1bb8 used the same scripts for 140 s, but the author of the last two source changes ran it. Its faults were the rolling
+restart, the even split, the one-way partition, the 10 returning workers, the two slow ones, and power losses of one worker and of
+all machines. All 22 drains ended with exit code 0, and the longest job took 57 s.
 
 ### Findings
 
