@@ -35,7 +35,8 @@ is, and only [teams](teams.md) send less. One table is what makes them possible.
 
 Lost in the stand-alone loop: a prefetch of each counter (0.88 to 1.10), `adc` instead of the overflow branch (1.2), a separate load
 and store (1.5), and non-temporal prefetches of the table indices (no change). Partitioning a batch by leaf with `vpcompressw` was
-estimated at a quarter of the increments at best, for AVX-512 only, and not built.
+slower in six concurrent loops on a busy Zen 5: medians of 0.74 to 1.35 ns a row with 2 parts, 0.75 to 1.26 with 4 and 0.96 to 1.63 with 8, against 0.61 to 1.05.
+Parts of 200,000 rows instead of a shard gained a little of that back, and never all.
 
 Long tasks first hid progress: a member's task time advanced only when a tile ended, so a client gave up during one large tile.
 Each shard now counts.
@@ -58,6 +59,13 @@ With worker-local files no rows can move, so the pass takes as long as the slowe
 ## The price of no spill
 
 Realistic Parquet, 2.7M x 2,000 on each of 25 machines, under the default criterion: the guess is wrong at level 4. The first pass takes 24 s instead of
-release 0.3.0's 36, but the second takes 20 s instead of 3, because it reads 18 GB of Parquet again. The job takes 52.5 and 56.6 s against
-50.8, and only the cheaper inventory (0.3 s against 16) makes the night shorter. Spilling whenever a guess ends above the deepest
-level did not help, because this guess reaches it. Spilling only the rows below guessed splits with a small margin is the next design to try.
+release 0.3.0's 36, but the second takes 20 s instead of 3, because it reads 18 GB of Parquet again. The job took 52.5 and 56.6 s against 50.8.
+
+I logged every guessed node of seven realistic jobs with 2,000 features: five seeds of 67.5M rows under `auto`, one under `euclidean`, and one of 167M rows.
+Six needed a repair. Every refuted node had no guessed split, or one with less than 1.7 times the significance that noise explains.
+
+| Design | Outcome |
+|---|---|
+| Spill if the guess ends above the deepest level | No help: these guesses reach it in a few nodes |
+| Spill only the rows below weak splits | Not built. They are all rows at 67.5M, and 81% at 167M |
+| Spill unless most rows lie below a deepest guessed split of twice that significance | Chosen. The test's job reads its input 2.2 times instead of 4.6 |

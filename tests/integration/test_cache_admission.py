@@ -29,3 +29,19 @@ def test_spills_bins_only_for_a_further_pass_or_a_second_job(tmp_path, max_depth
         assert (read_spilled_bytes(worker) > 0) == has_further_pass
         assert run_job() == policy
         assert read_spilled_bytes(worker) > 0
+
+
+def test_repair_of_doubtful_guess_reads_spilled_bins(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job("--model", "realistic", row_count=600_000, feature_count=100)
+        job_path = tmp_path / "loans600000/job.json"
+        manifest = deployment.read_output("manifest", "freeze", job_path, "--store", deployment.store).strip()
+        job |= {"manifest": manifest, "tree": {"criterion": "euclidean", "max_depth": 4}}
+        deployment.memory_limit = "160MiB"
+        worker = deployment.start_worker()
+        api_path = worker.submit_job(job, parameters={"speculation": True})
+        worker.wait_for_result(api_path)
+        report = worker.request_document(api_path + "/report")
+        assert report["passes"] > 1
+        input_bytes = sum(path.stat().st_size for path in job_path.parent.glob("data/*"))
+        assert report["input_bytes_read"] < 2.5 * input_bytes  # The sample of small files reads them whole.

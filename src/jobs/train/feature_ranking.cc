@@ -110,13 +110,11 @@ bool has_majority(const Tree& tree, std::span<const uint32_t> nodes, const std::
   return row_count > 0 && 2 * matching_row_count >= row_count;
 }
 
-bool are_splits_significant(StratumSpan strata, const Tree& tree, std::span<const uint32_t> nodes) {
-  return has_majority(tree, nodes, [&](uint32_t index) {
-    const TreeNode& node = tree[index];
-    return node.split->is_fixed ||
-           compute_significance(*strata[node.stratum_index].settings, *tree[node.left_index].counts,
-                                *tree[node.left_index + 1].counts) > 1;
-  });
+bool is_split_significant(StratumSpan strata, const Tree& tree, uint32_t node_index, double min_significance) {
+  const TreeNode& node = tree[node_index];
+  return node.split->is_fixed ||
+         compute_significance(*strata[node.stratum_index].settings, *tree[node.left_index].counts,
+                              *tree[node.left_index + 1].counts) > min_significance;
 }
 
 void FeatureRanking::set_gain(uint32_t node_index, uint32_t feature_index, float gain) {

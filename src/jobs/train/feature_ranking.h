@@ -41,9 +41,8 @@ struct TileGains {
 
 Bytes encode_feature_gains(const TileGains& gains);
 
-// Returns whether the splits of those `nodes` that noise cannot explain hold at least half of the rows of all `nodes`,
-// which are split. Otherwise any feature may win below them, and a guess would fail.
-bool are_splits_significant(StratumSpan strata, const Tree& tree, std::span<const uint32_t> nodes);
+// Returns whether the node's split is fixed, or has a compute_significance above `min_significance`.
+bool is_split_significant(StratumSpan strata, const Tree& tree, uint32_t node_index, double min_significance);
 
 // The balanced gain of every feature in some nodes of one tree. Not thread-safe.
 class FeatureRanking {

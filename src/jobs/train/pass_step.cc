@@ -108,9 +108,9 @@ std::vector<NodeSetSize> list_sizes(const PassInput& input) {
   return sizes;
 }
 
-// A pass that searches the deepest level is the last one, unless its guess is wrong. A guess that ends above that level
-// has met noise, so a further pass is likely.
-Reuse predict_reuse(const PassInput& input) {
+// A pass that searches the deepest level is the last one, unless its guess is wrong.
+Reuse predict_reuse(const PassInput& input, const PassOptions& options) {
+  if (options.expects_refutation) return Reuse::kExpected;
   for (const SiblingSet& siblings : input.sibling_sets) {
     for (const PassNode& node : siblings.searched_nodes) {
       if ((*input.tree)[node.node_index].get_depth() + 1 >= input.search.settings.tree->max_depth)
@@ -130,7 +130,7 @@ class PassStep final : public HistogramStep {
                        options.phase,
                        options.progress,
                        options.create_observer,
-                       predict_reuse(input)}),
+                       predict_reuse(input, options)}),
         input_(std::move(input)),
         options_(std::move(options)) {}
 

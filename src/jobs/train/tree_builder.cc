@@ -78,6 +78,7 @@ std::unique_ptr<Step> TreeBuilder::create_pass(ObserverFactory create_observer) 
        .checks_confounding = are_roots_counted_ && needs_confounding_check(job_.settings),
        .ranked_depth = guesser_.get_ranked_depth(),
        .runner_up_count = job_.settings.tree->runner_up_count,
+       .expects_refutation = has_guess && guesser_.is_guess_doubtful(),
        .create_observer = std::move(create_observer)});
   if (statistics_.pass_count++ > 0) statistics_.recounted_row_count += grower_.get_counted_row_count();
   return step;

@@ -13,6 +13,8 @@ constexpr uint64_t kMinRowCount = uint64_t{1} << 26;
 constexpr size_t kMinFeatureCount = 400;
 // The counters of more than 32 leaves overflow the CPU's cache.
 constexpr uint32_t kMaxLevelCount = 5;
+// A feature outside the candidates often wins where the guessed split has less than this compute_significance.
+constexpr double kMinReliableSignificance = 2;
 // Bounds the time that wrong guesses waste.
 constexpr uint32_t kMaxGuessCount = 3;
 
@@ -32,7 +34,20 @@ TreeGuesser::TreeGuesser(const SearchInput& search, const TreeGrower& grower, Sp
 }
 
 bool TreeGuesser::is_predictable(const Tree& tree, std::span<const uint32_t> split_nodes) const {
-  return is_forced_ ? !split_nodes.empty() : are_splits_significant(search_.strata, tree, split_nodes);
+  if (is_forced_) return !split_nodes.empty();
+  // Below splits that noise can explain, any feature may win.
+  return has_majority(tree, split_nodes,
+                      [&](uint32_t index) { return is_split_significant(search_.strata, tree, index, 1); });
+}
+
+bool TreeGuesser::is_guess_doubtful() const {
+  const Tree& guess = *guess_;
+  std::vector<uint32_t> leaves = guess.list_leaves();
+  std::erase_if(leaves, [&](uint32_t index) { return index < grower_.get_tree()->size(); });
+  return !has_majority(guess, leaves, [&](uint32_t index) {
+    return guess[index].get_depth() == max_depth_ &&
+           is_split_significant(search_.strata, guess, guess[index].parent_index, kMinReliableSignificance);
+  });
 }
 
 // One column's histograms of a guessed subtree travel in one tile, and a merger holds those of many members.

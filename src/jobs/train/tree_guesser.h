@@ -27,6 +27,9 @@ class TreeGuesser {
   // Returns the grower's tree, extended by the guessed splits if there are any.
   [[nodiscard]] TreePointer get_guess() const { return guess_ ? guess_ : grower_.get_tree(); }
 
+  // Returns whether a pass will probably refute some guessed split. Requires one.
+  [[nodiscard]] bool is_guess_doubtful() const;
+
   // Returns PassOptions::ranked_depth for the next pass.
   [[nodiscard]] uint32_t get_ranked_depth() const { return guess_ ? max_depth_ : 0; }
 
