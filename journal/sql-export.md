@@ -35,13 +35,25 @@ The last form is used. Trees of the usual depth remain one readable `CASE`. Othe
 `CAST(x AS VARCHAR)` and `trim` keep a column's collation. `decode(encode(x))` did not remove it either. `COLLATE "binary"`
 overrides both it and `default_collation`.
 
-Two changes stay invisible, so the manual gives reader options for them:
+The first answer to two other changes was a reader option in the manual, which left silent differences:
 
-- With Hive partitioning, a directory's value replaces a file's column of that name. `json_serialize_plan` shows the files
-  and the option, but not whether a file has the column, and `parquet_schema` takes only literals. A check would also refuse
-  every ordinary partitioned table.
-- A nanosecond timestamp with a zone becomes a `TIMESTAMPTZ` in microseconds. Only rows within the operand's microsecond
-  can differ. An error for those would refuse all dates that are stored as midnight.
+- With Hive partitioning, a directory's value replaces a file's column of that name. No query can tell: the column is gone,
+  a view hides `filename`, `json_serialize_plan` shows the files but not their columns, and `parquet_schema` takes only
+  literals. So jobs refuse a file that contradicts its directory. A new reader version would have changed every inventory's
+  format for a check that changes no value. Instead a job that names its version, as `verify` does, skips the check.
+  Still undetected: a layout that only DuckDB ever reads, and a filter or stratum on Iceberg's `a+b` for `a b`.
+- A nanosecond timestamp with a zone becomes a `TIMESTAMPTZ` in microseconds, truncated toward 1970. The query fails if the
+  discarded digits could change a comparison. It cannot see the stored unit, so it also fails for `<=`, `>`, `==` and `!=` on a
+  microsecond column that has the operand's value. `<` and `>=` with whole microseconds after 1970 never fail.
+
+## Codes instead of names
+
+No single row shows that `2` replaced `west`, or `Y` replaced `t`: each could be another category. A test of the column's type
+would miss CSV. So the query repeats `apply`'s test of absent categories, in a subquery that routes the rows a second time.
+Neither can refuse a batch of a few rows.
+
+Writing the decisions of a depth-6 tree for 2M rows x 41 columns took 4.9, 5.8 and 4.9 CPU seconds, against 3.3, 4.1 and 4.7
+without the test, on a busy machine. A policy without categorical splits has no subquery.
 
 ## Cost of the spelling check
 

@@ -16,6 +16,7 @@
 #include "input/io/file_uri.h"
 #include "input/missing_numbers.h"
 #include "input/parquet/parquet_source.h"
+#include "input/partition_check.h"
 #include "input/partition_columns.h"
 #include "input/synthetic/synthetic_source.h"
 
@@ -67,6 +68,10 @@ class Dataset::Implementation {
       first_rows_.push_back(first_rows_.back() + file.row_count);
       is_remote_ = is_remote_ || file.uri.starts_with(kS3Scheme);
       sources_.push_back(select_source(file));
+      if (job.input.checks_partition_values) {
+        for (PartitionColumn& partition : parse_partition_columns(file.uri))
+          checked_partition_names_.insert(std::move(partition.name));
+      }
       if (!file.column_names.empty() &&
           (file.uri.find('=') != std::string::npos || empty_schemas.insert(file.column_names).second)) {
         empty_files_.emplace_back(&file, ColumnNames(file.column_names));
@@ -120,6 +125,7 @@ class Dataset::Implementation {
     }
     ByteWriter writer;
     writer.write_varint(inventory_->reader_version);
+    writer.write_fixed(checked_partition_names_.empty());
     writer.write_string(compute_cell_rules_digest(settings));
     for (const Bytes& schema : empty_schemas) writer.write_string(schema);
     return compute_sha256(writer.take_bytes());
@@ -143,12 +149,31 @@ class Dataset::Implementation {
     return identity;
   }
 
-  void read_column(const std::string& column_name, RowRange rows, ColumnSink& sink) {
+  // Refuses a file that contradicts its directory in a column on which the decisions of `settings` can depend.
+  void read_checked_column(const Settings& settings, const std::string& column_name, RowRange rows, ColumnSink& sink) {
+    const std::vector<FileSlice> slices = read_column(column_name, rows, sink);
+    if (!checked_partition_names_.contains(column_name)) return;
+    if (!settings.is_value_column(column_name) &&
+        std::ranges::count(settings.filter, column_name, &FilterCondition::column) == 0)
+      return;
+    for (const FileSlice& slice : slices) {
+      const uint64_t first_row = first_rows_[slice.file_index];
+      for (PartitionColumn& partition : parse_partition_columns(inventory_->files[slice.file_index].uri)) {
+        if (partition.name != column_name) continue;
+        PartitionCheckSink check(std::move(partition.text), !sink.is_numeric());
+        read_column(column_name, {first_row + slice.rows.begin, first_row + slice.rows.end}, check);
+      }
+    }
+  }
+
+  // Returns the slices whose files store the column.
+  std::vector<FileSlice> read_column(const std::string& column_name, RowRange rows, ColumnSink& sink) {
     for (const auto& [file, names] : empty_files_) {
       if (!names.find_index(column_name, file->uri)) std::ignore = get_partition_text(*file, column_name);
     }
     const std::vector<FileSlice> slices = split_rows(rows);
-    if (slices.empty()) return;
+    if (slices.empty()) return {};
+    std::vector<FileSlice> stored_slices;
     csv_source_.prefetch_blocks(slices);
     const auto read = parquet_source_.start_read({column_name, rows}, slices);
     try {
@@ -156,7 +181,10 @@ class Dataset::Implementation {
         ColumnSource* source = sources_[slice.file_index];
         const bool has_column = source != nullptr ? source->read_column(slice, column_name, sink)
                                                   : parquet_source_.read_column(slice, column_name, read.get(), sink);
-        if (has_column) continue;
+        if (has_column) {
+          stored_slices.push_back(slice);
+          continue;
+        }
         append_repeated_text(get_partition_text(inventory_->files[slice.file_index], column_name), slice.rows.size(),
                              sink);
       }
@@ -165,6 +193,7 @@ class Dataset::Implementation {
       throw_invalid_input("cannot read column {} of file {}, row_index={}: {}", quote_text(column_name),
                           quote_text(location.uri), location.row_index, error.what());
     }
+    return stored_slices;
   }
 
   std::shared_ptr<const Inventory> inventory_;
@@ -177,6 +206,7 @@ class Dataset::Implementation {
   CsvSource csv_source_;
   SyntheticSource synthetic_source_;
   PartitionValues partition_values_;
+  std::set<std::string> checked_partition_names_;
   ColumnNames column_order_;
   bool is_remote_ = false;
   std::vector<uint64_t> first_rows_ = {0};  // For each file, and then the row count.
@@ -363,17 +393,17 @@ const ReadCounters& Dataset::get_read_counters() const { return implementation_-
 
 void Dataset::read_numbers(const std::string& column_name, RowRange rows, const NumericConsumer& consume) const {
   NumberSink sink(consume, get_cell_rules(column_name));
-  implementation_->read_column(column_name, rows, sink);
+  implementation_->read_checked_column(*settings_, column_name, rows, sink);
 }
 
 TextColumn Dataset::read_texts(const std::string& column_name, RowRange rows) const {
   TextSink sink(rows.size(), get_cell_rules(column_name));
-  implementation_->read_column(column_name, rows, sink);
+  implementation_->read_checked_column(*settings_, column_name, rows, sink);
   return sink.take_column();
 }
 
 void Dataset::read_cells(const std::string& column_name, RowRange rows, ColumnSink& sink) const {
-  implementation_->read_column(column_name, rows, sink);
+  implementation_->read_checked_column(*settings_, column_name, rows, sink);
 }
 
 }  // namespace exactsplit

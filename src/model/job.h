@@ -26,6 +26,8 @@ struct JobInput {
   std::optional<std::string> inventory;  // Digest of a stored file list. The parser does not require it for local://.
   CsvOptions csv;
   uint32_t reader_version = kLatestReaderVersion;  // For a new inventory. A stored inventory keeps its own.
+  // False if the job names its reader_version, as `verify` does, because releases without this check had each version.
+  bool checks_partition_values = true;
 };
 
 // A validated job. input.filter is in settings.filter.

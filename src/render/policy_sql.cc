@@ -13,6 +13,7 @@
 #include "model/category_spelling.h"
 #include "model/null_tokens.h"
 #include "render/output_columns.h"
+#include "render/sql_category_check.h"
 #include "render/sql_values.h"
 
 namespace exactsplit {
@@ -23,19 +24,20 @@ constexpr uint32_t kNestedLevelCount = 8;
 
 // Derived columns precede the table's, because DuckDB renames the second of two columns with one name. It inlines
 // a reference to a column of the same SELECT, so each step of the spelling check has its own.
-constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
+// The category check scans only its columns again, which NOT MATERIALIZED prefers to a copy of the table.
+constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS NOT MATERIALIZED (
   SELECT
 {conversions}    source.*
   FROM {table} AS source
-), exactsplit_spellings AS (
+), exactsplit_spellings AS NOT MATERIALIZED (
   SELECT
 {folded_spellings}    *
   FROM exactsplit_values
-), exactsplit_aliases AS (
+), exactsplit_aliases AS NOT MATERIALIZED (
   SELECT
 {spelling_aliases}    *
   FROM exactsplit_spellings
-), exactsplit_rows_0 AS (
+), exactsplit_rows_0 AS NOT MATERIALIZED (
   SELECT
     {tree} AS exactsplit_leaf,
     *
@@ -47,11 +49,11 @@ constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
 )
 SELECT
 {decisions}  r.* EXCLUDE ({derived_columns})
-FROM exactsplit_rows_{joined_level_count} AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf{stratum_match}
+FROM exactsplit_rows_{joined_level_count} AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf{stratum_match}{check}
 )";
 
 // Moves each row of a split node to its child.
-constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index} AS (
+constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index} AS NOT MATERIALIZED (
   SELECT r.* REPLACE (coalesce(2 * s.id + if(coalesce(CASE s.test{tests}
     END, s.missing_goes_left), 0, 1), r.exactsplit_leaf) AS exactsplit_leaf)
   FROM exactsplit_rows_{index} AS r LEFT JOIN (VALUES
@@ -97,6 +99,15 @@ constexpr std::string_view kDateCheckFormat =
     ELSE {comparison} END)";
 constexpr size_t kDateSeparatorIndex = 4;
 
+// DuckDB truncates a timestamp with a time zone to microseconds, toward 1970, and a query cannot see the stored unit.
+// The stored value is between {earliest} and {latest}, and the comparison must have one result for all of those.
+constexpr std::string_view kTimeComparisonFormat =
+    R"(CASE WHEN {has_time_zone} AND {operand} BETWEEN {earliest} AND {latest}
+        AND NOT (({earliest} {comparison} {operand}) = (0 {comparison} 0) AND ({latest} {comparison} {operand}) = (0 {comparison} 0))
+      THEN error(concat('column ', {name}, ' has a timestamp with a time zone within a microsecond of ', {text},
+        ', whose nanoseconds DuckDB discards; convert the column to a TIMESTAMP or TIMESTAMP_NS in UTC'))
+      ELSE coalesce({time} {comparison} {operand}, {text_comparison}) END)";
+
 // The sign of the difference between a cell and an operand that shares its float64 with other integers.
 constexpr std::string_view kIntegerOrderFormat =
     R"(CASE WHEN {value} IS NULL THEN NULL WHEN {value} < {number} THEN -1 WHEN {value} > {number} THEN 1
@@ -127,7 +138,7 @@ void check_name_is_distinct(const std::string& name, const Settings& settings) {
 // The top of the tree is a nested CASE. All that depends on the leaf is in a joined table, so a row costs O(depth).
 class QueryBuilder {
  public:
-  QueryBuilder(const Policy& policy, bool checks_spellings) : policy_(policy), checks_spellings_(checks_spellings) {
+  QueryBuilder(const Policy& policy, SqlChecks checks) : policy_(policy), checks_spellings_(checks.checks_spellings) {
     for (const PolicyNode& node : policy.nodes) {
       if (!node.split)
         leaf_rows_[&node] = fmt::format("{}, {}", format_node_key(node), format_treatment(node.treatment));
@@ -141,6 +152,11 @@ class QueryBuilder {
     std::vector<FilterCondition> filter = policy.settings.filter;
     std::ranges::stable_partition(filter, std::not_fn(has_date_operand));
     for (const FilterCondition& condition : filter) add_filter_condition(condition);
+    if (!checks.checks_matches) return;
+    category_check_ = format_sql_category_check(
+        policy, fmt::format("exactsplit_rows_{}", joined_levels_.size()),
+        has_strata() ? fmt::format("coalesce({}, '')", stratum_alias_) : "''",
+        [this](const std::string& feature) { return add_conversion(feature, ColumnKind::kCategorical); });
   }
 
   [[nodiscard]] std::string format_query(std::string_view table) const {
@@ -168,6 +184,7 @@ class QueryBuilder {
         fmt::arg("leaf_columns", get_key_columns() + leaf_columns_),
         fmt::arg("stratum_match", format_stratum_match("l")),
         fmt::arg("leaf_rows", fmt::format("({})", fmt::join(std::views::values(leaf_rows_), "),\n    ("))),
+        fmt::arg("check", category_check_.empty() ? "" : "\nWHERE " + category_check_),
         fmt::arg("decisions", decisions_), fmt::arg("derived_columns", derived_columns));
   }
 
@@ -231,8 +248,14 @@ class QueryBuilder {
     conversions_[alias] =
         fmt::format("if({} IS NULL, NULL, {})", conversions_.at(add_conversion(column, ColumnKind::kCategorical)),
                     format_sql_timestamp(cell));
-    return fmt::format("coalesce({} {} {}, {})", alias, comparison, format_sql_timestamp(format_sql_text(text)),
-                       text_comparison);
+    const std::string type_alias = quote_sql_identifier(column + " has time zone");
+    conversions_[type_alias] = fmt::format("typeof({}) = 'TIMESTAMP WITH TIME ZONE'", cell);
+    return fmt::format(
+        kTimeComparisonFormat, fmt::arg("has_time_zone", type_alias), fmt::arg("time", alias),
+        fmt::arg("earliest", fmt::format("({0} - if({0} > 0, 0, 999))", alias)),
+        fmt::arg("latest", fmt::format("({0} + if({0} < 0, 0, 999))", alias)), fmt::arg("comparison", comparison),
+        fmt::arg("operand", format_sql_timestamp(format_sql_text(text))), fmt::arg("name", format_sql_text(column)),
+        fmt::arg("text", format_sql_text(text)), fmt::arg("text_comparison", text_comparison));
   }
 
   // Returns the text of `column`, to be compared with operands.category.
@@ -392,12 +415,13 @@ class QueryBuilder {
   std::string leaf_columns_ = ", treatment";            // After the key columns.
   std::map<const PolicyNode*, std::string> leaf_rows_;  // The key and the values of leaf_columns_.
   std::string decisions_;
+  std::string category_check_;
 };
 
 }  // namespace
 
-std::string render_policy_sql(const Policy& policy, std::string_view table, bool checks_spellings) {
-  return QueryBuilder(policy, checks_spellings).format_query(table);
+std::string render_policy_sql(const Policy& policy, std::string_view table, SqlChecks checks) {
+  return QueryBuilder(policy, checks).format_query(table);
 }
 
 }  // namespace exactsplit

@@ -7,10 +7,15 @@
 
 namespace exactsplit {
 
+struct SqlChecks {
+  bool checks_spellings = true;  // Fail for a row that misses a category only by its spelling.
+  bool checks_matches = true;    // Fail if no row has a category that many training rows had.
+};
+
 // Returns one SELECT statement in DuckDB's dialect, without a semicolon. For each row of `table` that passes the
 // policy's filter, it yields the columns of output_columns.h and then the row's own. Dots in `table` separate the
 // catalog, the schema and the name. Throws kRefused for a name that SQL cannot express or distinguish from another.
-// If `checks_spellings`, the query fails for a row that misses a category only by its spelling. Thread-safe.
-std::string render_policy_sql(const Policy& policy, std::string_view table, bool checks_spellings);
+// Thread-safe.
+std::string render_policy_sql(const Policy& policy, std::string_view table, SqlChecks checks);
 
 }  // namespace exactsplit

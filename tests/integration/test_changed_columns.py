@@ -163,16 +163,29 @@ def test_apply_refuses_rows_that_lack_a_category(saved_policy, missing_count):
         error = saved_policy.apply_policy(*options, exit_code=2)
         assert f'column "x" has the category "north" in none of the {len(cells)} rows' in error
         assert "--allow-drift" in error
+    with pytest.raises(duckdb.Error, match=f'column x has the category "north" in none of the {len(cells)} rows'):
+        saved_policy.query_leaves()
     assert saved_policy.apply_policy("--allow-drift").count(2) == missing_count
+    assert saved_policy.query_leaves("--allow-drift").count(2) == missing_count
     saved_policy.write_batch(["south"] * 50)
-    assert saved_policy.apply_policy() == [3] * 50
+    assert saved_policy.apply_policy() == saved_policy.query_leaves() == [3] * 50
+
+
+def test_sql_refuses_other_boolean_letters_from_the_same_row_count_as_apply(saved_policy):
+    saved_policy.train_policy(["f"] * 500 + ["t", "u"] * 250, [0] * 500 + [1] * 500)
+    saved_policy.write_batch(["N", "Y"] * 6 + ["N"])
+    assert saved_policy.apply_policy("--max-psi=100") == saved_policy.query_leaves() == [3] * 13
+    saved_policy.write_batch(["N", "Y"] * 7)
+    assert "in none of the 14 rows" in saved_policy.apply_policy(exit_code=2)
+    with pytest.raises(duckdb.Error, match="in none of the 14 rows"):
+        saved_policy.query_leaves()
 
 
 def test_apply_accepts_rows_that_lack_a_category_if_its_child_is_mostly_missing(saved_policy):
     cells = [None] * 1000 + ["south", "west"] * 1000
     saved_policy.train_policy(["north", *cells], [1] * 1001 + [0] * 2000)
     saved_policy.write_batch(cells)
-    assert saved_policy.apply_policy().count(2) == 1000
+    assert saved_policy.apply_policy().count(2) == saved_policy.query_leaves().count(2) == 1000
 
 
 def test_apply_refuses_other_unit_unless_batch_is_small_or_drift_is_allowed(saved_policy):
@@ -201,6 +214,67 @@ def test_null_partition_is_missing_as_in_duckdb(cluster, tmp_path, reader_versio
     (tmp_path / "job.json").write_text(json.dumps(job))
     split = save_policy(cluster, tmp_path / "job.json")[1]["nodes"][0]["split"]
     assert (split["category"], split["missing"]) == (category, "left" if reader_version == 3 else "right")
+
+
+def write_partitions(directory, cells_by_value, **members):
+    """Each directory x=VALUE has a file that also stores the column x."""
+    for value, cells in cells_by_value.items():
+        (directory / f"data/x={value}").mkdir(parents=True)
+        table = pa.table({"x": cells, "y": np.arange(len(cells)) % 2, "id": np.arange(len(cells))})
+        pq.write_table(table, directory / f"data/x={value}/0.parquet")
+    job = {"input": {"paths": ["data"]}, "label": {"column": "y"}, "features": ["x"], "min_treatment_rows": 1}
+    (directory / "job.json").write_text(json.dumps(job | members))
+    return directory / "job.json"
+
+
+DAY_FILTER = {"paths": ["data"], "filter": [{"column": "x", "op": ">=", "value": "2024-01-01"}]}
+NOON = pa.array(["2024-01-01", "2024-01-01 12:00:00"]).cast(pa.timestamp("ms"))
+
+
+@pytest.mark.parametrize(
+    ("value", "cells", "members"),
+    [
+        ("600", [600, 650], {}),
+        ("600", [600, None], {}),
+        ("__HIVE_DEFAULT_PARTITION__", [None, 1.0], {}),
+        ("0.7", pa.array([0.7, 0.7], pa.float32()), {}),
+        ("north", ["north", "North"], {"categorical": ["x"]}),
+        ("2024-01-01", NOON, {"features": ["id"], "input": DAY_FILTER}),
+    ],
+    ids=["number", "null cell", "null directory", "float32", "text", "filtered time"],
+)
+def test_refuses_file_whose_column_contradicts_its_directory(cluster, tmp_path, value, cells, members):
+    job_path = write_partitions(tmp_path, {value: cells}, **members)
+    error = run_command("run", job_path, *cluster.arguments, exit_code=2).stderr
+    assert 'column "x"' in error
+    assert "rename the directory or the column" in error
+
+
+@pytest.mark.parametrize(
+    ("cells_by_value", "members"),
+    [
+        ({"1.0": [1, 1], "2": [2, 2], "NULL": pa.array([None], pa.int64())}, {}),
+        ({"New+York": ["New York"] * 2, "a%2Fb": ["a/b"], "NULL": ["NULL"], "null": [""]}, {"categorical": ["x"]}),
+        ({"True": [True] * 2, "0.7": pa.array([0.7], pa.float32())}, {"categorical": ["x"]}),
+        ({"2024-01-01": NOON.cast(pa.date32(), safe=False)}, {"features": ["id"], "input": DAY_FILTER}),
+        ({"2024-01-01": NOON}, {"features": ["id"]}),
+    ],
+    ids=["numbers", "texts", "other types", "date", "unused column"],
+)
+def test_accepts_file_that_repeats_its_directory(cluster, tmp_path, cells_by_value, members):
+    policy = json.loads(cluster.compute_policy(write_partitions(tmp_path, cells_by_value, **members)))
+    assert policy["row_count"] == sum(map(len, cells_by_value.values()))
+
+
+def test_contradicting_directory_replays_in_a_bundle_but_apply_refuses_it(cluster, tmp_path):
+    members = {"input": {"paths": ["data"], "reader_version": 3}, "tree": {"min_leaf_rows": 1}}
+    policy_path, policy = save_policy(cluster, write_partitions(tmp_path, {"600": [600, 650]}, **members))
+    assert policy["nodes"][0]["split"]["threshold"] == "600"
+    run_command("export", policy_path, "--bundle", "--output", tmp_path / "bundle", *cluster.arguments)
+    run_command("verify", tmp_path / "bundle", *cluster.arguments)
+    for command in (["apply", "--key=id", "--output", tmp_path / "output"], ["evaluate"]):
+        arguments = [*command, policy_path, tmp_path / "data", *cluster.arguments]
+        assert "rename the directory or the column" in run_command(*arguments, exit_code=2).stderr
 
 
 def test_apply_checks_drift_within_strata(cluster, tmp_path):

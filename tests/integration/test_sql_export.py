@@ -110,14 +110,23 @@ def test_sql_filter_removes_missing_values(cluster, tmp_path, operator, value):
 
 
 @pytest.mark.parametrize("day_type", [pa.date32(), pa.timestamp("ns"), pa.timestamp("ms", "Asia/Tokyo")], ids=str)
-@pytest.mark.parametrize(("operator", "value"), [("<=", "2023-07-01"), ("!=", "2023-07-01T02:00:00+02:00")])
+@pytest.mark.parametrize(
+    ("operator", "value"), [("<=", "2023-07-01"), ("!=", "2023-07-01T02:00:00+02:00"), (">=", "2023-07-01")]
+)
 def test_sql_filter_compares_dates_by_time(cluster, tmp_path, day_type, operator, value):
     cells = pa.array(["2023-06-30", "2023-07-01", "2023-07-02", None]).cast(pa.timestamp("ms")).cast(day_type)
     conditions = [{"column": "day", "op": operator, "value": value}]
     job_path = write_job(
         tmp_path, create_job(input={"filter": conditions}), [create_table(day=cells.take(np.arange(1200) % 4))]
     )
-    assert assert_counts_reproduced(cluster, job_path)["row_count"] == 600
+    if getattr(day_type, "tz", None) and operator != ">=":
+        policy_text = cluster.compute_policy(job_path)
+        with pytest.raises(duckdb.Error, match="convert the column to a TIMESTAMP"):
+            query_decisions(tmp_path, policy_text)
+        write_job(tmp_path, {}, [create_table(day=cells.cast(pa.timestamp("ms")).take(np.arange(1200) % 4))])
+        assert len(query_decisions(tmp_path, policy_text)) == json.loads(policy_text)["row_count"] == 600
+    else:
+        assert assert_counts_reproduced(cluster, job_path)["row_count"] == 600
 
 
 def test_sql_follows_missing_texts_and_normalized_filter(cluster, tmp_path):
@@ -204,6 +213,27 @@ def test_sql_filter_compares_nanoseconds(cluster, tmp_path, operator, value):
     cells = pa.array(1688169600 * 10**9 + np.array([-1, 0, 499, 500, 501, 1000] * 200), pa.timestamp("ns"))
     job = create_job(input={"filter": [{"column": "time", "op": operator, "value": value}]}, min_treatment_rows=1)
     assert_counts_reproduced(cluster, write_job(tmp_path, job, [create_table(time=cells)]))
+
+
+@pytest.mark.parametrize("operator", ["==", "!=", "<", "<=", ">", ">="])
+@pytest.mark.parametrize("seconds", [-86400, 0, 1688169600])
+@pytest.mark.parametrize("nanoseconds", [0, 500])
+def test_sql_filter_on_zoned_nanoseconds_equals_job_or_fails(cluster, tmp_path, operator, seconds, nanoseconds):
+    operand = seconds * 10**9 + nanoseconds
+    condition = {"column": "time", "op": operator, "value": f"{np.datetime64(operand, 'ns')}Z"}
+    job = create_job(input={"filter": [condition]}, min_treatment_rows=1)
+    far_offsets = [-2000, 2000] + [0] * (operator == "==")
+    error_count = 0
+    for offset in (-1000, -501, -1, 0, 1, 499, 500, 1000):
+        cells = pa.array(operand + np.resize([offset, *far_offsets], 1200), pa.timestamp("ns", "UTC"))
+        try:
+            assert_counts_reproduced(cluster, write_job(tmp_path, job, [create_table(time=cells)]))
+        except duckdb.Error as error:
+            assert "whose nanoseconds DuckDB discards" in str(error)
+            error_count += 1
+    is_decidable = nanoseconds == 0 and seconds != 0 and operator in (("<", ">=") if seconds > 0 else (">", "<="))
+    assert (error_count == 0) == is_decidable
+    assert error_count < 8 or operator == "=="
 
 
 @pytest.mark.parametrize(

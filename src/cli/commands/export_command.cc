@@ -26,6 +26,7 @@ struct ExportOptions {
   bool exports_sql = false;
   bool exports_bundle = false;
   bool has_distinct_spellings = false;
+  bool allows_drift = false;
   TrainingFilterOptions training_filter;
   std::string table = "input";
   std::filesystem::path output_path;
@@ -71,7 +72,9 @@ void export_sql(const ExportOptions& options) {
   if (options.training_filter.omits_filter) policy.settings.filter.clear();
   write_output(options.output_path,
                fmt::format("-- The decisions of the exactsplit policy {}\n{}{}", digest, kReaderComment,
-                           render_policy_sql(policy, options.table, !options.has_distinct_spellings)));
+                           render_policy_sql(policy, options.table,
+                                             {.checks_spellings = !options.has_distinct_spellings,
+                                              .checks_matches = !options.allows_drift})));
 }
 
 void export_bundle(const ExportOptions& options) {
@@ -114,6 +117,7 @@ void add_export_command(CommandLine parent) {
   command.add_option("--table", options->table, "With --sql: the table or view that the query reads, as [SCHEMA.]NAME");
   command.add_flag("--distinct-spellings", options->has_distinct_spellings,
                    "With --sql: accept values that differ from a category only in spelling");
+  command.add_flag("--allow-drift", options->allows_drift, "With --sql: accept a table in which no row has a category");
   options->training_filter.add_options(command);
   command.add_option("--output", options->output_path, "Write to this file instead of standard output");
   options->cluster.add_connection_options(command);

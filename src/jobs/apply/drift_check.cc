@@ -12,12 +12,12 @@
 #include "jobs/decision_monitoring.h"
 #include "render/monitoring_text.h"
 #include "render/rule_text.h"
+#include "render/sql_category_check.h"
 
 namespace exactsplit {
 namespace {
 
 constexpr double kMinSeverePsi = 0.25;  // The customary limit in credit scoring.
-constexpr double kMaxFalseRefusalProbability = 1e-4;
 constexpr std::string_view kOverride =
     "If the difference is intended, pass --allow-drift (API: allow_drift) and a new output directory";
 
