@@ -149,7 +149,13 @@ void ResultFiles::write_files(ClusterClient& client, const nlohmann::json& statu
   write_run_report(client, status, report_path);
   write_output(output_path, result);
   if (trace_path.empty()) return;
-  write_output(trace_path, client.send_long_request({.path = get_job_path(status.at("id"), "/trace")}));
+  const Bytes trace = client.send_long_request({.path = get_job_path(status.at("id"), "/trace")});
+  write_output(trace_path, trace);
+  // The last member is parsed alone, because the events would take ten times their size.
+  const auto last_member = nlohmann::json::parse("{" + trace.substr(trace.rfind(R"("otherData":)")));
+  if (const auto& addresses = last_member.at("otherData").at("unreachable_workers"); !addresses.empty())
+    fmt::println(stderr, "warning: the trace lacks {} unreachable workers, such as {}", addresses.size(),
+                 addresses[0].dump());
 }
 
 void JobSelection::add_options(CommandLine command) {

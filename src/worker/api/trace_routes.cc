@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "common/io_task_runner.h"
 #include "worker/api/handler.h"
 #include "worker/api/request_memory.h"
@@ -17,7 +19,9 @@ constexpr uint64_t kMaxWorkerEventCount = 20'000;
 constexpr uint64_t kMaxEventBytes = 128;
 // A trace takes at most this fraction of --memory-limit.
 constexpr uint64_t kMemoryDivisor = 16;
-constexpr size_t kConcurrentRequestCount = 32;
+// A first connection can take seconds, so many requests wait at once, each with its own thread and TLS buffers.
+constexpr uint64_t kMaxConcurrentRequestCount = 128;
+constexpr uint64_t kMemoryLimitPerRequest = uint64_t{4} << 20;
 
 HttpResponse get_own_events(ApiContext& context, const HttpRequest& request) {
   Timeline timeline = context.engine.get_timeline(request.path_parameters.at("job_id"));
@@ -26,6 +30,31 @@ HttpResponse get_own_events(ApiContext& context, const HttpRequest& request) {
   return {.body = format_trace_events(
               std::move(timeline), get_query_integer(request, {"event_count", 0, 0, kMaxWorkerEventCount}), origin_time,
               get_query_integer(request, {"process_id", 1, 1, UINT32_MAX}), context.options.identity.api_address)};
+}
+
+// Appends fetch(index) to `body` for each index below `count`, and returns the indices that fail. Failed requests are
+// repeated once, and then as long as a repetition succeeds.
+std::vector<size_t> append_responses(size_t count, size_t concurrent_count, const std::function<Bytes(size_t)>& fetch,
+                                     Bytes& body) {
+  std::vector<size_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  std::mutex mutex;
+  for (size_t previous_count = SIZE_MAX, round = 0; round < 2 || indices.size() < previous_count; ++round) {
+    const std::vector<size_t> pending_indices = std::exchange(indices, {});
+    previous_count = pending_indices.size();
+    IoTaskRunner(concurrent_count).run_parallel(pending_indices.size(), [&](size_t position) {
+      try {
+        const Bytes response = fetch(pending_indices[position]);
+        const std::lock_guard lock(mutex);
+        body += response;
+      } catch (const Error& error) {
+        log_debug({}, "cannot fetch a worker's trace: {}", error.what());
+        const std::lock_guard lock(mutex);
+        indices.push_back(pending_indices[position]);
+      }
+    });
+  }
+  return indices;
 }
 
 HttpResponse get_trace(ApiContext& context, const HttpRequest& request) {
@@ -42,23 +71,18 @@ HttpResponse get_trace(ApiContext& context, const HttpRequest& request) {
   const uint64_t size_bytes = workers.size() * worker_event_count * kMaxEventBytes;
   HttpResponse response{.body = R"({"traceEvents":[)", .reservation = reserve_request_memory(context, size_bytes)};
   response.body.reserve(size_bytes);
-  std::mutex mutex;
+  const auto fetch_events = [&](size_t index) {
+    return context.peer_client.send_request(workers[index],
+                                            {.path = kEventsRoutePrefix + job_id,
+                                             .query = {{"origin_ms", std::to_string(record->submission_time_ms)},
+                                                       {"event_count", std::to_string(worker_event_count)},
+                                                       {"process_id", std::to_string(index + 1)}}});
+  };
   nlohmann::json unreachable_workers = nlohmann::json::array();
-  IoTaskRunner(kConcurrentRequestCount).run_parallel(workers.size(), [&](size_t index) {
-    try {
-      const Bytes events = context.peer_client.send_request(
-          workers[index], {.path = kEventsRoutePrefix + job_id,
-                           .query = {{"origin_ms", std::to_string(record->submission_time_ms)},
-                                     {"event_count", std::to_string(worker_event_count)},
-                                     {"process_id", std::to_string(index + 1)}}});
-      const std::lock_guard lock(mutex);
-      response.body += events;
-    } catch (const Error& error) {
-      log_debug(job_id, "the trace omits worker={}: {}", workers[index].api_address, error.what());
-      const std::lock_guard lock(mutex);
-      unreachable_workers.push_back(workers[index].api_address);
-    }
-  });
+  const uint64_t request_count =
+      std::min(kMaxConcurrentRequestCount, context.options.memory_limit / kMemoryLimitPerRequest);
+  for (const size_t index : append_responses(workers.size(), request_count, fetch_events, response.body))
+    unreachable_workers.push_back(workers[index].api_address);
   if (response.body.ends_with(',')) response.body.pop_back();
   response.body += fmt::format(R"(],"otherData":{}}})",
                                nlohmann::json{{"job_id", job_id}, {"unreachable_workers", unreachable_workers}}.dump());

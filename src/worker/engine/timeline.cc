@@ -49,6 +49,8 @@ void Timeline::coarsen_spans(size_t max_span_count) {
 
 std::string format_trace_events(Timeline timeline, size_t max_event_count, double origin_time, uint64_t process_id,
                                 const std::string& process_name) {
+  // Otherwise a worker whose clock is behind would lose its first slices.
+  if (!timeline.steps.empty()) origin_time = std::min(origin_time, timeline.steps.front().begin_time);
   std::string text;
   const auto add_name = [&](std::string_view kind, size_t track_index, const std::string& name) {
     text += fmt::format(R"({{"ph":"M","pid":{},"tid":{},"name":"{}","args":{{"name":{}}}}},)", process_id,
@@ -67,9 +69,10 @@ std::string format_trace_events(Timeline timeline, size_t max_event_count, doubl
                  std::max<int64_t>(track_end_times[track_index], std::llround((time - origin_time) * 1e6));
     };
     const int64_t begin = convert_time(begin_time);
+    const int64_t duration = convert_time(end_time) - begin;
+    if (duration == 0) return;  // Perfetto would nest it in the next slice.
     text += fmt::format(R"({{"ph":"X","pid":{},"tid":{},"name":{},"ts":{},"dur":{}{}}},)", process_id,
-                        process_id * 1000 + track_index, nlohmann::json(name).dump(), begin,
-                        convert_time(end_time) - begin, arguments);
+                        process_id * 1000 + track_index, nlohmann::json(name).dump(), begin, duration, arguments);
   };
   add_name("process_name", 0, process_name);
 

@@ -36,7 +36,7 @@ struct Timeline {
 };
 
 // Returns about `max_event_count` or fewer events of Chrome's trace event format, each followed by a comma. Their
-// timestamps count from `origin_time`.
+// timestamps count from `origin_time`, or from the first step if that is earlier.
 std::string format_trace_events(Timeline timeline, size_t max_event_count, double origin_time, uint64_t process_id,
                                 const std::string& process_name);
 

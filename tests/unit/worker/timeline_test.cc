@@ -38,6 +38,17 @@ TEST(TimelineTest, KeepsTheTimeOfEachActivityWithinTheEventLimit) {
   for (const auto& [name, expected] : expected_seconds) EXPECT_NEAR(seconds[name], expected, 0.001) << name;
 }
 
+TEST(TimelineTest, KeepsTheSlicesOfAWorkerWhoseClockIsBehind) {
+  const Timeline timeline{.spans = {{990, 2, 0, 0, Activity::kCount}, {992, 1e-8F, 1, 0, Activity::kCount}},
+                          .steps = {{990, "level 0"}},
+                          .end_time = 992};
+  std::vector<int64_t> durations;
+  for (const auto& event : nlohmann::json::parse("[" + format_trace_events(timeline, 400, 1000, 1, "worker") + "{}]")) {
+    if (event.contains("dur")) durations.push_back(event["dur"]);
+  }
+  EXPECT_THAT(durations, testing::ElementsAre(2'000'000, 2'000'000));
+}
+
 TEST(ActivityRecorderTest, CountsARunningTaskInTheStepThatItCompletes) {
   constexpr auto kIndex = static_cast<size_t>(Activity::kFinalize);
   ActivityRecorder recorder(1);
