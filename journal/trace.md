@@ -25,3 +25,25 @@ On 25 machines with generated rows, a step ends 3 to 30 ms after its slowest mem
 in under 10 ms. With worker-local files and a page cache that had just been dropped, single machines delayed `Start` and small partial
 sums by 100 to 300 ms while all threads were idle, which cost 3 s before the pass. Two workers with local files on one machine showed
 no such delay, so the suspect is the virtual machines' network device. A worker now logs when its event loop is the cause.
+
+## Checking the format, and scale
+
+Perfetto's trace processor is in neither Debian 12 nor conda-forge, so **no trace has been opened in Perfetto itself**.
+`bench/check_trace.py` applies the rules of its JSON importer instead, which we read in its tokenizer, parser and slice tracker.
+Reading them and the collection again found three defects:
+
+- A slice of no duration would be nested in its successor. Such slices are omitted.
+- Times before the submission were clamped to 0, so a worker whose clock was behind lost slices. Its tracks now begin at 0.
+- A worker that did not answer within one failure timeout was omitted, and only the file's last line said so. On hundreds of
+  virtual machines a first packet can take that long. Requests are now repeated, 128 wait at once instead of 32, and the client warns.
+
+| Local workers | Events | MB | Counting seconds: trace, report | Format errors |
+|---|---|---|---|---|
+| 1 | 6,490 | 0.6 | 4.485, 4.485 | 0 |
+| 25 | 42,541 | 3.9 | 1.240, 1.240 | 0 |
+| 400, at 256 MiB each | 107,026 | 8.4 | 3.468, 3.467 | 0 |
+
+At 400, three downloads took 0.10 to 0.13 s, at most 76 further descriptors and 12 MB on the collecting worker, and 22 MB in the client. Waits
+and `prepare` are longer in the trace, which also has the time between steps and the loading. A trace has at most about 400,000 events, or
+32 MB. If every first connection of 1,000 took a 3 s timeout, the first round would take 24 s. Collecting through the decision tree would
+need fewer new connections, but would lose a subtree with each dead worker, so it was not built.
