@@ -22,12 +22,10 @@ constexpr size_t kControlShare = 350;
 constexpr std::array<size_t, 7> kOfferShares = {120, 110, 100, 95, 85, 75, 65};
 
 // The integers that represent 1.
-constexpr int32_t kWeightUnit = 1 << 12;
 constexpr int32_t kPredictorUnit = kWeightUnit * kNormalScale;
 constexpr int32_t kProbabilityUnit = 1 << 29;
 constexpr int32_t kRiskScoreUnit = 1 << 13;
 
-constexpr int16_t convert_weight(double weight) { return static_cast<int16_t>(weight * kWeightUnit); }
 constexpr int32_t convert_probability(double probability) {
   return static_cast<int32_t>(probability * kProbabilityUnit);
 }
@@ -66,37 +64,6 @@ constexpr SigmoidTable kSigmoid;
 
 }  // namespace
 
-uint64_t LatentFactors::get_unique_key(uint32_t factor_index) const {
-  return derive_hash_key(common_key, factor_index);
-}
-
-// The factors of consecutive rows of one block.
-class RealisticOutcomes::FactorBlock {
- public:
-  FactorBlock(const LatentFactors& factors, uint64_t first_row, size_t row_count) {
-    const int16_t* common = get_normal_variates(factors.common_key, first_row);
-    for (uint32_t factor = 0; factor < kFactorCount; ++factor) {
-      const int16_t* unique = get_normal_variates(factors.get_unique_key(factor), first_row);
-      for (size_t index = 0; index < row_count; ++index) {
-        values_[factor][index] = static_cast<int16_t>((common[index] * convert_weight(LatentFactors::kCommonLoading) +
-                                                       unique[index] * convert_weight(LatentFactors::kUniqueLoading)) /
-                                                      kWeightUnit);
-      }
-    }
-  }
-
-  [[nodiscard]] int32_t evaluate_predictor(const Predictor& predictor, size_t index) const {
-    int32_t sum =
-        predictor.intercept + values_[1][index] * values_[2][index] / kNormalScale * predictor.interaction_weight;
-    for (uint32_t factor = 0; factor < kFactorCount; ++factor)
-      sum += predictor.weights[factor] * values_[factor][index];
-    return sum;
-  }
-
- private:
-  std::array<std::array<int16_t, kBlockRowCount>, kFactorCount> values_{};
-};
-
 RealisticOutcomes::RealisticOutcomes(const LatentFactors& factors, uint32_t treatment_count, uint64_t key)
     : factors_(factors), key_(key), treatments_by_draw_(kControlShare, 0) {
   const uint32_t offer_count = treatment_count - 1;
@@ -106,7 +73,7 @@ RealisticOutcomes::RealisticOutcomes(const LatentFactors& factors, uint32_t trea
     responses_.push_back({static_cast<int32_t>(intercept * kPredictorUnit), convert_weight(0.3)});
   }
   double magnitude = 1;
-  for (uint32_t factor = 0; factor < kFactorCount; ++factor, magnitude *= 0.75) {
+  for (uint32_t factor = 0; factor < Predictor::kFactorCount; ++factor, magnitude *= 0.75) {
     risk_.weights[factor] = convert_weight(0.8 * magnitude);
     const double sign = draw_bits(derive_hash_key(key, kEffectSign), factor) % 2 == 0 ? 1 : -1;
     const int16_t* deviations = get_normal_variates(derive_hash_key(key, kEffectWeight), factor * kBlockRowCount);
@@ -119,10 +86,10 @@ RealisticOutcomes::RealisticOutcomes(const LatentFactors& factors, uint32_t trea
 }
 
 void RealisticOutcomes::generate_risk_scores(uint64_t first_row, std::span<float> values) const {
-  const FactorBlock block(factors_, first_row, values.size());
+  const auto risks = FactorBlock(factors_, first_row).evaluate_rows(risk_, values.size());
   for (size_t index = 0; index < values.size(); ++index) {
     // 680 - 50 * risk. The first division prevents an overflow.
-    const int32_t decrease = block.evaluate_predictor(risk_, index) / 32 * 50 / (kPredictorUnit / kRiskScoreUnit / 32);
+    const int32_t decrease = risks[index] / 32 * 50 / (kPredictorUnit / kRiskScoreUnit / 32);
     values[index] = static_cast<float>(680 * kRiskScoreUnit - decrease) / kRiskScoreUnit;
   }
 }
@@ -133,22 +100,21 @@ void RealisticOutcomes::generate_uplift_scores(uint64_t first_row, std::span<flo
   constexpr int32_t kSecondWeight = convert_probability(0.0012 / kNormalScale);
   const int16_t* first_noise = get_normal_variates(derive_hash_key(key_, kFirstUpliftNoise), first_row);
   const int16_t* second_noise = get_normal_variates(derive_hash_key(key_, kSecondUpliftNoise), first_row);
-  const FactorBlock block(factors_, first_row, values.size());
+  const auto responses = FactorBlock(factors_, first_row).evaluate_rows(responses_[0], values.size());
   for (size_t index = 0; index < values.size(); ++index) {
-    const int32_t effect = kSigmoid.compute_probability(block.evaluate_predictor(responses_[0], index), kEffects);
+    const int32_t effect = kSigmoid.compute_probability(responses[index], kEffects);
     const int32_t noise = kFirstWeight * first_noise[index] + kSecondWeight * second_noise[index];
     values[index] = static_cast<float>(effect + noise) / kProbabilityUnit;
   }
 }
 
 void RealisticOutcomes::generate_labels(uint64_t first_row, std::span<float> values) const {
-  const FactorBlock block(factors_, first_row, values.size());
+  const FactorBlock block(factors_, first_row);
   const auto compute_rate = [&](size_t index) {
-    const int32_t control_rate = kSigmoid.compute_probability(block.evaluate_predictor(risk_, index), kControlRates);
+    const int32_t control_rate = kSigmoid.compute_probability(block.evaluate_row(risk_, index), kControlRates);
     const uint32_t treatment = draw_treatment(first_row + index);
     if (treatment == 0) return control_rate;
-    return control_rate +
-           kSigmoid.compute_probability(block.evaluate_predictor(responses_[treatment - 1], index), kEffects);
+    return control_rate + kSigmoid.compute_probability(block.evaluate_row(responses_[treatment - 1], index), kEffects);
   };
   const uint64_t label_key = derive_hash_key(key_, kLabel);
   for (size_t index = 0; index < values.size(); ++index) {
