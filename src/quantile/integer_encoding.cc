@@ -66,18 +66,29 @@ void read_packed_block(ByteReader& reader, std::span<uint64_t> elements) {
 
 size_t pad_segment_size(size_t size) { return HistogramShape{1, static_cast<uint32_t>(size)}.get_stride(); }
 
-template <typename Count>
-void add_segments(std::span<ByteReader> readers, std::span<Count> sums) {
-  for (ByteReader& reader : readers) add_segment(reader, reader.read_varint(), sums);
-}
-
-template <typename Count>
-void merge_segments(std::span<ByteReader> readers, size_t size, uint64_t total, Bytes& output) {
+template <typename Count, typename Visitor>
+void visit_segment_sum(std::span<ByteReader> readers, size_t size, Visitor visitor) {
   alignas(64) std::array<Count, kSegmentSize> storage;
   const std::span sums(storage.data(), pad_segment_size(size));
   std::ranges::fill(sums, 0);
-  add_segments(readers, sums);
-  append_segment<Count>(sums, total, output);
+  for (ByteReader& reader : readers) add_segment(reader, reader.read_varint(), sums);
+  visitor(std::span<const Count>(sums));
+}
+
+// Calls visitor(sums, total) for each padded segment. The sums have 32 bits unless their total needs more.
+template <typename Visitor>
+void visit_segment_sums(std::span<ByteReader> readers, size_t size, Visitor visitor) {
+  for (size_t begin = 0; begin < size; begin += kSegmentSize) {
+    uint64_t total = 0;
+    for (const ByteReader& reader : readers) total += ByteReader(reader).read_varint();
+    const size_t segment_size = std::min(kSegmentSize, size - begin);
+    const auto visit_sums = [&](auto sums) { visitor(sums, total); };
+    if (total <= std::numeric_limits<uint32_t>::max()) {
+      visit_segment_sum<uint32_t>(readers, segment_size, visit_sums);
+    } else {
+      visit_segment_sum<uint64_t>(readers, segment_size, visit_sums);
+    }
+  }
 }
 
 }  // namespace
@@ -111,22 +122,16 @@ void write_count_array(std::span<const uint32_t> counts, ByteWriter& writer) {
 
 void merge_count_arrays(std::span<ByteReader> readers, size_t size, ByteWriter& writer) {
   Bytes output;
-  for (size_t begin = 0; begin < size; begin += kSegmentSize) {
-    uint64_t total = 0;
-    for (const ByteReader& reader : readers) total += ByteReader(reader).read_varint();
-    const bool is_narrow = total <= std::numeric_limits<uint32_t>::max();
-    const auto merge = is_narrow ? merge_segments<uint32_t> : merge_segments<uint64_t>;
-    merge(readers, std::min(kSegmentSize, size - begin), total, output);
-  }
+  visit_segment_sums(readers, size, [&](auto sums, uint64_t total) { append_segment(sums, total, output); });
   writer.write_raw(output);
 }
 
 template <typename Count>
 std::vector<Count> sum_count_arrays(std::span<ByteReader> readers, size_t size) {
-  std::vector<Count> sums(pad_segment_size(size));
-  for (size_t begin = 0; begin < size; begin += kSegmentSize) {
-    add_segments(readers, std::span(sums).subspan(begin, std::min(kSegmentSize, sums.size() - begin)));
-  }
+  std::vector<Count> sums;
+  sums.reserve(pad_segment_size(size));
+  visit_segment_sums(readers, size,
+                     [&](auto segment, uint64_t) { sums.insert(sums.end(), segment.begin(), segment.end()); });
   sums.resize(size);
   return sums;
 }

@@ -7,22 +7,30 @@
 namespace exactsplit {
 namespace {
 
-// Returns the columns of each tile. A tile costs enough to amortize its messages, unless that would leave threads idle.
+// Returns the columns of each tile. A tile costs enough to amortize its tasks and its message from each member, unless
+// that would leave threads idle or fill the credit window.
 std::vector<std::span<const ActiveColumn>> group_columns(const JobContext& context,
                                                          std::span<const ActiveColumn> columns) {
-  constexpr uint64_t kMaxTileCost = uint64_t{1} << 19;
-  constexpr uint64_t kMinTilesPerThread = 16;
-  const uint64_t max_column_count = columns.size() / (kMinTilesPerThread * context.cluster.thread_count);
+  constexpr uint64_t kMinTilesPerWindow = 4;
+  const uint64_t message_factor = context.cluster.worker_count == 1 ? 1 : 4;
+  const uint64_t max_cost = message_factor << 19;
+  const uint64_t min_tile_count = 16 / message_factor * context.cluster.thread_count;
+  const uint64_t row_count = estimate_worker_row_count(context);
   std::vector<std::span<const ActiveColumn>> tiles;
   uint64_t tile_cost = 0;
+  uint64_t tile_bytes = 0;
   for (const ActiveColumn& column : columns) {
-    const uint64_t cost = column.freezer->estimate_task_cost(estimate_worker_row_count(context));
-    if (tiles.empty() || tiles.back().size() >= max_column_count || tile_cost + cost > kMaxTileCost) {
+    const uint64_t cost = column.freezer->estimate_task_cost(row_count);
+    const uint64_t partial_bytes = column.freezer->estimate_partial_bytes(row_count);
+    tile_cost += cost;
+    tile_bytes += partial_bytes;
+    if (tiles.empty() || tiles.back().size() >= columns.size() / min_tile_count || tile_cost > max_cost ||
+        tile_bytes > context.cluster.credit_bytes / kMinTilesPerWindow) {
       tiles.emplace_back(&column, 0);
-      tile_cost = 0;
+      tile_cost = cost;
+      tile_bytes = partial_bytes;
     }
     tiles.back() = {tiles.back().data(), &column + 1};
-    tile_cost += cost;
   }
   return tiles;
 }
