@@ -12,6 +12,7 @@ import argparse
 import hashlib
 import json
 import random
+import re
 import statistics
 import sys
 import threading
@@ -21,30 +22,35 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from job_runner import CRITERIA, adapt_job, count_leaves, derive_job, select_criterion
-from measurement import run_command
+from measurement import run_process
 
 
 class JobRun(NamedTuple):
     seconds: float
     digest: str
     leaf_count: int
+    start_time: float
+    job_id: str | None  # Release 0.3.0 does not print it.
 
 
-def time_command(arguments: argparse.Namespace, *command: object) -> tuple[float, bytes]:
-    """Return the wall time and the output of an exactsplit command on the cluster."""
+def time_command(arguments: argparse.Namespace, *command: object) -> tuple[float, bytes, bytes]:
+    """Return the wall time, the standard output and the standard error of an exactsplit command on the cluster."""
     start_time = time.monotonic()
-    output = run_command(arguments.program, *command, "--cluster", arguments.cluster, "--timeout", arguments.timeout)
-    return time.monotonic() - start_time, output
+    process = run_process(arguments.program, *command, "--cluster", arguments.cluster, "--timeout", arguments.timeout)
+    return time.monotonic() - start_time, process.stdout, process.stderr
 
 
 def run_job(arguments: argparse.Namespace, job: Path, *options: str) -> JobRun:
-    seconds, policy = time_command(arguments, "run", job, *options)
-    return JobRun(seconds, hashlib.sha256(policy).hexdigest(), count_leaves(policy))
+    start_time = time.monotonic()
+    seconds, policy, messages = time_command(arguments, "run", job, *options)
+    match = re.search(r"job (\w+) submitted", messages.decode())
+    job_id = match[1] if match else None
+    return JobRun(seconds, hashlib.sha256(policy).hexdigest(), count_leaves(policy), start_time, job_id)
 
 
 def store_object(arguments: argparse.Namespace, job: Path, *command: str) -> str:
     """Run a command that stores an inventory or a manifest, print its time, and return the digest."""
-    seconds, output = time_command(arguments, *command, job)
+    seconds, output, _ = time_command(arguments, *command, job)
     digest = output.decode().strip()
     print(f"{' '.join(command)}: {seconds:.2f} s, digest {digest}", flush=True)
     return digest
@@ -102,6 +108,16 @@ def run_analyst(arguments: argparse.Namespace, index: int, stopped: threading.Ev
     return samples
 
 
+def write_analyst_runs(arguments: argparse.Namespace, runs: list[JobRun], start_time: float, prefix: Path) -> None:
+    """Write the start and the latency of the ascending `runs`, and the reports of the median and the three slowest."""
+    times = sorted((round(run.start_time - start_time, 2), round(run.seconds, 2)) for run in runs)
+    Path(f"{prefix}.times.json").write_text(json.dumps(times))
+    for run in {runs[len(runs) // 2], *runs[-3:]}:
+        path = f"{prefix}.at-{run.start_time - start_time:.2f}"
+        if run.job_id:
+            time_command(arguments, "result", run.job_id, "--report", f"{path}.json")
+
+
 def run_trial(arguments: argparse.Namespace, report_path: Path, analyst_digests: dict[Path, str]) -> str:
     """Run the job once, print its figures and the analysts' latencies, and return its digest."""
     stopped = threading.Event()
@@ -110,12 +126,10 @@ def run_trial(arguments: argparse.Namespace, report_path: Path, analyst_digests:
         analysts = [executor.submit(run_analyst, arguments, index, stopped) for index in indices]
         trace_options = ["--trace", str(report_path.with_suffix(".trace.json"))] if arguments.trace else []
         try:
-            seconds, digest, leaf_count = run_job(
-                arguments, arguments.job, "--report", str(report_path), *trace_options
-            )
+            run = run_job(arguments, arguments.job, "--report", str(report_path), *trace_options)
         finally:
             stopped.set()
-    print(f"{report_path.stem}: {seconds:.2f} s, {leaf_count} leaves, digest {digest}")
+    print(f"{report_path.stem}: {run.seconds:.2f} s, {run.leaf_count} leaves, digest {run.digest}")
     print(format_report(json.loads(report_path.read_text())), flush=True)
     for job, expected_digest in analyst_digests.items():
         samples = sorted(sample[1] for analyst in analysts for sample in analyst.result() if sample[0] == job)
@@ -123,7 +137,8 @@ def run_trial(arguments: argparse.Namespace, report_path: Path, analyst_digests:
             raise RuntimeError(f"{job} gave {samples}, expected digest {expected_digest}")
         median, p95 = (samples[int(fraction * len(samples))][0] for fraction in (0.5, 0.95))
         print(f"  {job.name}: {len(samples)} runs, median {median:.2f} s, p95 {p95:.2f} s, max {samples[-1][0]:.2f} s")
-    return digest
+        write_analyst_runs(arguments, samples, run.start_time, report_path.with_suffix(f".{job.stem}"))
+    return run.digest
 
 
 def main() -> int:

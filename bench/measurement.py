@@ -41,13 +41,18 @@ def get_core_count() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def run_command(*arguments: object) -> bytes:
-    """Return the command's standard output. Raise RuntimeError, with its standard error, if it fails."""
+def run_process(*arguments: object) -> subprocess.CompletedProcess[bytes]:
+    """Run the command and capture its output. Raise RuntimeError, with its standard error, if it fails."""
     command = [str(argument) for argument in arguments]
     process = subprocess.run(command, capture_output=True, check=False)
     if process.returncode != 0:
         raise RuntimeError(f"{' '.join(command)} exited with {process.returncode}: {process.stderr.decode()}")
-    return process.stdout
+    return process
+
+
+def run_command(*arguments: object) -> bytes:
+    """Return the standard output of run_process."""
+    return run_process(*arguments).stdout
 
 
 def run_alternately(runs: Mapping[str, Callable[[], Sample]], repeats: int | Mapping[str, int]) -> Samples:
