@@ -379,6 +379,14 @@ PlannedReads Dataset::plan_reads(const ColumnReads& reads) const {
   const uint64_t position = get_read_pipeline().get_end_position();
   PlannedReads result{.positions = {position, position}};
   if (!is_needed) return result;
+  std::set<RowRange> row_ranges;
+  std::vector<FileSlice> outer_slices;  // Only they can begin or end inside a row group.
+  for (const ColumnRead& read : reads) {
+    if (read.rows.empty() || !row_ranges.insert(read.rows).second) continue;
+    const std::vector<FileSlice> slices = implementation_->split_rows(read.rows);
+    outer_slices.insert(outer_slices.end(), {slices.front(), slices.back()});
+  }
+  implementation_->parquet_source_.prefetch_offset_indices(outer_slices);
   for (const ColumnRead& read : reads) {
     auto registration = implementation_->parquet_source_.plan_read(read, implementation_->split_rows(read.rows));
     if (registration.use_count() > 0) result.registrations.push_back(std::move(registration));

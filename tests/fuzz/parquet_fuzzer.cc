@@ -37,10 +37,16 @@ void read_all_columns(ByteView content) {
   const ParquetFooter footer = read_parquet_footer(reader);
   PageIndex page_index;
   for (size_t column_index = 0; column_index < footer.schema->types.size(); ++column_index) {
-    const Range rows{column_index % 3, std::min<uint64_t>(footer.first_rows.back(), 10000)};
+    const Range rows{column_index % 3 * footer.first_rows.back() / 3 % 10000,
+                     std::min<uint64_t>(footer.first_rows.back(), 10000)};
     if (rows.empty()) continue;
     TextSink sink(rows.size());
-    read_parquet_column({reader, footer, page_index}, column_index, rows, sink);
+    const auto find_pages = [&](size_t group, const ParquetChunk& chunk, Range chunk_rows) {
+      const Range bytes = footer.offset_indices[group];
+      return OffsetIndex(content.substr(bytes.begin, bytes.size()))
+          .find_pages(chunk.bytes, footer.get_rows(group).size(), chunk_rows);
+    };
+    read_parquet_column({reader, footer, page_index, {}, find_pages}, column_index, rows, sink);
     if (sink.take_column().codes.size() != rows.size()) std::abort();
   }
 }

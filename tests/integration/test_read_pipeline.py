@@ -80,6 +80,25 @@ def test_parquet_on_s3_is_fetched_once_in_merged_requests(job_path, environment)
     assert report["input_request_count"] <= 6 * len(FEATURES) / 4
 
 
+@pytest.mark.parametrize("use_dictionary", [False, True])
+def test_workers_that_share_a_row_group_fetch_only_their_pages(tmp_path, environment, use_dictionary):
+    random = np.random.default_rng(2)
+    table = create_table(ROW_COUNT, **{name: random.integers(60_000, size=ROW_COUNT) for name in FEATURES[:5]})
+    job = create_job(features=FEATURES[:5], categorical=None, cutoffs=None, max_bins=100)
+    path = write_job(tmp_path, job)
+    data_path = tmp_path / "data/a.parquet"
+    pyarrow.parquet.write_table(table, data_path, use_dictionary=use_dictionary, write_page_index=True)
+    job |= {"manifest": read_line("manifest", "freeze", path)}
+    del job["max_bins"]
+    report_path = tmp_path / "report.json"
+    options = ["--workers", 3, "--threads", 1, "--report", report_path]
+    policy = run_command("run", upload_job(write_job(tmp_path, job), environment), *options, env=environment).stdout
+    workers = json.loads(report_path.read_text())["workers"]
+    assert policy == run_job(path)[0]
+    # Each worker needs the whole dictionaries.
+    assert workers[-1]["input_bytes_read"] < data_path.stat().st_size * (0.7 if use_dictionary else 0.4)
+
+
 def test_freezing_shares_its_reads_with_the_job(job_path, environment, tmp_path):
     job = json.loads(upload_job(job_path, environment).read_text())
     del job["manifest"]

@@ -8,14 +8,13 @@ namespace exactsplit {
 namespace {
 
 struct StorageProfile {
-  uint64_t max_gap_bytes;  // Reading this many unneeded bytes costs less than another request.
   uint64_t min_prefetch_distance;
   uint64_t max_merge_distance;
 };
 
 // Small reads of a disk cost less than first touching the memory that merging them would need.
-constexpr StorageProfile kFileProfile{16 << 10, 24 * kMebibyte, 32 * kMebibyte};
-constexpr StorageProfile kS3Profile{64 << 10, 64 * kMebibyte, 4096 * kMebibyte};
+constexpr StorageProfile kFileProfile{24 * kMebibyte, 32 * kMebibyte};
+constexpr StorageProfile kS3Profile{64 * kMebibyte, 4096 * kMebibyte};
 
 // Each extent adds this to its size in the order, so that bookkeeping stays a small fraction of the buffers' memory.
 constexpr uint64_t kExtentOverheadBytes = 2048;
@@ -87,9 +86,9 @@ void ReadPipeline::prefetch_from(uint64_t position) {
 
 bool ReadPipeline::try_start_merged_request(ExtentMap::iterator extent, uint64_t read_size_bytes) {
   const PlannedExtent& origin = extent->second;
-  const StorageProfile& profile = get_profile(*origin.reader);
   const uint64_t merge_distance = get_merge_distance(*origin.reader);
   const uint64_t max_merged_bytes = origin.reader->get_merged_read_size();
+  const uint64_t max_gap_bytes = max_merged_bytes / 64;  // Reading these costs less than another request.
   Range bytes = origin.bytes;
   uint64_t last_position = origin.position;
   const auto try_merge = [&](const PlannedExtent& other) {
@@ -97,7 +96,7 @@ bool ReadPipeline::try_start_merged_request(ExtentMap::iterator extent, uint64_t
     const Range merged{std::min(bytes.begin, other.bytes.begin), std::max(bytes.end, other.bytes.end)};
     const uint64_t separate_size = bytes.size() + other.bytes.size();
     const bool overlaps = merged.size() < separate_size;
-    if (!overlaps && merged.size() > std::min(max_merged_bytes, separate_size + profile.max_gap_bytes)) {
+    if (!overlaps && merged.size() > std::min(max_merged_bytes, separate_size + max_gap_bytes)) {
       return false;
     }
     const uint64_t distance = std::max(other.position, origin.position) - std::min(other.position, origin.position);

@@ -85,27 +85,35 @@ std::unique_ptr<arrow::util::Codec> create_codec(uint32_t code) {
 }  // namespace
 
 PageReader::PageReader(const FileReader& reader, const ParquetChunk& chunk, uint64_t offset, ByteView content)
-    : reader_(reader), chunk_(chunk), remaining_(chunk.bytes), buffered_(content) {
-  advance_position(offset - chunk.bytes.begin);
-}
+    : reader_(reader),
+      chunk_(chunk),
+      remaining_{offset, chunk.bytes.end},
+      buffered_(content.substr(0, remaining_.size())) {}
 
-PageHeader PageReader::read_header() {
-  for (uint64_t size = kTypicalHeaderBytes;; size = 4 * buffered_.size()) {
+PageHeader PageReader::peek_header() {
+  // The buffer may end with a small page that is the last one needed.
+  for (uint64_t size = buffered_.empty() ? kTypicalHeaderBytes : 0;;
+       size = kTypicalHeaderBytes + 4 * buffered_.size()) {
     constexpr uint64_t kMaxHeaderBytes = uint64_t{16} << 20;
     fill_buffer(size);
     ThriftReader reader(buffered_);
     try {
-      const PageHeader header = parse_header(reader);
-      advance_position(buffered_.size() - reader.get_remaining().size());
-      if (std::cmp_greater(header.stored_size, remaining_.size())) {
-        throw ParquetException("a page has ", header.stored_size, " bytes, but its chunk has ", remaining_.size(),
-                               " more");
-      }
+      PageHeader header = parse_header(reader);
+      header.header_size = buffered_.size() - reader.get_remaining().size();
       return header;
     } catch (const ParquetException&) {
       if (!reader.is_truncated() || buffered_.size() >= std::min(remaining_.size(), kMaxHeaderBytes)) throw;
     }
   }
+}
+
+PageHeader PageReader::read_header() {
+  const PageHeader header = peek_header();
+  advance_position(header.header_size);
+  if (std::cmp_greater(header.stored_size, remaining_.size())) {
+    throw ParquetException("a page has ", header.stored_size, " bytes, but its chunk has ", remaining_.size(), " more");
+  }
+  return header;
 }
 
 PageContent PageReader::read_content(const PageHeader& header, bool is_nullable) {

@@ -20,6 +20,7 @@ struct PageHeader {
   int32_t stored_size = 0;
   int32_t uncompressed_size = 0;
   std::optional<uint32_t> checksum;
+  uint32_t header_size = 0;
   int32_t value_count = 0;  // Nulls included.
   parquet::Encoding::type encoding = parquet::Encoding::PLAIN;
   parquet::Encoding::type level_encoding = parquet::Encoding::RLE;
@@ -42,7 +43,7 @@ struct PageContent {
 // parquet::ParquetException for corrupt pages. Not thread-safe.
 class PageReader {
  public:
-  // Starts at the page header at `offset`, which is inside chunk.bytes. `content` holds a prefix of chunk.bytes.
+  // Starts at the page header at `offset`, which is inside chunk.bytes. `content` holds bytes from there on.
   // The arguments must outlive the reader.
   PageReader(const FileReader& reader, const ParquetChunk& chunk, uint64_t offset, ByteView content);
 
@@ -51,6 +52,9 @@ class PageReader {
 
   // Follow each call with one of skip_content or read_content.
   PageHeader read_header();
+
+  // Returns what read_header will return.
+  PageHeader peek_header();
 
   void skip_content(const PageHeader& header) { advance_position(header.stored_size); }
 

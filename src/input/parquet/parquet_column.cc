@@ -12,24 +12,41 @@
 namespace exactsplit {
 namespace {
 
-// Returns the part of `rows` that is in `part`, which they overlap, counted from part.begin.
-Range get_relative_rows(Range rows, Range part) {
-  return {std::max(rows.begin, part.begin) - part.begin, std::min(rows.end, part.end) - part.begin};
-}
-
 class ChunkReader {
  public:
   ChunkReader(const ParquetFile& file, const ParquetColumnType& type, ColumnSink& sink)
       : file_(file), is_nullable_(type.is_nullable), decoder_(create_value_decoder(type, sink)) {}
 
   // Reads `rows` of the chunk's `row_count` rows.
-  void read_chunk(const ParquetChunk& chunk, uint64_t row_count, Range rows) {
-    const PagePosition start = file_.page_index.find_page(chunk.bytes.begin, rows.begin);
-    const ByteView prefix = file_.find_chunk ? file_.find_chunk(chunk.bytes.begin).substr(0, chunk.bytes.size()) : "";
-    PageReader pages(file_.reader, chunk, start.offset, prefix);
-    bool is_dictionary_skipped = start.offset != chunk.bytes.begin;
+  void read_chunk(const ParquetChunk& chunk, uint64_t row_count, Range rows, const std::optional<IndexedPages>& index) {
     decoder_->start_chunk();
-    for (Range page_rows{0, start.first_row}; page_rows.end < rows.end;) {
+    ByteView prefix = find_extent(chunk.bytes.begin);
+    if (index && !index->pages.empty()) {
+      const bool has_dictionary = !prefix.empty();
+      if (has_dictionary) load_first_page(chunk, std::exchange(prefix, {}));
+      PageReader pages(file_.reader, chunk, index->pages.begin, find_extent(index->pages.begin));
+      // An index that contradicts the page is ignored, so that the rows do not depend on where a read begins.
+      if (std::cmp_equal(pages.peek_header().value_count, index->first_page_rows.size())) {
+        return read_pages(chunk, pages, {index->first_page_rows.begin, row_count}, rows, !has_dictionary, {});
+      }
+      decoder_->start_chunk();
+    }
+    const PagePosition start = file_.page_index.find_page(chunk.bytes.begin, rows.begin);
+    const uint64_t skipped_size = start.offset - chunk.bytes.begin;
+    PageReader pages(file_.reader, chunk, start.offset, prefix.substr(std::min(skipped_size, prefix.size())));
+    read_pages(chunk, pages, {start.first_row, row_count}, rows, skipped_size > 0, prefix);
+  }
+
+ private:
+  [[nodiscard]] ByteView find_extent(uint64_t offset) const {
+    return file_.find_extent ? file_.find_extent(offset) : "";
+  }
+
+  // Reads `rows` among the `remaining_rows` of `pages`. `prefix` holds the chunk's first bytes, or none.
+  void read_pages(const ParquetChunk& chunk, PageReader& pages, Range remaining_rows, Range rows,
+                  bool is_dictionary_skipped, ByteView prefix) {
+    const uint64_t row_count = remaining_rows.end;
+    for (Range page_rows{0, remaining_rows.begin}; page_rows.end < rows.end;) {
       const Range bytes = pages.get_remaining();
       if (bytes.empty())
         throw parquet::ParquetException("the pages have ", page_rows.end, " rows, expected ", row_count);
@@ -45,15 +62,17 @@ class ChunkReader {
         pages.skip_content(header);
         continue;
       }
-      if (header.has_dictionary_indices() && std::exchange(is_dictionary_skipped, false)) {
-        PageReader first_page(file_.reader, chunk, chunk.bytes.begin, prefix);
-        load_if_dictionary(first_page, first_page.read_header());
-      }
+      if (header.has_dictionary_indices() && std::exchange(is_dictionary_skipped, false))
+        load_first_page(chunk, prefix);
       read_page(header, pages.read_content(header, is_nullable_), get_relative_rows(rows, page_rows));
     }
   }
 
- private:
+  void load_first_page(const ParquetChunk& chunk, ByteView prefix) {
+    PageReader pages(file_.reader, chunk, chunk.bytes.begin, prefix);
+    load_if_dictionary(pages, pages.read_header());
+  }
+
   bool load_if_dictionary(PageReader& pages, const PageHeader& header) {
     if (header.type != PageType::kDictionary) return false;
     decoder_->load_dictionary(header.value_count, pages.read_content(header, false).values);
@@ -104,9 +123,10 @@ void read_parquet_column(const ParquetFile& file, size_t column_index, Range row
   try {
     ChunkReader chunk_reader(file, footer.schema->types[column_index], sink);
     for (size_t group = footer.find_row_group(rows.begin); first_rows[group] < rows.end; ++group) {
-      const Range group_rows{first_rows[group], first_rows[group + 1]};
-      chunk_reader.read_chunk(footer.get_chunk(group, column_index), group_rows.size(),
-                              get_relative_rows(rows, group_rows));
+      const ParquetChunk& chunk = footer.get_chunk(group, column_index);
+      const Range chunk_rows = get_relative_rows(rows, footer.get_rows(group));
+      chunk_reader.read_chunk(chunk, footer.get_rows(group).size(), chunk_rows,
+                              file.find_pages ? file.find_pages(group, chunk, chunk_rows) : std::nullopt);
     }
   } catch (const parquet::ParquetException& error) {
     reader.throw_invalid(fmt::format("corrupt Parquet data in column {}: {}", quote_text(name), error.what()));

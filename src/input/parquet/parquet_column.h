@@ -1,24 +1,28 @@
 #pragma once
 
 #include "input/column_sink.h"
+#include "input/parquet/offset_index.h"
 #include "input/parquet/page_index.h"
 #include "input/parquet/parquet_footer.h"
 
 namespace exactsplit {
 
-// Returns a prefix, which may be empty, of the column chunk at `offset`. It stays valid until the next call.
-using ChunkLookup = std::function<ByteView(uint64_t offset)>;
+// Returns prefetched bytes from `offset` on, which may be none. They stay valid until the next call.
+using ExtentLookup = std::function<ByteView(uint64_t offset)>;
+// Returns the pages with `rows` of a row group's chunk, if the file has an OffsetIndex.
+using PageLookup = std::function<std::optional<IndexedPages>(size_t group, const ParquetChunk& chunk, Range rows)>;
 
 struct ParquetFile {
   const FileReader& reader;
   const ParquetFooter& footer;
   PageIndex& page_index;
-  ChunkLookup find_chunk;           // Optional.
+  ExtentLookup find_extent;         // Optional.
+  PageLookup find_pages;            // Optional.
   PageSizes* page_sizes = nullptr;  // Optional.
 };
 
-// Appends the cells of `rows`, which count from the file's first row, to `sink`. Of the data pages before `rows` it
-// reads only the headers that follow the nearest entry of the page index. Throws kRefused for an unsupported column
+// Appends the cells of `rows`, which count from the file's first row, to `sink`. Without find_pages, it reads the
+// headers from the nearest entry of page_index to `rows`. Throws kRefused for an unsupported column
 // type or a corrupt page.
 void read_parquet_column(const ParquetFile& file, size_t column_index, Range rows, ColumnSink& sink);
 

@@ -22,6 +22,7 @@ struct LeafChunk {
   uint32_t dictionary_size = 0;
   uint16_t codec = 0;
   bool is_in_other_file = false;
+  Range offset_index;
 };
 
 struct RowGroup {
@@ -67,15 +68,19 @@ Bytes read_footer_bytes(const FileReader& reader) {
 
 // The constants in the next three functions are field ids of parquet.thrift.
 LeafChunk parse_chunk(ThriftReader& reader) {
-  enum : uint8_t { kFilePath = 1, kMetadata = 3, kCryptoMetadata = 8 };
+  enum : uint8_t { kFilePath = 1, kMetadata = 3, kIndexOffset, kIndexSize, kCryptoMetadata = 8 };
   enum : uint8_t { kCodec = 4, kValueCount, kStoredSize = 7, kDataOffset = 9, kDictionaryOffset = 11 };
   LeafChunk chunk;
   ThriftIntegers fields;
-  reader.read_struct([&](ThriftField field) {
+  const ThriftIntegers locations = reader.read_struct([&](ThriftField field) {
     if (field == ThriftField{kFilePath, ThriftType::kBinary}) chunk.is_in_other_file = !reader.read_binary().empty();
     if (field == ThriftField{kMetadata, ThriftType::kStruct}) fields = reader.read_struct();
     if (field.id == kCryptoMetadata) throw parquet::ParquetException("encrypted columns are not supported");
   });
+  if (locations.has_field(kIndexOffset) && locations.has_field(kIndexSize)) {
+    const uint64_t offset = locations.get_field(kIndexOffset);
+    chunk.offset_index = {offset, offset + locations.get_field(kIndexSize)};
+  }
   chunk.value_count = fields.get_field(kValueCount);
   chunk.size = fields.get_field(kStoredSize);
   chunk.codec = std::min<int32_t>(fields.get_size(kCodec), UINT16_MAX);
@@ -128,6 +133,17 @@ Range locate_chunk(const LeafChunk& chunk, int64_t row_count, uint64_t file_size
   return {chunk.offset, chunk.offset + chunk.size};
 }
 
+// Writers store a row group's offset indices consecutively, so that one request fetches them. Others are ignored.
+Range locate_offset_index(std::span<const LeafChunk> chunks, uint64_t file_size) {
+  Range bytes;
+  for (const LeafChunk& chunk : chunks) {
+    if (chunk.offset_index.empty()) continue;
+    if (!bytes.empty() && bytes.end != chunk.offset_index.begin) return {};
+    bytes = {bytes.empty() ? chunk.offset_index.begin : bytes.begin, chunk.offset_index.end};
+  }
+  return bytes.end <= file_size ? bytes : Range();
+}
+
 // Returns a footer without row groups. The files of one input usually have equal schemas, which a thread decodes once.
 ParquetFooter create_footer(ByteView encoded_schema) {
   thread_local Bytes last_encoded_schema;
@@ -153,6 +169,7 @@ ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size)
       throw parquet::ParquetException("a row group has ", row_count, " rows and ", chunks.size(), " columns");
     }
     footer.first_rows.push_back(footer.first_rows.back() + row_count);
+    footer.offset_indices.push_back(locate_offset_index(chunks, file_size));
     for (const int leaf_index : footer.schema->leaf_indices) {
       footer.chunks.emplace_back();
       if (leaf_index < 0) continue;
@@ -177,7 +194,7 @@ size_t ParquetFooter::find_row_group(uint64_t row) const {
 
 uint64_t ParquetFooter::estimate_memory_bytes() const {
   return sizeof(*this) + (shares_schema ? 0 : schema->estimate_memory_bytes()) + std::span(first_rows).size_bytes() +
-         std::span(chunks).size_bytes();
+         std::span(chunks).size_bytes() + std::span(offset_indices).size_bytes();
 }
 
 ParquetFooter read_parquet_footer(const FileReader& reader) {

@@ -17,6 +17,7 @@ constexpr size_t kFooterThreadCount = 32;
 ParquetSource::ParquetSource(PinnedFiles& files, ReadPipeline& pipeline, JobCache& cache, TaskRunner& task_runner)
     : files_(files),
       pipeline_(pipeline),
+      cache_(cache),
       task_runner_(task_runner),
       max_extent_bytes_(std::min(kMaxExtentBytes, cache.get_capacity_bytes() / 16)),
       footers_("parquet-footer", files, cache,
@@ -28,6 +29,27 @@ bool ParquetSource::needs_fetch(std::span<const FileSlice> slices) {
   prefetch_footers(slices);
   return std::ranges::any_of(slices, [this](const FileSlice& slice) {
     return has_parquet_rows(slice.file_index) && files_.find_prefetch_reader(slice.file_index);
+  });
+}
+
+void ParquetSource::prefetch_offset_indices(std::span<const FileSlice> slices) {
+  std::vector<std::pair<size_t, size_t>> groups;
+  for (const auto& [file_index, rows] : slices) {
+    if (!has_parquet_rows(file_index)) continue;
+    const std::shared_ptr<const ParquetFooter> footer = footers_.get_object(file_index);
+    if (rows.end > footer->first_rows.back()) continue;
+    const std::lock_guard lock(mutex_);
+    for (const size_t group : {footer->find_row_group(rows.begin), footer->find_row_group(rows.end - 1)}) {
+      if (uses_offset_index(*footer, group, get_relative_rows(rows, footer->get_rows(group))) &&
+          prefetched_offset_indices_.emplace(file_index, group).second) {
+        groups.emplace_back(file_index, group);
+      }
+    }
+  }
+  if (groups.empty()) return;
+  const InputWaitScope scope;
+  IoTaskRunner(kFooterThreadCount).run_parallel(groups.size(), [&](size_t index) {
+    get_offset_index(groups[index].first, groups[index].second);
   });
 }
 
@@ -61,8 +83,11 @@ bool ParquetSource::read_column(const FileSlice& slice, const std::string& colum
       footer->schema->names.find_index(column_name, files_.get_inventory().files[slice.file_index].uri);
   if (!column_index) return false;
   files_.read_file(slice.file_index, [&](const FileReader& reader) {
-    const auto find_chunk = [&](uint64_t offset) { return read != nullptr ? read->take_extent(reader, offset) : ""; };
-    read_parquet_column({reader, *footer, page_indices_[slice.file_index], std::ref(find_chunk), &page_sizes_},
+    const auto find_extent = [&](uint64_t offset) { return read != nullptr ? read->take_extent(reader, offset) : ""; };
+    const auto find_chunk_pages =
+        std::bind_front(&ParquetSource::find_pages, this, slice.file_index, std::cref(*footer));
+    read_parquet_column({reader, *footer, page_indices_[slice.file_index], std::ref(find_extent),
+                         std::ref(find_chunk_pages), &page_sizes_},
                         *column_index, slice.rows, sink);
   });
   return true;
@@ -88,6 +113,29 @@ void ParquetSource::prefetch_footers(std::span<const FileSlice> slices) {
   }
 }
 
+bool ParquetSource::uses_offset_index(const ParquetFooter& footer, size_t group, Range rows) const {
+  const Range bytes = footer.offset_indices[group];
+  return rows.size() < footer.get_rows(group).size() && !bytes.empty() && bytes.size() <= max_extent_bytes_ / 8;
+}
+
+std::shared_ptr<const OffsetIndex> ParquetSource::get_offset_index(size_t file_index, size_t group) {
+  const CacheKey key{fmt::format("offset-index/{}/{}", group, files_.get_identity(file_index))};
+  return cache_.find_or_create_object<const OffsetIndex>(key, [&]() -> SizedObject<const OffsetIndex> {
+    const Range bytes = footers_.get_object(file_index)->offset_indices[group];
+    Bytes encoded;
+    files_.read_file(file_index,
+                     [&](const FileReader& reader) { encoded = reader.read_bytes(bytes.begin, bytes.size()); });
+    const auto index = std::make_shared<const OffsetIndex>(encoded);
+    return {index, index->estimate_memory_bytes()};
+  });
+}
+
+std::optional<IndexedPages> ParquetSource::find_pages(size_t file_index, const ParquetFooter& footer, size_t group,
+                                                      const ParquetChunk& chunk, Range rows) {
+  if (!uses_offset_index(footer, group, rows)) return std::nullopt;
+  return get_offset_index(file_index, group)->find_pages(chunk.bytes, footer.get_rows(group).size(), rows);
+}
+
 std::unique_ptr<ReadPipeline::Read> ParquetSource::plan_extents(const std::string& column_name,
                                                                 std::span<const FileSlice> slices) {
   prefetch_footers(slices);
@@ -100,13 +148,19 @@ std::unique_ptr<ReadPipeline::Read> ParquetSource::plan_extents(const std::strin
     const std::vector<uint64_t>& first_rows = footer->first_rows;
     if (column_indices.size() != 1 || rows.end > first_rows.back()) continue;
     for (size_t group = footer->find_row_group(rows.begin); first_rows[group] < rows.end; ++group) {
-      // A page is found only through the headers of all earlier ones, so an extent is a prefix of its chunk.
       const ParquetChunk& chunk = footer->get_chunk(group, column_indices.front());
-      const Range pages{std::min(chunk.bytes.begin + chunk.dictionary_size, chunk.bytes.end), chunk.bytes.end};
-      const Range bytes{chunk.bytes.begin, pages.begin + page_sizes_.estimate_prefix_size(
-                                                             pages.size(), first_rows[group + 1] - first_rows[group],
-                                                             rows.end - first_rows[group])};
-      if (!bytes.empty() && bytes.size() <= max_extent_bytes_) extents.push_back({reader, bytes});
+      const Range chunk_rows = get_relative_rows(rows, footer->get_rows(group));
+      std::optional<IndexedPages> index = find_pages(file_index, *footer, group, chunk, chunk_rows);
+      if (!index) {
+        // A page is then found only through the headers of all earlier ones.
+        const Range pages{std::min(chunk.bytes.begin + chunk.dictionary_size, chunk.bytes.end), chunk.bytes.end};
+        const uint64_t size =
+            page_sizes_.estimate_prefix_size(pages.size(), footer->get_rows(group).size(), chunk_rows.end);
+        index = {.prefix = {chunk.bytes.begin, pages.begin + size}};
+      }
+      for (const Range bytes : {index->prefix, index->pages}) {
+        if (!bytes.empty() && bytes.size() <= max_extent_bytes_) extents.push_back({reader, bytes});
+      }
     }
   }
   return extents.empty() ? nullptr : pipeline_.plan_read(std::move(extents));

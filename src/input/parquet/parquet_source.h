@@ -1,12 +1,14 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "input/column_read.h"
 #include "input/column_source.h"
 #include "input/io/file_object_cache.h"
 #include "input/io/read_pipeline.h"
 #include "input/io/work_claims.h"
+#include "input/parquet/offset_index.h"
 #include "input/parquet/page_index.h"
 #include "input/parquet/parquet_footer.h"
 
@@ -21,6 +23,9 @@ class ParquetSource {
   // Returns whether any of the consecutive `slices` is in a Parquet file that is not in memory.
   [[nodiscard]] bool needs_fetch(std::span<const FileSlice> slices);
 
+  // Concurrently fetches the offset indices that reads of `slices` need.
+  void prefetch_offset_indices(std::span<const FileSlice> slices);
+
   // Plans `read`, whose rows are `slices`, until start_read takes it or the result is destroyed.
   [[nodiscard]] std::shared_ptr<void> plan_read(const ColumnRead& read, std::span<const FileSlice> slices);
 
@@ -34,10 +39,16 @@ class ParquetSource {
  private:
   [[nodiscard]] bool has_parquet_rows(size_t file_index) const;
   void prefetch_footers(std::span<const FileSlice> slices);
+  // Returns whether reading `rows` of a row group, counted from its first, uses an OffsetIndex.
+  [[nodiscard]] bool uses_offset_index(const ParquetFooter& footer, size_t group, Range rows) const;
+  std::shared_ptr<const OffsetIndex> get_offset_index(size_t file_index, size_t group);
+  std::optional<IndexedPages> find_pages(size_t file_index, const ParquetFooter& footer, size_t group,
+                                         const ParquetChunk& chunk, Range rows);
   std::unique_ptr<ReadPipeline::Read> plan_extents(const std::string& column_name, std::span<const FileSlice> slices);
 
   PinnedFiles& files_;
   ReadPipeline& pipeline_;
+  JobCache& cache_;
   TaskRunner& task_runner_;
   const uint64_t max_extent_bytes_;  // Larger parts of a chunk are streamed.
   FileObjectCache<ParquetFooter> footers_;
@@ -45,6 +56,7 @@ class ParquetSource {
   std::vector<PageIndex> page_indices_;  // For each file.
   PageSizes page_sizes_;
   std::mutex mutex_;
+  std::set<std::pair<size_t, size_t>> prefetched_offset_indices_;                 // By file and row group.
   std::multimap<ColumnRead, std::unique_ptr<ReadPipeline::Read>> planned_reads_;  // Null once it is taken.
 };
 

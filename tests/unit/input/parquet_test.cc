@@ -186,6 +186,53 @@ TEST(PageIndexTest, VisitsEachPageOfLargeChunkABoundedNumberOfTimes) {
   EXPECT_LT(partial_read_count, 2 * (reader.get_read_count() - partial_read_count));
 }
 
+class OffsetIndexTest : public InputTest {
+ protected:
+  static constexpr uint64_t kRowCount = 20'000;
+
+  OffsetIndexTest() {
+    arrow::FloatBuilder builder;
+    for (uint64_t row = 0; row < kRowCount; ++row) {
+      numbers_.emplace_back(row * 7 % 1001);
+      PARQUET_THROW_NOT_OK(builder.Append(static_cast<float>(*numbers_.back())));
+    }
+    const auto array = builder.Finish().ValueOrDie();
+    content_ = encode_parquet({{"plain", array}, {"dictionary", array}},
+                              PropertiesBuilder().max_rows_per_page(2000)->disable_dictionary("plain")->build());
+  }
+
+  Numbers numbers_;
+  Bytes content_;
+};
+
+TEST_F(OffsetIndexTest, LocatesOnlyThePagesOfTheRows) {
+  const ParquetFooter footer = read_parquet_footer(MemoryFileReader("a.parquet", content_));
+  const OffsetIndex index(ByteView(content_).substr(footer.offset_indices[0].begin, footer.offset_indices[0].size()));
+  for (const size_t column_index : {0, 1}) {
+    const ParquetChunk& chunk = footer.get_chunk(0, column_index);
+    const IndexedPages pages = index.find_pages(chunk.bytes, kRowCount, {9000, 12'000}).value_or(IndexedPages());
+    EXPECT_EQ(pages.prefix.size(), chunk.dictionary_size);
+    EXPECT_EQ(pages.pages.size(), (chunk.bytes.size() - chunk.dictionary_size) / 5);
+    EXPECT_EQ(pages.first_page_rows, (Range{8000, 10'000}));
+  }
+}
+
+TEST_F(OffsetIndexTest, ReadsTheSameRowsIfAnyByteOfTheIndexIsCorrupt) {
+  const Range bytes = read_parquet_footer(MemoryFileReader("a.parquet", content_)).offset_indices[0];
+  ASSERT_FALSE(bytes.empty());
+  for (uint64_t offset = bytes.begin; offset < bytes.end; ++offset) {
+    Bytes content = content_;
+    content[offset] ^= 2;
+    std::filesystem::remove(get_path(fmt::format("{}.parquet", offset - 1)));
+    write_file(fmt::format("{}.parquet", offset), content);
+    const Dataset dataset = open_dataset();
+    for (const RowRange rows : {RowRange{0, 3000}, {2000, 4000}, {9000, 12'001}, {19'000, kRowCount}}) {
+      ASSERT_EQ(read_numbers(dataset, "plain", rows), slice_rows(numbers_, rows)) << offset;
+      ASSERT_EQ(read_numbers(dataset, "dictionary", rows), slice_rows(numbers_, rows)) << offset;
+    }
+  }
+}
+
 TEST_F(ParquetTest, ReadsPageHeadersWithLongStatistics) {
   const Texts texts = {std::string(4000, 'a'), std::string(4000, 'b')};
   write_file("a.parquet",

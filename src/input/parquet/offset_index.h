@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/range_set.h"
+
+namespace exactsplit {
+
+// The bytes of a column chunk that hold some of its rows.
+struct IndexedPages {
+  Range prefix;           // From the chunk's beginning: the dictionary, and the data pages if they follow it directly.
+  Range pages;            // Otherwise the data pages.
+  Range first_page_rows;  // Counted from the chunk's first row. Check their number against the page's header.
+};
+
+// The page locations that a Parquet file's page index stores for one row group. Immutable.
+class OffsetIndex {
+ public:
+  // Parses consecutive OffsetIndex structs. The index is optional, so invalid `encoded` gives one without pages.
+  explicit OffsetIndex(ByteView encoded);
+
+  // Locates `rows` of the `row_count` rows in `chunk_bytes`. Returns nothing unless the index covers that chunk.
+  [[nodiscard]] std::optional<IndexedPages> find_pages(Range chunk_bytes, uint64_t row_count, Range rows) const;
+
+  [[nodiscard]] uint64_t estimate_memory_bytes() const;
+
+ private:
+  struct Page {
+    Range bytes;
+    uint64_t first_row = 0;
+  };
+
+  std::vector<Page> pages_;  // In file order.
+};
+
+}  // namespace exactsplit
