@@ -1,7 +1,7 @@
 """Measures the share of the input that a job with a stored manifest reads again after workers or files change.
 
 Example:
-    python bench/cache_reuse.py --program build/release/bin/exactsplit --storage s3 --rows 6000000 --files 30
+    python bench/cache_reuse.py --program build/release/bin/exactsplit --storage s3 --workers 20 25 --threads 1
 """
 
 import argparse
@@ -12,7 +12,8 @@ import shutil
 from pathlib import Path
 
 import pyarrow.fs
-from job_runner import JobRunner, create_runner, derive_job
+import pyarrow.parquet
+from job_runner import CRITERIA, JobRunner, create_runner, derive_job, select_criterion
 from measurement import run_command
 from s3_input import RequestLimiter, serve_directory
 
@@ -49,27 +50,30 @@ def measure_changes(runner: JobRunner, arguments: argparse.Namespace, job: Path,
         )
         report = json.loads((runner.directory / "report.json").read_text())
         row_counts = [worker["row_count"] for worker in report["workers"]]
+        stolen_seconds = sum(worker["stolen_task_seconds"] for worker in report["workers"])
         print(
             f"| {name} | {report['input_bytes_read'] / size_bytes:.1%} | {sample.seconds:.2f} | "
-            f"{sample.cpu_seconds:.1f} | {max(row_counts) * len(row_counts) / sum(row_counts):.3f} |",
+            f"{sample.cpu_seconds:.1f} | {max(row_counts) * len(row_counts) / sum(row_counts):.3f} | "
+            f"{report['input_request_count']} | {report['epochs']} | {stolen_seconds:.1f} |",
             flush=True,
         )
         return sample.digest
 
-    print("| Job | Input read | Seconds | CPU seconds | Most rows / mean |\n|---|---|---|---|---|")
-    worker_count = arguments.workers
-    with runner.start_cluster(worker_count):
-        measure_job("First", worker_count)
-        measure_job("Repeated", worker_count)
-        measure_job("A worker joins", worker_count + 1)
+    print("| Job | Input read | Seconds | CPU seconds | Most rows / mean | Requests | Epochs | Stolen seconds |")
+    print("|---" * 8 + "|")
+    initial_count, worker_count = arguments.workers
+    with runner.start_cluster(initial_count):
+        measure_job("First", initial_count)
+        measure_job("Repeated", initial_count)
+        measure_job("Workers join", worker_count)
         paths = sorted(data_directory.iterdir())
         replaced = spare_files.pop().replace(paths[len(paths) // 3])
         copy_changes(data_directory, replaced, None, arguments.storage)
-        measure_job("A file is replaced", worker_count + 1)
+        measure_job("A file is replaced", worker_count)
         for oldest, spare in zip(paths, spare_files, strict=False):
             oldest.unlink()
             copy_changes(data_directory, spare.replace(data_directory / spare.name), oldest, arguments.storage)
-            digest = measure_job("The window advances", worker_count + 1)
+            digest = measure_job("The window advances", worker_count)
     local_options = ("--store", runner.directory / "store", "--data-directory", job.parent)
     if digest != runner.time_job(pin_inventory(runner, job, *local_options)).digest:
         raise SystemExit("the last policy differs from that of a new worker")
@@ -83,31 +87,36 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=3_000_000)
     parser.add_argument("--features", type=int, default=50)
     parser.add_argument("--files", type=int, default=30)
-    parser.add_argument("--workers", type=int, default=4, help="before one joins")
+    parser.add_argument("--workers", type=int, nargs=2, default=[4, 5], help="before and after the join")
+    parser.add_argument("--threads", default="2")
+    parser.add_argument("--criterion", choices=CRITERIA, default="euclidean")
+    parser.add_argument("--delay-ms", type=float, default=0, help="of each S3 request")
+    parser.add_argument("--pyarrow", action="store_true", help="rewrite with dictionaries and without a page index")
     parser.add_argument("--memory-limit", default="2GiB")
     parser.add_argument("--disk-limit", default="8GiB")
     arguments = parser.parse_args()
 
     with create_runner(arguments.program) as runner, contextlib.ExitStack() as stack:
         directory = runner.directory / "job"
-        runner.worker_options = ("--threads", "2", "--memory-limit", arguments.memory_limit)
+        runner.worker_options = ("--threads", arguments.threads, "--memory-limit", arguments.memory_limit)
         runner.worker_options += ("--disk-limit", arguments.disk_limit, "--data-directory", str(directory))
         file_count = arguments.files + 4
         size = ["--rows", arguments.rows // arguments.files * file_count, "--features", arguments.features]
         layout = ["--files", file_count, "--format", arguments.format, "--output", directory]
         run_command(runner.program, "generate", "--model", "realistic", *size, *layout)
-        paths = sorted((directory / "data").iterdir())[arguments.files :]
-        spare_files = [Path(shutil.move(path, directory)) for path in paths]
+        paths = sorted((directory / "data").iterdir())
+        for path in paths if arguments.pyarrow else []:
+            pyarrow.parquet.write_table(pyarrow.parquet.read_table(path), path)
+        spare_files = [Path(shutil.move(path, directory)) for path in paths[arguments.files :]]
         if arguments.storage == "s3":
             cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
-            stack.enter_context(serve_directory(directory / "data", cores, RequestLimiter(0)))
+            stack.enter_context(serve_directory(directory / "data", cores, RequestLimiter(arguments.delay_ms / 1000)))
         uri = {"path": "data", "s3": "s3://bench/data", "local": "local://data"}[arguments.storage]
         job_input = {"paths": [uri], "expected_row_count": arguments.rows // arguments.files * arguments.files}
         job = derive_job(
-            runner.freeze_job(derive_job(directory / "job.json", "all", input={"paths": ["data"]})),
-            arguments.storage,
-            input=job_input,
+            select_criterion(directory / "job.json", arguments.criterion), "all", input={"paths": ["data"]}
         )
+        job = derive_job(runner.freeze_job(job), arguments.storage, input=job_input)
         measure_changes(runner, arguments, job, spare_files)
 
 

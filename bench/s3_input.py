@@ -76,6 +76,7 @@ def forward_responses(server: socket.socket, client: socket.socket) -> None:
     with server, client, contextlib.suppress(OSError):
         while size := server.recv_into(buffer):
             client.sendall(buffer[:size])
+        client.shutdown(socket.SHUT_RDWR)  # Closing alone has no effect while another thread receives.
 
 
 def forward_requests(client: socket.socket, server: socket.socket, limiter: RequestLimiter) -> None:

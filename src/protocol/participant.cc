@@ -89,9 +89,11 @@ void Participant::send_heartbeats() {
   wire::Heartbeat heartbeat;
   monitor_->check_progress(sequencer_->has_pending_task(), heartbeat);
   if (const TileReducer* reducer = get_reducer()) {
-    // A thief would share the limit on the request rate, and repeat this member's reads in smaller requests.
-    const bool is_throttled = state_.options.collect_statistics().is_input_throttled();
-    heartbeat.set_backlog_seconds(is_throttled ? 0 : static_cast<float>(reducer->estimate_backlog()));
+    // A thief would share the limit on the request rate, or read columns that this member must still read for its
+    // cache.
+    const wire::MemberStatistics statistics = state_.options.collect_statistics();
+    const bool refuses_thieves = statistics.is_input_throttled() || statistics.is_filling_cache();
+    heartbeat.set_backlog_seconds(refuses_thieves ? 0 : static_cast<float>(reducer->estimate_backlog()));
   }
   links_->send_heartbeats(state_.history.get_step_index(), std::move(heartbeat), state_.now);
 }

@@ -98,6 +98,15 @@ TEST(StealingTest, StealsNothingWhileInputIsThrottled) {
   EXPECT_EQ(cluster.stolen_task_count, 0);
 }
 
+TEST(StealingTest, LeavesTasksAndRowsWithAMemberThatFillsItsCache) {
+  SimulatedCluster cluster(create_options(25));
+  cluster.workers[3]->slowdown = 2;
+  cluster.workers[3]->is_filling_cache = true;
+  measure_job(cluster);
+  EXPECT_EQ(cluster.stolen_task_count, 0);
+  expect_one_epoch_with_all_state(cluster);
+}
+
 TEST(StealingTest, BalancesAMemberOfHalfTheSpeedWithoutANewPlan) {
   for (const size_t replica_count : {0, 3}) {
     SimulationOptions options = create_options(25);

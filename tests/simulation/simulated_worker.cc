@@ -137,6 +137,7 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                              statistics.mutable_step_seconds()->resize(
                                  kActivityNames.size(), has_other_jobs ? static_cast<float>(cluster_.now / 2) : 0);
                              statistics.set_is_input_throttled(is_input_throttled);
+                             statistics.set_is_filling_cache(is_filling_cache);
                              return statistics;
                            }});
     queued_tasks_.clear();

@@ -30,6 +30,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   double cpu_share = 1;  // The part of its core that the process gets.
   bool has_other_jobs = false;
   bool is_input_throttled = false;
+  bool is_filling_cache = false;
   Seconds bulk_message_seconds = 0;
 
  private:

@@ -132,6 +132,7 @@ class PlanBuilder {
 
   void write_slots(const std::vector<RowHolder>& holders) {
     plan_.clear_slots();
+    const bool has_warm_member = previous_ == nullptr && std::ranges::any_of(holders, has_cached_rows);
     auto holder = holders.begin();
     for (const PlanCandidate* candidate : grid_) {
       wire::Member& member = *plan_.add_slots();
@@ -140,6 +141,7 @@ class PlanBuilder {
       member.set_weight(holder->weight);
       for (const RowRange& range : holder->rows) *member.add_rows() = encode_range(range);
       member.set_is_slow(is_slow(*candidate));
+      member.set_is_cold(has_warm_member && !has_cached_rows(*holder));
       member.set_reads_all_rows(!member.is_slow() && holder->readable_rows.size() >= request_.job.row_count());
       if (const auto slot = find_previous_slot(*candidate)) {
         has_moved_rows_ |= holder->rows != previous_->list_rows(*slot);

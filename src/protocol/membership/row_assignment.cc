@@ -18,6 +18,11 @@ constexpr int kBalancingPassCount = 16;
 constexpr size_t kExtraRangeCount = 8;
 constexpr uint64_t kRowsPerExtraRange = uint64_t{1} << 18;
 
+// A new holder that would need more ranges than that, each from two neighbors, may stay without rows instead.
+constexpr double kMaxWarmImbalance = 1 + 0.5 / (1 + kExtraRangeCount);
+// Removing the first rows of a range changes all of its shards. Up to this size, it is a single shard.
+constexpr uint64_t kMaxShiftedRowCount = uint64_t{1} << 21;
+
 // Unassigned rows that the same holders can read.
 struct RowClass {
   std::vector<size_t> readers;
@@ -40,7 +45,7 @@ void remove_unreadable_rows(RowHolder& holder) {
   holder.rows = std::move(rows);
 }
 
-void remove_excess_rows(uint64_t row_count, std::span<RowHolder> holders) {
+void remove_excess_rows(uint64_t row_count, std::span<RowHolder> holders, bool joins_pieces) {
   double total_weight = 0;
   RangeSet readable;
   RangeSet replicated;
@@ -49,7 +54,14 @@ void remove_excess_rows(uint64_t row_count, std::span<RowHolder> holders) {
     replicated.insert(holder.readable_rows.compute_intersection(readable));
     readable.insert(holder.readable_rows);
   }
+  std::vector<RowHolder*> donors;
   for (RowHolder& holder : holders) {
+    if (!holder.rows.empty()) donors.push_back(&holder);
+  }
+  std::ranges::sort(donors, {}, [](const RowHolder* holder) { return holder->rows.back(); });
+  RangeSet removed_rows;
+  for (RowHolder* donor : donors) {
+    RowHolder& holder = *donor;
     const double share = std::ceil(static_cast<double>(row_count) * holder.weight / total_weight);
     if (static_cast<double>(count_rows(holder)) <= share * kShareTolerance) continue;
     for (uint64_t excess = count_rows(holder) - static_cast<uint64_t>(share); excess > 0;) {
@@ -57,10 +69,15 @@ void remove_excess_rows(uint64_t row_count, std::span<RowHolder> holders) {
       // A small remainder would cost a shard of its own, and keep the removed rows from forming one range.
       const bool has_remainder =
           static_cast<double>(last.size()) > static_cast<double>(excess) + share * (kShareTolerance - 1);
-      const RowRange removed{has_remainder ? last.end - excess : last.begin, last.end};
+      const uint64_t size = has_remainder ? excess : last.size();
+      const bool removes_beginning =
+          joins_pieces && last.size() <= kMaxShiftedRowCount && removed_rows.contains(last.begin - 1);
+      const RowRange removed =
+          removes_beginning ? RowRange{last.begin, last.begin + size} : RowRange{last.end - size, last.end};
       if (!RangeSet(removed).compute_difference(replicated).empty()) break;
       excess -= std::min(excess, removed.size());
-      last.end = removed.begin;
+      removed_rows.insert(removed);
+      last = removes_beginning ? RowRange{removed.end, last.end} : RowRange{last.begin, removed.begin};
       if (last.empty()) holder.rows.pop_back();
     }
   }
@@ -182,7 +199,7 @@ PeakLoad compute_peak_load(std::span<const RowHolder> holders) {
 
 RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, AssignmentOptions options) {
   for (RowHolder& holder : holders) remove_unreadable_rows(holder);
-  if (options.may_move_rows) remove_excess_rows(row_count, holders);
+  if (options.may_move_rows) remove_excess_rows(row_count, holders, options.avoids_small_pieces);
   RangeSet assigned;
   std::vector<uint64_t> row_counts;
   for (const RowHolder& holder : holders) {
@@ -205,24 +222,35 @@ RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, Assignmen
   return all_rows.compute_difference(assigned);
 }
 
+bool has_cached_rows(const RowHolder& holder) {
+  uint64_t cached_count = 0;
+  for (const RowRange range : holder.rows)
+    cached_count += RangeSet(range).compute_intersection(holder.cached_rows).size();
+  return cached_count > 0 &&
+         static_cast<double>(cached_count) * kShareTolerance >= static_cast<double>(count_rows(holder));
+}
+
 RangeSet assign_first_rows(uint64_t row_count, std::span<RowHolder> holders) {
   RangeSet unreadable_rows = assign_rows(row_count, holders, {});
   const auto is_cold = [](const RowHolder& holder) { return holder.cached_rows.empty(); };
   if (!unreadable_rows.empty() || std::ranges::all_of(holders, is_cold)) return unreadable_rows;
 
-  std::vector<RowHolder> warm_holders(holders.begin(), holders.end());
-  claim_cached_rows(row_count, warm_holders);
-  assign_rows(row_count, warm_holders, {.may_move_rows = true, .avoids_small_pieces = true});
-  for (RowHolder& holder : warm_holders) {
-    RangeSet rows;
-    for (const RowRange range : holder.rows) rows.insert(range);
-    set_rows(holder, rows);
-  }
   const PeakLoad cold = compute_peak_load(holders);
-  const PeakLoad warm = compute_peak_load(warm_holders);
-  if (warm.rows_per_weight <= cold.rows_per_weight * kShareTolerance * kShareTolerance &&
-      warm.range_count <= cold.range_count + kExtraRangeCount + row_count / holders.size() / kRowsPerExtraRange) {
-    std::ranges::move(warm_holders, holders.begin());
+  for (const bool may_move_rows : {true, false}) {
+    std::vector<RowHolder> warm_holders(holders.begin(), holders.end());
+    claim_cached_rows(row_count, warm_holders);
+    assign_rows(row_count, warm_holders, {.may_move_rows = may_move_rows, .avoids_small_pieces = true});
+    for (RowHolder& holder : warm_holders) {
+      RangeSet rows;
+      for (const RowRange range : holder.rows) rows.insert(range);
+      set_rows(holder, rows);
+    }
+    const PeakLoad warm = compute_peak_load(warm_holders);
+    if (warm.rows_per_weight <= cold.rows_per_weight * kMaxWarmImbalance &&
+        warm.range_count <= cold.range_count + kExtraRangeCount + row_count / holders.size() / kRowsPerExtraRange) {
+      std::ranges::move(warm_holders, holders.begin());
+      break;
+    }
   }
   return {};
 }

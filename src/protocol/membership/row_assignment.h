@@ -15,15 +15,20 @@ struct RowHolder {
 };
 
 struct AssignmentOptions {
-  bool may_move_rows = false;        // Holders with more than their share give up their last rows.
-  bool may_spread_rows = true;       // If false, unassigned rows with the same readers go to one of them.
-  bool avoids_small_pieces = false;  // Unassigned rows go to as few holders as nearly equal row counts allow.
+  bool may_move_rows = false;   // Holders with more than their share give up their last rows.
+  bool may_spread_rows = true;  // If false, unassigned rows with the same readers go to one of them.
+  // Neighbors give up adjacent rows, and unassigned rows go to as few holders as nearly equal row counts allow. Each
+  // piece makes its holder read the whole pages at its ends.
+  bool avoids_small_pieces = false;
 };
 
 // Completes the `rows` of `holders`, which must be disjoint, so that row counts follow weights as closely as
 // readability allows. Holders keep the rows that they can still read, and with them their cached bins.
 // Returns the rows below `row_count` that no holder can read.
 RangeSet assign_rows(uint64_t row_count, std::span<RowHolder> holders, AssignmentOptions options);
+
+// Returns whether the holder's cached_rows include nearly all of its rows.
+bool has_cached_rows(const RowHolder& holder);
 
 // Like assign_rows, for holders without rows. They get their cached_rows as far as possible, unless that would leave
 // one of them with noticeably more rows, or many more ranges, than assign_rows does.

@@ -88,6 +88,7 @@ void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
   statistics.set_task_seconds(task_seconds_);
   statistics.set_input_wait_seconds(input_wait_seconds_);
   statistics.set_stolen_task_seconds(stolen_task_seconds_);
+  statistics.set_is_filling_cache(is_filling_cache_);
   if (const Dataset* dataset = loader_->find_dataset()) {
     statistics.set_input_bytes_read(dataset->get_read_counters().byte_count);
     statistics.set_input_request_count(dataset->get_read_counters().request_count);
@@ -103,7 +104,10 @@ void StepExecutor::post_result(StepToken token, TaskResult result) const {
   });
 }
 
-void StepExecutor::start_action(const BeginEpoch& action) { epoch_ = action; }
+void StepExecutor::start_action(const BeginEpoch& action) {
+  epoch_ = action;
+  is_cold_ = action.plan->get_member(action.slot).is_cold();
+}
 
 void StepExecutor::start_action(PrepareStep action) {
   ++generation_;
@@ -129,6 +133,7 @@ PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionL
 void StepExecutor::start_action(AnnounceTiles action) {
   announcement_ = std::make_shared<const AnnounceTiles>(std::move(action));
   next_planned_task_index_ = 0;
+  is_filling_cache_ = false;
   const size_t shard_count = announcement_->shards.size();
   const auto list_reads = [step = step_.get(), tiles = announcement_, shard_count](uint64_t task_index) {
     return step->list_reads(tiles->tile_indices[task_index / shard_count], tiles->shards[task_index % shard_count]);
@@ -233,6 +238,9 @@ std::optional<Bytes> StepExecutor::add_shard(size_t shard_index, const TileAccum
   const RowRange shard = action.shards[shard_index];
   const ReadingScope scope(loader_->get_job_id(), shard);
   const std::shared_ptr<ReadPlan> read_plan = accumulator.read_plan.lock();
+  if (is_cold_ && read_plan && !is_filling_cache_ && !step_->list_reads(action.task.tile_index, shard).empty()) {
+    is_filling_cache_ = true;
+  }
   const PlannedReads reads = read_plan
                                  ? read_plan->start_task(accumulator.planned_task_indices.at(shard_index))
                                  : context_->dataset->prefetch_reads(step_->list_reads(action.task.tile_index, shard));

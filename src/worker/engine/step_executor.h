@@ -79,6 +79,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::atomic<double> task_seconds_ = 0;
   std::atomic<double> input_wait_seconds_ = 0;
   std::atomic<double> stolen_task_seconds_ = 0;
+  std::atomic<bool> is_cold_ = false;           // As in wire::Member.
+  std::atomic<bool> is_filling_cache_ = false;  // As in wire::MemberStatistics.
   std::shared_ptr<const AnnounceTiles> announcement_;
   uint64_t next_planned_task_index_ = 0;  // Earlier tasks of read_plan_ have started or were skipped.
 

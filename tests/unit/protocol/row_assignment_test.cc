@@ -48,12 +48,31 @@ TEST(RowAssignmentTest, ReturnsRowsThatNoHolderCanRead) {
   EXPECT_EQ(assign_rows(1200, {}, {}), kAllRows);
 }
 
-TEST(RowAssignmentTest, GivesNewHolderOnlyTheLastCachedRowsOfTheOthers) {
+TEST(RowAssignmentTest, GivesNewHolderAdjacentCachedRowsOfTwoOthers) {
   std::vector<RowHolder> holders{
       {1, kAllRows}, {1, kAllRows, {}, RangeSet({600, 1200})}, {1, kAllRows, {}, RangeSet({0, 600})}};
   EXPECT_TRUE(assign_first_rows(1200, holders).empty());
-  EXPECT_THAT(holders[0].rows, ElementsAre(RowRange{400, 600}, RowRange{1000, 1200}));
-  EXPECT_THAT(holders[1].rows, ElementsAre(RowRange{600, 1000}));
+  EXPECT_THAT(holders[0].rows, ElementsAre(RowRange{400, 800}));
+  EXPECT_THAT(holders[1].rows, ElementsAre(RowRange{800, 1200}));
+  EXPECT_FALSE(has_cached_rows(holders[0]));
+  EXPECT_TRUE(has_cached_rows(holders[1]));
+}
+
+TEST(RowAssignmentTest, MovesRowsOnlyToNewHoldersAtAnyClusterSize) {
+  for (const uint64_t row_count : {3'000'000ULL, 4'000'000'000ULL}) {
+    const RowHolder new_holder{1, RangeSet({0, row_count})};
+    for (size_t old_count = 1; old_count <= 64; ++old_count) {
+      for (const size_t new_count : {1, 2, 5}) {
+        SCOPED_TRACE(testing::Message() << row_count << " rows, " << old_count << " + " << new_count << " holders");
+        std::vector<RowHolder> holders(old_count, new_holder);
+        assign_first_rows(row_count, holders);
+        for (RowHolder& holder : holders) holder.cached_rows = RangeSet(std::exchange(holder.rows, {}).at(0));
+        holders.resize(old_count + new_count, new_holder);
+        assign_first_rows(row_count, holders);
+        EXPECT_TRUE(std::ranges::all_of(std::span(holders).first(old_count), has_cached_rows));
+      }
+    }
+  }
 }
 
 TEST(RowAssignmentTest, GivesRowsThatTwoHoldersHaveCachedToTheOneWithFewer) {
