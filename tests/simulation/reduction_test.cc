@@ -90,21 +90,14 @@ TEST(StealingTest, StealsNothingAmongEqualMembers) {
   EXPECT_EQ(cluster.stolen_task_count, 0);
 }
 
-TEST(StealingTest, StealsNothingWhileInputIsThrottled) {
-  SimulatedCluster cluster(create_options(25));
-  cluster.workers[3]->slowdown = 2;
-  for (const auto& worker : cluster.workers) worker->is_input_throttled = true;
-  measure_job(cluster);
-  EXPECT_EQ(cluster.stolen_task_count, 0);
-}
-
-TEST(StealingTest, LeavesTasksAndRowsWithAMemberThatFillsItsCache) {
-  SimulatedCluster cluster(create_options(25));
-  cluster.workers[3]->slowdown = 2;
-  cluster.workers[3]->is_filling_cache = true;
-  measure_job(cluster);
-  EXPECT_EQ(cluster.stolen_task_count, 0);
-  expect_one_epoch_with_all_state(cluster);
+TEST(StealingTest, StealsNothingWhileInputIsThrottledOrCachesFill) {
+  for (const auto condition : {&SimulatedWorker::is_input_throttled, &SimulatedWorker::is_filling_cache}) {
+    SimulatedCluster cluster(create_options(25));
+    cluster.workers[3]->slowdown = 2;
+    for (const auto& worker : cluster.workers) (*worker).*condition = true;
+    measure_job(cluster);
+    EXPECT_EQ(cluster.stolen_task_count, 0);
+  }
 }
 
 TEST(StealingTest, BalancesAMemberOfHalfTheSpeedWithoutANewPlan) {

@@ -19,7 +19,7 @@ constexpr size_t kExtraRangeCount = 8;
 constexpr uint64_t kRowsPerExtraRange = uint64_t{1} << 18;
 
 // A new holder that would need more ranges than that, each from two neighbors, may stay without rows instead.
-constexpr double kMaxWarmImbalance = 1 + 0.5 / (1 + kExtraRangeCount);
+constexpr double kMaxWarmImbalance = 1 + 0.5 / kExtraRangeCount;
 // Removing the first rows of a range changes all of its shards. Up to this size, it is a single shard.
 constexpr uint64_t kMaxShiftedRowCount = uint64_t{1} << 21;
 

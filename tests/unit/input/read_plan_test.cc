@@ -19,6 +19,11 @@ class ReadPlanTest : public InputTest {
  protected:
   ReadPlanTest() {
     start_minio_server();
+    put_file(parquet::WriterProperties::Builder().enable_write_page_index());
+    job_.input.paths = {"s3://test-bucket/planned.parquet"};
+  }
+
+  static void put_file(parquet::WriterProperties::Builder* properties) {
     NamedArrays columns;
     for (uint64_t column = 0; column < kColumnCount; ++column) {
       std::vector<float> values(kRowCount);
@@ -27,10 +32,8 @@ class ReadPlanTest : public InputTest {
       PARQUET_THROW_NOT_OK(builder.AppendValues(values));
       columns.emplace_back(std::to_string(column), *builder.Finish());
     }
-    get_s3_client().put_object(
-        {kTestBucket, "planned.parquet"},
-        encode_parquet(columns, parquet::WriterProperties::Builder().disable_dictionary()->build()));
-    job_.input.paths = {"s3://test-bucket/planned.parquet"};
+    get_s3_client().put_object({kTestBucket, "planned.parquet"},
+                               encode_parquet(columns, properties->disable_dictionary()->build()));
   }
 
   static void check_read(const Dataset& dataset, const ColumnRead& read) {
@@ -52,7 +55,7 @@ TEST_F(ReadPlanTest, SharesOneRequestBetweenShardsAndOmitsSkippedTasks) {
     const PlannedReads reads = plan.start_task(kColumnCount + index);
     check_read(dataset, list_reads(kColumnCount + index).front());
   });
-  EXPECT_EQ(dataset.get_read_counters().request_count, 2) << "the footer and the data";
+  EXPECT_EQ(dataset.get_read_counters().request_count, 3) << "the footer, the offset index and the data";
   EXPECT_EQ(dataset.get_read_counters().byte_count / kColumnBytes, kColumnCount / 2);
 }
 
@@ -64,7 +67,15 @@ TEST_F(ReadPlanTest, WrongListChangesNoValue) {
   check_read(dataset, {"0", {kRowCount - 1, kRowCount}});
 }
 
-TEST_F(ReadPlanTest, FetchesOnlyTheFirstPagesForTheFirstRows) {
+TEST_F(ReadPlanTest, FetchesOnlyThePagesThatTheOffsetIndexLocates) {
+  const Dataset dataset = open_dataset();
+  check_read(dataset, {"3", {kRowCount - 10'000, kRowCount}});
+  EXPECT_EQ(dataset.get_read_counters().request_count, 3);
+  EXPECT_LT(dataset.get_read_counters().byte_count, kColumnBytes / 4);
+}
+
+TEST_F(ReadPlanTest, FetchesOnlyTheFirstPagesForTheFirstRowsWithoutAnIndex) {
+  put_file(parquet::WriterProperties::Builder().disable_write_page_index());
   const Dataset dataset = open_dataset();
   check_read(dataset, {"3", {0, 10'000}});
   EXPECT_EQ(dataset.get_read_counters().request_count, 2);

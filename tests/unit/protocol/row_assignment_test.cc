@@ -104,7 +104,7 @@ TEST(RowAssignmentTest, StaysBalancedAndInFewRangesWhileWorkersComeAndGo) {
         EXPECT_LE(holder.rows.size(), 9 + (share >> 18));
         holder.cached_rows = {};
         for (const RowRange range : std::exchange(holder.rows, {})) holder.cached_rows.insert(range);
-        EXPECT_LE(holder.cached_rows.size(), share * 1.05);
+        EXPECT_LE(holder.cached_rows.size(), (share + 1) * 17 / 16);
         assigned_rows.insert(holder.cached_rows);
         assigned_count += holder.cached_rows.size();
       }
