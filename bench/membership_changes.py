@@ -93,12 +93,13 @@ SCENARIOS: dict[str, Callable[[Cluster], None]] = {
     "killed": lambda cluster: cluster.stop_worker(1, signal.SIGKILL),
     "paused": pause_worker,
     "slow": lambda cluster: cluster.throttle_worker(1, slowdown=10, seconds=float("inf")),
+    "slow_from_start": lambda cluster: cluster.throttle_worker(1, slowdown=10, seconds=float("inf")),
     "briefly_busy": lambda cluster: cluster.throttle_worker(1, slowdown=3, seconds=4),
 }
 
 
 def run_scenario(runner: JobRunner, arguments: argparse.Namespace, job: Path, name: str) -> str:
-    """Print the time from the start of the pass to the end of the job, and return the policy's digest."""
+    """Print the time from the start of the pass to the end of the job and the whole time, and return the policy's digest."""
     report_path = runner.directory / "report.json"
     shutil.rmtree(runner.directory / "store" / "leases", ignore_errors=True)  # The leases of the previous run.
     with Cluster(runner, arguments) as cluster, ThreadPoolExecutor() as executor:
@@ -107,15 +108,19 @@ def run_scenario(runner: JobRunner, arguments: argparse.Namespace, job: Path, na
         addresses = ",".join(cluster.addresses.values())
         policy = executor.submit(run_command, runner.program, "run", job, "--cluster", addresses, *options)
         policy.add_done_callback(lambda _: cluster.job_ended.set())
+        if name == "slow_from_start":
+            executor.submit(SCENARIOS[name], cluster)
         cluster.wait_for_pass()
         start_time, start_cpu_seconds = time.time(), os.times().children_user
-        SCENARIOS[name](cluster)
+        if name != "slow_from_start":
+            SCENARIOS[name](cluster)
         digest = hashlib.sha256(policy.result()).hexdigest()
         # A paused worker may delay the client, but not the job.
         end_time = max(path.stat().st_mtime for path in runner.directory.glob("store/outcomes/*"))
     cpu_seconds = os.times().children_user - start_cpu_seconds
     report = json.loads(report_path.read_text())
-    print(f"{name}: {end_time - start_time:.2f} s, {report['epochs']} epochs, {cpu_seconds:.0f} CPU s, {digest[:8]}")
+    times = f"{end_time - start_time:.2f} of {report['total_seconds']:.2f} s"
+    print(f"{name}: {times}, {report['epochs']} epochs, {cpu_seconds:.0f} CPU s, {digest[:8]}")
     if arguments.log_directory:
         (arguments.log_directory / f"{name}.log").write_text(cluster.log_path.read_text())
         shutil.copy(report_path, arguments.log_directory / f"{name}.json")

@@ -33,13 +33,10 @@ struct PreparedStep {
   std::function<void(uint64_t key, ByteView entry, Bytes& merged)> merge_entry;  // See Step::merge_entry.
 };
 
-// `seconds` are task times divided by the thread count.
-
 struct TileComputed {
   uint32_t tile_index = 0;
   std::vector<RowRange> shards;  // As in ComputeTile.
   std::vector<Bytes> partials;   // Together they cover each row of `shards` once.
-  double seconds = 0;            // Without the time in which the tasks waited for input.
 };
 
 struct TileMerged {
@@ -165,6 +162,9 @@ struct FinalizeTile {
   std::vector<Bytes> partials;
 };
 
+// Keep the compute threads busy for a moment, so that the speed of a member without tasks is measured.
+struct ProbeSpeed {};
+
 // Reserve memory for the job, unless that is done, and find the readable rows. Reply: handle_admission.
 struct RequestAdmission {
   wire::JobSummary job;
@@ -203,8 +203,8 @@ struct StoreOutcome {
 
 using Action = std::variant<SendMessage, BeginEpoch, PrepareStep, AnnounceTiles, ComputeTile, ExportShardState,
                             ImportShardState, SplitShardState, MergeShardState, RebuildShardState, ListWorkers,
-                            MergeTile, FinalizeTile, RequestAdmission, ReleaseAdmission, LoadStoreSnapshot, StorePlan,
-                            StoreCheckpoints, RecordStatistics, StoreOutcome>;
+                            MergeTile, FinalizeTile, ProbeSpeed, RequestAdmission, ReleaseAdmission, LoadStoreSnapshot,
+                            StorePlan, StoreCheckpoints, RecordStatistics, StoreOutcome>;
 using ActionQueue = std::vector<Action>;
 
 }  // namespace exactsplit

@@ -24,14 +24,11 @@ void Participant::observe_reducer() {
   const TileReducer* reducer = get_reducer();
   if (reducer == nullptr) return;
   const StepLayout& layout = sequencer_->get_layout();
-  PaceMonitor& pace_monitor = monitor_->get_pace_monitor();
   if (running_step_index_ != state_.history.get_step_index()) {
     const bool has_state = layout.tiles.back().reads_shard_state;
     if (!running_step_index_ && has_state) handover_.rebuild_lost_state(sequencer_->list_skipped_tiles());
     running_step_index_ = state_.history.get_step_index();
-    pace_monitor.begin_step(layout, links_->get_peer_count());
   }
-  pace_monitor.record_progress(layout.tiles.size() - reducer->get_unacknowledged_count());
 }
 
 void Participant::adopt_job() {
@@ -74,13 +71,11 @@ void Participant::handle_tick(Seconds elapsed) {
   if (has_no_successor || is_unused) status_ = Status::kDetached;
   if (!links_) return;
   if (state_.is_root() && !sequencer_->is_complete()) proposer_->look_for_workers();
-  if (!sequencer_->has_pending_task() && links_->is_receiving_slowly(state_.now)) {
-    monitor_->get_pace_monitor().add_busy_time(elapsed);
-  }
   sequencer_->advance_time(elapsed);
   const bool is_heartbeat_due = state_.now - heartbeat_time_ >= timeouts.get_heartbeat_interval();
   if (is_heartbeat_due) send_heartbeats();
   monitor_->check_links(is_heartbeat_due);
+  monitor_->check_speed(sequencer_->has_pending_task());
 }
 
 void Participant::send_heartbeats() {
@@ -183,7 +178,7 @@ void Participant::handle_epoch_message(ReceivedMessage received) {
   links_->record_message(received.sender.incarnation, message, state_.now);
   if (is_from_plan(message, *state_.plan)) {
     if (const auto sender = state_.plan->find_slot(received.sender.incarnation); sender && message.has_heartbeat()) {
-      monitor_->get_pace_monitor().record_peer_pace(*sender, message.heartbeat().pace());
+      monitor_->get_pace_monitor().record_peer_speed(*sender, message.heartbeat().speed());
     }
     sequencer_->handle_message(std::move(received));
   } else if (message.epoch() == state_.get_epoch() && state_.plan->find_slot(received.sender.incarnation)) {
@@ -211,7 +206,9 @@ void Participant::handle_poll_reply(Incarnation sender, const wire::PollReply& r
 }
 
 void Participant::handle_admission(const std::optional<Admission>& admission) {
-  poll_responder_.send_replies(admission, monitor_ ? monitor_->collect_evidence() : wire::PollReply());
+  wire::PollReply reply = monitor_ ? monitor_->collect_evidence() : wire::PollReply();
+  *reply.mutable_speed() = state_.options.get_speed();
+  poll_responder_.send_replies(admission, std::move(reply));
 }
 
 void Participant::handle_snapshot(const std::optional<StoreSnapshot>& snapshot) {
@@ -259,12 +256,6 @@ void Participant::handle_step_prepared(StepToken token, PreparedStep step) {
 void Participant::handle_task_result(StepToken token, TaskResult result) {
   if (!links_) return;
   monitor_->record_task_completion();
-  const auto* computed = std::get_if<TileComputed>(&result);
-  if (computed != nullptr && token.epoch == state_.get_epoch() && token.step_index == running_step_index_) {
-    uint64_t row_count = 0;
-    for (const RowRange& shard : computed->shards) row_count += shard.size();
-    monitor_->get_pace_monitor().record_progress(computed->tile_index + 1, row_count);
-  }
   sequencer_->handle_task_result(token, std::move(result));
   if (state_.is_draining) sequencer_->send_result_backup();
 }

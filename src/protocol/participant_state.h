@@ -17,6 +17,7 @@ struct ParticipantOptions {
   uint64_t shard_rows = UINT64_MAX;
   Timeouts timeouts;
   std::function<wire::MemberStatistics()> collect_statistics = [] { return wire::MemberStatistics(); };
+  std::function<wire::Speed()> get_speed = [] { return wire::Speed(); };
 };
 
 // The state that a Participant shares with its parts.

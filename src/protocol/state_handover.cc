@@ -17,7 +17,9 @@ bool has_common_row(RowRange shard, const RangeSet& rows) {
 std::set<RowRange> StateHandover::list_neighbor_shards() const {
   std::set<RowRange> shards;
   const std::optional<Slot> own_slot = state_.find_own_slot();
-  for (const Slot slot : own_slot ? state_.plan->get_topology().list_grid_row(*own_slot) : std::vector<Slot>()) {
+  // A slow member would delay the end of the step, so it returns its state at once.
+  if (!own_slot || state_.plan->get_member(*own_slot).is_slow()) return shards;
+  for (const Slot slot : state_.plan->get_topology().list_grid_row(*own_slot)) {
     if (slot == own_slot) continue;
     std::ranges::copy(state_.plan->list_shards(slot, state_.options.shard_rows), std::inserter(shards, shards.end()));
   }

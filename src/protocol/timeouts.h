@@ -61,10 +61,6 @@ struct Timeouts {
   [[nodiscard]] Seconds get_min_epoch_duration(size_t member_count) const {
     return std::min(4 * get_epoch_cost(member_count), 8.0);
   }
-  // A member becomes slow when it has lost this much time to its peers.
-  [[nodiscard]] Seconds get_tolerated_lag(size_t member_count) const {
-    return failure / 2 + get_epoch_cost(member_count);
-  }
   // A member waits this long for the `rank` unsuspected members before it to propose a plan.
   [[nodiscard]] Seconds get_proposal_delay(size_t rank) const {
     return rank == 0 ? 0 : failure * (0.5 + 0.5 * std::log2(static_cast<double>(rank)));

@@ -196,6 +196,12 @@ TEST(SlowMemberTest, StartsNoEpochForAMachineThatIsBusyForFourSeconds) {
   }
 }
 
+TEST(SlowMemberTest, IsNotMarkedWhileItsTasksHaveMoreWork) {
+  SimulatedCluster cluster(create_options(9));
+  measure_second_step(cluster, [&] { cluster.workers[3]->work_factor = 10; });
+  EXPECT_EQ(cluster.store.plans.size(), 1);
+}
+
 TEST(SlowMemberTest, IsNotMarkedForTheCpuTimeThatItsOtherJobsUse) {
   for (const double cpu_share : {1.0, 0.1}) {
     SimulatedCluster cluster(create_options(9));

@@ -26,13 +26,16 @@ PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
   PreparedStep step{.merge_entry = [](uint64_t /*key*/, ByteView entry, Bytes& merged) {
     if (entry > merged) merged = entry;
   }};
-  const uint32_t tile_count = decisions.size() == step_count
-                                  ? 0
+  if (decisions.size() == step_count) return step;
+  const bool is_short = decisions.size() < short_step_count;
+  const uint32_t tile_count = is_short
+                                  ? kShortStepTileCount
                                   : min_tile_count + compute_state(decisions) % (max_tile_count - min_tile_count + 1);
   for (uint32_t index = 0; index < tile_count; ++index)
     step.layout.tiles.push_back({index % group_count, kPartialBytes});
-  if (tile_count != 0) step.layout.tiles.back().reads_shard_state = decisions.size() % 2 == 1;
-  if (tile_count != 0 && step.layout.tiles.back().reads_shard_state) {
+  if (is_short) return step;
+  step.layout.tiles.back().reads_shard_state = decisions.size() % 2 == 1;
+  if (step.layout.tiles.back().reads_shard_state) {
     step.layout.stateless_tiles = {tile_count - 1 - (tile_count - 1) * stateless_percent / 100, tile_count - 1};
   }
   step.layout.team_size = team_size;

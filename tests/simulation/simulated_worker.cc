@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/step_summary.h"
-
 namespace exactsplit {
 namespace {
 
@@ -51,6 +49,7 @@ void SimulatedWorker::schedule_result(Seconds delay, StepToken token, TaskResult
 }
 
 void SimulatedWorker::enqueue_task(uint32_t tile_index, ComputeTask task) {
+  task.slowdown = slowdown;
   queued_tasks_.emplace(tile_index, std::move(task));
   if (!is_computing_) run_next_task();
 }
@@ -60,10 +59,23 @@ void SimulatedWorker::run_next_task() {
   if (!is_computing_) return;
   ComputeTask task = std::move(queued_tasks_.extract(queued_tasks_.begin()).mapped());
   if (task.result) schedule_result(task.seconds, task.token, std::move(*task.result));
-  schedule_event(task.seconds, [this, seconds = task.seconds] {
-    task_seconds_ += seconds;
+  const Seconds shard_seconds = task.seconds / static_cast<double>(task.shard_count);
+  for (size_t index = 1; index < task.shard_count; ++index) {
+    schedule_event(shard_seconds * static_cast<double>(index),
+                   [=, this, task_slowdown = task.slowdown] { record_task_time(shard_seconds, task_slowdown); });
+  }
+  schedule_event(task.seconds, [=, this, task_slowdown = task.slowdown] {
+    record_task_time(shard_seconds, task_slowdown);
     run_next_task();
   });
+}
+
+void SimulatedWorker::record_task_time(Seconds seconds, double task_slowdown) {
+  task_seconds_ += seconds;
+  process_cpu_seconds_ += seconds * cpu_share;
+  speed_meter_.record_task(seconds, has_other_jobs ? seconds / task_slowdown : seconds * cpu_share);
+  if (!speed_meter_.is_sample_due(cluster_.now)) return;
+  speed_meter_.finish_sample(cluster_.now, process_cpu_seconds_, has_other_jobs ? 1 : 1 / (task_slowdown * cpu_share));
 }
 
 Seconds SimulatedWorker::reserve_uplink() {
@@ -130,16 +142,15 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                            .identity = identity,
                            .radix = options.radix,
                            .shard_rows = options.job.row_count / options.machine_count / options.shards_per_machine + 1,
-                           .collect_statistics = [this] {
-                             wire::MemberStatistics statistics;
-                             statistics.set_task_seconds(task_seconds_);
-                             statistics.set_process_cpu_seconds(cpu_share * cluster_.now);
-                             statistics.mutable_step_seconds()->resize(
-                                 kActivityNames.size(), has_other_jobs ? static_cast<float>(cluster_.now / 2) : 0);
-                             statistics.set_is_input_throttled(is_input_throttled);
-                             statistics.set_is_filling_cache(is_filling_cache);
-                             return statistics;
-                           }});
+                           .collect_statistics =
+                               [this] {
+                                 wire::MemberStatistics statistics;
+                                 statistics.set_task_seconds(task_seconds_);
+                                 statistics.set_is_input_throttled(is_input_throttled);
+                                 statistics.set_is_filling_cache(is_filling_cache);
+                                 return statistics;
+                               },
+                           .get_speed = [this] { return speed_meter_.get_speed(cluster_.now); }});
     queued_tasks_.clear();
     retained_tiles_.clear();
     partial_memory_.clear_usage();
@@ -177,7 +188,7 @@ Seconds SimulatedWorker::draw_task_time(RowRange shard, double cost) {
   const uint64_t share_count =
       std::min<uint64_t>(options.machine_count, options.job.row_count);  // A row is indivisible.
   const double share = static_cast<double>(shard.size() * share_count) / static_cast<double>(options.job.row_count);
-  return options.tile_seconds * cost * share * slowdown * (0.95 + cluster_.draw_number(0.1));
+  return options.tile_seconds * cost * share * slowdown * work_factor * (0.95 + cluster_.draw_number(0.1));
 }
 
 void SimulatedWorker::perform_action(const ComputeTile& action) {
@@ -207,7 +218,7 @@ void SimulatedWorker::perform_action(const ComputeTile& action) {
   const Bytes sum = ModelJob::merge_partials(std::span(result.partials).subspan(kept_count));
   result.partials.resize(kept_count);
   result.partials.push_back(sum);
-  enqueue_task(action.task.tile_index, {action.token, seconds, std::move(result)});
+  enqueue_task(action.task.tile_index, {action.token, seconds, std::move(result), action.shards.size()});
 }
 
 void SimulatedWorker::perform_action(const ExportShardState& action) {
@@ -286,6 +297,10 @@ void SimulatedWorker::perform_action(const FinalizeTile& action) {
   partial_memory_.record_inputs(action.token, action.task.tile_index, action.partials);
   schedule_merge(cluster_.draw_number(0.02), action.token, action.task.tile_index, action.partials.size(),
                  TileFinalized{action.task.tile_index, result});
+}
+
+void SimulatedWorker::perform_action(const ProbeSpeed& /*action*/) {
+  if (!is_computing_) enqueue_task(UINT32_MAX, {.seconds = 0.05 * slowdown});
 }
 
 RangeSet SimulatedWorker::list_readable_rows() const {

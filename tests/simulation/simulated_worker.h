@@ -3,6 +3,7 @@
 #include <memory>
 #include <set>
 
+#include "protocol/membership/speed_meter.h"
 #include "simulation/model_shard_states.h"
 #include "simulation/partial_memory.h"
 #include "simulation/simulated_cluster.h"
@@ -27,8 +28,9 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   const WorkerIdentity identity;
   Seconds pause_end_time = 0;
   double slowdown = 1;
-  double cpu_share = 1;  // The part of its core that the process gets.
-  bool has_other_jobs = false;
+  double cpu_share = 1;         // The part of its core that the process gets, which explains as much of `slowdown`.
+  bool has_other_jobs = false;  // Their threads explain the rest, instead of a slow processor.
+  double work_factor = 1;       // Lengthens tasks at the same speed, as a cold cache does.
   bool is_input_throttled = false;
   bool is_filling_cache = false;
   Seconds bulk_message_seconds = 0;
@@ -40,6 +42,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
     StepToken token;
     Seconds seconds = 0;
     std::optional<TaskResult> result;
+    size_t shard_count = 1;
+    double slowdown = 1;  // When `seconds` was drawn.
   };
 
   // Runs `event` after `delay` and any pause, unless the worker has crashed.
@@ -53,6 +57,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   // One thread runs the tasks, those of the lowest tile first.
   void enqueue_task(uint32_t tile_index, ComputeTask task);
   void run_next_task();
+  void record_task_time(Seconds seconds, double task_slowdown);
   // Schedules the result of a merge or finalization of `partial_count` sums.
   void schedule_merge(Seconds delay, StepToken token, uint32_t tile_index, size_t partial_count, TaskResult result);
   // Returns the time of `cost` tiles over `shard`.
@@ -73,6 +78,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void perform_action(const ListWorkers& action);
   void perform_action(const MergeTile& action);
   void perform_action(const FinalizeTile& action);
+  void perform_action(const ProbeSpeed& action);
   void perform_action(const RequestAdmission& action);
   void perform_action(const LoadStoreSnapshot& action);
   void perform_action(const StorePlan& action);
@@ -92,6 +98,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   std::multimap<uint32_t, ComputeTask> queued_tasks_;
   bool is_computing_ = false;
   Seconds task_seconds_ = 0;
+  Seconds process_cpu_seconds_ = 0;
+  SpeedMeter speed_meter_;
   std::shared_ptr<Participant> participant_;
   uint32_t step_index_ = 0;
   ModelShardStates shard_states_;

@@ -1,27 +1,17 @@
 #include "protocol/membership/epoch_monitor.h"
 
 #include <algorithm>
-
-#include "protocol/step_summary.h"
+#include <cmath>
 
 namespace exactsplit {
-namespace {
-
-// Waiting for input shows a cold cache or a slow store, which the rows' next member would meet too.
-Seconds get_compute_seconds(const wire::MemberStatistics& statistics) {
-  return statistics.task_seconds() - statistics.input_wait_seconds();
-}
-
-}  // namespace
 
 EpochMonitor::EpochMonitor(ParticipantState& state, PeerLinks& links, Proposer& proposer)
     : state_(state),
       links_(links),
       proposer_(proposer),
-      pace_monitor_(links.get_plan(), links.get_slot(), state.options.thread_count, state.get_timeouts()),
+      pace_monitor_(state.get_timeouts(), state.now),
       start_time_(state.now),
-      task_completion_time_(state.now),
-      initial_compute_seconds_(get_compute_seconds(state.options.collect_statistics())) {}
+      task_completion_time_(state.now) {}
 
 void EpochMonitor::record_failure(std::string description, Incarnation peer) {
   if (std::ranges::find(failures_, peer, &wire::Failure::peer) == failures_.end()) {
@@ -56,26 +46,27 @@ void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartb
   if (has_completed_task) links_.record_activity();
   if (has_completed_task || !has_pending_task) record_task_completion();
   if (links_.get_peer_count() == 0) return;
-  check_competing_jobs(statistics);
-  *heartbeat.mutable_pace() = pace_monitor_.compare_paces(get_compute_seconds(statistics) - initial_compute_seconds_);
-  // A slow member is evicted if it still lags, which helps only if others can read its rows.
-  const bool can_shed_work =
-      !state_.plan->get_member(links_.get_slot()).is_slow() || !state_.plan->get_content().job().has_local_input();
-  if (is_stalled() || (can_shed_work && pace_monitor_.get_relative_lag() >= 1) || pace_monitor_.has_recovered()) {
-    request_optional_plan();
+  heartbeat.set_speed(state_.options.get_speed().latest());
+  const Slot slot = links_.get_slot();
+  if (state_.plan->get_member(slot).is_slow() && state_.plan->count_rows(slot) == 0) {
+    state_.actions.emplace_back(ProbeSpeed{});
   }
+  if (is_stalled()) request_optional_plan();
 }
 
-// The I/O and API threads of other jobs also lengthen this job's tasks. A process that gets little CPU time is slow
-// whether or not it has other jobs.
-void EpochMonitor::check_competing_jobs(const wire::MemberStatistics& statistics) {
-  const auto index = static_cast<int>(Activity::kThreadWait);
-  const Seconds thread_wait = index < statistics.step_seconds_size() ? statistics.step_seconds(index) : 0;
-  const Seconds elapsed = state_.now - std::exchange(observation_time_, state_.now);
-  const Seconds cpu_seconds =
-      statistics.process_cpu_seconds() - std::exchange(observed_cpu_seconds_, statistics.process_cpu_seconds());
-  const bool has_waited = thread_wait - std::exchange(observed_thread_wait_, thread_wait) > elapsed / 20;
-  if (has_waited && 2 * cpu_seconds > elapsed * state_.options.thread_count) pace_monitor_.record_competing_jobs();
+void EpochMonitor::check_speed(bool has_pending_task) {
+  pace_monitor_.compare_speed(state_.options.get_speed(), !has_pending_task && links_.is_receiving_slowly(),
+                              state_.now);
+  const bool is_marked_slow = state_.plan->get_member(links_.get_slot()).is_slow();
+  if (is_marked_slow ? has_recovered() : pace_monitor_.is_lagging()) request_optional_plan();
+}
+
+bool EpochMonitor::has_recovered() const {
+  const wire::Member& member = state_.plan->get_member(links_.get_slot());
+  const size_t member_count = state_.plan->get_member_count();
+  return member.is_slow() && (state_.now - pace_monitor_.get_slow_time()) / static_cast<double>(member_count) >=
+                                 std::ldexp(state_.get_timeouts().get_epoch_cost(member_count),
+                                            static_cast<int>(member.demotion_count()) - 1);
 }
 
 bool EpochMonitor::is_stalled() const {
@@ -92,8 +83,8 @@ wire::PollReply EpochMonitor::collect_evidence() const {
   for (wire::Failure& failure : links_.list_failures(state_.now)) *reply.add_failures() = std::move(failure);
   reply.mutable_failures()->Add(failures_.begin(), failures_.end());
   reply.set_is_stalled(is_stalled());
-  reply.set_is_lagging(pace_monitor_.get_relative_lag() >= 0.75);
-  reply.set_has_recovered(pace_monitor_.has_recovered());
+  reply.set_is_lagging(pace_monitor_.is_lagging());
+  reply.set_has_recovered(has_recovered());
   return reply;
 }
 

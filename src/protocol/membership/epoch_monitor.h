@@ -24,8 +24,9 @@ class EpochMonitor {
   void request_plan(bool is_required);
   void handle_replan_request(const wire::ReplanRequest& request);
 
-  // Call it at each tick.
+  // Call both at each tick.
   void check_links(bool is_heartbeat_due);
+  void check_speed(bool has_pending_task);
   // Call it before each heartbeat, which it completes.
   void check_progress(bool has_pending_task, wire::Heartbeat& heartbeat);
 
@@ -36,7 +37,7 @@ class EpochMonitor {
   void request_optional_plan();
   // Returns the number of unsuspected members before this one.
   size_t send_replan_request(bool is_required);
-  void check_competing_jobs(const wire::MemberStatistics& statistics);
+  [[nodiscard]] bool has_recovered() const;
   [[nodiscard]] bool is_stalled() const;
 
   ParticipantState& state_;
@@ -47,12 +48,8 @@ class EpochMonitor {
   bool needs_plan_ = false;
   Seconds start_time_;
   Seconds task_completion_time_;
-  Seconds initial_compute_seconds_;
   Seconds observed_task_seconds_ = 0;
   uint64_t observed_request_count_ = state_.options.collect_statistics().input_request_count();
-  Seconds observation_time_ = start_time_;
-  Seconds observed_cpu_seconds_ = state_.options.collect_statistics().process_cpu_seconds();
-  Seconds observed_thread_wait_ = 0;
   Seconds next_optional_request_time_ = 0;
   // Whether the most urgent request that was relayed since the last heartbeat was for a required plan.
   std::optional<bool> relayed_request_urgency_;

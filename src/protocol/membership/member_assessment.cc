@@ -4,6 +4,8 @@
 #include <cmath>
 #include <map>
 
+#include "protocol/membership/pace_monitor.h"
+
 namespace exactsplit {
 namespace {
 
@@ -70,7 +72,17 @@ void assess_paces(const Plan& previous, const Members& members, MemberAssessment
     const bool was_slow = previous.get_member(*previous.find_slot(member)).is_slow();
     if (reply->is_lagging() || (was_slow && !reply->has_recovered())) assessment.slow_members.insert(member);
     if (reply->is_stalled()) assessment.stragglers.emplace(member, "completes no task");
-    if (reply->is_lagging() && was_slow) assessment.stragglers.emplace(member, "cannot carry the least share");
+  }
+}
+
+// Other jobs have measured the workers, so a new job need not wait for a slow one to find that out.
+void assess_first_candidates(const PlanRequest& request, MemberAssessment& assessment) {
+  std::vector<double> speeds;
+  speeds.reserve(request.candidates.size());
+  for (const PlanCandidate& candidate : request.candidates) speeds.push_back(candidate.reply.speed().latest());
+  const double min_speed = compute_min_speed(std::move(speeds));
+  for (const auto& [identity, reply] : request.candidates) {
+    if (is_slow(reply.speed(), min_speed, request.timeouts)) assessment.slow_members.insert(identity.incarnation);
   }
 }
 
@@ -82,7 +94,10 @@ size_t compute_slow_report_quorum(size_t member_count) {
 
 MemberAssessment assess_members(const PlanRequest& request) {
   MemberAssessment assessment;
-  if (!request.previous) return assessment;
+  if (!request.previous) {
+    assess_first_candidates(request, assessment);
+    return assessment;
+  }
   Members members;
   for (const auto& [identity, reply] : request.candidates) {
     if (request.previous->find_slot(identity.incarnation)) members[identity.incarnation] = &reply;

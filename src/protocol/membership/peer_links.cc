@@ -134,15 +134,19 @@ bool PeerLinks::record_connection_failure(Incarnation peer, bool is_terminated, 
   return true;
 }
 
+Seconds PeerLinks::get_silence_timeout(const Link& link, Seconds timeout) const {
+  return link.has_received_message ? timeout : timeouts_.get_first_contact_timeout(plan_->get_member_count());
+}
+
 // One connection may take long to open. But a peer that has reached no member, while no other is still making its first
 // contact, has probably failed.
 bool PeerLinks::is_silent(const Link& link, Seconds now, double timeout_fraction) const {
-  const Seconds silence = (now - link.last_arrival_time) / timeout_fraction;
-  if (link.has_received_message) return silence > timeouts_.failure;
-  const bool has_contact = (contacted_slots_[link.slot / CHAR_BIT] >> link.slot % CHAR_BIT & 1) != 0;
+  const bool has_contact =
+      link.has_received_message || (contacted_slots_[link.slot / CHAR_BIT] >> link.slot % CHAR_BIT & 1) != 0;
   const bool is_isolated = !has_contact && (now - contact_time_) / timeout_fraction > timeouts_.failure * 2 / 3;
-  return silence > (is_isolated ? timeouts_.failure - timeouts_.get_heartbeat_interval()
-                                : timeouts_.get_first_contact_timeout(plan_->get_member_count()));
+  return (now - link.last_arrival_time) / timeout_fraction >
+         (is_isolated ? timeouts_.failure - timeouts_.get_heartbeat_interval()
+                      : get_silence_timeout(link, timeouts_.failure));
 }
 
 bool PeerLinks::is_stalled(const Link& link, Seconds now, double timeout_fraction) const {
@@ -164,17 +168,15 @@ std::vector<wire::Failure> PeerLinks::list_failures(Seconds now) const {
   std::vector<wire::Failure> failures;
   for (const auto& [peer, link] : links_) {
     const Seconds silence = now - link.last_arrival_time;
-    const bool is_silent =
-        silence > (link.has_received_message ? timeouts_.get_link_timeout()
-                                             : timeouts_.get_first_contact_timeout(plan_->get_member_count()));
-    if (!link.connection_error && !is_silent && !is_stalled(link, now, 1)) continue;
+    const bool has_timed_out = silence > get_silence_timeout(link, timeouts_.get_link_timeout());
+    if (!link.connection_error && !has_timed_out && !is_stalled(link, now, 1)) continue;
     const std::string& address = plan_->get_member(link.slot).api_address();
     wire::Failure& failure = failures.emplace_back();
     failure.set_peer(peer);
-    failure.set_is_silent(is_silent);
+    failure.set_is_silent(has_timed_out);
     if (link.connection_error) {
       failure.set_description(fmt::format("cannot send to {}: {}", address, *link.connection_error));
-    } else if (is_silent) {
+    } else if (has_timed_out) {
       failure.set_description(fmt::format("no message from {} for {:.1f} s", address, silence));
     } else {
       failure.set_description(
@@ -205,11 +207,10 @@ std::vector<Incarnation> PeerLinks::list_slow_peers(Seconds now, Seconds toleran
   return slow_peers;
 }
 
-bool PeerLinks::is_receiving_slowly(Seconds now) const {
-  const size_t late_count = std::ranges::count_if(links_ | std::views::values, [&](const Link& link) {
-    return !link.announcements.empty() && now - link.announcements.front().second > timeouts_.get_heartbeat_interval();
-  });
-  return 2 * late_count > links_.size();
+bool PeerLinks::is_receiving_slowly() const {
+  const size_t late_count = std::ranges::count_if(links_ | std::views::values,
+                                                  [this](const Link& link) { return has_low_bandwidth(link, 0); });
+  return late_count > 1 && 2 * late_count > links_.size();
 }
 
 }  // namespace exactsplit

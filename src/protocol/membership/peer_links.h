@@ -42,8 +42,8 @@ class PeerLinks {
   [[nodiscard]] std::vector<Incarnation> list_slow_peers(Seconds now, Seconds tolerance = 0) const;
   // Returns the links that cannot finish this epoch, even if their peers are alive.
   [[nodiscard]] std::vector<wire::Failure> list_failures(Seconds now) const;
-  // True if most peers announced a message a heartbeat interval ago that has not arrived.
-  [[nodiscard]] bool is_receiving_slowly(Seconds now) const;
+  // True if the messages of most peers arrive late.
+  [[nodiscard]] bool is_receiving_slowly() const;
 
   // The activity count is a logical clock. A member increments it after completing tasks, and adopts any greater count
   // from a heartbeat. So it grows on all members for as long as one of them completes tasks.
@@ -78,6 +78,8 @@ class PeerLinks {
   void add_contacted_slots(size_t byte_index, uint8_t bits, Seconds now);
   [[nodiscard]] bool has_low_bandwidth(const Link& link, Seconds tolerance) const;
   [[nodiscard]] bool is_silent(const Link& link, Seconds now, double timeout_fraction) const;
+  // Returns for how long `link` may be silent, if that is `timeout` once a message has arrived.
+  [[nodiscard]] Seconds get_silence_timeout(const Link& link, Seconds timeout) const;
   [[nodiscard]] bool is_stalled(const Link& link, Seconds now, double timeout_fraction) const;
   void enqueue_message(Slot peer, wire::Message message, Bytes payload);
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "protocol/membership/member_assessment.h"
 #include "protocol/membership/row_assignment.h"
@@ -13,8 +14,6 @@ namespace {
 constexpr uint64_t kMinRowsPerWorker = 65'536;
 constexpr uint64_t kMinCellsPerWorker = 4'000'000;
 constexpr uint32_t kMaxBackoffExponent = 16;
-// A slow member keeps enough rows to notice that it has recovered.
-constexpr double kSlowMemberWeight = 1.0 / 32;
 constexpr size_t kMaxListedReasonCount = 8;
 
 using Grid = std::vector<const PlanCandidate*>;  // By slot. Null is a vacancy.
@@ -72,6 +71,10 @@ class PlanBuilder {
         })) {}
 
   PlanProposal build_proposal() {
+    for (const PlanCandidate* member : grid_) {
+      if (member != nullptr && !is_slow(*member))
+        fast_readable_rows_.insert(decode_range_set(member->reply.readable_rows()));
+    }
     std::vector<RowHolder> holders;
     for (const PlanCandidate* member : grid_) {
       if (member != nullptr) holders.push_back(create_holder(*member));
@@ -115,13 +118,17 @@ class PlanBuilder {
     RowHolder holder{.weight = std::max<double>(1, member.reply.capacity().thread_count()),
                      .readable_rows = decode_range_set(member.reply.readable_rows()),
                      .cached_rows = decode_range_set(member.reply.cached_rows())};
+    // Even a few rows would cost a slow member a table for each tile.
+    if (is_slow(member)) {
+      holder.weight = std::numeric_limits<float>::epsilon();
+      holder.readable_rows = holder.readable_rows.compute_difference(fast_readable_rows_);
+    }
     const std::optional<Slot> slot = find_previous_slot(member);
     if (!slot) {
       ++joined_count_;
       return holder;
     }
     holder.rows = previous_->list_rows(*slot);
-    if (is_slow(member)) holder.weight *= kSlowMemberWeight;
     if (is_slow(member) != previous_->get_member(*slot).is_slow()) {
       has_new_weights_ = true;
       reasons_.push_back(
@@ -190,6 +197,7 @@ class PlanBuilder {
   const Plan* previous_;
   Grid grid_;
   bool has_fast_member_;
+  RangeSet fast_readable_rows_;
   wire::Plan plan_;
   size_t joined_count_ = 0;
   bool has_new_weights_ = false;

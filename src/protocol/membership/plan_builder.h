@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/membership/plan.h"
+#include "protocol/timeouts.h"
 
 namespace exactsplit {
 
@@ -19,6 +20,7 @@ struct PlanRequest {
   PlanPointer previous;  // Null for the first plan.
   std::vector<PlanCandidate> candidates;
   uint32_t radix = 32;
+  Timeouts timeouts;
   std::set<Incarnation> draining_workers;
   std::set<Incarnation> terminated_workers;
   bool has_crashed_reader = false;

@@ -167,6 +167,7 @@ void Proposer::finish_poll() {
                       .job = snapshot_.job,
                       .previous = state_.plan,
                       .radix = state_.options.radix,
+                      .timeouts = state_.get_timeouts(),
                       .terminated_workers = state_.terminated_workers,
                       .has_crashed_reader = snapshot_.has_crashed_reader};
   bool has_busy_worker = false;

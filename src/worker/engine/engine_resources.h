@@ -6,6 +6,7 @@
 #include "worker/engine/job_classifier.h"
 #include "worker/engine/job_engine.h"
 #include "worker/engine/memory_budget.h"
+#include "worker/engine/speed_recorder.h"
 #include "worker/engine/task_pool.h"
 
 namespace exactsplit {
@@ -17,6 +18,7 @@ struct EngineResources {
   MemoryBudget memory_budget{options.memory_limit, options.thread_count};
   Cache cache{{memory_budget.get_cache_bytes(), options.disk_limit, options.cache_directory}};
   ObjectChunkCache object_chunk_cache{cache};
+  SpeedRecorder speed_recorder;
   EventLoop event_loop;
   ActivityArchive activity_archive{memory_budget.get_thread_count()};
   TaskPool task_pool{memory_budget.get_thread_count()};

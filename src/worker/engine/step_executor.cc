@@ -20,15 +20,17 @@ std::vector<ByteView> list_views(const std::vector<Bytes>& partials) { return {p
 struct TaskTimes {
   double seconds = 0;  // Without the time that is lent to small jobs, which is no sign of a slow member.
   double input_wait_seconds = 0;
+  double cpu_seconds = 0;
 };
 
 // Returns the calling thread's times since its previous call.
 TaskTimes take_task_times() {
   thread_local const Stopwatch stopwatch;
   thread_local TaskTimes totals;
-  const TaskTimes previous = std::exchange(
-      totals, {stopwatch.get_seconds() - Preemptor::suspended_seconds, InputWaitScope::get_thread_seconds()});
-  return {totals.seconds - previous.seconds, totals.input_wait_seconds - previous.input_wait_seconds};
+  const TaskTimes previous = std::exchange(totals, {stopwatch.get_seconds() - Preemptor::suspended_seconds,
+                                                    InputWaitScope::get_thread_seconds(), get_thread_cpu_seconds()});
+  return {totals.seconds - previous.seconds, totals.input_wait_seconds - previous.input_wait_seconds,
+          totals.cpu_seconds - previous.cpu_seconds};
 }
 
 }  // namespace
@@ -42,7 +44,6 @@ struct StepExecutor::TileAccumulator {
   std::mutex mutex;
   size_t finished_shard_count = 0;
   std::vector<Bytes> partials;
-  double seconds = 0;
 };
 
 StepExecutor::StepExecutor(EngineResources& resources, std::shared_ptr<JobLoader> loader, ExecutorCallbacks callbacks)
@@ -82,6 +83,7 @@ void StepExecutor::record_task_times() {
   const uint32_t thread_count = resources_.memory_budget.get_thread_count();
   task_seconds_ += times.seconds / thread_count;
   input_wait_seconds_ += times.input_wait_seconds / thread_count;
+  resources_.speed_recorder.record_task(times.seconds - times.input_wait_seconds, times.cpu_seconds);
 }
 
 void StepExecutor::add_statistics(wire::MemberStatistics& statistics) const {
@@ -205,7 +207,6 @@ void StepExecutor::submit_shard_loop(const std::shared_ptr<TileAccumulator>& acc
 void StepExecutor::sum_shards(size_t first_shard_index, TileAccumulator& accumulator) {
   const ComputeTile& action = accumulator.action;
   const Stopwatch stopwatch;
-  const double initial_wait_seconds = InputWaitScope::get_thread_seconds();
   const std::unique_ptr<PartialBuilder> builder = step_->create_builder(action.task);
   size_t shard_count = 0;
   for (size_t index = first_shard_index; index < action.shards.size(); index = accumulator.next_shard_index++) {
@@ -224,12 +225,9 @@ void StepExecutor::sum_shards(size_t first_shard_index, TileAccumulator& accumul
   const uint32_t thread_count = resources_.memory_budget.get_thread_count();
   const std::lock_guard lock(accumulator.mutex);
   if (action.is_stolen) stolen_task_seconds_ += stopwatch.get_seconds() / thread_count;
-  const double wait_seconds = InputWaitScope::get_thread_seconds() - initial_wait_seconds;
-  accumulator.seconds += (stopwatch.get_seconds() - wait_seconds) / thread_count;
   accumulator.finished_shard_count += shard_count;
   if (accumulator.finished_shard_count != action.shards.size()) return;
-  post_result(action.token, TileComputed{action.task.tile_index, action.shards, std::move(accumulator.partials),
-                                         accumulator.seconds});
+  post_result(action.token, TileComputed{action.task.tile_index, action.shards, std::move(accumulator.partials)});
 }
 
 std::optional<Bytes> StepExecutor::add_shard(size_t shard_index, const TileAccumulator& accumulator,
@@ -341,6 +339,23 @@ void StepExecutor::start_action(FinalizeTile action) {
               [this, token = action.token, task = action.task, partials = std::move(action.partials)] {
                 post_result(token, TileFinalized{task.tile_index, step_->finalize_tile(task, list_views(partials))});
               });
+}
+
+// A probe is no progress of the job, so it does not count as task time.
+void StepExecutor::start_action(ProbeSpeed /*action*/) {
+  if (unfinished_probe_count_ != 0) return;
+  const uint32_t thread_count = resources_.memory_budget.get_thread_count();
+  unfinished_probe_count_ = thread_count;
+  for (uint32_t index = 0; index < thread_count; ++index) {
+    const auto probe = [self = shared_from_this()] {
+      take_task_times();
+      run_speed_probe();
+      const TaskTimes times = take_task_times();
+      self->resources_.speed_recorder.record_task(times.seconds, times.cpu_seconds);
+      --self->unfinished_probe_count_;
+    };
+    loader_->get_task_queue().submit_task(UINT64_MAX, probe, {Activity::kPeerWait});
+  }
 }
 
 JobOutput StepExecutor::build_output() {

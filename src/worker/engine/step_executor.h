@@ -38,6 +38,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   void start_action(const RebuildShardState& action);
   void start_action(MergeTile action);
   void start_action(FinalizeTile action);
+  void start_action(ProbeSpeed action);
   void cancel_tasks();
 
   // Blocks. Call it after the last step was prepared.
@@ -81,6 +82,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::atomic<double> stolen_task_seconds_ = 0;
   std::atomic<bool> is_cold_ = false;           // As in wire::Member.
   std::atomic<bool> is_filling_cache_ = false;  // As in wire::MemberStatistics.
+  std::atomic<uint32_t> unfinished_probe_count_ = 0;
   std::shared_ptr<const AnnounceTiles> announcement_;
   uint64_t next_planned_task_index_ = 0;  // Earlier tasks of read_plan_ have started or were skipped.
 
