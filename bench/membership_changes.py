@@ -76,6 +76,18 @@ def restart_in_turn(cluster: Cluster, signal_number: int) -> None:
         cluster.start_worker(index)
 
 
+def restart_on_schedule(cluster: Cluster) -> None:
+    """Signal the workers at fixed intervals, whether or not the earlier ones have returned."""
+
+    def restart_worker(index: int) -> None:
+        if not cluster.job_ended.wait(index * cluster.arguments.restart_interval):
+            cluster.stop_worker(index, signal.SIGTERM)
+            cluster.start_worker(index)
+
+    with ThreadPoolExecutor(cluster.arguments.workers) as executor:
+        list(executor.map(restart_worker, range(cluster.arguments.workers)))
+
+
 def start_late(cluster: Cluster) -> None:
     """Start the workers that were stopped before the job."""
     cluster.start_workers(range(2, cluster.arguments.workers))
@@ -88,6 +100,7 @@ def pause_worker(cluster: Cluster) -> None:
 SCENARIOS: dict[str, Callable[[Cluster], None]] = {
     "undisturbed": lambda _: None,
     "rolling_restart": lambda cluster: restart_in_turn(cluster, signal.SIGTERM),
+    "scheduled_restart": restart_on_schedule,
     "late_start": start_late,
     "rolling_kill": lambda cluster: restart_in_turn(cluster, signal.SIGKILL),
     "killed": lambda cluster: cluster.stop_worker(1, signal.SIGKILL),
@@ -99,7 +112,7 @@ SCENARIOS: dict[str, Callable[[Cluster], None]] = {
 
 
 def run_scenario(runner: JobRunner, arguments: argparse.Namespace, job: Path, name: str) -> str:
-    """Print the time from the start of the pass to the end of the job and the whole time, and return the policy's digest."""
+    """Print the job's time from the start of the pass and in all, and return the policy's digest."""
     report_path = runner.directory / "report.json"
     shutil.rmtree(runner.directory / "store" / "leases", ignore_errors=True)  # The leases of the previous run.
     with Cluster(runner, arguments) as cluster, ThreadPoolExecutor() as executor:
@@ -143,7 +156,7 @@ def main() -> int:
     parser.add_argument("--workers", type=int, default=12)
     parser.add_argument("--rows", type=int, default=2**26)
     parser.add_argument("--features", type=int, default=800)
-    parser.add_argument("--restart-interval", type=float, default=0.5, help="seconds from one start to the next stop")
+    parser.add_argument("--restart-interval", type=float, default=0.5, help="seconds before each stop")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument(
         "--log-directory", type=Path, help="keeps the report and the workers' log of each scenario's last run"
