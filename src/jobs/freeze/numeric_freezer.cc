@@ -3,6 +3,7 @@
 
 #include "cache/cache.h"
 #include "input/dataset.h"
+#include "input/io/file_uri.h"
 #include "jobs/freeze/column_freezer.h"
 #include "jobs/freeze/shard_buffers.h"
 #include "jobs/freeze/shard_values.h"
@@ -233,7 +234,10 @@ bool should_hold_values(const JobContext& context) {
 }
 
 bool is_single_round_freeze(const JobContext& context) {
-  const uint64_t max_row_count = context.cluster.worker_count == 1 ? context.cluster.shard_rows : kMaxSmallColumnRows;
+  // A job with local input adds every worker that starts. The others stay on their one worker.
+  const bool has_one_member =
+      context.cluster.worker_count == 1 && std::ranges::none_of(context.job->input.paths, is_local_uri);
+  const uint64_t max_row_count = has_one_member ? context.cluster.shard_rows : kMaxSmallColumnRows;
   return context.dataset->get_row_count() <= max_row_count;
 }
 

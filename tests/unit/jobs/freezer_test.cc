@@ -5,6 +5,7 @@
 #include <mutex>
 #include <ranges>
 
+#include "jobs/freeze/column_freezer.h"
 #include "model/job.h"
 #include "model/manifest.h"
 #include "unit/input/input_fixture.h"
@@ -102,6 +103,14 @@ TEST_F(FreezerTest, FreezesSmallInputInOneStep) {
   use_synthetic_input(5000);
   EXPECT_EQ(freeze_manifest({.worker_count = 7, .shard_count = 9}), compute_expected_digest());
   EXPECT_EQ(layouts_.size(), 1);
+}
+
+TEST_F(FreezerTest, UsesSeveralRoundsForOneShardOfLocalInputBecauseWorkersMayJoin) {
+  use_synthetic_input(100'000);
+  Dataset dataset = open_dataset();
+  EXPECT_TRUE(is_single_round_freeze({.job = std::make_shared<Job>(job_), .dataset = &dataset}));
+  job_.input.paths = {"local://data"};
+  EXPECT_FALSE(is_single_round_freeze({.job = std::make_shared<Job>(job_), .dataset = &dataset}));
 }
 
 TEST_F(FreezerTest, PassesFinalColumnsWithValuesToCallbackWhenOneShardCoversAllRows) {
