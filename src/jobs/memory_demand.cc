@@ -101,7 +101,9 @@ void reserve_job_memory(const JobContext& context, const MemoryDemand& demand) {
   const JobSize size{context.kind, context.parameters, *context.job, context.dataset->get_row_count(),
                      get_bytes_per_freeze_target(context)};
   const uint64_t state_bytes = estimate_state_bytes(size, demand);
-  if (state_bytes > std::max(compute_max_state_bytes(context.cluster.cache_bytes), kNegligibleBytes)) {
+  // A small job is planned for a part of the cache, but other jobs must not decide whether it is refused.
+  const uint64_t cache_bytes = std::max(context.cluster.cache_bytes, context.cache->get_capacity_bytes());
+  if (state_bytes > std::max(compute_max_state_bytes(cache_bytes), kNegligibleBytes)) {
     const uint64_t final_bytes = estimate_state_bytes(size, project_final_demand(size, demand));
     throw_refused(
         "cannot run the job within the workers' memory: its bin edges, histograms and policy may need --memory-limit "

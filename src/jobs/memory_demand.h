@@ -31,7 +31,7 @@ uint64_t estimate_max_state_bytes(const std::string& kind, const nlohmann::json&
                                   uint64_t row_count);
 
 // Each of these replaces the job's charge to the cache, which lasts until the job ends. They throw kRefused, naming a
-// sufficient --memory-limit, if the state does not fit in the cluster's smallest cache.
+// sufficient --memory-limit, if the state does not fit in a member's cache.
 void reserve_job_memory(const JobContext& context, const MemoryDemand& demand);
 // Charges the manifest and `node_count` nodes. That also covers the search of their leaves, and adding the children.
 void reserve_tree_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count);

@@ -12,6 +12,7 @@ AdmissionTicket::AdmissionTicket(std::string job_id, AdmissionQueue& queue, Memo
 
 void AdmissionTicket::request_admission(const wire::JobSummary& job, size_t worker_count) {
   requested_job_ = job;
+  worker_count_ = worker_count;
   set_queue_time(job.queue_time_ms());
   decision_deadline_ = now_ + (is_queued() ? timeouts_.get_busy_reply_delay() : 0);
   expiry_time_ = now_ + timeouts_.get_admission_timeout(worker_count);
@@ -20,8 +21,8 @@ void AdmissionTicket::request_admission(const wire::JobSummary& job, size_t work
 bool AdmissionTicket::take_decision() {
   if (!decision_deadline_) return false;
   if (!admission_ && requested_job_) {
-    admission_ =
-        budget_.admit_job(*requested_job_, cache_, /*is_forced=*/false, /*is_small_pool_only=*/has_predecessor());
+    admission_ = budget_.admit_job(*requested_job_, cache_, /*is_forced=*/false,
+                                   /*is_small_pool_only=*/has_predecessor(), worker_count_);
     if (!admission_ && now_ < *decision_deadline_) return false;
     set_queue_time(position_.first);
   }
@@ -31,7 +32,8 @@ bool AdmissionTicket::take_decision() {
 
 void AdmissionTicket::force_admission(const wire::JobSummary& job) {
   is_member_ = true;
-  if (!admission_) admission_ = budget_.admit_job(job, cache_, /*is_forced=*/true);
+  if (!admission_)
+    admission_ = budget_.admit_job(job, cache_, /*is_forced=*/true, /*is_small_pool_only=*/false, worker_count_);
   set_queue_time(kRunningJobQueueTime);
 }
 

@@ -55,6 +55,7 @@ class AdmissionTicket {
   Timeouts timeouts_;
   AdmissionQueue::value_type position_;
   std::optional<wire::JobSummary> requested_job_;  // Empty after a cancellation.
+  size_t worker_count_ = 1;
   std::optional<JobAdmission> admission_;
   bool is_member_ = false;
   Seconds now_ = 0;

@@ -22,7 +22,7 @@ class JobClassifier {
  private:
   struct JobSize {
     double cell_count = 0;
-    uint64_t scratch_bytes = 0;
+    uint64_t scratch_bytes = 0;  // Of one thread.
   };
 
   void classify_jobs();
@@ -31,7 +31,7 @@ class JobClassifier {
   MemoryBudget& budget_;
   Cache& cache_;
   std::map<TaskQueue*, JobSize> jobs_;
-  uint64_t reserved_bytes_ = 0;  // For the threads of small jobs.
+  uint64_t reserved_bytes_ = 0;  // For each thread of small jobs.
 };
 
 }  // namespace exactsplit

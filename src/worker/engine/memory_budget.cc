@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/membership/plan_builder.h"
 #include "step/step.h"
 
 namespace exactsplit {
@@ -15,33 +16,69 @@ constexpr uint64_t kBytesPerCreditByte = 3;
 constexpr uint64_t kCreditDivisor = 32;
 constexpr uint64_t kSmallPoolDivisor = 8;
 
+// In eighths of the cache (journal/small-jobs.md). One small job is planned for a cache of kSmallJobEighths. Jobs that
+// pass a waiting one leave that much of the total for it.
+constexpr uint64_t kSmallJobEighths = 2;
+constexpr uint64_t kTotalSmallJobEighths = 3;
+constexpr uint64_t kSmallJobScratchEighths = 1;
+
+// Returns the size of one member's bins, and of the values that it holds while it freezes them.
+double estimate_data_bytes(const wire::JobSummary& job, size_t worker_count) {
+  constexpr double kBytesPerBin = 1.25;
+  const size_t member_count = std::clamp<size_t>(worker_count, 1, compute_useful_worker_count(job));
+  return count_cells(job) / static_cast<double>(member_count) *
+         (kBytesPerBin + (job.cites_manifest() ? 0 : sizeof(float)));
+}
+
 }  // namespace
+
+double count_cells(const wire::JobSummary& job) {
+  return static_cast<double>(job.row_count()) * (job.column_count() + 2);
+}
+
+bool is_small_job(double cell_count, double max_cell_count) {
+  constexpr double kMinSizeRatio = 16;
+  return cell_count * kMinSizeRatio < max_cell_count;
+}
 
 MemoryBudget::MemoryBudget(uint64_t memory_limit, uint32_t thread_count)
     : division_(divide_memory_limit(memory_limit, thread_count, kMaxShardRows)) {}
 
+uint64_t MemoryBudget::get_small_job_scratch_bytes() const {
+  return division_.cache_bytes / 8 * kSmallJobScratchEighths;
+}
+
 std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced,
-                                                    bool is_small_pool_only) {
-  const uint64_t max_credit_bytes = division_.cache_bytes / kCreditDivisor;
+                                                    bool is_small_pool_only, size_t worker_count) {
+  const bool is_small = is_small_beside_admitted_jobs(job);
+  const uint64_t cache_bytes = is_small ? division_.cache_bytes / 8 * kSmallJobEighths : division_.cache_bytes;
+  const uint64_t max_credit_bytes = cache_bytes / kCreditDivisor;
   const uint64_t max_bytes_per_column = kCreditBytesPerClass * std::max(job.class_count(), kMinClassCount);
   const uint64_t bytes_per_column = std::min(max_bytes_per_column / sizeof(double), job.row_count()) * sizeof(double);
   const uint64_t credit_bytes =
       std::min(max_credit_bytes, (uint64_t{job.column_count()} + 16) * bytes_per_column + kMebibyte);
   const uint64_t size_bytes = kBytesPerCreditByte * credit_bytes;
-  const uint64_t limit = credit_bytes == max_credit_bytes ? division_.cache_bytes / 2 : division_.cache_bytes / 8 * 5;
+  const uint64_t limit =
+      credit_bytes == max_credit_bytes && !is_small ? division_.cache_bytes / 2 : division_.cache_bytes / 8 * 5;
   if (admitted_bytes_ + size_bytes > limit && !is_forced) return std::nullopt;
   const uint64_t state_bytes = std::min(job.max_state_bytes(), compute_max_state_bytes(division_.cache_bytes));
   const std::shared_ptr<void> pool_charge = try_charge(size_bytes + state_bytes, is_forced, is_small_pool_only);
   if (!pool_charge) return std::nullopt;
+  const auto total_bytes = static_cast<uint64_t>(
+      std::min<double>(cache_bytes, size_bytes + state_bytes + estimate_data_bytes(job, worker_count)));
+  const std::shared_ptr<void> registration =
+      try_register_job(job, is_small ? total_bytes : 0, is_forced, is_small_pool_only);
+  if (!registration) return std::nullopt;
   std::optional<Reservation> reservation = cache.try_reserve(size_bytes);
   if (!reservation && admitted_bytes_ != 0 && !is_forced) return std::nullopt;
 
   admitted_bytes_ += size_bytes;
   JobAdmission admission;
-  admission.charge = {nullptr, [this, size_bytes, reservation, pool_charge](void*) { admitted_bytes_ -= size_bytes; }};
+  admission.charge = {
+      nullptr, [this, size_bytes, reservation, pool_charge, registration](void*) { admitted_bytes_ -= size_bytes; }};
   admission.capacity.set_thread_count(division_.thread_count);
   admission.capacity.set_shard_rows(division_.shard_rows);
-  admission.capacity.set_cache_bytes(division_.cache_bytes);
+  admission.capacity.set_cache_bytes(cache_bytes);
   admission.capacity.set_credit_bytes(credit_bytes);
   return admission;
 }
@@ -58,6 +95,25 @@ std::shared_ptr<void> MemoryBudget::try_reserve_memory(uint64_t size_bytes, Cach
 std::shared_ptr<void> MemoryBudget::charge_queued_record(uint64_t size_bytes) {
   queued_record_bytes_ += size_bytes;
   return {nullptr, [this, size_bytes](void*) { queued_record_bytes_ -= size_bytes; }};
+}
+
+bool MemoryBudget::is_small_beside_admitted_jobs(const wire::JobSummary& job) {
+  const std::lock_guard lock(pool_mutex_);
+  return !admitted_cell_counts_.empty() && is_small_job(count_cells(job), *admitted_cell_counts_.rbegin());
+}
+
+std::shared_ptr<void> MemoryBudget::try_register_job(const wire::JobSummary& job, uint64_t small_job_bytes,
+                                                     bool is_forced, bool is_small_pool_only) {
+  const uint64_t max_bytes =
+      division_.cache_bytes / 8 * (kTotalSmallJobEighths - (is_small_pool_only ? kSmallJobEighths : 0));
+  const std::lock_guard lock(pool_mutex_);
+  if (small_job_bytes != 0 && small_job_bytes_ + small_job_bytes > max_bytes && !is_forced) return nullptr;
+  small_job_bytes_ += small_job_bytes;
+  return {this, [this, small_job_bytes, entry = admitted_cell_counts_.insert(count_cells(job))](void*) {
+            const std::lock_guard lock(pool_mutex_);
+            small_job_bytes_ -= small_job_bytes;
+            admitted_cell_counts_.erase(entry);
+          }};
 }
 
 std::shared_ptr<void> MemoryBudget::try_charge(uint64_t size_bytes, bool is_forced, bool is_small_pool_only) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "cache/cache.h"
 #include "cache/memory_limit.h"
@@ -18,8 +19,13 @@ struct JobAdmission {
   std::shared_ptr<void> charge;
 };
 
+// Returns the size by which jobs are compared.
+double count_cells(const wire::JobSummary& job);
+// Returns whether a job is small beside the largest one on its worker.
+bool is_small_job(double cell_count, double max_cell_count);
+
 // Divides --memory-limit between the process, the threads' scratch memory and the cache, and admits jobs against the
-// cache's part. Thread-safe. Must outlive its admissions.
+// cache's part. Small jobs and their threads get at most half of that. Thread-safe. Must outlive its admissions.
 class MemoryBudget {
  public:
   // Uses fewer than `thread_count` threads if `memory_limit` is too low for them. Throws kRefused if it is too low for
@@ -29,11 +35,13 @@ class MemoryBudget {
   [[nodiscard]] uint32_t get_thread_count() const { return division_.thread_count; }
   [[nodiscard]] uint64_t get_shard_rows() const { return division_.shard_rows; }
   [[nodiscard]] uint64_t get_cache_bytes() const { return division_.cache_bytes; }
+  [[nodiscard]] uint64_t get_small_job_scratch_bytes() const;
 
   // Returns nothing if running jobs leave no room, unless `is_forced`. Large jobs always leave room for small ones.
-  // If `is_small_pool_only`, the job may take only that room, so it cannot delay a large job that waits.
+  // If `is_small_pool_only`, the job may take only that room, so it cannot delay a large job that waits. The job
+  // has at most `worker_count` members.
   std::optional<JobAdmission> admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced,
-                                        bool is_small_pool_only = false);
+                                        bool is_small_pool_only = false, size_t worker_count = 1);
 
   // Charges memory that is no job's, such as an HTTP request's, up to compute_max_state_bytes, to the budget and to
   // `cache`. Returns null if there is no room.
@@ -45,6 +53,11 @@ class MemoryBudget {
   [[nodiscard]] bool is_queue_full() const { return queued_record_bytes_ > division_.cache_bytes / 8; }
 
  private:
+  [[nodiscard]] bool is_small_beside_admitted_jobs(const wire::JobSummary& job);
+  // Adds `job` to the admitted jobs, and `small_job_bytes` to the small ones' memory. Returns null if that has no room,
+  // unless `is_forced`.
+  std::shared_ptr<void> try_register_job(const wire::JobSummary& job, uint64_t small_job_bytes, bool is_forced,
+                                         bool is_small_pool_only);
   // Returns null if neither pool has room, unless `is_forced`.
   std::shared_ptr<void> try_charge(uint64_t size_bytes, bool is_forced = false, bool is_small_pool_only = false);
 
@@ -55,6 +68,8 @@ class MemoryBudget {
   std::mutex pool_mutex_;
   uint64_t small_pool_bytes_ = 0;
   uint64_t shared_pool_bytes_ = 0;
+  std::multiset<double> admitted_cell_counts_;
+  uint64_t small_job_bytes_ = 0;  // Unlike the pools, this includes the bins and the values that freezing holds.
 };
 
 }  // namespace exactsplit

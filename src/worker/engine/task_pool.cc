@@ -76,14 +76,14 @@ TaskPool::~TaskPool() {
   notify_all_threads();
 }
 
-void TaskPool::replace_small_job_threads(std::shared_ptr<void> scratch_memory) {
+void TaskPool::replace_small_job_threads(std::shared_ptr<void> scratch_memory, size_t thread_count) {
   const std::lock_guard lock(mutex_);
   if (scratch_memory == small_job_memory_) return;
   small_job_memory_ = std::move(scratch_memory);
   notify_all_threads();
   threads_.remove_if(
       [](const auto& thread) { return thread.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
-  for (size_t index = 0; small_job_memory_ && index < thread_count_; ++index) {
+  for (size_t index = 0; small_job_memory_ && index < thread_count; ++index) {
     threads_.push_back(std::async(std::launch::async, [this, memory = small_job_memory_]() mutable noexcept {
       run_tasks(std::exchange(memory, nullptr));
     }));

@@ -29,7 +29,7 @@ class TaskPool final : private Preemptor {
 
   // Ends the threads for small jobs after their running tasks. Unless `scratch_memory` is null, starts `thread_count`
   // new ones, which hold it.
-  void replace_small_job_threads(std::shared_ptr<void> scratch_memory);
+  void replace_small_job_threads(std::shared_ptr<void> scratch_memory, size_t thread_count);
 
   [[nodiscard]] double get_task_seconds() const;
 

@@ -40,6 +40,62 @@ TEST(MemoryBudgetTest, LargestJobLeavesOnlySmallPoolToJobsAndRequests) {
   EXPECT_TRUE(budget.try_reserve_memory(UINT64_MAX, cache));
 }
 
+wire::JobSummary create_job(uint64_t row_count, uint32_t column_count) {
+  wire::JobSummary job;
+  job.set_row_count(row_count);
+  job.set_column_count(column_count);
+  return job;
+}
+
+TEST(MemoryBudgetTest, LeavesHalfOfTheCacheToALargeJobBesideAnyNumberOfSmallOnes) {
+  MemoryBudget budget(400 * kMebibyte, 4);
+  Cache cache({.memory_bytes = budget.get_cache_bytes()});
+  JobCache job_cache(cache);
+  const wire::JobSummary small_job = create_job(1'000'000, 30);
+  auto large_admission = budget.admit_job(create_job(6'000'000, 200), job_cache, false);
+  EXPECT_EQ(large_admission.value().capacity.cache_bytes(), budget.get_cache_bytes());
+
+  // Each small job can fill the cache for which it is planned with the values that it freezes.
+  std::vector<JobAdmission> admissions;
+  uint64_t small_job_bytes = budget.get_small_job_scratch_bytes();
+  while (const auto admission = budget.admit_job(small_job, job_cache, false)) {
+    small_job_bytes += admission->capacity.cache_bytes();
+    admissions.push_back(*admission);
+  }
+  EXPECT_FALSE(admissions.empty());
+  EXPECT_LE(small_job_bytes, budget.get_cache_bytes() / 2);
+
+  large_admission.reset();
+  EXPECT_EQ(budget.admit_job(small_job, job_cache, false).value().capacity.cache_bytes(), budget.get_cache_bytes());
+}
+
+TEST(MemoryBudgetTest, ChargesASmallJobOnlyForOneMembersRows) {
+  MemoryBudget budget(uint64_t{6} << 30, 2);
+  Cache cache({.memory_bytes = budget.get_cache_bytes()});
+  JobCache job_cache(cache);
+  const auto large_admission = budget.admit_job(create_job(166'000'000, 2000), job_cache, false);
+  const auto count_admissions = [&](size_t worker_count) {
+    std::vector<JobAdmission> admissions;
+    while (const auto admission = budget.admit_job(create_job(10'000'000, 50), job_cache, false, false, worker_count))
+      admissions.push_back(*admission);
+    return admissions.size();
+  };
+  EXPECT_EQ(count_admissions(1), 1);
+  EXPECT_GE(count_admissions(25), 10);
+}
+
+TEST(MemoryBudgetTest, KeepsRoomForAWaitingSmallJobFromThoseThatPassIt) {
+  MemoryBudget budget(400 * kMebibyte, 4);
+  Cache cache({.memory_bytes = budget.get_cache_bytes()});
+  JobCache job_cache(cache);
+  const auto large_admission = budget.admit_job(create_job(6'000'000, 200), job_cache, false);
+  std::vector<JobAdmission> admissions;
+  while (const auto admission = budget.admit_job(create_job(400'000, 2), job_cache, false, /*is_small_pool_only=*/true))
+    admissions.push_back(*admission);
+  EXPECT_FALSE(admissions.empty());
+  EXPECT_TRUE(budget.admit_job(create_job(1'000'000, 30), job_cache, false));
+}
+
 TEST(MemoryBudgetTest, GivesMoreCreditForMoreClasses) {
   MemoryBudget budget(uint64_t{16} << 30, 2);
   Cache cache({.memory_bytes = budget.get_cache_bytes()});

@@ -43,7 +43,7 @@ TEST(TaskPoolTest, SuspendsARunningTaskForASmallJobButOnlyForABoundedTime) {
   TaskPool pool(1);
   TaskQueue large_job(pool, std::make_shared<ActivityRecorder>(1));
   TaskQueue small_job(pool, std::make_shared<ActivityRecorder>(1));
-  pool.replace_small_job_threads(std::make_shared<int>());
+  pool.replace_small_job_threads(std::make_shared<int>(), 1);
   small_job.set_size(1, true);
   large_job.submit_task(0, [&] {
     for (; !is_finished; ++iteration_count) yield_to_small_jobs();
@@ -67,7 +67,7 @@ TEST(TaskPoolTest, RecordsConcurrentTasksOfTwoQueuesOfOneJob) {
     TaskPool pool(1);
     TaskQueue earlier_queue(pool, recorder);
     TaskQueue later_queue(pool, recorder);
-    pool.replace_small_job_threads(std::make_shared<int>());
+    pool.replace_small_job_threads(std::make_shared<int>(), 1);
     earlier_queue.set_size(1, true);
     earlier_queue.submit_task(0, [&] { started.arrive_and_wait(); }, {Activity::kCount, 0});
     later_queue.submit_task(0, [&] { started.arrive_and_wait(); }, {Activity::kCount, 1});
