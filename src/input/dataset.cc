@@ -23,6 +23,9 @@
 namespace exactsplit {
 namespace {
 
+// Bounds the memory of a worker with very many shards, which then hashes their files' identities again.
+constexpr size_t kMaxIdentityCount = 4096;
+
 [[noreturn]] void throw_missing_column(const InputFile& file, const std::string& column_name) {
   std::string detail;
   if (file.csv) {
@@ -280,6 +283,7 @@ std::shared_ptr<const RowIdentity> Dataset::identify_rows(RowRange rows) const {
   if (const std::shared_lock lock(implementation_->identity_mutex_); identities.contains(rows))
     return identities.at(rows);
   const std::lock_guard lock(implementation_->identity_mutex_);
+  if (identities.size() >= kMaxIdentityCount) identities.clear();
   if (!identities.contains(rows))
     identities.emplace(rows, std::make_shared<RowIdentity>(implementation_->compute_identity(rows)));
   return identities.at(rows);

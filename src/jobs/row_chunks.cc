@@ -11,7 +11,7 @@ namespace exactsplit {
 void visit_classified_chunks(const JobContext& context, RowRange shard, std::span<const std::string> column_names,
                              const std::function<void(RowRange, std::span<const uint8_t>)>& visit_chunk) {
   const auto classes = get_row_classes(context, shard);
-  read_in_chunks(context, column_names, {&shard, 1}, [&](RowRange rows) {
+  read_in_chunks(context, column_names, shard, [&](RowRange rows) {
     visit_chunk(rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()));
   });
 }
@@ -20,7 +20,7 @@ Counters sum_chunk_counters(const JobContext& context, RowRange shard, std::span
                             size_t counter_count, const std::function<void(RowRange, Counters&)>& count_chunk) {
   std::mutex mutex;
   Counters sums(counter_count);
-  read_in_chunks(context, column_names, {&shard, 1}, [&](RowRange rows) {
+  read_in_chunks(context, column_names, shard, [&](RowRange rows) {
     Counters counters(counter_count);
     count_chunk(rows, counters);
     const std::lock_guard lock(mutex);

@@ -32,6 +32,9 @@ double estimate_cache_share(const JobContext& context) {
   return estimate_bin_bytes(context) / context.cluster.worker_count / context.cluster.cache_bytes;
 }
 
+// Returns whether the job's bins, and copies of them, leave most of the cache to others.
+bool has_few_bins(const JobContext& context) { return estimate_cache_share(context) <= 0.25; }
+
 // Bins those of the values from `first_row` that are in `selection`, or all if it is null.
 void bin_numbers(const NumericBinner& binner, NumericBatch batch, size_t first_row, const RowSelection* selection,
                  const BinConsumer& consume) {
@@ -83,8 +86,7 @@ void copy_bins(const BinColumnView& column, Range rows, size_t first_row, const 
 // of bytes (journal/bin-overflow.md).
 bool is_caching_cheaper(const JobContext& context) {
   constexpr double kInputByteCost = 8;  // Of fetching and decoding, relative to a spilled byte.
-  return estimate_cache_share(context) <= 0.25 ||
-         estimate_bin_bytes(context) <= kInputByteCost * context.dataset->get_stored_bytes();
+  return has_few_bins(context) || estimate_bin_bytes(context) <= kInputByteCost * context.dataset->get_stored_bytes();
 }
 
 BinSource::BinSource(const JobContext& context, std::vector<RowRange> sample)
@@ -129,31 +131,39 @@ std::vector<RowRange> BinSource::list_input_ranges(RowRange shard) const {
 }
 
 std::vector<ShardOverlap> BinSource::list_parts(RowRange shard, const ManifestColumn& column) const {
-  if (is_caching_cheaper_) {
-    return split_by_source(
-        context_, shard, [&](const RowIdentity& rows) { return cache_.contains_entry(get_column_key(rows, column)); });
-  }
   std::vector<ShardOverlap> parts;
-  for (const RowRange range : list_input_ranges(shard)) parts.push_back({range});
+  RangeSet remaining_rows;
+  for (const RowRange range : list_input_ranges(shard)) remaining_rows.insert(range);
+  const auto overlaps = is_caching_cheaper_ ? get_shard_overlaps(context_, shard) : nullptr;
+  for (const ShardOverlap& overlap : overlaps ? std::span(*overlaps) : std::span<const ShardOverlap>()) {
+    const RangeSet new_rows = RangeSet(overlap.rows).compute_intersection(remaining_rows);
+    if (new_rows.empty() || !cache_.contains_entry(get_column_key(*overlap.source, column))) continue;
+    for (const RowRange rows : new_rows.get_ranges()) {
+      parts.push_back({rows, overlap.source, overlap.source_offset + (rows.begin - overlap.rows.begin)});
+    }
+    remaining_rows = remaining_rows.compute_difference(new_rows);
+  }
+  for (const RowRange rows : remaining_rows.get_ranges()) parts.push_back({rows});
+  std::ranges::sort(parts, {}, &ShardOverlap::rows);
   return parts;
 }
 
 // Without room for two copies, new bins would otherwise evict those that have not been copied yet.
 void BinSource::erase_sources(RowRange shard, const ManifestColumn& column) const {
-  if (estimate_cache_share(context_) <= 0.25) return;
+  if (has_few_bins(context_)) return;
   const auto overlaps = get_shard_overlaps(context_, shard);
-  if (overlaps->empty()) return;
-  const std::vector<RowRange> own_shards =
-      ShardHistory::get_instance(cache_)->list_assigned_shards(context_.dataset->get_inventory_digest());
   for (const ShardOverlap& overlap : *overlaps) {
+    const CacheKey key = get_column_key(*overlap.source, column);
+    if (key.name == get_column_key(shard, column).name || !cache_.contains_entry(key)) continue;
     const auto needs_source = [&](RowRange other) {
       if (context_.dataset->identify_rows(other)->digest == overlap.source->digest) return true;
       const auto other_overlaps = get_shard_overlaps(context_, other);
       return std::ranges::count(*other_overlaps, overlap.source, &ShardOverlap::source) > 0 &&
              !cache_.contains_entry(get_column_key(other, column));
     };
-    const CacheKey key = get_column_key(*overlap.source, column);
-    if (cache_.contains_entry(key) && std::ranges::none_of(own_shards, needs_source)) cache_.erase_entry(key);
+    const std::vector<RowRange> own_shards =
+        ShardHistory::get_instance(cache_)->list_assigned_shards(context_.dataset->get_inventory_digest());
+    if (std::ranges::none_of(own_shards, needs_source)) cache_.erase_entry(key);
   }
 }
 
@@ -182,20 +192,13 @@ std::vector<uint8_t> BinSource::list_strata(RowRange shard) const {
   return select_sampled_rows(shard, list_row_strata(context_, shard, stratum_texts_));
 }
 
-bool BinSource::was_read_by_earlier_job(RowRange shard) const {
-  const auto overlaps = get_shard_overlaps(context_, shard);
-  if (std::ranges::any_of(*overlaps, &ShardOverlap::is_from_other_job)) return true;
-  const CacheKey key{fmt::format("first_reader/{}/{}", context_.dataset->identify_rows(shard)->digest, class_digest_)};
-  const auto record_job = [this]() -> SizedObject<const std::string> {
-    return {std::make_shared<std::string>(context_.job_id), context_.job_id.size()};
-  };
-  return *cache_.find_or_create_object<const std::string>(key, record_job) != context_.job_id;
-}
-
 // Bins that exceed the memory are spilled for later jobs only once a second job shows that the rows are reused.
 bool BinSource::should_cache_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const {
   if (!is_caching_cheaper_) return false;
-  if (reuse == Reuse::kUnlikely && !fits_in_memory_ && !was_read_by_earlier_job(shard)) return false;
+  if (reuse == Reuse::kUnlikely && !fits_in_memory_) {
+    const auto overlaps = get_shard_overlaps(context_, shard);
+    if (std::ranges::none_of(*overlaps, &ShardOverlap::is_from_other_job)) return false;
+  }
   const size_t size_bytes = get_bin_column_size(count_rows(shard), column.get_bin_count());
   return cache_.can_keep_in_memory(size_bytes) || cache_.can_keep_on_disk(size_bytes);
 }

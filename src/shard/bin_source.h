@@ -93,7 +93,6 @@ class BinSource {
   [[nodiscard]] std::vector<ShardOverlap> list_parts(RowRange shard, const ManifestColumn& column) const;
   // Erases the column of each overlapping shard that this worker's shards no longer need.
   void erase_sources(RowRange shard, const ManifestColumn& column) const;
-  [[nodiscard]] bool was_read_by_earlier_job(RowRange shard) const;
   [[nodiscard]] bool should_cache_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const;
   [[nodiscard]] BinColumn create_view(RowRange shard, const ManifestColumn& column, const SharedBuffer& buffer) const;
   // `selection` may be null, for all rows.

@@ -14,12 +14,12 @@ namespace exactsplit {
 // Bounds a task's memory, also when every row has a distinct text, and lets idle threads share a shard.
 inline constexpr uint64_t kReadChunkRowCount = uint64_t{1} << 18;
 
-// Cuts `ranges` into chunks, prefetches their `column_names`, and calls `read_chunk` for each in parallel. Returns its
+// Cuts `shard` into chunks, prefetches their `column_names`, and calls `read_chunk` for each in parallel. Returns its
 // results, if any, in row order.
 template <typename ReadChunk>
-auto read_in_chunks(const JobContext& context, std::span<const std::string> column_names,
-                    std::span<const RowRange> ranges, const ReadChunk& read_chunk) {
-  const std::vector<RowRange> chunks = split_into_chunks(ranges, kReadChunkRowCount);
+auto read_in_chunks(const JobContext& context, std::span<const std::string> column_names, RowRange shard,
+                    const ReadChunk& read_chunk) {
+  const std::vector<RowRange> chunks = split_into_chunks({&shard, 1}, kReadChunkRowCount);
   const PlannedReads reads = context.dataset->prefetch_chunks(column_names, chunks);
   using Result = std::invoke_result_t<ReadChunk, RowRange>;
   if constexpr (std::is_void_v<Result>) {

@@ -1,7 +1,6 @@
 #include "shard/row_classes.h"
 
 #include <algorithm>
-#include <map>
 #include <ranges>
 #include <span>
 
@@ -17,7 +16,6 @@
 #include "shard/class_summary.h"
 #include "shard/date_filter.h"
 #include "shard/numeric_filter.h"
-#include "shard/shard_history.h"
 #include "shard/text_order.h"
 
 namespace exactsplit {
@@ -155,41 +153,11 @@ std::string compute_class_digest(const std::string& input_digest, const Settings
   return compute_sha256(writer.take_bytes());
 }
 
-CacheKey get_classes_key(const JobContext& context, const RowIdentity& rows) {
-  return {fmt::format("classes/{}/{}", compute_class_rules_digest(context), rows.digest)};
-}
-
-// Copies the classes that the cache has under other shards, adds them to `summary`, and returns the remaining rows.
-std::vector<RowRange> copy_cached_classes(const JobContext& context, RowRange shard, RowClasses& classes,
-                                          ClassSummary& summary) {
-  std::map<std::string, std::shared_ptr<const ClassifiedShard>> sources;
-  const auto is_cached = [&](const RowIdentity& rows) {
-    auto& source = sources[rows.digest];
-    if (!source) source = context.cache->find_object<const ClassifiedShard>(get_classes_key(context, rows));
-    return source && source->summary.invalid_row_count == 0;
-  };
-  std::vector<RowRange> remaining_rows;
-  for (const ShardOverlap& part : split_by_source(context, shard, is_cached)) {
-    if (!part.source) {
-      remaining_rows.push_back(part.rows);
-      continue;
-    }
-    const auto copied =
-        std::span(sources.at(part.source->digest)->classes).subspan(part.source_offset, part.rows.size());
-    std::ranges::copy(copied, &classes[part.rows.begin - shard.begin]);
-    for (const uint8_t row_class : copied) {
-      ++(row_class == kFilteredRowClass ? summary.filtered_row_count : summary.class_counts[row_class]);
-    }
-  }
-  return remaining_rows;
-}
-
 SizedObject<const ClassifiedShard> classify_shard(const JobContext& context, RowRange shard) {
   RowClasses classes(shard.size());
   ClassSummary summary(context.job->settings.get_class_count());
-  const std::vector<RowRange> uncached_rows = copy_cached_classes(context, shard, classes, summary);
   const std::vector<Bytes> chunk_summaries =
-      read_in_chunks(context, list_class_columns(context.job->settings), uncached_rows, [&](RowRange rows) {
+      read_in_chunks(context, list_class_columns(context.job->settings), shard, [&](RowRange rows) {
         return classify_chunk(context, rows, std::span(classes).subspan(rows.begin - shard.begin, rows.size()))
             .encode_summary();
       });
@@ -199,7 +167,8 @@ SizedObject<const ClassifiedShard> classify_shard(const JobContext& context, Row
 }
 
 std::shared_ptr<const ClassifiedShard> get_classified_shard(const JobContext& context, RowRange shard) {
-  const CacheKey key = get_classes_key(context, *context.dataset->identify_rows(shard));
+  const CacheKey key{
+      fmt::format("classes/{}/{}", compute_class_rules_digest(context), context.dataset->identify_rows(shard)->digest)};
   return context.cache->find_or_create_object<const ClassifiedShard>(key,
                                                                      [&] { return classify_shard(context, shard); });
 }

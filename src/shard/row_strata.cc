@@ -62,7 +62,7 @@ StrataChunk read_chunk(const JobContext& context, RowRange rows, std::span<const
 SizedObject<const StrataChunks> read_chunks(const JobContext& context, RowRange shard) {
   const std::shared_ptr<const RowClasses> classes = get_row_classes(context, shard);
   const auto chunks = std::make_shared<StrataChunks>(
-      read_in_chunks(context, {&context.job->settings.treatment.strata.value(), 1}, {&shard, 1}, [&](RowRange rows) {
+      read_in_chunks(context, {&context.job->settings.treatment.strata.value(), 1}, shard, [&](RowRange rows) {
         return read_chunk(context, rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()));
       }));
   uint64_t size_bytes = shard.size();

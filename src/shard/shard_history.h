@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -15,7 +13,7 @@
 // Reuse of cached data after the files or the workers have changed (journal/cache-affinity.md).
 namespace exactsplit {
 
-// Rows that a shard shares with an earlier shard, its source.
+// Rows that a shard shares with a recorded shard, its source, which may be the same.
 struct ShardOverlap {
   RowRange rows;
   std::shared_ptr<const RowIdentity> source;  // Null for rows that must be read from the input.
@@ -31,43 +29,32 @@ class ShardHistory {
   // The same, or null instead of a new one.
   static std::shared_ptr<ShardHistory> find_instance(JobCache& cache);
 
-  // Records the shards that a plan has given to this worker.
+  // Records the shards that a plan has given to this worker, or the first of very many.
   void record_assignment(const JobContext& context, std::span<const RowRange> shards);
   // Returns the shards of the latest assignment of the inventory, if there is one.
   [[nodiscard]] std::vector<RowRange> list_assigned_shards(const std::string& inventory_digest) const;
-  [[nodiscard]] bool has_assignment() const;
   // Returns the rows of the latest assignment that has any in `dataset`.
   [[nodiscard]] RangeSet find_assigned_rows(const Dataset& dataset) const;
-
-  // Records `shard`, and returns its overlaps with other shards, those of the latest source first.
-  std::vector<ShardOverlap> record_shard(const JobContext& context, RowRange shard);
+  // Returns the overlaps of `shard` with the recorded shards that have the job's class rules, the latest first.
+  [[nodiscard]] std::vector<ShardOverlap> find_overlaps(const JobContext& context, RowRange shard) const;
 
  private:
   struct Assignment {
+    std::string first_job_id;
     std::string inventory_digest;
+    std::string class_rules_digest;
     std::vector<RowRange> shards;
     std::vector<std::shared_ptr<const RowIdentity>> identities;
   };
+  using Assignments = std::vector<std::shared_ptr<const Assignment>>;
 
-  struct Shard {
-    std::shared_ptr<const RowIdentity> identity;
-    std::string first_job_id;
-  };
-
-  // Requires mutex_.
-  void add_shard(const JobContext& context, const std::shared_ptr<const RowIdentity>& identity);
+  [[nodiscard]] Assignments copy_assignments() const;
 
   mutable std::mutex mutex_;
-  std::deque<Assignment> assignments_;  // The latest first, and one for each inventory.
-  std::deque<Shard> shards_;            // The latest first.
-  size_t segment_count_ = 0;            // Of shards_.
+  Assignments assignments_;  // Distinct, and the latest first.
 };
 
-// Returns the result of ShardHistory::record_shard, which it calls once for each job and shard.
+// Returns the result of ShardHistory::find_overlaps, which it calls once for each job and shard.
 std::shared_ptr<const std::vector<ShardOverlap>> get_shard_overlaps(const JobContext& context, RowRange shard);
-
-// Splits `shard` into ascending parts. A part has a source if there is one for which `is_cached` holds.
-std::vector<ShardOverlap> split_by_source(const JobContext& context, RowRange shard,
-                                          const std::function<bool(const RowIdentity&)>& is_cached);
 
 }  // namespace exactsplit

@@ -199,8 +199,7 @@ void JobHost::answer_poll() {
       cached_rows.insert(shard);
   }
   // Without a stored manifest, other files would give other bin edges.
-  const bool searches_history =
-      history && cached_rows.empty() && polled_job_.cites_manifest() && history->has_assignment();
+  const bool searches_history = history && cached_rows.empty() && polled_job_.cites_manifest();
   const bool is_local = polled_job_.has_local_input();
   if (!is_local && !searches_history) return create_reply_poster()(create_reply(all_rows, cached_rows));
   call_store(

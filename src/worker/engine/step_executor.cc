@@ -120,12 +120,23 @@ void StepExecutor::start_action(PrepareStep action) {
       }));
 }
 
+void StepExecutor::begin_epoch(const BeginEpoch& epoch) {
+  JobCache& cache = *context_->cache;
+  // The protocol lists all shards a few times, and once more for each running tile.
+  const uint64_t bytes_per_shard = 96 + 176 * resources_.memory_budget.get_thread_count();
+  shard_list_charge_.reset();
+  shard_list_charge_ =
+      cache.try_reserve(std::min(epoch.shards.size() * bytes_per_shard, cache.get_capacity_bytes() / 2));
+  if (!is_caching_cheaper(*context_)) return;
+  shard_history_ = ShardHistory::get_instance(cache);
+  shard_history_->record_assignment(*context_, epoch.shards);
+}
+
 PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions) {
   replace_read_plan(nullptr);
   if (!context_) context_ = loader_->load_context(*epoch.plan, epoch.slot);
   if (std::exchange(recorded_epoch_, epoch.plan->get_epoch()) != epoch.plan->get_epoch()) {
-    shard_history_ = ShardHistory::get_instance(*context_->cache);
-    if (is_caching_cheaper(*context_)) shard_history_->record_assignment(*context_, epoch.shards);
+    begin_epoch(epoch);
   }
   if (!program_ || applied_decision_count_ < decisions.size()) advance_program(decisions);
   if (!step_) return {};

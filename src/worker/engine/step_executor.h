@@ -68,6 +68,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   void sum_shards(size_t first_shard_index, TileAccumulator& accumulator);
   std::optional<Bytes> add_shard(size_t shard_index, const TileAccumulator& accumulator, PartialBuilder& builder);
   void add_partial(std::optional<Bytes> partial, TileAccumulator& accumulator);
+  void begin_epoch(const BeginEpoch& epoch);
   PreparedStep prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions);
   void replace_read_plan(std::shared_ptr<ReadPlan> plan);
   void advance_program(const DecisionLog& decisions);
@@ -93,7 +94,8 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::shared_mutex step_mutex_;  // Shared by tasks. Exclusive while the program advances.
   std::optional<JobContext> context_;
   std::shared_ptr<ShardHistory> shard_history_;  // Referenced, so that the job does not evict it.
-  uint64_t recorded_epoch_ = 0;                  // In shard_history_.
+  std::optional<Reservation> shard_list_charge_;
+  uint64_t recorded_epoch_ = 0;  // In the last two.
   std::unique_ptr<JobProgram> program_;
   std::unique_ptr<Step> step_;
   size_t applied_decision_count_ = 0;
