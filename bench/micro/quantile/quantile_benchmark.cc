@@ -94,7 +94,11 @@ void benchmark_quantile_rounds(benchmark::State& state) {
 
 BENCHMARK(benchmark_quantile_single_round<float>)->Args({5000, 0})->ArgsProduct({{2'000'000}, {0, 1, 2}});
 BENCHMARK(benchmark_quantile_single_round<double>)->Args({2'000'000, 0});
-BENCHMARK(benchmark_quantile_rounds<float>)->Args({16, 1, 62'500})->Args({25, 4, 1'666'667})->Iterations(5);
+BENCHMARK(benchmark_quantile_rounds<float>)
+    ->Args({16, 1, 62'500})
+    ->Args({25, 1, 400'000})
+    ->Args({25, 4, 1'666'667})
+    ->Iterations(5);
 BENCHMARK(benchmark_quantile_rounds<double>)->Args({25, 4, 1'666'667})->Iterations(5);
 
 }  // namespace

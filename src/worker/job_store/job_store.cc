@@ -60,6 +60,7 @@ JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& p
       object_relay_(object_relay),
       index_prefix_("active/" + pool_id + ","),
       outcomes_(kCacheBytes),
+      small_keys_(kCacheBytes / 8),
       cleanup_task_("clean up finished jobs", [this] {
         clean_up_jobs();
         return kIdleCleanupInterval;
@@ -90,6 +91,7 @@ bool JobStore::submit_job(const JobRecord& record) {
   const bool is_new = store_.put_if_absent(kRecordPrefix + record.id, bytes);
   index_put.get();
   if (is_new) {
+    record_object_size(kRecordPrefix + record.id, bytes.size());
     object_relay_.cache_object(append_checksum(kRecordPrefix + record.id, compute_checksum(bytes)), bytes);
     return true;
   }
@@ -104,11 +106,18 @@ std::unique_lock<std::mutex> JobStore::lock_if_large(uint64_t object_size) {
   return object_size > kMaxSmallObjectSize ? std::unique_lock(large_object_mutex_) : std::unique_lock<std::mutex>();
 }
 
+void JobStore::record_object_size(const std::string& key, uint64_t object_size) {
+  if (object_size <= kMaxSmallObjectSize) small_keys_.insert(key, std::make_shared<std::monostate>(), 0);
+}
+
 std::shared_ptr<const JobRecord> JobStore::load_record(const std::string& job_id, RecordContent content) {
-  const std::optional<uint64_t> size = is_job_id(job_id) ? store_.get_size(kRecordPrefix + job_id) : std::nullopt;
+  if (!is_job_id(job_id)) return nullptr;
+  const std::string key = kRecordPrefix + job_id;
+  const std::optional<uint64_t> size = small_keys_.find(key) ? kMaxSmallObjectSize : store_.get_size(key);
   if (!size) return nullptr;
+  record_object_size(key, *size);
   const auto lock = lock_if_large(*size);
-  const std::optional<Bytes> bytes = store_.get_without_barrier(kRecordPrefix + job_id);
+  const std::optional<Bytes> bytes = store_.get_without_barrier(key);
   if (!bytes) return nullptr;
   auto record = std::make_shared<JobRecord>(decode_job_record(*bytes));
   if (content == RecordContent::kWithoutDocuments) record->job_document = record->parameters = nullptr;
@@ -119,6 +128,7 @@ std::shared_ptr<const JobRecord> JobStore::fetch_record(const std::string& job_i
                                                         const std::optional<WorkerIdentity>& upstream) {
   const auto bytes = object_relay_.fetch_object(append_checksum(kRecordPrefix + job_id, checksum), upstream);
   if (!bytes) return nullptr;
+  record_object_size(kRecordPrefix + job_id, bytes->size());
   const auto lock = lock_if_large(bytes->size());
   return std::make_shared<JobRecord>(decode_job_record(*bytes));
 }
@@ -131,6 +141,7 @@ std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, O
   outcome.completion_time_ms = get_unix_time_ms();
   const Bytes bytes = encode_outcome(outcome);
   if (store_.put_if_absent(kOutcomePrefix + record.id, bytes)) {
+    record_object_size(kOutcomePrefix + record.id, bytes.size());
     ++saved_counts_[static_cast<size_t>(outcome.state)];
     log_info(record.id, "saved the outcome: state={} {}", get_state_name(outcome.state),
              outcome.error.empty() ? "result_digest=" + outcome.result_digest : "error=" + outcome.error);
@@ -147,17 +158,19 @@ std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, O
 }
 
 std::shared_ptr<const Outcome> JobStore::load_outcome(const std::string& job_id) {
-  const std::optional<uint64_t> size = store_.get_size(kOutcomePrefix + job_id);
-  if (!size) return nullptr;
-  if (const auto lock = lock_if_large(*size)) {
-    std::optional<Bytes> bytes = store_.get(kOutcomePrefix + job_id);
-    return bytes ? std::make_shared<Outcome>(decode_outcome(std::move(*bytes))) : nullptr;
+  const std::string key = kOutcomePrefix + job_id;
+  if (small_keys_.find(key)) {
+    const std::optional<Bytes> bytes = store_.get_without_barrier(key);
+    if (!bytes) return nullptr;
+    if (auto outcome = outcomes_.find(compute_sha256(*bytes))) return outcome;
   }
-  std::optional<Bytes> bytes = store_.get_without_barrier(kOutcomePrefix + job_id);
+  const std::optional<uint64_t> size = store_.get_size(key);
+  if (!size) return nullptr;
+  const auto lock = lock_if_large(*size);
+  std::optional<Bytes> bytes = store_.get(key);
   if (!bytes) return nullptr;
-  if (auto outcome = outcomes_.find(compute_sha256(*bytes))) return outcome;
-  bytes = store_.get(kOutcomePrefix + job_id);
-  if (!bytes) return nullptr;
+  if (lock) return std::make_shared<Outcome>(decode_outcome(std::move(*bytes)));
+  record_object_size(key, *size);
   return outcomes_.insert(compute_sha256(*bytes), std::make_shared<Outcome>(decode_outcome(*bytes)),
                           estimate_outcome_memory(*bytes));
 }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "worker/job_store/job_record.h"
@@ -81,11 +82,14 @@ class JobStore {
   void clean_up_jobs();
   // Large objects are read one at a time and are not cached, so their memory does not grow with the number of callers.
   std::unique_lock<std::mutex> lock_if_large(uint64_t object_size);
+  void record_object_size(const std::string& key, uint64_t object_size);
 
   Store& store_;
   ObjectRelay& object_relay_;
   const std::string index_prefix_;
   LruCache<Outcome> outcomes_;  // Known to be durable. The key is the SHA-256 of the stored bytes.
+  // The keys of records and outcomes that are known to be small. Reading them needs no request for their size.
+  LruCache<std::monostate> small_keys_;
   std::array<std::atomic<uint64_t>, 4> saved_counts_{};
   std::mutex large_object_mutex_;
   std::mutex cleanup_mutex_;

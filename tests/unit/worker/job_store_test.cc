@@ -126,6 +126,17 @@ TEST_F(JobStoreTest, RefusesRequestIdThatHasOutcomeButNoRecord) {
   EXPECT_THAT([&] { job_store_.submit_job(record_); }, throws_error(ErrorKind::kRefused, "no record"));
 }
 
+TEST_F(JobStoreTest, ForgetsKnownRecordAndOutcomeWhenStoreLosesThem) {
+  job_store_.submit_job(record_);
+  job_store_.save_outcome(record_, {.state = OutcomeState::kCancelled, .error = "cancelled"});
+  ASSERT_NE(job_store_.load_record(record_.id), nullptr);
+  ASSERT_NE(job_store_.load_outcome(record_.id), nullptr);
+  node_.store->remove("records/" + record_.id);
+  node_.store->remove("outcomes/" + record_.id);
+  EXPECT_EQ(job_store_.load_record(record_.id), nullptr);
+  EXPECT_EQ(job_store_.load_outcome(record_.id), nullptr);
+}
+
 TEST(JobRecordTest, RejectsMalformedBytes) {
   for (const char* bytes : {"", "\n", "[]\n", "{\"format\":2}\n", "{\"format\":1,\"id\":3,\"state\":\"lost\"}\n"}) {
     EXPECT_THAT([&] { decode_job_record(bytes); }, throws_error(ErrorKind::kInternal, "job record")) << bytes;
