@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <utility>
 
 #include "common/preemption.h"
 #include "counting/huge_page_buffer.h"
 #include "encoding/histogram_view.h"
+#include "encoding/reductions.h"
 #include "encoding/scratch_buffer.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -23,39 +25,57 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr hn::CappedTag<uint32_t, 16> kWordTag;
 
-// Increments counters[table_indices[i] * stride + bins[i]], and returns the end of the logged `overflows`.
+// Increments counters[table_indices[i] * stride + bins[i]] unless bins[i] is `skipped_bin`, and returns the end of the
+// logged `overflows`. Loads and stores limit it, so one load fetches two indices (journal/counting.md).
 uint32_t* increment_counters(std::span<const uint16_t> bins, const uint16_t* table_indices, uint32_t stride,
-                             uint8_t* counters, uint32_t* overflows) {
-  constexpr size_t kBatchSize = 512;
-  constexpr size_t kUnrollCount = 16;
-  constexpr size_t kPrefetchDistance = 1024;
+                             uint32_t skipped_bin, uint8_t* counters, uint32_t* overflows) {
+  constexpr size_t kBatchSize = 1024;
+  constexpr size_t kGroupSize = 16;
   const hn::Rebind<uint16_t, decltype(kWordTag)> short_tag;
-  const auto increment_counter = [&](uint32_t index) {
-    uint8_t* const counter = counters + index;
-    if (++*counter == 0) [[unlikely]] {
-      // The barrier makes the compiler derive the index here, instead of copying it before every increment.
-      uint8_t* overflowed = counter;
-      asm("" : "+r"(overflowed));
-      *overflows++ = overflowed - counters;
+  const auto increment_counter = [&](size_t index) {
+    bool is_overflow = false;
+#if HWY_ARCH_X86_64 && !HWY_IS_SANITIZER
+    asm("addb $1, %0" : "+m"(counters[index]), "=@ccz"(is_overflow));  // Compilers add an instruction for the address.
+#else
+    is_overflow = ++counters[index] == 0;
+#endif
+    if (is_overflow) [[unlikely]]
+      *overflows++ = index;
+  };
+  const auto increment_group = [&](const uint32_t* indices) __attribute__((always_inline)) {
+    HWY_UNROLL(8)
+    for (size_t lane = 0; lane < kGroupSize; lane += 2) {
+      uint64_t pair = 0;
+      std::memcpy(&pair, indices + lane, sizeof(pair));
+      increment_counter(pair & UINT32_MAX);
+      increment_counter(pair >> 32);
     }
   };
   HWY_ALIGN std::array<uint32_t, kBatchSize> indices;
-  for (size_t first = 0; first < bins.size(); first += kBatchSize) {
-    const size_t count = std::min(kBatchSize, bins.size() - first);
-    const size_t unrolled_count = hwy::RoundDownTo(count, kUnrollCount);
-    for (size_t index = 0; index < unrolled_count; index += hn::Lanes(kWordTag)) {
-      const auto tables = hn::PromoteTo(kWordTag, hn::LoadU(short_tag, &table_indices[first + index]));
-      const auto offsets = hn::PromoteTo(kWordTag, hn::LoadU(short_tag, &bins[first + index]));
-      hn::Store(hn::MulAdd(tables, hn::Set(kWordTag, stride), offsets), kWordTag, &indices[index]);
+  for (size_t row = 0; row < bins.size();) {
+    const size_t end_row = std::min(row + kBatchSize, bins.size());
+    uint32_t* end = indices.data();
+    const uint32_t* next = end;
+    for (; row + kGroupSize <= end_row; row += kGroupSize) {
+      hwy::Prefetch(table_indices + row + kBatchSize);
+      for (size_t lane = 0; lane < kGroupSize; lane += hn::Lanes(kWordTag)) {
+        const auto tables = hn::PromoteTo(kWordTag, hn::LoadU(short_tag, &table_indices[row + lane]));
+        const auto offsets = hn::PromoteTo(kWordTag, hn::LoadU(short_tag, &bins[row + lane]));
+        const auto cells = hn::MulAdd(tables, hn::Set(kWordTag, stride), offsets);
+        if (skipped_bin == kNoFrequentBin) {
+          hn::Store(cells, kWordTag, std::exchange(end, end + hn::Lanes(kWordTag)));
+        } else {
+          end += hn::CompressStore(cells, hn::Ne(offsets, hn::Set(kWordTag, skipped_bin)), kWordTag, end);
+        }
+      }
+      // The vector work overlaps with the increments of earlier indices, whose stores have completed.
+      if (std::cmp_greater_equal(end - next, 4 * kGroupSize)) increment_group(std::exchange(next, next + kGroupSize));
     }
-    for (size_t index = 0; index < unrolled_count; index += kUnrollCount) {
-      hwy::Prefetch(table_indices + first + index + kPrefetchDistance);
-      HWY_UNROLL(16)
-      for (size_t lane = 0; lane < kUnrollCount; ++lane) increment_counter(indices[index + lane]);
+    for (; row < end_row; ++row) {
+      if (bins[row] != skipped_bin) *end++ = table_indices[row] * stride + bins[row];
     }
-    for (size_t index = first + unrolled_count; index < first + count; ++index) {
-      increment_counter(table_indices[index] * stride + bins[index]);
-    }
+    for (; next + kGroupSize <= end; next += kGroupSize) increment_group(next);
+    for (; next < end; ++next) increment_counter(*next);
   }
   return overflows;
 }
@@ -83,6 +103,16 @@ constexpr uint32_t kRowsPerOverflow = 256;
 constexpr uint32_t kNoOverflow = UINT32_MAX;
 // With one more shard, row counts still fit in 32 bits.
 constexpr size_t kMaxHeldRowCount = size_t{1} << 31;
+
+// Returns a bin that at least an eighth of the first `bins` have, or kNoFrequentBin.
+uint32_t find_frequent_bin(std::span<const uint16_t> bins) {
+  constexpr size_t kSampleSize = 256;
+  constexpr size_t kCandidateCount = 16;
+  if (bins.size() < kSampleSize) return kNoFrequentBin;
+  const auto count_rows = [=](uint16_t bin) { return std::ranges::count(bins.first<kSampleSize>(), bin); };
+  const uint16_t bin = std::ranges::max(bins.first<kCandidateCount>(), {}, count_rows);
+  return std::cmp_greater_equal(8 * count_rows(bin), kSampleSize) ? bin : kNoFrequentBin;
+}
 
 }  // namespace
 
@@ -183,8 +213,11 @@ void TileCounter::count_column(const RowSegments& segments, size_t column_index,
     yield_to_small_jobs();
     const size_t first_position = std::exchange(position, position + bins.size());
     if (has_counted_rows) {
-      overflow_end = HWY_DYNAMIC_DISPATCH(increment_counters)(bins, segments.get_table_indices() + first_position,
-                                                              column.stride, column.counters.data(), overflow_end);
+      if (first_position < kChunkRowCount && column.skipped_bin == kNoFrequentBin)
+        column.skipped_bin = find_frequent_bin(bins);
+      overflow_end =
+          HWY_DYNAMIC_DISPATCH(increment_counters)(bins, segments.get_table_indices() + first_position, column.stride,
+                                                   column.skipped_bin, column.counters.data(), overflow_end);
     }
     auto row = listed_rows.begin();
     for (; row != listed_rows.end() && row->position < position; ++row) {
@@ -241,6 +274,7 @@ void TileCounter::append_histograms(Column& column) {
     for (uint32_t index = first_overflows[table_index]; index != kNoOverflow; index = links[index]) {
       counts[overflows[index] - first_counter] += kRowsPerOverflow;
     }
+    if (column.skipped_bin != kNoFrequentBin) counts[column.skipped_bin] += row_count - sum_counts(counts);
     append_segment<uint32_t>(counts, row_count, scratch_.output, code);
   };
   while (next_segment_index < segments_.size()) append_histogram(class_count_, scratch_.output, append_next_segment);

@@ -13,6 +13,8 @@
 
 namespace exactsplit {
 
+inline constexpr uint32_t kNoFrequentBin = UINT32_MAX;
+
 // Counts the columns of a tile over one shard after the other, into one set of tables. Its counters have 8 bits, so
 // that those of 32 nodes stay near the L2 cache, and each overflow is logged. It uses thread-local memory, so a thread
 // has at most one at a time. After an exception it may only be destroyed.
@@ -35,9 +37,10 @@ class TileCounter {
  private:
   struct Column {
     uint32_t stride = 0;
-    std::span<uint8_t> counters;       // By table index, then bin.
-    std::vector<uint32_t> overflows;   // The counter index of each overflow.
-    std::vector<size_t> list_offsets;  // For each shard, of its next bin in Scratch::listed_bins.
+    uint32_t skipped_bin = kNoFrequentBin;  // It has the rows that a table does not count.
+    std::span<uint8_t> counters;            // By table index, then bin.
+    std::vector<uint32_t> overflows;        // The counter index of each overflow.
+    std::vector<size_t> list_offsets;       // For each shard, of its next bin in Scratch::listed_bins.
   };
   struct Scratch;
   static Scratch& get_thread_scratch();
