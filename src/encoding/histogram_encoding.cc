@@ -48,10 +48,7 @@ class SegmentReader {
   }
 
   void check_end() const {
-    for (const Input& input : inputs_) {
-      if (input.reader.is_at_end()) continue;
-      throw_internal("cannot decode histogram: {} bytes follow the last class", input.reader.get_remaining().size());
-    }
+    for (const Input& input : inputs_) check_histogram_end(input.reader);
   }
 
  private:

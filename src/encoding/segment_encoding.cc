@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
 #include <limits>
 #include <vector>
 
@@ -75,18 +74,6 @@ void append_sparse_counts(std::span<const uint64_t> counts, size_t row_count, By
   append_sparse_counts(narrow_counts, row_count, output);
 }
 
-template <typename Count>
-void add_bin_list(ByteView bins, std::span<Count> counts) {
-  for (size_t offset = 0; offset < bins.size(); offset += sizeof(uint16_t)) {
-    uint16_t bin = 0;
-    std::memcpy(&bin, &bins[offset], sizeof(bin));
-    if (bin >= counts.size()) {
-      throw_internal("cannot decode histogram: bin={}, expected less than {}", uint32_t{bin}, counts.size());
-    }
-    ++counts[bin];
-  }
-}
-
 void add_rice_segment(ByteReader& reader, std::span<uint32_t> counts) { add_rice_code(reader, counts); }
 
 void add_rice_segment(ByteReader& reader, std::span<uint64_t> counts) {
@@ -114,7 +101,9 @@ void append_segment(std::span<const Count> counts, uint64_t row_count, Bytes& ou
 
 template <typename Count>
 void add_segment(ByteReader& reader, uint64_t row_count, std::span<Count> counts) {
-  if (is_bin_list(row_count, counts.size())) return add_bin_list(reader.read_raw(row_count * sizeof(uint16_t)), counts);
+  if (is_bin_list(row_count, counts.size())) {
+    return visit_bin_list(reader, row_count, counts.size(), [=](uint16_t bin) { ++counts[bin]; });
+  }
   if (reader.read_fixed<uint8_t>() == static_cast<uint8_t>(CountCode::kRice)) return add_rice_segment(reader, counts);
   for (size_t cell = 0; cell < counts.size(); cell += kBlockValueCount) {
     const auto base = static_cast<Count>(reader.read_varint());

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 #include "common/bytes.h"
@@ -48,6 +49,26 @@ void append_histogram(uint32_t class_count, Bytes& output, AppendClass append_cl
 // Appends elements of a bin list.
 inline void append_bins(std::span<const uint16_t> bins, Bytes& output) {
   output.append(reinterpret_cast<const char*>(bins.data()), bins.size_bytes());
+}
+
+// Reads a bin list of `row_count` rows, and calls `visit` with each bin. Throws kInternal unless it is below
+// `bin_count`.
+template <typename Visitor>
+void visit_bin_list(ByteReader& reader, size_t row_count, size_t bin_count, Visitor visit) {
+  const ByteView bins = reader.read_raw(row_count * sizeof(uint16_t));
+  for (size_t offset = 0; offset < bins.size(); offset += sizeof(uint16_t)) {
+    uint16_t bin = 0;
+    std::memcpy(&bin, &bins[offset], sizeof(bin));
+    if (bin >= bin_count)
+      throw_internal("cannot decode histogram: bin={}, expected less than {}", uint32_t{bin}, size_t{bin_count});
+    visit(bin);
+  }
+}
+
+// Throws kInternal unless the last class was the end of the histogram.
+inline void check_histogram_end(const ByteReader& reader) {
+  if (reader.is_at_end()) return;
+  throw_internal("cannot decode histogram: {} bytes follow the last class", reader.get_remaining().size());
 }
 
 // Appends the segment of `counts`, whose sum is `row_count`. Counts that are too large for `code` are packed.

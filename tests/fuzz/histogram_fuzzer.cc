@@ -4,6 +4,7 @@
 
 #include "counting/bin_column.h"
 #include "encoding/histogram_encoding.h"
+#include "encoding/sparse_histogram.h"
 #include "unit/counting/random_shard.h"
 
 namespace exactsplit {
@@ -13,6 +14,10 @@ template <typename Count>
 void decode_and_subtract(HistogramShape shape, ByteView encoded) {
   std::vector<Count> counts(shape.get_cell_count());
   const HistogramView<Count> view{shape, counts.data()};
+  if (SparseHistogram sparse; sparse.try_decode(shape, std::array{encoded})) {
+    subtract_rows(sparse.get_encoded_rows(), view);
+    sparse.compact_bins(counts.data());
+  }
   decode_histograms(std::array{encoded}, view);
   Bytes output;
   encode_histogram(view, output);

@@ -2,6 +2,7 @@
 
 #include "encoding/histogram_encoding.h"
 #include "encoding/segment_encoding.h"
+#include "encoding/sparse_histogram.h"
 #include "jobs/train/tile_search.h"
 #include "scoring/randomization/confounding.h"
 #include "scoring/split/split_entry.h"
@@ -19,9 +20,9 @@ NodeSetSize get_size(const Tree& tree, const SiblingSet& siblings) {
 // in the CPU's cache. A thread has at most one at a time.
 class TileFinalizer {
  public:
-  TileFinalizer(const PassInput& input, const PassOptions& options, bool has_parents,
-                std::span<const ByteView> partials)
-      : input_(input), has_parents_(has_parents), reader_(partials), search_(input, options) {
+  TileFinalizer(const PassInput& input, const PassOptions& options, std::span<NodeThresholds> thresholds,
+                bool has_parents, std::span<const ByteView> partials)
+      : input_(input), has_parents_(has_parents), reader_(partials), search_(input, options, thresholds) {
     get_retained_bytes().clear();
   }
 
@@ -30,16 +31,20 @@ class TileFinalizer {
   void search_siblings(uint32_t feature_index, const SiblingSet& siblings, HistogramView<Count> histogram) {
     leaves_.resize(std::max(leaves_.size(), siblings.leaves.size()));
     const bool has_sums = siblings.leaves.size() > 2 || siblings.searched_nodes.front().leaves.size() > 1;
+    bool is_sparse = false;
     for (const uint32_t index : list_counted_leaves(siblings, has_parents_)) {
       const std::span<const ByteView> summands = reader_.read_histograms();
+      is_sparse = !has_sums && try_search_sparse_leaf(feature_index, find_node(siblings, index), summands, histogram);
+      if (is_sparse) continue;
       decode_histograms(summands, histogram);
-      leaves_[index].encoded = summands.size() == 1 ? summands.front() : ByteView();
+      leaves_[index].reset(summands.size() == 1 ? summands.front() : ByteView());
       search_leaf(feature_index, siblings, index, has_sums, histogram);
     }
     if (has_parents_ && siblings.derived_leaf) {
-      leaves_[*siblings.derived_leaf].encoded = {};
+      Leaf& leaf = leaves_[*siblings.derived_leaf];
+      leaf.reset({});
       if (has_sums) sum_leaves({0, siblings.leaves.size()}, histogram);
-      subtract_histogram(input_.parents->get_histogram({feature_index, siblings.parent_key}), histogram, histogram);
+      derive_leaf(input_.parents->get_histogram({feature_index, siblings.parent_key}), is_sparse, leaf, histogram);
       search_leaf(feature_index, siblings, *siblings.derived_leaf, has_sums, histogram);
     }
     for (const PassNode& node : siblings.searched_nodes) {
@@ -55,9 +60,16 @@ class TileFinalizer {
   }
 
  private:
+  // Its counts are `encoded` minus `removed_rows`. A retained leaf is stored as these two.
   struct Leaf {
-    ByteView encoded;  // In a partial or in `bytes`. Empty if the sum of the partials is not encoded.
+    ByteView encoded;    // In a partial, a parent or `bytes`. Empty if the counts are not encoded.
+    Bytes removed_rows;  // For subtract_rows.
     Bytes bytes;
+
+    void reset(ByteView encoded_counts) {
+      encoded = encoded_counts;
+      removed_rows.clear();
+    }
   };
 
   static Bytes& get_retained_bytes() {
@@ -65,23 +77,59 @@ class TileFinalizer {
     return bytes;
   }
 
+  // Returns null if the leaf is not searched.
+  static const PassNode* find_node(const SiblingSet& siblings, uint32_t leaf_index) {
+    const auto node = std::ranges::find(siblings.searched_nodes, Range{leaf_index, leaf_index + 1}, &PassNode::leaves);
+    return node == siblings.searched_nodes.end() ? nullptr : &*node;
+  }
+
+  // If it returns true, sparse_leaf_ holds the leaf.
+  template <typename Count>
+  bool try_search_sparse_leaf(uint32_t feature_index, const PassNode* node, std::span<const ByteView> summands,
+                              HistogramView<Count> scratch) {
+    const bool needs_all_bins =
+        node != nullptr && (node->is_retained || (*input_.tree)[node->node_index].id == kRootNodeId);
+    if (needs_all_bins || !sparse_leaf_.try_decode(scratch.shape, summands)) return false;
+    if (node == nullptr) return true;
+    const HistogramView<Count> compacted = sparse_leaf_.compact_bins(scratch.counts);
+    search_.add_histogram<Count>(feature_index, node->node_index, compacted, sparse_leaf_.get_kept_bins());
+    return true;
+  }
+
+  // Sets `histogram` to the retained `parent` minus the other leaves, which are sparse_leaf_ or else in `histogram`.
+  template <typename Count>
+  void derive_leaf(ByteView parent, bool is_sibling_sparse, Leaf& leaf, HistogramView<Count> histogram) const {
+    ByteReader reader(parent);
+    const ByteView encoded = reader.read_string();
+    if (!is_sibling_sparse) {
+      subtract_histogram(encoded, histogram, histogram);
+      return subtract_rows(reader.get_remaining(), histogram);
+    }
+    leaf.removed_rows.append(reader.get_remaining()).append(sparse_leaf_.get_encoded_rows());
+    decode_histograms({&encoded, 1}, histogram);
+    subtract_rows(leaf.removed_rows, histogram);
+    // Keeping the parent's encoding saves a new one. Descendants may have 32-bit counts, which must hold its totals.
+    if (std::is_same_v<Count, uint32_t> && leaf.removed_rows.size() <= encoded.size() / 2) leaf.encoded = encoded;
+  }
+
   template <typename Count>
   void search_leaf(uint32_t feature_index, const SiblingSet& siblings, uint32_t leaf_index, bool has_sums,
                    HistogramView<Count> histogram) {
-    const auto node = std::ranges::find(siblings.searched_nodes, Range{leaf_index, leaf_index + 1}, &PassNode::leaves);
-    const bool is_searched = node != siblings.searched_nodes.end();
-    const bool is_retained = is_searched && node->is_retained;
-    if (is_searched) search_.add_histogram<Count>(feature_index, node->node_index, histogram);
+    const PassNode* const node = find_node(siblings, leaf_index);
+    const bool is_retained = node != nullptr && node->is_retained;
+    if (node != nullptr) search_.add_histogram<Count>(feature_index, node->node_index, histogram);
     Leaf& leaf = leaves_[leaf_index];
     if ((has_sums || is_retained) && leaf.encoded.empty()) {
       leaf.bytes.clear();
       encode_histogram(histogram, leaf.bytes);
-      leaf.encoded = ByteReader(leaf.bytes).read_string();
+      leaf.reset(ByteReader(leaf.bytes).read_string());
     }
     if (!is_retained) return;
     retained_keys_.push_back({feature_index, node->node_index});
-    append_varint(leaf.encoded.size(), get_retained_bytes());
-    get_retained_bytes().append(leaf.encoded);
+    Bytes prefix;
+    append_varint(leaf.encoded.size(), prefix);
+    append_varint(prefix.size() + leaf.encoded.size() + leaf.removed_rows.size(), get_retained_bytes());
+    get_retained_bytes().append(prefix).append(leaf.encoded).append(leaf.removed_rows);
   }
 
   template <typename Count>
@@ -98,6 +146,7 @@ class TileFinalizer {
   HistogramReader reader_;
   TileSearch search_;
   std::vector<Leaf> leaves_;  // Of the current sibling set.
+  SparseHistogram sparse_leaf_;
   std::vector<ParentHistograms::Key> retained_keys_;
 };
 
@@ -132,10 +181,11 @@ class PassStep final : public HistogramStep {
                        options.create_observer,
                        predict_reuse(input, options)}),
         input_(std::move(input)),
-        options_(std::move(options)) {}
+        options_(std::move(options)),
+        thresholds_(input_.tree->size()) {}
 
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {
-    TileFinalizer finalizer(input_, options_, task.owner_has_state, partials);
+    TileFinalizer finalizer(input_, options_, thresholds_, task.owner_has_state, partials);
     Buffer counts = allocate_histogram(task);
     uint32_t feature_index = get_tile(task).columns.begin;
     for (const ManifestColumn* column : get_columns(task)) {
@@ -178,6 +228,7 @@ class PassStep final : public HistogramStep {
 
   PassInput input_;
   PassOptions options_;
+  std::vector<NodeThresholds> thresholds_;  // By node index.
 };
 
 }  // namespace

@@ -12,7 +12,8 @@ constexpr size_t kMaxOpenClassCount = 8192;
 }  // namespace
 
 template <typename Count>
-void TileSearch::score_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<const Count> histogram) {
+void TileSearch::score_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<const Count> histogram,
+                                 std::span<const uint16_t> original_bins) {
   const ManifestColumn& feature = *input_.search.features[feature_index];
   const TreeNode& node = (*input_.tree)[node_index];
   const Settings& settings = input_.search.get_node_settings(node);
@@ -26,9 +27,11 @@ void TileSearch::score_histogram(uint32_t feature_index, uint32_t node_index, Hi
   if (searchers_.size() * node.counts->size() >= kMaxOpenClassCount && !searchers_.contains(node_index))
     finish_searches();
   const auto min_gain = options_.runner_up_count > 0 ? std::optional(0U) : std::nullopt;
-  SplitSearcher& searcher =
-      searchers_.try_emplace(node_index, settings, *node.counts, min_gain, 1 + options_.runner_up_count).first->second;
-  searcher.add_feature(input_.search.find_name_index(feature_index), feature.kind, histogram);
+  SplitSearcher& searcher = searchers_
+                                .try_emplace(node_index, settings, *node.counts, min_gain, 1 + options_.runner_up_count,
+                                             &thresholds_[node_index])
+                                .first->second;
+  searcher.add_feature(input_.search.find_name_index(feature_index), feature.kind, histogram, original_bins);
   if (node.get_depth() < options_.ranked_depth) {
     if (gains_.node_gains.empty()) gains_.first_feature_index = feature_index;
     gains_.node_gains[node_index].push_back(
@@ -37,13 +40,16 @@ void TileSearch::score_histogram(uint32_t feature_index, uint32_t node_index, Hi
 }
 
 template <typename Count>
-void TileSearch::add_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<Count> histogram) {
+void TileSearch::add_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<Count> histogram,
+                               std::span<const uint16_t> original_bins) {
   input_.search.strata[(*input_.tree)[node_index].stratum_index].visit_compacted_histogram(
-      histogram, [&](HistogramView<const Count> compacted) { score_histogram(feature_index, node_index, compacted); });
+      histogram, [&](HistogramView<const Count> compacted) {
+        score_histogram(feature_index, node_index, compacted, original_bins);
+      });
 }
 
-template void TileSearch::add_histogram(uint32_t, uint32_t, HistogramView<uint32_t>);
-template void TileSearch::add_histogram(uint32_t, uint32_t, HistogramView<uint64_t>);
+template void TileSearch::add_histogram(uint32_t, uint32_t, HistogramView<uint32_t>, std::span<const uint16_t>);
+template void TileSearch::add_histogram(uint32_t, uint32_t, HistogramView<uint64_t>, std::span<const uint16_t>);
 
 void TileSearch::finish_searches() {
   for (const auto& [node_index, searcher] : searchers_) {

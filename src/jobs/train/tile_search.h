@@ -12,13 +12,15 @@ namespace exactsplit {
 // Scores the merged histograms of one tile of a pass. Not thread-safe.
 class TileSearch {
  public:
-  // The arguments must outlive the search.
-  TileSearch(const PassInput& input, const PassOptions& options) : input_(input), options_(options) {}
+  // The arguments must outlive the search. `thresholds` is by node index, and all tiles of the step share it.
+  TileSearch(const PassInput& input, const PassOptions& options, std::span<NodeThresholds> thresholds)
+      : input_(input), options_(options), thresholds_(thresholds) {}
 
   // Every feature of the tile is added in ascending order for each node. `histogram` is unchanged on return. Count is
-  // uint32_t or uint64_t.
+  // uint32_t or uint64_t. `original_bins` is as in SplitSearcher::add_feature, and is empty for a root.
   template <typename Count>
-  void add_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<Count> histogram);
+  void add_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<Count> histogram,
+                     std::span<const uint16_t> original_bins = {});
 
   // PassEntryKind describes the entries.
   ResultEntries build_entries(uint32_t tile_index);
@@ -26,12 +28,14 @@ class TileSearch {
  private:
   // `histogram` has the classes of the node's stratum.
   template <typename Count>
-  void score_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<const Count> histogram);
+  void score_histogram(uint32_t feature_index, uint32_t node_index, HistogramView<const Count> histogram,
+                       std::span<const uint16_t> original_bins);
   // Moves the winners of searchers_ to entries_.
   void finish_searches();
 
   const PassInput& input_;
   const PassOptions& options_;
+  std::span<NodeThresholds> thresholds_;
   std::map<uint32_t, SplitSearcher> searchers_;  // By node index.
   TileGains gains_;
   ResultEntries entries_;

@@ -35,12 +35,13 @@ class CriterionSearch {
  public:
   // The referenced arguments must outlive the search. A winner's gain exceeds `min_gain`.
   CriterionSearch(const Settings& settings, Criterion criterion, const ClassCounts& node_counts,
-                  const SplitFilter& filter, uint32_t min_gain, uint32_t winner_count)
+                  const SplitFilter& filter, uint32_t min_gain, uint32_t winner_count, SharedThreshold& threshold)
       : settings_(settings),
         node_counts_(node_counts),
         filter_(filter),
         min_gain_(min_gain),
         winner_count_(winner_count),
+        shared_threshold_(threshold),
         min_gain_bounds_(bound_integer_gain(min_gain, count_rows(node_counts))),
         tie_detector_(settings, criterion, node_counts, filter.get_baseline()),
         candidate_{.left_counts = node_counts, .right_counts = node_counts, .criterion = criterion} {}
@@ -48,10 +49,12 @@ class CriterionSearch {
   [[nodiscard]] const TieDetector& get_tie_detector() const { return tie_detector_; }
   [[nodiscard]] const std::vector<Split>& get_winners() const { return winners_; }
 
-  ScanRequest create_request(uint32_t feature_index) {
-    return {candidate_.criterion, get_incumbent_bounds().lower,
-            [this, feature_index](const FilteredCandidate& candidate) {
-              add_candidate(feature_index, candidate);
+  ScanRequest create_request(uint32_t feature_index, std::span<const uint16_t> original_bins) {
+    candidate_.feature_index = feature_index;
+    original_bins_ = original_bins;
+    return {candidate_.criterion, std::max(get_incumbent_bounds().lower, shared_threshold_.get_value()),
+            [this](const FilteredCandidate& candidate) {
+              add_candidate(candidate);
               return get_incumbent_bounds().lower;
             }};
   }
@@ -59,6 +62,7 @@ class CriterionSearch {
   // Moves the scanned feature's winner, if it has one, to its rank.
   void finish_feature() {
     if (!std::exchange(has_feature_winner_, false)) return;
+    shared_threshold_.add_feature(winners_.back().feature_index, winners_.back().gain_bounds.lower, winner_count_);
     for (size_t index = winners_.size() - 1; index > 0 && beats_incumbent(winners_[index], winners_[index - 1]);
          --index)
       std::swap(winners_[index], winners_[index - 1]);
@@ -73,13 +77,12 @@ class CriterionSearch {
     return has_incumbent() ? winners_.back().gain_bounds : min_gain_bounds_;
   }
 
-  void add_candidate(uint32_t feature_index, const FilteredCandidate& filtered) {
+  void add_candidate(const FilteredCandidate& filtered) {
     std::ranges::transform(node_counts_, filtered.left_counts, candidate_.right_counts.begin(), std::minus());
     if (filtered.may_have_zero_gain && tie_detector_.proves_zero_gain(filtered.left_counts, candidate_.right_counts))
       return;
     std::ranges::copy(filtered.left_counts, candidate_.left_counts.begin());
-    candidate_.feature_index = feature_index;
-    candidate_.bin = filtered.bin;
+    candidate_.bin = original_bins_.empty() ? filtered.bin : original_bins_[filtered.bin];
     candidate_.missing_goes_left =
         filtered.missing_goes_left.value_or(count_rows(candidate_.left_counts) > count_rows(candidate_.right_counts));
     candidate_.gain_bounds = filter_.bound_gain(candidate_.criterion, candidate_.left_counts);
@@ -117,9 +120,11 @@ class CriterionSearch {
   const SplitFilter& filter_;
   uint32_t min_gain_;
   uint32_t winner_count_;
+  SharedThreshold& shared_threshold_;
   GainBounds min_gain_bounds_;
   TieDetector tie_detector_;
-  Split candidate_;  // Reused, so that a candidate allocates no memory.
+  Split candidate_;                          // Reused, so that a candidate allocates no memory.
+  std::span<const uint16_t> original_bins_;  // Of the feature being scanned.
   std::vector<Split> winners_;
   bool has_feature_winner_ = false;              // Whether the last winner is of the feature being scanned.
   std::map<ClassCounts, Rational> exact_gains_;  // By left counts.
@@ -129,23 +134,27 @@ class CriterionSearch {
 
 class SplitSearcher::State {
  public:
-  State(const Settings& settings, CountSpan node_counts, uint32_t min_interaction_gain, uint32_t winner_count)
+  State(const Settings& settings, CountSpan node_counts, uint32_t min_interaction_gain, uint32_t winner_count,
+        NodeThresholds* shared_thresholds)
       : node_counts_(node_counts.begin(), node_counts.end()),
         filter_(settings, node_counts, find_baseline(settings, node_counts)) {
     if (!can_split_node(settings, node_counts)) return;
+    NodeThresholds& thresholds = shared_thresholds != nullptr ? *shared_thresholds : own_thresholds_;
     for (const Criterion criterion : list_searched_criteria(settings)) {
       searches_.emplace_back(settings, criterion, node_counts_, filter_,
-                             criterion == Criterion::kInteraction ? min_interaction_gain : 0, winner_count);
+                             criterion == Criterion::kInteraction ? min_interaction_gain : 0, winner_count,
+                             thresholds.at(searches_.size()));
     }
   }
 
   template <typename Count>
-  void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const Count> histogram) {
+  void add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const Count> histogram,
+                   std::span<const uint16_t> original_bins) {
     check_class_count(histogram.shape, node_counts_.size());
     requests_.clear();
     for (CriterionSearch& search : searches_) {
       if (!search.get_tie_detector().proves_zero_gains(histogram))
-        requests_.push_back(search.create_request(feature_index));
+        requests_.push_back(search.create_request(feature_index, original_bins));
     }
     filter_.scan_feature(kind, histogram, requests_);
     for (CriterionSearch& search : searches_) search.finish_feature();
@@ -162,24 +171,29 @@ class SplitSearcher::State {
  private:
   ClassCounts node_counts_;
   SplitFilter filter_;
+  NodeThresholds own_thresholds_;
   std::vector<CriterionSearch> searches_;
   std::vector<ScanRequest> requests_;  // Reused, so that a feature allocates no memory.
 };
 
 SplitSearcher::SplitSearcher(const Settings& settings, CountSpan node_counts,
-                             std::optional<uint32_t> min_interaction_gain, uint32_t winner_count)
-    : state_(std::make_unique<State>(
-          settings, node_counts, min_interaction_gain.value_or(get_min_interaction_gain(settings)), winner_count)) {}
+                             std::optional<uint32_t> min_interaction_gain, uint32_t winner_count,
+                             NodeThresholds* thresholds)
+    : state_(std::make_unique<State>(settings, node_counts,
+                                     min_interaction_gain.value_or(get_min_interaction_gain(settings)), winner_count,
+                                     thresholds)) {}
 SplitSearcher::SplitSearcher(SplitSearcher&&) noexcept = default;
 SplitSearcher& SplitSearcher::operator=(SplitSearcher&&) noexcept = default;
 SplitSearcher::~SplitSearcher() = default;
 
-void SplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint32_t> histogram) {
-  state_->add_feature(feature_index, kind, histogram);
+void SplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint32_t> histogram,
+                                std::span<const uint16_t> original_bins) {
+  state_->add_feature(feature_index, kind, histogram, original_bins);
 }
 
-void SplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint64_t> histogram) {
-  state_->add_feature(feature_index, kind, histogram);
+void SplitSearcher::add_feature(uint32_t feature_index, ColumnKind kind, HistogramView<const uint64_t> histogram,
+                                std::span<const uint16_t> original_bins) {
+  state_->add_feature(feature_index, kind, histogram, original_bins);
 }
 
 std::vector<Split> SplitSearcher::list_winners() const { return state_->list_winners(); }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <vector>
 
+#include "encoding/sparse_histogram.h"
 #include "unit/counting/random_shard.h"
 #include "unit/simd_target_test.h"
 
@@ -128,6 +129,41 @@ TEST_P(HistogramEncodingTest, DerivesSiblingFromParentAndChild) {
     EXPECT_EQ(subtract_in_place<uint32_t>(parent, child), sibling);
     EXPECT_EQ(subtract_in_place<uint64_t>(parent, child), sibling);
   }
+}
+
+TEST_P(HistogramEncodingTest, CompactsAndSubtractsSparseSum) {
+  for (const size_t row_count : {0, 1, 120}) {
+    const Counts first = generate_counts(kShape, row_count, random_);
+    const Counts second = generate_counts(kShape, row_count, random_);
+    Counts sum = add_counts(first, second);
+    SparseHistogram sparse;
+    ASSERT_TRUE(sparse.try_decode(kShape, std::array<ByteView, 2>{encode_counts(first), encode_counts(second)}));
+
+    Counts scratch(kShape.get_cell_count(), 7);
+    const HistogramView<uint64_t> compacted = sparse.compact_bins(scratch.data());
+    const std::span<const uint16_t> kept_bins = sparse.get_kept_bins();
+    ASSERT_EQ(kept_bins.size(), compacted.shape.bin_count);
+    EXPECT_LE(kept_bins.size(), 2 * row_count + 2);
+    EXPECT_TRUE(std::ranges::is_sorted(kept_bins));
+    EXPECT_TRUE(std::ranges::equal(kept_bins.last(2), std::array{1098, 1099}));
+    Counts expanded(kShape.get_cell_count());
+    for (uint32_t class_index = 0; class_index < kShape.class_count; ++class_index) {
+      for (size_t index = 0; index < kept_bins.size(); ++index)
+        expanded[class_index * kShape.get_stride() + kept_bins[index]] = compacted.get_class_counts(class_index)[index];
+    }
+    EXPECT_EQ(expanded, sum);
+
+    subtract_rows(sparse.get_encoded_rows(), HistogramView<uint64_t>{kShape, sum.data()});
+    EXPECT_EQ(sum, Counts(kShape.get_cell_count()));
+  }
+}
+
+TEST_P(HistogramEncodingTest, DoesNotDecodeDenseSumAsSparse) {
+  const Bytes lists = encode_counts(generate_counts(kShape, 200, random_));
+  const Bytes packed = encode_counts(generate_counts(kShape, 500, random_));
+  EXPECT_FALSE(SparseHistogram().try_decode(kShape, std::vector<ByteView>(3, lists)));
+  EXPECT_FALSE(SparseHistogram().try_decode(kShape, std::vector<ByteView>{packed}));
+  EXPECT_THROW(SparseHistogram().try_decode(kShape, std::vector<ByteView>{lists + "x"}), Error);
 }
 
 TEST_P(HistogramEncodingTest, SizeFollowsRowCountAndEstimate) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <ranges>
 
 namespace exactsplit {
 
@@ -65,6 +66,17 @@ TileResult ProgramDriver::run_tile(const Steps& steps, const TileTask& task, uin
   return steps[group_index % options_.worker_count]->finalize_tile(task, views);
 }
 
+ResultEntries ProgramDriver::merge_results(const Step& step, std::span<const TileResult> results) {
+  ResultEntries decision;
+  for (const TileResult& result : std::views::reverse(results)) {
+    for (const auto& [key, entry] : result.entries) {
+      Bytes& merged = decision.try_emplace(key, entry).first->second;
+      if (merged != entry) step.merge_entry(key, entry, merged);
+    }
+  }
+  return decision;
+}
+
 std::vector<TileResult> ProgramDriver::run_tiles(const Steps& steps, const StepLayout& layout) {
   std::vector<TileTask> tasks;
   std::vector<bool> is_repeated;
@@ -74,21 +86,24 @@ std::vector<TileResult> ProgramDriver::run_tiles(const Steps& steps, const StepL
     stateful_tile_count_ += tasks.back().owner_has_state ? 1 : 0;
     is_repeated.push_back(draw_event(options_.repeat_probability));
   }
+  std::vector<TileResult> first_results(tasks.size());
   std::vector<TileResult> results(tasks.size());
   std::atomic<uint32_t> next_index = 0;
   const auto run_remaining_tiles = [&] {
     for (uint32_t index = next_index++; index < tasks.size(); index = next_index++) {
       const uint32_t group_index = layout.tiles[index].group_index;
-      results[index] = run_tile(steps, tasks[index], group_index);
-      if (!is_repeated[index]) continue;
-      const TileResult repeated = run_tile(steps, {index, false}, group_index);
-      EXPECT_EQ(repeated.entries, results[index].entries) << layout.phase << ", tile_index=" << index;
-      results[index] = repeated;
+      first_results[index] = run_tile(steps, tasks[index], group_index);
+      results[index] = is_repeated[index] ? run_tile(steps, {index, false}, group_index) : first_results[index];
     }
   };
   std::vector<std::future<void>> threads(options_.thread_count);
   for (auto& thread : threads) thread = std::async(std::launch::async, run_remaining_tiles);
   for (auto& thread : threads) thread.get();
+  // A repeated tile may omit candidates that other tiles have beaten meanwhile.
+  const ResultEntries decision = merge_results(*steps[0], results);
+  EXPECT_EQ(merge_results(*steps[0], first_results), decision) << layout.phase;
+  first_results.insert(first_results.end(), results.begin(), results.end());
+  EXPECT_EQ(merge_results(*steps[0], first_results), decision) << layout.phase;
   return results;
 }
 
@@ -105,15 +120,11 @@ bool ProgramDriver::run_step() {
   EXPECT_FALSE(layout.tiles.empty()) << layout.phase;
   const std::vector<TileResult> results = run_tiles(steps, layout);
 
-  ResultEntries& decision = decisions_.emplace_back();
+  const ResultEntries& decision = decisions_.emplace_back(merge_results(*steps[0], results));
   std::set<uint32_t>& stateful_groups = stateful_groups_.emplace_back();
   for (const TileLayout& tile : layout.tiles) stateful_groups.insert(tile.group_index);
   for (size_t index = results.size(); index-- > 0;) {
     if (!results[index].retained_state) stateful_groups.erase(layout.tiles[index].group_index);
-    for (const auto& [key, entry] : results[index].entries) {
-      Bytes& merged = decision.try_emplace(key, entry).first->second;
-      if (merged != entry) steps[0]->merge_entry(key, entry, merged);
-    }
   }
   steps.clear();
   for (const auto& program : programs_) program->apply_decision(decision);

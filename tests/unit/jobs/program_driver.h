@@ -49,6 +49,7 @@ class ProgramDriver {
   void assign_shards();
   void restart_worker(uint32_t worker_index);
   [[nodiscard]] TileResult run_tile(const Steps& steps, const TileTask& task, uint32_t group_index) const;
+  static ResultEntries merge_results(const Step& step, std::span<const TileResult> results);
   std::vector<TileResult> run_tiles(const Steps& steps, const StepLayout& layout);
 
   ProgramFactory create_program_;

@@ -71,6 +71,18 @@ TEST_F(TrainProgramTest, CountsBothChildrenWhenCacheHoldsNothing) {
   EXPECT_EQ(driver.get_stateful_tile_count(), 0U);
 }
 
+// Noise splits off tiny leaves, whose rows are subtracted from the parent's encoding at one level after the other.
+TEST_F(TrainProgramTest, DerivesSiblingsOfSparseLeavesAtConsecutiveLevels) {
+  job_ = create_synthetic_job(60'000, 8);
+  job_["input"]["paths"] = {"synthetic://realistic?rows=60000&features=8&treatments=2"};
+  job_["max_bins"] = 4096;
+  job_["tree"] = {{"criterion", "euclidean"}, {"max_depth", 12}, {"min_leaf_rows", 20}};
+  job_.erase("cutoffs");
+  const JobOutput without_parents = SimulatedCluster({.cache_bytes = 1}).run_job(job_);
+  expect_single_worker_output(without_parents);
+  EXPECT_EQ(SimulatedCluster({.driver = create_faulty_options(1)}).run_job(job_).result, without_parents.result);
+}
+
 TEST_F(TrainProgramTest, DoesNotSpillBinsOfInputThatIsCheaperToReadAgain) {
   job_ = create_synthetic_job(30'000, 40);
   SimulatedCluster cluster({.driver = {.thread_count = 2}, .cache_bytes = 700'000, .disk_bytes = 1 << 26});

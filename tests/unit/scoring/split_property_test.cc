@@ -99,13 +99,18 @@ class SplitPropertyTest : public testing::TestWithParam<Criterion> {
     for (const Split& winner : winners) ASSERT_EQ(format_split(winner), format_split(candidates_[0].split));
   }
 
-  // Checks one search of all features, and the merge of one search for each, of which one is repeated.
-  void check_ranking(uint32_t winner_count) {
+  [[nodiscard]] std::vector<Split> list_expected_winners(uint32_t winner_count) const {
     std::vector<Split> expected;
     for (const auto& [split, gain] : candidates_) {
       const bool is_new_feature = std::ranges::count(expected, split.feature_index, &Split::feature_index) == 0;
       if (gain > 0 && is_new_feature && expected.size() < winner_count) expected.push_back(split);
     }
+    return expected;
+  }
+
+  // Checks one search of all features, and the merge of one search for each, of which one is repeated.
+  void check_ranking(uint32_t winner_count) {
+    const std::vector<Split> expected = list_expected_winners(winner_count);
     SplitSearcher searcher(settings_, node_counts_, 0, winner_count);
     Bytes merged;
     for (const uint32_t index : {1, 2, 0}) {
@@ -120,6 +125,30 @@ class SplitPropertyTest : public testing::TestWithParam<Criterion> {
     ASSERT_EQ(decode_split_entry(merged), expected);
     merge_split_entry(settings_, encode_split_entry(expected), merged, winner_count);
     ASSERT_EQ(decode_split_entry(merged), expected);
+  }
+
+  // Checks the merge of one search for each feature, without its empty bins and with shared thresholds. Later searches
+  // repeat features, as tiles do after a failure.
+  void check_shared_thresholds(uint32_t winner_count) {
+    NodeThresholds thresholds;
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      Bytes merged;
+      for (const uint32_t index : {1, 1, 2, 0}) {
+        const auto& [kind, bins] = features_[index];
+        BinCounts kept_counts;
+        std::vector<uint16_t> kept_bins;
+        for (size_t bin = 0; bin < bins.size(); ++bin) {
+          if (count_rows(bins[bin]) == 0 && bin + 2 < bins.size()) continue;
+          kept_counts.push_back(bins[bin]);
+          kept_bins.push_back(bin);
+        }
+        SplitSearcher searcher(settings_, node_counts_, 0, winner_count, &thresholds);
+        visit_histogram(kept_counts,
+                        [&](auto view) { searcher.add_feature(index, features_[index].kind, view, kept_bins); });
+        merge_split_entry(settings_, encode_split_entry(searcher.list_winners()), merged, winner_count);
+      }
+      ASSERT_EQ(decode_split_entry(merged), list_expected_winners(winner_count));
+    }
   }
 
   // The winner's own gain is the greatest threshold that a scan can receive.
@@ -160,6 +189,7 @@ TEST_P(SplitPropertyTest, EqualsExhaustiveSearchOnEveryTarget) {
       check_winner({0, 1, 2}, 0);
       check_winner({2, 1, 0}, GetParam() == Criterion::kInteraction ? get_min_interaction_gain(settings_) : 0);
       check_ranking(2 + seed % 3);
+      check_shared_thresholds(1 + seed % 3);
       check_tightest_threshold();
     }
   }
