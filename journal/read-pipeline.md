@@ -11,7 +11,7 @@ the number of requests, the bytes in flight, and then the CPU time to receive th
 | Steps list their reads, and the executor plans beyond its credit window | Predicting the next columns (last in e3fb1a7) cannot know skipped tiles, cached columns or samples. The credit window alone holds too few columns to merge. |
 | Extents that are near both in the file and in time share a request | Fetching whole row groups and spilling them needs no order, but writes and reads every byte again. Not built. |
 | The inventory records the stored column order, and tiles follow it | Real columns are not sorted by name. In name order, neighbors in the file merge only if most of the input fits in memory. |
-| Tiles are not interleaved for S3 input | Interleaving spreads the reduction's traffic, but strides through 128 columns. The cost of dropping it was not measured on a large cluster. |
+| Tiles are not interleaved for S3 input, nor in a [first pass over files](#column-order-for-local-files) | Interleaving spreads the reduction's traffic, but strides through 128 columns. |
 | A shard's extent is a prefix of its chunk, and overlapping extents share a request | Page offsets need a page index, which many files lack. Workers that share a row group therefore each fetch its beginning. |
 | Reservations only grow until the plan ends | With one for each request, cached bins would fill each gap and be evicted again |
 | Files in the page cache bypass the pipeline | A synchronous read lands in the CPU's cache, and a background read does not |
@@ -55,3 +55,19 @@ with read-ahead took the inventory from 11.1 to 5.9 s. SHA-256 now bounds it: th
 S3 costs 0.4 s of sequential round trips before counting, and about two core-seconds for TCP, libcurl's copy and the first
 touch of the buffers. TLS would add to that, and was not measured. Only a client that receives
 into the destination could remove the copy.
+
+## Column order for local files
+
+Interleaved tiles kept the reads of adjacent columns apart, so a local file took one request for each column chunk. That is a context switch
+and an interrupt for every 128 KB in row groups of 32,000 rows. Two workers of two threads read `loans` x 1,000 from a cold disk, on a busy machine:
+
+| Tiles, largest request, merge distance | 131,072-row groups: requests, CPU seconds | 32,000-row groups |
+|---|---|---|
+| Interleaved, 1 MiB, 32 MiB | 54,374: 38.5, 35.5, 40.1 | 77,092: 44.1, 37.0 |
+| Column order, 1 MiB, 32 MiB | 42,816: 35.4, 36.2, 39.6 | 22,146: 30.5, 28.8 |
+| Column order, 2 MiB, 48 or 128 MiB | 22,808: 30.8, 34.7, 33.8 | 14,048: 27.8, 26.1 |
+
+I then expected 2 MiB requests to save a tenth on 25 machines with 131,072-row groups, and deleted interleaving altogether. The guessed job took
+17.6 to 20.9 s against 18.1 to 19.1, with equal CPU time and 0.2 GB more memory. Level by level at 1 GiB took 29.0 and 29.4 s against 27.4, because the
+deep levels waited twice as long for credit. So only a first pass over files keeps the column order, requests stay at 1 MiB, and the merge distance is
+128 MiB, which spans four columns of 6.67M rows.

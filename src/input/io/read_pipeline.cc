@@ -12,8 +12,8 @@ struct StorageProfile {
   uint64_t max_merge_distance;
 };
 
-// Small reads of a disk cost less than first touching the memory that merging them would need.
-constexpr StorageProfile kFileProfile{24 * kMebibyte, 32 * kMebibyte};
+// Merging needs twice its distance in memory, whose first touch would cost more than further small reads of a disk.
+constexpr StorageProfile kFileProfile{24 * kMebibyte, 128 * kMebibyte};
 constexpr StorageProfile kS3Profile{64 * kMebibyte, 4096 * kMebibyte};
 
 // Each extent adds this to its size in the order, so that bookkeeping stays a small fraction of the buffers' memory.

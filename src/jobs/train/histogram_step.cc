@@ -28,7 +28,8 @@ HistogramStep::HistogramStep(HistogramStepInput input)
     : context_(input.source.get_context()),
       input_(std::move(input)),
       max_bin_count_(find_max_bin_count(input_.columns)),
-      tiles_(plan_tiles(create_tile_plan_input(input_.source), input_.columns, input_.node_sets)),
+      tiles_(plan_tiles(create_tile_plan_input(input_.source, input_.create_observer != nullptr), input_.columns,
+                        input_.node_sets)),
       layout_(create_layout()),
       counter_(input_.source) {}
 

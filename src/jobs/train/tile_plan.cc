@@ -109,10 +109,12 @@ void interleave_groups(std::vector<HistogramTile>& tiles, uint64_t group_column_
 
 }  // namespace
 
-TilePlanInput create_tile_plan_input(const BinSource& source) {
+TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass) {
   const JobContext& context = source.get_context();
+  // Freezing has read the files of a job that cites no manifest.
+  const bool reads_files = is_first_pass && context.job->manifest && context.dataset->get_stored_bytes() > 0;
   return {context.cluster, source.count_rows({0, context.dataset->get_row_count()}),
-          context.job->settings.get_class_count(), context.dataset->is_remote()};
+          context.job->settings.get_class_count(), context.dataset->is_remote() || reads_files};
 }
 
 uint32_t find_max_bin_count(ColumnSpan columns) {

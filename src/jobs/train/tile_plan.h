@@ -32,7 +32,7 @@ struct TilePlanInput {
   bool keeps_column_order = false;  // Lets the reads of adjacent columns merge within little memory.
 };
 
-TilePlanInput create_tile_plan_input(const BinSource& source);
+TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass);
 
 uint32_t find_max_bin_count(ColumnSpan columns);
 
