@@ -157,3 +157,16 @@ sampled levels had found it, and took 46.5 to 47.3 s. A seventh of the rows cost
 now aims at 24M rows, between 1/32 and 1/7 of the input. That size comes from this one job.
 
 At 4 billion rows on 600 machines, seed 1 takes one pass. The sample fell from 3.9 to 0.8 s, and the guess stayed at 7.5 to 7.9 s.
+
+## Fewer rows, if the bins exceed the memory
+
+Realistic 1.5M x 2,000 on each of 25 machines with 1 GiB is below 2^26 rows, and went level by level: 22 of its 35 s were five passes over 3.5 GB of
+spilled bins. The limit had been chosen for bins in memory, where a pass is cheap. Noise decides the deep levels of such a job, but not the top three:
+
+| Generated rows x 2,000, seed | Passes under `euclidean` (6 without a guess) | Passes under `auto` |
+|---|---|---|
+| 37.5M, 1 | 4 | 3 |
+| 37.5M, 2 | 3 | 2 |
+| 16M, 3 | 4 | 1 |
+
+A job whose bins do not stay in memory now guesses from 2^24 rows. Smaller inputs were not tried.
