@@ -117,6 +117,11 @@ Buffer JobCache::allocate_scratch_buffer(size_t size) {
   return {cache_.page_pool, size, cache_.scratch_limiter.acquire_permit(size, try_reserve)};
 }
 
+bool JobCache::prefault_page(uint64_t total_bytes) {
+  const uint64_t unused_bytes = cache_.memory_bytes - std::min(cache_.memory_bytes, cache_.memory.get_used_bytes());
+  return cache_.page_pool.prefault_page(total_bytes, unused_bytes / 4);
+}
+
 SharedBuffer JobCache::insert_buffer(const CacheKey& key, Buffer buffer, SpillPolicy spill_policy) {
   const std::string qualified_key = qualify_key(key);
   SharedBuffer content = std::make_shared<Buffer>(std::move(buffer));

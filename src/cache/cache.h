@@ -100,6 +100,10 @@ class JobCache {
   // one.
   [[nodiscard]] Buffer allocate_scratch_buffer(size_t size);
 
+  // Faults in one huge page for later buffers. Returns false instead once the worker has `total_bytes` of such pages,
+  // or free ones for a quarter of its unused capacity.
+  bool prefault_page(uint64_t total_bytes);
+
   // Keeps `buffer` in memory if there is room, or else writes it to disk in the background if `spill_policy` allows
   // that, blocking while the write queue is full. Does nothing if `key` exists. Returns the content in all cases.
   SharedBuffer insert_buffer(const CacheKey& key, Buffer buffer, SpillPolicy spill_policy);

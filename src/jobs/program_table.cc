@@ -82,7 +82,7 @@ void validate_request(const std::string& kind, const nlohmann::json& parameters,
 
 std::unique_ptr<JobProgram> create_program(const JobContext& context) {
   reserve_job_memory(context, create_initial_demand(context.kind, *context.job));
-  validate_request(context.kind, context.parameters, *context.job, context.manifest.get());
+  validate_request(context.kind, context.parameters, *context.job, /*manifest=*/nullptr);
   return get_program_kind(context.kind).create(context);
 }
 

@@ -93,10 +93,11 @@ Bytes convert_row_sums(RowRange shard, ByteView encoded, RowRange rows) {
 
 class ShardFingerprints::RowSums {
  public:
-  explicit RowSums(Buffer buffer)
+  RowSums(Buffer buffer, size_t first_batch_size)
       : buffer_(std::move(buffer)),
         sums_(buffer_.get_span<uint64_t>()),
         stripes_(sums_.size()),
+        batch_size_(first_batch_size),
         segments_{{sums_.size(), {}}} {
     std::ranges::fill(sums_, 0);
   }
@@ -134,7 +135,8 @@ class ShardFingerprints::RowSums {
     if (factor == 0) return;
     batch_.columns.push_back({factor * key, bins.view});
     batch_.buffers.push_back(std::move(bins.buffer));
-    if (batch_.columns.size() < kBatchSize) return;
+    if (batch_.columns.size() < batch_size_) return;
+    batch_size_ = kBatchSize;
     const Batch batch = std::exchange(batch_, {});
     lock.unlock();
     add_batch(batch);
@@ -248,6 +250,7 @@ class ShardFingerprints::RowSums {
   std::shared_mutex addition_mutex_;
   std::mutex batch_mutex_;
   Batch batch_;
+  size_t batch_size_;
   // By the end of each segment of the rows. They include the columns that are in batch_, or being added.
   std::map<uint64_t, Multiplicities> segments_;
   bool accepts_imports_ = true;
@@ -270,7 +273,8 @@ CacheKey ShardFingerprints::get_fingerprint_key(RowRange shard) const {
 SizedObject<ShardFingerprints::RowSums> ShardFingerprints::create_row_sums(RowRange shard) const {
   Buffer buffer = context_.cache->allocate_buffer(shard.size() * sizeof(uint64_t));
   const uint64_t size_bytes = buffer.capacity() + (kBatchSize - 1) * shard.size() * sizeof(uint16_t);
-  return {std::make_shared<RowSums>(std::move(buffer)), size_bytes};
+  // The shards get the same columns in turn. With staggered batches, half as many columns wait at the peak.
+  return {std::make_shared<RowSums>(std::move(buffer), 1 + created_count_++ % kBatchSize), size_bytes};
 }
 
 std::shared_ptr<ShardFingerprints::RowSums> ShardFingerprints::find_or_create_row_sums(RowRange shard) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 #include <vector>
@@ -41,7 +42,8 @@ class ShardFingerprints {
   const BinSource& source_;
   const JobContext& context_;
   std::vector<const ManifestColumn*> columns_;
-  std::string digest_;  // Of everything but the shard that determines a fingerprint.
+  std::string digest_;                             // Of everything but the shard that determines a fingerprint.
+  mutable std::atomic<size_t> created_count_ = 0;  // Of row sums.
 };
 
 // Returns what `encoded`, the exported row sums of `shard`, holds for `rows`, as row sums that `rows` can import.

@@ -31,7 +31,8 @@ struct JobContext {
   std::string kind;           // Selects the program: "train", "freeze", ...
   nlohmann::json parameters;  // Arguments that are specific to `kind`.
   std::shared_ptr<const Job> job;
-  std::shared_ptr<const Manifest> manifest;  // The stored manifest that the job cites, or null.
+  // Returns the stored manifest that the job cites, if it does. Blocks while that is on its way, so call it late.
+  std::function<std::shared_ptr<const Manifest>()> load_manifest;
   ClusterShape cluster;
   Dataset* dataset = nullptr;
   JobCache* cache = nullptr;
@@ -44,7 +45,7 @@ struct JobContext {
 void validate_request(const std::string& kind, const nlohmann::json& parameters, const Job& job,
                       const Manifest* manifest);
 
-// Returns the program for context.kind. Throws kRefused if the kind, its parameters or the manifest do not fit the job.
+// Returns the program for context.kind. Throws kRefused if the kind or its parameters do not fit the job.
 std::unique_ptr<JobProgram> create_program(const JobContext& context);
 
 }  // namespace exactsplit

@@ -14,7 +14,7 @@ constexpr double kValidationProgress = 0.01;
 }  // namespace
 
 FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColumnCallback on_frozen_column)
-    : context_(std::move(context)), manifest_(context_.manifest) {
+    : context_(std::move(context)) {
   add_stage([this] { return create_validation_step(context_, kValidationProgress); },
             [this](const ResultEntries& decision) {
               totals_ = read_validation_decision(context_, decision);
@@ -28,8 +28,8 @@ FreezeProgram::FreezeProgram(JobContext context, double progress_end, FrozenColu
   add_stage(
       [this] { return create_column_check().create_step(context_, {kValidationProgress, kValidationProgress}); },
       [this](const ResultEntries& decision) { create_column_check().check_decision(decision, kBalanceCheckOption); });
-  if (manifest_) {
-    reserve_tree_memory(context_, *manifest_, /*node_count=*/0);
+  if (context_.job->manifest) {
+    add_stage([this] { return load_cited_manifest(); }, {});
     return;
   }
   freezer_.emplace(context_, std::move(on_frozen_column));
@@ -45,6 +45,13 @@ ColumnCheck FreezeProgram::create_column_check() const {
   return check;
 }
 
+std::unique_ptr<Step> FreezeProgram::load_cited_manifest() {
+  manifest_ = context_.load_manifest();
+  validate_request(context_.kind, context_.parameters, *context_.job, manifest_.get());
+  reserve_tree_memory(context_, *manifest_, /*node_count=*/0);
+  return nullptr;
+}
+
 std::unique_ptr<Step> FreezeProgram::create_freeze_step(double progress_end) {
   if (std::unique_ptr<Step> step = freezer_->create_step(kValidationProgress, progress_end)) return step;
   manifest_ = std::make_shared<const Manifest>(freezer_->take_manifest());
@@ -55,7 +62,7 @@ std::unique_ptr<Step> FreezeProgram::create_freeze_step(double progress_end) {
 
 JobOutput FreezeProgram::build_output() {
   const std::string digest = manifest_->compute_digest();
-  if (!context_.manifest) context_.store->put_if_absent(get_manifest_key(digest), encode_manifest(*manifest_));
+  if (!context_.job->manifest) context_.store->put_if_absent(get_manifest_key(digest), encode_manifest(*manifest_));
   return {digest + "\n",
           {{"row_count", totals_.row_count}, {"filtered_row_count", totals_.filtered_row_count}, {"manifest", digest}}};
 }

@@ -29,7 +29,7 @@ Speculation parse_speculation(const nlohmann::json& parameters) {
 }
 
 double get_manifest_progress(const JobContext& context) {
-  return context.manifest ? kCitedManifestProgress : kFrozenManifestProgress;
+  return context.job->manifest ? kCitedManifestProgress : kFrozenManifestProgress;
 }
 
 class TrainProgram final : public StagedProgram {

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <future>
 #include <ranges>
 #include <set>
 
@@ -18,6 +19,9 @@
 
 namespace exactsplit {
 namespace {
+
+// The row sums, nodes and pending bins of a typical team, for each row of one member. Cached bins take more.
+constexpr uint64_t kMaxPrefaultedRowBytes = 64;
 
 uint64_t compute_location_checksum(const Dataset& dataset) {
   const std::string first_uri = dataset.locate_row(0).uri;
@@ -122,18 +126,52 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
     const std::lock_guard lock(mutex_);
     queued_record_charge_.reset();
   }
-  return {
-      .job_id = job_id_,
-      .kind = record->kind,
-      .parameters = record->parameters,
-      .job = job,
-      .manifest = job->manifest ? resources_.services.object_relay.load_manifest(*job->manifest, upstream) : nullptr,
-      .cluster = {content.initial_worker_count(), capacity.thread_count(), capacity.cache_bytes(),
-                  capacity.credit_bytes(), capacity.shard_rows()},
-      .dataset = &dataset,
-      .cache = &cache_,
-      .store = &resources_.services.store,
-      .task_runner = &task_queue_};
+  const uint64_t row_bytes =
+      record->kind == "train" ? std::min<uint64_t>(kMaxPrefaultedRowBytes, job->columns.size()) : 0;
+  const uint64_t prefaulted_bytes = plan.get_member_count() > 1 ? row_bytes * plan.count_rows(slot) : 0;
+  if (!job->manifest) prefault_pages(prefaulted_bytes);
+  return {.job_id = job_id_,
+          .kind = record->kind,
+          .parameters = record->parameters,
+          .job = job,
+          .load_manifest = job->manifest ? start_manifest_load(*job->manifest, upstream, prefaulted_bytes) : nullptr,
+          .cluster = {content.initial_worker_count(), capacity.thread_count(), capacity.cache_bytes(),
+                      capacity.credit_bytes(), capacity.shard_rows()},
+          .dataset = &dataset,
+          .cache = &cache_,
+          .store = &resources_.services.store,
+          .task_runner = &task_queue_};
+}
+
+JobLoader::ManifestLoader JobLoader::start_manifest_load(const std::string& digest, const Upstream& upstream,
+                                                         uint64_t prefaulted_bytes) {
+  const auto load_manifest = [&relay = resources_.services.object_relay, digest, upstream] {
+    return relay.load_manifest(digest, upstream);
+  };
+  // Prefaulting would take a core from the relay. The future's destructor waits, so this loader outlives the thread.
+  const std::shared_future first_attempt = std::async(std::launch::async, [=, this] {
+    auto manifest = load_manifest();
+    prefault_pages(prefaulted_bytes);
+    return manifest;
+  });
+  return [=] {
+    try {
+      return first_attempt.get();
+    } catch (const Error&) {
+      return load_manifest();
+    }
+  };
+}
+
+// On a virtual machine the first touch of a page costs up to 6 ns a byte, so threads pay for it while they wait for
+// peers in the job's first steps. See journal/first-job.md.
+void JobLoader::prefault_pages(uint64_t size_bytes) {
+  if (size_bytes == 0) return;
+  const auto prefault_page = [weak_loader = weak_from_this(), size_bytes] {
+    const std::shared_ptr<JobLoader> loader = weak_loader.lock();
+    if (loader && loader->cache_.prefault_page(size_bytes)) loader->prefault_pages(size_bytes);
+  };
+  task_queue_.submit_task(UINT64_MAX, prefault_page);
 }
 
 wire::JobSummary JobLoader::summarize_job(bool is_new_job) {

@@ -19,7 +19,7 @@ struct Inventory;
 
 // Reads one job's stored objects, and owns what its tasks use. Methods that load block, and throw as the store does.
 // Thread-safe.
-class JobLoader {
+class JobLoader : public std::enable_shared_from_this<JobLoader> {
  public:
   JobLoader(EngineResources& resources, std::string job_id);
   ~JobLoader();
@@ -44,6 +44,7 @@ class JobLoader {
   using Upstream = std::optional<WorkerIdentity>;
   std::shared_ptr<const JobRecord> load_record(const Upstream& upstream = {});
   Dataset& load_dataset(const std::string& inventory_digest, const Upstream& upstream = {});
+  // Starts to load the manifest in the background. The result must be destroyed before this object.
   JobContext load_context(const Plan& plan, Slot slot);
 
   // Stores the inventory again if a restore from a backup has removed it.
@@ -63,9 +64,14 @@ class JobLoader {
   void set_write_pending(bool is_pending);
 
  private:
+  using ManifestLoader = decltype(JobContext::load_manifest);
+
   // Returns the record that the loader holds, which is `record` unless it already had one.
   std::shared_ptr<const JobRecord> keep_record(const std::shared_ptr<const JobRecord>& record);
   std::shared_ptr<const Job> load_job(const Upstream& upstream = {});
+  ManifestLoader start_manifest_load(const std::string& digest, const Upstream& upstream, uint64_t prefaulted_bytes);
+  // Lets idle threads fault in the cache's pages until it has `size_bytes` of them.
+  void prefault_pages(uint64_t size_bytes);
   wire::JobSummary summarize_job(bool is_new_job);
 
   EngineResources& resources_;

@@ -70,6 +70,28 @@ TEST(PagePoolTest, KeepsAdjacentPagesWhenLargePoolIsDestroyed) {
   for (const Buffer& buffer : other_buffers) EXPECT_EQ(std::ranges::count(buffer.get_span<uint64_t>(), 0), 0);
 }
 
+TEST(PagePoolTest, AllocatesPrefaultedPagesAndKeepsThoseInUse) {
+  constexpr size_t kSize = size_t{4} << 20;
+  PagePool pool(64 * kSize);
+  ASSERT_TRUE(pool.prefault_page(4 * kSize, 8 * kSize));
+  // Only half of it has been faulted in.
+  std::byte* first = pool.allocate_pages(kSize);
+  std::fill_n(first, kSize, std::byte{7});
+  size_t page_count = 0;
+  while (pool.prefault_page(4 * kSize, kSize)) ++page_count;
+  EXPECT_EQ(page_count, 2);
+  while (pool.prefault_page(4 * kSize, 8 * kSize)) ++page_count;
+  EXPECT_EQ(page_count, 6);
+  EXPECT_EQ(std::count(first, first + kSize, std::byte{7}), kSize);
+
+  std::byte* second = pool.allocate_pages(2 * kSize);
+  std::vector<unsigned char> flags(2 * kSize / round_up_to_pages(1));
+  ASSERT_EQ(mincore(second, 2 * kSize, flags.data()), 0);
+  EXPECT_TRUE(std::ranges::all_of(flags, [](unsigned char flag) { return (flag & 1) != 0; }));
+  pool.free_pages(first, kSize);
+  pool.free_pages(second, 2 * kSize);
+}
+
 TEST(PagePoolTest, JoinsAndReusesFreedPages) {
   PagePool pool(0);
   Buffer first(pool, 100'000);

@@ -29,9 +29,9 @@ ProgramDriver& SimulatedCluster::start_job(const nlohmann::json& job_document, c
                   options_.credit_bytes, std::max<uint64_t>(inventory->row_count / options_.driver.shard_count, 1)},
       .store = store_.get(),
       .task_runner = &task_runner_};
-  if (context.job->manifest) {
-    context.manifest =
-        std::make_shared<Manifest>(decode_manifest(*store_->get(get_manifest_key(*context.job->manifest))));
+  if (job->manifest) {
+    const auto manifest = std::make_shared<Manifest>(decode_manifest(*store_->get(get_manifest_key(*job->manifest))));
+    context.load_manifest = [manifest] { return std::shared_ptr(manifest); };
   }
   driver_ = std::make_unique<ProgramDriver>(
       [this, context, inventory](uint32_t index) { return create_worker_program(context, inventory, index); },

@@ -162,7 +162,7 @@ TEST_F(TrainProgramTest, RefusesInvalidRequests) {
   cite_frozen_manifest(cluster);
   EXPECT_THAT([&] { cluster.start_job(job_, "freeze"); }, throws_error(ErrorKind::kRefused, "already cites"));
   job_["categorical"] = {"f0003"};
-  EXPECT_THAT([&] { cluster.start_job(job_); }, throws_error(ErrorKind::kRefused, "f0003"));
+  EXPECT_THAT([&] { cluster.run_job(job_); }, throws_error(ErrorKind::kRefused, "f0003"));
 }
 
 // Repeating every row 2^k times, with the row minimums scaled alike, multiplies the counts and changes no split.
