@@ -34,7 +34,7 @@ it is the list of distinct values.
 - So a job that begins as one shard of over 65,536 rows on one worker stays on one. When it grew to five, they sent all
   distinct values: 600,000 x 400 froze in 14 s with 303 MiB of traffic, against 0.6 s on one worker, and never finished
   under a test's repeated faults. Further rounds for every job that might grow would slow all one-worker clusters. A job
-  with `local://` input still adds workers.
+  with `local://` input must add workers, so it takes several rounds even on one.
 
 ### Options
 
@@ -179,6 +179,32 @@ The Parquet rows include faster decoding, which is the whole gain of the single 
 On 25 two-core machines, 166,666,667 x 2,000 values of `loans` took 32.8 s without stealing and 33.5 s with it, against 73 s
 for 0.2.0 in an earlier run. Steps of 0.7 s leave little to steal. The realistic model took 33.1 s. Freezing and binning
 1.5M x 2,000 worker-local Parquet values a worker took 25.3 s under a limit of 1 GiB, and the tree read no input.
+
+## Few rows on many members
+
+10M x 50 realistic values on one machine, with two threads a worker. Means of 5 depth-3 jobs whose bins are cached, minus those of
+the same job with a stored manifest.
+
+| Workers | 1 | 4 | 12 | 25 |
+|---|---|---|---|---|
+| CPU seconds | 1.75 | 1.53 | 2.62 | 3.24 |
+| MB sent | 0 | 17 | 41 | 67 |
+| Messages | 0 | 550 | 2,040 | 4,440 |
+
+On 25 workers, the passes and generation took 38% of the samples, work for each target 25%, and the kernel and libc 25%. Every member
+handles 4,096 targets in each of three rounds, however few rows it has.
+
+| Option | Result | Kept |
+|---|---|---|
+| On a cluster, tiles of four times the cost, and 32-bit sums where they fit | 1,150 messages, and 2.87 CPU seconds | yes |
+| A fixed number of iterations in the search for an interval's candidates | 12% of a function that takes 4% | no |
+| Each member freezes whole columns | Not built. It sends no counts, but files would be fetched and decoded twice, so only generated rows would gain | |
+| Rice codes for the counts | Not built. They save a bit a cell, which costs about as much to send as to code | |
+| 8 instead of 16 parts in Subdivide | Not built. We estimate that List would send what Subdivide saves | |
+
+Packed arrays (`integer_encoding`) were not merged with the segments' vertical packing. That rounds each array up to 64 bytes, and a
+List partial has 128 arrays of about 50 elements. `ValueGrid` and `BinLookupTable` already share their key conversion and cell
+lookup. What differs is the fit: equal mass from a sample, against separating known edges.
 
 ## Remaining costs
 

@@ -108,8 +108,41 @@ Bursts of six depth-3 jobs with freezing, on the four local workers, in three al
 Bursts of jobs a quarter of that size showed no difference. With freezing, the worker that accepted every job was demoted as slow.
 Suspended time no longer counts toward a member's pace.
 
+## Half of the cache
+
+Only time was divided. Under `--memory-limit 400MiB`, each small job planned to hold values in five eighths of the cache, and admission
+did not count them. Their reservations evicted the large job's bins and probably its routed rows: it read only twice the input, but its
+fourth level took 22 s instead of 0.7.
+
+| Option | Verdict |
+|---|---|
+| Protect half in the cache's eviction order | Not built. Credit and the further threads' scratch memory are reservations, and alone took three quarters |
+| Plan a small job for a quarter of the cache, admit them up to three eighths, and give their threads an eighth (chosen) | Small jobs queue, instead of spilling each other's values |
+
+Refusal still uses the whole cache, so that it does not depend on other jobs. A job that was admitted before the large one keeps
+its plan.
+
+One worker on four dedicated cores, with 3M x 200 Parquet values at depth 4. Eight clients submit depth-2 jobs that freeze 1M x 30,
+without a pause. Three alternating runs:
+
+| | Large job alone, seconds | Beside the flood | Small jobs a second |
+|---|---|---|---|
+| 0.3.0 | 3.4, 3.5, 3.1 | 82, over 86, 86 | 3.2, 3.0 |
+| Half of the cache | 2.9, 2.6, 3.0 | 3.7, 4.0, 4.7 | 2.2, 2.0, 1.9 |
+
+## Small jobs that freeze
+
+Wrong guess: that the cutoff job was slow because it queued behind trees. The smallest job already went first. Three quarters of its
+1.15 CPU seconds generated its two scores, in a scalar loop, twice. It ran on the same 11 of 25 members each time, so those delayed
+the large job. Vectorizing the loop left 0.54 s. That removes a cost of the benchmark's input, and gains nothing for files.
+[exact-freezing.md](exact-freezing.md) has the cost of freezing on many members.
+
+With 20 ms added to each store request, a cutoff job with a stored manifest made 27 serial requests. Four only asked for the size of
+an object that the worker had seen, or read an outcome twice, and are gone.
+
+`SCHED_IDLE` for the large job's threads took a freezing job on three workers from 0.28, 0.29 and 0.27 s to 0.20 and 0.24 s. It was
+not adopted, for the reasons against `nice`.
+
 ## Next bottleneck
 
-A burst is bound by the small jobs' own work, most of it freezing the same columns again. And only time is divided in half, not the
-cache: under `--memory-limit 400MiB`, a flood of freezing jobs made a large job's counting take 21 s instead of 3.7, probably by
-evicting its bins.
+A burst is bound by the small jobs' own work, most of it freezing the same columns again.
