@@ -45,6 +45,17 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
   return file;
 }
 
+InputFile inspect_version(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
+                          const std::filesystem::path& data_directory, TaskRunner& task_runner) {
+  static FileMemo<InputFile> memo;
+  const std::string options_key =
+      fmt::format("{}{}{},{}", csv_options.delimiter.value_or('\n'), encode_csv_syntax(csv_options.syntax).dump(),
+                  csv_options.header_line.value_or(0), csv_options.footer_line_count);
+  return memo.find_or_compute(uri, status, data_directory, options_key, [&](const FileReader& reader) {
+    return inspect_content(reader, csv_options, task_runner);
+  });
+}
+
 // Waiting for a permission would never end, so inspection refuses what a later read reports as unavailable.
 void check_read_permission(const std::string& uri, const std::filesystem::path& data_directory) {
   if (uri.starts_with(kS3Scheme)) return;
@@ -98,15 +109,9 @@ LocalPin get_default_pin(const JobInput& input) {
 InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
                        const std::filesystem::path& data_directory, TaskRunner& task_runner, LocalPin pin) {
   if (uri.starts_with(kSyntheticScheme)) return inspect_synthetic(uri);
-  static FileMemo<InputFile> memo;
-  const std::string options_key =
-      fmt::format("{}{}{},{}", csv_options.delimiter.value_or('\n'), encode_csv_syntax(csv_options.syntax).dump(),
-                  csv_options.header_line.value_or(0), csv_options.footer_line_count);
   try {
     const FileStatus status = fetch_file_status(uri, data_directory);
-    InputFile file = memo.find_or_compute(uri, status, data_directory, options_key, [&](const FileReader& reader) {
-      return inspect_content(reader, csv_options, task_runner);
-    });
+    InputFile file = inspect_version(uri, status, csv_options, data_directory, task_runner);
     if (!is_local_uri(uri)) return file;
     const bool pins_copy = pin == LocalPin::kCopy && try_sync_file(resolve_file_path(uri, data_directory));
     file.version = (pins_copy ? compute_copy_version : compute_content_digest)(uri, status, data_directory);
@@ -115,6 +120,18 @@ InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
   } catch (const Error&) {
     check_read_permission(uri, data_directory);
     throw;
+  }
+}
+
+InputFile inspect_listed_object(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
+                                TaskRunner& task_runner) {
+  // Reading a footer proves the listed ETag and size. CSV would also be valid with a wrong size.
+  if (!uri.ends_with(".parquet") || status.version.empty()) return inspect_file(uri, csv_options, {}, task_runner);
+  try {
+    return inspect_version(uri, status, csv_options, {}, task_runner);
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kRefused) throw;
+    return inspect_file(uri, csv_options, {}, task_runner);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "input/column_values.h"
 #include "input/inventory/input_file.h"
 #include "input/inventory/inventory.h"
+#include "input/io/file_reader.h"
 #include "model/job.h"
 
 namespace exactsplit {
@@ -29,6 +30,10 @@ LocalPin get_default_pin(const JobInput& input);
 InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
                        const std::filesystem::path& data_directory, TaskRunner& task_runner,
                        LocalPin pin = LocalPin::kContent);
+
+// The same without the HEAD request, for a Parquet object that a listing has just described.
+InputFile inspect_listed_object(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
+                                TaskRunner& task_runner);
 
 // Calls inspect_file for each of `uris` in parallel, and returns the results in the same order.
 std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const CsvOptions& csv_options,

@@ -57,8 +57,8 @@ bool may_hold_rows(std::string_view name, uint64_t size_bytes) { return size_byt
 
 class FileLister {
  public:
-  FileLister(fs::path data_directory, uint32_t reader_version)
-      : data_directory_(std::move(data_directory)), reader_version_(reader_version) {}
+  FileLister(fs::path data_directory, uint32_t reader_version, ListedStatuses* statuses)
+      : data_directory_(std::move(data_directory)), reader_version_(reader_version), statuses_(statuses) {}
 
   // Call before add_path. Requests run in parallel, because `paths` may name every file of a table.
   void probe_s3_objects(const std::vector<std::string>& paths) {
@@ -303,6 +303,7 @@ class FileLister {
       if (is_directory_placeholder(object, objects) || !is_selected(pattern, relative_path)) continue;
       used_directories_.insert(uri.substr(0, uri.rfind('/') + 1));
       add_s3_file(uri);
+      if (statuses_ != nullptr) (*statuses_)[uri] = {object.etag, object.size};
       markers_.add_data_file(uri);
       has_content_ = has_content_ || may_hold_rows(uri, object.size);
     }
@@ -310,6 +311,7 @@ class FileLister {
 
   fs::path data_directory_;
   uint32_t reader_version_;
+  ListedStatuses* statuses_;
   bool is_version_1_ = reader_version_ == 1;
   std::unordered_map<std::string, std::string> uris_by_identity_;
   std::vector<fs::path> ancestors_;
@@ -326,8 +328,8 @@ class FileLister {
 }  // namespace
 
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const fs::path& data_directory,
-                                          uint32_t reader_version) {
-  FileLister lister(data_directory, reader_version);
+                                          uint32_t reader_version, ListedStatuses* statuses) {
+  FileLister lister(data_directory, reader_version, statuses);
   try {
     lister.probe_s3_objects(paths);
     for (const std::string& path : paths) lister.add_path(path);

@@ -2,11 +2,16 @@
 
 #include <filesystem>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
+#include "input/io/file_reader.h"
 #include "model/job.h"
 
 namespace exactsplit {
+
+// By URI, what an S3 listing said of its objects.
+using ListedStatuses = std::unordered_map<std::string, FileStatus>;
 
 // Returns the sorted URIs of the files that `paths` (input.paths) reach, without reading them. Directories and S3
 // prefixes are listed recursively, following links and skipping hidden names. A path that has wildcards and does not
@@ -16,6 +21,7 @@ namespace exactsplit {
 //   kUnavailable: an I/O error or an S3 outage.
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
                                           const std::filesystem::path& data_directory,
-                                          uint32_t reader_version = kLatestReaderVersion);
+                                          uint32_t reader_version = kLatestReaderVersion,
+                                          ListedStatuses* statuses = nullptr);
 
 }  // namespace exactsplit

@@ -47,6 +47,21 @@ ObjectChunkCache::~ObjectChunkCache() {
   if (instance == this) instance = nullptr;
 }
 
+Bytes ObjectChunkCache::find_or_fetch(const FileReader& reader, std::string_view name,
+                                      const std::function<Bytes()>& fetch) {
+  const CacheKey key{fmt::format("object-part/{}\n{}\n{}", name, reader.get_version(), reader.get_uri())};
+  if (const std::shared_lock lock(instance_mutex); instance != nullptr) {
+    if (const auto bytes = JobCache(instance->cache_).find_object<const Bytes>(key)) return *bytes;
+  }
+  const auto bytes = std::make_shared<const Bytes>(fetch());
+  if (const std::shared_lock lock(instance_mutex); instance != nullptr) {
+    JobCache cache(instance->cache_);
+    const auto get_bytes = [&] { return SizedObject<const Bytes>{bytes, bytes->capacity()}; };
+    if (cache.can_keep_in_memory(bytes->capacity())) cache.find_or_create_object<const Bytes>(key, get_bytes);
+  }
+  return *bytes;
+}
+
 void ObjectChunkCache::read_range(const FileReader& reader, uint64_t offset, std::span<char> destination,
                                   bool keeps_chunks, const Fetcher& fetch) {
   if (const std::shared_lock lock(instance_mutex); instance != nullptr) {

@@ -27,6 +27,9 @@ class ObjectChunkCache {
   static void read_range(const FileReader& reader, uint64_t offset, std::span<char> destination, bool keeps_chunks,
                          const Fetcher& fetch);
 
+  // Returns the result of `fetch`, which may depend only on the reader's object. It is cached under `name`.
+  static Bytes find_or_fetch(const FileReader& reader, std::string_view name, const std::function<Bytes()>& fetch);
+
  private:
   Cache& cache_;
 };

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "input/io/object_chunk_cache.h"
 #include "input/parquet/thrift_reader.h"
 #include "model/json_field.h"
 
@@ -199,7 +200,10 @@ uint64_t ParquetFooter::estimate_memory_bytes() const {
 
 ParquetFooter read_parquet_footer(const FileReader& reader) {
   try {
-    const Bytes bytes = read_footer_bytes(reader);
+    // The inventory, its column order and the job share one request.
+    const auto read_bytes = [&reader] { return read_footer_bytes(reader); };
+    const Bytes bytes =
+        reader.is_remote() ? ObjectChunkCache::find_or_fetch(reader, "footer", read_bytes) : read_bytes();
     ParquetFooter footer = convert_metadata(parse_metadata(bytes), reader.get_size());
     footer.checksum = compute_checksum(bytes);
     return footer;

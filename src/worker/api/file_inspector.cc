@@ -71,6 +71,7 @@ struct FileInspector::Inspection {
   const nlohmann::json& job_document;
   const CsvOptions& csv_options;
   const std::vector<std::string> uris;
+  const ListedStatuses& statuses;
   std::vector<InputFile> files = std::vector<InputFile>(uris.size());  // An empty `uri` marks a missing result.
   std::atomic<size_t> next_index = 0;
 };
@@ -84,8 +85,10 @@ FileInspector::FileInspector(WorkerDirectory& worker_directory, PeerClient peer_
 
 Inventory FileInspector::build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const {
   const Job job = parse_job(job_document);
-  Inspection inspection{job_document, job.input.csv,
-                        list_input_files(select_paths(job, /*is_local=*/false), {}, job.input.reader_version)};
+  ListedStatuses statuses;
+  Inspection inspection{
+      job_document, job.input.csv,
+      list_input_files(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, &statuses), statuses};
   check_inventory_memory(inspection.uris, memory_limit_);
   std::vector<InputFile> files = inspect_shared_files(inspection, task_runner);
   if (job.input.reader_version >= 3) check_no_duplicates(files, task_runner);
@@ -116,8 +119,12 @@ std::vector<InputFile> FileInspector::inspect_shared_files(Inspection& inspectio
     if (index >= file_count || !inspection.files[index].uri.empty()) return;
     // This loop throws once the job has ended.
     task_runner.run_parallel(1, [&](size_t) {
-      inspection.files[index] =
-          inspect_file(inspection.uris[index], inspection.csv_options, {}, is_remote ? block_runner : task_runner);
+      const std::string& uri = inspection.uris[index];
+      TaskRunner& runner = is_remote ? block_runner : task_runner;
+      const auto status = inspection.statuses.find(uri);
+      inspection.files[index] = status != inspection.statuses.end()
+                                    ? inspect_listed_object(uri, status->second, inspection.csv_options, runner)
+                                    : inspect_file(uri, inspection.csv_options, {}, runner);
     });
   };
   std::packaged_task<void()> own_share([&] {
