@@ -322,6 +322,7 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
   // A smaller destination might not hold an error's body.
   const bool is_in_place = destination.size() >= size_t{16} << 10;
   if (is_in_place) request.SetResponseStreamFactory([destination] { return Aws::New<SpanStream>("", destination); });
+  const BodySizeHint hint(destination.size());
   const auto outcome = implementation_->send_get(request);
   // A server may check the range of a shorter replacement before its ETag.
   if (has_error_status(outcome, HttpResponseCode::NOT_FOUND) ||

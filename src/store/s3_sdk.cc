@@ -3,6 +3,9 @@
 #include <aws/core/Aws.h>
 #include <aws/core/auth/AWSCredentialsProviderChain.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
+#include <aws/core/http/HttpClientFactory.h>
+#include <aws/core/http/curl/CurlHttpClient.h>
+#include <aws/core/http/standard/StandardHttpRequest.h>
 #include <aws/core/internal/AWSHttpResourceClient.h>
 #include <unistd.h>
 
@@ -48,10 +51,45 @@ class LocalCredentialsChain final : public Aws::Auth::AWSCredentialsProviderChai
   }
 };
 
+thread_local size_t expected_body_bytes = 0;
+
+// libcurl receives 16 KiB with each system call by default (journal/read-pipeline.md).
+class BulkHttpClient final : public Aws::Http::CurlHttpClient {
+ public:
+  using CurlHttpClient::CurlHttpClient;
+
+ protected:
+  void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
+    // The buffer is not charged, so it stays a small part of its destination, which is.
+    const size_t size = std::clamp<size_t>(expected_body_bytes / 8, CURL_MAX_WRITE_SIZE, size_t{512} << 10);
+    curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, static_cast<int64_t>(size));
+  }
+};
+
+class BulkHttpClientFactory final : public Aws::Http::HttpClientFactory {
+ public:
+  std::shared_ptr<Aws::Http::HttpClient> CreateHttpClient(
+      const Aws::Client::ClientConfiguration& configuration) const override {
+    return std::make_shared<BulkHttpClient>(configuration);
+  }
+  std::shared_ptr<Aws::Http::HttpRequest> CreateHttpRequest(const Aws::String& uri, Aws::Http::HttpMethod method,
+                                                            const Aws::IOStreamFactory& stream_factory) const override {
+    return CreateHttpRequest(Aws::Http::URI(uri), method, stream_factory);
+  }
+  std::shared_ptr<Aws::Http::HttpRequest> CreateHttpRequest(const Aws::Http::URI& uri, Aws::Http::HttpMethod method,
+                                                            const Aws::IOStreamFactory& stream_factory) const override {
+    const auto request = std::make_shared<Aws::Http::Standard::StandardHttpRequest>(uri, method);
+    request->SetResponseStreamFactory(stream_factory);
+    return request;
+  }
+  void InitStaticState() override { Aws::Http::CurlHttpClient::InitGlobalState(); }
+};
+
 void initialize_sdk() {
   std::signal(SIGPIPE, SIG_IGN);
   Aws::SDKOptions options;
   options.httpOptions.preservePathSeparators = true;  // The keys "a//b" and "a/b" name different objects.
+  options.httpOptions.httpClientFactory_create_fn = [] { return std::make_shared<BulkHttpClientFactory>(); };
   if (allows_instance_credentials()) return Aws::InitAPI(options);
   // Requests use libcurl. Only remote credential providers need the event loop threads and the TLS context.
   options.ioOptions.clientBootstrap_create_fn = [] { return nullptr; };
@@ -83,6 +121,10 @@ std::shared_ptr<Aws::Auth::AWSCredentialsProvider> create_credentials_provider()
 }
 
 }  // namespace
+
+BodySizeHint::BodySizeHint(size_t size_bytes) { expected_body_bytes = size_bytes; }
+
+BodySizeHint::~BodySizeHint() { expected_body_bytes = 0; }
 
 std::string get_configured_endpoint() { return get_first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}); }
 

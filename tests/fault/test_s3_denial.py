@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 from urllib.parse import urlsplit
 
@@ -79,6 +80,9 @@ def test_job_succeeds_after_temporary_rejection(deployment, rejecter, job, near_
     worker = deployment.start_worker()
     if pattern.startswith("GET"):  # The rejection hits a task instead of the inventory.
         job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+    if pattern.startswith("HEAD"):  # The objects of a listing need no HEAD request.
+        names = sorted(os.listdir(near_tie_case.job["input"]["paths"][0]))
+        job = replace_input(job, paths=[f"s3://{BUCKET}/input/{name}" for name in names])
     with rejecter.reject_requests(pattern, status, code):
         job_path = worker.submit_job(job)
         wait_until(lambda: f"HTTP status {status}" in worker.log_path.read_text())

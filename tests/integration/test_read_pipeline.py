@@ -130,7 +130,7 @@ def test_throttled_job_repeats_no_read_and_keeps_its_store(tmp_path, environment
     assert report["epochs"] == 1
     assert 0 < rejected_count < len(requests) / 2
     assert len(requests) - rejected_count <= 1.1 * len(unthrottled_requests)
-    assert sum(method == "HEAD" and status == 200 for method, _, status, _ in requests) == 30
+    assert sum(method == "HEAD" and status == 200 for method, _, status, _ in requests) == 0
 
 
 def test_cold_file_gives_the_policy_of_the_cached_file(job_path):
