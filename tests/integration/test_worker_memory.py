@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import resource
 import socket
@@ -300,3 +301,12 @@ def test_stalled_connections_do_not_block_api(deployment):
             open_stalled_connection(deployment, worker, content)
         assert worker.request_document("/healthz") == {"status": "ok"}
         assert worker.request_document("/v1/jobs") == {"jobs": []}
+
+
+def test_750_000_shards_stay_within_limit(deployment):
+    job = deployment.generate_job("--job-only", row_count=2 * 10**11, feature_count=2)
+    with start_checked_worker(deployment, 256) as worker:
+        worker.submit_job(job)
+        stat_path = Path(f"/proc/{worker.process.pid}/stat")
+        # The classes of the first shards fill the cache in less CPU time.
+        wait_until(lambda: int(stat_path.read_text().split()[13]) > 6 * os.sysconf("SC_CLK_TCK"))
