@@ -109,10 +109,14 @@ class ShardFingerprints::RowSums {
   [[nodiscard]] std::vector<const ManifestColumn*> list_incorrect_columns(std::vector<const ManifestColumn*> columns) {
     const std::scoped_lock lock(addition_mutex_);
     accepts_imports_ = false;
-    std::erase_if(columns, [&](const ManifestColumn* column) {
-      return std::ranges::all_of(segments_, [&](auto& segment) { return segment.second[column->name] == 1; });
-    });
+    std::erase_if(columns, [&](const ManifestColumn* column) { return has_column(*column); });
     return columns;
+  }
+
+  // Returns whether the multiplicity of `column` is 1 in all rows.
+  [[nodiscard]] bool has_column(const ManifestColumn& column) {
+    const std::scoped_lock lock(batch_mutex_);
+    return std::ranges::all_of(segments_, [&](auto& segment) { return segment.second[column.name] == 1; });
   }
 
   // Makes the multiplicity of `column` 1. The sums are linear in the key, so a negative factor subtracts the column.
@@ -256,10 +260,12 @@ class ShardFingerprints::RowSums {
   bool accepts_imports_ = true;
 };
 
-ShardFingerprints::ShardFingerprints(const BinSource& source, std::vector<const ManifestColumn*> columns)
+ShardFingerprints::ShardFingerprints(const BinSource& source, std::vector<const ManifestColumn*> columns,
+                                     ColumnSpan early_columns)
     : source_(source),
       context_(source.get_context()),
       columns_(std::move(columns)),
+      early_columns_(early_columns.begin(), early_columns.end()),
       digest_(compute_input_digest(source, columns_)) {}
 
 ShardFingerprints::~ShardFingerprints() {
@@ -295,8 +301,31 @@ void ShardFingerprints::import_row_sums(RowRange shard, ByteView encoded) const 
   find_or_create_row_sums(shard)->add_encoded_sums(encoded);
 }
 
+bool ShardFingerprints::needs_row_sums(RowRange shard) const {
+  return columns_.size() > kMaxRereadColumnCount && !context_.cache->contains_entry(get_fingerprint_key(shard));
+}
+
+bool ShardFingerprints::add_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const {
+  if (!needs_row_sums(shard)) return false;
+  const std::shared_ptr<RowSums> row_sums = find_or_create_row_sums(shard);
+  const auto lock = row_sums->begin_addition();
+  if (row_sums->has_column(column)) return false;
+  row_sums->add_column(column, source_.get_column(shard, column, reuse));
+  return true;
+}
+
+bool ShardFingerprints::add_early_column(RowRange shard) const {
+  if (early_columns_.empty() || !needs_row_sums(shard)) return false;
+  const std::shared_ptr<RowSums> row_sums = find_or_create_row_sums(shard);
+  const auto column =
+      std::ranges::find_if(early_columns_, [&](const ManifestColumn* other) { return !row_sums->has_column(*other); });
+  // Row sums that the cache cannot keep would never be complete.
+  return column != early_columns_.end() && context_.cache->contains_entry(source_.get_state_key(kRowSumsType, shard)) &&
+         add_column(shard, **column, Reuse::kUnlikely);
+}
+
 ColumnObserver ShardFingerprints::create_observer(RowRange shard) const {
-  if (columns_.size() <= kMaxRereadColumnCount || context_.cache->contains_entry(get_fingerprint_key(shard))) return {};
+  if (!needs_row_sums(shard)) return {};
   struct Addition {
     std::shared_ptr<RowSums> row_sums;
     std::shared_lock<std::shared_mutex> lock;

@@ -15,14 +15,21 @@ namespace exactsplit {
 // on other workers, and entries are evicted. Methods throw as Dataset's reads do. Thread-safe.
 class ShardFingerprints {
  public:
-  // `source` and the job's `columns` must outlive this object.
-  ShardFingerprints(const BinSource& source, std::vector<const ManifestColumn*> columns);
+  // `source` and the job's `columns` must outlive this object. Some of them may be `early_columns`.
+  ShardFingerprints(const BinSource& source, std::vector<const ManifestColumn*> columns, ColumnSpan early_columns = {});
   ShardFingerprints(const ShardFingerprints&) = delete;
   ShardFingerprints& operator=(const ShardFingerprints&) = delete;
   ~ShardFingerprints();
 
   // Returns an observer that adds columns to the row sums of `shard`, or an empty one if that would save no time.
   [[nodiscard]] ColumnObserver create_observer(RowRange shard) const;
+
+  // Reads `column` and adds it to the row sums of `shard`, unless it is in them once already. Returns whether it did.
+  bool add_column(RowRange shard, const ManifestColumn& column, Reuse reuse) const;
+  // Adds one of the early columns, which a member reads for its own rows ahead of the pass. Returns false if none is
+  // left.
+  [[nodiscard]] bool add_early_column(RowRange shard) const;
+  [[nodiscard]] size_t get_early_column_count() const { return early_columns_.size(); }
 
   // Removes and returns the row sums of `shard`, or nothing if there are none. They have 8 bytes for each row.
   [[nodiscard]] Bytes export_row_sums(RowRange shard) const;
@@ -35,6 +42,7 @@ class ShardFingerprints {
  private:
   class RowSums;
 
+  [[nodiscard]] bool needs_row_sums(RowRange shard) const;
   [[nodiscard]] CacheKey get_fingerprint_key(RowRange shard) const;
   [[nodiscard]] SizedObject<RowSums> create_row_sums(RowRange shard) const;
   [[nodiscard]] std::shared_ptr<RowSums> find_or_create_row_sums(RowRange shard) const;
@@ -42,6 +50,7 @@ class ShardFingerprints {
   const BinSource& source_;
   const JobContext& context_;
   std::vector<const ManifestColumn*> columns_;
+  std::vector<const ManifestColumn*> early_columns_;
   std::string digest_;                             // Of everything but the shard that determines a fingerprint.
   mutable std::atomic<size_t> created_count_ = 0;  // Of row sums.
 };

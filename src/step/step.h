@@ -81,7 +81,8 @@ struct JobOutput {
 
 // The sequence of steps of one job. Every member runs its own copy, whose state is a pure function of the JobContext
 // and the decisions so far. A worker that joins late calls create_step and apply_decision without running any tile.
-// No method is called concurrently with another, or with a task of one of the program's steps.
+// Except for run_idle_task, no method is called concurrently with another, or with a task of one of the program's
+// steps.
 class JobProgram {
  public:
   virtual ~JobProgram() = default;
@@ -91,6 +92,10 @@ class JobProgram {
 
   // Applies the decision of the last created step, which is already destroyed. May throw kRefused.
   virtual void apply_decision(const ResultEntries& decision) = 0;
+
+  // Does a few milliseconds of a later step's work for one of this member's shards, and returns false if there is none.
+  // Idle threads call it like a task of the current step. Omitting it, or an exception, changes no result.
+  virtual bool run_idle_task(RowRange /*shard*/) const { return false; }
 
   // Stores the objects that the outcome cites, such as a frozen manifest, and returns the output. Called after the last
   // step, usually on one member, and again after kUnavailable.

@@ -28,18 +28,26 @@ HistogramStep::HistogramStep(HistogramStepInput input)
     : context_(input.source.get_context()),
       input_(std::move(input)),
       max_bin_count_(find_max_bin_count(input_.columns)),
-      tiles_(plan_tiles(create_tile_plan_input(input_.source, input_.create_observer != nullptr), input_.columns,
+      tiles_(plan_tiles(create_tile_plan_input(input_.source, input_.fingerprints != nullptr), input_.columns,
                         input_.node_sets)),
       layout_(create_layout()),
       counter_(input_.source) {}
 
-StepLayout HistogramStep::create_layout() const {
+StepLayout HistogramStep::create_layout() {
   StepLayout layout{input_.phase, std::vector<TileLayout>(tiles_.size()), input_.progress.begin, input_.progress.end};
-  std::ranges::transform(tiles_, layout.tiles.begin(), &HistogramTile::layout);
   const bool is_pass = input_.phase.starts_with("level");
   choose_team_size(
-      create_team_input(input_.source, *input_.tree, input_.reuse, is_pass, input_.create_observer != nullptr),
+      create_team_input(input_.source, *input_.tree, input_.reuse, is_pass, input_.fingerprints != nullptr),
       input_.columns, input_.node_sets, layout);
+  if (input_.fingerprints != nullptr && layout.team_size > 1) {
+    // A teammate must not add an early column again, so their tiles are stateless even if fewer would do.
+    const size_t first_index = input_.columns.size() - input_.fingerprints->get_early_column_count();
+    const auto early_tiles = std::ranges::stable_partition(
+        tiles_, [=](const HistogramTile& tile) { return tile.columns.end <= first_index; });
+    layout.stateless_tiles = {tiles_.size() - std::max(layout.stateless_tiles.size(), early_tiles.size()),
+                              tiles_.size()};
+  }
+  std::ranges::transform(tiles_, layout.tiles.begin(), &HistogramTile::layout);
   return layout;
 }
 
@@ -51,12 +59,14 @@ std::unique_ptr<PartialBuilder> HistogramStep::create_builder(const TileTask& ta
   const ColumnSpan columns = get_columns(task);
   // The tiles in between are already running on other threads.
   const auto next_tile_index = static_cast<uint32_t>(task.tile_index + context_.task_runner->get_thread_count());
-  const bool is_stateless = RangeSet(layout_.stateless_tiles).contains(task.tile_index);
+  ObserverFactory create_observer;
+  if (input_.fingerprints != nullptr && !RangeSet(layout_.stateless_tiles).contains(task.tile_index))
+    create_observer = std::bind_front(&ShardFingerprints::create_observer, input_.fingerprints);
   return counter_.create_builder(columns,
                                  next_tile_index < tiles_.size() ? get_columns({next_tile_index}) : ColumnSpan(),
                                  {input_.tree, list_counted_nodes(task), max_bin_count_,
                                   columns.size() < input_.columns.size(), input_.reuse, layout_.team_size},
-                                 is_stateless ? ObserverFactory() : input_.create_observer);
+                                 std::move(create_observer));
 }
 
 ColumnReads HistogramStep::list_reads(uint32_t tile_index, RowRange shard) const {
@@ -64,10 +74,9 @@ ColumnReads HistogramStep::list_reads(uint32_t tile_index, RowRange shard) const
 }
 
 void HistogramStep::rebuild_shard_state(uint32_t tile_index, RowRange shard) {
-  const ColumnObserver observe = input_.create_observer ? input_.create_observer(shard) : ColumnObserver();
-  if (!observe) return;
+  if (input_.fingerprints == nullptr) return;
   for (const ManifestColumn* column : get_columns({tile_index}))
-    observe(*column, input_.source.get_column(shard, *column, input_.reuse));
+    input_.fingerprints->add_column(shard, *column, input_.reuse);
 }
 
 Bytes HistogramStep::merge_partials(const TileTask& task, std::span<const ByteView> partials) {

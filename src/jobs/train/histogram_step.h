@@ -9,6 +9,7 @@
 #include "encoding/histogram_view.h"
 #include "jobs/train/tile_plan.h"
 #include "shard/node_counter.h"
+#include "shard/shard_fingerprints.h"
 #include "step/summary_step.h"
 
 namespace exactsplit {
@@ -36,7 +37,7 @@ struct HistogramStepInput {
   std::vector<NodeSetSize> node_sets;          // At least one.
   std::string phase;
   ProgressRange progress;
-  ObserverFactory create_observer;  // May be empty.
+  const ShardFingerprints* fingerprints = nullptr;  // If set, its early columns are the last of `columns`.
   Reuse reuse = Reuse::kExpected;
 };
 
@@ -63,7 +64,8 @@ class HistogramStep : public Step {
   [[nodiscard]] Buffer allocate_histogram(const TileTask& task) const;
 
  private:
-  [[nodiscard]] StepLayout create_layout() const;
+  // May reorder tiles_.
+  [[nodiscard]] StepLayout create_layout();
 
   const JobContext& context_;
   HistogramStepInput input_;

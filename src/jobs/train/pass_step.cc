@@ -178,7 +178,7 @@ class PassStep final : public HistogramStep {
                        list_sizes(input),
                        options.phase,
                        options.progress,
-                       options.create_observer,
+                       options.fingerprints,
                        predict_reuse(input, options)}),
         input_(std::move(input)),
         options_(std::move(options)),

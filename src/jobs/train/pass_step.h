@@ -66,7 +66,7 @@ struct PassOptions {
   uint32_t ranked_depth = 0;        // The decision has the gain of every feature in the nodes above this depth.
   uint32_t runner_up_count = 0;     // A split entry has this many further features, and then no minimum gain.
   bool expects_refutation = false;  // Of a guessed split, after which another pass reads the rows.
-  ObserverFactory create_observer;
+  const ShardFingerprints* fingerprints = nullptr;
 };
 
 enum class PassEntryKind : uint32_t {

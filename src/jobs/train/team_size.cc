@@ -22,8 +22,8 @@ constexpr double kNetworkByteTime = 16;    // To send and receive one byte.
 constexpr double kTableByteTime = 14;      // To encode, send and merge one byte of estimate_encoded_size.
 constexpr uint32_t kClassColumnCount = 2;  // The treatment and the label.
 
-// Elapsed nanoseconds for a byte of row sums, while all members send theirs.
-constexpr double kExchangeByteDelay = 24;
+// Elapsed nanoseconds for a byte of row sums beyond its CPU time, while all members send theirs.
+constexpr double kExchangeByteDelay = 16;
 // The columns of stateless tiles are read twice.
 constexpr double kMaxStatelessShare = 0.25;
 
@@ -121,6 +121,16 @@ void choose_team_size(const TeamInput& input, ColumnSpan columns, std::span<cons
   const auto stateless_count = static_cast<uint64_t>(std::min(kMaxStatelessShare, exchange_time / step_time) *
                                                      static_cast<double>(layout.tiles.size()));
   layout.stateless_tiles = {layout.tiles.size() - stateless_count, layout.tiles.size()};
+}
+
+ColumnSpan predict_stateless_columns(const BinSource& source, const Tree& roots, ColumnSpan features, uint32_t depth) {
+  TeamInput input = create_team_input(source, roots, Reuse::kUnlikely, /*is_pass=*/true, /*has_row_sums=*/true);
+  const NodeSetSize leaves{roots.size() << depth, input.input_row_count};
+  input.routing_column_count = depth;
+  StepLayout layout{.tiles = std::vector<TileLayout>(features.size())};
+  choose_team_size(input, features, {&leaves, 1}, layout);
+  // A guess with more split columns has smaller teams.
+  return features.last(layout.stateless_tiles.size() / 2);
 }
 
 }  // namespace exactsplit

@@ -28,6 +28,9 @@ TeamInput create_team_input(const BinSource& source, const Tree& tree, Reuse reu
 void choose_team_size(const TeamInput& input, ColumnSpan columns, std::span<const NodeSetSize> node_sets,
                       StepLayout& layout);
 
+// Returns the last `features`, whose tiles will probably be stateless in a first pass guessed down to `depth`.
+ColumnSpan predict_stateless_columns(const BinSource& source, const Tree& roots, ColumnSpan features, uint32_t depth);
+
 // Returns the job's parameter `team_size`, which serves tests and comparisons. Throws kRefused if it is invalid.
 std::optional<uint32_t> parse_team_size(const nlohmann::json& parameters);
 

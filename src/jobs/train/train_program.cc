@@ -58,6 +58,11 @@ class TrainProgram final : public StagedProgram {
     }
   }
 
+  // The first pass adds the remaining early columns itself.
+  bool run_idle_task(RowRange shard) const override {
+    return fingerprints_ && tree_->get_statistics().pass_count == 0 && fingerprints_->add_early_column(shard);
+  }
+
   JobOutput build_output() override {
     const Job& job = *context_.job;
     JobOutput output = freezing_.build_output();
@@ -99,17 +104,17 @@ class TrainProgram final : public StagedProgram {
   std::unique_ptr<Step> create_tree_step() {
     const Manifest& manifest = freezing_.get_manifest();
     if (!tree_) {
-      fingerprints_.emplace(source_, manifest.select_columns(context_.job->columns));
       tree_.emplace(source_, manifest, strata_, *fixed_tree_, parse_speculation(context_.parameters),
                     ProgressRange{get_manifest_progress(context_), kTreeEndProgress});
+      fingerprints_.emplace(source_, manifest.select_columns(context_.job->columns),
+                            tree_->list_early_columns(source_));
     }
     reserve_tree_memory(context_, manifest, tree_->get_guess()->size());
     if (std::unique_ptr<Step> step = tree_->create_preparation_step()) return step;
-    if (!fingerprints_) return tree_->create_pass({});
+    if (!fingerprints_) return tree_->create_pass(nullptr);
     // The fingerprint shares the first pass's reads. It ends in the same step, after which rows may move to another
     // worker without their row sums.
-    std::unique_ptr<Step> pass =
-        tree_->create_pass([this](RowRange shard) { return fingerprints_->create_observer(shard); });
+    std::unique_ptr<Step> pass = tree_->create_pass(&*fingerprints_);
     return pass ? append_summary_tile(std::move(pass), create_fingerprint_summary()) : nullptr;
   }
 

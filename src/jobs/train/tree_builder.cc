@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "input/dataset.h"
+#include "jobs/train/team_size.h"
 #include "model/job.h"
 #include "scoring/randomization/confounding.h"
 
@@ -39,6 +40,11 @@ TreeBuilder::TreeBuilder(const BinSource& source, const Manifest& manifest, Stra
       randomization_check_(source, manifest, strata),
       remaining_progress_(progress) {}
 
+ColumnSpan TreeBuilder::list_early_columns(const BinSource& source) const {
+  const uint32_t depth = guesser_.predict_depth();
+  return depth == 0 ? ColumnSpan() : predict_stateless_columns(source, *get_tree(), features_, depth);
+}
+
 ProgressRange TreeBuilder::advance_progress(double share) {
   const double end = std::lerp(remaining_progress_.begin, remaining_progress_.end, share);
   return {std::exchange(remaining_progress_.begin, end), end};
@@ -65,7 +71,7 @@ std::unique_ptr<Step> TreeBuilder::create_preparation_step() {
   return step;
 }
 
-std::unique_ptr<Step> TreeBuilder::create_pass(ObserverFactory create_observer) {
+std::unique_ptr<Step> TreeBuilder::create_pass(const ShardFingerprints* fingerprints) {
   if (grower_.get_frontier().empty()) return nullptr;
   step_kind_ = StepKind::kPass;
   const uint32_t depth = grower_.get_complete_depth();
@@ -79,7 +85,7 @@ std::unique_ptr<Step> TreeBuilder::create_pass(ObserverFactory create_observer) 
        .ranked_depth = guesser_.get_ranked_depth(),
        .runner_up_count = job_.settings.tree->runner_up_count,
        .expects_refutation = has_guess && guesser_.is_guess_doubtful(),
-       .create_observer = std::move(create_observer)});
+       .fingerprints = fingerprints});
   if (statistics_.pass_count++ > 0) statistics_.recounted_row_count += grower_.get_counted_row_count();
   return step;
 }

@@ -143,6 +143,24 @@ PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionL
   return {step_->get_layout(), std::bind_front(&Step::merge_entry, step_.get())};
 }
 
+void StepExecutor::submit_idle_task(const std::shared_ptr<const std::vector<RowRange>>& shards, size_t first_index,
+                                    uint64_t generation) {
+  const auto task = [self = shared_from_this(), shards, first_index, generation] {
+    const std::shared_lock lock(self->step_mutex_, std::try_to_lock);
+    if (!lock || generation != self->generation_) return;
+    try {
+      for (size_t index = first_index; index < shards->size();
+           index += self->resources_.memory_budget.get_thread_count()) {
+        const ReadingScope scope(self->loader_->get_job_id(), (*shards)[index]);
+        if (self->program_->run_idle_task((*shards)[index])) return self->submit_idle_task(shards, index, generation);
+      }
+    } catch (const std::exception& exception) {
+      log_debug(self->loader_->get_job_id(), "an idle task failed, which a later task repeats: {}", exception.what());
+    }
+  };
+  loader_->get_task_queue().submit_task(UINT64_MAX, task);
+}
+
 void StepExecutor::start_action(AnnounceTiles action) {
   announcement_ = std::make_shared<const AnnounceTiles>(std::move(action));
   next_planned_task_index_ = 0;
@@ -153,6 +171,11 @@ void StepExecutor::start_action(AnnounceTiles action) {
   };
   replace_read_plan(
       std::make_shared<ReadPlan>(*context_->dataset, announcement_->tile_indices.size() * shard_count, list_reads));
+  if (epoch_.plan->get_member_count() == 1) return;
+  const auto own_shards = std::make_shared<const std::vector<RowRange>>(epoch_.shards);
+  for (size_t index = 0; index < std::min<size_t>(own_shards->size(), resources_.memory_budget.get_thread_count());
+       ++index)
+    submit_idle_task(own_shards, index, generation_);
 }
 
 // The previous plan is destroyed after the lock is released.

@@ -105,6 +105,22 @@ TEST(ShardFingerprintsTest, CountsEachColumnOnceWhenRowsMoveBetweenShardsWithOth
   }
 }
 
+TEST(ShardFingerprintsTest, ReadsEachEarlyColumnOnceAndCorrectsThoseThatATeammateAddsToo) {
+  const RowRange shard{100, 30'000};
+  FingerprintWorker worker;
+  worker.fingerprints.emplace(worker.bin_source, worker.column_pointers, std::span(worker.column_pointers).last(6));
+  EXPECT_TRUE(worker.fingerprints->add_column(shard, worker.columns.back(), Reuse::kUnlikely));
+  size_t added_count = 0;
+  while (worker.fingerprints->add_early_column(shard)) ++added_count;
+  EXPECT_EQ(added_count, 5);
+  EXPECT_FALSE(worker.fingerprints->add_column(shard, worker.columns[20], Reuse::kUnlikely));
+
+  const FingerprintWorker teammate;
+  teammate.add_first_columns(shard, 22);
+  worker.fingerprints->import_row_sums(shard, teammate.fingerprints->export_row_sums(shard));
+  EXPECT_EQ(worker.compute_fingerprint(shard), FingerprintWorker().compute_fingerprint(shard));
+}
+
 TEST(ShardFingerprintsTest, ObservesNoColumnOfShardWithCachedFingerprint) {
   const FingerprintWorker worker;
   std::ignore = worker.compute_fingerprint({0, 9'000});
