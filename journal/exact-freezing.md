@@ -203,7 +203,7 @@ handles 4,096 targets in each of three rounds, however few rows it has.
 | 8 instead of 16 parts in Subdivide | Not built. We estimate that List would send what Subdivide saves | |
 
 Packed arrays (`integer_encoding`) were not merged with the segments' vertical packing. That rounds each array up to 64 bytes, and a
-List partial has 128 arrays of about 50 elements. `ValueGrid` and `BinLookupTable` already share their key conversion and cell
+List partial has 128 arrays of about 50 elements. `ValueGrid` and `BinLookupTable` share their key arithmetic (`float_key.h`) and cell
 lookup. What differs is the fit: equal mass from a sample, against separating known edges.
 
 ## Remaining costs

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "binning/cell_grid.h"
+#include "binning/float_key.h"
 
 namespace exactsplit {
 namespace {
@@ -18,13 +19,6 @@ constexpr int kKeyBits = 32;
 // Maps a path in the pivot tree to its interval, and back.
 constexpr std::array<int32_t, kIntervalCount> kReversedBits = {0, 8, 4, 12, 2, 10, 6, 14, 1, 9, 5, 13, 3, 11, 7, 15};
 
-int32_t compute_threshold(double edge) {
-  const auto nearest = static_cast<float>(edge);
-  const auto bits = std::bit_cast<int32_t>(nearest);
-  const int32_t magnitude = bits & std::numeric_limits<int32_t>::max();
-  return (bits < 0 ? -magnitude : magnitude) - (nearest > edge ? 1 : 0);
-}
-
 // Moves the nonzero thresholds toward zero by the returned distance.
 int32_t remove_zero_gap(std::span<int32_t> thresholds) {
   constexpr int32_t kRemainingGap = 1 << 20;  // Zero is often frequent, so it keeps a cell of its own.
@@ -33,7 +27,7 @@ int32_t remove_zero_gap(std::span<int32_t> thresholds) {
     min_magnitude = std::min(min_magnitude, threshold == 0 ? std::numeric_limits<int32_t>::max() : std::abs(threshold));
   }
   const int32_t gap = std::max(min_magnitude - kRemainingGap, 0);
-  for (int32_t& threshold : thresholds) threshold -= std::min(std::max(threshold, -gap), gap);
+  for (int32_t& threshold : thresholds) threshold = subtract_zero_gap(threshold, gap);
   return gap;
 }
 
@@ -87,8 +81,7 @@ uint32_t append_cells(const CellGrid grid, BinLookupTable& table, std::vector<Ce
     cells[cell] = ((bin + 1) << bin_shift) - 1 - grid.thresholds[begin];
     if (end - begin > 1) table.max_equal_threshold_count = std::max(table.max_equal_threshold_count, end - begin);
   }
-  constexpr uint32_t kCellIndexLimit = uint32_t{1} << BinLookupTable::kCellIndexBits;
-  return grid.shift * kCellIndexLimit + (first_cell - (grid.first_key >> grid.shift)) % kCellIndexLimit;
+  return pack_cell_parameter(grid.shift, first_cell - (grid.first_key >> grid.shift));
 }
 
 // Appends the cells of the intervals' `grids` and of all subgrids.
@@ -128,7 +121,7 @@ void build_cells(std::span<int32_t> thresholds, BinLookupTable& table) {
 
 BinLookupTable build_bin_lookup_table(std::span<const double> edges) {
   std::vector<int32_t> thresholds(edges.size());
-  std::ranges::transform(edges, thresholds.begin(), compute_threshold);
+  std::ranges::transform(edges, thresholds.begin(), round_down_to_float_key);
   BinLookupTable table{edges};
   if (thresholds.size() < 2 * kIntervalCount && std::ranges::adjacent_find(thresholds) == thresholds.end()) {
     build_complete_tree(thresholds, table);

@@ -11,9 +11,8 @@ namespace exactsplit {
 
 // The lookup structure of NumericBinner (journal/binning.md).
 //
-// The key of a float32 is its magnitude bits, negated if its sign is set, so keys sort as values do. The threshold of
-// an edge is the key of the greatest float32 that does not exceed it. A float32's bin is the number of thresholds below
-// its key. The keys are cut into 16 intervals, and each interval into cells of one power-of-two width:
+// The threshold of an edge is its round_down_to_float_key. A float32's bin is the number of thresholds below its key.
+// The keys are cut into 16 intervals, and each interval into cells of one power-of-two width:
 //
 //   key       = clamp(sign(key) * max(|key| - zero_gap, 1), min_key, max_key)
 //   path      = (key >> interval_shift) mod 16, or for intervals of unequal width the path of key in pivot_tree
@@ -26,7 +25,6 @@ namespace exactsplit {
 // it yields the subgrid's index, plus the missing bin, plus 1.
 struct BinLookupTable {
   static constexpr size_t kIntervalCount = 16;
-  static constexpr int kCellIndexBits = 27;
 
   std::span<const double> edges;
   // A binary search tree. Bit i of a path is set if the key exceeds pivot_tree[2^i + the lower bits of the path].

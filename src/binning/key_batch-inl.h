@@ -15,7 +15,9 @@
 #include <cstddef>
 #include <cstdint>
 
-// Converts batches of values to the keys of bin_lookup_table.h.
+#include "binning/float_key.h"
+
+// Converts batches of values to the keys of float_key.h.
 HWY_BEFORE_NAMESPACE();
 namespace exactsplit::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
@@ -36,12 +38,11 @@ HWY_INLINE KeyVector compute_keys(KeyVector bits) {
   return hn::IfNegativeThenNegOrUndefIfZero(bits, get_magnitudes(bits));
 }
 
-// Returns (key >> shift) + offset, modulo 2^kOffsetBits. Each of `parameters` has the shift above the offset's bits.
-template <int kOffsetBits>
+// `parameters` are results of pack_cell_parameter.
 HWY_INLINE KeyVector find_cells(KeyVector keys, KeyVector parameters) {
-  const auto shifts = hn::ShiftRight<kOffsetBits>(hn::BitCast(hn::RebindToUnsigned<KeyTag>(), parameters));
+  const auto shifts = hn::ShiftRight<kCellIndexBits>(hn::BitCast(hn::RebindToUnsigned<KeyTag>(), parameters));
   return hn::And(hn::Add(hn::Shr(keys, hn::BitCast(kKeyTag, shifts)), parameters),
-                 hn::Set(kKeyTag, (1 << kOffsetBits) - 1));
+                 hn::Set(kKeyTag, (1 << kCellIndexBits) - 1));
 }
 
 // A batch of float32 values.

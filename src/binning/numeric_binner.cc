@@ -94,8 +94,7 @@ HWY_INLINE void locate_cells(const BinLookupTable& table, const Keys& inputs, si
     HWY_UNROLL(8)
     for (size_t vector = 0; vector < kGroupSize; ++vector) {
       const size_t index = first + vector * kLaneCount;
-      const KeyVector cells =
-          find_cells<BinLookupTable::kCellIndexBits>(keys[vector], get_parameters(table, paths[vector]));
+      const KeyVector cells = find_cells(keys[vector], get_parameters(table, paths[vector]));
       hn::Store(keys[vector], kKeyTag, &batch.keys[index]);
       hn::Store(hn::IfThenElseZero(has_value[vector], cells), kKeyTag, &batch.cells[index]);
     }
@@ -138,8 +137,7 @@ class SubgridSearch {
       const KeyVector keys = hn::Clamp(hn::Load(kKeyTag, &batch_.keys[index]), load_field(table_.subgrid_min_keys),
                                        load_field(table_.subgrid_max_keys));
       hn::Store(keys, kKeyTag, &batch_.keys[index]);
-      hn::Store(find_cells<BinLookupTable::kCellIndexBits>(keys, load_field(table_.subgrid_parameters)), kKeyTag,
-                &batch_.cells[index]);
+      hn::Store(find_cells(keys, load_field(table_.subgrid_parameters)), kKeyTag, &batch_.cells[index]);
     }
     HWY_ALIGN std::array<int32_t, kBatchSize> results;
     for (size_t index = 0; index < count; index += kLaneCount) {

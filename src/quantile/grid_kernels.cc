@@ -31,12 +31,8 @@ struct LocatedValues {
 
 // Has each segment's shift above its offset, so that one lookup finds both.
 struct PackedGrid : ValueGrid {
-  static constexpr int kOffsetBits = 27;
-  static constexpr int32_t kOffsetMask = (1 << kOffsetBits) - 1;
-
   explicit PackedGrid(const ValueGrid& grid) : ValueGrid(grid) {
-    std::ranges::transform(cell_shifts, cell_offsets, parameters.begin(),
-                           [](int32_t shift, int32_t offset) { return shift << kOffsetBits | (offset & kOffsetMask); });
+    std::ranges::transform(cell_shifts, cell_offsets, parameters.begin(), pack_cell_parameter);
   }
 
   std::array<int32_t, kSegmentCount> parameters{};
@@ -52,8 +48,7 @@ HWY_INLINE LocatedValues locate_values(const PackedGrid& grid, const Keys& input
                                    hn::Set(kKeyTag, grid.max_key));
   const KeyVector segments =
       hn::And(hn::Shr(keys, hn::Set(kKeyTag, grid.segment_shift)), hn::Set(kKeyTag, kSegmentCount - 1));
-  const KeyVector cells =
-      find_cells<PackedGrid::kOffsetBits>(keys, look_up_lanes<kSegmentCount>(grid.parameters.data(), segments));
+  const KeyVector cells = find_cells(keys, look_up_lanes<kSegmentCount>(grid.parameters.data(), segments));
 
   const auto values = hn::BitCast(kFloatTag, bits);
   const auto frequent_value = hn::Set(kFloatTag, grid.frequent_value);

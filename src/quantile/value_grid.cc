@@ -6,6 +6,8 @@
 #include <limits>
 #include <vector>
 
+#include "binning/float_key.h"
+
 namespace exactsplit {
 namespace {
 
@@ -17,16 +19,6 @@ struct SampleKey {
   int32_t key;
   uint32_t count;
 };
-
-int32_t round_down_to_float_key(double value) {
-  const auto nearest = static_cast<float>(value);
-  const auto magnitude = std::bit_cast<int32_t>(std::abs(nearest));
-  return (nearest < 0 ? -magnitude : magnitude) - (nearest > value ? 1 : 0);
-}
-
-int32_t remove_zero_gap(const ValueGrid& grid, int32_t key) {
-  return key - std::clamp(key, -grid.zero_gap, grid.zero_gap);
-}
 
 size_t get_segment(const ValueGrid& grid, int64_t key) { return (key >> grid.segment_shift) & (kSegmentCount - 1); }
 
@@ -62,8 +54,8 @@ void number_cells(ValueGrid& grid) {
       throw_internal("cannot build value grid: it has more than {} cells", ValueGrid::kMaxCellCount);
     }
   }
-  const int64_t key =
-      std::clamp(remove_zero_gap(grid, round_down_to_float_key(grid.frequent_value)), grid.min_key, grid.max_key);
+  const int64_t key = std::clamp(subtract_zero_gap(round_down_to_float_key(grid.frequent_value), grid.zero_gap),
+                                 grid.min_key, grid.max_key);
   const size_t segment = get_segment(grid, key);
   grid.frequent_cell = (key >> grid.cell_shifts[segment]) + grid.cell_offsets[segment] + 1;
 }
@@ -103,8 +95,8 @@ void fit_segments(std::span<const SampleKey> keys, ValueGrid& grid) {
   }
   const int32_t margin = (max_magnitude - min_magnitude) / 8 + 1;
   grid.zero_gap = std::max(min_magnitude - margin, 0) & -static_cast<int32_t>(std::bit_floor<uint32_t>(margin));
-  int64_t first = remove_zero_gap(grid, keys.front().key);
-  int64_t last = remove_zero_gap(grid, keys.back().key);
+  int64_t first = subtract_zero_gap(keys.front().key, grid.zero_gap);
+  int64_t last = subtract_zero_gap(keys.back().key, grid.zero_gap);
   for (; last - first >= kMaxSampleSegmentCount && grid.segment_shift < kMaxSegmentShift; ++grid.segment_shift) {
     first >>= 1;
     last >>= 1;
@@ -117,7 +109,7 @@ void distribute_cells(std::span<const SampleKey> keys, size_t cell_count, ValueG
   std::array<double, kSegmentCount> cell_masses{};
   cell_masses.fill(2);
   for (const SampleKey& sample : keys)
-    cell_masses[get_segment(grid, remove_zero_gap(grid, sample.key))] += sample.count;
+    cell_masses[get_segment(grid, subtract_zero_gap(sample.key, grid.zero_gap))] += sample.count;
   grid.cell_shifts.fill(grid.segment_shift);
   for (size_t used_count = kSegmentCount;;) {
     const size_t segment = std::ranges::max_element(cell_masses) - cell_masses.begin();
