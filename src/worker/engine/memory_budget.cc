@@ -104,14 +104,18 @@ bool MemoryBudget::is_small_beside_admitted_jobs(const wire::JobSummary& job) {
 
 std::shared_ptr<void> MemoryBudget::try_register_job(const wire::JobSummary& job, uint64_t small_job_bytes,
                                                      bool is_forced, bool is_small_pool_only) {
-  const uint64_t max_bytes =
-      division_.cache_bytes / 8 * (kTotalSmallJobEighths - (is_small_pool_only ? kSmallJobEighths : 0));
+  const uint64_t eighth_bytes = division_.cache_bytes / 8;
+  const uint64_t passing_bytes = is_small_pool_only ? small_job_bytes : 0;
   const std::lock_guard lock(pool_mutex_);
-  if (small_job_bytes != 0 && small_job_bytes_ + small_job_bytes > max_bytes && !is_forced) return nullptr;
+  const bool has_room = small_job_bytes_ + small_job_bytes <= eighth_bytes * kTotalSmallJobEighths &&
+                        passing_job_bytes_ + passing_bytes <= eighth_bytes * (kTotalSmallJobEighths - kSmallJobEighths);
+  if (small_job_bytes != 0 && !has_room && !is_forced) return nullptr;
   small_job_bytes_ += small_job_bytes;
-  return {this, [this, small_job_bytes, entry = admitted_cell_counts_.insert(count_cells(job))](void*) {
+  passing_job_bytes_ += passing_bytes;
+  return {this, [=, this, entry = admitted_cell_counts_.insert(count_cells(job))](void*) {
             const std::lock_guard lock(pool_mutex_);
             small_job_bytes_ -= small_job_bytes;
+            passing_job_bytes_ -= passing_bytes;
             admitted_cell_counts_.erase(entry);
           }};
 }

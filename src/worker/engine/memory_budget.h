@@ -69,7 +69,8 @@ class MemoryBudget {
   uint64_t small_pool_bytes_ = 0;
   uint64_t shared_pool_bytes_ = 0;
   std::multiset<double> admitted_cell_counts_;
-  uint64_t small_job_bytes_ = 0;  // Unlike the pools, this includes the bins and the values that freezing holds.
+  uint64_t small_job_bytes_ = 0;    // Unlike the pools, this includes the bins and the values that freezing holds.
+  uint64_t passing_job_bytes_ = 0;  // The part of the jobs that have passed a waiting one.
 };
 
 }  // namespace exactsplit

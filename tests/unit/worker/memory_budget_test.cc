@@ -96,6 +96,17 @@ TEST(MemoryBudgetTest, KeepsRoomForAWaitingSmallJobFromThoseThatPassIt) {
   EXPECT_TRUE(budget.admit_job(create_job(1'000'000, 30), job_cache, false));
 }
 
+TEST(MemoryBudgetTest, LetsATinyJobPassWhileOneSmallJobWaitsForAnother) {
+  MemoryBudget budget(400 * kMebibyte, 4);
+  Cache cache({.memory_bytes = budget.get_cache_bytes()});
+  JobCache job_cache(cache);
+  const auto large_admission = budget.admit_job(create_job(6'000'000, 200), job_cache, false);
+  const auto small_admission = budget.admit_job(create_job(1'000'000, 30), job_cache, false);
+  ASSERT_TRUE(small_admission);
+  EXPECT_FALSE(budget.admit_job(create_job(1'000'000, 30), job_cache, false));
+  EXPECT_TRUE(budget.admit_job(create_job(400'000, 2), job_cache, false, /*is_small_pool_only=*/true));
+}
+
 TEST(MemoryBudgetTest, GivesMoreCreditForMoreClasses) {
   MemoryBudget budget(uint64_t{16} << 30, 2);
   Cache cache({.memory_bytes = budget.get_cache_bytes()});
