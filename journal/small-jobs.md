@@ -120,7 +120,8 @@ fourth level took 22 s instead of 0.7.
 | Plan a small job for a quarter of the cache, admit them up to three eighths, and give their threads an eighth (chosen) | Small jobs queue, instead of spilling each other's values |
 
 Refusal still uses the whole cache, so that it does not depend on other jobs. A job that was admitted before the large one keeps
-its plan.
+its plan. Jobs that pass a waiting one share an eighth. In the first version the running jobs counted against that, so one long job
+that waited for another blocked all the rest.
 
 One worker on four dedicated cores, with 3M x 200 Parquet values at depth 4. Eight clients submit depth-2 jobs that freeze 1M x 30,
 without a pause. Three alternating runs:
@@ -143,6 +144,17 @@ an object that the worker had seen, or read an outcome twice, and are gone.
 `SCHED_IDLE` for the large job's threads took a freezing job on three workers from 0.28, 0.29 and 0.27 s to 0.20 and 0.24 s. It was
 not adopted, for the reasons against `nice`.
 
+On 25 two-core machines at e07257f, which has other changes too, the large job took 30.3 s alone. One run each:
+
+| Seconds | Cutoffs, median / p95 | Depth 3, median / p95 | The large job |
+|---|---|---|---|
+| Stored manifests | 0.39 / 0.63 | 0.61 / 1.01 | 33.1 |
+| The small jobs freeze | 0.61 / 0.88 | 1.17 / 2.01 | 43.1 |
+
+In the second run, a member lent 4 s of the pass on average, and waited 6 s for one that had lent 9. That member's last 11 s went to
+the row sums of the stateless tiles, which nobody can steal. They are now built during the earlier tiles.
+
 ## Next bottleneck
 
-A burst is bound by the small jobs' own work, most of it freezing the same columns again.
+Small jobs give every member equal rows, so a slow machine lends twice the time, and delays both kinds of job. A depth-3 job that
+freezes also sends 140 MB, half of it for the tree.
