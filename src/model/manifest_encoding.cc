@@ -96,12 +96,16 @@ ColumnEncoding select_encoding(const ManifestColumn& column) {
   return fits_float32 ? ColumnEncoding::kFloat32Edges : ColumnEncoding::kFloat64Edges;
 }
 
-ManifestColumn read_column(ByteReader& reader) {
+ManifestColumn read_column(ByteReader& reader, ManifestContent content) {
   std::string name(reader.read_string());
   const auto encoding = reader.read_fixed<uint8_t>();
   const uint64_t count = reader.read_varint();
   if (count > kMaxEdgeCount)
     throw_internal("cannot decode manifest: edge_count={}, expected at most {}", count, kMaxEdgeCount);
+  if (content == ManifestContent::kWithoutEdges && encoding < static_cast<uint8_t>(ColumnEncoding::kCategories)) {
+    reader.read_raw(reader.get_remaining().size());
+    return {.name = std::move(name)};
+  }
   switch (static_cast<ColumnEncoding>(encoding)) {
     case ColumnEncoding::kFloat32Edges:
       return create_numeric_column(std::move(name), read_edges<float>(reader, count));
@@ -141,9 +145,9 @@ Bytes encode_manifest_column(const ManifestColumn& column) {
   return writer.take_bytes();
 }
 
-ManifestColumn decode_manifest_column(ByteView bytes) {
+ManifestColumn decode_manifest_column(ByteView bytes, ManifestContent content) {
   ByteReader reader(bytes);
-  ManifestColumn column = read_column(reader);
+  ManifestColumn column = read_column(reader, content);
   check_at_end(reader);
   return column;
 }
@@ -169,7 +173,7 @@ Bytes encode_manifest(const Manifest& manifest) {
   return bytes;
 }
 
-Manifest decode_manifest(ByteView bytes) {
+Manifest decode_manifest(ByteView bytes, ManifestContent decoded_content) {
   const ByteView content = bytes.substr(0, bytes.size() - std::min(bytes.size(), sizeof(uint64_t)));
   if (!content.starts_with(kMagic) ||
       ByteReader(bytes.substr(content.size())).read_fixed<uint64_t>() != compute_checksum(content)) {
@@ -184,7 +188,9 @@ Manifest decode_manifest(ByteView bytes) {
   while (encoded_columns.size() < column_count) encoded_columns.push_back(reader.read_string());
   check_at_end(reader);
   std::vector<ManifestColumn> columns(column_count);
-  process_columns(column_count, [&](size_t index) { columns[index] = decode_manifest_column(encoded_columns[index]); });
+  process_columns(column_count, [&](size_t index) {
+    columns[index] = decode_manifest_column(encoded_columns[index], decoded_content);
+  });
   return create_manifest(std::move(columns));
 }
 

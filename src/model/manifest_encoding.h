@@ -9,14 +9,17 @@
 
 namespace exactsplit {
 
+// Without its edges and their sha256, a manifest serves only to check a job's columns.
+enum class ManifestContent { kComplete, kWithoutEdges };
+
 // The compact encoding of one column, without a version or checksum, for step results. Edges that are float32 values
 // take 2 to 3 bytes each. Decoding recomputes sha256, and throws Error for malformed bytes.
 Bytes encode_manifest_column(const ManifestColumn& column);
-ManifestColumn decode_manifest_column(ByteView bytes);
+ManifestColumn decode_manifest_column(ByteView bytes, ManifestContent content = ManifestContent::kComplete);
 
 // The stored encoding: versioned, checksummed and permanent. Decoding throws Error for corrupt bytes.
 Bytes encode_manifest(const Manifest& manifest);
-Manifest decode_manifest(ByteView bytes);
+Manifest decode_manifest(ByteView bytes, ManifestContent decoded_content = ManifestContent::kComplete);
 // For bytes from a user: every error is kRefused.
 Manifest decode_untrusted_manifest(ByteView bytes);
 

@@ -48,7 +48,8 @@ JobRecord parse_submission(ByteView body) {
 // Throws kRefused for every error that can be found without reading the input.
 void validate_submission(ApiContext& context, const JobRecord& record) {
   const Job job = parse_job(record.job_document);
-  const auto manifest = job.manifest ? load_manifest_for_request(context, *job.manifest) : nullptr;
+  const auto manifest =
+      job.manifest ? load_manifest_for_request(context, *job.manifest, ManifestContent::kWithoutEdges) : nullptr;
   validate_request(record.kind, record.parameters, job, manifest.get());
   check_submitted_policies(context, record.parameters);
   context.services.inventory_service.validate_input(job);

@@ -39,7 +39,8 @@ std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_
   return wait_for_memory(context, size_bytes, [] { return true; });
 }
 
-std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, const std::string& digest) {
+std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, const std::string& digest,
+                                                          ManifestContent content) {
   // The stored bytes, and the edges that they decode to.
   constexpr uint64_t kBytesPerStoredByte = 4;
   ObjectRelay& relay = context.services.object_relay;
@@ -47,7 +48,7 @@ std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, c
   const uint64_t stored_size =
       needs_decoding() ? context.services.store.get_size(get_manifest_key(digest)).value_or(0) : 0;
   const std::shared_ptr<void> reservation = wait_for_memory(context, kBytesPerStoredByte * stored_size, needs_decoding);
-  return relay.load_manifest(digest, std::nullopt);
+  return relay.load_manifest(digest, std::nullopt, content);
 }
 
 std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body, uint64_t copy_count) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "model/manifest_encoding.h"
 #include "worker/api/routes.h"
 
 // The reserve functions wait until the memory is free, and throw kUnavailable after kHttpMemoryTimeout. Destroying the
@@ -22,7 +23,8 @@ std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body
 std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_bytes);
 
 // Calls ObjectRelay::load_manifest, with a reservation for the memory of decoding.
-std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, const std::string& digest);
+std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, const std::string& digest,
+                                                          ManifestContent content = ManifestContent::kComplete);
 
 // Throws kUnavailable if `submission` is large and queued jobs already hold their share of the memory.
 void check_queue_memory(const ApiContext& context, ByteView submission);

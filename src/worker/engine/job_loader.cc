@@ -32,6 +32,19 @@ uint64_t compute_location_checksum(const Dataset& dataset) {
   return compute_checksum(common.substr(0, common.rfind('/', common.find('='))));
 }
 
+JobLoader::Upstream find_parent(const Plan& plan, Slot slot) {
+  const std::optional<Slot> parent = plan.get_topology().get_decision_links(slot).parent;
+  return parent ? JobLoader::Upstream(plan.get_identity(*parent)) : std::nullopt;
+}
+
+// The worker that accepted the job has just read its manifest, so it takes the store's position above the root.
+JobLoader::Upstream find_manifest_upstream(const Plan& plan, Slot slot, Incarnation acceptor) {
+  const std::optional<Slot> acceptor_slot = acceptor != 0 ? plan.find_slot(acceptor) : std::nullopt;
+  if (acceptor_slot == slot) return std::nullopt;
+  const JobLoader::Upstream parent = find_parent(plan, slot);
+  return !parent && acceptor_slot ? plan.get_identity(*acceptor_slot) : parent;
+}
+
 }  // namespace
 
 JobLoader::JobLoader(EngineResources& resources, std::string job_id)
@@ -115,8 +128,7 @@ void JobLoader::restore_inventory() {
 }
 
 JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
-  const std::optional<Slot> parent = plan.get_topology().get_decision_links(slot).parent;
-  const Upstream upstream = parent ? Upstream(plan.get_identity(*parent)) : std::nullopt;
+  const Upstream upstream = find_parent(plan, slot);
   const wire::Plan& content = plan.get_content();
   const wire::Capacity& capacity = content.initial_capacity();
   Dataset& dataset = load_dataset(content.job().inventory_digest(), upstream);
@@ -134,7 +146,10 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
           .kind = record->kind,
           .parameters = record->parameters,
           .job = job,
-          .load_manifest = job->manifest ? start_manifest_load(*job->manifest, upstream, prefaulted_bytes) : nullptr,
+          .load_manifest =
+              job->manifest ? start_manifest_load(*job->manifest, find_manifest_upstream(plan, slot, record->acceptor),
+                                                  prefaulted_bytes)
+                            : nullptr,
           .cluster = {content.initial_worker_count(), capacity.thread_count(), capacity.cache_bytes(),
                       capacity.credit_bytes(), capacity.shard_rows()},
           .dataset = &dataset,

@@ -349,10 +349,13 @@ void StepExecutor::start_action(MergeShardState action) {
       &Participant::handle_state_merged);
 }
 
+// Nobody can steal this work, so it is spread over the first half of the preceding tiles. At the end of the step it
+// would be all that a slow member has left.
 void StepExecutor::start_action(const RebuildShardState& action) {
   for (const Range& range : action.tiles.get_ranges()) {
     for (auto tile_index = static_cast<uint32_t>(range.begin); tile_index < range.end; ++tile_index) {
-      submit_task(Activity::kShardState, action.token, {tile_index}, action.shard,
+      const auto priority_index = static_cast<uint32_t>((tile_index - range.begin) * range.begin / range.size() / 2);
+      submit_task(Activity::kShardState, action.token, {priority_index}, action.shard,
                   [this, tile_index, shard = action.shard] {
                     const ReadingScope scope(loader_->get_job_id(), shard);
                     step_->rebuild_shard_state(tile_index, shard);

@@ -129,7 +129,8 @@ HttpResponse ObjectRelay::serve_object(const std::string& key) {
 }
 
 std::shared_ptr<const Manifest> ObjectRelay::load_manifest(const std::string& digest,
-                                                           const std::optional<WorkerIdentity>& upstream) {
+                                                           const std::optional<WorkerIdentity>& upstream,
+                                                           ManifestContent content) {
   const std::string key = get_manifest_key(digest);
   const std::optional<uint64_t> stored_size = upstream ? std::nullopt : store_.get_size(key);
   const bool is_stored = upstream || stored_size;  // The caches outlive a restore of the store.
@@ -145,6 +146,7 @@ std::shared_ptr<const Manifest> ObjectRelay::load_manifest(const std::string& di
         "cannot find manifest={} in the store; create it with `exactsplit manifest freeze` or `manifest import`",
         digest));
   }
+  if (content != ManifestContent::kComplete) return std::make_shared<const Manifest>(decode_manifest(*bytes, content));
   const std::scoped_lock lock(decode_mutex_);
   if (auto manifest = manifests_.find(key)) return manifest;
   const auto manifest = std::make_shared<const Manifest>(decode_manifest(*bytes));

@@ -10,7 +10,7 @@
 
 #include "common/bytes.h"
 #include "common/worker_identity.h"
-#include "model/manifest.h"
+#include "model/manifest_encoding.h"
 #include "net/http/http_server.h"
 #include "worker/lru_cache.h"
 #include "worker/relay/peer_client.h"
@@ -42,9 +42,10 @@ class ObjectRelay {
   void cache_object(const std::string& key, Bytes bytes);
 
   // Returns the stored manifest, decoded once for all jobs. Throws kRefused if the store lacks it, or if it is too
-  // large for `memory_limit`.
+  // large for `memory_limit`. With kWithoutEdges, the result may be either.
   std::shared_ptr<const Manifest> load_manifest(const std::string& digest,
-                                                const std::optional<WorkerIdentity>& upstream);
+                                                const std::optional<WorkerIdentity>& upstream,
+                                                ManifestContent content = ManifestContent::kComplete);
   bool has_decoded_manifest(const std::string& digest) { return manifests_.find(get_manifest_key(digest)) != nullptr; }
 
  private:

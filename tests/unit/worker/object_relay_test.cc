@@ -65,6 +65,8 @@ TEST_F(ObjectRelayTest, DecodesManifestOnceAndChecksItsDigest) {
   const std::string digest = manifest.compute_digest();
   EXPECT_THAT([&] { root_.relay.load_manifest(digest, {}); }, throws_error(ErrorKind::kRefused, digest));
   root_.store->put_if_absent(get_manifest_key(digest), encode_manifest(manifest));
+  EXPECT_EQ(root_.relay.load_manifest(digest, {}, ManifestContent::kWithoutEdges)->columns,
+            std::vector<ManifestColumn>{{.name = "income"}});
   const auto loaded = root_.relay.load_manifest(digest, {});
   EXPECT_EQ(*loaded, manifest);
   EXPECT_EQ(root_.relay.load_manifest(digest, {}), loaded);
