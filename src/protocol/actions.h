@@ -90,6 +90,9 @@ struct BeginEpoch {
   std::vector<RowRange> shards;  // Of this member's rows.
 };
 
+// This worker is no longer a member, so its tasks of earlier epochs may be dropped.
+struct CancelTasks {};
+
 // Create the step that follows `decisions`. Reply: handle_step_prepared.
 struct PrepareStep {
   StepToken token;
@@ -201,10 +204,10 @@ struct StoreOutcome {
   std::optional<Error> error;
 };
 
-using Action = std::variant<SendMessage, BeginEpoch, PrepareStep, AnnounceTiles, ComputeTile, ExportShardState,
-                            ImportShardState, SplitShardState, MergeShardState, RebuildShardState, ListWorkers,
-                            MergeTile, FinalizeTile, ProbeSpeed, RequestAdmission, ReleaseAdmission, LoadStoreSnapshot,
-                            StorePlan, StoreCheckpoints, RecordStatistics, StoreOutcome>;
+using Action = std::variant<SendMessage, BeginEpoch, CancelTasks, PrepareStep, AnnounceTiles, ComputeTile,
+                            ExportShardState, ImportShardState, SplitShardState, MergeShardState, RebuildShardState,
+                            ListWorkers, MergeTile, FinalizeTile, ProbeSpeed, RequestAdmission, ReleaseAdmission,
+                            LoadStoreSnapshot, StorePlan, StoreCheckpoints, RecordStatistics, StoreOutcome>;
 using ActionQueue = std::vector<Action>;
 
 }  // namespace exactsplit

@@ -24,11 +24,15 @@ void Participant::observe_reducer() {
   const TileReducer* reducer = get_reducer();
   if (reducer == nullptr) return;
   const StepLayout& layout = sequencer_->get_layout();
+  const double step_fraction =
+      1 - static_cast<double>(reducer->get_unacknowledged_count()) / static_cast<double>(layout.tiles.size());
   if (running_step_index_ != state_.history.get_step_index()) {
     const bool has_state = layout.tiles.back().reads_shard_state;
     if (!running_step_index_ && has_state) handover_.rebuild_lost_state(sequencer_->list_skipped_tiles());
     running_step_index_ = state_.history.get_step_index();
+    state_.pricing.begin_step(layout, step_fraction, state_.now);
   }
+  state_.pricing.record_progress(step_fraction, state_.now);
 }
 
 void Participant::adopt_job() {
@@ -115,6 +119,7 @@ void Participant::learn_plan(const PlanPointer& plan) {
   if (slot) {
     begin_epoch(*slot, previous_links.get());
   } else {
+    if (previous_links) state_.actions.emplace_back(CancelTasks{});
     handover_.begin_epoch({});
   }
   for (ReceivedMessage& received : std::exchange(early_messages_, {})) handle_epoch_message(std::move(received));

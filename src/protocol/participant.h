@@ -81,7 +81,7 @@ class Participant {
   ParticipantState state_;
   Status status_ = Status::kActive;
   bool is_leaving_ = false;
-  JoinPolicy join_policy_;
+  JoinPolicy join_policy_{state_};
   std::optional<Proposer> proposer_;  // Always set. Replaced with each plan.
   PollRelay poll_relay_{state_.actions};
   PollResponder poll_responder_{state_};

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "protocol/job_history.h"
+#include "protocol/membership/epoch_pricing.h"
 #include "protocol/timeouts.h"
 
 namespace exactsplit {
@@ -26,6 +27,7 @@ struct ParticipantState {
   Seconds now = 0;
   PlanPointer plan;  // The latest known plan, or null. This worker need not be a member.
   JobHistory history;
+  EpochPricing pricing;
   std::set<Incarnation> terminated_workers;
   bool is_draining = false;
   ActionQueue actions;
@@ -38,6 +40,10 @@ struct ParticipantState {
   [[nodiscard]] bool is_root() const { return plan && find_own_slot() == plan->get_topology().get_members().front(); }
   [[nodiscard]] Timeouts get_timeouts() const {
     return options.timeouts.scale_for_host(plan ? plan->get_colocated_count() : 1);
+  }
+  // Requires a plan.
+  [[nodiscard]] bool is_worth_epoch(EpochPricing::Change change) const {
+    return pricing.is_worthwhile(change, get_timeouts(), plan->get_member_count());
   }
 };
 

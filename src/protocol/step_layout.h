@@ -37,6 +37,8 @@ struct StepLayout {
   // The tasks of these last tiles before the one that reads shard state build none. Each shard's member builds it for
   // them (Step::rebuild_shard_state), so that the state of the earlier tiles can travel while these are counted.
   Range stateless_tiles;
+  // The estimated time for which a member prepares its teammates' shards and returns their state.
+  double team_setup_seconds = 0;
 };
 
 struct TileTask {

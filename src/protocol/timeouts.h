@@ -51,15 +51,10 @@ struct Timeouts {
   }
   // A polled worker keeps its participant for this long without a plan.
   [[nodiscard]] Seconds get_standby_timeout() const { return 20 * failure; }
-  // The estimated job time that a new plan costs if no member has stalled.
-  [[nodiscard]] Seconds get_epoch_cost(size_t member_count) const { return get_poll_timeout(member_count) / 12; }
+  // The estimated job time for polling, storing a plan and restarting the tasks.
+  [[nodiscard]] Seconds get_replanning_time(size_t member_count) const { return get_poll_timeout(member_count) / 12; }
   [[nodiscard]] Seconds get_worker_listing_interval(size_t member_count) const {
-    return 4 * get_epoch_cost(member_count);
-  }
-  // A draining member works on until an epoch that replaced another is this old, so that a rolling restart cannot fill
-  // the job with epochs. The constant leaves it time to hand over before its process exits.
-  [[nodiscard]] Seconds get_min_epoch_duration(size_t member_count) const {
-    return std::min(4 * get_epoch_cost(member_count), 8.0);
+    return 4 * get_replanning_time(member_count);
   }
   // A member waits this long for the `rank` unsuspected members before it to propose a plan.
   [[nodiscard]] Seconds get_proposal_delay(size_t rank) const {

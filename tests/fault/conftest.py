@@ -2,12 +2,13 @@ import fcntl
 import os
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 from file_faults import FileFaults
 from promise_check.near_tie import create_near_tie_table
-from promise_check.preparation import split_evenly, write_layout
+from promise_check.preparation import compute_fingerprints, create_stealable_case, split_evenly, write_layout
 from promise_check.workload import Case
 from stalled_member import create_stealable_jobs
 from support.reference import run_reference
@@ -59,3 +60,11 @@ def stealable_directory(tmp_path_factory):
 @pytest.fixture(scope="session")
 def stealable_jobs(stealable_directory):
     return create_stealable_jobs(stealable_directory)
+
+
+@pytest.fixture(scope="session")
+def team_case():
+    """Generated rows with strata, whose passes two teams of two members count."""
+    case = Case("teams", **create_stealable_case())
+    fingerprint = compute_fingerprints([case])[case.name]
+    return replace(case, fingerprint=fingerprint, parameters={"team_size": 2, "speculation": True})

@@ -7,8 +7,6 @@ from dataclasses import replace
 import pytest
 from fault_cluster import FaultCluster
 from faults import NODE_FAULTS, duplicate_frame, flip_bit, intercept_frames
-from promise_check.preparation import compute_fingerprints, create_stealable_case
-from promise_check.workload import Case
 from proxy import PARTIAL, SHARD_STATE
 from stalled_member import is_grant, run_until_grant, submit_stealable_job
 from support.program import count_phase_steps, wait_until
@@ -16,14 +14,6 @@ from support.program import count_phase_steps, wait_until
 
 def is_shard_state(frame):
     return frame.get_body_field() == SHARD_STATE and frame.payload
-
-
-@pytest.fixture(scope="module")
-def team_case():
-    """Generated rows with strata, whose passes two teams of two members count."""
-    case = Case("teams", **create_stealable_case())
-    fingerprint = compute_fingerprints([case])[case.name]
-    return replace(case, fingerprint=fingerprint, parameters={"team_size": 2, "speculation": True})
 
 
 @contextlib.contextmanager

@@ -1,15 +1,17 @@
-"""One of three members cannot read its input for a while, so the others count its rows. FaultCluster checks policies
-and fingerprints."""
+"""One member falls behind for a while, so the others count its rows. FaultCluster checks policies and fingerprints."""
 
 import contextlib
+import re
 import threading
 from urllib.parse import urlsplit
 
 import pyarrow.fs
 from fault_cluster import PORTS, PUBLIC_HOST, FaultCluster
-from proxy import run_proxy
+from faults import intercept_frames
+from proxy import START, STEAL_REQUEST, run_proxy
 from s3_servers import ACCESS_KEY, BUCKET, run_minio
-from stalled_member import run_until_grant, submit_stealable_job
+from stalled_member import is_grant, run_until_grant, submit_stealable_job
+from support.program import wait_until
 
 
 def assert_tasks_are_stolen(cluster, job, block_reads, victim_launcher, *options, **input_members):
@@ -30,6 +32,32 @@ def test_steals_rows_of_shared_files(tmp_path, stealable_jobs, file_faults):
     with FaultCluster(tmp_path, "proxy") as cluster:
         block_reads = file_faults.enable_fault("blocked_read", "*.parquet")
         assert_tasks_are_stolen(cluster, stealable_jobs["pass"], block_reads, file_faults.launcher)
+
+
+def test_steals_generated_rows(tmp_path, team_case):
+    """A member learns of the pass only after its teammate has finished its own tasks and asked for more."""
+    with FaultCluster(tmp_path, "proxy", failure_timeout="30s") as cluster:
+        root, thief, _, victim = sorted(cluster.add_nodes(4), key=lambda node: node.address)
+        request_event, delivery_event = threading.Event(), threading.Event()
+
+        def delay_pass(frame):
+            if frame.receiver != victim.address:
+                return
+            if frame.get_body_field() == START:
+                begins = rf"step_index={frame.get_step_index()} begins: phase=([^,]+),"
+                wait_until(lambda: re.search(begins, root.read_log()))
+                if re.search(begins, root.read_log())[1] == "level 0":
+                    delivery_event.wait()
+            elif frame.sender == thief.address and request_event.is_set():
+                delivery_event.set()  # The proxy has forwarded the request.
+            elif frame.get_body_field() == STEAL_REQUEST and "phase=level 0" in thief.read_log():
+                request_event.set()
+
+        frames = []
+        with intercept_frames(cluster, delay_pass), intercept_frames(cluster, frames.append):
+            cluster.wait_for_outcome(cluster.submit_job(team_case))
+        step_index = int(re.search(r"step_index=(\d+) begins: phase=level 0", root.read_log())[1])
+        assert any(f.sender == victim.address and f.get_step_index() == step_index and is_grant(f) for f in frames)
 
 
 def test_steals_rows_of_local_replicas(tmp_path, stealable_jobs, stealable_directory, file_faults):

@@ -1,5 +1,5 @@
-add_library(exactsplit_simulator STATIC model_job.cc model_shard_states.cc partial_memory.cc random_faults.cc
-  simulated_cluster.cc simulated_worker.cc)
+add_library(exactsplit_simulator STATIC guessed_job.cc model_job.cc model_shard_states.cc partial_memory.cc
+  random_faults.cc simulated_cluster.cc simulated_worker.cc)
 target_include_directories(exactsplit_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(exactsplit_simulator PUBLIC exactsplit_protocol GTest::gtest_main)
 
@@ -27,7 +27,7 @@ endfunction()
 add_simulation_shards(simulation 32 -*ThousandWorkerTest*)
 add_simulation_shards(simulation_thousand_workers 3 *ThousandWorkerTest*)
 
-add_executable(mutation_test mutation_test.cc)
+add_executable(mutation_test membership_mutation_test.cc mutation_test.cc)
 target_link_libraries(mutation_test PRIVATE exactsplit_simulator)
 add_test(NAME mutation COMMAND mutation_test)
 set_tests_properties(mutation PROPERTIES LABELS simulation ENVIRONMENT ${malloc_tunables})

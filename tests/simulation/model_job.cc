@@ -38,6 +38,9 @@ PreparedStep ModelJob::prepare_step(const DecisionLog& decisions) const {
   if (step.layout.tiles.back().reads_shard_state) {
     step.layout.stateless_tiles = {tile_count - 1 - (tile_count - 1) * stateless_percent / 100, tile_count - 1};
   }
+  const double long_step_count = step_count - short_step_count;
+  step.layout.progress_begin = static_cast<double>(decisions.size() - short_step_count) / long_step_count;
+  step.layout.progress_end = step.layout.progress_begin + 1 / long_step_count;
   step.layout.team_size = team_size;
   step.layout.shard_setup_cost = shard_setup_cost;
   return step;

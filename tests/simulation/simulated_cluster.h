@@ -27,8 +27,9 @@ struct SimulationOptions {
   Seconds tile_seconds = 0.05;  // For one tile of an equal share of the rows.
   size_t replica_count = 0;     // Machines that can read each row. 0 means all.
   uint32_t shards_per_machine = 3;
-  Seconds merge_seconds = 0;  // Of the compute thread, for each merged partial sum.
-  Seconds table_seconds = 0;  // For each task, however few rows it has.
+  Seconds merge_seconds = 0;           // Of the compute thread, for each merged partial sum.
+  Seconds state_transfer_seconds = 0;  // To send the shard state of an equal share of the rows.
+  Seconds table_seconds = 0;           // For each task, however few rows it has.
 };
 
 struct NetworkConditions {

@@ -41,33 +41,41 @@ void SimulatedWorker::schedule_reply(Seconds delay, Event reply) {
   });
 }
 
-void SimulatedWorker::schedule_result(Seconds delay, StepToken token, TaskResult result) {
-  schedule_reply(delay, [this, token, result = std::move(result)](Participant& participant) {
+SimulatedWorker::Event SimulatedWorker::create_result_reply(StepToken token, TaskResult result) {
+  return [this, token, result = std::move(result)](Participant& participant) {
     partial_memory_.record_result(token, result);
     participant.handle_task_result(token, result);
-  });
+  };
 }
 
 void SimulatedWorker::enqueue_task(uint32_t tile_index, ComputeTask task) {
   task.slowdown = slowdown;
   queued_tasks_.emplace(tile_index, std::move(task));
-  if (!is_computing_) run_next_task();
+  if (!running_task_) run_next_task();
+}
+
+void SimulatedWorker::enqueue_task(uint32_t tile_index, StepToken token, Seconds seconds, TaskResult result) {
+  enqueue_task(tile_index, {.run_part = [seconds](size_t) { return seconds; },
+                            .reply = create_result_reply(token, std::move(result))});
 }
 
 void SimulatedWorker::run_next_task() {
-  is_computing_ = !queued_tasks_.empty();
-  if (!is_computing_) return;
-  ComputeTask task = std::move(queued_tasks_.extract(queued_tasks_.begin()).mapped());
-  if (task.result) schedule_result(task.seconds, task.token, std::move(*task.result));
-  const Seconds shard_seconds = task.seconds / static_cast<double>(task.shard_count);
-  for (size_t index = 1; index < task.shard_count; ++index) {
-    schedule_event(shard_seconds * static_cast<double>(index),
-                   [=, this, task_slowdown = task.slowdown] { record_task_time(shard_seconds, task_slowdown); });
+  if (!running_task_ || running_task_->next_part_index >= running_task_->part_count) {
+    if (running_task_ && running_task_->reply) schedule_reply(0, std::move(running_task_->reply));
+    running_task_.reset();
+    if (queued_tasks_.empty()) return;
+    running_task_ = std::move(queued_tasks_.extract(queued_tasks_.begin()).mapped());
   }
-  schedule_event(task.seconds, [=, this, task_slowdown = task.slowdown] {
-    record_task_time(shard_seconds, task_slowdown);
+  const Seconds seconds = running_task_->run_part(running_task_->next_part_index++);
+  schedule_event(seconds, [this, seconds, task_slowdown = running_task_->slowdown] {
+    if (seconds > 0) record_task_time(seconds, task_slowdown);
     run_next_task();
   });
+}
+
+void SimulatedWorker::cancel_tasks() {
+  std::erase_if(queued_tasks_, [](const auto& entry) { return !entry.second.outlasts_epochs; });
+  if (running_task_ && !running_task_->outlasts_epochs) running_task_ = ComputeTask{.part_count = 0};
 }
 
 void SimulatedWorker::record_task_time(Seconds seconds, double task_slowdown) {
@@ -78,9 +86,17 @@ void SimulatedWorker::record_task_time(Seconds seconds, double task_slowdown) {
   speed_meter_.finish_sample(cluster_.now, process_cpu_seconds_, has_other_jobs ? 1 : 1 / (task_slowdown * cpu_share));
 }
 
-Seconds SimulatedWorker::reserve_uplink() {
+Seconds SimulatedWorker::reserve_uplink(const SendMessage& action) {
   uplink_end_time_ = std::max(uplink_end_time_, cluster_.now) + bulk_message_seconds;
-  return uplink_end_time_ - cluster_.now;
+  const wire::Message& message = action.message;
+  if (action.payload.empty() || !(message.has_handover() || message.has_shard_state())) {
+    return uplink_end_time_ - cluster_.now;
+  }
+  // Shard state shares the link with the partial sums, and delays only other state.
+  const RowRange rows = decode_range(message.has_handover() ? message.handover().rows() : message.shard_state());
+  state_transfer_end_time_ = std::max(state_transfer_end_time_, uplink_end_time_) +
+                             cluster_.options.state_transfer_seconds * compute_share(rows);
+  return state_transfer_end_time_ - cluster_.now;
 }
 
 // A request takes effect even if its sender crashes or times out.
@@ -152,6 +168,7 @@ void SimulatedWorker::update_participant(const Event& event, bool may_create) {
                                },
                            .get_speed = [this] { return speed_meter_.get_speed(cluster_.now); }});
     queued_tasks_.clear();
+    if (running_task_) running_task_ = ComputeTask{.part_count = 0};
     retained_tiles_.clear();
     partial_memory_.clear_usage();
   }
@@ -167,70 +184,94 @@ void SimulatedWorker::perform_action(SendMessage& action) {
   cluster_.send_message(*this, std::move(action));
 }
 
-void SimulatedWorker::perform_action(const BeginEpoch& /*action*/) { queued_tasks_.clear(); }
-
 void SimulatedWorker::perform_action(const PrepareStep& action) {
+  cancel_tasks();
   cluster_.check_decisions(action.decisions);
   if (std::exchange(step_index_, action.token.step_index) != action.token.step_index) {
     shard_states_ = {};
     prepared_shards_.clear();
   }
   state_ = ModelJob::compute_state(action.decisions);
-  const PreparedStep step = cluster_.options.job.prepare_step(action.decisions);
+  PreparedStep step = cluster_.options.job.prepare_step(action.decisions);
+  step.layout.team_setup_seconds =
+      (step.layout.team_size - 1) *
+      (step.layout.shard_setup_cost * cluster_.options.tile_seconds + cluster_.options.state_transfer_seconds);
   layouts_[action.token.step_index] = step.layout;
   schedule_reply(cluster_.draw_number(0.02), [token = action.token, step](Participant& participant) {
     participant.handle_step_prepared(token, step);
   });
 }
 
-Seconds SimulatedWorker::draw_task_time(RowRange shard, double cost) {
+double SimulatedWorker::compute_share(RowRange rows) const {
   const SimulationOptions& options = cluster_.options;
   const uint64_t share_count =
       std::min<uint64_t>(options.machine_count, options.job.row_count);  // A row is indivisible.
-  const double share = static_cast<double>(shard.size() * share_count) / static_cast<double>(options.job.row_count);
-  return options.tile_seconds * cost * share * slowdown * work_factor * (0.95 + cluster_.draw_number(0.1));
+  return static_cast<double>(rows.size() * share_count) / static_cast<double>(options.job.row_count);
+}
+
+Seconds SimulatedWorker::draw_task_time(RowRange shard, double cost) {
+  return cluster_.options.tile_seconds * cost * compute_share(shard) * slowdown * work_factor *
+         (0.95 + cluster_.draw_number(0.1));
+}
+
+double SimulatedWorker::count_shard(uint32_t tile_index, RowRange shard) {
+  const StepLayout& layout = layouts_.at(step_index_);
+  // The other half of the setup cost is the transfer of the shard's state.
+  const bool is_new = prepared_shards_.insert(shard).second;
+  cluster_.prepared_shard_count += is_new ? 1 : 0;
+  double cost = is_new ? 1 + cluster_.options.job.shard_setup_cost / 2 : 1;
+  shard_states_.add_tiles(shard,
+                          RangeSet({tile_index, tile_index + 1}).compute_difference(RangeSet(layout.stateless_tiles)));
+  if (layout.tiles[tile_index].reads_shard_state) {
+    const uint64_t missing_count = shard_states_.count_missing_tiles(shard, layout.tiles.size());
+    cluster_.missing_state_count += missing_count;
+    cost += kRebuildCost * static_cast<double>(missing_count);
+  }
+  return cost;
 }
 
 void SimulatedWorker::perform_action(const ComputeTile& action) {
   ++(action.is_stolen ? cluster_.stolen_task_count : cluster_.computed_tile_count);
   TileComputed result{action.task.tile_index, action.shards};
-  Seconds seconds = cluster_.options.table_seconds * slowdown;
-  const std::vector<TileLayout>& tiles = layouts_.at(step_index_).tiles;
+  std::vector<Seconds> shard_seconds;
+  const RangeSet readable_rows = list_readable_rows();
   for (const RowRange shard : action.shards) {
-    if (!RangeSet(shard).compute_difference(list_readable_rows()).empty()) {
+    if (!RangeSet(shard).compute_difference(readable_rows).empty()) {
       throw SafetyViolation(fmt::format("machine={} cannot read rows {}", machine_, RangeSet(shard).to_string()));
     }
-    // The other half of the setup cost is the transfer of the shard's state.
-    const bool is_new = prepared_shards_.insert(shard).second;
-    cluster_.prepared_shard_count += is_new ? 1 : 0;
-    seconds += draw_task_time(shard, is_new ? 1 + cluster_.options.job.shard_setup_cost / 2 : 1);
-    shard_states_.add_tiles(shard, RangeSet({result.tile_index, result.tile_index + 1})
-                                       .compute_difference(RangeSet(layouts_.at(step_index_).stateless_tiles)));
+    shard_seconds.push_back(draw_task_time(shard, 1));
     result.partials.push_back(ModelJob::compute_partial(state_, action.task, shard));
-    if (tiles[result.tile_index].reads_shard_state) {
-      const uint64_t missing_count = shard_states_.count_missing_tiles(shard, tiles.size());
-      cluster_.missing_state_count += missing_count;
-      seconds += draw_task_time(shard, kRebuildCost * static_cast<double>(missing_count));
-    }
   }
   // A task may return several sums.
   const size_t kept_count = result.tile_index % 4 == 0 && result.partials.size() > 1 ? 1 : 0;
   const Bytes sum = ModelJob::merge_partials(std::span(result.partials).subspan(kept_count));
   result.partials.resize(kept_count);
   result.partials.push_back(sum);
-  enqueue_task(action.task.tile_index, {action.token, seconds, std::move(result), action.shards.size()});
+  const auto run_part = [=, this, table_seconds = cluster_.options.table_seconds * slowdown](size_t index) {
+    return shard_seconds[index] * count_shard(action.task.tile_index, action.shards[index]) +
+           (index == 0 ? table_seconds : 0);
+  };
+  enqueue_task(action.task.tile_index,
+               {run_part, action.shards.size(), create_result_reply(action.token, std::move(result))});
 }
 
 void SimulatedWorker::perform_action(const ExportShardState& action) {
-  const Bytes state = shard_states_.export_state(action.shard);
-  enqueue_task(0, {action.token, draw_task_time(action.shard, cluster_.options.job.shard_setup_cost / 4),
-                   ShardStateExported{action.shard, state}});
+  enqueue_task(0, action.token, draw_task_time(action.shard, cluster_.options.job.shard_setup_cost / 4),
+               ShardStateExported{action.shard, shard_states_.export_state(action.shard)});
 }
 
 void SimulatedWorker::perform_action(const ImportShardState& action) {
   shard_states_.import_state(action.shard, action.state);
-  enqueue_task(
-      0, {action.token, draw_task_time(action.shard, cluster_.options.job.shard_setup_cost / 4), ShardStateImported{}});
+  enqueue_task(0, action.token, draw_task_time(action.shard, cluster_.options.job.shard_setup_cost / 4),
+               ShardStateImported{});
+}
+
+void SimulatedWorker::schedule_handover(RowRange rows, bool has_state, Event reply) {
+  const double cost = has_state ? cluster_.options.job.shard_setup_cost / 4 : 0;
+  if (cost == 0) return schedule_reply(cluster_.draw_number(0.05), std::move(reply));
+  enqueue_task(0, {.run_part = [seconds = draw_task_time(rows, cost)](size_t) { return seconds; },
+                   .reply = std::move(reply),
+                   .outlasts_epochs = true});
 }
 
 void SimulatedWorker::perform_action(const SplitShardState& action) {
@@ -240,21 +281,27 @@ void SimulatedWorker::perform_action(const SplitShardState& action) {
     std::ranges::transform(action.parts, parts.begin(),
                            [&](RowRange rows) { return ModelShardStates::slice_state(state, rows); });
   }
-  schedule_reply(cluster_.draw_number(0.05),
-                 [parts](Participant& participant) { participant.handle_state_split(parts); });
+  schedule_handover(action.shard, !std::ranges::all_of(parts, &Bytes::empty),
+                    [parts](Participant& participant) { participant.handle_state_split(parts); });
 }
 
 void SimulatedWorker::perform_action(const MergeShardState& action) {
   for (const RowRange& shard : action.shards) {
     if (action.step_index == step_index_) shard_states_.import_state(shard, action.state);
   }
-  schedule_reply(cluster_.draw_number(0.05), &Participant::handle_state_merged);
+  schedule_handover(action.rows, /*has_state=*/true, &Participant::handle_state_merged);
 }
 
 void SimulatedWorker::perform_action(const RebuildShardState& action) {
-  shard_states_.add_tiles(action.shard, action.tiles);
-  enqueue_task(0,
-               {action.token, draw_task_time(action.shard, kRebuildCost * static_cast<double>(action.tiles.size()))});
+  const Seconds seconds = draw_task_time(action.shard, kRebuildCost);
+  for (const Range& range : action.tiles.get_ranges()) {
+    for (uint64_t tile_index = range.begin; tile_index < range.end; ++tile_index) {
+      enqueue_task(tile_index, {.run_part = [=, this, shard = action.shard](size_t) {
+                     shard_states_.add_tiles(shard, RangeSet({tile_index, tile_index + 1}));
+                     return seconds;
+                   }});
+    }
+  }
 }
 
 void SimulatedWorker::perform_action(const ListWorkers& /*action*/) {
@@ -269,8 +316,8 @@ void SimulatedWorker::perform_action(const ListWorkers& /*action*/) {
 void SimulatedWorker::schedule_merge(Seconds delay, StepToken token, uint32_t tile_index, size_t partial_count,
                                      TaskResult result) {
   const Seconds seconds = cluster_.options.merge_seconds * static_cast<double>(partial_count) * slowdown;
-  if (seconds == 0) return schedule_result(delay, token, std::move(result));
-  enqueue_task(tile_index, {token, seconds, std::move(result)});
+  if (seconds == 0) return schedule_reply(delay, create_result_reply(token, std::move(result)));
+  enqueue_task(tile_index, token, seconds, std::move(result));
 }
 
 void SimulatedWorker::perform_action(const MergeTile& action) {
@@ -300,7 +347,7 @@ void SimulatedWorker::perform_action(const FinalizeTile& action) {
 }
 
 void SimulatedWorker::perform_action(const ProbeSpeed& /*action*/) {
-  if (!is_computing_) enqueue_task(UINT32_MAX, {.seconds = 0.05 * slowdown});
+  if (!running_task_) enqueue_task(UINT32_MAX, {.run_part = [this](size_t) { return 0.05 * slowdown; }});
 }
 
 RangeSet SimulatedWorker::list_readable_rows() const {

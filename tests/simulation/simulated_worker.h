@@ -22,7 +22,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void report_connection_failure(Incarnation peer, bool is_terminated);
   void drain_worker();
   // Queues one bulk message, and returns the time until it has been sent.
-  Seconds reserve_uplink();
+  Seconds reserve_uplink(const SendMessage& action);
   [[nodiscard]] const Participant* get_participant() const { return participant_.get(); }
 
   const WorkerIdentity identity;
@@ -39,11 +39,12 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   using Event = std::function<void(Participant&)>;
 
   struct ComputeTask {
-    StepToken token;
-    Seconds seconds = 0;
-    std::optional<TaskResult> result;
-    size_t shard_count = 1;
-    double slowdown = 1;  // When `seconds` was drawn.
+    std::function<Seconds(size_t part_index)> run_part;  // Takes effect, and returns the time that it takes.
+    size_t part_count = 1;                               // A cancelled task stops between two parts.
+    Event reply;                                         // May be empty.
+    bool outlasts_epochs = false;
+    double slowdown = 1;  // When it was queued.
+    size_t next_part_index = 0;
   };
 
   // Runs `event` after `delay` and any pause, unless the worker has crashed.
@@ -53,13 +54,20 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void schedule_reply(Seconds delay, Event reply);
   // Calls `request` after the store's latency. Its argument is false if the caller must see a timeout.
   void schedule_store_request(const std::function<Event(bool is_answered)>& request);
-  void schedule_result(Seconds delay, StepToken token, TaskResult result);
   // One thread runs the tasks, those of the lowest tile first.
   void enqueue_task(uint32_t tile_index, ComputeTask task);
+  void enqueue_task(uint32_t tile_index, StepToken token, Seconds seconds, TaskResult result);
   void run_next_task();
+  void cancel_tasks();
+  // Returns the cost of one tile over `shard`, which is 1 unless the shard is new or lacks state.
+  double count_shard(uint32_t tile_index, RowRange shard);
+  Event create_result_reply(StepToken token, TaskResult result);
   void record_task_time(Seconds seconds, double task_slowdown);
   // Schedules the result of a merge or finalization of `partial_count` sums.
   void schedule_merge(Seconds delay, StepToken token, uint32_t tile_index, size_t partial_count, TaskResult result);
+  // Calls `reply` after the compute thread has converted the state of `rows`, if it `has_state`.
+  void schedule_handover(RowRange rows, bool has_state, Event reply);
+  [[nodiscard]] double compute_share(RowRange rows) const;
   // Returns the time of `cost` tiles over `shard`.
   Seconds draw_task_time(RowRange shard, double cost);
   [[nodiscard]] RangeSet list_readable_rows() const;
@@ -67,7 +75,6 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void update_participant(const Event& event, bool may_create);
 
   void perform_action(SendMessage& action);
-  void perform_action(const BeginEpoch& action);
   void perform_action(const PrepareStep& action);
   void perform_action(const ComputeTile& action);
   void perform_action(const ExportShardState& action);
@@ -84,6 +91,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   void perform_action(const StorePlan& action);
   void perform_action(const StoreCheckpoints& action);
   void perform_action(const StoreOutcome& action);
+  void perform_action(const CancelTasks& /*action*/) { cancel_tasks(); }
+  void perform_action(const BeginEpoch& /*action*/) {}
   void perform_action(const AnnounceTiles& /*action*/) {}
   void perform_action(const ReleaseAdmission& /*action*/) {}
   void perform_action(const RecordStatistics& /*action*/) {}
@@ -94,9 +103,10 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   Seconds tick_time_;
   Seconds next_scan_time_ = 0;
   Seconds uplink_end_time_ = 0;
+  Seconds state_transfer_end_time_ = 0;
   PartialMemory partial_memory_;
   std::multimap<uint32_t, ComputeTask> queued_tasks_;
-  bool is_computing_ = false;
+  std::optional<ComputeTask> running_task_;
   Seconds task_seconds_ = 0;
   Seconds process_cpu_seconds_ = 0;
   SpeedMeter speed_meter_;

@@ -115,6 +115,7 @@ void choose_team_size(const TeamInput& input, ColumnSpan columns, std::span<cons
   layout.team_size = input.forced_team_size.value_or(layout.team_size);
   layout.shard_setup_cost =
       setup_time / estimate_tile_time(layout.team_size) * static_cast<double>(layout.tiles.size());
+  layout.team_setup_seconds = 1e-9 * (layout.team_size - 1) * setup_time / input.cluster.thread_count;
   if (!input.has_row_sums) return;
   const double exchange_time = (layout.team_size - 1) * row_count * sizeof(uint64_t) * kExchangeByteDelay;
   const double step_time = estimate_tile_time(layout.team_size) / input.cluster.thread_count;

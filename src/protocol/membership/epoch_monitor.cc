@@ -1,7 +1,6 @@
 #include "protocol/membership/epoch_monitor.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace exactsplit {
 
@@ -22,9 +21,9 @@ void EpochMonitor::record_failure(std::string description, Incarnation peer) {
 }
 
 void EpochMonitor::check_links(bool is_heartbeat_due) {
-  const bool may_leave =
-      state_.get_epoch() == 1 ||
-      state_.now - start_time_ >= state_.get_timeouts().get_min_epoch_duration(state_.plan->get_member_count());
+  const bool may_leave = state_.get_epoch() == 1 ||
+                         state_.now - start_time_ >= state_.pricing.get_min_epoch_duration(
+                                                         state_.get_timeouts(), state_.plan->get_member_count());
   const bool needs_plan =
       !failures_.empty() || (state_.is_draining && may_leave) || !links_.list_suspects(state_.now).empty();
   const bool has_changed = std::exchange(needs_plan_, needs_plan) != needs_plan;
@@ -63,10 +62,10 @@ void EpochMonitor::check_speed(bool has_pending_task) {
 
 bool EpochMonitor::has_recovered() const {
   const wire::Member& member = state_.plan->get_member(links_.get_slot());
-  const size_t member_count = state_.plan->get_member_count();
-  return member.is_slow() && (state_.now - pace_monitor_.get_slow_time()) / static_cast<double>(member_count) >=
-                                 std::ldexp(state_.get_timeouts().get_epoch_cost(member_count),
-                                            static_cast<int>(member.demotion_count()) - 1);
+  return member.is_slow() &&
+         state_.is_worth_epoch({.saved_fraction = 1 / static_cast<double>(state_.plan->get_member_count()),
+                                .waiting_time = state_.now - pace_monitor_.get_slow_time(),
+                                .backoff_exponent = std::max(member.demotion_count(), 1U) - 1});
 }
 
 bool EpochMonitor::is_stalled() const {

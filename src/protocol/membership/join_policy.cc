@@ -1,7 +1,6 @@
 #include "protocol/membership/join_policy.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "protocol/membership/plan_builder.h"
 
@@ -16,36 +15,36 @@ uint32_t find_backoff_exponent(const Plan& plan, const std::string& api_address)
 
 }  // namespace
 
-void JoinPolicy::record_workers(const Plan& plan, const std::vector<WorkerIdentity>& workers, Seconds now) {
+void JoinPolicy::record_workers(const std::vector<WorkerIdentity>& workers) {
   const std::map<Incarnation, WaitingWorker> known_workers = std::exchange(waiting_workers_, {});
   for (const WorkerIdentity& worker : workers) {
-    if (plan.find_slot(worker.incarnation)) continue;
+    if (state_.plan->find_slot(worker.incarnation)) continue;
     const auto known = known_workers.find(worker.incarnation);
     waiting_workers_[worker.incarnation] =
         known != known_workers.end() ? known->second : WaitingWorker{worker.api_address, listing_time_.value_or(0)};
   }
-  listing_time_ = now;
+  listing_time_ = state_.now;
 }
 
-bool JoinPolicy::has_waited(const Plan& plan, const Timeouts& timeouts, const WaitingWorker& worker) const {
+bool JoinPolicy::has_waited(const WaitingWorker& worker) const {
+  const Plan& plan = *state_.plan;
   const size_t member_count = plan.get_member_count();
   const size_t useful_count = std::max(member_count + 1, compute_useful_worker_count(plan.get_content().job()));
   const size_t joined_count = std::min(member_count + waiting_workers_.size(), useful_count);
-  const double saved_fraction = 1 - static_cast<double>(member_count) / static_cast<double>(joined_count);
-  return (*listing_time_ - worker.appearance_time) * saved_fraction >=
-         std::ldexp(timeouts.get_epoch_cost(member_count),
-                    static_cast<int>(find_backoff_exponent(plan, worker.api_address)));
+  return state_.is_worth_epoch(
+      {.saved_fraction = 1 - static_cast<double>(member_count) / static_cast<double>(joined_count),
+       .waiting_time = *listing_time_ - worker.appearance_time,
+       .backoff_exponent = find_backoff_exponent(plan, worker.api_address)});
 }
 
-bool JoinPolicy::is_join_due(const Plan& plan, const Timeouts& timeouts) const {
-  return std::ranges::any_of(waiting_workers_,
-                             [&](const auto& entry) { return has_waited(plan, timeouts, entry.second); });
+bool JoinPolicy::is_join_due() const {
+  return std::ranges::any_of(waiting_workers_, [this](const auto& entry) { return has_waited(entry.second); });
 }
 
-bool JoinPolicy::may_join(const Plan& plan, const Timeouts& timeouts, const WorkerIdentity& worker) const {
+bool JoinPolicy::may_join(const WorkerIdentity& worker) const {
   const auto waiting = waiting_workers_.find(worker.incarnation);
-  return find_backoff_exponent(plan, worker.api_address) == 0 ||
-         (waiting != waiting_workers_.end() && has_waited(plan, timeouts, waiting->second));
+  return find_backoff_exponent(*state_.plan, worker.api_address) == 0 ||
+         (waiting != waiting_workers_.end() && has_waited(waiting->second));
 }
 
 }  // namespace exactsplit

@@ -5,25 +5,25 @@
 #include <string>
 #include <vector>
 
-#include "protocol/membership/plan.h"
-#include "protocol/timeouts.h"
+#include "protocol/participant_state.h"
 
 namespace exactsplit {
 
-// Decides when workers outside a plan join it: once the job time that they would have saved since they appeared exceeds
-// what their epoch costs. Whatever time the job has left, that loses at most twice as much as the best choice would.
-// Not thread-safe.
+// Decides when workers outside the plan join it, by EpochPricing. Not thread-safe.
 class JoinPolicy {
  public:
+  // `state` must outlive the policy, and have a plan during each call.
+  explicit JoinPolicy(const ParticipantState& state) : state_(state) {}
+
   // Takes a listing of the leased workers.
-  void record_workers(const Plan& plan, const std::vector<WorkerIdentity>& workers, Seconds now);
+  void record_workers(const std::vector<WorkerIdentity>& workers);
   // Starts the wait of `worker` again.
   void record_attempt(Incarnation worker) { waiting_workers_.erase(worker); }
 
   // Returns whether some of the last listing's workers justify an epoch.
-  [[nodiscard]] bool is_join_due(const Plan& plan, const Timeouts& timeouts) const;
+  [[nodiscard]] bool is_join_due() const;
   // Returns whether `worker` may join in an epoch that begins anyway.
-  [[nodiscard]] bool may_join(const Plan& plan, const Timeouts& timeouts, const WorkerIdentity& worker) const;
+  [[nodiscard]] bool may_join(const WorkerIdentity& worker) const;
 
  private:
   struct WaitingWorker {
@@ -31,8 +31,9 @@ class JoinPolicy {
     Seconds appearance_time = 0;  // Of the last listing without it.
   };
 
-  [[nodiscard]] bool has_waited(const Plan& plan, const Timeouts& timeouts, const WaitingWorker& worker) const;
+  [[nodiscard]] bool has_waited(const WaitingWorker& worker) const;
 
+  const ParticipantState& state_;
   std::map<Incarnation, WaitingWorker> waiting_workers_;
   std::optional<Seconds> listing_time_;
 };

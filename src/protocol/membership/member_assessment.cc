@@ -4,7 +4,7 @@
 #include <cmath>
 #include <map>
 
-#include "protocol/membership/pace_monitor.h"
+#include "protocol/membership/speed_comparison.h"
 
 namespace exactsplit {
 namespace {
@@ -75,13 +75,14 @@ void assess_paces(const Plan& previous, const Members& members, MemberAssessment
   }
 }
 
-// Other jobs have measured the workers, so a new job need not wait for a slow one to find that out.
-void assess_first_candidates(const PlanRequest& request, MemberAssessment& assessment) {
+// Other jobs have measured the workers, so a plan need not wait for a slow one to find that out.
+void assess_new_workers(const PlanRequest& request, MemberAssessment& assessment) {
   std::vector<double> speeds;
   speeds.reserve(request.candidates.size());
   for (const PlanCandidate& candidate : request.candidates) speeds.push_back(candidate.reply.speed().latest());
   const double min_speed = compute_min_speed(std::move(speeds));
   for (const auto& [identity, reply] : request.candidates) {
+    if (request.previous && request.previous->find_slot(identity.incarnation)) continue;
     if (is_slow(reply.speed(), min_speed, request.timeouts)) assessment.slow_members.insert(identity.incarnation);
   }
 }
@@ -94,10 +95,8 @@ size_t compute_slow_report_quorum(size_t member_count) {
 
 MemberAssessment assess_members(const PlanRequest& request) {
   MemberAssessment assessment;
-  if (!request.previous) {
-    assess_first_candidates(request, assessment);
-    return assessment;
-  }
+  assess_new_workers(request, assessment);
+  if (!request.previous) return assessment;
   Members members;
   for (const auto& [identity, reply] : request.candidates) {
     if (request.previous->find_slot(identity.incarnation)) members[identity.incarnation] = &reply;

@@ -1,18 +1,11 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "protocol/membership/plan.h"
 #include "protocol/timeouts.h"
 
 namespace exactsplit {
-
-// Returns the speed below which a worker is slow among workers of `speeds`, in which 0 means unknown.
-double compute_min_speed(std::vector<double> speeds);
-
-// True if all of a worker's recent samples are below `min_speed`.
-bool is_slow(const wire::Speed& speed, double min_speed, const Timeouts& timeouts);
 
 // Compares one member's speed (see SpeedMeter) with its peers', in one epoch. Not thread-safe.
 class PaceMonitor {

@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "protocol/membership/member_assessment.h"
-#include "protocol/membership/row_assignment.h"
+#include "protocol/membership/team_rows.h"
 
 namespace exactsplit {
 namespace {
@@ -31,7 +31,14 @@ Grid arrange_grid(const Plan* previous, Grid members) {
       new_members.push_back(member);
     }
   }
-  for (const PlanCandidate* member : new_members) *std::ranges::find(grid, nullptr) = member;
+  std::vector<Slot> vacancies;
+  for (Slot slot = 0; slot < grid.size(); ++slot) {
+    if (grid[slot] == nullptr) vacancies.push_back(slot);
+  }
+  // A successor in the same slot leaves the rows of every team unchanged.
+  std::ranges::stable_partition(vacancies,
+                                [previous](Slot slot) { return previous->get_member(slot).incarnation() != 0; });
+  for (size_t index = 0; index < new_members.size(); ++index) grid[vacancies[index]] = new_members[index];
   return grid;
 }
 
@@ -79,13 +86,8 @@ class PlanBuilder {
     for (const PlanCandidate* member : grid_) {
       if (member != nullptr) holders.push_back(create_holder(*member));
     }
-    // Rows that may have crashed their reader go to one survivor, so that they cannot crash all of them.
-    const bool is_quarantined = request_.has_crashed_reader && previous_ != nullptr;
     RangeSet unreachable_rows =
-        previous_ == nullptr ? assign_first_rows(request_.job.row_count(), holders)
-                             : assign_rows(request_.job.row_count(), holders,
-                                           {.may_move_rows = !is_quarantined && (joined_count_ > 0 || has_new_weights_),
-                                            .may_spread_rows = !is_quarantined});
+        previous_ == nullptr ? assign_first_rows(request_.job.row_count(), holders) : reassign_rows(holders);
     if (!unreachable_rows.empty()) return {.unreachable_rows = std::move(unreachable_rows)};
 
     plan_ = previous_ != nullptr ? previous_->get_content() : create_first_plan(request_);
@@ -135,6 +137,38 @@ class PlanBuilder {
           fmt::format("{} {}", member.identity.api_address, is_slow(member) ? "is slow" : "has recovered"));
     }
     return holder;
+  }
+
+  RangeSet reassign_rows(std::vector<RowHolder>& holders) const {
+    // Rows that may have crashed their reader go to one survivor, so that they cannot crash all of them.
+    const bool is_quarantined = request_.has_crashed_reader;
+    if (!is_quarantined && try_keep_shards(holders)) return {};
+    return assign_rows(request_.job.row_count(), holders,
+                       {.may_move_rows = !is_quarantined && (joined_count_ > 0 || has_new_weights_),
+                        .may_spread_rows = !is_quarantined});
+  }
+
+  // Applies to a plan in which members only drain and join. All members share the rebuilding of a failed one's state.
+  bool try_keep_shards(std::vector<RowHolder>& holders) const {
+    if (request_.team_size == 1 || has_new_weights_ || std::ssize(grid_) != previous_->get_content().slots_size()) {
+      return false;
+    }
+    bool has_change = false;
+    std::map<Slot, RowHolder*> holders_by_slot;
+    auto holder = holders.begin();
+    for (Slot slot = 0; slot < grid_.size(); ++slot) {
+      const Incarnation previous_member = previous_->get_member(slot).incarnation();
+      if (previous_member != (grid_[slot] == nullptr ? 0 : grid_[slot]->identity.incarnation)) {
+        if (previous_member != 0 && !request_.draining_workers.contains(previous_member)) return false;
+        has_change = true;
+      }
+      if (grid_[slot] == nullptr) continue;
+      RowHolder& member = *holder++;
+      if (is_slow(*grid_[slot]) && member.rows.empty()) continue;
+      if (member.readable_rows.size() < request_.job.row_count()) return false;
+      holders_by_slot[slot] = &member;
+    }
+    return has_change && assign_whole_shards(*previous_, request_.team_size, request_.shard_rows, holders_by_slot);
   }
 
   void write_slots(const std::vector<RowHolder>& holders) {

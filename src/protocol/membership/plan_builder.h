@@ -21,6 +21,8 @@ struct PlanRequest {
   std::vector<PlanCandidate> candidates;
   uint32_t radix = 32;
   Timeouts timeouts;
+  uint32_t team_size = 1;  // Of the running step.
+  uint64_t shard_rows = UINT64_MAX;
   std::set<Incarnation> draining_workers;
   std::set<Incarnation> terminated_workers;
   bool has_crashed_reader = false;

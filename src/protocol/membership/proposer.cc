@@ -42,8 +42,8 @@ void Proposer::look_for_workers() {
 void Proposer::handle_worker_list(std::vector<WorkerIdentity> workers) {
   if (!state_.is_member()) return;
   std::erase_if(workers, [this](const auto& worker) { return state_.terminated_workers.contains(worker.incarnation); });
-  join_policy_.record_workers(*state_.plan, workers, state_.now);
-  if (join_policy_.is_join_due(*state_.plan, state_.get_timeouts())) schedule_proposal(0, ProposalPurpose::kAddWorkers);
+  join_policy_.record_workers(workers);
+  if (join_policy_.is_join_due()) schedule_proposal(0, ProposalPurpose::kAddWorkers);
 }
 
 void Proposer::advance_time() {
@@ -75,8 +75,7 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
   std::vector<WorkerIdentity> workers = snapshot_.leased_workers;
   std::erase_if(workers, [&](const WorkerIdentity& worker) {
     return (state_.plan && state_.plan->find_slot(worker.incarnation)) ||
-           state_.terminated_workers.contains(worker.incarnation) ||
-           (is_optional && !join_policy_.may_join(*state_.plan, state_.get_timeouts(), worker));
+           state_.terminated_workers.contains(worker.incarnation) || (is_optional && !join_policy_.may_join(worker));
   });
   const uint64_t seed = snapshot_.job.location_checksum();
   std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
@@ -168,6 +167,8 @@ void Proposer::finish_poll() {
                       .previous = state_.plan,
                       .radix = state_.options.radix,
                       .timeouts = state_.get_timeouts(),
+                      .team_size = state_.pricing.get_team_size(),
+                      .shard_rows = state_.options.shard_rows,
                       .terminated_workers = state_.terminated_workers,
                       .has_crashed_reader = snapshot_.has_crashed_reader};
   bool has_busy_worker = false;

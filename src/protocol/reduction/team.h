@@ -10,8 +10,8 @@ namespace exactsplit {
 
 // The members that share their rows with one member in a step, and the grid row that contains them.
 //
-// Each grid row is cut into equal runs of at most `team_size` slots, so teams stay the same when other members come and
-// go. A member that cannot read all rows of the job is a team of its own. Immutable.
+// Teams are sets of slots (Topology::find_first_team_slot), so they stay the same when other members come and go. A
+// member that cannot read all rows of the job is a team of its own. Immutable.
 class Team {
  public:
   Team(const Plan& plan, Slot slot, uint32_t team_size);

@@ -28,6 +28,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   StepExecutor(EngineResources& resources, std::shared_ptr<JobLoader> loader, ExecutorCallbacks callbacks);
 
   void start_action(const BeginEpoch& action);
+  void start_action(CancelTasks /*action*/) { cancel_tasks(); }
   void start_action(PrepareStep action);
   void start_action(AnnounceTiles action);
   void start_action(ComputeTile action);

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/membership/pace_monitor.h"
 #include "protocol/membership/plan_builder.h"
+#include "protocol/membership/speed_comparison.h"
 
 namespace exactsplit {
 namespace {

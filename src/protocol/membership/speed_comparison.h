@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/timeouts.h"
+#include "protocol/wire.h"
+
+namespace exactsplit {
+
+// Returns the speed below which a worker is slow among workers of `speeds`, in which 0 means unknown.
+double compute_min_speed(std::vector<double> speeds);
+
+// True if all of a worker's recent samples are below `min_speed`.
+bool is_slow(const wire::Speed& speed, double min_speed, const Timeouts& timeouts);
+
+}  // namespace exactsplit
