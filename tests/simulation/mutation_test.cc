@@ -6,6 +6,7 @@
 #include "protocol/reduction/coverage.h"
 #include "simulation/partial_memory.h"
 #include "simulation/random_faults.h"
+#include "simulation/simulated_worker.h"
 
 namespace exactsplit {
 
@@ -44,9 +45,9 @@ Outcome run_seed(uint64_t seed) {
   }
 }
 
-bool find_outcome(Check check, Outcome outcome, uint64_t seed_count = 300) {
+bool find_outcome(Check check, Outcome outcome) {
   disabled_check = check;
-  for (uint64_t seed = 0; seed < seed_count; ++seed) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
     if (run_seed(seed) != outcome) continue;
     fmt::println("seed={}", seed);
     return true;
@@ -59,9 +60,28 @@ TEST(MutationTest, FinishesExactlyWithAllChecks) {
   for (uint64_t seed = 0; seed < 300; ++seed) EXPECT_EQ(run_seed(seed), Outcome::kExact) << "seed=" << seed;
 }
 
-// Row coverage also rejects most sums of another plan, so few seeds give a wrong result.
+// Row coverage also rejects most sums of another plan. Here a restarted owner has the same rows as before but no
+// retained counts, so a late sum covers the right rows with the wrong meaning.
+void restart_owner_behind_slow_link() {
+  SimulatedCluster cluster(
+      {.machine_count = 4,
+       .radix = 2,
+       .window_tile_count = 32,
+       .job = {.row_count = 4'000'000, .step_count = 2, .min_tile_count = 8, .max_tile_count = 8, .group_count = 4},
+       .replica_count = 1});
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.decision_count == 1; }, 60));
+  cluster.workers[2]->bulk_message_seconds = 0.5;
+  cluster.run_until_outcome(0.5);
+  cluster.crash_machine(1, /*is_silent=*/false);
+  cluster.start_machine(1);
+  EXPECT_TRUE(cluster.run_until_outcome(100));
+}
+
 TEST(MutationTest, FindsWrongResultWithoutPlanCheck) {
-  EXPECT_TRUE(find_outcome(Check::kPlan, Outcome::kWrongResult, 6000));
+  disabled_check = Check::kNone;
+  restart_owner_behind_slow_link();
+  disabled_check = Check::kPlan;
+  EXPECT_THROW(restart_owner_behind_slow_link(), SafetyViolation);
 }
 
 TEST(MutationTest, FindsWrongResultWithoutStepCheck) { EXPECT_TRUE(find_outcome(Check::kStep, Outcome::kWrongResult)); }

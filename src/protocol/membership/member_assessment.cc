@@ -105,7 +105,13 @@ MemberAssessment assess_members(const PlanRequest& request) {
   assess_paces(*request.previous, members, assessment);
   assess_slow_reports(*request.previous, members, assessment);
   if (2 * assessment.stragglers.size() > members.size()) assessment.stragglers.clear();
-  if (2 * assessment.slow_members.size() > members.size()) assessment.slow_members.clear();
+  // Earlier marks stay, or two slow members of three would be marked and cleared in turn, for ever.
+  if (2 * assessment.slow_members.size() > members.size()) {
+    std::erase_if(assessment.slow_members, [&previous = *request.previous](Incarnation member) {
+      const std::optional<Slot> slot = previous.find_slot(member);
+      return !slot || !previous.get_member(*slot).is_slow();
+    });
+  }
   return assessment;
 }
 

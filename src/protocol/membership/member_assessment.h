@@ -14,7 +14,7 @@ struct MemberAssessment {
   // One end of each such link that is silent, or has an end that was on a failed link before.
   std::set<Incarnation> disconnected;
   std::map<Incarnation, std::string_view> stragglers;  // With the evidence. Never more than half of the members.
-  std::set<Incarnation> slow_members;                  // Never more than half, either.
+  std::set<Incarnation> slow_members;                  // Never grows beyond half, either.
   std::vector<std::string> failures;  // What the members report, except about workers that are no candidates.
 };
 
