@@ -49,11 +49,12 @@ The first answer to two other changes was a reader option in the manual, which l
 ## Codes instead of names
 
 No single row shows that `2` replaced `west`, or `Y` replaced `t`: each could be another category. A test of the column's type
-would miss CSV. So the query repeats `apply`'s test of absent categories, in a subquery that routes the rows a second time.
-Neither can refuse a batch of a few rows.
+would miss CSV. So the query repeats `apply`'s test of absent categories in a subquery. Neither can refuse a batch of a few rows.
 
-Writing the decisions of a depth-6 tree for 2M rows x 41 columns took 4.9, 5.8 and 4.9 CPU seconds, against 3.3, 4.1 and 4.7
-without the test, on a busy machine. A policy without categorical splits has no subquery.
+The first version scanned the table twice, to avoid a copy. On a source that can be read only once, such as a pyarrow
+`RecordBatchReader`, it silently returned a third of the rows. The routed rows are now materialized, which DuckDB can spill.
+Writing the decisions of a depth-6 tree for 2M rows x 41 columns then takes 5.4 to 5.5 CPU seconds and 646 MB, against 4.9 to 5.1 and 318 MB
+without the test. A policy without categorical splits has neither the subquery nor the copy.
 
 ## Cost of the spelling check
 

@@ -24,36 +24,38 @@ constexpr uint32_t kNestedLevelCount = 8;
 
 // Derived columns precede the table's, because DuckDB renames the second of two columns with one name. It inlines
 // a reference to a column of the same SELECT, so each step of the spelling check has its own.
-// The category check scans only its columns again, which NOT MATERIALIZED prefers to a copy of the table.
-constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS NOT MATERIALIZED (
+// The table may be a stream that can be read only once, so the rows are materialized if the category check reads them.
+constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
   SELECT
 {conversions}    source.*
   FROM {table} AS source
-), exactsplit_spellings AS NOT MATERIALIZED (
+), exactsplit_spellings AS (
   SELECT
 {folded_spellings}    *
   FROM exactsplit_values
-), exactsplit_aliases AS NOT MATERIALIZED (
+), exactsplit_aliases AS (
   SELECT
 {spelling_aliases}    *
   FROM exactsplit_spellings
-), exactsplit_rows_0 AS NOT MATERIALIZED (
+), exactsplit_rows_0 AS (
   SELECT
     {tree} AS exactsplit_leaf,
     *
   FROM exactsplit_aliases
   WHERE {filter}
-){joined_levels}, exactsplit_leaves ({leaf_columns}) AS (
+){joined_levels}, exactsplit_routed_rows AS {materialization}(
+  FROM exactsplit_rows_{joined_level_count}
+), exactsplit_leaves ({leaf_columns}) AS (
   VALUES
     {leaf_rows}
 )
 SELECT
 {decisions}  r.* EXCLUDE ({derived_columns})
-FROM exactsplit_rows_{joined_level_count} AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf{stratum_match}{check}
+FROM exactsplit_routed_rows AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf{stratum_match}{check}
 )";
 
 // Moves each row of a split node to its child.
-constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index} AS NOT MATERIALIZED (
+constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index} AS (
   SELECT r.* REPLACE (coalesce(2 * s.id + if(coalesce(CASE s.test{tests}
     END, s.missing_goes_left), 0, 1), r.exactsplit_leaf) AS exactsplit_leaf)
   FROM exactsplit_rows_{index} AS r LEFT JOIN (VALUES
@@ -154,8 +156,7 @@ class QueryBuilder {
     for (const FilterCondition& condition : filter) add_filter_condition(condition);
     if (!checks.checks_matches) return;
     category_check_ = format_sql_category_check(
-        policy, fmt::format("exactsplit_rows_{}", joined_levels_.size()),
-        has_strata() ? fmt::format("coalesce({}, '')", stratum_alias_) : "''",
+        policy, "exactsplit_routed_rows", has_strata() ? fmt::format("coalesce({}, '')", stratum_alias_) : "''",
         [this](const std::string& feature) { return add_conversion(feature, ColumnKind::kCategorical); });
   }
 
@@ -184,6 +185,7 @@ class QueryBuilder {
         fmt::arg("leaf_columns", get_key_columns() + leaf_columns_),
         fmt::arg("stratum_match", format_stratum_match("l")),
         fmt::arg("leaf_rows", fmt::format("({})", fmt::join(std::views::values(leaf_rows_), "),\n    ("))),
+        fmt::arg("materialization", category_check_.empty() ? "" : "MATERIALIZED "),
         fmt::arg("check", category_check_.empty() ? "" : "\nWHERE " + category_check_),
         fmt::arg("decisions", decisions_), fmt::arg("derived_columns", derived_columns));
   }

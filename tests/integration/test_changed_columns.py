@@ -171,6 +171,16 @@ def test_apply_refuses_rows_that_lack_a_category(saved_policy, missing_count):
     assert saved_policy.apply_policy() == saved_policy.query_leaves() == [3] * 50
 
 
+def test_sql_returns_every_row_of_a_source_that_can_be_read_only_once(saved_policy):
+    saved_policy.train_policy(["a", "b", "c"], [1, 0, 0])
+    query = run_command("export", saved_policy.policy_path, "--sql").stdout
+    table = pa.table({"x": ["a", "b"] * 25_000})
+    with duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2}) as connection:
+        connection.register("input", table.to_reader(1000))
+        counts = connection.sql(f"SELECT leaf, count(*) FROM ({query}) GROUP BY leaf").fetchall()
+    assert dict(counts) == {2: 25_000, 3: 25_000}
+
+
 def test_sql_refuses_other_boolean_letters_from_the_same_row_count_as_apply(saved_policy):
     saved_policy.train_policy(["f"] * 500 + ["t", "u"] * 250, [0] * 500 + [1] * 500)
     saved_policy.write_batch(["N", "Y"] * 6 + ["N"])
