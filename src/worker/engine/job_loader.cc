@@ -131,25 +131,27 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
   const Upstream upstream = find_parent(plan, slot);
   const wire::Plan& content = plan.get_content();
   const wire::Capacity& capacity = content.initial_capacity();
-  Dataset& dataset = load_dataset(content.job().inventory_digest(), upstream);
+  const auto job = load_job(upstream);
   const auto record = load_record();
-  const auto job = load_job();
+  const uint64_t row_bytes =
+      record->kind == "train" ? std::min<uint64_t>(kMaxPrefaultedRowBytes, job->columns.size()) : 0;
+  const uint64_t prefaulted_bytes = plan.get_member_count() > 1 ? row_bytes * plan.count_rows(slot) : 0;
+  ManifestLoader load_manifest;
+  if (job->manifest)
+    load_manifest =
+        start_manifest_load(*job->manifest, find_manifest_upstream(plan, slot, record->acceptor), prefaulted_bytes);
+  // A member that relays the manifest needs its cores for that.
+  if (!job->manifest || plan.get_topology().get_decision_links(slot).children.empty()) prefault_pages(prefaulted_bytes);
+  Dataset& dataset = load_dataset(content.job().inventory_digest(), upstream);
   {
     const std::lock_guard lock(mutex_);
     queued_record_charge_.reset();
   }
-  const uint64_t row_bytes =
-      record->kind == "train" ? std::min<uint64_t>(kMaxPrefaultedRowBytes, job->columns.size()) : 0;
-  const uint64_t prefaulted_bytes = plan.get_member_count() > 1 ? row_bytes * plan.count_rows(slot) : 0;
-  if (!job->manifest) prefault_pages(prefaulted_bytes);
   return {.job_id = job_id_,
           .kind = record->kind,
           .parameters = record->parameters,
           .job = job,
-          .load_manifest =
-              job->manifest ? start_manifest_load(*job->manifest, find_manifest_upstream(plan, slot, record->acceptor),
-                                                  prefaulted_bytes)
-                            : nullptr,
+          .load_manifest = std::move(load_manifest),
           .cluster = {content.initial_worker_count(), capacity.thread_count(), capacity.cache_bytes(),
                       capacity.credit_bytes(), capacity.shard_rows()},
           .dataset = &dataset,
@@ -163,7 +165,7 @@ JobLoader::ManifestLoader JobLoader::start_manifest_load(const std::string& dige
   const auto load_manifest = [&relay = resources_.services.object_relay, digest, upstream] {
     return relay.load_manifest(digest, upstream);
   };
-  // Prefaulting would take a core from the relay. The future's destructor waits, so this loader outlives the thread.
+  // The future's destructor waits, so this loader outlives the thread.
   const std::shared_future first_attempt = std::async(std::launch::async, [=, this] {
     auto manifest = load_manifest();
     prefault_pages(prefaulted_bytes);
@@ -184,7 +186,9 @@ void JobLoader::prefault_pages(uint64_t size_bytes) {
   if (size_bytes == 0) return;
   const auto prefault_page = [weak_loader = weak_from_this(), size_bytes] {
     const std::shared_ptr<JobLoader> loader = weak_loader.lock();
-    if (loader && loader->cache_.prefault_page(size_bytes)) loader->prefault_pages(size_bytes);
+    // The thread that loads the manifest resumes this afterwards.
+    if (!loader || loader->resources_.services.object_relay.is_decoding_manifest()) return;
+    if (loader->cache_.prefault_page(size_bytes)) loader->prefault_pages(size_bytes);
   };
   task_queue_.submit_task(UINT64_MAX, prefault_page);
 }

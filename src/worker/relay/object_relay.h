@@ -46,6 +46,7 @@ class ObjectRelay {
   std::shared_ptr<const Manifest> load_manifest(const std::string& digest,
                                                 const std::optional<WorkerIdentity>& upstream,
                                                 ManifestContent content = ManifestContent::kComplete);
+  bool is_decoding_manifest() { return !std::unique_lock(decode_mutex_, std::try_to_lock); }
   bool has_decoded_manifest(const std::string& digest) { return manifests_.find(get_manifest_key(digest)) != nullptr; }
 
  private:
