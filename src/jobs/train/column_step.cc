@@ -16,8 +16,13 @@ std::vector<NodeSetSize> list_node_sizes(const ColumnStepInput& input) {
 class ColumnStep final : public HistogramStep {
  public:
   ColumnStep(ColumnStepInput input, std::string phase, double progress)
-      : HistogramStep(
-            {input.source, input.tree, input.columns, list_node_sizes(input), std::move(phase), {progress, progress}}),
+      : HistogramStep({.source = input.source,
+                       .tree = input.tree,
+                       .columns = input.columns,
+                       .node_sets = list_node_sizes(input),
+                       .phase = std::move(phase),
+                       .progress = {progress, progress},
+                       .has_fixed_owners = false}),
         input_(std::move(input)) {}
 
   TileResult finalize_tile(const TileTask& task, std::span<const ByteView> partials) override {

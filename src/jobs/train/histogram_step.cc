@@ -15,6 +15,12 @@ size_t count_histograms(ByteView partial) {
   return histogram_count;
 }
 
+std::vector<HistogramTile> plan_step_tiles(const HistogramStepInput& input) {
+  TilePlanInput plan_input = create_tile_plan_input(input.source, input.fingerprints != nullptr);
+  plan_input.has_fixed_owners = input.has_fixed_owners;
+  return plan_tiles(plan_input, input.columns, input.node_sets);
+}
+
 }  // namespace
 
 std::span<const ByteView> HistogramReader::read_histograms() {
@@ -28,8 +34,7 @@ HistogramStep::HistogramStep(HistogramStepInput input)
     : context_(input.source.get_context()),
       input_(std::move(input)),
       max_bin_count_(find_max_bin_count(input_.columns)),
-      tiles_(plan_tiles(create_tile_plan_input(input_.source, input_.fingerprints != nullptr), input_.columns,
-                        input_.node_sets)),
+      tiles_(plan_step_tiles(input_)),
       layout_(create_layout()),
       counter_(input_.source) {}
 

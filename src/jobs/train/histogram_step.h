@@ -39,6 +39,7 @@ struct HistogramStepInput {
   ProgressRange progress;
   const ShardFingerprints* fingerprints = nullptr;  // If set, its early columns are the last of `columns`.
   Reuse reuse = Reuse::kExpected;
+  bool has_fixed_owners = true;  // As in TilePlanInput.
 };
 
 // A step whose partials are those of NodeCounter for the columns and nodes of a tile.

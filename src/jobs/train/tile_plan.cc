@@ -140,6 +140,11 @@ std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan col
       }
     }
   }
+  // With few columns, all members would otherwise wait for one that merges and scores several tiles.
+  if (!input.has_fixed_owners && tiles.size() <= input.cluster.worker_count) {
+    for (uint32_t index = 0; index < tiles.size(); ++index) tiles[index].layout.group_index = index;
+    return tiles;
+  }
   if (!input.keeps_column_order) interleave_groups(tiles, limits.group_column_count);
   return tiles;
 }

@@ -30,6 +30,7 @@ struct TilePlanInput {
   uint64_t input_row_count = 0;
   uint32_t class_count = 0;
   bool keeps_column_order = false;  // Lets the reads of adjacent columns merge within little memory.
+  bool has_fixed_owners = true;     // The owner of a column may retain its histograms for the next step.
 };
 
 TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass);
@@ -37,8 +38,8 @@ TilePlanInput create_tile_plan_input(const BinSource& source, bool is_first_pass
 uint32_t find_max_bin_count(ColumnSpan columns);
 
 // Cuts `columns` x `node_sets` into tiles (journal/tile-shape.md). All columns share the same batches of node sets, and
-// a column's group_index does not depend on `node_sets`. A tile exceeds the size limit only if it has one column and
-// one node set.
+// with fixed owners a column's group_index does not depend on `node_sets`. A tile exceeds the size limit only if it has
+// one column and one node set.
 std::vector<HistogramTile> plan_tiles(const TilePlanInput& input, ColumnSpan columns,
                                       std::span<const NodeSetSize> node_sets);
 

@@ -24,6 +24,19 @@ class TilePlanTest : public testing::Test {
   TilePlanInput input_{.input_row_count = 7'000'000, .class_count = 16};
 };
 
+TEST_F(TilePlanTest, SpreadsTheNodesOfOneColumnOverOwnersUnlessTheyAreFixed) {
+  input_.cluster.worker_count = 600;
+  const auto list_groups = [this] {
+    std::vector<uint32_t> groups;
+    for (const HistogramTile& tile : plan_level(/*column_count=*/1, /*node_set_count=*/32))
+      groups.push_back(tile.layout.group_index);
+    return groups;
+  };
+  EXPECT_THAT(list_groups(), testing::Each(0));
+  input_.has_fixed_owners = false;
+  EXPECT_THAT(list_groups(), testing::ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
+}
+
 TEST_F(TilePlanTest, CoversEachHistogramOnceWithStableGroupsAndBoundedPartials) {
   constexpr size_t kColumnCount = 50;
   for (const uint64_t node_set_count : {1, 16, 4096}) {
