@@ -202,6 +202,14 @@ handles 4,096 targets in each of three rounds, however few rows it has.
 | Rice codes for the counts | Not built. They save a bit a cell, which costs about as much to send as to code | |
 | 8 instead of 16 parts in Subdivide | Not built. We estimate that List would send what Subdivide saves | |
 
+CPU seconds of whole jobs that freeze 10M rows on 25 workers, on a dedicated machine, in three alternating runs. They include all other
+changes up to 8d7d5d3.
+
+| | Depth 3, Parquet | Depth 3, generated | Cutoffs, Parquet | Cutoffs, generated |
+|---|---|---|---|---|
+| 0.3.0 | 8.9, 8.3, 8.0 | 6.8, 6.7, 6.8 | 0.42, 0.42, 0.41 | 1.19, 1.16, 1.19 |
+| 8d7d5d3 | 7.0, 6.6, 6.8 | 5.7, 5.6, 5.6 | 0.39, 0.37, 0.38 | 0.68, 0.69, 0.65 |
+
 Packed arrays (`integer_encoding`) were not merged with the segments' vertical packing. That rounds each array up to 64 bytes, and a
 List partial has 128 arrays of about 50 elements. `ValueGrid` and `BinLookupTable` share their key arithmetic (`float_key.h`) and cell
 lookup. What differs is the fit: equal mass from a sample, against separating known edges.
