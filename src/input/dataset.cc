@@ -58,10 +58,11 @@ class Dataset::Implementation {
       : inventory_(std::move(inventory)),
         task_runner_(task_runner),
         csv_options_(job.input.csv),
+        uses_offset_indices_(job.input.uses_offset_indices),
         data_directory_(std::move(data_directory)),
         files_(*inventory_, data_directory_),
         pipeline_(cache),
-        parquet_source_(files_, pipeline_, cache, task_runner),
+        parquet_source_(files_, pipeline_, cache, task_runner, job.input.uses_offset_indices),
         csv_source_(files_, pipeline_, job, settings, cache, task_runner),
         synthetic_source_(*inventory_),
         partition_values_(*inventory_),
@@ -128,6 +129,7 @@ class Dataset::Implementation {
     }
     ByteWriter writer;
     writer.write_varint(inventory_->reader_version);
+    writer.write_fixed(uses_offset_indices_);
     writer.write_fixed(checked_partition_names_.empty());
     writer.write_string(compute_cell_rules_digest(settings));
     for (const Bytes& schema : empty_schemas) writer.write_string(schema);
@@ -202,6 +204,7 @@ class Dataset::Implementation {
   std::shared_ptr<const Inventory> inventory_;
   TaskRunner& task_runner_;
   CsvOptions csv_options_;
+  bool uses_offset_indices_;
   std::filesystem::path data_directory_;
   PinnedFiles files_;
   ReadPipeline pipeline_;
@@ -384,13 +387,12 @@ PlannedReads Dataset::plan_reads(const ColumnReads& reads) const {
   PlannedReads result{.positions = {position, position}};
   if (!is_needed) return result;
   std::set<RowRange> row_ranges;
-  std::vector<FileSlice> outer_slices;  // Only they can begin or end inside a row group.
+  std::vector<FileSlice> slices;
   for (const ColumnRead& read : reads) {
-    if (read.rows.empty() || !row_ranges.insert(read.rows).second) continue;
-    const std::vector<FileSlice> slices = implementation_->split_rows(read.rows);
-    outer_slices.insert(outer_slices.end(), {slices.front(), slices.back()});
+    if (row_ranges.insert(read.rows).second)
+      std::ranges::copy(implementation_->split_rows(read.rows), std::back_inserter(slices));
   }
-  implementation_->parquet_source_.prefetch_offset_indices(outer_slices);
+  implementation_->parquet_source_.prefetch_offset_indices(slices);
   for (const ColumnRead& read : reads) {
     auto registration = implementation_->parquet_source_.plan_read(read, implementation_->split_rows(read.rows));
     if (registration.use_count() > 0) result.registrations.push_back(std::move(registration));

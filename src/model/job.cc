@@ -32,7 +32,7 @@ JobInput parse_input(const JsonField& field) {
   if (const auto member = field.find_member("csv")) input.csv = parse_csv_options(*member);
   if (const auto member = field.find_member("reader_version")) {
     input.reader_version = member->get_integer(1, kLatestReaderVersion);
-    input.checks_partition_values = false;
+    input.checks_partition_values = input.uses_offset_indices = false;
   }
   return input;
 }

@@ -28,6 +28,7 @@ struct JobInput {
   uint32_t reader_version = kLatestReaderVersion;  // For a new inventory. A stored inventory keeps its own.
   // False if the job names its reader_version, as `verify` does, because releases without this check had each version.
   bool checks_partition_values = true;
+  bool uses_offset_indices = true;  // The same, because a wrong index is refused.
 };
 
 // A validated job. input.filter is in settings.filter.

@@ -43,13 +43,15 @@ std::optional<IndexedPages> OffsetIndex::find_pages(Range chunk_bytes, uint64_t 
       pages.back().bytes.end != chunk_bytes.end || std::ranges::adjacent_find(pages, is_inconsistent) != pages.end()) {
     return std::nullopt;
   }
-  const auto second = std::ranges::upper_bound(pages, rows.begin, {}, &Page::first_row);
-  const Page& first = *std::prev(second);
-  const Page& last = *std::prev(std::ranges::upper_bound(pages, rows.end - 1, {}, &Page::first_row));
-  if (first.first_row == 0) return IndexedPages{.prefix = {chunk_bytes.begin, last.bytes.end}};
-  return IndexedPages{.prefix = {chunk_bytes.begin, pages.front().bytes.begin},
-                      .pages = {first.bytes.begin, last.bytes.end},
-                      .first_page_rows = {first.first_row, second == pages.end() ? row_count : second->first_row}};
+  const auto first = std::prev(std::ranges::upper_bound(pages, rows.begin, {}, &Page::first_row));
+  const auto end = std::ranges::upper_bound(pages, rows.end - 1, {}, &Page::first_row);
+  const Range bytes{first->bytes.begin, std::prev(end)->bytes.end};
+  IndexedPages result{.prefix = {chunk_bytes.begin, bytes.end}};
+  if (first != pages.begin()) result = {{chunk_bytes.begin, pages.front().bytes.begin}, bytes};
+  result.bounds.reserve(end - first + 1);
+  for (const Page& page : std::span(first, end)) result.bounds.push_back({page.bytes.begin, page.first_row});
+  result.bounds.push_back({bytes.end, end == pages.end() ? row_count : end->first_row});
+  return result;
 }
 
 uint64_t OffsetIndex::estimate_memory_bytes() const { return sizeof(*this) + std::span(pages_).size_bytes(); }

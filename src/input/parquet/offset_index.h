@@ -6,14 +6,15 @@
 
 #include "common/bytes.h"
 #include "common/range_set.h"
+#include "input/parquet/page_index.h"
 
 namespace exactsplit {
 
-// The bytes of a column chunk that hold some of its rows.
+// The part of a column chunk that holds some of its rows.
 struct IndexedPages {
-  Range prefix;           // From the chunk's beginning: the dictionary, and the data pages if they follow it directly.
-  Range pages;            // Otherwise the data pages.
-  Range first_page_rows;  // Counted from the chunk's first row. Check their number against the page's header.
+  Range prefix;  // From the chunk's beginning: the dictionary, and the data pages if they follow it directly.
+  Range pages;   // Otherwise the data pages.
+  std::vector<PagePosition> bounds;  // The beginning of each data page, and the end of the last.
 };
 
 // The page locations that a Parquet file's page index stores for one row group. Immutable.

@@ -90,7 +90,7 @@ PageReader::PageReader(const FileReader& reader, const ParquetChunk& chunk, uint
       remaining_{offset, chunk.bytes.end},
       buffered_(content.substr(0, remaining_.size())) {}
 
-PageHeader PageReader::peek_header() {
+PageHeader PageReader::read_header() {
   // The buffer may end with a small page that is the last one needed.
   for (uint64_t size = buffered_.empty() ? kTypicalHeaderBytes : 0;;
        size = kTypicalHeaderBytes + 4 * buffered_.size()) {
@@ -98,22 +98,17 @@ PageHeader PageReader::peek_header() {
     fill_buffer(size);
     ThriftReader reader(buffered_);
     try {
-      PageHeader header = parse_header(reader);
-      header.header_size = buffered_.size() - reader.get_remaining().size();
+      const PageHeader header = parse_header(reader);
+      advance_position(buffered_.size() - reader.get_remaining().size());
+      if (std::cmp_greater(header.stored_size, remaining_.size())) {
+        throw ParquetException("a page has ", header.stored_size, " bytes, but its chunk has ", remaining_.size(),
+                               " more");
+      }
       return header;
     } catch (const ParquetException&) {
       if (!reader.is_truncated() || buffered_.size() >= std::min(remaining_.size(), kMaxHeaderBytes)) throw;
     }
   }
-}
-
-PageHeader PageReader::read_header() {
-  const PageHeader header = peek_header();
-  advance_position(header.header_size);
-  if (std::cmp_greater(header.stored_size, remaining_.size())) {
-    throw ParquetException("a page has ", header.stored_size, " bytes, but its chunk has ", remaining_.size(), " more");
-  }
-  return header;
 }
 
 PageContent PageReader::read_content(const PageHeader& header, bool is_nullable) {

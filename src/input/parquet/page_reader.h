@@ -20,7 +20,6 @@ struct PageHeader {
   int32_t stored_size = 0;
   int32_t uncompressed_size = 0;
   std::optional<uint32_t> checksum;
-  uint32_t header_size = 0;
   int32_t value_count = 0;  // Nulls included.
   parquet::Encoding::type encoding = parquet::Encoding::PLAIN;
   parquet::Encoding::type level_encoding = parquet::Encoding::RLE;
@@ -52,9 +51,6 @@ class PageReader {
 
   // Follow each call with one of skip_content or read_content.
   PageHeader read_header();
-
-  // Returns what read_header will return.
-  PageHeader peek_header();
 
   void skip_content(const PageHeader& header) { advance_position(header.stored_size); }
 

@@ -12,6 +12,17 @@
 namespace exactsplit {
 namespace {
 
+// Reads of whole chunks check the index too. So before a job ends, every page before an indexed read has been checked,
+// possibly by the job that cached its values.
+void check_page(std::span<const PagePosition> bounds, size_t page_index, Range bytes, Range rows) {
+  if (page_index + 1 < bounds.size() && bytes == Range{bounds[page_index].offset, bounds[page_index + 1].offset} &&
+      rows.end == bounds[page_index + 1].first_row) {
+    return;
+  }
+  throw parquet::ParquetException("the page index contradicts the page at offset=", bytes.begin, " with ", rows.size(),
+                                  " rows; rewrite the file, or set input.reader_version, which ignores the index");
+}
+
 class ChunkReader {
  public:
   ChunkReader(const ParquetFile& file, const ParquetColumnType& type, ColumnSink& sink)
@@ -21,32 +32,19 @@ class ChunkReader {
   void read_chunk(const ParquetChunk& chunk, uint64_t row_count, Range rows, const std::optional<IndexedPages>& index) {
     decoder_->start_chunk();
     ByteView prefix = find_extent(chunk.bytes.begin);
+    PagePosition start{chunk.bytes.begin};
+    if (!index) start = file_.page_index.find_page(chunk.bytes.begin, rows.begin);
+    ByteView content = prefix.substr(std::min(start.offset - chunk.bytes.begin, prefix.size()));
+    bool is_dictionary_skipped = start.offset != chunk.bytes.begin;
     if (index && !index->pages.empty()) {
-      const bool has_dictionary = !prefix.empty();
-      if (has_dictionary) load_first_page(chunk, std::exchange(prefix, {}));
-      PageReader pages(file_.reader, chunk, index->pages.begin, find_extent(index->pages.begin));
-      // An index that contradicts the page is ignored, so that the rows do not depend on where a read begins.
-      if (std::cmp_equal(pages.peek_header().value_count, index->first_page_rows.size())) {
-        return read_pages(chunk, pages, {index->first_page_rows.begin, row_count}, rows, !has_dictionary, {});
-      }
-      decoder_->start_chunk();
+      start = index->bounds.front();
+      is_dictionary_skipped = prefix.empty();
+      if (!prefix.empty()) load_first_page(chunk, std::exchange(prefix, {}));
+      content = find_extent(start.offset);
     }
-    const PagePosition start = file_.page_index.find_page(chunk.bytes.begin, rows.begin);
-    const uint64_t skipped_size = start.offset - chunk.bytes.begin;
-    PageReader pages(file_.reader, chunk, start.offset, prefix.substr(std::min(skipped_size, prefix.size())));
-    read_pages(chunk, pages, {start.first_row, row_count}, rows, skipped_size > 0, prefix);
-  }
-
- private:
-  [[nodiscard]] ByteView find_extent(uint64_t offset) const {
-    return file_.find_extent ? file_.find_extent(offset) : "";
-  }
-
-  // Reads `rows` among the `remaining_rows` of `pages`. `prefix` holds the chunk's first bytes, or none.
-  void read_pages(const ParquetChunk& chunk, PageReader& pages, Range remaining_rows, Range rows,
-                  bool is_dictionary_skipped, ByteView prefix) {
-    const uint64_t row_count = remaining_rows.end;
-    for (Range page_rows{0, remaining_rows.begin}; page_rows.end < rows.end;) {
+    PageReader pages(file_.reader, chunk, start.offset, content);
+    size_t page_count = 0;
+    for (Range page_rows{0, start.first_row}; page_rows.end < rows.end;) {
       const Range bytes = pages.get_remaining();
       if (bytes.empty())
         throw parquet::ParquetException("the pages have ", page_rows.end, " rows, expected ", row_count);
@@ -56,8 +54,12 @@ class ChunkReader {
       if (page_rows.end > row_count) {
         throw parquet::ParquetException("the pages have more than the row group's ", row_count, " rows");
       }
+      if (index && !page_rows.empty()) {
+        check_page(index->bounds, page_count++, {bytes.begin, pages.get_remaining().begin + header.stored_size},
+                   page_rows);
+      }
       if (file_.page_sizes != nullptr) file_.page_sizes->record_page(header.stored_size, header.value_count);
-      if (rows.size() < row_count) file_.page_index.record_page(chunk.bytes.begin, bytes.begin, page_rows);
+      if (!index && rows.size() < row_count) file_.page_index.record_page(chunk.bytes.begin, bytes.begin, page_rows);
       if (page_rows.end <= rows.begin || page_rows.empty()) {
         pages.skip_content(header);
         continue;
@@ -66,6 +68,11 @@ class ChunkReader {
         load_first_page(chunk, prefix);
       read_page(header, pages.read_content(header, is_nullable_), get_relative_rows(rows, page_rows));
     }
+  }
+
+ private:
+  [[nodiscard]] ByteView find_extent(uint64_t offset) const {
+    return file_.find_extent ? file_.find_extent(offset) : "";
   }
 
   void load_first_page(const ParquetChunk& chunk, ByteView prefix) {

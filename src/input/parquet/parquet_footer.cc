@@ -135,14 +135,19 @@ Range locate_chunk(const LeafChunk& chunk, int64_t row_count, uint64_t file_size
 }
 
 // Writers store a row group's offset indices consecutively, so that one request fetches them. Others are ignored.
-Range locate_offset_index(std::span<const LeafChunk> chunks, uint64_t file_size) {
+Range locate_offset_index(const RowGroup& group, ByteView writer_name, uint64_t file_size) {
+  constexpr int64_t kDefaultPageRowCount = 20'000;
+  constexpr uint64_t kMaxIndexBytes = uint64_t{2} << 20;
+  // A wrong index is refused, so those of less widely used writers are not read.
+  const bool is_known_writer = writer_name.starts_with("parquet-cpp-arrow ") || writer_name.starts_with("parquet-mr ");
+  if (!is_known_writer || group.row_count <= kDefaultPageRowCount) return {};
   Range bytes;
-  for (const LeafChunk& chunk : chunks) {
+  for (const LeafChunk& chunk : group.chunks) {
     if (chunk.offset_index.empty()) continue;
     if (!bytes.empty() && bytes.end != chunk.offset_index.begin) return {};
     bytes = {bytes.empty() ? chunk.offset_index.begin : bytes.begin, chunk.offset_index.end};
   }
-  return bytes.end <= file_size ? bytes : Range();
+  return bytes.end <= file_size && bytes.size() <= kMaxIndexBytes ? bytes : Range();
 }
 
 // Returns a footer without row groups. The files of one input usually have equal schemas, which a thread decodes once.
@@ -163,14 +168,15 @@ ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size)
   ParquetFooter footer = create_footer(metadata.encoded_schema);
   const bool is_always_compressed = ApplicationVersion(std::string(metadata.writer_name))
                                         .VersionLt(ApplicationVersion::PARQUET_CPP_10353_FIXED_VERSION());
-  for (const auto& [row_count, chunks] : metadata.row_groups) {
+  for (const RowGroup& group : metadata.row_groups) {
+    const auto& [row_count, chunks] = group;
     if (row_count == 0) continue;
     if (static_cast<uint64_t>(row_count) > kMaxJsonInteger - footer.first_rows.back() ||
         chunks.size() != footer.schema->leaf_count) {
       throw parquet::ParquetException("a row group has ", row_count, " rows and ", chunks.size(), " columns");
     }
     footer.first_rows.push_back(footer.first_rows.back() + row_count);
-    footer.offset_indices.push_back(locate_offset_index(chunks, file_size));
+    footer.offset_indices.push_back(locate_offset_index(group, metadata.writer_name, file_size));
     for (const int leaf_index : footer.schema->leaf_indices) {
       footer.chunks.emplace_back();
       if (leaf_index < 0) continue;

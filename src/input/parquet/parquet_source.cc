@@ -14,11 +14,13 @@ constexpr size_t kFooterThreadCount = 32;
 
 }  // namespace
 
-ParquetSource::ParquetSource(PinnedFiles& files, ReadPipeline& pipeline, JobCache& cache, TaskRunner& task_runner)
+ParquetSource::ParquetSource(PinnedFiles& files, ReadPipeline& pipeline, JobCache& cache, TaskRunner& task_runner,
+                             bool uses_offset_indices)
     : files_(files),
       pipeline_(pipeline),
       cache_(cache),
       task_runner_(task_runner),
+      uses_offset_indices_(uses_offset_indices),
       max_extent_bytes_(std::min(kMaxExtentBytes, cache.get_capacity_bytes() / 16)),
       footers_("parquet-footer", files, cache,
                [](const InputFile&, const FileReader& reader) { return read_parquet_footer(reader); }),
@@ -35,18 +37,17 @@ bool ParquetSource::needs_fetch(std::span<const FileSlice> slices) {
 void ParquetSource::prefetch_offset_indices(std::span<const FileSlice> slices) {
   std::vector<std::pair<size_t, size_t>> groups;
   for (const auto& [file_index, rows] : slices) {
-    if (!has_parquet_rows(file_index)) continue;
+    if (!uses_offset_indices_ || !has_parquet_rows(file_index)) continue;
     const std::shared_ptr<const ParquetFooter> footer = footers_.get_object(file_index);
     if (rows.end > footer->first_rows.back()) continue;
-    const std::lock_guard lock(mutex_);
-    for (const size_t group : {footer->find_row_group(rows.begin), footer->find_row_group(rows.end - 1)}) {
-      if (uses_offset_index(*footer, group, get_relative_rows(rows, footer->get_rows(group))) &&
-          prefetched_offset_indices_.emplace(file_index, group).second) {
+    for (size_t group = footer->find_row_group(rows.begin); footer->first_rows[group] < rows.end; ++group) {
+      if (!footer->offset_indices[group].empty() && !cache_.contains_entry(get_offset_index_key(file_index, group))) {
         groups.emplace_back(file_index, group);
       }
     }
   }
   if (groups.empty()) return;
+  groups.erase(std::ranges::unique(groups).begin(), groups.end());
   const InputWaitScope scope;
   IoTaskRunner(kFooterThreadCount).run_parallel(groups.size(), [&](size_t index) {
     get_offset_index(groups[index].first, groups[index].second);
@@ -113,13 +114,12 @@ void ParquetSource::prefetch_footers(std::span<const FileSlice> slices) {
   }
 }
 
-bool ParquetSource::uses_offset_index(const ParquetFooter& footer, size_t group, Range rows) const {
-  const Range bytes = footer.offset_indices[group];
-  return rows.size() < footer.get_rows(group).size() && !bytes.empty() && bytes.size() <= max_extent_bytes_ / 8;
+CacheKey ParquetSource::get_offset_index_key(size_t file_index, size_t group) {
+  return {fmt::format("offset-index/{}/{}", group, files_.get_identity(file_index))};
 }
 
 std::shared_ptr<const OffsetIndex> ParquetSource::get_offset_index(size_t file_index, size_t group) {
-  const CacheKey key{fmt::format("offset-index/{}/{}", group, files_.get_identity(file_index))};
+  const CacheKey key = get_offset_index_key(file_index, group);
   return cache_.find_or_create_object<const OffsetIndex>(key, [&]() -> SizedObject<const OffsetIndex> {
     const Range bytes = footers_.get_object(file_index)->offset_indices[group];
     Bytes encoded;
@@ -132,7 +132,7 @@ std::shared_ptr<const OffsetIndex> ParquetSource::get_offset_index(size_t file_i
 
 std::optional<IndexedPages> ParquetSource::find_pages(size_t file_index, const ParquetFooter& footer, size_t group,
                                                       const ParquetChunk& chunk, Range rows) {
-  if (!uses_offset_index(footer, group, rows)) return std::nullopt;
+  if (!uses_offset_indices_ || footer.offset_indices[group].empty()) return std::nullopt;
   return get_offset_index(file_index, group)->find_pages(chunk.bytes, footer.get_rows(group).size(), rows);
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "input/column_read.h"
 #include "input/column_source.h"
@@ -18,7 +17,8 @@ namespace exactsplit {
 class ParquetSource {
  public:
   // The arguments must outlive the source.
-  ParquetSource(PinnedFiles& files, ReadPipeline& pipeline, JobCache& cache, TaskRunner& task_runner);
+  ParquetSource(PinnedFiles& files, ReadPipeline& pipeline, JobCache& cache, TaskRunner& task_runner,
+                bool uses_offset_indices);
 
   // Returns whether any of the consecutive `slices` is in a Parquet file that is not in memory.
   [[nodiscard]] bool needs_fetch(std::span<const FileSlice> slices);
@@ -39,8 +39,7 @@ class ParquetSource {
  private:
   [[nodiscard]] bool has_parquet_rows(size_t file_index) const;
   void prefetch_footers(std::span<const FileSlice> slices);
-  // Returns whether reading `rows` of a row group, counted from its first, uses an OffsetIndex.
-  [[nodiscard]] bool uses_offset_index(const ParquetFooter& footer, size_t group, Range rows) const;
+  CacheKey get_offset_index_key(size_t file_index, size_t group);
   std::shared_ptr<const OffsetIndex> get_offset_index(size_t file_index, size_t group);
   std::optional<IndexedPages> find_pages(size_t file_index, const ParquetFooter& footer, size_t group,
                                          const ParquetChunk& chunk, Range rows);
@@ -50,13 +49,13 @@ class ParquetSource {
   ReadPipeline& pipeline_;
   JobCache& cache_;
   TaskRunner& task_runner_;
+  const bool uses_offset_indices_;
   const uint64_t max_extent_bytes_;  // Larger parts of a chunk are streamed.
   FileObjectCache<ParquetFooter> footers_;
   WorkClaims file_claims_;
   std::vector<PageIndex> page_indices_;  // For each file.
   PageSizes page_sizes_;
   std::mutex mutex_;
-  std::set<std::pair<size_t, size_t>> prefetched_offset_indices_;                 // By file and row group.
   std::multimap<ColumnRead, std::unique_ptr<ReadPipeline::Read>> planned_reads_;  // Null once it is taken.
 };
 

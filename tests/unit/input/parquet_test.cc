@@ -188,7 +188,7 @@ TEST(PageIndexTest, VisitsEachPageOfLargeChunkABoundedNumberOfTimes) {
 
 class OffsetIndexTest : public InputTest {
  protected:
-  static constexpr uint64_t kRowCount = 20'000;
+  static constexpr uint64_t kRowCount = 40'000;
 
   OffsetIndexTest() {
     arrow::FloatBuilder builder;
@@ -198,7 +198,7 @@ class OffsetIndexTest : public InputTest {
     }
     const auto array = builder.Finish().ValueOrDie();
     content_ = encode_parquet({{"plain", array}, {"dictionary", array}},
-                              PropertiesBuilder().max_rows_per_page(2000)->disable_dictionary("plain")->build());
+                              PropertiesBuilder().max_rows_per_page(4000)->disable_dictionary("plain")->build());
   }
 
   Numbers numbers_;
@@ -210,27 +210,44 @@ TEST_F(OffsetIndexTest, LocatesOnlyThePagesOfTheRows) {
   const OffsetIndex index(ByteView(content_).substr(footer.offset_indices[0].begin, footer.offset_indices[0].size()));
   for (const size_t column_index : {0, 1}) {
     const ParquetChunk& chunk = footer.get_chunk(0, column_index);
-    const IndexedPages pages = index.find_pages(chunk.bytes, kRowCount, {9000, 12'000}).value_or(IndexedPages());
+    const IndexedPages pages = index.find_pages(chunk.bytes, kRowCount, {18'000, 24'000}).value_or(IndexedPages());
     EXPECT_EQ(pages.prefix.size(), chunk.dictionary_size);
     EXPECT_EQ(pages.pages.size(), (chunk.bytes.size() - chunk.dictionary_size) / 5);
-    EXPECT_EQ(pages.first_page_rows, (Range{8000, 10'000}));
+    ASSERT_EQ(pages.bounds.size(), 3);
+    EXPECT_EQ(pages.bounds.front().first_row, 16'000);
   }
 }
 
-TEST_F(OffsetIndexTest, ReadsTheSameRowsIfAnyByteOfTheIndexIsCorrupt) {
+TEST_F(OffsetIndexTest, CorruptIndexIsIgnoredOrRefusedWhereverReadsBegin) {
   const Range bytes = read_parquet_footer(MemoryFileReader("a.parquet", content_)).offset_indices[0];
-  ASSERT_FALSE(bytes.empty());
+  size_t refusal_count = 0;
   for (uint64_t offset = bytes.begin; offset < bytes.end; ++offset) {
     Bytes content = content_;
     content[offset] ^= 2;
     std::filesystem::remove(get_path(fmt::format("{}.parquet", offset - 1)));
     write_file(fmt::format("{}.parquet", offset), content);
-    const Dataset dataset = open_dataset();
-    for (const RowRange rows : {RowRange{0, 3000}, {2000, 4000}, {9000, 12'001}, {19'000, kRowCount}}) {
-      ASSERT_EQ(read_numbers(dataset, "plain", rows), slice_rows(numbers_, rows)) << offset;
-      ASSERT_EQ(read_numbers(dataset, "dictionary", rows), slice_rows(numbers_, rows)) << offset;
-    }
+    const auto is_accepted = [&](std::initializer_list<RowRange> ranges) {
+      const Dataset dataset = open_dataset();
+      for (const std::string name : {"plain", "dictionary"}) {
+        Numbers numbers;
+        try {
+          for (const RowRange rows : ranges)
+            std::ranges::copy(read_numbers(dataset, name, rows), std::back_inserter(numbers));
+        } catch (const Error&) {
+          return false;
+        }
+        EXPECT_EQ(numbers, numbers_) << offset;
+      }
+      return true;
+    };
+    job_.input.uses_offset_indices = false;
+    ASSERT_TRUE(is_accepted({{0, 9000}, {9000, kRowCount}})) << offset;
+    job_.input.uses_offset_indices = true;
+    const bool is_whole_accepted = is_accepted({{0, kRowCount}});
+    ASSERT_EQ(is_accepted({{0, 8000}, {8000, 24'001}, {24'001, kRowCount}}), is_whole_accepted) << offset;
+    refusal_count += is_whole_accepted ? 0 : 1;
   }
+  EXPECT_GT(refusal_count, 0);
 }
 
 TEST_F(ParquetTest, ReadsPageHeadersWithLongStatistics) {
