@@ -23,10 +23,41 @@ Nanoseconds a cell in a stand-alone loop, on six threads of a busy machine, 8 se
 
 I first blamed memory bandwidth and then the TLB. Neither matters: the cost appears as soon as the counters leave the L1
 cache, which two hardware threads share. On a quieter core the product takes 0.52 for the root and 0.90 for 32 nodes, with
-encoding. Frequent bins and 2-bin columns cost 0.52 to 0.54 without any special case, because the rows' classes already
-spread them over several counters.
+encoding.
 
 Compressing sixteen 16-bit lanes took 2.5 ns a counted cell with AVX2, and eight lanes take 1.5.
+
+## Fewer loads and stores
+
+**Problem.** Increments were half of the cached realistic 2M x 1,000 job. I had blamed cache misses, but on Zen 3 one table in the L1
+cache is as slow as the root's 16. The limit is the number of loads and stores: 2.4 cycles for an index and an increment.
+
+Nanoseconds a cell in a stand-alone loop on an idle Zen 3 core at 3.2 GHz, with uneven classes and 4,096 bins. Medians of 41 runs:
+
+| Variant | 1 table | Root | 4 nodes | 32 nodes | Root, all 32 vCPUs busy |
+|---|---|---|---|---|---|
+| 512 indices, then their increments (4a7321f) | 0.74 | 0.76 | 0.89 | 1.12 | 1.56 |
+| Two indices from each load | 0.67 | 0.71 | 0.82 | 1.10 | 1.48 |
+| And an indexed address, which takes one line of assembly | 0.64 | 0.69 | 0.81 | 1.02 | 1.31 |
+| **And the indices computed between the increments** | **0.55** | **0.60** | **0.74** | **0.99** | **1.20** |
+| The third row without the overflow branch, which is wrong | 0.62 | 0.69 | 0.80 | 1.04 | 1.32 |
+| The same with 16-bit counters | 0.62 | 0.73 | 0.88 | 1.16 | 1.27 |
+| The same with 32-bit counters | 0.44 | 0.71 | 0.87 | 1.22 | 1.42 |
+| The same with only a store, as a limit | 0.54 | 0.62 | 0.76 | 0.95 | 1.19 |
+| A prefetch of each counter | 0.86 | 0.90 | 1.05 | 1.33 | 2.04 |
+
+32-bit counters win only in one table, which needs rows in class order. Four 16-bit indices a load gain another 0.08 ns, but the root's
+cells already exceed 16 bits.
+
+**A frequent bin is not counted.** Its count is the segment's row count minus the others. 45% of realistic columns have a bin with
+15% to 84% of the rows. The conservation check then cannot see a lost increment in such a column, but still checks its routing, merging and
+subtraction. Alone, this took the cached job from 0.423 to 0.391 s and from 0.424 to 0.404 s (medians of nine runs).
+
+| Root, Zen 3 | Uniform | 31% zeros | Small counts | Flag |
+|---|---|---|---|---|
+| Count all | 0.81 | 0.87 | 0.95 | 0.96 |
+| Four copies of the counters | 0.93 | 0.89 | 0.86 | 0.91 |
+| **Skip the frequent bin** | 0.82 | **0.65** | **0.67** | **0.30** |
 
 ## The first design (26346e0)
 

@@ -4,7 +4,6 @@
 
 A depth-6 tree on 1,000 features has about 260 million candidates. One exact gain with 8 treatments takes 10 to 40 µs, and
 350 µs for `kl`. A tile has only a few features, so even one exact gain for each tile and node would cost as much as the scan.
-A tile's result may not depend on other tiles, so tiles cannot share a threshold.
 
 ## Decision
 
@@ -45,7 +44,23 @@ The cutoff scan is scalar. Passing running sums to the objective, instead of sum
   empties 30% or 80% of the bins in two thirds of its nodes. 320,000 nodes then passed. With the float32 margins set to 0, the default
   seeds fail for all six criteria.
 
+## Shared thresholds and sparse nodes
+
+I had assumed that a tile's result may not depend on other tiles. Only the decision may not. The best of four features is a weak
+threshold, so on realistic 2M x 1,000 most blocks were expanded. A worker's tiles now share each node's k + 1 best lower bounds.
+Noise also splits off leaves of a few hundred rows, which cost 66,560 cells like any node. They now lose their empty bins first, and
+their sibling keeps the parent's encoding with a list of removed rows.
+
+Shares of that cached job's profile, with AVX2 on a busy Zen 5 machine:
+
+| Change | Work | Before | After |
+|---|---|---|---|
+| Shared thresholds, with the next row | Expanding blocks and bounding candidates | 8.8% | 3.0% |
+| Sparse nodes | Subtracting and encoding | 3.2% | 1.2% |
+
+Together they took levels 3 to 5 from 75 to 59 ms on idle Zen 3 cores, against 0.3.0.
+
 ## Next
 
-In a profile of 2 million x 300 rows with the interval variant, expanding and scoring the remaining blocks was three quarters of the search.
-A bound from each block's real excursion of y - P n would be much tighter than the box.
+Decoding and summing the blocks of a large node are now most of its cost. Retaining block sums, and decoding only the blocks that
+survive, would save an estimated 4% of that job.
