@@ -19,13 +19,13 @@ bool SparseHistogram::try_decode(HistogramShape shape, std::span<const ByteView>
   rows_.clear();
   for (const ByteView input : inputs) {
     ByteReader reader(input);
-    for (uint16_t class_index = 0; class_index < shape.class_count; ++class_index) {
+    for (uint32_t class_index = 0; class_index < shape.class_count; ++class_index) {
       const uint64_t row_count = reader.read_varint();
       if (!is_bin_list(row_count, shape.get_stride()) || rows_.size() + row_count > shape.bin_count / kMinBinsPerRow)
         return false;
       rows_.resize(rows_.size() + row_count);
       Row* row = rows_.data() + rows_.size() - row_count;
-      visit_bin_list(reader, row_count, shape.bin_count, [&](uint16_t bin) { *row++ = {class_index, bin}; });
+      visit_bin_list(reader, row_count, shape.bin_count, [&](uint16_t bin) { *row++ = {static_cast<uint16_t>(class_index), bin}; });
     }
     check_histogram_end(reader);
   }
