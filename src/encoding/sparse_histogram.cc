@@ -25,7 +25,8 @@ bool SparseHistogram::try_decode(HistogramShape shape, std::span<const ByteView>
         return false;
       rows_.resize(rows_.size() + row_count);
       Row* row = rows_.data() + rows_.size() - row_count;
-      visit_bin_list(reader, row_count, shape.bin_count, [&](uint16_t bin) { *row++ = {static_cast<uint16_t>(class_index), bin}; });
+      visit_bin_list(reader, row_count, shape.bin_count,
+                     [&](uint16_t bin) { *row++ = {static_cast<uint16_t>(class_index), bin}; });
     }
     check_histogram_end(reader);
   }

@@ -32,9 +32,11 @@ template <class Tag, typename Count>
 HWY_INLINE hn::Vec<Tag> load_counts(Tag tag, const Count* counts) {
   const hn::Rebind<Count, Tag> count_tag;
   const auto integers = hn::LoadU(count_tag, counts);
-  if constexpr (std::is_same_v<hn::TFromD<Tag>, float>) {
+  if constexpr (std::is_same_v<hn::TFromD<Tag>, int32_t>) {
+    return hn::BitCast(tag, hn::Min(integers, hn::Set(count_tag, 1U << 24)));
+  } else if constexpr (std::is_same_v<hn::TFromD<Tag>, float>) {
     // AVX2 converts only signed integers in one instruction.
-    return hn::ConvertTo(tag, hn::BitCast(hn::RebindToSigned<Tag>(), hn::Min(integers, hn::Set(count_tag, 1U << 24))));
+    return hn::ConvertTo(tag, load_counts(hn::RebindToSigned<Tag>(), counts));
   } else if constexpr (std::is_same_v<Count, uint32_t>) {
     return hn::PromoteTo(tag, integers);
   } else {
@@ -42,14 +44,25 @@ HWY_INLINE hn::Vec<Tag> load_counts(Tag tag, const Count* counts) {
   }
 }
 
-// Returns a vector of kBlockCount equal groups of lanes, in which group i sums to the total of block i.
+// Returns partial sums of kBlockCount blocks. With one block for each lane, lane i is the total of block i.
 template <size_t kBlockCount, class Tag, typename Count>
 HWY_INLINE hn::Vec<Tag> sum_blocks(Tag tag, const Count* counts) {
 #if HWY_TARGET != HWY_SCALAR
   if constexpr (kBlockCount > 1) {
     const auto first = sum_blocks<kBlockCount / 2>(tag, counts);
     const auto second = sum_blocks<kBlockCount / 2>(tag, counts + kBlockCount / 2 * kBlockBins);
-    return hn::ConcatEven(tag, second, first) + hn::ConcatOdd(tag, second, first);
+    // AVX2 shuffles quickly only within 128 bits.
+    if constexpr (HWY_TARGET != HWY_AVX2 || sizeof(hn::TFromD<Tag>) != 4) {
+      return hn::ConcatEven(tag, second, first) + hn::ConcatOdd(tag, second, first);
+    } else if constexpr (kBlockCount == 8) {
+      return hn::ConcatLowerLower(tag, second, first) + hn::ConcatUpperUpper(tag, second, first);
+    } else {
+      const hn::Repartition<hwy::UnsignedFromSize<2 * kBlockCount>, Tag> group_tag;
+      const auto left = hn::BitCast(group_tag, first);
+      const auto right = hn::BitCast(group_tag, second);
+      return hn::BitCast(tag, hn::InterleaveLower(group_tag, left, right)) +
+             hn::BitCast(tag, hn::InterleaveUpper(group_tag, left, right));
+    }
   }
 #endif
   auto sums = load_counts(tag, counts);
@@ -69,8 +82,14 @@ void accumulate_blocks(std::span<const Count> counts, Real* boundaries) {
   auto carry = hn::Zero(tag);
   size_t block = 0;
   for (; block + kLaneCount <= block_count; block += kLaneCount) {
-    carry =
-        store_prefix_sums(tag, sum_blocks<kLaneCount>(tag, &counts[block * kBlockBins]), carry, boundaries + block + 1);
+    hn::Vec<RealTag<Real>> sums;
+    if constexpr (std::is_same_v<Real, float>) {
+      sums =
+          hn::ConvertTo(tag, sum_blocks<kLaneCount>(hn::RebindToSigned<RealTag<Real>>(), &counts[block * kBlockBins]));
+    } else {
+      sums = sum_blocks<kLaneCount>(tag, &counts[block * kBlockBins]);
+    }
+    carry = store_prefix_sums(tag, sums, carry, boundaries + block + 1);
   }
   for (Real sum = hn::GetLane(carry); block < block_count; ++block) {
     sum += hn::ReduceSum(tag, sum_blocks<1>(tag, &counts[block * kBlockBins]));
