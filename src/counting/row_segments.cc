@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 #include <numeric>
 #include <utility>
 
@@ -66,70 +67,56 @@ std::vector<uint16_t> assign_tables(std::span<const uint64_t> expected_row_count
 RowSegments::RowSegments(const SegmentInput& input)
     : class_count_(input.class_count),
       blocks_(hwy::DivCeil(input.row_classes.size(), get_block_row_count(input))),
-      segments_(count_segments(input)) {}
+      mask_(hwy::DivCeil(input.row_classes.size(), kWordBits)),
+      segments_(count_segments(input)),
+      table_indices_(std::make_unique_for_overwrite<uint16_t[]>(input.row_classes.size())) {}
 
 size_t RowSegments::estimate_memory_size(const SegmentInput& input) {
   const size_t row_count = input.row_classes.size();
   return row_count * sizeof(uint16_t) + row_count / 2 + count_segments(input) * sizeof(Segment);
 }
 
+// A block's table indices begin at its first row until lay_out_segments knows its first position.
 void RowSegments::select_block(const SegmentInput& shared_input, size_t block_index) {
   const SegmentInput input = shared_input;  // The stores cannot alias a copy.
-  const size_t end_row = std::min(input.row_classes.size(), (block_index + 1) * get_block_row_count(input));
-  std::vector<uint32_t> counts(count_segments(input));
-  std::vector<uint64_t> mask;
-  mask.reserve(get_block_row_count(input) / kWordBits);
-  for (size_t first_row = block_index * get_block_row_count(input); first_row < end_row; first_row += kWordBits) {
-    mask.push_back(find_counted_rows(input, first_row, std::min(kWordBits, end_row - first_row)));
-    for (uint64_t word = mask.back(); word != 0; word &= word - 1) {
-      ++counts[find_segment(input, first_row + std::countr_zero(word))];
+  const size_t begin_row = block_index * get_block_row_count(input);
+  const size_t end_row = std::min(input.row_classes.size(), begin_row + get_block_row_count(input));
+  Block block{.counts = std::vector<uint32_t>(count_segments(input))};
+  uint16_t* const table_indices = &table_indices_[begin_row];
+  uint32_t position = 0;
+  for (size_t first_row = begin_row; first_row < end_row; first_row += kWordBits) {
+    mask_[first_row / kWordBits] = find_counted_rows(input, first_row, std::min(kWordBits, end_row - first_row));
+    for (uint64_t word = mask_[first_row / kWordBits]; word != 0; word &= word - 1, ++position) {
+      const uint32_t segment = find_segment(input, first_row + std::countr_zero(word));
+      ++block.counts[segment];
+      table_indices[position] = input.table_indices[segment];
+      if (input.table_indices[segment] == 0) block.listed_rows.push_back({position, segment});
     }
   }
-  blocks_[block_index] = {std::move(mask), std::move(counts)};
+  blocks_[block_index] = std::move(block);
 }
 
 void RowSegments::lay_out_segments(const SegmentInput& input) {
+  std::vector<uint32_t> list_indices(segments_.size());
   uint32_t listed_count = 0;
   for (size_t index = 0; index < segments_.size(); ++index) {
-    Segment& segment = segments_[index];
-    for (Block& block : blocks_) {
-      segment.row_count += block.counts[index];
-      block.first_position += block.counts[index];
-    }
-    segment.table_index = input.table_indices[index];
+    Segment& segment = segments_[index] = {0, input.table_indices[index]};
+    for (const Block& block : blocks_) segment.row_count += block.counts[index];
     table_count_ = std::max(table_count_, segment.table_index + 1);
-    if (segment.table_index != 0) continue;
-    for (Block& block : blocks_) {
-      block.first_listed_row += block.counts[index];
-      listed_count += std::exchange(block.counts[index], listed_count);
-    }
+    if (segment.table_index == 0) list_indices[index] = std::exchange(listed_count, listed_count + segment.row_count);
   }
-  std::vector<uint64_t> mask;
-  uint32_t position = 0;
-  uint32_t listed_row = 0;
-  for (Block& block : blocks_) {
-    mask.insert(mask.end(), block.mask.begin(), block.mask.end());
-    position += std::exchange(block.first_position, position);
-    listed_row += std::exchange(block.first_listed_row, listed_row);
+  listed_rows_.reserve(listed_count);
+  uint32_t first_position = 0;
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    const auto [counts, listed_rows] = std::exchange(blocks_[index], {});
+    const uint32_t row_count = std::reduce(counts.begin(), counts.end());
+    std::memmove(&table_indices_[first_position], &table_indices_[index * get_block_row_count(input)],
+                 row_count * sizeof(uint16_t));
+    for (const auto [position, segment] : listed_rows)
+      listed_rows_.push_back({first_position + position, list_indices[segment]++});
+    first_position += row_count;
   }
-  selection_ = RowSelection(std::move(mask), input.row_classes.size());
-  table_indices_ = std::make_unique_for_overwrite<uint16_t[]>(position);
-  listed_rows_.resize(listed_count);
-}
-
-void RowSegments::fill_block(const SegmentInput& shared_input, size_t block_index) {
-  const SegmentInput input = shared_input;
-  auto [mask, list_indices, position, listed_row] = std::exchange(blocks_[block_index], {});
-  size_t first_row = block_index * get_block_row_count(input);
-  for (uint64_t word : mask) {
-    for (; word != 0; word &= word - 1, ++position) {
-      const size_t segment = find_segment(input, first_row + std::countr_zero(word));
-      const uint32_t table_index = segments_[segment].table_index;
-      table_indices_[position] = table_index;
-      if (table_index == 0) listed_rows_[listed_row++] = {position, list_indices[segment]++};
-    }
-    first_row += kWordBits;
-  }
+  selection_ = RowSelection(std::move(mask_), input.row_classes.size());
 }
 
 }  // namespace exactsplit

@@ -40,13 +40,11 @@ class RowSegments {
     uint32_t list_index = 0;  // In the concatenation of the listed segments.
   };
 
-  // To finish, call select_block for each block, lay_out_segments, and fill_block for each block, all with the same
-  // `input`. Calls for different blocks may be concurrent.
+  // To finish, call select_block for each block, possibly concurrently, and then lay_out_segments, with equal `input`.
   explicit RowSegments(const SegmentInput& input);
   [[nodiscard]] size_t get_block_count() const { return blocks_.size(); }
   void select_block(const SegmentInput& input, size_t block_index);
   void lay_out_segments(const SegmentInput& input);
-  void fill_block(const SegmentInput& input, size_t block_index);
 
   // Returns a bound of the memory that the finished object takes, without its listed rows.
   static size_t estimate_memory_size(const SegmentInput& input);
@@ -63,14 +61,13 @@ class RowSegments {
 
  private:
   struct Block {
-    std::vector<uint64_t> mask;
-    std::vector<uint32_t> counts;  // By segment: the block's rows, and after the layout their first list_index.
-    uint32_t first_position = 0;
-    uint32_t first_listed_row = 0;
+    std::vector<uint32_t> counts;                            // By segment.
+    std::vector<std::pair<uint32_t, uint32_t>> listed_rows;  // The position within the block, and the segment.
   };
 
   uint32_t class_count_;
   std::vector<Block> blocks_;
+  std::vector<uint64_t> mask_;  // Moves to selection_.
   RowSelection selection_;
   std::vector<Segment> segments_;
   uint32_t table_count_ = 1;

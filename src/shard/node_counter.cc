@@ -26,7 +26,6 @@ struct SharedSegments {
       segments.lay_out_segments(input);
       charge_listed_rows();
     });
-    filling_tasks.run_tasks(segments.get_block_count(), [&](size_t index) { segments.fill_block(input, index); });
     is_complete = true;
   }
 
@@ -34,7 +33,6 @@ struct SharedSegments {
   std::optional<Reservation> listed_row_charge;
   SharedTasks selection_tasks;
   SharedTasks layout_task;
-  SharedTasks filling_tasks;
   std::atomic<bool> is_complete = false;
 };
 

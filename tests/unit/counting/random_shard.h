@@ -61,9 +61,8 @@ inline std::vector<uint64_t> count_segment_rows(const SegmentInput& input, uint3
 
 inline RowSegments build_segments(const SegmentInput& input) {
   RowSegments segments(input);
-  for (size_t index = 0; index < segments.get_block_count(); ++index) segments.select_block(input, index);
+  for (size_t index = segments.get_block_count(); index-- > 0;) segments.select_block(input, index);
   segments.lay_out_segments(input);
-  for (size_t index = segments.get_block_count(); index-- > 0;) segments.fill_block(input, index);
   return segments;
 }
 
