@@ -35,18 +35,21 @@ void StateHandover::begin_epoch(std::vector<RowRange> shards) {
   const std::set<RowRange> neighbor_shards = list_neighbor_shards();
   std::erase_if(state_.history.get_stolen_shards(), [&](RowRange shard) {
     if (neighbor_shards.contains(shard) && !has_common_row(shard, lost_rows)) return false;
-    outgoing_shards_.insert(shard);
+    if (!outgoing_shards_.contains(shard)) foreign_shards_.insert(shard);
     return true;
   });
   for (const RowRange& shard : shards_) {
     outgoing_shards_.erase(shard);
+    foreign_shards_.erase(shard);
     if (epoch_ > 1 && std::ranges::count(previous_shards, shard) == 0) awaited_rows_.insert(shard);
   }
   // The members rebuild the state of lost rows, so sending it would only make them subtract it again.
   const bool was_lost_earlier = !state_.is_member() && epoch_ > previous_epoch + 1;
-  std::erase_if(outgoing_shards_, [&](RowRange shard) { return was_lost_earlier || has_common_row(shard, lost_rows); });
+  const auto is_lost = [&](RowRange shard) { return was_lost_earlier || has_common_row(shard, lost_rows); };
+  std::erase_if(outgoing_shards_, is_lost);
+  std::erase_if(foreign_shards_, is_lost);
   awaited_rows_ = awaited_rows_.compute_difference(lost_rows);
-  receive_time_ = state_.now;
+  epoch_start_time_ = receive_time_ = state_.now;
   start_tasks();
 }
 
@@ -60,6 +63,8 @@ void StateHandover::rebuild_lost_state(const RangeSet& finished_tiles) {
 
 void StateHandover::advance_time() {
   const Seconds timeout = state_.get_timeouts().failure;
+  // Recomputing the rest costs less than a worker that restarts late, or a slow one that stays busy.
+  if (state_.now - epoch_start_time_ > timeout) foreign_shards_.clear();
   if (state_.now - send_time_ > timeout) missing_receipt_count_ = 0;
   if (state_.now - receive_time_ > timeout) {
     awaited_rows_ = {};
@@ -69,8 +74,8 @@ void StateHandover::advance_time() {
 }
 
 bool StateHandover::is_idle() const {
-  return outgoing_shards_.empty() && !export_ && missing_receipt_count_ == 0 && awaited_rows_.empty() &&
-         incoming_.empty();
+  return outgoing_shards_.empty() && foreign_shards_.empty() && !export_ && missing_receipt_count_ == 0 &&
+         awaited_rows_.empty() && incoming_.empty();
 }
 
 void StateHandover::start_tasks() {
@@ -91,8 +96,9 @@ void StateHandover::start_tasks() {
       break;
     }
   }
-  if (!export_ && missing_receipt_count_ < kMaxMissingReceiptCount && !outgoing_shards_.empty()) {
-    start_export(outgoing_shards_.extract(outgoing_shards_.begin()).value());
+  std::set<RowRange>& shards = outgoing_shards_.empty() ? foreign_shards_ : outgoing_shards_;
+  if (!export_ && missing_receipt_count_ < kMaxMissingReceiptCount && !shards.empty()) {
+    start_export(shards.extract(shards.begin()).value());
   }
   state_.history.set_awaiting_shard_state(!awaited_rows_.empty() || is_importing_);
 }

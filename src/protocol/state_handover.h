@@ -51,6 +51,8 @@ class StateHandover {
   std::vector<RowRange> shards_;
   std::optional<uint32_t> prepared_step_index_;
   std::set<RowRange> outgoing_shards_;  // May have state here, and are not among shards_.
+  std::set<RowRange> foreign_shards_;   // The same, but never were this worker's, so their state has only some tiles.
+  Seconds epoch_start_time_ = 0;
   std::optional<Export> export_;
   size_t missing_receipt_count_ = 0;
   RangeSet awaited_rows_;

@@ -75,28 +75,7 @@ void assess_paces(const Plan& previous, const Members& members, MemberAssessment
   }
 }
 
-// Other jobs have measured the workers, so a plan need not wait for a slow one to find that out.
-void assess_new_workers(const PlanRequest& request, MemberAssessment& assessment) {
-  std::vector<double> speeds;
-  speeds.reserve(request.candidates.size());
-  for (const PlanCandidate& candidate : request.candidates) speeds.push_back(candidate.reply.speed().latest());
-  const double min_speed = compute_min_speed(std::move(speeds));
-  for (const auto& [identity, reply] : request.candidates) {
-    if (request.previous && request.previous->find_slot(identity.incarnation)) continue;
-    if (is_slow(reply.speed(), min_speed, request.timeouts)) assessment.slow_members.insert(identity.incarnation);
-  }
-}
-
-}  // namespace
-
-size_t compute_slow_report_quorum(size_t member_count) {
-  return std::max<size_t>(2, static_cast<size_t>(std::cbrt(member_count)) - 1);
-}
-
-MemberAssessment assess_members(const PlanRequest& request) {
-  MemberAssessment assessment;
-  assess_new_workers(request, assessment);
-  if (!request.previous) return assessment;
+void assess_previous_members(const PlanRequest& request, MemberAssessment& assessment) {
   Members members;
   for (const auto& [identity, reply] : request.candidates) {
     if (request.previous->find_slot(identity.incarnation)) members[identity.incarnation] = &reply;
@@ -112,6 +91,33 @@ MemberAssessment assess_members(const PlanRequest& request) {
       return !slot || !previous.get_member(*slot).is_slow();
     });
   }
+}
+
+// Other jobs have measured the workers, so a slow one joins only if no other can read its rows.
+void assess_new_workers(const PlanRequest& request, MemberAssessment& assessment) {
+  std::vector<double> speeds;
+  speeds.reserve(request.candidates.size());
+  for (const PlanCandidate& candidate : request.candidates) speeds.push_back(candidate.reply.speed().latest());
+  const double min_speed = compute_min_speed(std::move(speeds));
+  for (const auto& [identity, reply] : request.candidates) {
+    if (request.previous && request.previous->find_slot(identity.incarnation)) continue;
+    if (is_slow(reply.speed(), min_speed, request.timeouts)) {
+      assessment.stragglers.emplace(identity.incarnation, "is slow");
+      assessment.slow_members.insert(identity.incarnation);
+    }
+  }
+}
+
+}  // namespace
+
+size_t compute_slow_report_quorum(size_t member_count) {
+  return std::max<size_t>(2, static_cast<size_t>(std::cbrt(member_count)) - 1);
+}
+
+MemberAssessment assess_members(const PlanRequest& request) {
+  MemberAssessment assessment;
+  if (request.previous) assess_previous_members(request, assessment);
+  assess_new_workers(request, assessment);
   return assessment;
 }
 

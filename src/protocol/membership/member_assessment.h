@@ -8,7 +8,7 @@
 
 namespace exactsplit {
 
-// What the replies to a poll show about the candidates that are members of the previous plan.
+// What the replies to a poll show about the candidates.
 struct MemberAssessment {
   std::set<Incarnation> failed_link_ends;  // Both ends of each failed link between two candidates.
   // One end of each such link that is silent, or has an end that was on a failed link before.

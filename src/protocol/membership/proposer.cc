@@ -196,6 +196,12 @@ void Proposer::finish_poll() {
   if (!proposal.plan) return fail_attempt({PlanBlocker::Kind::kRowsUnreachable, std::move(proposal.unreachable_rows)});
   if (proposal.is_needed) {
     phase_ = Phase::kStoring;
+    wire::Message cancellation;
+    cancellation.mutable_poll_cancellation();
+    for (const PlanCandidate& candidate : request.candidates) {
+      if (proposal.plan->find_slot(candidate.identity.incarnation)) continue;
+      state_.actions.emplace_back(SendMessage{candidate.identity, cancellation});
+    }
     state_.actions.emplace_back(StorePlan{std::move(proposal.plan)});
   } else {
     phase_ = Phase::kIdle;

@@ -51,7 +51,7 @@ TEST_F(SpeedMeterTest, ForgetsSlownessWhileIdle) {
   EXPECT_FALSE(is_slow_now());
 }
 
-TEST_F(SpeedMeterTest, GivesASlowWorkerNoRowsInTheFirstPlanOfTheNextJob) {
+TEST_F(SpeedMeterTest, OmitsASlowWorkerFromTheFirstPlanOfTheNextJob) {
   run_tasks(20, 0.1, 0.01);
   PlanRequest request;
   request.job.set_row_count(1'000'000);
@@ -63,9 +63,15 @@ TEST_F(SpeedMeterTest, GivesASlowWorkerNoRowsInTheFirstPlanOfTheNextJob) {
     request.candidates.push_back({{incarnation, fmt::format("m{}:1", incarnation), "m:2"}, reply});
   }
   const PlanPointer plan = build_plan(request).plan;
-  EXPECT_TRUE(plan->get_member(0).is_slow());
-  EXPECT_EQ(plan->count_rows(0), 0);
-  EXPECT_EQ(plan->count_rows(1), 500'000);
+  EXPECT_EQ(plan->get_member_count(), 2);
+  EXPECT_FALSE(plan->find_slot(1));
+
+  for (const size_t index : {1, 2}) {
+    *request.candidates[index].reply.mutable_readable_rows() = encode_range_set(RangeSet({0, 900'000}));
+  }
+  const PlanPointer local_plan = build_plan(request).plan;
+  EXPECT_TRUE(local_plan->get_member(0).is_slow());
+  EXPECT_EQ(local_plan->count_rows(0), 100'000);
 }
 
 }  // namespace
