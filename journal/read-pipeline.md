@@ -12,7 +12,7 @@ the number of requests, the bytes in flight, and then the CPU time to receive th
 | Extents that are near both in the file and in time share a request | Fetching whole row groups and spilling them needs no order, but writes and reads every byte again. Not built. |
 | The inventory records the stored column order, and tiles follow it | Real columns are not sorted by name. In name order, neighbors in the file merge only if most of the input fits in memory. |
 | Tiles are not interleaved for S3 input, nor in a [first pass over files](#column-order-for-local-files) | Interleaving spreads the reduction's traffic, but strides through 128 columns. |
-| A shard's extent is a prefix of its chunk, and overlapping extents share a request | Page offsets need a page index, which many files lack. Workers that share a row group therefore each fetch its beginning. |
+| A shard's extent is a prefix of its chunk, and overlapping extents share a request | Page offsets need an [index](#offset-indices), which many files lack. Workers that share such a row group each fetch its beginning. |
 | Reservations only grow until the plan ends | With one for each request, cached bins would fill each gap and be evicted again |
 | Files in the page cache bypass the pipeline | A synchronous read lands in the CPU's cache, and a background read does not |
 | The consumer repeats a failed request whole | Falling back to single chunks would turn a short outage into hundreds of sequential GETs |
@@ -50,10 +50,37 @@ Three machines of two cores each read 9.6 GB of cold worker-local Parquet under 
 waited 0.1 to 0.2 s for input. With faster decoding and other changes included, the root level fell from 12.0 to 9.4 s. Hashing
 with read-ahead took the inventory from 11.1 to 5.9 s. SHA-256 now bounds it: the disks alone need 2.8 to 4.7 s.
 
+## Offset indices
+
+A read that begins inside a row group fetches only its pages and the dictionary if the file has a page index
+([gains](cache-affinity.md#twenty-workers-and-five-more)). A row group's indices take one request. The gap that a request
+may span now grows with its size, so that a throttled worker merges such reads again.
+
+The first version compared only the first page's row count with the index, and otherwise ignored the index. A reviewer shifted
+the row numbers of two adjacent pages by 1, and got another policy from 4 workers than from 1. No read can check the pages
+before its own. So every read now checks all of its pages, also a read of a whole chunk, whose bins a later job may combine
+with an indexed read. A contradiction is refused with any worker count. That costs 0.2% of a local job's CPU time. Only
+Arrow's and parquet-java's indices are read, so that a less tested writer's files are not refused.
+
+## Round trips and system calls
+
+The job of `bench/s3_input.py --criterion default` had eight sequential round trips before the pass, and needed 1.6
+core-seconds more than from memory. CPU times are from three profiles each, without first touches of pages.
+
+| Change | Gain |
+|---|---|
+| No HEAD request for a listed Parquet object, and one footer request for the inventory, its column order and the job | Three round trips: inventory and validation 0.38 to 0.22 s |
+| A receive buffer of 512 KiB in libcurl, or an eighth of a smaller request | 6.1 to 6.4 core-seconds became 5.2 to 5.8; 128 KiB gave 5.6 to 6.0. The peak grew by 70 MiB. My two earlier trials were hidden by first touches, which vary by seconds |
+| Non-temporal stores into the destination | None. Not kept |
+| Fetching the pass's first 96 MiB during validation | The first 250 MB were requested 0.06 s earlier, and the first 500 MB no earlier. 50 lines; not kept |
+
+On an idle machine, three series of three runs alternated with 0.3.0. The medians from S3 were 3.60, 3.62 and 3.75 s against
+4.29, 3.93 and 4.18, and 1.55, 1.44 and 1.58 times the local time against 1.61, 1.54 and 1.66. The target is 1.5.
+
 ## Remaining gap
 
-S3 costs 0.4 s of sequential round trips before counting, and about two core-seconds for TCP, libcurl's copy and the first
-touch of the buffers. TLS would add to that, and was not measured. Only a client that receives
+Five round trips precede the pass, and take 0.25 s. The rest is CPU time: about 0.6 core-seconds in the SDK and libcurl, 0.4 for
+waking threads, 0.35 for libcurl's copy, and the first touch of 0.3 GiB. TLS would add to that, and was not measured. Only a client that receives
 into the destination could remove the copy.
 
 ## Column order for local files

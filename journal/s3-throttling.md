@@ -37,12 +37,7 @@ instead of 1,313 on 8, for twice the bytes. So jobs on S3 form none.
 
 ## Not gained
 
-On an idle machine the unthrottled large job takes 1.40 to 1.51 times the local time under `euclidean`, and 1.66 to 1.82 under the
-default criterion, whose tree has one leaf. The target is 1.5, and 0.3.0 had 1.40 to 1.48 and 1.56 to 1.66 with less load beside it.
+The unthrottled job's time is in [the read pipeline's entry](read-pipeline.md#round-trips-and-system-calls).
 
-- Without throttling, the large job needs about 2 core-seconds more than from memory: 0.4 s in the kernel, 0.35 s for libcurl's
-  copy, 0.5 s for decoding bytes that have left the CPU's cache, and the rest in the SDK and libcurl. Seven
-  sequential round trips precede counting, and take 0.6 s.
-- A receive buffer of 256 KiB saved 0.16 of 6 core-seconds in the kernel, and nothing that shows in the total. Not kept, again.
-- A small Parquet file costs 8 requests, one or two for each phase. Caching it whole would save 6, but only on the worker that
+- A small Parquet file cost 8 requests here, one or two for each phase. Caching it whole would save most, but only on the worker that
   inspected it. Not built.
