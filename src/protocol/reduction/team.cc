@@ -19,7 +19,12 @@ Team::Team(const Plan& plan, Slot slot, uint32_t team_size) {
 
 bool Team::contains(Slot slot) const { return std::ranges::binary_search(members_, slot); }
 
-Slot Team::find_counting_member(uint32_t group_index) const { return members_[group_index % members_.size()]; }
+// Groups rotate among the members. In a regular grid, a member gets the groups that it merges, whose sums are not sent.
+Slot Team::find_counting_member(uint32_t group_index) const {
+  const uint32_t stride = members_.size() > 1 ? members_[1] - members_[0] : 1;
+  const uint64_t position = uint64_t{group_index} + (members_.size() * stride - members_[0] % stride);
+  return members_[(position / stride + position % stride) % members_.size()];
+}
 
 std::optional<Slot> Team::find_assigned_member(uint64_t row) const {
   for (const auto& [slot, rows] : member_rows_) {
