@@ -71,6 +71,7 @@ def job(near_tie_case):
         (r"PUT \S*/plans/", 404, "NoSuchBucket"),
         (r"\w+ \S*/store/manifests/", 400, "ExpiredToken"),
         (r"HEAD \S*/input/", 400, "ExpiredToken"),
+        (r"\w+ \S*/input/\S*\.parquet", 400, "ExpiredToken"),  # The inventory's request for a listed object's footer.
         (r"GET \S*/input/", 400, "ExpiredToken"),
         (r"GET \S*/input/", 400, "AuthorizationHeaderMalformed"),
         (r"GET \S*/input/", 407, "ProxyAuthenticationRequired"),
