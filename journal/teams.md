@@ -12,7 +12,7 @@ grid row, which waits for the rows of that grid row instead of for senders. [Ste
 |---|---|
 | Tiles are dealt out by group, and an idle or leading teammate steals | A leader that hands out tiles needs messages for each tile, and is a single slow point. A fixed deal lets reads be planned, and finds cached bins again |
 | A member that counts nothing sends nothing | Empty sums and their credits would make up (g - 1)/g of the messages |
-| Teams are runs of slots | A lost member changes no other team |
+| Teams are fixed sets of slots | A lost member changes no other team. They [interleave](membership-within-a-step.md#rolling-restarts-of-teams), because neighbors restart together |
 | The shard's member requests its row sums, within its credit window | Pushed sums would arrive all at once: 160 MB at g = 4. |
 | One cost model chooses g for files and generated rows | Tables fall as 1/g, routing and row sums grow as g - 1, and reading the input dilutes the gain. Cached bins belong to one member's rows, so they force g = 1 |
 
@@ -47,7 +47,7 @@ The first overlapped version evicted healthy members in almost every job on 25 m
 arrived beside the tiles' sums, and the link check took their time for low bandwidth. A member that still counts now collects one at a time, and the
 check skips their senders: 35 s, without evictions. The pace check then called members slow during the last tiles, in every cold job on one-core machines, so it
 tolerates more there. That was not enough: on 800 one-core machines, three fault-free jobs had 4, 2 and 3 further epochs for slow members, all late in the
-job. Whether those members were really slow is not known.
+job. The check now [ignores the work](membership-within-a-step.md#slow-members).
 
 ## 600 two-core machines
 
