@@ -69,6 +69,9 @@ def test_all_workers_restart_in_turn_within_pass(tmp_path, wide_case):
                     wait_until(lambda address=node.address: f"{address} drains" in cluster.read_logs())
                 wait_until(lambda log_path=node.worker.log_path: "phase=level 0" in log_path.read_text())
         cluster.wait_for_outcome(job)
+        report = nodes[0].worker.request_document(f"/v1/jobs/{job.job_id}/report")
+        names = [phase["name"] for phase in report["phases"]]
+        assert "validate" not in names[names.index("level 0") :]
 
 
 def test_slow_member_loses_work_and_regains_it(tmp_path):

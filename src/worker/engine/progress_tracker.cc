@@ -19,7 +19,12 @@ void ProgressTracker::begin_epoch(const BeginEpoch& action) {
 
 void ProgressTracker::adopt_earlier_history(ByteView history) {
   report_.adopt_earlier_history(history);
-  if (!layout_.phase.empty()) report_.begin_phase(layout_.phase);
+  if (!layout_.phase.empty()) begin_step_phase(0);
+}
+
+// A joining member prepares the job's first step before it learns the decisions, and that step does not run again.
+void ProgressTracker::begin_step_phase(double elapsed_seconds) {
+  if (step_index_ != 0 || report_.get_phase() == "load") report_.begin_phase(layout_.phase, elapsed_seconds);
 }
 
 void ProgressTracker::begin_preparation(StepToken token) {
@@ -29,11 +34,13 @@ void ProgressTracker::begin_preparation(StepToken token) {
 
 void ProgressTracker::begin_step(StepToken token, const StepLayout& layout) {
   // A phase includes the preparation of its steps. The first step's is the phase "load".
-  report_.begin_phase(layout.phase,
-                      preparation_stopwatch_ && !layout_.tiles.empty() ? preparation_stopwatch_->get_seconds() : 0);
+  const double elapsed_seconds =
+      preparation_stopwatch_ && !layout_.tiles.empty() ? preparation_stopwatch_->get_seconds() : 0;
   recorder_.set_phase(layout.phase);
   preparation_stopwatch_.reset();
   layout_ = layout;
+  step_index_ = token.step_index;
+  begin_step_phase(elapsed_seconds);
   finished_tile_count_ = 0;
   initial_activity_count_ = participant_.get_activity_count();
   log_debug(loader_.get_job_id(), "step_index={} begins: phase={}, tile_count={}, team_size={}", token.step_index,

@@ -30,12 +30,15 @@ class ProgressTracker {
   [[nodiscard]] const RunReport& get_report() const { return report_; }
 
  private:
+  void begin_step_phase(double elapsed_seconds);
+
   const Participant& participant_;
   const JobLoader& loader_;
   ActivityRecorder& recorder_;
   RunReport report_;
   std::optional<Stopwatch> preparation_stopwatch_;  // Set while a step is being prepared.
   StepLayout layout_;
+  uint32_t step_index_ = 0;  // Of layout_.
   uint64_t finished_tile_count_ = 0;
   uint64_t initial_activity_count_ = 0;  // When the step began in this epoch.
 };
