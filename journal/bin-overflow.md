@@ -71,6 +71,12 @@ Realistic 48M x 120 Parquet in memory-backed storage, 2 threads, 3 GiB, one run 
 | Spill | 27.8 s | 39 s | 2.8 to 3.2 s |
 | Read again (`--disk-limit 0`) | 54.2 s | 64 s | 5.8 to 9.7 s |
 
+## Level by level on 25 machines
+
+Realistic 1.5M x 2,000 on each, in 1 GiB, takes 35 s. I suspected the sparse tables of deep levels. The run reports show 30 of 70
+core-seconds in use, and 0.04 to 0.3 s of scoring a level. Counting takes 2.1 s on average and 3.1 s on the slowest member even at level 1, in which
+a member reads about 3.5 GB of spilled bins. So only fewer passes can give a large gain.
+
 ## Keeping the disk busy
 
 The first pass leaves its first columns in memory, so I expected the disk to idle while a level counts those. Commit 3fe034c

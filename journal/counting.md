@@ -59,6 +59,30 @@ subtraction. Alone, this took the cached job from 0.423 to 0.391 s and from 0.42
 | Four copies of the counters | 0.93 | 0.89 | 0.86 | 0.91 |
 | **Skip the frequent bin** | 0.82 | **0.65** | **0.67** | **0.30** |
 
+Row segments took two passes that each looked up a counted row's segment. One pass takes 1.7 ns a row instead of 2.3 to 3.2
+(`counting_benchmark`, Zen 5).
+
+### No gain on the whole job
+
+The cached job on Zen 3, in seconds. Medians of 11 to 15 alternating runs, whose fastest was up to 16% lower.
+
+| Guess | Attempt | Before | After |
+|---|---|---|---|
+| A burst of prefetches blocks the counters' misses | Spread them over the increments | 0.457 | 0.448 |
+| | No prefetch | 0.457 | 0.469 |
+| Table indices come from DRAM | 8-bit indices for up to 256 tables | 0.457 | 0.459 |
+| The index buffer displaces counters | Batches of 256 | 0.440 | 0.445 |
+| Selection is bound by instructions | Load mask bytes instead of shifting a word | 0.440 | 0.446 |
+| Gathering waits for latency | Prefetch 16 or 128 rows ahead, instead of 48 | 0.466 | 0.474, 0.460 |
+| | Scan a node with 2% of the rows | 0.466 | 0.469 |
+| Threads idle at a level's end | One column in each of the last 32 tiles, in two series | 0.480, 0.457 | 0.458, 0.443 |
+
+None was kept. The last may be a gain of 3%, but lies within the ranges. Levels 0 and 1 are now 60% of the job, and gathering a node with
+2% of the rows moves most of the bins at the memory's rate.
+
+Not built: caching each column's root histogram with its bins. It would remove level 0, a third of the job, from every later job on the same
+rows, but nothing from a first job, and the comparison with LightGBM would no longer count a whole tree.
+
 ## The first design (26346e0)
 
 **Problem.** A depth-6 tree counts each cell about three times. In the design probe, the root cost 0.36 ns a cell, but row

@@ -58,7 +58,8 @@ Shares of that cached job's profile, with AVX2 on a busy Zen 5 machine:
 | Shared thresholds, with the next row | Expanding blocks and bounding candidates | 8.8% | 3.0% |
 | Sparse nodes | Subtracting and encoding | 3.2% | 1.2% |
 
-Together they took levels 3 to 5 from 75 to 59 ms on idle Zen 3 cores, against 0.3.0.
+Together they took levels 3 to 5 from 75 to 59 ms on idle Zen 3 cores, against 0.3.0. Summing blocks in integers, with
+shuffles within 128 bits, took that loop from 2.9% to 1.6% of the profile there.
 
 ## Next
 

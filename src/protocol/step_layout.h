@@ -44,8 +44,8 @@ struct StepLayout {
 struct TileTask {
   uint32_t tile_index = 0;
   // True if the owner finalized every tile of this group with retained_state set, in the previous step.
-  // All workers get the same value, but it may differ when the tile is repeated in a later epoch. The tile's result
-  // must not differ.
+  // All workers get the same value, but it may differ when the tile is repeated in a later epoch. The step's
+  // decision must not differ.
   bool owner_has_state = false;
 };
 
