@@ -14,7 +14,7 @@ from promise_check.client import RecordingClient
 from promise_check.history import HistoryWriter, get_state, read_events
 from promise_check.load import LoadGenerator, audit_jobs
 from proxy import forward_frames, run_proxy
-from support.program import wait_until
+from support.program import PROGRAM, wait_until
 
 HANG_TIMEOUT = 120
 FAILURE_TIMEOUT = 1
@@ -29,9 +29,10 @@ PORTS = itertools.count(20000)
 class Node:
     """One address, and the successive worker processes that have it."""
 
-    def __init__(self, cluster, options, launcher):
+    def __init__(self, cluster, options, launcher, program):
         self.cluster = cluster
         self.launcher = launcher
+        self.program = program
         self.api_port, self.peer_port = next(PORTS), next(PORTS)
         self.address = f"{TLS_HOST if cluster.network == 'tls' else PUBLIC_HOST}:{self.api_port}"
         listen_address = f"{PROXIED_HOST if cluster.network == 'proxy' else PUBLIC_HOST}:{self.api_port}"
@@ -53,7 +54,8 @@ class Node:
             self.proxies.enter_context(
                 run_proxy((PUBLIC_HOST, self.peer_port), (PROXIED_HOST, self.peer_port), forward)
             )
-        self.workers.append(self.cluster.start_worker(*map(str, self.options), launcher=self.launcher))
+        options = map(str, self.options)
+        self.workers.append(self.cluster.start_worker(*options, launcher=self.launcher, program=self.program))
         self.is_started = True
 
     def stop_process(self, signal_number=signal.SIGKILL):
@@ -106,8 +108,8 @@ class FaultCluster(Deployment):
         violations = find_violations(events)
         assert not violations, "\n".join(map(str, [self.history_path, *violations]))
 
-    def add_nodes(self, node_count, *options, launcher=()):
-        nodes = [Node(self, options, launcher) for _ in range(node_count)]
+    def add_nodes(self, node_count, *options, launcher=(), program=PROGRAM):
+        nodes = [Node(self, options, launcher, program) for _ in range(node_count)]
         for node in nodes:
             node.start_process()
             self.nodes = self.nodes | {node.address: node}  # Other threads iterate over the previous dictionary.
@@ -128,6 +130,13 @@ class FaultCluster(Deployment):
     def wait_for_outcome(self, job):
         """Returns the final status."""
         return self.client.wait_for_outcome(job)["document"]
+
+    def wait_for_submitted_jobs(self):
+        """Waits for every job that the load has submitted so far, so that no later fault can end a hang."""
+        finished_job_ids = {response["document"].get("id") for response in tuple(self.load.final_responses)}
+        for job in tuple(self.load.jobs):
+            if job.job_id not in finished_job_ids:
+                self.wait_for_outcome(job)
 
     def wait_for_waiting_state(self, job):
         """Returns the status's description of what the job waits for."""

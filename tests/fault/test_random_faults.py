@@ -29,7 +29,7 @@ from proxied_minio import ProxiedMinio
 from s3_servers import BUCKET
 
 WORKER_COUNT = 5
-JOB_COUNT = 194  # For each configuration.
+JOB_COUNT = 206  # For each configuration.
 RECOVERED_JOB_COUNT = 10
 CONFIGURATIONS = [
     ("direct", "directory", "shared"),

@@ -2,11 +2,15 @@
 
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 from deployment import Deployment
+from fault_cluster import FaultCluster
+from faults import stop_nodes
+from promise_check.workload import load_cases
 from support.program import PROGRAM, read_line, wait_until
 
 
@@ -62,6 +66,20 @@ def test_running_job_finishes_after_all_workers_are_replaced(
             new_workers.append(deployment.start_worker(program=programs[1]))
         assert new_workers[0].wait_for_result(job_path).decode() == near_tie_case.policy
         assert any(map(has_joined_plan, new_workers))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["terminate", "kill"])
+def test_promises_hold_during_rolling_upgrade_under_load(tmp_path, workload_directory, programs, signal_number):
+    with FaultCluster(tmp_path) as cluster:
+        nodes = cluster.add_nodes(4, "--data-directory", workload_directory, program=programs[0])
+        cases = load_cases(workload_directory, is_local=signal_number == signal.SIGTERM)
+        del cases["wide_with_runner_ups"]  # Release 0.3.0 has no runner_up_count.
+        cluster.load.start_submitters(4, cases.values(), len(nodes))
+        for node in nodes:
+            job_count = len(cluster.load.final_responses) + 6
+            wait_until(lambda job_count=job_count: len(cluster.load.final_responses) >= job_count)
+            with stop_nodes([node], signal_number):
+                node.program = programs[1]
 
 
 def test_worker_of_other_release_shows_progress_and_cancels_job(tmp_path, programs):

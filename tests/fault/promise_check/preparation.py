@@ -6,6 +6,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+import pyarrow.parquet
 from deployment import Deployment
 from support.jobs import generate_job, replace_values, write_job
 from support.program import run_command
@@ -93,6 +94,20 @@ def write_wide_case(directory, name, copy_count):
     }
 
 
+def write_runner_up_case(directory, name):
+    """Returns a case whose runner-ups tie across tiles. Its one row group has an offset index and many pages."""
+    random = np.random.default_rng(7)
+    matrix = create_features_with_missing_values(random, (40, 24_000)).round(2)
+    matrix[20:] = matrix[random.integers(5, size=20)]
+    table = create_wide_table(random, matrix, treatment_count=2, effect_count=12)
+    job = create_wide_job(table, "euclidean", max_depth=3, min_leaf_rows=200, format=2)
+    job["tree"]["runner_up_count"] = 3
+    job = write_layout(directory, name, job, len(table))
+    page_options = {"write_page_index": True, "data_page_size": 1024, "write_batch_size": 300}
+    pyarrow.parquet.write_table(table, directory / name / "data/part0.parquet", **page_options)
+    return {name: {"job": job, "policy": run_reference(directory / name / "job.json")}}
+
+
 def create_synthetic_case(row_count, feature_count, uses_reference, **tree_members):
     with tempfile.TemporaryDirectory() as directory:
         job_path = generate_job(Path(directory) / "synthetic", row_count, feature_count, "--job-only")
@@ -134,6 +149,7 @@ def prepare_workload(directory, long_row_count):
     cases |= write_invalid_case(directory, "unknown_labels_and_treatments", table, ["accepted", "offer"])
     cases |= write_wide_case(directory, "wide", copy_count=1)
     cases |= write_wide_case(directory, "wide_with_ties", copy_count=18)
+    cases |= write_runner_up_case(directory, "wide_with_runner_ups")
     cases |= write_stratified_cases(directory)
     cases["synthetic_wide"] = create_stealable_case()
     cases["synthetic_wide_with_guess"] = cases["synthetic_wide"] | {"parameters": {"speculation": True}}

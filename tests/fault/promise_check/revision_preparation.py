@@ -30,7 +30,7 @@ REVISIONS = {
 }
 
 
-def write_parts(directory):
+def write_parts(directory, has_offset_index):
     """Returns the job without its input."""
     random = np.random.default_rng(6)
     table = create_wide_table(random, random.normal(size=(24, 8 * PART_ROW_COUNT)).astype(np.float32), 2, 12)
@@ -39,15 +39,17 @@ def write_parts(directory):
     parts["short"] = parts[7].slice(0, 1777)
     parts["unknown_label"] = replace_values(parts[3], "accepted", dict.fromkeys([0, 99, 5000], "maybe"))
     options = {"compression": "none", "use_dictionary": False, "write_statistics": False}
+    if has_offset_index:
+        options |= {"write_page_index": True, "data_page_size": 2048, "write_batch_size": 512}
     for name, part in parts.items():
         pyarrow.parquet.write_table(part, directory / f"{name}.parquet", **options)
     assert len({(directory / f"{index}.parquet").stat().st_size for index in range(8)}) == 1
     return create_wide_job(table, "euclidean", max_depth=3, min_leaf_rows=200)
 
 
-def prepare_revisions(directory):
+def prepare_revisions(directory, has_offset_index=False):
     directory.mkdir(parents=True, exist_ok=True)
-    job = write_parts(directory)
+    job = write_parts(directory, has_offset_index)
     revisions, cases = {}, []
     with tempfile.TemporaryDirectory() as scratch_directory:
         for name, parts in REVISIONS.items():

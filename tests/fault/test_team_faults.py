@@ -1,0 +1,50 @@
+"""Faults hit teams with little memory, early row sums and runner-ups. FaultCluster checks every promise."""
+
+import json
+import signal
+
+import pytest
+from fault_cluster import FaultCluster
+from faults import NODE_FAULTS, run_job_with_node_fault, stop_nodes, suspend_job
+from promise_check.preparation import compute_fingerprints, create_stealable_case, run_on_one_worker
+from promise_check.workload import Case
+from proxy import PARTIAL
+from support.program import wait_until
+
+POINTS = {"guess": ("guess", PARTIAL, 0), "proof": ("level 0", PARTIAL, 0)}
+
+
+@pytest.fixture(scope="module")
+def runner_up_case(tmp_path_factory):
+    job = create_stealable_case()["job"]
+    job["tree"] |= {"max_depth": 3, "runner_up_count": 3}
+    job_path = tmp_path_factory.mktemp("runner_ups") / "job.json"
+    job_path.write_text(json.dumps(job))
+    policy = run_on_one_worker(job_path)
+    fingerprint = compute_fingerprints([Case("teams", job, policy)])["teams"]
+    return Case("teams", job, policy, fingerprint=fingerprint, parameters={"team_size": 3, "speculation": True})
+
+
+def add_team_nodes(cluster):
+    cluster.memory_limit = "96MiB"
+    return cluster.add_nodes(6, "--reduction-radix", 3)
+
+
+@pytest.mark.parametrize("inject_fault", NODE_FAULTS)
+@pytest.mark.parametrize("point", POINTS)
+def test_result_is_exact_after_teammate_fails(tmp_path, runner_up_case, point, inject_fault):
+    with FaultCluster(tmp_path, "proxy") as cluster:
+        add_team_nodes(cluster)
+        run_job_with_node_fault(cluster, runner_up_case, POINTS[point], "sender", inject_fault)
+
+
+@pytest.mark.parametrize("point", POINTS)
+def test_result_is_exact_after_teammates_restart_in_turn(tmp_path, runner_up_case, point):
+    with FaultCluster(tmp_path, "proxy") as cluster:
+        nodes = add_team_nodes(cluster)
+        with suspend_job(cluster, runner_up_case, *POINTS[point]) as (job, _):
+            for node in nodes[:4]:
+                with stop_nodes([node], signal.SIGTERM):
+                    wait_until(lambda address=node.address: f"{address} drains" in cluster.read_logs())
+                wait_until(lambda log_path=node.worker.log_path: "phase=" + POINTS[point][0] in log_path.read_text())
+        cluster.wait_for_outcome(job)
