@@ -170,3 +170,6 @@ spilled bins. The limit had been chosen for bins in memory, where a pass is chea
 | 16M, 3 | 4 | 1 |
 
 A job whose bins do not stay in memory now guesses from 2^24 rows. Smaller inputs were not tried.
+
+Guessing still loses with few features, most of which have effects. Realistic 48M x 120, three seeds under both criteria, took 4 to 6 passes with a
+fifth of the features as candidates, and 3 to 5 with half. The guesses cost more than the one or two passes that they saved.
