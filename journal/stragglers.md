@@ -41,3 +41,10 @@ deadline, the second hop left out 82 of 196 workers. 1,000 processes on one mach
 their root learns of the job.
 270 one-core machines counted after 2.8 s, in one epoch. About 30 of them had frozen a manifest just before.
 From a cold start, 600 two-core machines counted after 2.6 s, and 1,000 one-core machines after 3.8 s.
+
+## Brief slowdowns on 1,000 machines
+
+With the speed check, two fault-free jobs on 1,000 one-core machines still marked 1 and 5 members slow, each after a second below a quarter of
+the median. The member of the first job was healthy in the second. That job took 60.7 s against 56.0, with 29% more counting time and 48% more bytes,
+although it had no manifest to load. One second is far less than an epoch costs at that size, so a member must now be slow for twice the epoch's cost:
+about 1.3 s among 25 members and 6 s among 1,000. I do not know how long those slowdowns lasted, and the rule has not run at that size.

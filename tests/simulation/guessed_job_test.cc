@@ -30,6 +30,20 @@ TEST(GuessedJobTest, HasOneEpochWhileSpeedsVary) {
   EXPECT_EQ(cluster.store.plans.size(), 1);
 }
 
+TEST(GuessedJobTest, MarksOnlyTheMemberThatStaysSlowInALargeCluster) {
+  SimulatedCluster undisturbed(create_guessed_job_options(100));
+  SimulatedCluster cluster(create_guessed_job_options(100));
+  for (const size_t machine : {10, 14, 18}) {
+    cluster.run_until_outcome(static_cast<Seconds>(machine) - cluster.now);
+    cluster.workers[machine]->slowdown = 5;
+    cluster.run_until_outcome(1.4);
+    cluster.workers[machine]->slowdown = 1;
+  }
+  cluster.workers[6]->slowdown = 10;
+  EXPECT_LT(measure_job(cluster) - measure_job(undisturbed), kMaxLostTime);
+  EXPECT_EQ(cluster.store.plans.size(), 2);
+}
+
 TEST(GuessedJobTest, SharesEpochsAmongRestartsThatAreOneSecondApart) {
   SimulatedCluster cluster(create_guessed_job_options());
   schedule_rolling_restart(cluster);

@@ -54,8 +54,9 @@ void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartb
 }
 
 void EpochMonitor::check_speed(bool has_pending_task) {
-  pace_monitor_.compare_speed(state_.options.get_speed(), !has_pending_task && links_.is_receiving_slowly(),
-                              state_.now);
+  pace_monitor_.compare_speed(
+      state_.options.get_speed(), !has_pending_task && links_.is_receiving_slowly(),
+      state_.pricing.get_min_lag_duration(state_.get_timeouts(), state_.plan->get_member_count()), state_.now);
   const bool is_marked_slow = state_.plan->get_member(links_.get_slot()).is_slow();
   if (is_marked_slow ? has_recovered() : pace_monitor_.is_lagging()) request_optional_plan();
 }

@@ -7,6 +7,8 @@ namespace {
 
 // Longer tasks and more shard state make an epoch cost about this part of the setup of a team.
 constexpr double kRepeatedSetupShare = 1.0 / 8;
+// While a member is slow its peers steal its tasks, so the job loses at most about this part of that time.
+constexpr double kLostShareOfLag = 0.5;
 constexpr double kMinDurationPerCost = 4;
 // Leaves a draining member time to hand over before its process exits.
 constexpr Seconds kMaxDrainDelay = 8;
@@ -36,6 +38,10 @@ Seconds EpochPricing::get_epoch_cost(const Timeouts& timeouts, size_t member_cou
 
 Seconds EpochPricing::get_min_epoch_duration(const Timeouts& timeouts, size_t member_count) const {
   return std::min(kMinDurationPerCost * get_epoch_cost(timeouts, member_count), kMaxDrainDelay);
+}
+
+Seconds EpochPricing::get_min_lag_duration(const Timeouts& timeouts, size_t member_count) const {
+  return get_epoch_cost(timeouts, member_count) / kLostShareOfLag;
 }
 
 bool EpochPricing::is_worthwhile(Change change, const Timeouts& timeouts, size_t member_count) const {

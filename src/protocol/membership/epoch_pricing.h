@@ -20,6 +20,8 @@ class EpochPricing {
   // Returns the age at which an epoch has repaid its cost. A draining member works on until then, so that a rolling
   // restart cannot fill the job with epochs.
   [[nodiscard]] Seconds get_min_epoch_duration(const Timeouts& timeouts, size_t member_count) const;
+  // Returns the time for which a member must be slow until that has cost as much as an epoch.
+  [[nodiscard]] Seconds get_min_lag_duration(const Timeouts& timeouts, size_t member_count) const;
 
   [[nodiscard]] uint32_t get_team_size() const { return team_size_; }
 

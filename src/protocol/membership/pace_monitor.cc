@@ -6,11 +6,11 @@
 
 namespace exactsplit {
 
-void PaceMonitor::compare_speed(const wire::Speed& speed, bool is_receiving_slowly, Seconds now) {
+void PaceMonitor::compare_speed(const wire::Speed& speed, bool is_receiving_slowly, Seconds min_duration, Seconds now) {
   const auto peer_speeds = peer_speeds_ | std::views::values;
   const double min_speed = compute_min_speed({peer_speeds.begin(), peer_speeds.end()});
-  is_lagging_ = is_receiving_slowly || is_slow(speed, min_speed, timeouts_);
-  if (is_receiving_slowly || speed.latest() < min_speed) slow_time_ = now;
+  (is_receiving_slowly || speed.latest() < min_speed ? slow_time_ : fast_time_) = now;
+  is_lagging_ = is_receiving_slowly || (is_slow(speed, min_speed, timeouts_) && now - fast_time_ >= min_duration);
 }
 
 }  // namespace exactsplit
