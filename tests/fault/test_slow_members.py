@@ -1,6 +1,5 @@
 """A slow member gets no rows, unless no other member can read them. FaultCluster checks every promise."""
 
-import re
 import shutil
 
 from fault_cluster import FaultCluster
@@ -9,13 +8,13 @@ from stalled_member import submit_stealable_job
 from support.program import wait_until
 
 
-def add_holder(cluster, stealable_directory, file_indices):
+def add_holder(cluster, stealable_directory, file_indices, launcher=()):
     directory = cluster.directory / f"disk{len(cluster.nodes)}/data"
     directory.mkdir(parents=True)
     paths = sorted((stealable_directory / "data").iterdir())
     for index in file_indices:
         shutil.copy(paths[index], directory)
-    return cluster.add_nodes(1, "--data-directory", directory.parent)[0]
+    return cluster.add_nodes(1, "--data-directory", directory.parent, launcher=launcher)[0]
 
 
 def submit_local_job(cluster, job, acceptor):
@@ -36,13 +35,20 @@ def test_slow_member_counts_file_without_replica(tmp_path, stealable_jobs, steal
         cluster.wait_for_outcome(running_job)
 
 
-def test_slow_member_regains_rows_when_their_other_holder_fails(tmp_path, stealable_jobs, stealable_directory):
+def test_slow_worker_gets_rows_when_their_other_holder_fails(
+    tmp_path, stealable_jobs, stealable_directory, file_faults
+):
     with FaultCluster(tmp_path) as cluster:
-        layout = ([0, 1], [0, 1], [2], [1, 2])
-        acceptor, _, holder, slow_node = [add_holder(cluster, stealable_directory, files) for files in layout]
-        with throttle_process(slow_node.worker.process):
-            job = submit_local_job(cluster, stealable_jobs["freezing"], acceptor)
+        acceptor, _, slow_node = [add_holder(cluster, stealable_directory, files) for files in ([0, 1], [0, 1], [1, 2])]
+        holder = add_holder(cluster, stealable_directory, [2], file_faults.launcher)
+        case = cluster.client.pin_inventory(stealable_jobs["freezing"].case.replace_input(paths=["local://data"]))
+        long_job_path = acceptor.worker.submit_job(cluster.generate_long_job())
+        with throttle_process(slow_node.worker.process), file_faults.enable_fault("blocked_read", "*.parquet"):
             wait_until_marked_slow(cluster, slow_node)
+            job = cluster.submit_job(case, acceptor)
+            file_faults.wait_for_injection("blocked_read")
+            wait_until(lambda: f'{job.job_id}","message":"epoch=' in acceptor.read_log())
             holder.stop_process()
-            wait_until(lambda: re.search(f"{holder.address} (has terminated|does not answer)", slow_node.read_log()))
+            wait_until(lambda: f'{job.job_id}","message":"step_index=1 ' in slow_node.read_log())
+        acceptor.worker.request_document(long_job_path + "/cancel", {})
         cluster.wait_for_outcome(job)
