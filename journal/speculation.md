@@ -169,7 +169,9 @@ spilled bins. The limit had been chosen for bins in memory, where a pass is chea
 | 37.5M, 2 | 3 | 2 |
 | 16M, 3 | 4 | 1 |
 
-A job whose bins do not stay in memory now guesses from 2^24 rows. Smaller inputs were not tried.
+So fc532dd guessed from 2^24 rows if the bins did not stay in memory. On 25 machines that job then took 43.1, 34.3 and 32.9 s in four passes, against 34.1,
+32.4 and 32.7 for release 0.3.0's six, and the change was reverted. The two saved levels were the cheapest, at 3 s each. The sample and the guess
+cost 3 s, the first pass 4 s more for its 32 tables, and the next pass had no parents to subtract from.
 
 Guessing still loses with few features, most of which have effects. Realistic 48M x 120, three seeds under both criteria, took 4 to 6 passes with a
 fifth of the features as candidates, and 3 to 5 with half. The guesses cost more than the one or two passes that they saved.
