@@ -235,6 +235,9 @@ void JobStore::clean_up_jobs() {
       for (const StoreEntry& entry : store_.probe_prefix(get_job_prefix(job_id) + "steps/")) store_.remove(entry.key);
       store_.remove((index_prefix_ + kIndexVersionPrefix).append(job_id));
       store_.remove(index_prefix_ + job_id);
+      if (has_outcome(job_id)) continue;
+      // A backup in which the job is unfinished was restored meanwhile, and nothing would resume it without its entry.
+      if (const auto record = store_.get(kRecordPrefix + job_id)) store_.put_if_absent(index_prefix_ + job_id, *record);
     } catch (const Error& error) {
       log_debug(job_id, "cleanup skipped: {}", error.what());
     }

@@ -22,6 +22,27 @@ JobRecord create_record(const std::string& request_id) {
           .submission_time_ms = 1799380891000};
 }
 
+// Loses the outcomes before each removal, as a store does when an older backup replaces it at that time.
+class RestoredStore final : public Store {
+ public:
+  explicit RestoredStore(Store& store) : store_(store) {}
+
+  bool put_if_absent(const std::string& key, ByteView bytes) override { return store_.put_if_absent(key, bytes); }
+  std::optional<Bytes> get(const std::string& key) override { return store_.get(key); }
+  std::optional<Bytes> get_without_barrier(const std::string& key) override { return store_.get(key); }
+  std::optional<uint64_t> get_size(const std::string& key) override { return store_.get_size(key); }
+  std::vector<StoreEntry> list(const std::string& prefix) override { return store_.list(prefix); }
+  void overwrite(const std::string& key, ByteView bytes) override { store_.overwrite(key, bytes); }
+  void check_put_if_absent() override {}
+  void remove(const std::string& key) override {
+    for (const StoreEntry& entry : store_.list("outcomes/")) store_.remove(entry.key);
+    store_.remove(key);
+  }
+
+ private:
+  Store& store_;
+};
+
 class JobStoreTest : public testing::Test {
  protected:
   JobStore open_job_store(const std::string& pool_id = "pool") { return {*node_.store, node_.relay, pool_id}; }
@@ -98,6 +119,17 @@ TEST_F(JobStoreTest, RemovesStepsAndIndexEntryWhenWriterOfOutcomeCrashed) {
   ASSERT_TRUE(wait_until([&] { return node_.store->list("active/").empty(); }));
   EXPECT_FALSE(node_.store->contains(prefix + "steps/0"));
   EXPECT_TRUE(node_.store->contains(prefix + "plans/1"));
+}
+
+TEST_F(JobStoreTest, KeepsJobOfBackupThatIsRestoredDuringItsCleanup) {
+  job_store_.submit_job(record_);
+  RestoredStore store(*node_.store);
+  {
+    JobStore job_store(store, node_.relay, "pool");
+    job_store.save_outcome(record_, {.state = OutcomeState::kSucceeded});
+    ASSERT_TRUE(wait_until([&] { return !job_store.has_outcome(record_.id); }));
+  }
+  EXPECT_THAT(job_store_.list_unfinished_jobs(), ElementsAre(record_.id));
 }
 
 TEST_F(JobStoreTest, DeclinesOnlyNewJobsAtUnfinishedJobLimit) {
