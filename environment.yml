@@ -17,6 +17,7 @@ dependencies:
   - libarrow=25.0
   - libparquet=25.0
   - aws-sdk-cpp=1.11
+  - libcurl=8
   - asio=1.36
   - libboost-headers=1.90
   - openssl=3.6
