@@ -48,3 +48,6 @@ With the speed check, two fault-free jobs on 1,000 one-core machines still marke
 the median. The member of the first job was healthy in the second. That job took 60.7 s against 56.0, with 29% more counting time and 48% more bytes,
 although it had no manifest to load. One second is far less than an epoch costs at that size, so a member must now be slow for twice the epoch's cost:
 about 1.3 s among 25 members and 6 s among 1,000. I do not know how long those slowdowns lasted, and the rule has not run at that size.
+
+On 25 machines, a link of 20 Mbit/s now loses 9.5 s, and 12.9 beside small jobs, against 6 and 11 in release 0.4.0. The member takes 8 s to receive the manifest,
+during which all others wait in the sample. The link check sees only peer messages, not that transfer.

@@ -69,3 +69,11 @@ Six needed a repair. Every refuted node had no guessed split, or one with less t
 | Spill if the guess ends above the deepest level | No help: these guesses reach it in a few nodes |
 | Spill only the rows below weak splits | Not built. They are all rows at 67.5M, and 81% at 167M |
 | Spill unless most rows lie below a deepest guessed split of twice that significance | Chosen. The test's job reads its input 2.2 times instead of 4.6 |
+
+On 25 machines, the first pass then took 33.3 s and the repair 3.5, and the job 44.8 s against 45.9 for release 0.3.0, in one pair of runs.
+
+## The slowest machine
+
+`loans` Parquet on 12 machines, profiled on all of them during the pass. The three slowest idled for at most 5% and never waited for their disks, while
+others idled for up to 40%. On the slowest: increments 21% to 26%, the kernel 14% to 19%, binning 7%, the Rice code 8%, copying pages 6%, and the tunnel 7%.
+Merging and scoring are about an eighth of its work, so moving those to idle machines could not reach 2.3x. Not built.

@@ -61,8 +61,20 @@ The realistic default job of 7dd1bb8 against release 0.3.0, first pair of three:
 
 Most of the gain is the avoided repair, on a seed that helped to choose the [threshold](speculation.md#the-noise-threshold-at-full-size).
 
-**Next bottleneck.** The cost of a cell. Tasks take 28 s of the pass, and increments and binning are
-[over half](streamed-pass.md#where-the-time-goes) of them. Next come the pass's 7 s of waiting for peers, and the guess, whose five levels each generate and bin the candidates again.
+## 1,000 one-core machines
+
+`loans` with 4M rows each, at 03f7ac6. The second job has other rows, because a repeat would find its fingerprint in the cache.
+
+| Seconds | Start | Sample and guess | Pass | Mean of the pass: counting, row sums, merging, waiting | GB sent |
+|---|---|---|---|---|---|
+| 25 machines, first job | 1.8 | 3.0 | 30.7 | | 0.38 |
+| 1,000, first job, 2 epochs | 5.6 | 3.2 | 45.3 | 33.9, 2.0, 1.8, 7.5 | 0.48 |
+| 1,000, second job, 6 epochs | 0.3 | 2.6 | 56.7 | 43.6, 1.7, 1.8, 9.5 | 0.71 |
+
+**Next bottleneck.** On many machines, the waiting at the end of the pass, and each [needless epoch](stragglers.md#brief-slowdowns-on-1000-machines).
+On few, the cost of a cell: counting takes 20.5 s of a realistic job's 32.6 on 25 x 2 cores, and increments and binning are
+[over half](streamed-pass.md#where-the-time-goes) of that. Next comes the guess, 4.2 s there and 7.5 on 600, whose five levels each generate and bin the candidates again.
+Without teams, that job takes 37.9 s.
 
 ## One machine
 
