@@ -36,6 +36,9 @@ ends with an audit and that check. The second group needs a particular fault, so
 |---|---|
 | A stolen task counts once, and the fingerprint and the edges stay the same, if the thief or the victim fails, or if a returned count or state is duplicated or corrupted | `fault/test_stealing_faults.py`, `fault/test_task_stealing.py` |
 | Teams, joins, rolling restarts and lost plans change only time, and cached bins of replaced, swapped or removed files change nothing | `fault/test_changes_under_load.py`, `fault/test_membership_changes.py`, `simulation/membership_test.cc` |
+| A slow worker still counts `local://` rows that no other can read | `fault/test_slow_members.py` |
+| Runner-ups and fingerprints stay exact if teammates fail or restart in the guess or its proof | `fault/test_team_faults.py` |
+| Small jobs beside a large one finish after each fault, without a further one | `fault/test_faults_beside_large_job.py` |
 | A `local://` job reads only the pinned copy, or a replica with its digest | `fault/test_local_replicas.py` |
 | Throttled S3 input repeats no read and costs no epoch; an empty S3 volume acknowledges nothing | `integration/test_read_pipeline.py`, `fault/test_s3_volume.py` |
 | A merger's partial sums stay within its budget | `simulation/reduction_test.cc`, `simulation/mutation_test.cc` |
@@ -57,8 +60,8 @@ ends with an audit and that check. The second group needs a particular fault, so
 | `apply` copies date, time and timestamp keys exactly | `integration/test_apply.py` |
 | A client warns if `--workers` exceeds the cluster's size | `integration/test_command_line.py` |
 
-The random load has 17 cases: five layouts of a near tie, two of a job with strata, two wide jobs with guesses, three
-with unknown values, and five with generated rows. Expected policies come from the reference implementation, except for
+The random load has 18 cases: five layouts of a near tie, two of a job with strata, two wide jobs with guesses, one with
+tied runner-ups and an offset index, three with unknown values, and five with generated rows. Expected policies come from the reference implementation, except for
 four generated cases that are too large for it. Those, and all expected fingerprints, come from one worker without
 faults. The audit reads each run report, and counts the jobs with steals, guesses, teams and joins.
 
@@ -78,6 +81,38 @@ between its jobs. The jobs cite one manifest, and their expected policies come f
   reads, writes and `fsync`. The product has no test hook, and each injection leaves a marker that the test asserts.
 - **The recorder never calls fsync**, which on a shared file system could commit the writes that a power loss should drop.
 - **Several machines use `local://`**, because copies of a file have different inodes, and so different versions.
+
+## Release 0.4.1
+
+A model that had written none of the product made this check. It proposed the one-line fix of 5f10ccc. 9e8545a has the final `src/`.
+
+| Commit | Run | Jobs | Succeeded, refused, cancelled | Succeeded with a new epoch, a later join, teams, a slow member, a guess | Violations |
+|---|---|---|---|---|---|
+| 6c15e09 | All 479 tests of `tests/fault/`, seeds 9500 to 9504 | 2,656 | 2,193, 324, 139 | 654, 273, 394, 34, 838 | 0 |
+| 9e8545a | All 495, seeds 9600 to 9604 | 3,263 | 2,635, 441, 187 | 648, 245, 340, 64, 965 | 0 |
+| 9e8545a | 13 machines | 345 | 275, 40, 30 | 42, 23, 83, 7, 90 | 0 |
+| 9e8545a | Uncommitted tests, below | 816 | 655, 102, 59 | 125, 56, 10, 55, 299 | 0 |
+| 9e8545a | Rolling upgrades under load: from and to 0.4.0, and from 0.3.0 | 212 | 151, 57, 4 | 26, 20, 0, 0, 46 | 0 |
+
+The **13 machines** were set up as for 0.4.0, with seven submitters for 165 s. The faults were a rolling restart, an even, a one-way and
+a three-way partition, two slow holders of `local://` files without replicas, 10 workers that left and returned, three cut off from the
+store, a paused machine, and power losses of one worker, of the store and of all machines. All 22 drains ended with exit code 0, and the
+longest job took 99 s. 109 jobs succeeded on changing files, but only 3 of them read between one and three files; on one machine, 56 did.
+All 124 responses with status 500 answered a request for the result of a job that its client had cancelled. The 173 of the
+previous run remain unconfirmed, because its history was not kept.
+
+The **uncommitted tests** took their expected policies from 0.4.0 or the reference: teams with several shards each through rolling restarts,
+manifests of 11 MB whose acceptor is paused or restarted, and one or two slow holders of `local://` files under load.
+
+| Finding | How it was found | Action |
+|---|---|---|
+| Since 0a0781e, a small job with a large shard ended the small jobs' threads of a worker with little memory. With one thread and 512 MiB, a job that 0.4.0 finishes in 2.1 s was unfinished after 30 s, as was every smaller one | Load beside jobs of 10^10 rows | 5f10ccc. It now takes 1.4 s |
+| After a restore under load, a job of the backup never resumed: the cleanup read its outcome in the old store, and removed its index entry from the restored one | CI. That test then failed in 6 of 49 repetitions, each with the entry missing | 9e8545a, after which 80 of 80 passed. A crash between the removal and the repair would still lose the entry |
+| A 0.3.0 worker that resumes a newer worker's job refuses it for ever, because it cannot read the inventory. 0.4.0 has this too | The upgrade tests with the real 0.3.0 | The manual now says to stop all such workers first |
+| With `--memory-limit 128MiB` beside two jobs of 10^10 rows, a small job stayed in validation for the 120 s of the test. Its members were evicted in turn for completing no task, and later jobs stayed queued | The same load, which passes with 200 and 512 MiB | Open. Probably no thread for small jobs fits, so they wait for a whole task of a large job |
+
+Not covered: a replaced file whose offset index differs while its size does not, a worker that is slow because of its processor
+rather than signals, and two releases on several machines. No mutation confirmed that the new tests detect a defect.
 
 ## Release 0.4.0
 
@@ -315,12 +350,12 @@ So did the 10 tests of `test_upgrade.py` with the real 0.1.0 executable as `EXAC
 
 - Power loss needs real machines: see `check_promises.py --help`. Here, a failing `fsync` shows only that the barrier runs.
 - Each round of random faults restarts the whole cluster, which would end a hang before the client's timeout of 120 s.
-  Hangs are detected after the last restart, and by the single-fault tests.
+  Hangs are detected after the last restart, by the single-fault tests, and beside a large job.
 - A seed fixes the faults and the clients' choices, not the interleaving. `EXACTSPLIT_FAULT_SEED` selects other seeds.
 - `apply` has no test under power loss, or with faults of an S3 output. The random load submits only training jobs.
 - Upgrades: by default, as in CI, the other release is the same code with another version number. No committed test has a command-line
-  client of the other release, `local://` input or random faults with two releases, or asserts a worker's `release` field or
-  the restart from the first step. Workers are replaced while the job tries to save, not within a level.
+  client of the other release or random faults with two releases, or asserts a worker's `release` field or
+  the restart from the first step.
 - Shutdown: the test allows 25 s for the promised 20 s, and blocks `fsync` in a directory store, not an S3 request.
 - Refused saves: the test uses one worker and an object of an unknown format, not HTTP status 403. That other members take
   over is tested only for a full disk and a failed or blocked `fsync`.
@@ -333,7 +368,6 @@ So did the 10 tests of `test_upgrade.py` with the real 0.1.0 executable as `EXAC
 - Files change only between a submitter's jobs, and only as Parquet. On machines they changed only on S3. Their shards are
   far smaller than 2^21 rows, and their bins never spill to disk.
 - Nothing limits memory, bandwidth or S3's request rate in the random load. The run with low memory was not repeated for 0.4.0.
-- No fault run has a real 0.3.0 worker beside 0.4.0.
 - Admission order under faults was checked once, without a committed test.
 - Restores were tested only in a directory store. Crash records do not name their job record, so two reader crashes of a
   job that a restore lost could refuse a job that reuses its request id. That follows from the source, and was not reproduced.
