@@ -18,7 +18,7 @@ inline constexpr size_t kMaxJobBytes = size_t{16} << 20;
 
 // Selects the rules by which files are listed and their cells are read (docs/input.md#reader-versions). A change that
 // alters the values of input that a release accepted, or refuses it, needs a new version, so that bundles still replay.
-inline constexpr uint32_t kLatestReaderVersion = 3;
+inline constexpr uint32_t kLatestReaderVersion = 4;
 
 struct JobInput {
   std::vector<std::string> paths;  // At least one. URIs, or paths as the document gives them.
