@@ -1,5 +1,6 @@
 #include "common/hash.h"
 #include "common/io_task_runner.h"
+#include "common/release.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "step/job_context.h"
@@ -94,6 +95,8 @@ HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
   JobRecord record = parse_submission(request.body);
   record.acceptor = context.options.identity.incarnation;
   record.submission_time_ms = get_unix_time_ms();
+  record.release = get_release();
+  record.pool_id = context.services.job_store.get_pool_id();
   validate_submission(context, record);
   if (context.services.job_store.submit_job(record)) {
     ++context.accepted_job_count;

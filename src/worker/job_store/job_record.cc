@@ -77,15 +77,18 @@ uint64_t estimate_record_memory(const JobRecord& record) {
 }
 
 Bytes encode_job_record(const JobRecord& record) {
-  const nlohmann::json document{{"format", kFormatVersion},
-                                {"id", record.id},
-                                {"request_id", record.request_id},
-                                {"kind", record.kind},
-                                {"job", record.job_document},
-                                {"parameters", record.parameters},
-                                {"worker_count", record.worker_count},
-                                {"acceptor", record.acceptor},
-                                {"submission_time_ms", record.submission_time_ms}};
+  nlohmann::json document{{"format", kFormatVersion},
+                          {"id", record.id},
+                          {"request_id", record.request_id},
+                          {"kind", record.kind},
+                          {"job", record.job_document},
+                          {"parameters", record.parameters},
+                          {"worker_count", record.worker_count},
+                          {"acceptor", record.acceptor},
+                          {"submission_time_ms", record.submission_time_ms}};
+  // Earlier releases ignore these keys, so their workers can still show and cancel the job.
+  if (!record.release.empty()) document["release"] = record.release;
+  if (!record.pool_id.empty()) document["pool_id"] = record.pool_id;
   return document.dump();
 }
 
@@ -101,6 +104,8 @@ JobRecord decode_job_record(ByteView bytes) {
     document.at("worker_count").get_to(record.worker_count);
     document.at("acceptor").get_to(record.acceptor);
     document.at("submission_time_ms").get_to(record.submission_time_ms);
+    record.release = document.value("release", "");
+    record.pool_id = document.value("pool_id", "");
     return record;
   });
 }

@@ -21,6 +21,9 @@ struct JobRecord {
   uint32_t worker_count = 0;  // Requested number of members. 0 is automatic.
   Incarnation acceptor = 0;
   int64_t submission_time_ms = 0;  // Unix time on the acceptor's clock.
+  // The acceptor's release, whose defaults the job has, and its pool. Empty in records of release 0.4.1 and earlier.
+  std::string release;
+  std::string pool_id;
   // Of the stored bytes; set by decode_job_record. It distinguishes two jobs with one id, of which the first was lost
   // when the store was restored from a backup.
   uint64_t checksum = 0;

@@ -58,6 +58,7 @@ std::string get_job_prefix(const std::string& job_id) { return "jobs/" + job_id 
 JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& pool_id)
     : store_(store),
       object_relay_(object_relay),
+      pool_id_(pool_id),
       index_prefix_("active/" + pool_id + ","),
       outcomes_(kCacheBytes),
       small_keys_(kCacheBytes / 8),

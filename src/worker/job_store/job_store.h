@@ -36,6 +36,8 @@ class JobStore {
   // `store` and `object_relay` must outlive the JobStore.
   JobStore(Store& store, ObjectRelay& object_relay, const std::string& pool_id);
 
+  [[nodiscard]] const std::string& get_pool_id() const { return pool_id_; }
+
   // Makes the record and its index entry durable, with parallel puts. Returns false if the same request was submitted
   // before. Throws kRefused if record.id belongs to a different request, and kUnavailable if the pool has
   // kMaxUnfinishedJobCount other unfinished jobs.
@@ -86,6 +88,7 @@ class JobStore {
 
   Store& store_;
   ObjectRelay& object_relay_;
+  const std::string pool_id_;
   const std::string index_prefix_;
   LruCache<Outcome> outcomes_;  // Known to be durable. The key is the SHA-256 of the stored bytes.
   // The keys of records and outcomes that are known to be small. Reading them needs no request for their size.

@@ -169,6 +169,16 @@ TEST_F(JobStoreTest, ForgetsKnownRecordAndOutcomeWhenStoreLosesThem) {
   EXPECT_EQ(job_store_.load_outcome(record_.id), nullptr);
 }
 
+TEST(JobRecordTest, StoresReleaseAndPoolOnlyIfSet) {
+  JobRecord record = create_record("nightly");
+  EXPECT_THAT(encode_job_record(record), testing::Not(testing::HasSubstr("release")));
+  EXPECT_EQ(decode_job_record(encode_job_record(record)).release, "");
+  record.release = "0.5.0";
+  record.pool_id = "cluster.default";
+  EXPECT_EQ(decode_job_record(encode_job_record(record)).release, "0.5.0");
+  EXPECT_EQ(decode_job_record(encode_job_record(record)).pool_id, "cluster.default");
+}
+
 TEST(JobRecordTest, RejectsMalformedBytes) {
   for (const char* bytes : {"", "\n", "[]\n", "{\"format\":2}\n", "{\"format\":1,\"id\":3,\"state\":\"lost\"}\n"}) {
     EXPECT_THAT([&] { decode_job_record(bytes); }, throws_error(ErrorKind::kInternal, "job record")) << bytes;
