@@ -34,6 +34,8 @@ struct CsvOptions {
   std::optional<char> delimiter;        // Detected if absent.
   std::optional<uint32_t> header_line;  // 1-based number of the line with the column names. Detected if absent.
   uint32_t footer_line_count = 0;       // Non-blank lines at the end of each file that are not rows.
+
+  bool operator==(const CsvOptions&) const = default;
 };
 
 // Both throw kRefused. parse_csv_syntax ignores the keys that are not its own.

@@ -21,7 +21,7 @@ std::string parse_digest(const JsonField& field) {
 }
 
 JobInput parse_input(const JsonField& field) {
-  field.check_keys({"paths", "expected_row_count", "inventory", "filter", "csv", "reader_version"});
+  field.check_keys({"paths", "expected_row_count", "inventory", "filter", "csv", "reader_version", "replay"});
   const JsonField paths = field.get_member("paths");
   JobInput input{.paths = parse_distinct_strings(paths, 1)};
   for (const JsonField& path : paths.list_elements()) {
@@ -32,7 +32,12 @@ JobInput parse_input(const JsonField& field) {
   if (const auto member = field.find_member("csv")) input.csv = parse_csv_options(*member);
   if (const auto member = field.find_member("reader_version")) {
     input.reader_version = member->get_integer(1, kLatestReaderVersion);
-    input.checks_partition_values = input.uses_offset_indices = false;
+    input.names_reader_version = true;
+  }
+  if (const auto member = field.find_member("replay")) {
+    input.is_replay = member->get_boolean();
+    if (input.is_replay && input.reader_version > kMaxReplayReaderVersion)
+      member->throw_invalid(fmt::format("requires a reader_version of at most {}", kMaxReplayReaderVersion));
   }
   return input;
 }

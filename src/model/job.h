@@ -19,6 +19,7 @@ inline constexpr size_t kMaxJobBytes = size_t{16} << 20;
 // Selects the rules by which files are listed and their cells are read (docs/input.md#reader-versions). A change that
 // alters the values of input that a release accepted, or refuses it, needs a new version, so that bundles still replay.
 inline constexpr uint32_t kLatestReaderVersion = 4;
+inline constexpr uint32_t kMaxReplayReaderVersion = 3;  // See JobInput::is_replay.
 
 struct JobInput {
   std::vector<std::string> paths;  // At least one. URIs, or paths as the document gives them.
@@ -26,9 +27,10 @@ struct JobInput {
   std::optional<std::string> inventory;  // Digest of a stored file list. The parser does not require it for local://.
   CsvOptions csv;
   uint32_t reader_version = kLatestReaderVersion;  // For a new inventory. A stored inventory keeps its own.
-  // False if the job names its reader_version, as `verify` does, because releases without this check had each version.
-  bool checks_partition_values = true;
-  bool uses_offset_indices = true;  // The same, because a wrong index is refused.
+  bool names_reader_version = false;
+  // The job repeats one of a release that did not compare files with their partition directories, pages with their
+  // offset index, or a cited inventory with its job. So those checks are off.
+  bool is_replay = false;
 };
 
 // A validated job. input.filter is in settings.filter.

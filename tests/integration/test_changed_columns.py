@@ -276,13 +276,23 @@ def test_accepts_file_that_repeats_its_directory(cluster, tmp_path, cells_by_val
     assert policy["row_count"] == sum(map(len, cells_by_value.values()))
 
 
+@pytest.mark.parametrize("reader_version", [1, 2, 3, 4])
+def test_named_reader_version_does_not_accept_contradicting_directory(cluster, tmp_path, reader_version):
+    members = {"input": {"paths": ["data"], "reader_version": reader_version}}
+    job_path = write_partitions(tmp_path, {"600": [600, 650]}, **members)
+    assert "rename the directory or the column" in cluster.read_refusal(job_path)
+
+
 def test_contradicting_directory_replays_in_a_bundle_but_apply_refuses_it(cluster, tmp_path):
-    members = {"input": {"paths": ["data"], "reader_version": 3}, "tree": {"min_leaf_rows": 1}}
+    members = {"input": {"paths": ["data"], "reader_version": 3, "replay": True}, "tree": {"min_leaf_rows": 1}}
     policy_path, policy = save_policy(cluster, write_partitions(tmp_path, {"600": [600, 650]}, **members))
     assert policy["nodes"][0]["split"]["threshold"] == "600"
     run_command("export", policy_path, "--bundle", "--output", tmp_path / "bundle", *cluster.arguments)
     run_command("verify", tmp_path / "bundle", *cluster.arguments)
-    for command in (["apply", "--key=id", "--output", tmp_path / "output"], ["evaluate"]):
+    for command in (
+        ["apply", "--key=id", "--output", tmp_path / "output"],
+        ["evaluate", "--job", tmp_path / "job.json"],
+    ):
         arguments = [*command, policy_path, tmp_path / "data", *cluster.arguments]
         assert "rename the directory or the column" in run_command(*arguments, exit_code=2).stderr
 

@@ -34,6 +34,16 @@ def test_golden_bundle_replays_by_its_own_listing_and_partition_rules(tmp_path):
     assert "the same 450 rows" in process.stdout
 
 
+@pytest.mark.parametrize(
+    ("name", "directory"), [("contradicted_directory", "branch=1"), ("disagreeing_inventory", "data")]
+)
+def test_golden_bundle_of_job_that_is_now_refused_replays(tmp_path, name, directory):
+    (tmp_path / directory).mkdir()
+    path = shutil.copy(GOLDEN_DIRECTORY / "offers.csv", tmp_path / directory)
+    process = run_command("verify", GOLDEN_DIRECTORY / f"{name}.bundle", "--store", tmp_path / "store", "--input", path)
+    assert process.stdout.startswith("verified")
+
+
 def test_golden_store_serves_its_outcomes_and_manifest(tmp_path):
     store = ["--store", shutil.copytree(GOLDEN_DIRECTORY / "store", tmp_path / "store")]
     bundle_lines = (GOLDEN_DIRECTORY / "numeric.bundle").read_bytes().split(b"\n")

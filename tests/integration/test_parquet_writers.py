@@ -41,4 +41,6 @@ def test_shifted_page_index_is_refused_by_any_worker_count(tmp_path):
     for worker_count in [1, 4]:
         assert "page index contradicts" in run_command("run", job_path, "--workers", worker_count, exit_code=2).stderr
     job_path = write_job(tmp_path, job | {"input": {"paths": ["data"], "reader_version": 3}})
+    assert "page index contradicts" in run_command("run", job_path, exit_code=2).stderr
+    job_path = write_job(tmp_path, job | {"input": {"paths": ["data"], "reader_version": 3, "replay": True}})
     assert run_command("run", job_path, "--workers", 4).stdout == expected

@@ -28,14 +28,36 @@ struct VerifyOptions {
   throw Error(ErrorKind::kMismatch, "the data differs: " + difference);
 }
 
+// Releases up to 0.4.1 read a cited inventory's files in its dialect, whatever input.csv said.
+void copy_csv_dialect(const Inventory& inventory, nlohmann::json& input) {
+  const auto file = std::ranges::find_if(inventory.files, [](const InputFile& file) { return file.csv.has_value(); });
+  if (file == inventory.files.end()) return;
+  nlohmann::json csv = encode_csv_syntax(file->csv->dialect.syntax);
+  const nlohmann::json original_csv = input.value("csv", nlohmann::json::object());
+  for (const char* key : {"header_line", "footer_line_count"}) {
+    if (original_csv.contains(key)) csv[key] = original_csv.at(key);
+  }
+  const char delimiter = file->csv->dialect.delimiter;
+  if (original_csv.contains("delimiter") && std::ranges::all_of(inventory.files, [&](const InputFile& other) {
+        return !other.csv || other.csv->dialect.delimiter == delimiter;
+      })) {
+    csv["delimiter"] = std::string(1, delimiter);
+  }
+  input["csv"] = std::move(csv);
+}
+
 // Returns the original job with the user's input or else the inventory's files, and without the keys that pin them.
 nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory& inventory,
                                 const VerifyOptions& options) {
   nlohmann::json job = original.job_document;
   nlohmann::json& input = job.at("input");
-  input.erase("inventory");
+  const bool cites_inventory = input.erase("inventory") > 0;
   input.erase("expected_row_count");
   input["reader_version"] = inventory.reader_version;
+  if (inventory.reader_version <= kMaxReplayReaderVersion) {
+    input["replay"] = true;
+    if (cites_inventory) copy_csv_dialect(inventory, input);
+  }
   nlohmann::json paths = options.input_paths;
   if (options.input_paths.empty()) {
     for (const InputFile& file : inventory.files) paths.push_back(file.uri);
@@ -89,8 +111,12 @@ Bytes replace_filtered_row_count(ByteView policy_bytes, uint64_t filtered_row_co
 }
 
 // The original rows were accepted under the same settings, so a refusal of these rows is a difference.
-nlohmann::json rerun_job(ClusterClient& client, const nlohmann::json& job) {
-  const std::string job_id = submit_job(client, {.job = job}).at("id");
+nlohmann::json rerun_job(ClusterClient& client, const OutcomeSummary& original, const nlohmann::json& job) {
+  // Up to release 0.4.1, a job could name an earlier version than its inventory had, which rounded its filter.
+  nlohmann::json submitted_job = job;
+  nlohmann::json& reader_version = submitted_job.at("input").at("reader_version");
+  reader_version = std::min(reader_version.get<uint32_t>(), parse_job(original.job_document).input.reader_version);
+  const std::string job_id = submit_job(client, {.job = submitted_job}).at("id");
   try {
     return wait_for_job(client, job_id);
   } catch (const Error& error) {
@@ -132,7 +158,7 @@ void verify_bundle(const VerifyOptions& options) {
   if (job.contains("manifest")) {
     client.send_long_request({.method = "POST", .path = "/v1/manifests/encoded", .body = bundle.manifest});
   }
-  const nlohmann::json status = rerun_job(client, job);
+  const nlohmann::json status = rerun_job(client, original, job);
 
   const OutcomeSummary rerun = parse_outcome_summary(fetch_job_outcome(client, status));
   Bytes policy = fetch_job_result(client, status);

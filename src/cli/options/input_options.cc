@@ -64,6 +64,8 @@ nlohmann::json InputOptions::build_input(const nlohmann::json& default_input) co
     if (!field.get_json().is_object()) field.throw_unexpected("an object");
     input = field.get_json();
   }
+  // The input may be that of a job of `verify`, whose rules serve only to replay a bundle.
+  if (input.erase("replay") > 0) input.erase("reader_version");
   if (!paths.empty()) {
     input["paths"] = paths;
     for (const char* key : {"expected_row_count", "inventory"}) input.erase(key);

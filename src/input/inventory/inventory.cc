@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <unordered_map>
 
 #include "common/canonical_json.h"
@@ -41,6 +42,31 @@ void check_distinct_contents(const std::vector<InputFile>& files) {
   }
 }
 
+bool has_csv_file(const std::vector<InputFile>& files) {
+  return std::ranges::any_of(files, [](const InputFile& file) { return file.csv.has_value(); });
+}
+
+// `files` is sorted by URI.
+InventorySelection create_selection(const std::vector<InputFile>& files, const JobInput& input) {
+  std::set<std::string> paths;
+  for (const std::string& path : input.paths) {
+    if (!std::ranges::binary_search(files, path, {}, &InputFile::uri)) paths.insert(path);
+  }
+  InventorySelection selection{.paths = {paths.begin(), paths.end()}};
+  if (has_csv_file(files)) {
+    selection.header_line = input.csv.header_line;
+    selection.footer_line_count = input.csv.footer_line_count;
+  }
+  return selection;
+}
+
+nlohmann::json encode_selection(const InventorySelection& selection) {
+  nlohmann::json object = {{"paths", selection.paths}};
+  if (selection.header_line) object["csv"]["header_line"] = *selection.header_line;
+  if (selection.footer_line_count > 0) object["csv"]["footer_line_count"] = selection.footer_line_count;
+  return object;
+}
+
 }  // namespace
 
 Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input,
@@ -63,14 +89,14 @@ Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input
     throw_refused("cannot build inventory: the input is empty: input.paths has {} files and no rows",
                   inventory.files.size());
   }
+  if (input.reader_version >= 4) inventory.selection = create_selection(inventory.files, input);
   inventory.digest = compute_sha256(encode_inventory(inventory));
   return inventory;
 }
 
 void check_expected_row_count(const Inventory& inventory, std::optional<uint64_t> expected_row_count) {
   if (expected_row_count && *expected_row_count != inventory.row_count) {
-    const bool has_csv =
-        std::ranges::any_of(inventory.files, [](const InputFile& file) { return file.csv.has_value(); });
+    const bool has_csv = has_csv_file(inventory.files);
     throw_refused("cannot pin input: row_count={} in {} files, but input.expected_row_count={}{}", inventory.row_count,
                   inventory.files.size(), *expected_row_count,
                   has_csv ? "; if a CSV title was taken for the header, set input.csv.header_line" : "");
@@ -81,6 +107,7 @@ Bytes encode_inventory(const Inventory& inventory) {
   nlohmann::json document = {
       {"format", inventory.reader_version}, {"row_count", inventory.row_count}, {"files", inventory.files}};
   if (!inventory.column_order.empty()) document["column_order"] = inventory.column_order;
+  if (inventory.selection) document["selection"] = encode_selection(*inventory.selection);
   return encode_canonical_json(document);
 }
 
@@ -95,8 +122,13 @@ Inventory decode_inventory(ByteView bytes) {
   if (const auto names = root.find_member("column_order")) {
     for (const JsonField& name : names->list_elements()) column_order.push_back(name.get_string());
   }
-  Inventory inventory =
-      assemble_inventory(std::move(files), {.reader_version = static_cast<uint32_t>(format)}, std::move(column_order));
+  JobInput input{.reader_version = static_cast<uint32_t>(format)};
+  if (const auto selection = root.find_member("selection")) {
+    for (const JsonField& path : selection->get_member("paths").list_elements())
+      input.paths.push_back(path.get_string());
+    if (const auto csv = selection->find_member("csv")) input.csv = parse_csv_options(*csv);
+  }
+  Inventory inventory = assemble_inventory(std::move(files), input, std::move(column_order));
   if (inventory.digest != compute_sha256(bytes)) root.throw_invalid("the document is not in canonical form");
   return inventory;
 }

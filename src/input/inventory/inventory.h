@@ -11,6 +11,13 @@
 
 namespace exactsplit {
 
+// The job's settings that selected an inventory's rows, and that its files do not show.
+struct InventorySelection {
+  std::vector<std::string> paths;  // Sorted, without those that name one pinned file.
+  std::optional<uint32_t> header_line;
+  uint32_t footer_line_count = 0;
+};
+
 // The pinned files of a job, which number its rows from 0. The digest determines every value of every row.
 // To build one, call list_input_files (file_listing.h), inspect_file (file_inspection.h) and assemble_inventory.
 struct Inventory {
@@ -18,7 +25,8 @@ struct Inventory {
   uint64_t row_count = 0;
   std::string digest;                              // The SHA-256 of encode_inventory().
   uint32_t reader_version = kLatestReaderVersion;  // Encoded as the format.
-  std::vector<std::string> column_order;  // A hint: the order in which reads of columns merge best. May be empty.
+  std::vector<std::string> column_order;        // A hint: the order in which reads of columns merge best. May be empty.
+  std::optional<InventorySelection> selection;  // From reader version 4.
 };
 
 // Sorts `files` and counts equal local:// entries, which are replicas, once. Throws kRefused for a URI that is repeated

@@ -20,7 +20,7 @@ void check_page(std::span<const PagePosition> bounds, size_t page_index, Range b
     return;
   }
   throw parquet::ParquetException("the page index contradicts the page at offset=", bytes.begin, " with ", rows.size(),
-                                  " rows; rewrite the file, or set input.reader_version, which ignores the index");
+                                  " rows; rewrite the file");
 }
 
 class ChunkReader {

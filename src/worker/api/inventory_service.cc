@@ -1,10 +1,9 @@
 #include "worker/api/inventory_service.h"
 
 #include <algorithm>
-#include <set>
 
 #include "common/canonical_json.h"
-#include "input/inventory/path_pattern.h"
+#include "input/inventory/inventory_agreement.h"
 #include "input/io/file_uri.h"
 #include "model/job.h"
 #include "store/store.h"
@@ -32,31 +31,6 @@ void check_absolute_paths(const JobInput& input) {
   }
 }
 
-// Returns `uri` without redundant segments, followed by '/'. So a directory's result is a prefix of its files' results.
-std::string normalize_uri(const std::string& uri) { return std::filesystem::path(uri + "/").lexically_normal(); }
-
-// Without this check, a job that cites yesterday's inventory beside today's paths would count yesterday's rows.
-void check_files_under_paths(const Inventory& inventory, const std::vector<std::string>& paths) {
-  std::set<std::string, std::less<>> roots;
-  std::vector<PathPattern> patterns;
-  for (const std::string& path : paths) {
-    roots.insert(normalize_uri(path));
-    if (has_wildcard(path)) patterns.emplace_back(normalize_uri(path));
-  }
-  for (const InputFile& file : inventory.files) {
-    const std::string uri = normalize_uri(file.uri);
-    size_t end = uri.find('/');
-    while (end != std::string::npos && !roots.contains(ByteView(uri).substr(0, end + 1))) end = uri.find('/', end + 1);
-    if (end == std::string::npos &&
-        std::ranges::none_of(patterns, [&](const PathPattern& pattern) { return pattern.contains(uri); })) {
-      throw_refused(
-          "invalid job at $.input.inventory: it lists {}, which is outside input.paths; run `exactsplit inventory` "
-          "again",
-          quote_text(file.uri));
-    }
-  }
-}
-
 }  // namespace
 
 InventoryService::InventoryService(Store& store, ObjectRelay& object_relay, const FileInspector& file_inspector,
@@ -67,8 +41,7 @@ void InventoryService::validate_input(const Job& job) {
   check_absolute_paths(job.input);
   if (job.input.inventory) {
     const auto inventory = load_inventory(*job.input.inventory, std::nullopt);
-    check_files_under_paths(*inventory, job.input.paths);
-    check_expected_row_count(*inventory, job.input.expected_row_count);
+    check_inventory_agreement(*inventory, job.input);
   } else if (std::ranges::any_of(job.input.paths, is_local_uri)) {
     throw_refused(
         "invalid job at $.input.inventory: it is required for local:// paths, because a worker that is down hides its "

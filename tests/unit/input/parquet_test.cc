@@ -240,9 +240,9 @@ TEST_F(OffsetIndexTest, CorruptIndexIsIgnoredOrRefusedWhereverReadsBegin) {
       }
       return true;
     };
-    job_.input.uses_offset_indices = false;
+    job_.input.is_replay = true;
     ASSERT_TRUE(is_accepted({{0, 9000}, {9000, kRowCount}})) << offset;
-    job_.input.uses_offset_indices = true;
+    job_.input.is_replay = false;
     const bool is_whole_accepted = is_accepted({{0, kRowCount}});
     ASSERT_EQ(is_accepted({{0, 8000}, {8000, 24'001}, {24'001, kRowCount}}), is_whole_accepted) << offset;
     refusal_count += is_whole_accepted ? 0 : 1;

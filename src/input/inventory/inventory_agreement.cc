@@ -1,0 +1,131 @@
+#include "input/inventory/inventory_agreement.h"
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "common/canonical_json.h"
+#include "common/error.h"
+#include "input/inventory/path_pattern.h"
+
+namespace exactsplit {
+namespace {
+
+// Finds the paths, patterns included, that contain a URI.
+class PathIndex {
+ public:
+  explicit PathIndex(const std::vector<std::string>& paths) {
+    for (size_t index = 0; index < paths.size(); ++index) {
+      const std::string root = normalize_uri(paths[index]);
+      indices_by_root_.emplace(root, index);
+      if (has_wildcard(root)) patterns_.emplace_back(PathPattern(root), index);
+    }
+  }
+
+  // A pattern is contained only by its own text, or that of a directory above it.
+  [[nodiscard]] std::vector<size_t> find_containing_paths(const std::string& uri, bool is_pattern = false) const {
+    const std::string normalized = normalize_uri(uri);
+    std::vector<size_t> indices;
+    for (size_t end = normalized.find('/'); end != std::string::npos; end = normalized.find('/', end + 1)) {
+      const auto [first, last] = indices_by_root_.equal_range(std::string_view(normalized).substr(0, end + 1));
+      for (auto entry = first; entry != last; ++entry) indices.push_back(entry->second);
+    }
+    for (const auto& [pattern, index] : patterns_) {
+      if (!is_pattern && pattern.contains(normalized)) indices.push_back(index);
+    }
+    return indices;
+  }
+
+ private:
+  // Removes redundant segments, and appends '/'. So a directory's result is a prefix of its files' results.
+  static std::string normalize_uri(const std::string& uri) {
+    return std::filesystem::path(uri + "/").lexically_normal();
+  }
+
+  std::multimap<std::string, size_t, std::less<>> indices_by_root_;
+  std::vector<std::pair<PathPattern, size_t>> patterns_;
+};
+
+[[noreturn]] void throw_disagreement(const std::string& difference) {
+  throw_refused("invalid job at $.input.inventory: {}; run `exactsplit inventory` again", difference);
+}
+
+void check_paths(const Inventory& inventory, const std::vector<std::string>& paths) {
+  const PathIndex job_paths(paths);
+  std::vector<bool> has_file(paths.size());
+  for (const InputFile& file : inventory.files) {
+    const std::vector<size_t> indices = job_paths.find_containing_paths(file.uri);
+    if (indices.empty())
+      throw_disagreement(fmt::format("it lists {}, which is outside input.paths", quote_text(file.uri)));
+    for (const size_t index : indices) has_file[index] = true;
+  }
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (!has_file[index]) throw_disagreement(fmt::format("it lists no file of the path {}", quote_text(paths[index])));
+  }
+}
+
+// A path that is wider than the listed ones may have files that the inventory lacks.
+void check_paths_were_listed(const Inventory& inventory, const InventorySelection& selection,
+                             const std::vector<std::string>& paths) {
+  const PathIndex listed_paths(selection.paths);
+  for (const std::string& path : paths) {
+    if (std::ranges::binary_search(inventory.files, path, {}, &InputFile::uri)) continue;
+    if (listed_paths.find_containing_paths(path, has_wildcard(path)).empty())
+      throw_disagreement(fmt::format("it was not taken for all of the path {}", quote_text(path)));
+  }
+}
+
+nlohmann::json describe_csv_options(const CsvOptions& options) {
+  nlohmann::json object = encode_csv_syntax(options.syntax);
+  if (options.delimiter) object["delimiter"] = std::string(1, *options.delimiter);
+  if (options.header_line) object["header_line"] = *options.header_line;
+  if (options.footer_line_count > 0) object["footer_line_count"] = options.footer_line_count;
+  return object;
+}
+
+// Returns the options under which `file` was pinned. Those that the inventory does not show are taken from `options`.
+CsvOptions derive_csv_options(const Inventory& inventory, const InputFile& file, const CsvLayout& layout,
+                              CsvOptions options) {
+  options.syntax = layout.dialect.syntax;
+  if (options.delimiter) options.delimiter = layout.dialect.delimiter;
+  if (inventory.selection) {
+    options.header_line = inventory.selection->header_line;
+    options.footer_line_count = inventory.selection->footer_line_count;
+    return options;
+  }
+  constexpr uint64_t kByteOrderMarkSize = 3;
+  if (options.header_line > 1 && layout.header_offset == 0) options.header_line = 1;
+  if (options.header_line == 1 && layout.header_offset > kByteOrderMarkSize) options.header_line.reset();
+  uint64_t end_offset = layout.header_offset + layout.header_size;
+  for (const CsvBlock& block : layout.blocks) end_offset += block.size_bytes;
+  if (end_offset == file.size_bytes) options.footer_line_count = 0;
+  return options;
+}
+
+void check_csv_options(const Inventory& inventory, const CsvOptions& options) {
+  for (const InputFile& file : inventory.files) {
+    if (!file.csv) continue;
+    const CsvOptions pinned_options = derive_csv_options(inventory, file, *file.csv, options);
+    if (pinned_options == options) continue;
+    throw_disagreement(fmt::format("it reads {} with the options {}, but input.csv has {}", quote_text(file.uri),
+                                   describe_csv_options(pinned_options).dump(), describe_csv_options(options).dump()));
+  }
+}
+
+}  // namespace
+
+void check_inventory_agreement(const Inventory& inventory, const JobInput& input) {
+  // `verify` takes a new inventory, and its paths may hold empty directories under reader version 1.
+  if (!input.is_replay || inventory.selection) {
+    if (input.names_reader_version && input.reader_version != inventory.reader_version) {
+      throw_disagreement(fmt::format("the inventory has reader version {}, but input.reader_version is {}",
+                                     inventory.reader_version, input.reader_version));
+    }
+    check_paths(inventory, input.paths);
+    if (inventory.selection) check_paths_were_listed(inventory, *inventory.selection, input.paths);
+    check_csv_options(inventory, input.csv);
+  }
+  check_expected_row_count(inventory, input.expected_row_count);
+}
+
+}  // namespace exactsplit
