@@ -1,58 +1,25 @@
 #include "input/csv/decoded_file.h"
 
-#include <arrow/buffer.h>
-#include <arrow/io/compressed.h>
-#include <arrow/util/compression.h>
 #include <fcntl.h>
 #include <iconv.h>
 #include <unistd.h>
 
+#include <mutex>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "common/hash.h"
 #include "input/csv/csv_limits.h"
+#include "input/csv/decompression.h"
 
 namespace exactsplit {
 namespace {
 
-constexpr uint64_t kChunkBytes = uint64_t{1} << 20;
-
-// Reads ahead, because Arrow's decompressor requests less than an efficient read of S3.
-class FileStream final : public arrow::io::InputStream {
- public:
-  explicit FileStream(const FileReader& reader) : reader_(reader) {}
-
-  arrow::Status Close() override { return arrow::Status::OK(); }
-  [[nodiscard]] bool closed() const override { return false; }
-  [[nodiscard]] arrow::Result<int64_t> Tell() const override { return offset_ - unread_.size(); }
-
-  arrow::Result<int64_t> Read(int64_t max_size, void* destination) override {
-    return take_bytes(max_size).copy(static_cast<char*>(destination), max_size);
-  }
-
-  arrow::Result<std::shared_ptr<arrow::Buffer>> Read(int64_t max_size) override {
-    return arrow::Buffer::FromString(Bytes(take_bytes(max_size)));
-  }
-
- private:
-  ByteView take_bytes(size_t max_size) {
-    if (unread_.empty()) {
-      const uint64_t read_size = std::max<uint64_t>(kChunkBytes, reader_.get_efficient_read_size());
-      buffer_ = reader_.read_bytes(offset_, std::min(read_size, reader_.get_size() - offset_));
-      offset_ += buffer_.size();
-      unread_ = buffer_;
-    }
-    const ByteView bytes = unread_.substr(0, max_size);
-    unread_.remove_prefix(bytes.size());
-    return bytes;
-  }
-
-  const FileReader& reader_;
-  uint64_t offset_ = 0;
-  Bytes buffer_;
-  ByteView unread_;
-};
+// The unit of checksums.
+constexpr uint64_t kPageBytes = uint64_t{64} << 10;
 
 class Utf8Converter {
  public:
@@ -94,7 +61,8 @@ class Utf8Converter {
 
 class DecodedFile final : public DecodedContent {
  public:
-  explicit DecodedFile(const FileReader& reader) {
+  DecodedFile(const FileReader& reader, arrow::Compression::type compression, std::string encoding)
+      : compression_(compression), encoding_(std::move(encoding)) {
     std::error_code error;
     std::string path = std::filesystem::temp_directory_path(error) / "exactsplit-XXXXXX";
     if (error) throw_io_error(reader, error.value());
@@ -109,18 +77,35 @@ class DecodedFile final : public DecodedContent {
   [[nodiscard]] uint64_t get_content_size() const override { return size_; }
 
   // The file occupies no memory. This charge makes the cache bound the open descriptors and the disk space.
-  [[nodiscard]] uint64_t estimate_memory_bytes() const override { return kChunkBytes + size_ / 64; }
+  [[nodiscard]] uint64_t estimate_memory_bytes() const override { return (uint64_t{1} << 20) + size_ / 64; }
 
-  void append_text(const FileReader& reader, ByteView text) {
-    size_ += text.size();
-    check_decoded_size(reader, size_);
-    while (!text.empty()) text.remove_prefix(check_transfer(reader, ::write(descriptor_, text.data(), text.size())));
+  void write_content(const FileReader& reader, uint64_t prefix_size) {
+    decode_pages(reader, prefix_size, [&](uint64_t offset, ByteView page) {
+      size_ = offset + page.size();
+      check_decoded_size(reader, size_);
+      checksums_.push_back(compute_checksum(page));
+      while (!page.empty()) {
+        const ssize_t size = ::write(descriptor_, page.data(), page.size());
+        if (size == 0 || (size < 0 && errno != EINTR)) throw_io_error(reader, size == 0 ? EIO : errno);
+        page.remove_prefix(std::max<ssize_t>(size, 0));
+      }
+    });
   }
 
   void read_content(const FileReader& reader, uint64_t offset, std::span<char> destination) const override {
-    for (size_t size = 0; size < destination.size();)
-      size +=
-          check_transfer(reader, ::pread(descriptor_, &destination[size], destination.size() - size, offset + size));
+    if (try_read_pages(offset, destination)) return;
+    const std::lock_guard lock(repair_mutex_);
+    if (try_read_pages(offset, destination)) return;
+    // `destination` is filled from memory, because the disk may corrupt or reject the rewritten pages too.
+    uint64_t decoded_size = 0;
+    decode_pages(reader, size_, [&](uint64_t page_offset, ByteView page) {
+      if (compute_checksum(page) != checksums_[page_offset / kPageBytes]) return;
+      decoded_size += page.size();
+      copy_overlap(page_offset, page, offset, destination);
+      [[maybe_unused]] const ssize_t size = ::pwrite(descriptor_, page.data(), page.size(), page_offset);
+    });
+    if (decoded_size != size_)
+      throw_unavailable("cannot decode file {} again: its content differs", quote_text(reader.get_uri()));
   }
 
  private:
@@ -129,13 +114,56 @@ class DecodedFile final : public DecodedContent {
                       std::generic_category().message(error_number));
   }
 
-  static size_t check_transfer(const FileReader& reader, ssize_t size) {
-    if (size == 0 || (size < 0 && errno != EINTR)) throw_io_error(reader, size == 0 ? EIO : errno);
-    return std::max<ssize_t>(size, 0);
+  static void copy_overlap(uint64_t page_offset, ByteView page, uint64_t offset, std::span<char> destination) {
+    const uint64_t begin = std::max(page_offset, offset);
+    const uint64_t end = std::min(page_offset + page.size(), offset + destination.size());
+    if (begin < end) page.copy(&destination[begin - offset], end - begin, begin - page_offset);
   }
 
+  // Calls consume_page(offset, page) for each page that begins before `prefix_size`.
+  template <typename PageConsumer>
+  void decode_pages(const FileReader& reader, uint64_t prefix_size, PageConsumer consume_page) const {
+    std::optional<Utf8Converter> converter;
+    if (!encoding_.empty()) converter.emplace(reader, encoding_);
+    uint64_t offset = 0;
+    Bytes page;
+    const auto append_text = [&](ByteView text) {
+      while (!text.empty() && offset < prefix_size) {
+        const size_t size = std::min(text.size(), kPageBytes - page.size());
+        page += text.substr(0, size);
+        text.remove_prefix(size);
+        if (page.size() < kPageBytes) break;
+        consume_page(std::exchange(offset, offset + kPageBytes), page);
+        page.clear();
+      }
+      return offset < prefix_size;
+    };
+    decompress_file(reader, compression_, [&](ByteView chunk) {
+      return converter ? append_text(converter->convert_chunk(chunk)) : append_text(chunk);
+    });
+    if (converter && offset < prefix_size) append_text(converter->convert_chunk({}));
+    if (!page.empty()) consume_page(offset, page);
+  }
+
+  // Returns false if a page is unreadable or has a wrong checksum.
+  [[nodiscard]] bool try_read_pages(uint64_t offset, std::span<char> destination) const {
+    Bytes page;
+    for (uint64_t index = offset / kPageBytes; index * kPageBytes < offset + destination.size(); ++index) {
+      page.resize(std::min(kPageBytes, size_ - index * kPageBytes));
+      if (std::cmp_not_equal(::pread(descriptor_, page.data(), page.size(), index * kPageBytes), page.size()) ||
+          compute_checksum(page) != checksums_[index])
+        return false;
+      copy_overlap(index * kPageBytes, page, offset, destination);
+    }
+    return true;
+  }
+
+  arrow::Compression::type compression_;
+  std::string encoding_;
   int descriptor_ = -1;
   uint64_t size_ = 0;
+  std::vector<uint64_t> checksums_;  // For each page.
+  mutable std::mutex repair_mutex_;
 };
 
 }  // namespace
@@ -143,23 +171,8 @@ class DecodedFile final : public DecodedContent {
 std::shared_ptr<const DecodedContent> decode_to_temporary_file(const FileReader& reader,
                                                                arrow::Compression::type compression,
                                                                const std::string& encoding, uint64_t prefix_size) {
-  const auto take_value = [&](auto result) {
-    if (!result.ok())
-      reader.throw_invalid("the compressed stream is corrupt or truncated: " + result.status().message());
-    return result.MoveValueUnsafe();
-  };
-  const std::unique_ptr<arrow::util::Codec> codec = take_value(arrow::util::Codec::Create(compression));
-  std::shared_ptr<arrow::io::InputStream> stream = std::make_shared<FileStream>(reader);
-  if (codec) stream = take_value(arrow::io::CompressedInputStream::Make(codec.get(), stream));
-  std::optional<Utf8Converter> converter;
-  if (!encoding.empty()) converter.emplace(reader, encoding);
-  const auto file = std::make_shared<DecodedFile>(reader);
-  Bytes buffer(kChunkBytes, '\0');
-  while (file->get_content_size() < prefix_size) {
-    const ByteView chunk(buffer.data(), take_value(stream->Read(buffer.size(), buffer.data())));
-    converter ? file->append_text(reader, converter->convert_chunk(chunk)) : file->append_text(reader, chunk);
-    if (chunk.empty()) break;
-  }
+  const auto file = std::make_shared<DecodedFile>(reader, compression, encoding);
+  file->write_content(reader, prefix_size);
   return file;
 }
 
