@@ -1,5 +1,6 @@
 #include "store/s3_client.h"
 
+#include <aws/core/utils/StringUtils.h>
 #include <aws/s3/model/DeleteObjectRequest.h>
 #include <aws/s3/model/GetObjectRequest.h>
 #include <aws/s3/model/HeadObjectRequest.h>
@@ -7,16 +8,18 @@
 #include <aws/s3/model/PutObjectRequest.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
 #include <random>
+#include <set>
 #include <sstream>
 #include <thread>
 
 #include "common/hash.h"
 #include "store/request_pacer.h"
+#include "store/s3_errors.h"
+#include "store/s3_http_client.h"
 #include "store/s3_sdk.h"
 #include "store/span_stream.h"
 
@@ -31,59 +34,12 @@ constexpr std::chrono::milliseconds kInitialBackoff{20};
 constexpr std::chrono::milliseconds kMaxBackoff{1000};
 // A further attempt may have refreshed credentials, or a clock that the SDK has corrected from the response.
 constexpr int kMaxDenialCount = 3;
+// If a server denies requests at random, a denial is followed by a success with a probability of at most 1/4.
+constexpr int kDenialConfirmationCount = 12;
+constexpr std::chrono::milliseconds kListingDenialConfirmationTime{3000};
+constexpr size_t kMaxConfirmedDenialCount = 100'000;
 constexpr std::chrono::seconds kThrottlingDuration{10};
 constexpr const char* kWriterMetadataName = "exactsplit-writer";
-
-// The response to a HEAD request has no error code.
-bool is_throttling(const S3Error& error) {
-  const int status = static_cast<int>(error.GetResponseCode());
-  return status == 503 || status == 429 || error.GetErrorType() == Aws::S3::S3Errors::THROTTLING ||
-         error.GetErrorType() == Aws::S3::S3Errors::SLOW_DOWN;
-}
-
-bool is_transient(const S3Error& error) {
-  const int status = static_cast<int>(error.GetResponseCode());
-  if (status == 501) return false;
-  // Below 300, the connection failed or the response is incomplete. 409 reports a concurrent conditional write.
-  return status < 300 || status >= 500 || status == 307 || status == 408 || status == 409 || status == 499 ||
-         error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT || is_throttling(error);
-}
-
-// S3 reports an object in an archive storage class with the status 403.
-bool is_archived(const S3Error& error) { return error.GetErrorType() == Aws::S3::S3Errors::INVALID_OBJECT_STATE; }
-
-// Returns a transient error for a response that has a success status and invalid content.
-S3Error create_response_error(const std::string& message) {
-  return Aws::Client::AWSError(Aws::S3::S3Errors::UNKNOWN, "InvalidResponse", message, /*isRetryable=*/true);
-}
-
-// Servers report expired tokens, disabled keys and rejected signatures with the status 400, under many codes. Only
-// these codes depend on nothing but the location.
-constexpr auto kInvalidLocationCodes =
-    std::to_array<std::string_view>({"InvalidBucketName", "InvalidObjectName", "InvalidURI", "KeyTooLongError",
-                                     "XMinioInvalidObjectName", "XMinioInvalidResourceName"});
-
-bool is_denial(const S3Error& error) {
-  const int status = static_cast<int>(error.GetResponseCode());
-  if (is_transient(error) || is_archived(error)) return false;
-  return status == 401 || status == 403 || status == 407 ||
-         (status == 400 && std::ranges::count(kInvalidLocationCodes, error.GetExceptionName()) == 0);
-}
-
-// Returns the region that a redirect or a rejected signature names, or an empty string.
-std::string find_bucket_region(const S3Error& error) {
-  const int status = static_cast<int>(error.GetResponseCode());
-  if (status != 301 && status != 307 && status != 400) return {};
-  constexpr std::string_view kMessagePrefix = "expecting '";
-  std::string_view text;
-  if (const auto header = error.GetResponseHeaders().find("x-amz-bucket-region");
-      header != error.GetResponseHeaders().end()) {
-    text = header->second;
-  } else if (const size_t position = error.GetMessage().find(kMessagePrefix); position != std::string::npos) {
-    text = std::string_view(error.GetMessage()).substr(position + kMessagePrefix.size());
-  }
-  return std::string(text.substr(0, text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-")));
-}
 
 template <typename Outcome>
 bool has_error_status(const Outcome& outcome, HttpResponseCode status) {
@@ -98,20 +54,16 @@ bool is_object_absent(const Outcome& outcome) {
 
 template <typename Outcome>
 void check_outcome(const Outcome& outcome, std::string_view operation, const S3Location& location) {
-  if (outcome.IsSuccess()) return;
-  const S3Error& error = outcome.GetError();
-  const int status = static_cast<int>(error.GetResponseCode());
-  const bool is_denied = is_denial(error);
-  std::string_view remedy = is_archived(error) ? "; the object is archived: restore it, or exclude it" : "";
-  if (is_denied) {
-    remedy =
-        "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance "
-        "credentials";
-  }
-  throw Error(is_denied || is_transient(error) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
-              fmt::format("cannot {} \"s3://{}/{}\": {}{}{}", operation, location.bucket, location.key,
-                          status >= 300 ? fmt::format("HTTP status {}: ", status) : "", error.GetMessage(), remedy),
-              is_denied ? ErrorCause::kAccessDenied : ErrorCause::kUnspecified);
+  if (!outcome.IsSuccess()) throw_request_error(outcome.GetError(), operation, location);
+}
+
+// Returns whether the access policy may have caused the outcome. The response to a HEAD request has no error code.
+bool is_forbidden(const s3::HeadObjectOutcome& outcome) {
+  return has_error_status(outcome, HttpResponseCode::FORBIDDEN);
+}
+
+bool is_forbidden(const s3::ListObjectsV2Outcome& outcome) {
+  return !outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::ACCESS_DENIED;
 }
 
 template <typename Request>
@@ -129,6 +81,19 @@ Request create_request(const S3Location& location) {
   return request;
 }
 
+// The SDK resolves XML character references twice, and XML cannot represent every key. So keys are percent-encoded.
+s3::ListObjectsV2Request create_list_request(const S3Location& prefix) {
+  return s3::ListObjectsV2Request()
+      .WithBucket(prefix.bucket)
+      .WithPrefix(prefix.key)
+      .WithEncodingType(s3::EncodingType::url);
+}
+
+std::string decode_key(const s3::ListObjectsV2Result& page, const s3::Object& object) {
+  if (page.GetEncodingType() != s3::EncodingType::url) return object.GetKey();
+  return Aws::Utils::StringUtils::URLDecode(object.GetKey().c_str());
+}
+
 // The SDK takes any body without an error code, even an empty one, for a complete last page.
 s3::ListObjectsV2Outcome request_page(const Aws::S3::S3Client& client, s3::ListObjectsV2Request request) {
   std::stringbuf body;
@@ -141,12 +106,18 @@ s3::ListObjectsV2Outcome request_page(const Aws::S3::S3Client& client, s3::ListO
   const std::string& token = page.GetNextContinuationToken();
   if (page.GetIsTruncated() && !token.empty() && token == request.GetContinuationToken())
     return create_response_error("NextContinuationToken equals the request's token");
+  for (const s3::Object& object : page.GetContents()) {
+    if (!object.KeyHasBeenSet() || !object.SizeHasBeenSet() || !object.LastModifiedHasBeenSet())
+      return create_response_error("a listed object lacks Key, Size or LastModified");
+    if (const std::string key = decode_key(page, object); !key.starts_with(request.GetPrefix()))
+      return create_response_error(fmt::format("the listed key {:?} lacks the requested prefix", key));
+  }
   return outcome;
 }
 
 void append_objects(const s3::ListObjectsV2Result& page, std::vector<S3ObjectInfo>& objects) {
   for (const s3::Object& object : page.GetContents()) {
-    objects.push_back({object.GetKey(), static_cast<uint64_t>(object.GetSize()), object.GetETag(),
+    objects.push_back({decode_key(page, object), static_cast<uint64_t>(object.GetSize()), object.GetETag(),
                        object.GetLastModified().UnderlyingTimestamp()});
   }
 }
@@ -155,6 +126,21 @@ void append_objects(const s3::ListObjectsV2Result& page, std::vector<S3ObjectInf
 bool has_range(const s3::GetObjectResult& result, uint64_t offset, size_t size) {
   if (result.GetContentRange().empty()) return offset == 0 && std::cmp_equal(result.GetContentLength(), size);
   return result.GetContentRange().starts_with(fmt::format("bytes {}-{}/", offset, offset + size - 1));
+}
+
+// Stores the body in `destination` if the response has the requested range. Unless `is_in_place`, it must be copied.
+s3::GetObjectOutcome request_range(const Aws::S3::S3Client& client, const s3::GetObjectRequest& request,
+                                   uint64_t offset, std::span<char> destination, bool is_in_place) {
+  s3::GetObjectOutcome outcome = client.GetObject(request);
+  if (!outcome.IsSuccess()) return outcome;
+  const s3::GetObjectResult& result = outcome.GetResult();
+  if (request.IfMatchHasBeenSet() && result.GetETag().empty()) return create_response_error("the response has no ETag");
+  if (!has_range(result, offset, destination.size())) return outcome;
+  // Content-Length is absent from a chunked response.
+  const std::streamoff size = is_in_place ? std::streamoff(result.GetBody().tellp())
+                                          : result.GetBody().read(destination.data(), std::ssize(destination)).gcount();
+  if (size == std::ssize(destination)) return outcome;
+  return create_response_error(fmt::format("received {} bytes, expected {}", size, destination.size()));
 }
 
 S3ObjectInfo convert_head_result(const std::string& key, const s3::HeadObjectResult& result) {
@@ -170,13 +156,18 @@ class S3Client::Implementation {
 
   // Calls `send_attempt(sdk_client)` with randomized exponential backoff, and returns the last outcome.
   template <typename Function>
-  auto send_with_retries(const std::string& bucket, const Function& send_attempt) {
+  auto send_with_retries(const std::string& bucket, const Function& send_attempt,
+                         int max_denial_count = kMaxDenialCount, size_t body_size_bytes = 0) {
     RequestPacer& pacer = get_pacer(bucket);
     pacer.wait_to_send();
     auto deadline = std::chrono::steady_clock::now() + options_.timeout;
     int denial_count = 0;
+    int slow_attempt_count = 0;
     for (auto backoff = kInitialBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
       const Aws::S3::S3Client& client = get_sdk_client(bucket);
+      credentials_->refresh_credentials();
+      const TransferHint hint(body_size_bytes, slow_attempt_count);
+      const auto start_time = std::chrono::steady_clock::now();
       auto outcome = send_attempt(client);
       if (outcome.IsSuccess()) {
         pacer.record_success();
@@ -184,18 +175,66 @@ class S3Client::Implementation {
         return outcome;
       }
       const S3Error& error = outcome.GetError();
+      if (std::chrono::steady_clock::now() - start_time >= options_.stall_timeout) ++slow_attempt_count;
       if (options_.is_paced && is_throttling(error)) {
         pacer.record_throttling();
         throttling_end_time_ = std::chrono::steady_clock::now() + kThrottlingDuration;
         deadline = std::max(deadline, pacer.get_last_success_time() + options_.timeout);
       }
       const bool has_moved = &get_sdk_client(bucket, find_bucket_region(error)) != &client;
-      const bool may_retry = has_moved || (is_denial(error) ? ++denial_count < kMaxDenialCount : is_transient(error));
+      const bool may_retry = has_moved || (is_denial(error) ? ++denial_count < max_denial_count : is_transient(error));
       if (!may_retry || std::chrono::steady_clock::now() + backoff > deadline) return outcome;
       std::random_device random_device;
       std::this_thread::sleep_for(backoff * std::uniform_real_distribution(0.5, 1.0)(random_device));
       pacer.wait_to_send();
     }
+  }
+
+  // Like send_with_retries, but the outcome is_forbidden only if the access policy excludes the request: the server
+  // denies it many times, and for `confirmation_time`, while it allows every listing of `allowed_prefix`. A denial of
+  // that listing throws. Until the request with the name `probe_name` succeeds, later calls skip this confirmation.
+  template <typename Function>
+  auto send_probe(const std::string& probe_name, const S3Location& allowed_prefix,
+                  std::chrono::milliseconds confirmation_time, const Function& send_attempt) {
+    auto outcome = send_with_retries(allowed_prefix.bucket, send_attempt);
+    if (is_forbidden(outcome) && !is_denial_confirmed(probe_name)) {
+      const auto request = create_list_request(allowed_prefix).WithMaxKeys(1);
+      const auto list_allowed_prefix = [&](auto& client) { return request_page(client, request); };
+      for (int index = 0; index < kDenialConfirmationCount && is_forbidden(outcome); ++index) {
+        std::this_thread::sleep_for(confirmation_time / kDenialConfirmationCount);
+        check_outcome(send_with_retries(allowed_prefix.bucket, list_allowed_prefix, 1), "list", allowed_prefix);
+        outcome = send_with_retries(allowed_prefix.bucket, send_attempt, 1);
+      }
+    }
+    const std::lock_guard lock(mutex_);
+    if (confirmed_denials_.size() == kMaxConfirmedDenialCount) confirmed_denials_.clear();
+    if (is_forbidden(outcome)) {
+      confirmed_denials_.insert(probe_name);
+    } else {
+      confirmed_denials_.erase(probe_name);
+    }
+    return outcome;
+  }
+
+  // Returns the objects of `first_page` and the following pages, sorted by key. Stops early after `min_object_count`.
+  std::vector<S3ObjectInfo> collect_pages(s3::ListObjectsV2Request request, s3::ListObjectsV2Outcome first_page,
+                                          size_t min_object_count = SIZE_MAX) {
+    const S3Location prefix{request.GetBucket(), request.GetPrefix()};
+    std::vector<S3ObjectInfo> objects;
+    for (auto outcome = std::move(first_page);; outcome = send_list(request)) {
+      check_outcome(outcome, "list", prefix);
+      append_objects(outcome.GetResult(), objects);
+      if (!outcome.GetResult().GetIsTruncated() || objects.size() >= min_object_count) break;
+      request.SetContinuationToken(outcome.GetResult().GetNextContinuationToken());
+      if (request.GetContinuationToken().empty()) {
+        throw_refused(
+            "cannot list \"s3://{}/{}\": a truncated page has no NextContinuationToken; the server must support "
+            "ListObjectsV2",
+            prefix.bucket, prefix.key);
+      }
+    }
+    std::ranges::sort(objects, {}, &S3ObjectInfo::key);
+    return objects;
   }
 
   RequestPacer& get_pacer(const std::string& bucket) {
@@ -221,22 +260,24 @@ class S3Client::Implementation {
     });
   }
 
-  s3::GetObjectOutcome send_get(const s3::GetObjectRequest& request) {
-    return send_with_retries(request.GetBucket(), [&](auto& client) { return client.GetObject(request); });
-  }
-
   s3::ListObjectsV2Outcome send_list(const s3::ListObjectsV2Request& request) {
     return send_with_retries(request.GetBucket(), [&](auto& client) { return request_page(client, request); });
   }
 
  private:
+  bool is_denial_confirmed(const std::string& probe_name) {
+    const std::lock_guard lock(mutex_);
+    return confirmed_denials_.contains(probe_name);
+  }
+
   // Returns the client for the bucket's region, which becomes `new_region` unless that is empty.
   const Aws::S3::S3Client& get_sdk_client(const std::string& bucket, const std::string& new_region = "") {
     const std::lock_guard lock(mutex_);
     std::string& region = regions_by_bucket_[bucket];
     if (!new_region.empty()) region = new_region;
     std::unique_ptr<Aws::S3::S3Client>& client = sdk_clients_by_region_[region];
-    if (!client) client = create_sdk_client(options_, region);
+    if (!credentials_) credentials_ = create_credentials_provider(options_);
+    if (!client) client = create_sdk_client(options_, region, credentials_);
     return *client;
   }
 
@@ -244,6 +285,8 @@ class S3Client::Implementation {
   std::atomic<std::chrono::steady_clock::time_point> throttling_end_time_;
   std::atomic<uint64_t> success_count_ = 0;
   std::mutex mutex_;
+  std::shared_ptr<S3CredentialsProvider> credentials_;  // Constant after the first call of get_sdk_client.
+  std::set<std::string> confirmed_denials_;
   std::map<std::string, RequestPacer> pacers_by_bucket_;
   std::map<std::string, std::string> regions_by_bucket_;  // An empty region is the configured one.
   std::map<std::string, std::unique_ptr<Aws::S3::S3Client>> sdk_clients_by_region_;
@@ -254,25 +297,8 @@ S3Client::S3Client(S3Options options) : implementation_(std::make_unique<Impleme
 S3Client::~S3Client() = default;
 
 std::vector<S3ObjectInfo> S3Client::list_objects(const S3Location& prefix) {
-  s3::ListObjectsV2Request request;
-  request.SetBucket(prefix.bucket);
-  request.SetPrefix(prefix.key);
-  std::vector<S3ObjectInfo> objects;
-  for (bool is_truncated = true; is_truncated;) {
-    const auto outcome = implementation_->send_list(request);
-    check_outcome(outcome, "list", prefix);
-    append_objects(outcome.GetResult(), objects);
-    is_truncated = outcome.GetResult().GetIsTruncated();
-    request.SetContinuationToken(outcome.GetResult().GetNextContinuationToken());
-    if (is_truncated && request.GetContinuationToken().empty()) {
-      throw_refused(
-          "cannot list \"s3://{}/{}\": a truncated page has no NextContinuationToken; the server must support "
-          "ListObjectsV2",
-          prefix.bucket, prefix.key);
-    }
-  }
-  std::ranges::sort(objects, {}, &S3ObjectInfo::key);
-  return objects;
+  const auto request = create_list_request(prefix);
+  return implementation_->collect_pages(request, implementation_->send_list(request));
 }
 
 std::optional<S3ObjectInfo> S3Client::head_object(const S3Location& location) {
@@ -281,30 +307,38 @@ std::optional<S3ObjectInfo> S3Client::head_object(const S3Location& location) {
   return convert_head_result(location.key, *result);
 }
 
-std::vector<S3ObjectInfo> S3Client::probe_prefix(const S3Location& prefix) {
-  const auto request = s3::ListObjectsV2Request().WithBucket(prefix.bucket).WithPrefix(prefix.key);
-  const auto outcome = implementation_->send_list(request);
-  if (!outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::ACCESS_DENIED) return {};
-  check_outcome(outcome, "list", prefix);
-  std::vector<S3ObjectInfo> objects;
-  append_objects(outcome.GetResult(), objects);
-  return objects;
+void S3Client::check_bucket(const S3Location& prefix) {
+  check_outcome(implementation_->send_list(create_list_request(prefix).WithMaxKeys(1)), "list", prefix);
+}
+
+std::vector<S3ObjectInfo> S3Client::probe_prefix(const S3Location& prefix, const std::string& allowed_prefix,
+                                                 ProbeExtent extent) {
+  auto request = create_list_request(prefix);
+  if (extent == ProbeExtent::kAllChildren) request.SetDelimiter("/");
+  auto outcome = implementation_->send_probe(fmt::format("list {}/{}", prefix.bucket, prefix.key),
+                                             {prefix.bucket, allowed_prefix}, kListingDenialConfirmationTime,
+                                             [&](auto& client) { return request_page(client, request); });
+  if (is_forbidden(outcome)) return {};
+  return implementation_->collect_pages(request, std::move(outcome),
+                                        extent == ProbeExtent::kAllChildren ? SIZE_MAX : 1);
 }
 
 std::optional<S3ObjectInfo> S3Client::probe_object(const S3Location& location) {
   const auto request = create_request<s3::HeadObjectRequest>(location);
-  const auto outcome =
-      implementation_->send_with_retries(request.GetBucket(), [&](auto& client) { return client.HeadObject(request); });
-  if (is_object_absent(outcome) || has_error_status(outcome, HttpResponseCode::FORBIDDEN)) return std::nullopt;
+  const auto outcome = implementation_->send_probe(fmt::format("stat {}/{}", location.bucket, location.key),
+                                                   {location.bucket, location.key + '/'}, {},
+                                                   [&](auto& client) { return client.HeadObject(request); });
+  if (is_object_absent(outcome) || is_forbidden(outcome)) return std::nullopt;
   check_outcome(outcome, "stat", location);
   return convert_head_result(location.key, outcome.GetResult());
 }
 
 std::optional<Bytes> S3Client::get_object(const S3Location& location) {
-  const auto outcome = implementation_->send_get(create_request<s3::GetObjectRequest>(location));
+  const auto request = create_request<s3::GetObjectRequest>(location);
+  const auto outcome =
+      implementation_->send_with_retries(location.bucket, [&](auto& client) { return client.GetObject(request); });
   if (is_object_absent(outcome)) return std::nullopt;
   check_outcome(outcome, "read", location);
-  // A chunked response has no Content-Length, and libcurl reports a truncated one.
   std::ostringstream bytes;
   bytes << outcome.GetResult().GetBody().rdbuf();
   return std::move(bytes).str();
@@ -317,13 +351,14 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
     return object && object->etag == etag;
   }
   auto request = create_request<s3::GetObjectRequest>(location);
-  request.SetIfMatch(etag);
+  if (!etag.empty()) request.SetIfMatch(etag);
   request.SetRange(fmt::format("bytes={}-{}", offset, offset + destination.size() - 1));
   // A smaller destination might not hold an error's body.
   const bool is_in_place = destination.size() >= size_t{16} << 10;
   if (is_in_place) request.SetResponseStreamFactory([destination] { return Aws::New<SpanStream>("", destination); });
-  const BodySizeHint hint(destination.size());
-  const auto outcome = implementation_->send_get(request);
+  const auto outcome = implementation_->send_with_retries(
+      location.bucket, [&](auto& client) { return request_range(client, request, offset, destination, is_in_place); },
+      kMaxDenialCount, destination.size());
   // A server may check the range of a shorter replacement before its ETag.
   if (has_error_status(outcome, HttpResponseCode::NOT_FOUND) ||
       has_error_status(outcome, HttpResponseCode::PRECONDITION_FAILED) ||
@@ -336,13 +371,6 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
   if (!has_range(result, offset, destination.size())) {
     throw_refused("cannot read \"s3://{}/{}\": the server answered Range={:?} with Content-Range={:?}", location.bucket,
                   location.key, request.GetRange(), result.GetContentRange());
-  }
-  // Content-Length is absent from a chunked response, and after a redirect it is the redirect's.
-  const std::streamoff size = is_in_place ? std::streamoff(result.GetBody().tellp())
-                                          : result.GetBody().read(destination.data(), std::ssize(destination)).gcount();
-  if (size != std::ssize(destination)) {
-    throw_unavailable("cannot read \"s3://{}/{}\": received {} bytes, expected {}", location.bucket, location.key, size,
-                      destination.size());
   }
   return true;
 }
@@ -402,6 +430,13 @@ S3Location parse_s3_uri(const std::string& uri) {
     throw_refused("cannot parse S3 URI {:?}: expected s3://BUCKET[/KEY]", uri);
   }
   return {uri.substr(kScheme.size(), bucket_end - kScheme.size()), uri.substr(std::min(bucket_end + 1, uri.size()))};
+}
+
+bool is_directory_placeholder(const S3ObjectInfo& object, const std::vector<S3ObjectInfo>& sorted_objects) {
+  if (object.key.ends_with('/') || object.key.ends_with("_$folder$")) return true;
+  if (object.size > 0) return false;
+  const auto child = std::ranges::lower_bound(sorted_objects, object.key + '/', {}, &S3ObjectInfo::key);
+  return child != sorted_objects.end() && child->key.starts_with(object.key + '/');
 }
 
 S3Location merge_slashes(S3Location location) {

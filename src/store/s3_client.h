@@ -26,23 +26,34 @@ S3Location merge_slashes(S3Location location);
 struct S3ObjectInfo {
   std::string key;
   uint64_t size = 0;
-  std::string etag;
+  std::string etag;  // Empty if the server sends none.
   std::chrono::system_clock::time_point modification_time;
 };
 
+// Tools represent a directory by a key that ends in "/" or "_$folder$", or by an empty object with its name.
+bool is_directory_placeholder(const S3ObjectInfo& object, const std::vector<S3ObjectInfo>& sorted_objects);
+
+enum class ProbeExtent : uint8_t {
+  kFirstObjects,  // The first page that has objects.
+  kAllChildren,   // All objects whose keys have no "/" after the prefix.
+};
+
 struct S3Options {
-  std::string endpoint_url;                  // If empty: AWS_ENDPOINT_URL_S3, then AWS_ENDPOINT_URL, then Amazon S3.
+  std::string endpoint_url;                  // If empty: get_configured_endpoint().
   std::chrono::milliseconds timeout{30000};  // No attempt starts later than this after the first one.
   bool is_paced = true;                      // Whether the requests to a bucket that throttles them are delayed.
+  std::chrono::milliseconds stall_timeout{
+      10000};  // Aborts a connection attempt, or a transfer below the minimum speed.
+  std::chrono::milliseconds credential_process_timeout{30000};
 };
 
 // An S3 client configured by the standard AWS_* variables and profile files. It contacts the instance or container
 // metadata service only if EXACTSPLIT_INSTANCE_CREDENTIALS=1. Construction is free: the first request starts the SDK.
 //
-// Transient failures are retried until `timeout`, and then throw kUnavailable. So does a request that is denied
-// three times, with the cause kAccessDenied. A missing bucket, an archived object, and a server that lacks ranges or
-// continuation tokens throw kRefused. If `is_paced`, a throttled request is retried for as long as others to its bucket
-// succeed. Thread-safe.
+// Transient failures, such as incomplete responses, are retried until `timeout`, and then throw kUnavailable. So does a
+// request that is denied three times, with the cause kAccessDenied. A missing bucket, an archived object, and a server
+// that lacks ranges or continuation tokens throw kRefused. If `is_paced`, a throttled request is retried for as long as
+// others to its bucket succeed. Thread-safe.
 class S3Client {
  public:
   explicit S3Client(S3Options options = {});
@@ -53,9 +64,14 @@ class S3Client {
 
   [[nodiscard]] std::optional<S3ObjectInfo> head_object(const S3Location& location);
 
-  // For locations that the caller's access policy need not cover: a denied request returns nothing. probe_prefix
-  // returns at most the first 1,000 objects.
-  [[nodiscard]] std::vector<S3ObjectInfo> probe_prefix(const S3Location& prefix);
+  // Throws as list_objects does, but sends one small request. head_object takes a missing bucket for an absent object.
+  void check_bucket(const S3Location& prefix);
+
+  // For locations that the caller's access policy need not cover. They return nothing if the server keeps denying the
+  // request while it allows listings of the key prefix `allowed_prefix`, or for probe_object of KEY/. The first such
+  // call of probe_prefix for a prefix takes 3 s.
+  [[nodiscard]] std::vector<S3ObjectInfo> probe_prefix(const S3Location& prefix, const std::string& allowed_prefix,
+                                                       ProbeExtent extent = ProbeExtent::kFirstObjects);
   [[nodiscard]] std::optional<S3ObjectInfo> probe_object(const S3Location& location);
 
   [[nodiscard]] std::optional<Bytes> get_object(const S3Location& location);
@@ -93,7 +109,7 @@ S3Client& get_s3_client();
 // Returns the process-wide client of stores. It is not paced, so a lease never waits behind reads of input.
 S3Client& get_s3_store_client();
 
-// Returns the server's URL from the environment, or "" for AWS.
+// Returns the server's URL from AWS_ENDPOINT_URL_S3, AWS_ENDPOINT_URL or the profile, or "" for AWS.
 std::string get_configured_endpoint();
 
 }  // namespace exactsplit

@@ -1,23 +1,20 @@
 #include "store/s3_sdk.h"
 
 #include <aws/core/Aws.h>
-#include <aws/core/auth/AWSCredentialsProviderChain.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
-#include <aws/core/http/HttpClientFactory.h>
-#include <aws/core/http/curl/CurlHttpClient.h>
-#include <aws/core/http/standard/StandardHttpRequest.h>
+#include <aws/core/config/EndpointResolver.h>
 #include <aws/core/internal/AWSHttpResourceClient.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <csignal>
 #include <cstdlib>
 #include <mutex>
 
+#include "store/s3_http_client.h"
+
 namespace exactsplit {
 namespace {
 
-constexpr std::chrono::milliseconds kMaxStallTime{10000};
 constexpr unsigned kMaxConnectionCount = 256;
 
 // Returns the first non-empty value, or an empty string.
@@ -41,55 +38,11 @@ std::string find_ca_file() {
   return {};
 }
 
-// The providers of the default chain that send no request.
-class LocalCredentialsChain final : public Aws::Auth::AWSCredentialsProviderChain {
- public:
-  LocalCredentialsChain() {
-    AddProvider(std::make_shared<Aws::Auth::EnvironmentAWSCredentialsProvider>());
-    AddProvider(std::make_shared<Aws::Auth::ProfileConfigFileAWSCredentialsProvider>());
-    AddProvider(std::make_shared<Aws::Auth::ProcessCredentialsProvider>());
-  }
-};
-
-thread_local size_t expected_body_bytes = 0;
-
-// libcurl receives 16 KiB with each system call by default (journal/read-pipeline.md).
-class BulkHttpClient final : public Aws::Http::CurlHttpClient {
- public:
-  using CurlHttpClient::CurlHttpClient;
-
- protected:
-  void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
-    // The buffer is not charged, so it stays a small part of its destination, which is.
-    const size_t size = std::clamp<size_t>(expected_body_bytes / 8, CURL_MAX_WRITE_SIZE, size_t{512} << 10);
-    curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, static_cast<int64_t>(size));
-  }
-};
-
-class BulkHttpClientFactory final : public Aws::Http::HttpClientFactory {
- public:
-  std::shared_ptr<Aws::Http::HttpClient> CreateHttpClient(
-      const Aws::Client::ClientConfiguration& configuration) const override {
-    return std::make_shared<BulkHttpClient>(configuration);
-  }
-  std::shared_ptr<Aws::Http::HttpRequest> CreateHttpRequest(const Aws::String& uri, Aws::Http::HttpMethod method,
-                                                            const Aws::IOStreamFactory& stream_factory) const override {
-    return CreateHttpRequest(Aws::Http::URI(uri), method, stream_factory);
-  }
-  std::shared_ptr<Aws::Http::HttpRequest> CreateHttpRequest(const Aws::Http::URI& uri, Aws::Http::HttpMethod method,
-                                                            const Aws::IOStreamFactory& stream_factory) const override {
-    const auto request = std::make_shared<Aws::Http::Standard::StandardHttpRequest>(uri, method);
-    request->SetResponseStreamFactory(stream_factory);
-    return request;
-  }
-  void InitStaticState() override { Aws::Http::CurlHttpClient::InitGlobalState(); }
-};
-
 void initialize_sdk() {
   std::signal(SIGPIPE, SIG_IGN);
   Aws::SDKOptions options;
   options.httpOptions.preservePathSeparators = true;  // The keys "a//b" and "a/b" name different objects.
-  options.httpOptions.httpClientFactory_create_fn = [] { return std::make_shared<BulkHttpClientFactory>(); };
+  options.httpOptions.httpClientFactory_create_fn = create_http_client_factory;
   if (allows_instance_credentials()) return Aws::InitAPI(options);
   // Requests use libcurl. Only remote credential providers need the event loop threads and the TLS context.
   options.ioOptions.clientBootstrap_create_fn = [] { return nullptr; };
@@ -106,7 +59,7 @@ Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options, co
   configuration.useVirtualAddressing = configuration.endpointOverride.empty();
   configuration.caFile = find_ca_file();
   configuration.maxConnections = kMaxConnectionCount;
-  configuration.connectTimeoutMs = configuration.requestTimeoutMs = std::min(options.timeout, kMaxStallTime).count();
+  configuration.connectTimeoutMs = configuration.requestTimeoutMs = options.stall_timeout.count();
   configuration.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(0);
   configuration.disableExpectHeader = true;
   // Many S3-compatible servers reject trailing checksums.
@@ -115,24 +68,27 @@ Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options, co
   return configuration;
 }
 
-std::shared_ptr<Aws::Auth::AWSCredentialsProvider> create_credentials_provider() {
-  if (allows_instance_credentials()) return std::make_shared<Aws::Auth::DefaultAWSCredentialsProviderChain>();
-  return std::make_shared<LocalCredentialsChain>();
+void ensure_sdk_initialized() {
+  static std::once_flag initialization_flag;
+  std::call_once(initialization_flag, initialize_sdk);
 }
 
 }  // namespace
 
-BodySizeHint::BodySizeHint(size_t size_bytes) { expected_body_bytes = size_bytes; }
+std::string get_configured_endpoint() {
+  if (std::string url = get_first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}); !url.empty()) return url;
+  ensure_sdk_initialized();
+  return Aws::Config::EndpointResolver::EndpointSource("s3", Aws::Auth::GetConfigProfileName());
+}
 
-BodySizeHint::~BodySizeHint() { expected_body_bytes = 0; }
+std::shared_ptr<S3CredentialsProvider> create_credentials_provider(const S3Options& options) {
+  ensure_sdk_initialized();
+  return std::make_shared<S3CredentialsProvider>(options.credential_process_timeout, allows_instance_credentials());
+}
 
-std::string get_configured_endpoint() { return get_first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}); }
-
-std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options, const std::string& region) {
-  static std::once_flag initialization_flag;
-  std::call_once(initialization_flag, initialize_sdk);
-  return std::make_unique<Aws::S3::S3Client>(create_credentials_provider(), nullptr,
-                                             create_configuration(options, region));
+std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options, const std::string& region,
+                                                     const std::shared_ptr<S3CredentialsProvider>& credentials) {
+  return std::make_unique<Aws::S3::S3Client>(credentials, nullptr, create_configuration(options, region));
 }
 
 }  // namespace exactsplit

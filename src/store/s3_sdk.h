@@ -5,20 +5,16 @@
 #include <memory>
 
 #include "store/s3_client.h"
+#include "store/s3_credentials.h"
 
 namespace exactsplit {
 
-// Returns an AWS SDK client that makes one attempt for each request. The first call initializes the SDK for the rest of
-// the process. An empty `region` is that of the AWS variables and profile. Thread-safe.
-std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options, const std::string& region);
+// The first call initializes the SDK for the rest of the process. Thread-safe.
+std::shared_ptr<S3CredentialsProvider> create_credentials_provider(const S3Options& options);
 
-// While it exists, the calling thread's requests get a receive buffer that suits a response of `size_bytes`.
-class BodySizeHint {
- public:
-  explicit BodySizeHint(size_t size_bytes);
-  BodySizeHint(const BodySizeHint&) = delete;
-  BodySizeHint& operator=(const BodySizeHint&) = delete;
-  ~BodySizeHint();
-};
+// Returns an AWS SDK client that makes one attempt for each request. An empty `region` is that of the AWS variables and
+// profile. Thread-safe.
+std::unique_ptr<Aws::S3::S3Client> create_sdk_client(const S3Options& options, const std::string& region,
+                                                     const std::shared_ptr<S3CredentialsProvider>& credentials);
 
 }  // namespace exactsplit

@@ -60,9 +60,12 @@ class S3Store final : public Store {
   std::vector<StoreEntry> probe_prefix(const std::string& prefix) override {
     validate_key_prefix(prefix);
     std::vector<StoreEntry> entries;
-    for (const S3ObjectInfo& object : call_client(&S3Client::list_objects, append_to_root(prefix))) {
+    const std::vector<S3ObjectInfo> objects = call_client(&S3Client::list_objects, append_to_root(prefix));
+    for (const S3ObjectInfo& object : objects) {
       std::string key = object.key.substr(root_.key.size());
-      if (!key.empty() && !key.starts_with('.')) entries.push_back({std::move(key), object.modification_time});
+      const bool is_hidden = key.starts_with('.') || key.find("/.") != std::string::npos;
+      if (!is_hidden && !is_directory_placeholder(object, objects))
+        entries.push_back({std::move(key), object.modification_time});
     }
     return entries;
   }

@@ -44,14 +44,6 @@ fs::path normalize_path(const fs::path& path, const fs::path& canonical_path) {
   return fs::equivalent(normalized, canonical_path, error) ? normalized : fs::absolute(path);
 }
 
-// Tools represent a directory by a key that ends in "/" or "_$folder$", or by an empty object with its name.
-bool is_directory_placeholder(const S3ObjectInfo& object, const std::vector<S3ObjectInfo>& sorted_objects) {
-  if (object.key.ends_with('/') || object.key.ends_with("_$folder$")) return true;
-  if (object.size > 0) return false;
-  const auto child = std::ranges::lower_bound(sorted_objects, object.key + '/', {}, &S3ObjectInfo::key);
-  return child != sorted_objects.end() && child->key.starts_with(object.key + '/');
-}
-
 // An empty Parquet file is truncated, which its inspection reports by name.
 bool may_hold_rows(std::string_view name, uint64_t size_bytes) { return size_bytes > 0 || name.ends_with(".parquet"); }
 
@@ -246,8 +238,12 @@ class FileLister {
   S3Probes start_s3_probes(const S3Location& root) {
     S3Probes probes;
     for (const std::string& candidate : list_marker_candidates(get_bucket_uri(root.bucket), root.key)) {
+      // Any object makes a marker of the other directories.
+      const bool needs_all_names =
+          reader_version_ >= 4 && split_path(candidate).back() == DirectoryMarkers::kIcebergDirectory;
       probes.push_back(std::async(std::launch::async, &S3Client::probe_prefix, &get_s3_client(),
-                                  S3Location{root.bucket, candidate + '/'}));
+                                  S3Location{root.bucket, candidate + '/'}, root.key,
+                                  needs_all_names ? ProbeExtent::kAllChildren : ProbeExtent::kFirstObjects));
     }
     return probes;
   }

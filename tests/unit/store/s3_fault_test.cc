@@ -1,6 +1,7 @@
 #include <httplib.h>
 
 #include <deque>
+#include <regex>
 
 #include "store/object_format.h"
 #include "store/s3_store.h"
@@ -13,11 +14,19 @@ namespace {
 using testing::ElementsAre;
 using testing::StartsWith;
 
-constexpr const char* kFirstPage =
-    "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>page2</NextContinuationToken>"
-    "<Contents><Key>root/a</Key></Contents></ListBucketResult>";
-constexpr const char* kLastPage =
-    "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>root/b</Key></Contents></ListBucketResult>";
+// Returns a page of a listing, which is truncated unless `next_token` is empty.
+Bytes create_page(const std::vector<std::string>& keys, const std::string& next_token = "") {
+  Bytes page = fmt::format("<ListBucketResult><IsTruncated>{}</IsTruncated>", !next_token.empty());
+  if (!next_token.empty()) page += fmt::format("<NextContinuationToken>{}</NextContinuationToken>", next_token);
+  for (const std::string& key : keys) {
+    page += fmt::format(
+        "<Contents><Key>{}</Key><Size>1</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>", key);
+  }
+  return page + "</ListBucketResult>";
+}
+
+const Bytes kFirstPage = create_page({"root/a"}, "page2");
+const Bytes kLastPage = create_page({"root/b"});
 
 struct ScriptedResponse {
   int status = 503;
@@ -25,6 +34,8 @@ struct ScriptedResponse {
   bool has_writer_id = false;  // Whether to return the writer id of the latest put.
   httplib::Headers headers;
 };
+
+const ScriptedResponse kAccessDenied{403, "<Error><Code>AccessDenied</Code></Error>"};
 
 // Runs the client against a server that returns scripted responses, and then 503.
 class S3FaultTest : public testing::Test {
@@ -168,13 +179,66 @@ TEST_F(S3FaultTest, SignsWithTheServersTimeWhenTheClockIsSkewed) {
 }
 
 TEST_F(S3FaultTest, ProbesIgnoreMissingPermissionButNotInvalidCredentials) {
-  std::deque<ScriptedResponse> script(6, {403, "<Error><Code>AccessDenied</Code></Error>"});
-  script.resize(9, {403, "<Error><Code>InvalidAccessKeyId</Code></Error>"});
+  std::deque<ScriptedResponse> script;
+  for (int probe_index = 0; probe_index < 2; ++probe_index) {
+    script.insert(script.end(), 3, kAccessDenied);
+    for (int index = 0; index < 12; ++index) script.insert(script.end(), {{200, create_page({})}, kAccessDenied});
+  }
+  script.insert(script.end(), 3, kAccessDenied);
+  script.insert(script.end(), 3, {403, "<Error><Code>InvalidAccessKeyId</Code></Error>"});
   start_server(script);
+  const auto probe_prefix = [&] { return client_->probe_prefix({"bucket", "_delta_log/"}, "data/"); };
   EXPECT_FALSE(client_->probe_object({"bucket", "data"}));
-  EXPECT_TRUE(client_->probe_prefix({"bucket", "_delta_log/"}).empty());
-  EXPECT_THAT([&] { return client_->probe_prefix({"bucket", "_delta_log/"}); },
-              throws_error(ErrorKind::kUnavailable, "403"));
+  EXPECT_TRUE(probe_prefix().empty());
+  EXPECT_TRUE(probe_prefix().empty());  // The denial needs no second confirmation.
+  EXPECT_THAT(probe_prefix, throws_error(ErrorKind::kUnavailable, "403"));
+}
+
+TEST_F(S3FaultTest, ProbesDoNotTakeTransientDenialForAbsence) {
+  std::deque<ScriptedResponse> script(8, kAccessDenied);
+  script.insert(script.end(), 3, kAccessDenied);
+  script.insert(script.end(), {{200, create_page({})}, {200, kLastPage}});
+  start_server(script);
+  const auto probe_prefix = [&] { return client_->probe_prefix({"bucket", "root/"}, "data/"); };
+  EXPECT_THAT([&] { return client_->probe_object({"bucket", "data"}); }, throws_error(ErrorKind::kUnavailable, "403"));
+  EXPECT_THAT(probe_prefix, throws_error(ErrorKind::kUnavailable, "403"));
+  EXPECT_EQ(probe_prefix().size(), 1);
+}
+
+TEST_F(S3FaultTest, ProbesFollowTruncatedPages) {
+  const ScriptedResponse empty_page{200, create_page({}, "page1")};
+  start_server({empty_page, {200, kFirstPage}, empty_page, {200, kFirstPage}, {200, kLastPage}});
+  EXPECT_EQ(client_->probe_prefix({"bucket", "root/"}, "data/").size(), 1);
+  EXPECT_EQ(client_->probe_prefix({"bucket", "root/"}, "data/", ProbeExtent::kAllChildren).size(), 2);
+}
+
+TEST_F(S3FaultTest, RetriesListingWithIncompleteOrForeignEntry) {
+  const auto erase_element = [](const std::string& name) {
+    return std::regex_replace(kLastPage, std::regex(fmt::format("<{0}>.*</{0}>", name)), "");
+  };
+  start_server({{200, erase_element("Key")},
+                {200, erase_element("Size")},
+                {200, erase_element("LastModified")},
+                {200, create_page({"a"})},
+                {200, kLastPage}});
+  EXPECT_EQ(store_->list("").size(), 1);
+  EXPECT_EQ(take_requests().size(), 5);
+}
+
+TEST_F(S3FaultTest, StoreSkipsDirectoryPlaceholders) {
+  start_server({{200, create_page({"root/", "root/jobs/", "root/jobs/1/plans/", "root/jobs/1/plans/1",
+                                   "root/jobs/.DS_Store", "root/manifests/", "root/manifests_$folder$"})}});
+  EXPECT_THAT(store_->list(""), ElementsAre(testing::Field(&StoreEntry::key, "jobs/1/plans/1")));
+}
+
+TEST_F(S3FaultTest, RetriesRangeWithoutETagOrWithShortBody) {
+  const httplib::Headers headers = {{"ETag", "1"}, {"Content-Range", "bytes 2-3/9"}};
+  start_server({{.status = 206, .body = "xy", .headers = {{"Content-Range", "bytes 2-3/9"}}},
+                {.status = 206, .body = "c", .headers = headers},
+                {.status = 206, .body = "cd", .headers = headers}});
+  Bytes bytes(2, '\0');
+  EXPECT_TRUE(client_->read_range({"bucket", "key"}, "1", 2, bytes));
+  EXPECT_EQ(bytes, "cd");
 }
 
 TEST_F(S3FaultTest, FollowsContinuationToken) {
@@ -188,7 +252,7 @@ TEST_F(S3FaultTest, RetriesInvalidOrRepeatedListingPage) {
                 {200, ""},
                 {200, "<html><body>Unavailable</body></html>"},
                 {200, "<ListBucketResult><Name>bucket</Name></ListBucketResult>"},
-                {200, Bytes(kLastPage).substr(0, 60)},
+                {200, kLastPage.substr(0, 60)},
                 {200, kFirstPage},
                 {200, kLastPage}});
   EXPECT_EQ(store_->list("").size(), 2);

@@ -1,0 +1,79 @@
+#include "store/s3_errors.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/error.h"
+
+namespace exactsplit {
+namespace {
+
+using Aws::S3::S3Error;
+
+// S3 reports an object in an archive storage class with the status 403.
+bool is_archived(const S3Error& error) { return error.GetErrorType() == Aws::S3::S3Errors::INVALID_OBJECT_STATE; }
+
+// Servers report expired tokens, disabled keys and rejected signatures with the status 400, under many codes. Only
+// these codes depend on nothing but the location.
+constexpr auto kInvalidLocationCodes =
+    std::to_array<std::string_view>({"InvalidBucketName", "InvalidObjectName", "InvalidURI", "KeyTooLongError",
+                                     "XMinioInvalidObjectName", "XMinioInvalidResourceName"});
+
+}  // namespace
+
+// The response to a HEAD request has no error code.
+bool is_throttling(const S3Error& error) {
+  const int status = static_cast<int>(error.GetResponseCode());
+  return status == 503 || status == 429 || error.GetErrorType() == Aws::S3::S3Errors::THROTTLING ||
+         error.GetErrorType() == Aws::S3::S3Errors::SLOW_DOWN;
+}
+
+bool is_transient(const S3Error& error) {
+  const int status = static_cast<int>(error.GetResponseCode());
+  if (status == 501) return false;
+  // Below 300, the connection failed or the response is incomplete. 409 reports a concurrent conditional write.
+  return status < 300 || status >= 500 || status == 307 || status == 408 || status == 409 || status == 499 ||
+         error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT || is_throttling(error);
+}
+
+S3Error create_response_error(const std::string& message) {
+  return Aws::Client::AWSError(Aws::S3::S3Errors::UNKNOWN, "InvalidResponse", message, /*isRetryable=*/true);
+}
+
+bool is_denial(const S3Error& error) {
+  const int status = static_cast<int>(error.GetResponseCode());
+  if (is_transient(error) || is_archived(error)) return false;
+  return status == 401 || status == 403 || status == 407 ||
+         (status == 400 && std::ranges::count(kInvalidLocationCodes, error.GetExceptionName()) == 0);
+}
+
+std::string find_bucket_region(const S3Error& error) {
+  const int status = static_cast<int>(error.GetResponseCode());
+  if (status != 301 && status != 307 && status != 400) return {};
+  constexpr std::string_view kMessagePrefix = "expecting '";
+  std::string_view text;
+  if (const auto header = error.GetResponseHeaders().find("x-amz-bucket-region");
+      header != error.GetResponseHeaders().end()) {
+    text = header->second;
+  } else if (const size_t position = error.GetMessage().find(kMessagePrefix); position != std::string::npos) {
+    text = std::string_view(error.GetMessage()).substr(position + kMessagePrefix.size());
+  }
+  return std::string(text.substr(0, text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-")));
+}
+
+void throw_request_error(const S3Error& error, std::string_view operation, const S3Location& location) {
+  const int status = static_cast<int>(error.GetResponseCode());
+  const bool is_denied = is_denial(error);
+  std::string_view remedy = is_archived(error) ? "; the object is archived: restore it, or exclude it" : "";
+  if (is_denied) {
+    remedy =
+        "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance "
+        "credentials";
+  }
+  throw Error(is_denied || is_transient(error) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
+              fmt::format("cannot {} \"s3://{}/{}\": {}{}{}", operation, location.bucket, location.key,
+                          status >= 300 ? fmt::format("HTTP status {}: ", status) : "", error.GetMessage(), remedy),
+              is_denied ? ErrorCause::kAccessDenied : ErrorCause::kUnspecified);
+}
+
+}  // namespace exactsplit
