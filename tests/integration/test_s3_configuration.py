@@ -1,0 +1,85 @@
+"""The AWS profile files."""
+
+import json
+import os
+import shlex
+import shutil
+import subprocess
+import sys
+
+import pytest
+from deployment import Deployment
+from s3_fault_proxy import run_fault_proxy
+from s3_servers import ACCESS_KEY, BUCKET
+from support.jobs import create_job, create_table
+from support.program import PROGRAM, wait_until
+
+JOB = create_job(input={"paths": [f"s3://{BUCKET}/input/"]})
+
+
+@pytest.fixture
+def proxy(tmp_path):
+    with run_fault_proxy(tmp_path) as proxy:
+        proxy.put_table("input/a.parquet", create_table())
+        proxy.variables = {name: value for name, value in proxy.variables.items() if "ACCESS_KEY" not in name}
+        proxy.variables["AWS_CONFIG_FILE"] = str(tmp_path / "config")
+        proxy.variables["AWS_SHARED_CREDENTIALS_FILE"] = str(tmp_path / "keys")
+        yield proxy
+
+
+def test_waiting_job_uses_rotated_keys(tmp_path, proxy):
+    text = "[default]\naws_access_key_id = {0}\naws_secret_access_key = {0}\n"
+    (tmp_path / "keys").write_text(text.format("revoked"))
+    with Deployment(tmp_path, variables=proxy.variables) as deployment:
+        worker = deployment.start_worker()
+        job_path = worker.submit_job(JOB)
+        wait_until(lambda: "HTTP status 403" in worker.log_path.read_text())
+        (tmp_path / "keys").write_text(text.format(ACCESS_KEY))
+        assert json.loads(worker.wait_for_result(job_path))["row_count"] == 1200
+
+
+def test_job_outlives_credential_process_that_hangs_once(tmp_path, proxy):
+    document = json.dumps({"Version": 1, "AccessKeyId": ACCESS_KEY, "SecretAccessKey": ACCESS_KEY})
+    (tmp_path / "process.sh").write_text(
+        f"mkdir {tmp_path}/ran 2>/dev/null && sleep 150\necho {shlex.quote(document)}\n"
+    )
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = sh {tmp_path}/process.sh\n")
+    with Deployment(tmp_path, variables=proxy.variables) as deployment:
+        worker = deployment.start_worker()
+        assert json.loads(worker.run_job(JOB))["row_count"] == 1200
+        assert "did not finish within 30 s" in worker.log_path.read_text()
+
+
+UNSHARE = ["unshare", "--map-root-user", "--net"]
+SERVER_SCRIPT = """
+import fcntl, http.server, socket, struct, subprocess, sys, threading
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_HEAD(self):
+        self.send_error(418)
+    do_GET = do_PUT = do_HEAD
+SIOCSIFFLAGS, IFF_UP = 0x8914, 1
+fcntl.ioctl(socket.socket(), SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
+threading.Thread(target=http.server.HTTPServer(("127.0.0.1", 9000), Handler).serve_forever, daemon=True).start()
+subprocess.run(sys.argv[1:])
+"""
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [
+        "endpoint_url = http://localhost:9000",
+        "services = a\n[services a]\ns3 =\n  endpoint_url = http://localhost:9000",
+    ],
+)
+def test_uses_endpoint_of_profile(tmp_path, setting):
+    """Runs in a network namespace without a route, where a request to the default endpoint cannot leave."""
+    if not shutil.which("unshare") or subprocess.run([*UNSHARE, "true"]).returncode != 0:
+        pytest.skip("cannot create a network namespace")
+    (tmp_path / "config").write_text(f"[default]\nregion = us-east-1\n{setting}\n")
+    environment = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
+    environment |= {"AWS_CONFIG_FILE": str(tmp_path / "config"), "AWS_EC2_METADATA_DISABLED": "true"}
+    environment["AWS_SHARED_CREDENTIALS_FILE"] = str(tmp_path / "keys")
+    command = [PROGRAM, "cluster", "credentials", "--store", f"s3://{BUCKET}/store"]
+    launcher = [*UNSHARE, sys.executable, "-c", SERVER_SCRIPT]
+    messages = subprocess.run([*launcher, *command], env=environment, capture_output=True, text=True).stderr
+    assert f" /{BUCKET}/store/" in messages
