@@ -67,6 +67,7 @@ class Dataset::Implementation {
         synthetic_source_(*inventory_),
         partition_values_(*inventory_),
         column_order_(inventory_->column_order) {
+    csv_options_.reader_version = inventory_->reader_version;
     std::set<std::vector<std::string>> empty_schemas;
     for (const InputFile& file : inventory_->files) {
       first_rows_.push_back(first_rows_.back() + file.row_count);

@@ -66,13 +66,17 @@ nlohmann::json encode_csv_syntax(const CsvSyntax& syntax) {
 
 CsvOptions parse_csv_options(const JsonField& field) {
   field.check_keys({"delimiter", "decimal_separator", "thousands_separator", "number_symbols", "escape", "encoding",
-                    "header_line", "footer_line_count"});
+                    "header_line", "footer_line_count", "unnamed_field"});
   CsvOptions options{parse_csv_syntax(field)};
   if (const auto member = field.find_member("delimiter"))
     options.delimiter = parse_choice(*member, {",", ";", "\t", "|", " "}).front();
   if (const auto member = field.find_member("header_line")) options.header_line = member->get_integer(1, UINT32_MAX);
   if (const auto member = field.find_member("footer_line_count"))
     options.footer_line_count = member->get_integer(0, kMaxFooterLineCount);
+  if (const auto member = field.find_member("unnamed_field"))
+    options.unnamed_field =
+        parse_choice(*member, {"first", "last"}) == "first" ? UnnamedField::kFirst : UnnamedField::kLast;
+  options.has_explicit_escape = field.find_member("escape").has_value();
   return options;
 }
 

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
+
+#include "model/reader_version.h"
 
 namespace exactsplit {
 
@@ -28,12 +32,24 @@ struct CsvSyntax {
   bool operator==(const CsvSyntax&) const = default;
 };
 
+// A field that every row has, but the header lacks.
+enum class UnnamedField : uint8_t {
+  kNone,
+  kFirst,  // Row names, as R writes them.
+  kLast,   // An empty field after a trailing delimiter.
+};
+
+inline constexpr std::array<std::string_view, 3> kUnnamedFieldNames = {"none", "first", "last"};
+
 // input.csv.
 struct CsvOptions {
   CsvSyntax syntax;
   std::optional<char> delimiter;        // Detected if absent.
   std::optional<uint32_t> header_line;  // 1-based number of the line with the column names. Detected if absent.
   uint32_t footer_line_count = 0;       // Non-blank lines at the end of each file that are not rows.
+  UnnamedField unnamed_field = UnnamedField::kNone;  // For the files that have one. Detected if kNone.
+  bool has_explicit_escape = false;  // The job states that the files use quoting, so no quote is a stray one.
+  uint32_t reader_version = kLatestReaderVersion;  // As in JobInput.
 
   bool operator==(const CsvOptions&) const = default;
 };

@@ -32,6 +32,7 @@ JobInput parse_input(const JsonField& field) {
   if (const auto member = field.find_member("csv")) input.csv = parse_csv_options(*member);
   if (const auto member = field.find_member("reader_version")) {
     input.reader_version = member->get_integer(1, kLatestReaderVersion);
+    input.csv.reader_version = input.reader_version;
     input.names_reader_version = true;
   }
   if (const auto member = field.find_member("replay")) {

@@ -10,15 +10,13 @@
 
 #include "model/column.h"
 #include "model/csv_options.h"
+#include "model/reader_version.h"
 #include "model/settings.h"
 
 namespace exactsplit {
 
 inline constexpr size_t kMaxJobBytes = size_t{16} << 20;
 
-// Selects the rules by which files are listed and their cells are read (docs/input.md#reader-versions). A change that
-// alters the values of input that a release accepted, or refuses it, needs a new version, so that bundles still replay.
-inline constexpr uint32_t kLatestReaderVersion = 4;
 inline constexpr uint32_t kMaxReplayReaderVersion = 3;  // See JobInput::is_replay.
 
 struct JobInput {

@@ -34,13 +34,14 @@ std::span<const Value> read_array(ByteReader& reader, size_t count) {
 
 class ColumnEncoder {
  public:
-  // `syntax` must outlive the encoder.
-  ColumnEncoder(CsvColumnRequest request, uint32_t row_count, const CsvSyntax& syntax)
+  // `dialect` must outlive the encoder.
+  ColumnEncoder(CsvColumnRequest request, uint32_t row_count, const CsvDialect& dialect)
       : field_index_(request.field_index),
         missing_texts_(request.missing_texts),
-        syntax_(syntax),
+        syntax_(dialect.syntax),
+        has_thousands_points_(dialect.reader_version >= 4 && syntax_.number_format.thousands_separator == '.'),
         header_{row_count, request.is_numeric ? ColumnEncoding::kFloat64 : ColumnEncoding::kText,
-                syntax.number_format.decimal_separator} {
+                syntax_.number_format.decimal_separator} {
     request.is_numeric ? numbers_.reserve(row_count) : indices_.reserve(row_count);
   }
 
@@ -104,8 +105,12 @@ class ColumnEncoder {
   }
 
   [[nodiscard]] bool is_missing_text(std::string_view field) const {
-    return !missing_texts_.empty() &&
-           std::ranges::binary_search(missing_texts_, normalize_class_text(unquote_field(field, syntax_.escape)));
+    if (missing_texts_.empty()) return false;
+    const std::string text = unquote_field(field, syntax_.escape);
+    // Normalizing would turn "99.000", which is 99000, into "99".
+    const bool is_grouped = has_thousands_points_ && remove_number_formatting(text, syntax_.number_format);
+    return std::ranges::binary_search(missing_texts_,
+                                      is_grouped ? std::string(trim_text(text)) : normalize_class_text(text));
   }
 
   void parse_other_number(std::string_view field, double& number) {
@@ -123,6 +128,7 @@ class ColumnEncoder {
   bool has_missing_text_with_comma_ =
       std::ranges::any_of(missing_texts_, [](const std::string& text) { return text.find(',') != std::string::npos; });
   const CsvSyntax& syntax_;
+  bool has_thousands_points_;
   ColumnHeader header_;
   bool has_invalid_number_ = false;
   std::vector<double> numbers_;
@@ -137,7 +143,7 @@ std::optional<uint64_t> encode_records(ByteView text, const CsvDialect& dialect,
   // A batch's text and offsets stay in the CPU's cache while its columns are converted.
   constexpr size_t kBatchRowCount = 64;
   const size_t stride = field_count + 1;
-  CsvTokenizer tokenizer(text, dialect.delimiter, dialect.syntax.escape, true);
+  CsvTokenizer tokenizer(text, dialect, true);
   std::vector<uint32_t> offsets;
   uint64_t row_count = 0;
   const auto encode_batch = [&] {
@@ -163,7 +169,7 @@ std::vector<Bytes> parse_csv_block(const CsvContent& content, const CsvDialect& 
   const Bytes text = content.read_bytes(offset, block.size_bytes);
   std::vector<ColumnEncoder> encoders;
   encoders.reserve(columns.size());
-  for (const CsvColumnRequest& column : columns) encoders.emplace_back(column, block.row_count, dialect.syntax);
+  for (const CsvColumnRequest& column : columns) encoders.emplace_back(column, block.row_count, dialect);
   if (encode_records(text, dialect, field_count, encoders) != block.row_count) {
     content.reader.throw_invalid(
         fmt::format("the block at byte_offset={} differs from the inventory: expected {} rows of {} fields", offset,

@@ -16,6 +16,8 @@ namespace {
 
 constexpr std::string_view kDetectedDelimiters = ",;\t|";
 constexpr size_t kSampleRecordCount = 100;
+constexpr size_t kMinSampleRecordCount = 3;  // The header and two rows.
+constexpr uint64_t kMaxSampleBytes = kMinSampleRecordCount * kMaxCsvRecordBytes;
 
 struct RecordShape {
   Range bytes;
@@ -31,19 +33,30 @@ struct HeaderCandidate {
   char delimiter = ',';
   RecordShape header;
   UnnamedField unnamed_field = UnnamedField::kNone;
-  int score = 0;            // Records from the header on that have its field count, minus those that do not.
-  bool is_regular = false;  // The header is the first record, and all records have the same two or more fields.
+  int score = 0;              // Records from the header on that have its field count, minus those that do not.
+  bool is_regular = false;    // The header is the first record, and all records have the same two or more fields.
+  size_t row_count = 0;       // In the sample.
+  bool is_ambiguous = false;  // The rows have a trailing delimiter, or else row numbers and an empty last column.
 
-  [[nodiscard]] auto get_rank() const { return std::tuple(header.field_count > 1, score, header.field_count); }
+  // The lines of a quoted field are records under a wrong delimiter, and can outnumber the true records.
+  [[nodiscard]] auto get_rank(uint32_t reader_version) const {
+    return std::tuple(reader_version >= 4 && is_regular && row_count > 0, header.field_count > 1, score,
+                      header.field_count);
+  }
 };
 
-std::vector<RecordShape> measure_records(std::string_view sample, char delimiter, char escape, bool is_final) {
+// Lowers `min_token_count` to the number of valid and invalid records, if the sample ends before enough of them.
+std::vector<RecordShape> measure_records(std::string_view sample, char delimiter, char escape, bool is_final,
+                                         size_t& min_token_count) {
   std::vector<RecordShape> records;
   CsvTokenizer tokenizer(sample, delimiter, escape, is_final);
   for (size_t token_count = 0; token_count < kSampleRecordCount;) {
     const size_t begin = tokenizer.get_position();
     const CsvToken token = tokenizer.read_token();
-    if (token == CsvToken::kEnd) break;
+    if (token == CsvToken::kEnd) {
+      min_token_count = std::min(min_token_count, token_count);
+      break;
+    }
     if (token != CsvToken::kBlankLine) ++token_count;
     if (token != CsvToken::kRecord) continue;
     RecordShape record{{begin, tokenizer.get_position()}, tokenizer.get_field_count()};
@@ -89,30 +102,49 @@ size_t find_header_index(const std::vector<RecordShape>& records) {
   return is_data ? index - 1 : index;
 }
 
+// A few integers also ascend by chance, so those must be consecutive, and a single one must be 0 or 1.
+bool may_be_row_numbers(std::span<const RecordShape> rows) {
+  constexpr size_t kMinUnevenRowCount = 10;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const double number = rows[index].first_number;
+    if (!(number >= 0) || number != std::floor(number)) return false;
+    const double step = index == 0 ? 1 : number - rows[index - 1].first_number;
+    if (step < 1 || (step > 1 && rows.size() < kMinUnevenRowCount)) return false;
+  }
+  return rows.size() > 1 || rows.front().first_number <= 1;
+}
+
 // An unquoted comma in a number or a name also adds a field, so with that delimiter only quoted row names are accepted.
-UnnamedField detect_unnamed_field(const RecordShape& header, std::span<const RecordShape> rows, char delimiter) {
+void detect_unnamed_field(std::span<const RecordShape> rows, const CsvOptions& options, HeaderCandidate& candidate) {
+  const RecordShape& header = candidate.header;
   const auto holds_for_all_rows = [&](auto predicate) { return std::ranges::all_of(rows, predicate); };
   if (rows.empty() || header.field_count < 2 ||
       !holds_for_all_rows([&](const RecordShape& row) { return row.field_count == header.field_count + 1; }))
-    return UnnamedField::kNone;
-  if (holds_for_all_rows([](const RecordShape& row) { return row.filled_width < row.field_count; }))
-    return UnnamedField::kLast;
+    return;
+  candidate.unnamed_field = options.unnamed_field;
+  if (options.unnamed_field != UnnamedField::kNone) return;
+  if (holds_for_all_rows([](const RecordShape& row) { return row.filled_width < row.field_count; })) {
+    candidate.unnamed_field = UnnamedField::kLast;
+    candidate.is_ambiguous = options.reader_version >= 4 && may_be_row_numbers(rows);
+    if (!candidate.is_ambiguous) return;
+  }
   const auto is_out_of_order = [](double first, double second) { return !(first < second); };
   const bool has_row_numbers =
       rows.size() > 1 && std::ranges::adjacent_find(rows, is_out_of_order, &RecordShape::first_number) == rows.end();
-  return has_row_numbers && (delimiter != ',' || holds_for_all_rows(&RecordShape::begins_with_quote))
-             ? UnnamedField::kFirst
-             : UnnamedField::kNone;
+  if (has_row_numbers && (candidate.delimiter != ',' || holds_for_all_rows(&RecordShape::begins_with_quote)))
+    candidate.unnamed_field = UnnamedField::kFirst;
 }
 
 std::optional<HeaderCandidate> evaluate_delimiter(std::string_view sample, char delimiter, bool is_final,
-                                                  const CsvOptions& options) {
-  const std::vector<RecordShape> records = measure_records(sample, delimiter, options.syntax.escape, is_final);
+                                                  const CsvOptions& options, size_t& min_token_count) {
+  const std::vector<RecordShape> records =
+      measure_records(sample, delimiter, options.syntax.escape, is_final, min_token_count);
   if (records.empty()) return std::nullopt;
   const size_t header_index = options.header_line ? 0 : find_header_index(records);
   const RecordShape& header = records[header_index];
   const std::span<const RecordShape> rows = std::span(records).subspan(header_index + 1);
-  HeaderCandidate candidate{delimiter, header, detect_unnamed_field(header, rows, delimiter), 1};
+  HeaderCandidate candidate{.delimiter = delimiter, .header = header, .score = 1, .row_count = rows.size()};
+  detect_unnamed_field(rows, options, candidate);
   // If the header also holds another delimiter, an unnamed field is no evidence for this one.
   const bool has_other_delimiter =
       std::ranges::any_of(sample.substr(header.bytes.begin, header.bytes.size()), [&](char character) {
@@ -123,6 +155,18 @@ std::optional<HeaderCandidate> evaluate_delimiter(std::string_view sample, char 
   for (const RecordShape& row : rows) candidate.score += row.field_count == field_count ? 1 : -1;
   candidate.is_regular = candidate.header.field_count > 1 && std::cmp_equal(candidate.score, records.size());
   return candidate;
+}
+
+std::optional<HeaderCandidate> select_delimiter(std::string_view sample, bool is_final, const CsvOptions& options,
+                                                size_t& min_token_count) {
+  std::optional<HeaderCandidate> best;
+  for (const char delimiter : options.delimiter ? std::string_view(&*options.delimiter, 1) : kDetectedDelimiters) {
+    const auto candidate = evaluate_delimiter(sample, delimiter, is_final, options, min_token_count);
+    if (candidate && (!best || candidate->get_rank(options.reader_version) > best->get_rank(options.reader_version)))
+      best = candidate;
+    if (best && best->is_regular && best->delimiter != options.syntax.number_format.decimal_separator) break;
+  }
+  return best;
 }
 
 // Returns the position after `line_count` lines from `position` on, whatever quotes they hold.
@@ -165,7 +209,7 @@ void check_title(const CsvContent& content, const CsvLayout& layout, std::string
 
 }  // namespace
 
-CsvLayout detect_csv_header(const CsvContent& content, const CsvOptions& options) {
+CsvHeader detect_csv_header(const CsvContent& content, const CsvOptions& options) {
   const size_t title_line_count = options.header_line.value_or(1) - 1;
   Bytes sample = content.read_bytes(0, kMinCsvBlockStride);
   // The line ends of UTF-16 would otherwise cause an error that does not name the encoding.
@@ -176,24 +220,40 @@ CsvLayout detect_csv_header(const CsvContent& content, const CsvOptions& options
   }
   const size_t offset =
       skip_lines(sample, sample.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0, title_line_count);
-  const char decimal_separator = options.syntax.number_format.decimal_separator;
   std::optional<HeaderCandidate> best;
-  for (const char delimiter : options.delimiter ? std::string_view(&*options.delimiter, 1) : kDetectedDelimiters) {
-    const auto candidate =
-        evaluate_delimiter(ByteView(sample).substr(offset), delimiter, sample.size() == content.get_size(), options);
-    if (candidate && (!best || candidate->get_rank() > best->get_rank())) best = candidate;
-    if (best && best->is_regular && best->delimiter != decimal_separator) break;
+  while (true) {
+    const bool is_final = sample.size() == content.get_size();
+    size_t token_count = kSampleRecordCount;
+    best = select_delimiter(ByteView(sample).substr(offset), is_final, options, token_count);
+    // A sample of 100 lines can end inside the first records, and then favor a wrong delimiter.
+    const bool is_first_size = sample.size() < kMaxCsvRecordBytes;
+    if (options.reader_version < 4 || is_final || sample.size() == kMaxSampleBytes ||
+        token_count >= (is_first_size ? kSampleRecordCount : kMinSampleRecordCount))
+      break;
+    sample = content.read_bytes(0, is_first_size ? kMaxCsvRecordBytes : kMaxSampleBytes);
   }
-  if (!best) {
+  if (!best || offset + best->header.bytes.end > kMaxCsvRecordBytes) {
     content.reader.throw_invalid(fmt::format("it has no CSV header at or after line {}, within its first {} bytes",
-                                             title_line_count + 1, sample.size()));
+                                             title_line_count + 1, std::min(sample.size(), kMaxCsvRecordBytes)));
   }
-  CsvLayout layout{{best->delimiter, options.syntax, best->unnamed_field},
+  CsvLayout layout{{best->delimiter, options.syntax, best->unnamed_field, options.reader_version},
                    offset + best->header.bytes.begin,
                    best->header.bytes.size()};
   if (layout.header_offset > offset)
     check_title(content, layout, ByteView(sample).substr(offset, layout.header_offset - offset));
-  return layout;
+  if (best->is_ambiguous && best->unnamed_field == UnnamedField::kLast) throw_ambiguous_unnamed_field(content, layout);
+  return {layout, best->is_ambiguous};
+}
+
+void throw_ambiguous_unnamed_field(const CsvContent& content, const CsvLayout& layout) {
+  const uint64_t offset = layout.header_offset + layout.header_size;
+  const Bytes rows = content.read_bytes(offset, kMinCsvBlockStride);
+  content.reader.throw_invalid(
+      fmt::format("at row_index=0, byte_offset={}, the CSV row {} has one field more than the header, and it may be "
+                  "the first or the last; set "
+                  "input.csv.unnamed_field to \"first\" if the rows begin with row numbers, or to \"last\" if they end "
+                  "in a delimiter",
+                  offset, quote_excerpt(ByteView(rows).substr(0, rows.find_first_of("\r\n")))));
 }
 
 std::vector<std::string> read_csv_names(const CsvContent& content, const CsvLayout& layout) {
@@ -211,14 +271,13 @@ std::vector<std::string> read_csv_names(const CsvContent& content, const CsvLayo
 
 std::vector<ColumnDescription> describe_csv_columns(const FileReader& reader, const CsvOptions& options) {
   const CsvContent content =
-      remove_footer(open_csv_content(reader, options.syntax.encoding, kMaxCsvRecordBytes + kMaxCsvBlockStride),
-                    options.footer_line_count);
-  const CsvLayout layout = detect_csv_header(content, options);
+      remove_footer(open_csv_content(reader, options.syntax.encoding, kMaxSampleBytes), options.footer_line_count);
+  const CsvLayout layout = detect_csv_header(content, options).layout;
   std::vector<ColumnDescription> columns;
   for (std::string& name : read_csv_names(content, layout))
     columns.push_back({std::move(name), ValueType::kNumericText});
   const Bytes rows = content.read_bytes(layout.header_offset + layout.header_size, kMaxCsvBlockStride);
-  CsvTokenizer tokenizer(rows, layout.dialect.delimiter, options.syntax.escape, rows.size() < kMaxCsvBlockStride);
+  CsvTokenizer tokenizer(rows, layout.dialect, rows.size() < kMaxCsvBlockStride);
   for (CsvToken token = CsvToken::kBlankLine; token == CsvToken::kRecord || token == CsvToken::kBlankLine;
        token = tokenizer.read_token()) {
     if (token != CsvToken::kRecord || tokenizer.get_field_count() != columns.size()) continue;

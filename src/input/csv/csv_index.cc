@@ -6,8 +6,9 @@
 #include "input/csv/csv_header.h"
 #include "input/csv/csv_limits.h"
 #include "input/csv/csv_tokenizer.h"
+#include "input/csv/record_checks.h"
+#include "input/csv/totals_row.h"
 #include "input/value_text.h"
-#include "model/text.h"
 
 namespace exactsplit {
 namespace {
@@ -15,16 +16,37 @@ namespace {
 // Small enough for the L2 cache.
 constexpr uint64_t kScanWindowBytes = uint64_t{96} << 10;
 
+// What the rows reveal about the structure of the whole file.
+struct StructureEvidence {
+  Range last_row;
+  bool has_last_field = false;  // Whether any row has a value in its last field.
+  uint64_t quoted_row_count = 0;
+  uint64_t multiline_row_count = 0;
+  uint64_t merged_row_count = 0;  // Those of the multiline rows that resemble merged rows.
+  Range first_merged_row;
+
+  void add_later_evidence(const StructureEvidence& later) {
+    if (!later.last_row.empty()) last_row = later.last_row;
+    has_last_field = has_last_field || later.has_last_field;
+    quoted_row_count += later.quoted_row_count;
+    multiline_row_count += later.multiline_row_count;
+    merged_row_count += later.merged_row_count;
+    if (first_merged_row.empty()) first_merged_row = later.first_merged_row;
+  }
+};
+
 struct BlockScan {
   Range bytes;  // The valid records.
   uint64_t row_count = 0;
   std::string error;  // Describes the record at bytes.end, if it is invalid.
+  StructureEvidence evidence;
 };
 
 class BlockScanner {
  public:
-  BlockScanner(const CsvContent& content, const CsvDialect& dialect, size_t field_count)
-      : content_(content), dialect_(dialect), field_count_(field_count) {}
+  BlockScanner(const CsvContent& content, const CsvDialect& dialect, size_t field_count,
+               const HeaderMatcher& header_matcher)
+      : content_(content), dialect_(dialect), field_count_(field_count), header_matcher_(header_matcher) {}
 
   // Scans the records that begin in `bytes`. The first begins at bytes.begin.
   [[nodiscard]] BlockScan scan_block(Range bytes) {
@@ -65,20 +87,34 @@ class BlockScanner {
   // Extends `scan` by the complete records of `window`, which is the content from scan.bytes.end on.
   void scan_window(ByteView window, uint64_t end_offset, BlockScan& scan) const {
     const uint64_t window_offset = scan.bytes.end;
-    CsvTokenizer tokenizer(window, dialect_.delimiter, dialect_.syntax.escape,
-                           window_offset + window.size() == content_.get_size());
+    CsvTokenizer tokenizer(window, dialect_, window_offset + window.size() == content_.get_size());
     while (scan.bytes.end < end_offset) {
       const CsvToken token = tokenizer.read_token();
       if (token == CsvToken::kEnd) return;
-      if (token == CsvToken::kRecord && has_expected_fields(tokenizer)) {
+      const bool is_header =
+          token == CsvToken::kRecord && dialect_.reader_version >= 4 && header_matcher_.is_header(tokenizer);
+      if (token == CsvToken::kRecord && !is_header && has_expected_fields(tokenizer)) {
         ++scan.row_count;
+        add_evidence(tokenizer, {scan.bytes.end, window_offset + tokenizer.get_position()}, scan.evidence);
       } else if (token != CsvToken::kBlankLine) {
         const ByteView record = window.substr(0, tokenizer.get_position()).substr(scan.bytes.end - window_offset);
-        scan.error = fmt::format("{} {}", quote_excerpt(record), describe_error(token, tokenizer.get_field_count()));
+        scan.error = fmt::format("{} {}", quote_excerpt(record),
+                                 is_header ? "is a second header; save each table as a file, or remove that line"
+                                           : describe_error(token, tokenizer.get_field_count()));
         return;
       }
       scan.bytes.end = window_offset + tokenizer.get_position();
     }
+  }
+
+  void add_evidence(const CsvTokenizer& tokenizer, Range bytes, StructureEvidence& evidence) const {
+    evidence.last_row = bytes;
+    evidence.has_last_field = evidence.has_last_field || !tokenizer.get_field_text(field_count_ - 1).empty();
+    evidence.quoted_row_count += tokenizer.has_quoted_field();
+    if (!tokenizer.has_line_break()) return;
+    ++evidence.multiline_row_count;
+    if (resembles_merged_rows(tokenizer, dialect_) && evidence.merged_row_count++ == 0)
+      evidence.first_merged_row = bytes;
   }
 
   [[nodiscard]] bool has_expected_fields(const CsvTokenizer& tokenizer) const {
@@ -104,6 +140,7 @@ class BlockScanner {
   const CsvContent& content_;
   const CsvDialect& dialect_;
   size_t field_count_;
+  const HeaderMatcher& header_matcher_;
   Bytes buffer_;
   uint64_t buffer_offset_ = 0;
 };
@@ -116,14 +153,13 @@ uint64_t select_block_stride(const CsvContent& content) {
 // Refuses a footer that holds a row, as the end of a file without a footer does: skipping it would lose that row.
 void check_footer(const CsvContent& content, uint64_t offset, const CsvDialect& dialect, size_t field_count) {
   const Bytes footer = content.read_bytes(offset, UINT64_MAX);
-  CsvTokenizer tokenizer(footer, dialect.delimiter, dialect.syntax.escape, true);
+  CsvTokenizer tokenizer(footer, dialect, true);
   for (CsvToken token = tokenizer.read_token(); token != CsvToken::kEnd; token = tokenizer.read_token()) {
     if (token != CsvToken::kRecord || tokenizer.get_field_count() != field_count) continue;
     // A spreadsheet pads a note or a row of totals to the table's width.
     size_t filled_count = 0;
     for (size_t index = 0; index < field_count; ++index) filled_count += !tokenizer.get_field_text(index).empty();
-    const std::string first_text = convert_to_lower_case(tokenizer.get_field_text(0));
-    if (filled_count > 1 && !first_text.starts_with("total") && !first_text.ends_with("total")) {
+    if (filled_count > 1 && !is_totals_label(tokenizer.get_field_text(0))) {
       content.reader.throw_invalid(
           fmt::format("its footer {} holds a row of the table; lower input.csv.footer_line_count, or remove the footer "
                       "from the file",
@@ -132,13 +168,26 @@ void check_footer(const CsvContent& content, uint64_t offset, const CsvDialect& 
   }
 }
 
+// In a file without quoting, every multiline record consists of merged rows. In other files, few do by chance.
+void check_no_merged_rows(const CsvContent& content, const StructureEvidence& evidence, uint64_t row_count) {
+  if (row_count > 1 && evidence.quoted_row_count == row_count) return;
+  if (2 * evidence.merged_row_count <= evidence.multiline_row_count) return;
+  const Range bytes = evidence.first_merged_row;
+  content.reader.throw_invalid(fmt::format(
+      R"(at byte_offset={}, the CSV row {} has a quoted field that holds whole rows; remove the stray quotes or export the file with quoting, or set input.csv.escape to "\"" if it is one field)",
+      bytes.begin, quote_excerpt(content.read_bytes(bytes.begin, bytes.size()))));
+}
+
 }  // namespace
 
 CsvLayout index_csv(const CsvContent& whole_content, const CsvOptions& options, TaskRunner& task_runner) {
   whole_content.reader.keep_fetched_bytes();
   const CsvContent content = remove_footer(whole_content, options.footer_line_count);
-  CsvLayout layout = detect_csv_header(content, options);
-  const size_t field_count = read_csv_names(content, layout).size();
+  const CsvHeader header = detect_csv_header(content, options);
+  CsvLayout layout = header.layout;
+  const std::vector<std::string> names = read_csv_names(content, layout);
+  const size_t field_count = names.size();
+  const HeaderMatcher header_matcher(names);
   check_footer(whole_content, content.get_size(), layout.dialect, field_count);
   const uint64_t stride = select_block_stride(content);
   const uint64_t data_offset = layout.header_offset + layout.header_size;
@@ -147,14 +196,15 @@ CsvLayout index_csv(const CsvContent& whole_content, const CsvOptions& options, 
 
   std::vector<BlockScan> scans((content.get_size() + stride - 1) / stride);
   task_runner.run_parallel(scans.size(), [&](size_t index) {
-    BlockScanner scanner(content, layout.dialect, field_count);
+    BlockScanner scanner(content, layout.dialect, field_count, header_matcher);
     const uint64_t end = get_block_end(index);
     scans[index] =
         scanner.scan_block({index == 0 ? data_offset : scanner.find_line_start({get_block_end(index - 1), end}), end});
   });
 
   // A scan is valid if it begins where the previous one ended. Any other began inside quotes, and is repeated.
-  BlockScanner scanner(content, layout.dialect, field_count);
+  BlockScanner scanner(content, layout.dialect, field_count, header_matcher);
+  StructureEvidence evidence;
   uint64_t offset = data_offset;
   uint64_t row_count = 0;
   for (size_t index = 0; index < scans.size(); ++index) {
@@ -166,7 +216,12 @@ CsvLayout index_csv(const CsvContent& whole_content, const CsvOptions& options, 
       content.reader.throw_invalid(
           fmt::format("at row_index={}, byte_offset={}, the CSV row {}", row_count, offset, scan.error));
     if (!scan.bytes.empty()) layout.blocks.push_back({scan.bytes.size(), scan.row_count});
+    evidence.add_later_evidence(scan.evidence);
   }
+  if (options.reader_version < 4) return layout;
+  if (header.is_ambiguous && !evidence.has_last_field) throw_ambiguous_unnamed_field(content, layout);
+  if (!options.has_explicit_escape) check_no_merged_rows(content, evidence, row_count);
+  check_no_totals_row(content, layout, evidence.last_row);
   return layout;
 }
 

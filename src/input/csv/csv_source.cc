@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <set>
 
+#include "common/canonical_json.h"
 #include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "input/csv/csv_header.h"
+#include "input/csv/formatted_number.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -48,6 +50,8 @@ bool CsvSource::read_column(const FileSlice& slice, const std::string& column_na
   const Column column{std::string(trim_text(column_name)), sink.is_numeric() || !missing_texts.empty(), missing_texts};
   const std::shared_ptr<const FileHeader> header = headers_.get_object(slice.file_index);
   if (!header->names.find_index(column.name, files_.get_inventory().files[slice.file_index].uri)) return false;
+  if (files_.get_inventory().reader_version >= 4)
+    check_column(files_.get_inventory().files[slice.file_index], column_name, column.is_numeric);
   const auto matches = std::ranges::equal_range(columns_, column, std::less());
   const size_t column_index = matches.empty() ? 0 : matches.begin() - columns_.begin();
   const Range block_indices = find_blocks(slice, slice);
@@ -66,6 +70,31 @@ bool CsvSource::read_column(const FileSlice& slice, const std::string& column_na
     }
   });
   return true;
+}
+
+void CsvSource::check_column(const InputFile& file, const std::string& column_name, bool is_numeric) const {
+  const TreatmentSettings& treatment = settings_.treatment;
+  for (const std::string& name : {settings_.label.column, treatment.column.value_or(column_name)}) {
+    if (name == column_name || trim_text(name) != trim_text(column_name)) continue;
+    if (settings_.is_value_column(column_name) || column_name == treatment.column ||
+        std::ranges::binary_search(treatment.check_columns, column_name)) {
+      throw_invalid_input(
+          "cannot read file {}: column {} is the label or treatment column {}, because CSV names lose surrounding "
+          "spaces; remove it from the job",
+          quote_text(file.uri), quote_text(column_name), quote_text(name));
+    }
+  }
+  const NumberFormat& format = file.csv->dialect.syntax.number_format;
+  if (!is_numeric || format.thousands_separator != '.') return;
+  for (const std::string& text : settings_.get_missing_values(column_name)) {
+    if (text.find('.') == std::string::npos || !parse_spelled_number(text)) continue;
+    if (const std::optional<std::string> integer = remove_number_formatting(text, format)) {
+      throw_invalid_input(
+          "cannot read column {} of file {}: its missing value {} is ambiguous, because input.csv.thousands_separator "
+          "is \".\"; write {} for the integer, or \"{}0\" for the fraction",
+          quote_text(column_name), quote_text(file.uri), quote_text(text), *integer, text);
+    }
+  }
 }
 
 void CsvSource::prefetch_blocks(std::span<const FileSlice> slices) {
@@ -191,8 +220,9 @@ std::vector<Bytes> CsvSource::parse_block(const Block& block, std::span<const Co
                              .decoded = header->decoded,
                              .prefetched_offset = block.bytes.begin,
                              .prefetched_bytes = read ? read->take_extent(reader, block.bytes.begin) : ""};
-    std::vector<Bytes> results = parse_csv_block(content, files_.get_inventory().files[block.file_index].csv->dialect,
-                                                 header->names.get_names().size(), block.bytes.begin,
+    CsvDialect dialect = files_.get_inventory().files[block.file_index].csv->dialect;
+    dialect.reader_version = files_.get_inventory().reader_version;
+    std::vector<Bytes> results = parse_csv_block(content, dialect, header->names.get_names().size(), block.bytes.begin,
                                                  {block.bytes.size(), block.rows.size()}, requests);
     for (size_t index = 0; index < results.size(); ++index)
       encoded_columns[column_indices[index]] = std::move(results[index]);

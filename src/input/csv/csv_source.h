@@ -53,6 +53,8 @@ class CsvSource final : public ColumnSource {
   // Returns the number of consecutive `columns_` in one cache entry of the block.
   static size_t get_group_size(const Block& block);
 
+  // Throws kRefused if the column's name or missing_values mean something else in this CSV file than in Parquet.
+  void check_column(const InputFile& file, const std::string& column_name, bool is_numeric) const;
   // Returns the indices of the blocks from the start of `first` to the end of `last`.
   [[nodiscard]] Range find_blocks(const FileSlice& first, const FileSlice& last) const;
   [[nodiscard]] CacheKey create_key(size_t block_index, size_t group_index) const;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "input/csv/csv_content.h"
 #include "input/csv/delimiter_search.h"
+#include "input/inventory/input_file.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -21,14 +23,23 @@ CsvTokenizer::CsvTokenizer(std::string_view text, char delimiter, char escape, b
       carriage_return_{'\r', text.find('\r')},
       quote_{'"', text.find('"')} {}
 
+CsvTokenizer::CsvTokenizer(std::string_view text, const CsvDialect& dialect, bool is_final)
+    : CsvTokenizer(text, dialect.delimiter, dialect.syntax.escape, is_final) {
+  skips_byte_order_marks_ = dialect.reader_version >= 4;
+}
+
 CsvToken CsvTokenizer::read_token() {
   if (position_ == text_.size()) return CsvToken::kEnd;
-  size_t end = find_line_end(position_);
+  size_t begin = position_;
+  while (skips_byte_order_marks_ && text_.substr(begin).starts_with(kByteOrderMark)) begin += kByteOrderMark.size();
+  const size_t line_end = find_line_end(begin);
+  size_t end = line_end;
   const auto is_blank = [this](char character) {
     return character == ' ' || character == '\t' || character == delimiter_;
   };
-  const bool is_blank_line = std::ranges::all_of(text_.substr(position_, end - position_), is_blank);
-  const CsvToken token = is_blank_line ? CsvToken::kBlankLine : split_record(end);
+  const bool is_blank_line = std::ranges::all_of(text_.substr(begin, end - begin), is_blank);
+  const CsvToken token = is_blank_line ? CsvToken::kBlankLine : split_record(begin, end);
+  has_line_break_ = end > line_end;
   const std::string_view rest = text_.substr(end);
   if (!is_final_ && (token == CsvToken::kUnclosedQuote || rest.empty() || rest == "\r")) return CsvToken::kEnd;
   position_ = std::min(end + (rest.starts_with("\r\n") ? 2 : 1), text_.size());
@@ -36,8 +47,7 @@ CsvToken CsvTokenizer::read_token() {
 }
 
 std::string CsvTokenizer::get_field_text(size_t index) const {
-  return std::string(
-      trim_text(unquote_field(text_.substr(offsets_[index], offsets_[index + 1] - offsets_[index] - 1), escape_)));
+  return std::string(trim_text(unquote_field(get_raw_field(index), escape_)));
 }
 
 size_t CsvTokenizer::find_next(CharacterSearch& search, size_t position) {
@@ -86,14 +96,16 @@ size_t CsvTokenizer::split_at_delimiters(Range positions) {
   return delimiter_count;
 }
 
-CsvToken CsvTokenizer::split_record(size_t& record_end) {
+CsvToken CsvTokenizer::split_record(size_t record_begin, size_t& record_end) {
   field_count_ = 0;
+  has_quoted_field_ = false;
   reserve_offsets(0);
-  offsets_[0] = position_;
+  offsets_[0] = record_begin;
   while (true) {
     const size_t begin = skip_spaces(offsets_[field_count_]);
     size_t end = 0;
     if (text_.substr(begin).starts_with('"')) {
+      has_quoted_field_ = true;
       const size_t closing_quote = find_closing_quote(begin + 1);
       if (closing_quote == std::string_view::npos) return CsvToken::kUnclosedQuote;
       end = skip_spaces(closing_quote + 1);

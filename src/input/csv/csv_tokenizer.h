@@ -10,6 +10,8 @@
 
 namespace exactsplit {
 
+struct CsvDialect;
+
 enum class CsvToken {
   kRecord,
   kBlankLine,       // Only spaces, tabs and delimiters: a spreadsheet saves an empty row with its delimiters.
@@ -25,6 +27,8 @@ class CsvTokenizer {
   // `text` is shorter than 4 GiB and must outlive the tokenizer. `is_final` says that no content follows it.
   // Inside quotes, `escape` precedes a quote or itself.
   CsvTokenizer(std::string_view text, char delimiter, char escape, bool is_final);
+  // From reader version 4, also skips byte-order marks at the start of a record, which appending writers leave.
+  CsvTokenizer(std::string_view text, const CsvDialect& dialect, bool is_final);
 
   // Advances past one record or blank line. After a quoting error, advances past the record's first line.
   CsvToken read_token();
@@ -35,6 +39,12 @@ class CsvTokenizer {
   [[nodiscard]] size_t get_field_count() const { return field_count_; }
   // Field i occupies [offsets[i], offsets[i + 1] - 1) of the text.
   [[nodiscard]] std::span<const uint32_t> get_field_offsets() const { return {offsets_.data(), field_count_ + 1}; }
+  [[nodiscard]] bool has_quoted_field() const { return has_quoted_field_; }
+  // Returns whether a quoted field holds a line break.
+  [[nodiscard]] bool has_line_break() const { return has_line_break_; }
+  [[nodiscard]] std::string_view get_raw_field(size_t index) const {
+    return text_.substr(offsets_[index], offsets_[index + 1] - offsets_[index] - 1);
+  }
   // Returns the field without its quotes and surrounding spaces.
   [[nodiscard]] std::string get_field_text(size_t index) const;
 
@@ -55,12 +65,15 @@ class CsvTokenizer {
   size_t split_at_delimiters(Range positions);
   void reserve_offsets(size_t further_count);
   // Sets `record_end` if the result is kRecord.
-  CsvToken split_record(size_t& record_end);
+  CsvToken split_record(size_t record_begin, size_t& record_end);
 
   std::string_view text_;
   char delimiter_;
   char escape_;
   bool is_final_;
+  bool skips_byte_order_marks_ = false;
+  bool has_quoted_field_ = false;
+  bool has_line_break_ = false;
   size_t position_ = 0;
   CharacterSearch line_feed_;
   CharacterSearch carriage_return_;

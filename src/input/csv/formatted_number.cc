@@ -90,6 +90,12 @@ std::optional<std::string> remove_number_formatting(std::string_view text, const
   return number;
 }
 
+std::optional<double> parse_formatted_number(std::string_view text, const NumberFormat& format) {
+  if (const std::optional<double> number = parse_number(text, format.decimal_separator)) return number;
+  const std::optional<std::string> plain_text = remove_number_formatting(text, format);
+  return plain_text ? parse_number(*plain_text, format.decimal_separator) : std::nullopt;
+}
+
 bool is_zero_padded_integer(std::string_view text) {
   // "000" is also how a quantity such as a score spells 0.
   return text.starts_with('0') && text.find_first_not_of('0') != std::string_view::npos &&
@@ -104,9 +110,7 @@ std::optional<NumberFormat> suggest_number_format(std::span<const std::string> t
   }
   for (NumberFormat format : {NumberFormat{'.'}, {'.', ','}, {','}, {',', '.'}, {',', ' '}, {'.', ' '}, {'.', '\''}}) {
     format.symbols = symbols;
-    const auto is_number = [&](const std::string& text) {
-      return parse_number(text, format.decimal_separator) || remove_number_formatting(text, format);
-    };
+    const auto is_number = [&](const std::string& text) { return parse_formatted_number(text, format).has_value(); };
     if (std::ranges::all_of(texts, is_number)) return format;
   }
   return std::nullopt;

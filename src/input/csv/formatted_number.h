@@ -14,6 +14,9 @@ namespace exactsplit {
 // symbols nor a thousands separator.
 std::optional<std::string> remove_number_formatting(std::string_view text, const NumberFormat& format);
 
+// As parse_number, but also for the numbers of remove_number_formatting.
+std::optional<double> parse_formatted_number(std::string_view text, const NumberFormat& format);
+
 // Returns whether `text` has only digits, and a leading zero that the number would not have.
 bool is_zero_padded_integer(std::string_view text);
 

@@ -48,9 +48,10 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
 InputFile inspect_version(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
                           const std::filesystem::path& data_directory, TaskRunner& task_runner) {
   static FileMemo<InputFile> memo;
-  const std::string options_key =
-      fmt::format("{}{}{},{}", csv_options.delimiter.value_or('\n'), encode_csv_syntax(csv_options.syntax).dump(),
-                  csv_options.header_line.value_or(0), csv_options.footer_line_count);
+  const std::string options_key = fmt::format(
+      "{}{}{},{},{},{},{}", csv_options.delimiter.value_or('\n'), encode_csv_syntax(csv_options.syntax).dump(),
+      csv_options.header_line.value_or(0), csv_options.footer_line_count, fmt::underlying(csv_options.unnamed_field),
+      csv_options.has_explicit_escape, csv_options.reader_version);
   return memo.find_or_compute(uri, status, data_directory, options_key, [&](const FileReader& reader) {
     return inspect_content(reader, csv_options, task_runner);
   });

@@ -11,8 +11,6 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::array<std::string_view, 3> kUnnamedFieldNames = {"none", "first", "last"};
-
 nlohmann::json encode_layout(const CsvLayout& layout) {
   nlohmann::json blocks = nlohmann::json::array();
   for (const CsvBlock& block : layout.blocks) blocks.push_back({block.size_bytes, block.row_count});

@@ -10,19 +10,16 @@
 
 namespace exactsplit {
 
-// A field that every row has, but the header lacks.
-enum class UnnamedField : uint8_t {
-  kNone,
-  kFirst,  // Row names, as R writes them.
-  kLast,   // An empty field after a trailing delimiter.
-};
-
 struct CsvDialect {
   char delimiter = ',';
   CsvSyntax syntax;
   UnnamedField unnamed_field = UnnamedField::kNone;
+  // Neither stored nor compared: a reader takes it from the inventory.
+  uint32_t reader_version = kLatestReaderVersion;
 
-  bool operator==(const CsvDialect&) const = default;
+  bool operator==(const CsvDialect& other) const {
+    return delimiter == other.delimiter && syntax == other.syntax && unnamed_field == other.unnamed_field;
+  }
 };
 
 // A run of whole CSV records that is parsed independently of the others.

@@ -80,6 +80,8 @@ nlohmann::json describe_csv_options(const CsvOptions& options) {
   if (options.delimiter) object["delimiter"] = std::string(1, *options.delimiter);
   if (options.header_line) object["header_line"] = *options.header_line;
   if (options.footer_line_count > 0) object["footer_line_count"] = options.footer_line_count;
+  if (options.unnamed_field != UnnamedField::kNone)
+    object["unnamed_field"] = kUnnamedFieldNames[static_cast<size_t>(options.unnamed_field)];
   return object;
 }
 
@@ -88,6 +90,8 @@ CsvOptions derive_csv_options(const Inventory& inventory, const InputFile& file,
                               CsvOptions options) {
   options.syntax = layout.dialect.syntax;
   if (options.delimiter) options.delimiter = layout.dialect.delimiter;
+  if (options.unnamed_field != UnnamedField::kNone && layout.dialect.unnamed_field != UnnamedField::kNone)
+    options.unnamed_field = layout.dialect.unnamed_field;
   if (inventory.selection) {
     options.header_line = inventory.selection->header_line;
     options.footer_line_count = inventory.selection->footer_line_count;

@@ -1,0 +1,16 @@
+# A second CSV header was a row
+
+**Found by** an independent tester who replayed other projects' bug reports. Two exports were concatenated, the second
+with two Y/N columns swapped. `apply` gave 1,010 of 4,000 rows the wrong treatment, and decided the header too.
+
+**Cause.** The index checked only each record's field count. A later header failed only if one of its names landed in a
+numeric, label or treatment column that the command read.
+
+**Fix.** From reader version 4, the index refuses a record that holds at least two, and more than half, of the header's
+non-numeric names, in any order and case, and no other field that begins with a digit.
+
+**Limit.** A header that shares at most half of its names with the first equals a row of text.
+
+**Test.** `test_csv_structure.py`, also with valid rows whose values are column names.
+
+**Cost.** The index reads a row's fields up to the first number. A repeated header that a filter removed is now refused.

@@ -1,0 +1,94 @@
+#include "input/csv/record_checks.h"
+
+#include <algorithm>
+#include <cctype>
+#include <cmath>
+#include <set>
+
+#include "input/csv/formatted_number.h"
+#include "input/value_text.h"
+#include "model/text.h"
+
+namespace exactsplit {
+namespace {
+
+std::vector<std::string_view> split_text(std::string_view text, std::string_view separators) {
+  std::vector<std::string_view> parts;
+  for (size_t begin = 0; begin <= text.size(); begin += parts.back().size() + 1)
+    parts.push_back(text.substr(begin, text.find_first_of(separators, begin) - begin));
+  return parts;
+}
+
+bool holds_rows(const CsvTokenizer& tokenizer, size_t field_index, const CsvDialect& dialect) {
+  // Without numbers to compare, a few lines with equally many commas may be an address.
+  constexpr size_t kMinTextLineCount = 8;
+  const size_t field_count = tokenizer.get_field_count();
+  const auto is_number = [&](std::string_view text) {
+    return std::isfinite(parse_formatted_number(text, dialect.syntax.number_format).value_or(NAN));
+  };
+  const std::vector<std::string_view> lines = split_text(strip_quotes(tokenizer.get_raw_field(field_index)), "\r\n");
+  size_t line_count = 0;
+  size_t number_count = 0;
+  size_t text_count = 0;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    const bool is_last = index + 1 == lines.size();
+    if (index > 0 && !is_last && trim_text(lines[index]).empty()) continue;
+    const std::vector<std::string_view> cells = split_text(lines[index], {&dialect.delimiter, 1});
+    const Range columns{index == 0 ? field_index : 0, is_last ? field_index + 1 : field_count};
+    if (cells.size() != columns.size()) return false;
+    ++line_count;
+    for (size_t column = columns.begin; column < columns.end; ++column) {
+      if (column == field_index || !is_number(strip_quotes(tokenizer.get_raw_field(column)))) continue;
+      const std::string_view cell = cells[column - columns.begin];
+      number_count += is_number(cell);
+      text_count += !parse_formatted_number(cell, dialect.syntax.number_format);
+    }
+  }
+  if (number_count != text_count) return number_count > text_count;
+  return field_count > 1 && (dialect.delimiter == '\t' || line_count >= kMinTextLineCount);
+}
+
+}  // namespace
+
+HeaderMatcher::HeaderMatcher(std::span<const std::string> names) {
+  std::set<std::string> distinct_names;
+  for (const std::string& name : names) {
+    if (name.empty()) continue;
+    distinct_names.insert(convert_to_lower_case(name));
+    const auto character = static_cast<unsigned char>(name.front());
+    first_characters_.set(std::tolower(character)).set(std::toupper(character));
+  }
+  names_.assign(distinct_names.begin(), distinct_names.end());
+  const size_t text_count = std::ranges::count_if(names_, [](const std::string& name) { return !parse_number(name); });
+  min_match_count_ = std::max<size_t>(2, text_count / 2 + 1);
+}
+
+bool HeaderMatcher::is_header(const CsvTokenizer& tokenizer) const {
+  std::set<std::string> matches;
+  const size_t field_count = tokenizer.get_field_count();
+  for (size_t index = 0; index < field_count && matches.size() + field_count - index >= min_match_count_; ++index) {
+    const std::string_view text = trim_text(strip_quotes(tokenizer.get_raw_field(index)));
+    if (text.empty()) continue;
+    const auto character = static_cast<unsigned char>(text.front());
+    if (first_characters_[character]) {
+      std::string name = convert_to_lower_case(tokenizer.get_field_text(index));
+      if (std::ranges::binary_search(names_, name)) {
+        if (!parse_number(name)) matches.insert(std::move(name));
+        continue;
+      }
+    }
+    if (std::isdigit(character) != 0) return false;
+  }
+  return matches.size() >= min_match_count_;
+}
+
+bool resembles_merged_rows(const CsvTokenizer& tokenizer, const CsvDialect& dialect) {
+  for (size_t index = 0; index < tokenizer.get_field_count(); ++index) {
+    if (tokenizer.get_raw_field(index).find_first_of("\r\n") != std::string_view::npos &&
+        !holds_rows(tokenizer, index, dialect))
+      return false;
+  }
+  return true;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <cstdint>
+
+namespace exactsplit {
+
+// Selects the rules by which files are listed and their cells are read (docs/input.md#reader-versions). A change that
+// alters the values of input that a release accepted, or refuses it, needs a new version, so that bundles still replay.
+inline constexpr uint32_t kLatestReaderVersion = 4;
+
+}  // namespace exactsplit

@@ -1,0 +1,183 @@
+"""A CSV file with two readings gives the right one, or a refusal. Files that only resemble one are read."""
+
+import csv
+import json
+
+import pyarrow.parquet
+import pytest
+from support.program import run_command
+from test_csv_formats import HEADER, ROWS, clean_policy, format_csv, write_csv_job  # noqa: F401
+
+# ruff: noqa: F811
+
+NUMBERED_ROWS = [[index, *row, ""] for index, row in enumerate(ROWS, 1)]
+
+
+def format_unquoted(rows, delimiter):
+    return "".join(delimiter.join(map(str, row)) + "\n" for row in rows)
+
+
+def write_label_job(directory, text, **input_members):
+    (directory / "a.csv").write_text(text)
+    job_path = directory / "job.json"
+    job = {"input": {"paths": ["a.csv"]} | input_members, "label": {"column": "accepted"}, "min_treatment_rows": 1}
+    job_path.write_text(json.dumps(job))
+    return job_path
+
+
+def count_rows(cluster, directory, text, **input_members):
+    return json.loads(cluster.compute_policy(write_label_job(directory, text, **input_members)))["row_count"]
+
+
+@pytest.mark.parametrize("delimiter", [",", ";", "\t"])
+@pytest.mark.parametrize(("header", "unnamed_field"), [([*HEADER, "empty"], "first"), (["id", *HEADER], "last")])
+def test_row_numbers_or_trailing_delimiter_must_be_stated(
+    cluster, clean_policy, tmp_path, delimiter, header, unnamed_field
+):
+    files = {"a.csv": format_csv([header, *NUMBERED_ROWS], delimiter=delimiter), "b.csv": format_csv([HEADER])}
+    assert "input.csv.unnamed_field" in cluster.read_refusal(write_csv_job(tmp_path, files))
+    assert cluster.compute_policy(write_csv_job(tmp_path, files, unnamed_field=unnamed_field)) == clean_policy
+
+
+def test_late_value_in_last_column_proves_row_numbers(cluster, clean_policy, tmp_path):
+    rows = [[*HEADER, "sparse"], *NUMBERED_ROWS[:-1], [*NUMBERED_ROWS[-1][:-1], "called"]]
+    assert cluster.compute_policy(write_csv_job(tmp_path, {"a.tsv": format_csv(rows, delimiter="\t")})) == clean_policy
+
+
+@pytest.mark.parametrize("ages", [[25], [25, 40, 41], [0.5 + index for index in range(20)], range(20, 0, -1)])
+def test_trailing_delimiter_after_other_numbers_is_read(cluster, tmp_path, ages):
+    assert count_rows(cluster, tmp_path, "age,accepted\n" + "".join(f"{age},1,\n" for age in ages)) == len(ages)
+
+
+@pytest.mark.parametrize(
+    "header", ["id,home,car,accepted", "id,car,home,accepted", '\ufeff"ID", Home,CAR,other', "id,home,car"]
+)
+@pytest.mark.parametrize("row_index", [3, 40_000])
+def test_refuses_second_header(cluster, tmp_path, header, row_index):
+    text = "id,home,car,accepted\n" + "L1,Y,N,1\n" * row_index + header + "\nL2,N,Y,0\n"
+    conditions = [{"column": "home", "op": "==", "value": "Y"}]
+    message = cluster.read_refusal(write_label_job(tmp_path, text, filter=conditions))
+    assert f"row_index={row_index}," in message
+    assert "is a second header" in message
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "0,1,2,accepted\n0,1,2,1\n2,1,0,0\n",
+        "web,mail,first,accepted\nmail,web,x,1\nweb,web,web,0\n",
+        "a,b,c,d,accepted\na,b,c,d,1\nb,a,d,c,0\n",
+    ],
+)
+def test_values_that_are_column_names_are_rows(cluster, tmp_path, text):
+    assert count_rows(cluster, tmp_path, text) == 2
+
+
+@pytest.mark.parametrize("delimiter", [",", ";", "\t", "|"])
+@pytest.mark.parametrize("column_index", [0, 1, 3])
+@pytest.mark.parametrize("distance", [1, 20_000])
+def test_refuses_rows_between_stray_quotes(cluster, tmp_path, delimiter, column_index, distance):
+    rows = [["id", "income", "accepted"], *([f"L{index}", index % 97, index % 2] for index in range(30_000))]
+    for index, row in enumerate(rows):
+        row.insert(column_index, {0: "note", 500: '"fresh start', 500 + distance: 'television 55"'}.get(index, "car"))
+    text = format_unquoted(rows, delimiter)
+    assert "holds whole rows" in cluster.read_refusal(write_label_job(tmp_path, text))
+    assert count_rows(cluster, tmp_path, text, csv={"escape": '"'}) == 30_000 - distance
+    assert count_rows(cluster, tmp_path, text, reader_version=3) == 30_000 - distance
+
+
+@pytest.mark.parametrize(
+    "addresses",
+    [["12 Main St, Apt 4\nAustin, TX"] * 20, ["Suite, 4\n12, Main St", "a\nb", "c\nd"]],
+    ids=["equal comma counts", "one coincidence"],
+)
+@pytest.mark.parametrize("key", [7, "Bob"])
+def test_multiline_addresses_are_fields(cluster, tmp_path, addresses, key):
+    text = format_csv([["key", "address", "accepted"], *([key, address, 1] for address in addresses)])
+    assert count_rows(cluster, tmp_path, text) == len(addresses)
+
+
+@pytest.mark.parametrize("size", [300 << 10, 3 << 20])
+@pytest.mark.parametrize("line", ["a;b,c|d\te\n", "plain text "])
+@pytest.mark.parametrize("layout", ["comma", "semicolon", "row numbers", "trailing delimiter"])
+def test_long_fields_in_first_records(cluster, clean_policy, tmp_path, size, line, layout):
+    rows = [[row[0], line * (size // len(line)), *row[2:]] for row in ROWS[:2]] + ROWS[2:]
+    if layout == "row numbers":
+        rows = [[index, *row] for index, row in enumerate(rows, 1)]
+    if layout == "trailing delimiter":
+        rows = [[*row, ""] for row in rows]
+    text = format_csv([HEADER, *rows], delimiter="," if layout == "comma" else ";")
+    assert cluster.compute_policy(write_csv_job(tmp_path, {"a.csv": text})) == clean_policy
+
+
+def apply_policy(cluster, directory, policy, text, *options, exit_code=0):
+    (directory / "policy.json").write_text(policy)
+    (directory / "batch.csv").write_text(text)
+    arguments = ["apply", directory / "policy.json", directory / "batch.csv", "--key=id", "--allow-drift", *options]
+    output = directory / f"output{exit_code}"
+    process = run_command(*arguments, "--output", output, *cluster.arguments, exit_code=exit_code)
+    return process.stderr if exit_code else pyarrow.parquet.read_table(output)["id"].to_pylist()
+
+
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+def test_byte_order_marks_before_appended_rows_are_skipped(cluster, clean_policy, tmp_path, quoting):
+    rows = [["id", *HEADER], *([f"L{index}", *row] for index, row in enumerate(ROWS))]
+    parts = [format_csv(rows[offset : offset + 500], quoting=quoting) for offset in range(0, len(rows), 500)]
+    text = "".join("\ufeff" + part for part in [*parts[:3], "", *parts[3:], ""])
+    assert apply_policy(cluster, tmp_path, clean_policy, text) == [row[0] for row in rows[1:]]
+
+
+def format_batch(row_count, last_key, offset=0.0):
+    incomes = [round(abs(float(row[0])), 2) for row in ROWS[:row_count]]
+    rows = [[f"L{index}", income, "Austin"] for index, income in enumerate(incomes)]
+    return format_csv([["id", "income", "city"], *rows, [last_key, f"{sum(incomes) + offset:.2f}", ""]])
+
+
+@pytest.mark.parametrize(("row_count", "key"), [(2, "Total"), (12_000, "Grand total"), (30, ""), (12_000, "Summe")])
+def test_apply_refuses_totals_row(cluster, clean_policy, tmp_path, row_count, key):
+    text = format_batch(row_count, key)
+    assert "holds the sums" in apply_policy(cluster, tmp_path, clean_policy, text, exit_code=2)
+    if "otal" in key:
+        assert len(apply_policy(cluster, tmp_path, clean_policy, text, '--csv={"footer_line_count": 1}')) == row_count
+
+
+@pytest.mark.parametrize(("row_count", "key", "offset"), [(30, "Total Wine", 5000), (3, "Bob", 0), (30, "L30", 0)])
+def test_last_row_that_resembles_totals_is_data(cluster, clean_policy, tmp_path, row_count, key, offset):
+    assert apply_policy(cluster, tmp_path, clean_policy, format_batch(row_count, key, offset))[-1] == key
+
+
+@pytest.mark.parametrize(
+    "members",
+    [
+        {"features": ["accepted "]},
+        {"label": {"column": " accepted"}, "features": ["accepted"]},
+        {"features": ["offer\t"], "categorical": ["offer\t"]},
+        {"treatment": {"column": "offer", "values": [0, 1], "strata": " offer"}},
+        {"treatment": {"column": "offer", "values": [0, 1], "check_columns": ["accepted "]}},
+        {"treatment": {"column": "accepted ", "values": [0, 1]}},
+    ],
+)
+def test_padded_name_does_not_read_the_label_or_treatment(cluster, tmp_path, members):
+    job_path = write_label_job(tmp_path, "offer,accepted \n" + "0,0\n0,1\n1,0\n1,1\n" * 100)
+    job = json.loads(job_path.read_text()) | {"treatment": {"column": "offer", "values": [0, 1]}} | members
+    job_path.write_text(json.dumps(job))
+    assert "CSV names lose surrounding spaces" in cluster.read_refusal(job_path)
+
+
+def write_amount_job(directory, missing_values):
+    cells = ["99", "99.000", "-1", "-1.000", "9.999", "9,999", "k.A."]
+    text = "amount;accepted\n" + "".join(f"{cell};1\n" * 2**index for index, cell in enumerate(cells))
+    options = {"decimal_separator": ",", "thousands_separator": "."}
+    job_path = write_label_job(directory, text, csv=options, filter=[{"column": "amount", "op": "!=", "value": 0}])
+    job_path.write_text(json.dumps(json.loads(job_path.read_text()) | {"missing_values": {"amount": missing_values}}))
+    return job_path
+
+
+@pytest.mark.parametrize(("numbers", "row_count"), [([99, -1], 1 + 4), ([99000], 2), ([9999], 16), (["9.9990"], 32)])
+def test_missing_numbers_match_grouped_cells_by_value(cluster, tmp_path, numbers, row_count):
+    policy = json.loads(cluster.compute_policy(write_amount_job(tmp_path, [*numbers, "k.A."])))
+    assert policy["filtered_row_count"] == 64 + row_count
+
+
+def test_refuses_missing_number_with_thousands_point(cluster, tmp_path):
+    assert "write 9999 for the integer" in cluster.read_refusal(write_amount_job(tmp_path, ["9.999", "k.A."]))
