@@ -31,7 +31,7 @@ ifneq ($(PRESET),release)
 export ARROW_DEFAULT_MEMORY_POOL := system
 endif
 
-.PHONY: build environment configure generate build-all test test-unit test-end-to-end build-fuzzers fuzz lint \
+.PHONY: build environment browser configure generate build-all test test-unit test-end-to-end build-fuzzers fuzz lint \
 	lint-format lint-python lint-type-names lint-cpp demo dist wheel clean
 .NOTPARALLEL:
 
@@ -40,6 +40,9 @@ build: configure
 
 environment:
 	@scripts/create_environment.sh
+
+browser:
+	@scripts/install_browser.sh >/dev/null
 
 configure: environment
 	cmake --preset $(PRESET) --log-level=WARNING
@@ -56,7 +59,7 @@ test-unit: build-all
 	ctest --preset $(PRESET) --parallel $(JOBS)
 
 # Each of these tests starts several processes, which mostly wait. The slow tests are adjacent.
-test-end-to-end: build
+test-end-to-end: build browser
 	scripts/check_sanitizer_reports.sh $(BUILD_DIRECTORY)/sanitizer_reports \
 	  pytest --numprocesses $$((($(JOBS) + 1) / 2)) --dist worksteal $(PYTEST_OPTIONS) tests/integration tests/fault
 
