@@ -208,8 +208,7 @@ class QueryBuilder {
     std::string alias = quote_sql_identifier(column + (kind == ColumnKind::kNumeric ? " as number" : " as text"));
     if (!conversions_.contains(alias)) {
       check_name_is_distinct(column, policy_.settings);
-      conversions_[alias] = format_sql_conversion("source." + quote_sql_identifier(column), kind,
-                                                  create_cell_rules(policy_.settings, column));
+      conversions_[alias] = format_sql_conversion(column, kind, create_cell_rules(policy_.settings, column));
     }
     return alias;
   }

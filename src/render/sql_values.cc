@@ -13,14 +13,15 @@ namespace {
 
 // DuckDB evaluates typeof when it plans the query, so only one branch remains. A DECIMAL is converted through its text,
 // because the direct cast does not always give the nearest float64. A comparison with NaN cannot replace isnan:
-// DuckDB folds it with Parquet statistics, which omit NaN.
+// DuckDB folds it with Parquet statistics, which omit NaN. Its cast also accepts texts such as "-nan" and "7_00".
 constexpr std::string_view kNumberFormat = R"(CASE
       WHEN typeof({cell}) SIMILAR TO 'FLOAT|DOUBLE|U?(TINYINT|SMALLINT|INTEGER|BIGINT)'
         THEN if(isnan(TRY_CAST({cell} AS DOUBLE)), NULL, TRY_CAST({cell} AS DOUBLE))
-      WHEN lower({text}) IN ({missing_texts})
+      WHEN {cell} IS NULL OR lower({text}) IN ({missing_texts})
         OR {text} SIMILAR TO '\.[A-Za-z]' THEN NULL{declared_missing_case}
       WHEN lower({text}) IN ('true', 'false') THEN CAST(CAST({text} AS BOOLEAN) AS DOUBLE)
-      ELSE CAST({text} AS DOUBLE) END)";
+      WHEN lower({text}) SIMILAR TO '[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)' THEN CAST({text} AS DOUBLE)
+      ELSE error(concat('column ', {name}, ' has the value "', {text}, '", which is not a number')) END)";
 
 // to_json prints a number as format_number does, except for "-0.0", a final ".0", and the '+' of an exponent.
 constexpr std::string_view kNumberTextFormat =
@@ -71,15 +72,17 @@ std::string mask_values(const std::string& expression, std::string_view missing_
   return missing_list.empty() ? expression : fmt::format("if({0} IN ({1}), NULL, {0})", expression, missing_list);
 }
 
-std::string format_number_conversion(std::string_view cell, std::string_view text, const CellRules& rules) {
+std::string format_number_conversion(std::string_view column, std::string_view cell, std::string_view text,
+                                     const CellRules& rules) {
   std::string declared_missing_case;
   if (!rules.non_numeric_missing_texts.empty()) {
     declared_missing_case = fmt::format("\n      WHEN {} IN ({}) THEN NULL", fmt::format(kNormalizedTextFormat, text),
                                         format_list(rules.non_numeric_missing_texts, format_sql_text));
   }
-  const std::string number = fmt::format(kNumberFormat, fmt::arg("cell", cell), fmt::arg("text", text),
-                                         fmt::arg("missing_texts", format_list(kMissingNumberTexts, format_sql_text)),
-                                         fmt::arg("declared_missing_case", declared_missing_case));
+  const std::string number =
+      fmt::format(kNumberFormat, fmt::arg("cell", cell), fmt::arg("text", text),
+                  fmt::arg("missing_texts", format_list(kMissingNumberTexts, format_sql_text)),
+                  fmt::arg("declared_missing_case", declared_missing_case), fmt::arg("name", format_sql_text(column)));
   return mask_values(number, format_list(rules.missing_numbers, format_sql_number));
 }
 
@@ -125,14 +128,15 @@ std::string format_sql_timestamp(std::string_view value) {
   return fmt::format(kTimestampFormat, fmt::format("CAST({} AS VARCHAR)", value));
 }
 
-std::string format_sql_conversion(std::string_view cell, ColumnKind kind, const CellRules& rules) {
+std::string format_sql_conversion(std::string_view column, ColumnKind kind, const CellRules& rules) {
+  const std::string cell = "source." + quote_sql_identifier(column);
   const std::string text = fmt::format(kTextFormat, cell);
-  if (kind == ColumnKind::kNumeric) return format_number_conversion(cell, text, rules);
-  const std::string category =
-      fmt::format(kCategoryFormat, fmt::arg("cell", cell),
-                  fmt::arg("text", rules.normalizes_categories ? fmt::format(kNormalizedTextFormat, text) : text),
-                  fmt::arg("digits", fmt::format(kDecimalDigitsFormat, cell)),
-                  fmt::arg("number_text", fmt::format(kNumberTextFormat, format_number_conversion(cell, text, {}))));
+  if (kind == ColumnKind::kNumeric) return format_number_conversion(column, cell, text, rules);
+  const std::string category = fmt::format(
+      kCategoryFormat, fmt::arg("cell", cell),
+      fmt::arg("text", rules.normalizes_categories ? fmt::format(kNormalizedTextFormat, text) : text),
+      fmt::arg("digits", fmt::format(kDecimalDigitsFormat, cell)),
+      fmt::arg("number_text", fmt::format(kNumberTextFormat, format_number_conversion(column, cell, text, {}))));
   return mask_values(category, format_list(rules.missing_texts, format_sql_text));
 }
 

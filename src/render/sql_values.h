@@ -19,9 +19,9 @@ std::string format_sql_number(double value);
 // Returns the elements of an IN list.
 std::string format_sql_texts(std::span<const std::string_view> texts);
 
-// Returns an expression that reads the expression `cell` of any supported type as a job does: as a DOUBLE for kNumeric,
+// Returns an expression that reads source.`column`, of any supported type, as a job does: as a DOUBLE for kNumeric,
 // and as its category's text, which compares as bytes, for kCategorical. A missing value is NULL.
-std::string format_sql_conversion(std::string_view cell, ColumnKind kind, const CellRules& rules);
+std::string format_sql_conversion(std::string_view column, ColumnKind kind, const CellRules& rules);
 
 // Return expressions for the members of CategorySpelling. An alias that equals `folded_text` may be NULL.
 std::string format_sql_folded_spelling(std::string_view text);

@@ -1,0 +1,40 @@
+"""The exported SQL gives the decisions of `apply`, or fails where `apply` refuses."""
+
+from decimal import Decimal
+
+import duckdb
+import pyarrow as pa
+import pytest
+from support.jobs import write_job
+from test_sql_export import query_decisions, write_single_column_job
+
+
+@pytest.fixture(scope="module")
+def threshold_policy(cluster, tmp_path_factory):
+    """Rows with x <= 1 go to leaf 2, and the others to leaf 3."""
+    return cluster.compute_policy(write_single_column_job(tmp_path_factory.mktemp("policy"), [1.0, 2.0, 3.0], 0))
+
+
+def query_leaves(directory, policy, cells):
+    write_job(directory, {}, [pa.table({"x": cells})])
+    return [row["leaf"] for row in query_decisions(directory, policy)]
+
+
+@pytest.mark.parametrize(
+    "text", ["-nan", "+NaN", "nan(ind)", "-nan(0x8)", "7_00", "1_0.5", "1e1_0", "1\n", "1e", "+-1"]
+)
+def test_sql_fails_for_text_that_is_no_number(cluster, tmp_path, threshold_policy, text):
+    assert "is not a number" in cluster.read_refusal(write_single_column_job(tmp_path, ["1", "2", text], 0))
+    with pytest.raises(duckdb.InvalidInputException, match="column x has the value .* which is not a number"):
+        query_leaves(tmp_path, threshold_policy, ["1", text])
+
+
+def test_sql_reads_each_notation_of_a_number(tmp_path, threshold_policy):
+    cells = ["1.", "+.5", "-1E+3", "00001", "-Infinity", "1e1", "+INF", "2.50", "18446744073709551616"]
+    assert query_leaves(tmp_path, threshold_policy, cells) == [2] * 5 + [3] * 4
+
+
+@pytest.mark.xfail(strict=True, reason="DuckDB 1.5 misreads Parquet decimals with a precision over 38")
+def test_sql_reads_decimal_with_precision_over_38(tmp_path, threshold_policy):
+    cells = pa.array([Decimal("0.5"), Decimal(2)], pa.decimal256(40, 2))
+    assert query_leaves(tmp_path, threshold_policy, cells) == [2, 3]
