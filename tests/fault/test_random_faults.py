@@ -72,11 +72,15 @@ def count_recovered_jobs(cluster):
     return len(set(re.findall(r'"job_id":"(\w+)","message":"epoch=2 begins', cluster.read_logs())))
 
 
+# A later fault, such as a restart of all workers, can end a hang. But waiting keeps a job from meeting several faults.
+@pytest.mark.parametrize("waits_after_fault", [False, True], ids=["overlapping", "awaited"])
 @pytest.mark.parametrize(
     ("seed", "network", "store", "input_kind"),
     [(seed, *configuration) for seed, configuration in enumerate(CONFIGURATIONS, FIRST_SEED)],
 )
-def test_promises_hold_under_random_faults(tmp_path, workload_directory, seed, network, store, input_kind):
+def test_promises_hold_under_random_faults(
+    tmp_path, workload_directory, seed, network, store, input_kind, waits_after_fault
+):
     generator = random.Random(seed)
     with contextlib.ExitStack() as stack:
         if store == "s3":
@@ -99,6 +103,8 @@ def test_promises_hold_under_random_faults(tmp_path, workload_directory, seed, n
                 with faults[name]():
                     cluster.client.history.append_event("fault", name=name)
                     time.sleep(generator.uniform(0, 3 * FAILURE_TIMEOUT))
+                if waits_after_fault:
+                    cluster.wait_for_submitted_jobs()
                 fault_counts[name] += 1
         print(f"fault_count={fault_counts.total()}, recovered_job_count={count_recovered_jobs(cluster)}")
 

@@ -7,7 +7,7 @@ import pytest
 from deployment import Deployment
 from support.program import start_command
 
-EXIT_TIMEOUT = 25  # A worker promises 20 s.
+EXIT_TIMEOUT = 20  # As docs/deployment.md promises.
 
 
 @pytest.mark.parametrize("directory_name", ["records", "jobs", "outcomes"])

@@ -44,10 +44,9 @@ Seconds measure_undisturbed_step(const SimulationOptions& options) {
 }
 
 // Drains the worker, and starts another when it has left the job.
-void restart_gracefully(SimulatedCluster& cluster, size_t machine) {
+void restart_gracefully(SimulatedCluster& cluster, size_t machine, Seconds timeout = 1) {
   cluster.workers[machine]->drain_worker();
-  // Well within any timeout.
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.workers[machine]->get_participant() == nullptr; }, 1));
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.workers[machine]->get_participant() == nullptr; }, timeout));
   cluster.crash_machine(machine, /*is_silent=*/false);
   cluster.start_machine(machine);
 }
@@ -92,6 +91,23 @@ TEST_P(TeamJoinTest, KeepsAllShardStateThroughARollingRestartWithinAStep) {
   options.tile_seconds /= 2;
   options.merge_seconds /= 2;
   EXPECT_GE(check_rolling_restart(options), 11);
+}
+
+// With tasks of full length, a worker must still hand over all of its state before its process exits.
+TEST_P(TeamJoinTest, HandsOverAllShardStateWithinTheDrainTimeout) {
+  constexpr Seconds kDrainTimeout = 15;
+  for (const uint32_t tile_count : {200, 400}) {
+    SimulatedCluster cluster(create_options(12, tile_count, GetParam()));
+    measure_second_step(cluster, [&] {
+      for (size_t machine = 0; machine < 12; ++machine) {
+        cluster.run_until_outcome(0.5);
+        restart_gracefully(cluster, machine, kDrainTimeout);
+      }
+    });
+    EXPECT_EQ(cluster.missing_state_count, 0);
+    EXPECT_EQ(cluster.get_latest_plan()->get_content().evictions_size(), 0);
+    EXPECT_LE(cluster.store.plans.size(), 14);
+  }
 }
 
 TEST_P(TeamJoinTest, UsesWorkersThatStartWithinAStep) {

@@ -28,7 +28,8 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::chrono::seconds kDrainTimeout{17};
+// These three leave 2 s of the 20 s within which a worker promises to exit.
+constexpr std::chrono::seconds kDrainTimeout{15};
 constexpr std::chrono::seconds kLeaseReleaseTimeout{1};
 constexpr std::chrono::seconds kStopTimeout{2};
 constexpr std::chrono::milliseconds kStartCheckInterval{250};
