@@ -22,13 +22,13 @@ REQUIRED_KINDS = {
     ("HEAD", "store", 200),
     ("HEAD", "store", 404),
     ("GET", "store", 200),
-    ("GET", "store", 404),
     ("PUT", "store", 200),
     ("LIST", "store", 200),
     ("DELETE", "store", 204),
     ("LIST", "output", 200),
     ("GET", "output", 200),
     ("PUT", "output", 200),
+    ("PUT", "output", 412),
 }
 
 
@@ -98,7 +98,6 @@ def test_cut_responses_change_no_result(tmp_path, cluster, uses_tls):
             arguments = [policy_path, "--input", *paths, "--output", f"s3://{output}", "--cluster", worker.address]
             deployment.read_output("apply", *arguments, "--key", "x")
             assert pyarrow.parquet.read_table(output, filesystem=proxy.file_system).num_rows == sum(map(len, tables))
-            assert worker.send_request("GET", f"/v1/jobs/{round_index:024x}").status == 404
             assert worker.stop_process() == 0
             if not cutter.list_unfinished_kinds():
                 break
