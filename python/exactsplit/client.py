@@ -14,6 +14,7 @@ import pandas as pd
 from .credentials import load_credentials
 from .errors import ExactsplitError, RefusedError, UnavailableError
 from .jobs import JobArgument, PathArgument, load_job
+from .outputs import list_input_paths
 from .results import JobResult, JobStatus, Policy
 from .transport import Transport
 
@@ -38,6 +39,7 @@ class Client:
         addresses = cluster.split(",") if isinstance(cluster, str) else cluster
         self._transport = Transport(addresses, load_credentials(credentials), timeout)
         self._timeout = timeout
+        self._job_file_paths: dict[str, tuple[str, ...]] = {}
 
     def run_job(self, job: JobArgument, *, request_id: str | None = None, worker_count: int = 0) -> JobResult:
         """Calls submit_job and wait_for_job."""
@@ -59,6 +61,7 @@ class Client:
                 "its outcome; to read the input again, use a new request_id",
                 stacklevel=2,
             )
+        self._job_file_paths[status["id"]] = list_input_paths({}, job)
         return str(status["id"])
 
     def wait_for_job(self, job_id: str) -> JobResult:
@@ -74,7 +77,9 @@ class Client:
         content = self._transport.request_bytes(_get_job_path(job_id, "/result"))
         if (digest := hashlib.sha256(content).hexdigest()) != status.result_digest:
             raise UnavailableError(f"cannot download the policy: digest={digest}, expected {status.result_digest}")
-        return JobResult(job_id, Policy(content), self._transport.request_json(_get_job_path(job_id, "/report")))
+        outcome = self._transport.request_json(_get_job_path(job_id, "/outcome"))
+        input_paths = list_input_paths(outcome["job"]) + self._job_file_paths.get(job_id, ())
+        return JobResult(job_id, Policy(content, input_paths), outcome["report"])
 
     def get_status(self, job_id: str) -> JobStatus:
         return self._request_status(_get_job_path(job_id))

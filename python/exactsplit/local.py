@@ -16,6 +16,7 @@ import pyarrow as pa
 from .errors import RefusedError
 from .frames import convert_frame, write_columns
 from .jobs import JobArgument, PathArgument, iterate_column_names, load_job
+from .outputs import check_output_options, list_input_paths
 from .program import run_program
 from .results import Comparison, Evaluation, JobResult, Policy, load_policy
 
@@ -44,6 +45,8 @@ def run_local_job(
     platform wheel's program, and then to `exactsplit` on the PATH. `options` are further arguments of `exactsplit run`.
     """
     document = load_job(job)
+    input_paths = list_input_paths(document if data is None else {}, job)
+    check_output_options(options, input_paths)  # The program reads a copy of the job file.
     with _create_directory() as directory:
         job_path, data_path, report_path = (directory / name for name in ("job.json", "data", "report.json"))
         if data is not None:
@@ -56,7 +59,7 @@ def run_local_job(
         arguments = ["run", str(job_path), f"--report={report_path}", *_format_options(worker_count, store)]
         process = run_program(program, [*arguments, *options])
         job_id = SUMMARY_PATTERN.findall(process.stderr)[-1].decode()
-        return JobResult(job_id, Policy(process.stdout), json.loads(report_path.read_bytes()))
+        return JobResult(job_id, Policy(process.stdout, input_paths), json.loads(report_path.read_bytes()))
 
 
 def evaluate_policy(

@@ -12,6 +12,7 @@ import pandas as pd
 
 from .errors import RefusedError
 from .jobs import PathArgument
+from .outputs import check_output_path
 
 COUNT_TYPES = {"row_count": "int64", "positive_count": "int64"}
 SPLIT_TYPES = {
@@ -45,11 +46,15 @@ class Policy:
     """A policy's exact bytes, and tables derived from them."""
 
     content: bytes
+    # The job file and the input paths of the job that returned the policy.
+    _input_paths: tuple[str, ...] = field(default=(), compare=False)
 
     def __repr__(self) -> str:
         return f"Policy(digest={self.digest!r})"
 
     def write_file(self, path: PathArgument) -> None:
+        """Raises RefusedError if `path` is an input of the policy's job, or if later jobs would read it as data."""
+        check_output_path(path, self._input_paths)
         Path(path).write_bytes(self.content)
 
     @property

@@ -13,7 +13,6 @@
 #include <nlohmann/json.hpp>
 
 #include "common/file.h"
-#include "input/inventory/path_pattern.h"
 #include "model/job.h"
 
 namespace exactsplit {
@@ -23,12 +22,6 @@ namespace fs = std::filesystem;
 
 void write_stream(std::ostream& stream, const std::string& name, ByteView bytes) {
   if (!(stream << bytes << std::flush)) throw_internal("cannot write {}: {}", name, std::strerror(errno));
-}
-
-// Returns an empty path if `location` cannot be resolved, as for a pipe.
-fs::path resolve_location(const std::string& location) {
-  std::error_code error;
-  return is_uri(location) ? fs::path(location) : fs::weakly_canonical(fs::absolute(location, error), error);
 }
 
 }  // namespace
@@ -69,35 +62,6 @@ Bytes read_user_file(const fs::path& path, size_t max_bytes) {
 
 nlohmann::json load_job_file(const fs::path& path) {
   return resolve_input_paths(parse_job_document(read_user_file(path, kMaxJobBytes)), path.parent_path());
-}
-
-std::vector<std::string> list_input_paths(const nlohmann::json& job, const fs::path& source_path) {
-  auto paths = job.at("input").at("paths").get<std::vector<std::string>>();
-  paths.push_back(source_path.string());
-  return paths;
-}
-
-void check_output_outside_inputs(const std::string& output, const std::vector<std::string>& input_paths) {
-  const fs::path resolved_output = resolve_location(output);
-  for (const std::string& input_path : input_paths) {
-    const fs::path relative_path = resolved_output.lexically_relative(resolve_location(input_path));
-    if (relative_path == ".") throw_refused("cannot write {}: it is also an input; name another output", output);
-    const bool is_listed = !relative_path.empty() && !has_hidden_component(relative_path.native() + '/');
-    const bool is_matched = has_wildcard(input_path) &&
-                            PathPattern(resolve_location(input_path).native()).selects(resolved_output.native());
-    if (!is_listed && !is_matched) continue;
-    throw_refused("cannot write {}: it is inside the input {:?}, where jobs read it as data", output, input_path);
-  }
-}
-
-void check_output_path(const fs::path& path, const std::vector<std::string>& input_paths) {
-  if (path.empty() || fs::is_other(path)) return;
-  check_output_outside_inputs(path.string(), input_paths);
-  if (fs::is_directory(path)) throw_refused("cannot write {}: it is a directory", path.string());
-  const fs::path directory = fs::weakly_canonical(fs::absolute(path)).parent_path();
-  if (access(directory.c_str(), W_OK | X_OK) != 0) {
-    throw_refused("cannot write {}: directory {}: {}", path.string(), directory.string(), std::strerror(errno));
-  }
 }
 
 void write_output(const fs::path& path, ByteView bytes) {

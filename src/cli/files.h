@@ -3,8 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
-#include <string>
-#include <vector>
+#include <string_view>
 
 #include "common/bytes.h"
 
@@ -24,17 +23,6 @@ Bytes read_user_file(const std::filesystem::path& path, size_t max_bytes = SIZE_
 
 // Returns a validated job document whose input paths are absolute. Throws kRefused.
 nlohmann::json load_job_file(const std::filesystem::path& path);
-
-// Returns the input.paths of `job`, followed by `source_path`: the job or policy file that the command also reads.
-std::vector<std::string> list_input_paths(const nlohmann::json& job, const std::filesystem::path& source_path);
-
-// Throws kRefused if `output` is one of `input_paths`, or if a listing of one would include it. Each is a path or a
-// URI.
-void check_output_outside_inputs(const std::string& output, const std::vector<std::string>& input_paths);
-
-// Throws kRefused if write_output cannot write to `path`, and as check_output_outside_inputs does. Call it before long
-// work.
-void check_output_path(const std::filesystem::path& path, const std::vector<std::string>& input_paths = {});
 
 // Writes to standard output if `path` is empty. Replaces a regular file atomically and durably.
 void write_output(const std::filesystem::path& path, ByteView bytes);

@@ -4,6 +4,7 @@
 
 #include "cli/client/job_display.h"
 #include "cli/files.h"
+#include "cli/output_check.h"
 #include "common/error_json.h"
 #include "common/hash.h"
 #include "model/manifest.h"
@@ -112,6 +113,10 @@ Bytes fetch_job_outcome(ClusterClient& client, const nlohmann::json& status) {
   return client.send_request({.path = get_job_path(status.at("id"), "/outcome")});
 }
 
+nlohmann::json fetch_job_input(ClusterClient& client, const nlohmann::json& status) {
+  return nlohmann::json::parse(fetch_job_outcome(client, status)).at("job").at("input");
+}
+
 Bytes fetch_encoded_manifest(ClusterClient& client, const std::string& digest) {
   return client.send_long_request({.path = "/v1/" + get_manifest_key(digest) + "/encoded"});
 }
@@ -134,14 +139,11 @@ void ResultFiles::add_options(CommandLine command) {
 }
 
 void ResultFiles::check_paths(const std::vector<std::string>& input_paths) const {
-  std::map<std::filesystem::path, std::string_view> option_names;
-  for (const auto& [path, name] :
-       {std::pair(output_path, "--output"), {report_path, "--report"}, {trace_path, "--trace"}}) {
-    check_output_path(path, input_paths);
-    if (!path.empty() && !option_names.emplace(path, name).second && !std::filesystem::is_other(path)) {
-      throw_refused("cannot write {}: it is both {} and {}", path.string(), option_names[path], name);
-    }
-  }
+  for (const std::filesystem::path& path : {output_path, report_path, trace_path}) check_output_path(path, input_paths);
+  check_distinct_outputs(
+      {output_path.empty() ? NamedOutput{"/dev/stdout", "standard output"} : NamedOutput{output_path, "--output"},
+       {report_path, "--report"},
+       {trace_path, "--trace"}});
 }
 
 void ResultFiles::write_files(ClusterClient& client, const nlohmann::json& status) const {

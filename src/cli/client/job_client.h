@@ -33,6 +33,8 @@ Bytes fetch_job_result(ClusterClient& client, const nlohmann::json& status);
 
 // Returns the stored outcome, as JSON, of the finished job that has this `status`.
 Bytes fetch_job_outcome(ClusterClient& client, const nlohmann::json& status);
+// Returns the `input` object of the finished job.
+nlohmann::json fetch_job_input(ClusterClient& client, const nlohmann::json& status);
 
 // Returns a stored manifest in the form of encode_manifest.
 Bytes fetch_encoded_manifest(ClusterClient& client, const std::string& digest);
@@ -51,7 +53,7 @@ struct ResultFiles {
 
   void add_options(CommandLine command);
   // Throws kRefused if a file cannot be written, or would overwrite another or one of `input_paths`.
-  void check_paths(const std::vector<std::string>& input_paths = {}) const;
+  void check_paths(const std::vector<std::string>& input_paths) const;
   // Writes the result, the run report and the trace of the succeeded job that has this `status`.
   void write_files(ClusterClient& client, const nlohmann::json& status) const;
 };

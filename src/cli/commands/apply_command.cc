@@ -2,6 +2,7 @@
 #include "cli/commands/commands.h"
 #include "cli/files.h"
 #include "cli/options/monitoring_options.h"
+#include "cli/output_check.h"
 #include "model/job.h"
 #include "render/monitoring_text.h"
 
@@ -26,7 +27,10 @@ void apply_policy(const ApplyOptions& options) {
   options.training_filter.check_choice(job.training_conditions);
   const std::string output =
       is_uri(options.output) ? options.output : fs::weakly_canonical(fs::absolute(options.output)).string();
-  check_output_outside_inputs(output, job.request.job.at("input").at("paths"));
+  check_output_outside_inputs(
+      output,
+      list_input_paths(options.cluster, {options.policy_path, options.input.job_path}, job.request.job.at("input")),
+      /*is_directory=*/true);
   job.request.parameters.update({{"keys", options.keys}, {"output", output}});
   job.request.parameters.update(options.monitoring.build_parameters());
   if (options.has_reasons) job.request.parameters["reasons"] = true;

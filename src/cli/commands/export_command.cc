@@ -6,6 +6,7 @@
 #include "cli/commands/commands.h"
 #include "cli/files.h"
 #include "cli/options/training_filter_options.h"
+#include "cli/output_check.h"
 #include "common/hash.h"
 #include "model/manifest_encoding.h"
 #include "render/policy_sql.h"
@@ -43,10 +44,17 @@ nlohmann::json wait_for_train_job(ClusterClient& client, const std::string& job_
   return status;
 }
 
+void check_output_outside_job(const ExportOptions& options, ClusterClient& client, const nlohmann::json& status) {
+  if (options.output_path.empty()) return;
+  check_output_path(options.output_path, list_input_paths(options.cluster, {}, fetch_job_input(client, status)));
+}
+
 Bytes load_policy_bytes(const ExportOptions& options) {
   if (!options.has_job_id()) return read_user_file(options.source);
   ClusterClient client(options.cluster);
-  return fetch_job_result(client, wait_for_train_job(client, options.source));
+  const nlohmann::json status = wait_for_train_job(client, options.source);
+  check_output_outside_job(options, client, status);
+  return fetch_job_result(client, status);
 }
 
 // Starts no workers for a default store that lacks the manifest.
@@ -86,6 +94,7 @@ void export_bundle(const ExportOptions& options) {
   ClusterClient client(options.cluster);
   const nlohmann::json status =
       policy_digest.empty() ? wait_for_train_job(client, options.source) : get_job_of_policy(client, policy_digest);
+  check_output_outside_job(options, client, status);
   Bundle bundle{.outcome = fetch_job_outcome(client, status), .policy = fetch_job_result(client, status)};
   const OutcomeSummary outcome = parse_outcome_summary(bundle.outcome);
   bundle.inventory = client.send_long_request({.path = "/v1/inventories/" + outcome.inventory_digest});
@@ -98,7 +107,7 @@ void export_bundle(const ExportOptions& options) {
 
 void export_policy(const ExportOptions& options) {
   if (options.exports_sql == options.exports_bundle) throw_refused("expected exactly one of --sql and --bundle");
-  check_output_path(options.output_path, {options.source});
+  check_output_path(options.output_path, list_input_paths(options.cluster, {options.source}));
   if (options.exports_bundle) return export_bundle(options);
   export_sql(options);
 }

@@ -10,6 +10,7 @@
 #include "cli/init/category_check.h"
 #include "cli/init/feature_selection.h"
 #include "cli/init/policy_draft.h"
+#include "cli/output_check.h"
 #include "common/canonical_json.h"
 #include "model/job.h"
 #include "model/text.h"
@@ -164,6 +165,7 @@ Draft draft_from_policy(const InitOptions& options) {
         "--from keeps the columns of the policy's job, so it excludes the options that select columns or values");
   }
   const nlohmann::json job = draft_job_from_policy(options.policy, options.input, options.cluster);
+  check_output_path(options.output_path, list_input_paths(options.cluster, {}, job.at("input")));
   Draft draft = {{"format", job.at("format")}, {"input", nullptr}};
   draft.update(job);
   draft["input"] = draft_input(job.at("input"), options.output_path);
@@ -183,6 +185,7 @@ Draft draft_from_data(const InitOptions& options) {
     throw_refused("--strata must name a column other than those of --label and --treatment");
   }
   const nlohmann::json job = {{"input", options.input.build_input()}, {"label", {{"column", options.label_column}}}};
+  check_output_path(options.output_path, list_input_paths(options.cluster, {}, job.at("input")));
   ClusterClient client(options.cluster);
   const nlohmann::json description = describe_input(client, options, job);
   Draft draft = {{"format", kLatestResultFormat}, {"input", draft_input(job.at("input"), options.output_path)}};
@@ -210,7 +213,7 @@ void draft_job(const InitOptions& options) {
   if (fs::is_regular_file(options.output_path)) {
     throw_refused("cannot write {}: it exists; remove it or name another file", options.output_path.string());
   }
-  check_output_path(options.output_path);
+  check_output_path(options.output_path, list_input_paths(options.cluster));
   const Draft draft = options.policy.source_path.empty() ? draft_from_data(options) : draft_from_policy(options);
   write_output(options.output_path, draft.dump(2) + "\n");
 }

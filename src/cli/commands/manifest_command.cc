@@ -2,6 +2,7 @@
 #include "cli/client/job_display.h"
 #include "cli/commands/commands.h"
 #include "cli/files.h"
+#include "cli/output_check.h"
 #include "model/manifest.h"
 
 namespace exactsplit {
@@ -25,7 +26,8 @@ void print_digest(const ManifestOptions& options, const std::string& digest) {
 
 void freeze_manifest(const ManifestOptions& options) {
   const JobRequest request{.kind = "freeze", .job = load_job_file(options.input_path)};
-  check_output_path(options.output_path, list_input_paths(request.job, options.input_path));
+  check_output_path(options.output_path,
+                    list_input_paths(options.cluster, {options.input_path}, request.job.at("input")));
   ClusterClient client(options.cluster);
   const nlohmann::json status = run_job(client, request);
   write_run_report(client, status, options.output_path);
@@ -54,7 +56,7 @@ void show_manifest(const ManifestOptions& options) {
 
 void export_manifest(const ManifestOptions& options) {
   const HttpRequest request{.path = "/v1/" + get_manifest_key(options.digest) + "/export"};
-  check_output_path(options.output_path);
+  check_output_path(options.output_path, list_input_paths(options.cluster));
   write_output(options.output_path, ClusterClient(options.cluster).send_long_request(request));
 }
 

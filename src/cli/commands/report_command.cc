@@ -1,6 +1,7 @@
 #include "cli/commands/commands.h"
 #include "cli/files.h"
 #include "cli/options/evaluation_options.h"
+#include "cli/output_check.h"
 #include "render/html/report_page.h"
 
 namespace exactsplit {
@@ -13,7 +14,9 @@ struct ReportOptions : EvaluationOptions {
 void write_report(const ReportOptions& options) {
   PolicyJob job = options.load_job();
   job.request.parameters["curves"] = true;
-  check_output_path(options.output_path, list_input_paths(job.request.job, options.policy_job.policy_path));
+  const PolicyJobOptions& inputs = options.policy_job;
+  check_output_path(options.output_path, list_input_paths(inputs.cluster, {inputs.policy_path, inputs.input.job_path},
+                                                          job.request.job.at("input")));
   write_output(options.output_path, render_report_page({job.policy, options.compute_evaluation(job), job.filter},
                                                        job.request.job.at("input").at("paths")));
 }

@@ -1,5 +1,6 @@
 #include "cli/client/job_client.h"
 #include "cli/commands/commands.h"
+#include "cli/output_check.h"
 
 namespace exactsplit {
 namespace {
@@ -9,10 +10,12 @@ struct ResultOptions : JobSelection {
 };
 
 void write_result(const ResultOptions& options) {
-  options.files.check_paths();
+  options.files.check_paths(list_input_paths(options.cluster));
   ClusterClient client(options.cluster);
   client.discover_workers();
-  options.files.write_files(client, wait_for_job(client, options.job_id));
+  const nlohmann::json status = wait_for_job(client, options.job_id);
+  options.files.check_paths(list_input_paths(options.cluster, {}, fetch_job_input(client, status)));
+  options.files.write_files(client, status);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "cli/client/job_client.h"
 #include "cli/commands/commands.h"
 #include "cli/files.h"
+#include "cli/output_check.h"
 #include "model/json_field.h"
 
 namespace exactsplit {
@@ -34,7 +35,7 @@ void compute_policy(const RunOptions& options) {
   if (const char* parameters = std::getenv("EXACTSPLIT_PARAMETERS")) {
     request.parameters = parse_strict_json(parameters, "EXACTSPLIT_PARAMETERS");
   }
-  options.files.check_paths(list_input_paths(request.job, options.job_path));
+  options.files.check_paths(list_input_paths(options.cluster, {options.job_path}, request.job.at("input")));
   ClusterClient client(options.cluster);
   client.discover_workers();
   const std::string job_id = submit_job(client, request).at("id");

@@ -1,0 +1,19 @@
+# Outputs that replaced inputs
+
+**Found by** independent testers of the clients and of input values: `result_overwrites_input`, `output_overwrites_linked_input`,
+`report_overwrites_job_file`, `trace_overwrites_policy` and `init_output_inside_input`.
+
+**Symptom.** `result` and `export --bundle` replaced a data file of their job. `run --output` replaced one behind a linked
+subdirectory. `report` replaced its `--job`, `--trace ./a` replaced `--output a`, and `init` wrote its job into the input.
+
+**Cause.** Each command passed its own, incomplete list of inputs. The check compared path text, and only with the top-level inputs.
+
+**Fix.** `src/cli/output_check.cc` builds the list for all commands: data, job, policy and credentials. `result` and `export` take the data
+paths from the job's outcome. The check walks the inputs as a listing does, and compares device and inode with the output and its
+ancestors. Outputs are compared with each other, and with a redirected standard output. The Python client needs no program, so
+`python/exactsplit/outputs.py` applies the same rules to `Policy.write_file` and to the options of `run_local_job`.
+
+**Test.** `tests/integration/test_output_paths.py`.
+
+**Cost.** A command with an output file lists its local input directories once more, and `result` also downloads the outcome.
+A command can protect only what it knows: `export POLICY --sql` and `manifest export` know no data files, and `result` no job file.

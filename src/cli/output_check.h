@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+// Keeps the files that a command writes apart from those that it reads, and from each other. Files are compared by
+// identity, so links, mounts and the spelling of a path make no difference. Call the checks before long work.
+namespace exactsplit {
+
+struct ClusterOptions;
+
+// Returns all that a command reads: its credentials, `file_paths` such as the job and the policy, and the paths of
+// `job_input`, which is the `input` object of a job or null.
+std::vector<std::string> list_input_paths(const ClusterOptions& cluster,
+                                          const std::vector<std::filesystem::path>& file_paths = {},
+                                          const nlohmann::json& job_input = {});
+
+// Throws kRefused if `output` is one of `input_paths`, or if a listing of one would include it. Each is a path or a
+// URI. An output that `is_directory` will hold Parquet files.
+void check_output_outside_inputs(const std::string& output, const std::vector<std::string>& input_paths,
+                                 bool is_directory);
+
+// Throws kRefused if write_output cannot write to `path`, and as check_output_outside_inputs does.
+void check_output_path(const std::filesystem::path& path, const std::vector<std::string>& input_paths);
+
+struct NamedOutput {
+  std::filesystem::path path;  // Empty if the output is not written.
+  std::string name;
+};
+
+// Throws kRefused if two outputs are one regular file.
+void check_distinct_outputs(const std::vector<NamedOutput>& outputs);
+
+}  // namespace exactsplit

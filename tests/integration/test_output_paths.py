@@ -1,0 +1,110 @@
+"""No command, and no method of the Python client, replaces or extends what its job reads."""
+
+import json
+import os
+
+import exactsplit
+import pytest
+from support.jobs import create_job, create_table, write_job
+from support.program import read_line, run_command, start_command
+
+INIT_OPTIONS = "--label accepted --treatment offer --control control"
+
+
+@pytest.fixture
+def job_id(cluster, tmp_path):
+    """Runs a job on data/, which reaches one file through a linked directory and one through a linked file."""
+    tables = [create_table(seed=seed) for seed in range(3)]
+    job_path = write_job(tmp_path, create_job(), tables)
+    (tmp_path / "volume").mkdir()
+    (tmp_path / "data/part1.parquet").rename(tmp_path / "volume/part1.parquet")
+    (tmp_path / "data/2026").symlink_to("../volume")
+    (tmp_path / "data/part2.parquet").rename(tmp_path / "target.parquet")
+    (tmp_path / "data/part2.parquet").symlink_to("../target.parquet")
+    os.link(tmp_path / "data/part0.parquet", tmp_path / "hard_link.parquet")
+    (tmp_path / "here").symlink_to(".")
+    (tmp_path / "pattern.json").write_text(json.dumps(create_job(input={"paths": ["data/**/*.parquet"]})))
+    job_id = read_line("submit", job_path, *cluster.arguments)
+    run_command("result", job_id, "--output", tmp_path / "policy.json", *cluster.arguments)
+    return job_id
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "run job.json --output data/2026/part1.parquet",
+        "run job.json --output volume/policy.json",
+        "run job.json --output target.parquet",
+        "run job.json --output hard_link.parquet",
+        "run pattern.json --output volume/policy.parquet",
+        "run job.json --output result.json --trace ./result.json",
+        "run job.json --report result.json --trace here/result.json",
+        "result JOB_ID --output data/part0.parquet",
+        "result JOB_ID --report volume/part1.parquet",
+        "result JOB_ID --trace data/trace.json",
+        "export JOB_ID --bundle --output data/part0.parquet",
+        "export JOB_ID --sql --output data/part0.parquet",
+        "export policy.json --bundle --output target.parquet",
+        "report policy.json --job job.json --output job.json",
+        "apply policy.json data --key x --output data/2026/decisions",
+        "apply policy.json --job pattern.json --key x --output volume/decisions",
+        f"init data {INIT_OPTIONS} --output data/job.json",
+        "init --from policy.json --output volume/job.json",
+    ],
+)
+def test_command_refuses_output_among_its_inputs(cluster, job_id, tmp_path, command):
+    expected_files = read_files(tmp_path)
+    arguments = command.replace("JOB_ID", job_id).split()
+    assert "cannot write" in run_command(*arguments, *cluster.arguments, exit_code=2, cwd=tmp_path).stderr
+    assert read_files(tmp_path) == expected_files
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "run job.json --output volume/_policy.json --report /dev/null --trace /dev/null",
+        "run pattern.json --output volume/policy.json",
+        "result JOB_ID --output policy.json --report here/report.json",
+        "apply policy.json data --key x --output volume/_decisions",
+        "export JOB_ID --bundle --output data.bundle",
+        "init --from policy.json --output data/_job.json",
+    ],
+)
+def test_command_accepts_output_that_no_listing_includes(cluster, job_id, tmp_path, command):
+    run_command(*command.replace("JOB_ID", job_id).split(), *cluster.arguments, cwd=tmp_path)
+    assert cluster.compute_policy(tmp_path / "pattern.json") == (tmp_path / "policy.json").read_text()
+
+
+def test_run_keeps_credentials_and_local_input(job_id, tmp_path):
+    (tmp_path / "local.json").write_text(json.dumps(create_job(input={"paths": ["local://data"]})))
+    options = ["--credentials", "credentials", "--data-directory", "."]
+    for output in ["credentials", "data/part0.parquet"]:
+        process = run_command("run", "local.json", *options, "--output", output, exit_code=2, cwd=tmp_path)
+        assert f"cannot write {output}" in process.stderr
+
+
+def test_trace_does_not_replace_redirected_standard_output(cluster, job_id, tmp_path):
+    with (tmp_path / "result.json").open("w") as stream:
+        process = start_command("result", job_id, "--trace", stream.name, *cluster.arguments, stdout=stream)
+        assert "both standard output and --trace" in process.communicate()[1]
+
+
+def test_python_client_refuses_output_among_inputs(cluster, job_id, tmp_path):
+    expected_files = read_files(tmp_path)
+    job_path = tmp_path / "job.json"
+    for result in [exactsplit.Client(cluster.addresses).run_job(job_path), exactsplit.run_local_job(job_path)]:
+        for name in ["job.json", "data/part0.parquet", "data/policy.json", "volume/policy.json", "target.parquet"]:
+            with pytest.raises(exactsplit.RefusedError, match="cannot write"):
+                result.policy.write_file(tmp_path / name)
+        result.policy.write_file(tmp_path / "policy.json")
+    policy = exactsplit.run_local_job(tmp_path / "pattern.json").policy
+    with pytest.raises(exactsplit.RefusedError, match="cannot write"):
+        policy.write_file(tmp_path / "volume/policy.parquet")
+    with pytest.raises(exactsplit.RefusedError, match="cannot write"):
+        exactsplit.run_local_job(job_path, options=["--trace", str(job_path)])
+    assert read_files(tmp_path) == expected_files
+    policy.write_file(tmp_path / "data/policy.json")
