@@ -1,6 +1,7 @@
 #include "store/s3_client.h"
 
 #include <aws/core/utils/StringUtils.h>
+#include <aws/s3/model/CopyObjectRequest.h>
 #include <aws/s3/model/DeleteObjectRequest.h>
 #include <aws/s3/model/GetObjectRequest.h>
 #include <aws/s3/model/HeadObjectRequest.h>
@@ -395,6 +396,22 @@ bool S3Client::put_object_if_absent(const S3Location& location, ByteView bytes) 
   if (!existing_object) return false;
   const auto writer = existing_object->GetMetadata().find(kWriterMetadataName);
   return writer != existing_object->GetMetadata().end() && writer->second == writer_id;
+}
+
+bool S3Client::copy_object(const S3Location& source, const S3Location& destination) {
+  auto request = create_request<s3::CopyObjectRequest>(destination);
+  request.SetCopySource(source.bucket + '/' + source.key);
+  const auto outcome =
+      implementation_->send_with_retries(request.GetBucket(), [&](auto& client) -> s3::CopyObjectOutcome {
+        s3::CopyObjectOutcome attempt = client.CopyObject(request);
+        // The server sends the status 200 before it has finished.
+        if (attempt.IsSuccess() && !attempt.GetResult().GetCopyObjectResultDetails().LastModifiedHasBeenSet())
+          return create_response_error("the response is no CopyObjectResult with LastModified");
+        return attempt;
+      });
+  if (is_object_absent(outcome)) return false;
+  check_outcome(outcome, "copy to", destination);
+  return true;
 }
 
 void S3Client::delete_object(const S3Location& location) {

@@ -86,6 +86,9 @@ class S3Client {
   // Returns whether this call created the object, even if the response to the successful attempt was lost.
   bool put_object_if_absent(const S3Location& location, ByteView bytes);
 
+  // Creates or replaces `destination` within the server. Returns false if `source` is absent.
+  [[nodiscard]] bool copy_object(const S3Location& source, const S3Location& destination);
+
   // Does nothing if the object is absent.
   void delete_object(const S3Location& location);
 
