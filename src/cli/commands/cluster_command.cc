@@ -44,7 +44,7 @@ void show_cluster(const ClusterCommandOptions& options) {
 
 void create_credentials(const ClusterCommandOptions& options) {
   const CredentialsOption credentials(options.output_path);
-  register_credentials(credentials, options.store_uri, /*may_replace_store=*/true);
+  register_credentials(credentials, options.store_uri, StoreCreation::kAlways);
   print_line(credentials.get_path().string());
 }
 

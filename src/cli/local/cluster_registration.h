@@ -6,9 +6,16 @@
 
 namespace exactsplit {
 
-// Creates the credentials file if it is absent, and allows its workers to use the store. Unless `may_replace_store`,
-// throws kRefused if the credentials were registered in this directory before and its volume appears to be unmounted.
+// When a command may start an empty store.
+enum class StoreCreation {
+  kAlways,
+  kUnlessUnmounted,  // Not where the store's volume appears to be unmounted.
+  kNever,
+};
+
+// Creates the credentials file if it is absent, and allows its workers to use the store. Throws kRefused if that would
+// start a store that `creation` does not allow.
 void register_credentials(const CredentialsOption& credentials, const std::string& store_uri,
-                          bool may_replace_store = false);
+                          StoreCreation creation = StoreCreation::kUnlessUnmounted);
 
 }  // namespace exactsplit

@@ -16,6 +16,7 @@
 #include "common/file.h"
 #include "model/job.h"
 #include "model/json_field.h"
+#include "store/store.h"
 
 namespace exactsplit {
 namespace {
@@ -34,6 +35,12 @@ std::string read_last_line(const std::filesystem::path& path) {
 std::string resolve_location(const std::string& location) {
   if (is_uri(location)) return location;
   return (std::filesystem::weakly_canonical(std::filesystem::absolute(location)) / "").parent_path();
+}
+
+bool is_other_cluster(const std::filesystem::path& directory, const std::filesystem::path& own_directory) {
+  std::error_code error;
+  return directory.is_absolute() && std::filesystem::exists(directory / kStateFileName, error) &&
+         !std::filesystem::equivalent(directory, own_directory, error);
 }
 
 }  // namespace
@@ -59,10 +66,55 @@ void LocalCluster::load_state() {
   for (const nlohmann::json& worker : state.at("workers")) {
     workers_.push_back({worker.at("address"), {worker.at("pid"), worker.at("start_time")}});
   }
+  has_started_ = state.value("has_started", false) ||
+                 std::ranges::any_of(workers_, [](const Worker& worker) { return !worker.address.empty(); });
+  for (Worker& worker : workers_) {
+    if (is_other_cluster(worker.process.find_log_path().parent_path(), directory_)) worker = {};
+  }
+  if (!state.contains("directory")) return infer_relocation();
+  relocate_state(state.at("directory").get<std::string>());
+}
+
+void LocalCluster::relocate_state(const std::filesystem::path& previous_directory) {
+  const std::filesystem::path directory = resolve_location(directory_);
+  if (previous_directory == directory) return;
+  for (const char* name : {"--store", "--credentials", "--cache-directory", "--data-directory"}) {
+    if (!arguments_.contains(name)) continue;
+    const std::string& value = arguments_[name];
+    const std::filesystem::path relative_path =
+        std::filesystem::path(value.starts_with("file://") ? *parse_store_directory(value) : value)
+            .lexically_normal()
+            .lexically_relative(previous_directory);
+    if (relative_path.empty() || *relative_path.begin() == "..") continue;
+    arguments_[name] = (directory / relative_path / "").lexically_normal().parent_path();
+    has_relocated_paths_ = true;
+  }
+  if (!is_other_cluster(previous_directory, directory_)) return;
+  // The original's clients must not reach the copy.
+  for (Worker& worker : workers_) {
+    if (!worker.process.is_running()) worker = {};
+  }
+}
+
+// Releases up to 0.4.1 did not record the directory, but the default store shows it.
+void LocalCluster::infer_relocation() {
+  const std::filesystem::path store = arguments_.at("--store");
+  std::error_code error;
+  if (is_uri(store.native()) || store.filename() != "store" ||
+      !std::filesystem::exists(directory_ / "store" / "clusters", error) ||
+      std::filesystem::equivalent(store, directory_ / "store", error)) {
+    return;
+  }
+  is_store_ambiguous_ =
+      std::filesystem::exists(store.parent_path(), error) && !is_other_cluster(store.parent_path(), directory_);
+  if (!is_store_ambiguous_) relocate_state(store.parent_path());
 }
 
 void LocalCluster::save_state() const {
-  nlohmann::json state = {{"format", kStateFormat}, {"arguments", arguments_}};
+  nlohmann::json state = {{"format", kStateFormat},
+                          {"directory", resolve_location(directory_)},
+                          {"has_started", has_started_},
+                          {"arguments", arguments_}};
   for (const auto& [address, process] : workers_) {
     state["workers"].push_back({{"address", address}, {"pid", process.pid}, {"start_time", process.start_time}});
   }
@@ -70,6 +122,16 @@ void LocalCluster::save_state() const {
 }
 
 void LocalCluster::merge_arguments(const WorkerArguments& arguments) {
+  if (is_store_ambiguous_) {
+    const std::string own_store = resolve_location(directory_ / "store");
+    if (!arguments.contains("--store")) {
+      throw_refused("cannot tell whether the cluster in {} was moved; pass --store {:?} or --store {:?}",
+                    directory_.string(), own_store, arguments_["--store"]);
+    }
+    if (resolve_location(arguments.at("--store")) == own_store) {
+      relocate_state(std::filesystem::path(arguments_["--store"]).parent_path());
+    }
+  }
   for (auto [name, value] : arguments) {
     if (name == "--store" || name == "--credentials") {
       value = resolve_location(value);
@@ -87,8 +149,9 @@ void LocalCluster::start_workers(uint32_t worker_count, const WorkerArguments& a
   if (worker_count == 0) worker_count = std::max<size_t>(workers_.size(), 1);
   merge_arguments(arguments);
   const WorkerArguments worker_arguments = add_resource_shares(arguments_, worker_count);
-  register_credentials(CredentialsOption(arguments_["--credentials"]), arguments_["--store"]);
-  stop_workers(worker_count);
+  register_credentials(CredentialsOption(arguments_["--credentials"]), arguments_["--store"],
+                       has_started_ ? StoreCreation::kNever : StoreCreation::kUnlessUnmounted);
+  stop_workers(has_relocated_paths_ ? 0 : worker_count);
   workers_.resize(worker_count);
   try {
     start_stopped_workers(worker_arguments);

@@ -13,6 +13,7 @@ namespace exactsplit {
 
 // The long-running workers that `cluster up` starts on this machine. Their directory holds cluster.json, a log for each
 // worker and, by default, the store. An object holds a lock on the directory, so concurrent commands run in turn.
+// A directory that was moved or copied uses its own store, and a copy does not own the original's workers.
 class LocalCluster {
  public:
   // Throws kRefused if `directory` holds no cluster, unless `may_create` is set.
@@ -38,6 +39,9 @@ class LocalCluster {
   };
 
   void load_state();
+  // Moves the arguments that are paths in `previous_directory` to this directory.
+  void relocate_state(const std::filesystem::path& previous_directory);
+  void infer_relocation();
   void save_state() const;
   void merge_arguments(const WorkerArguments& arguments);
   void start_stopped_workers(WorkerArguments arguments);
@@ -47,6 +51,9 @@ class LocalCluster {
   std::unique_ptr<FILE, int (*)(FILE*)> lock_file_{nullptr, std::fclose};
   WorkerArguments arguments_;
   std::vector<Worker> workers_;
+  bool has_started_ = false;          // Whether a worker has been ready, so that the store must exist.
+  bool has_relocated_paths_ = false;  // Whether running workers have the paths of another directory.
+  bool is_store_ambiguous_ = false;
 };
 
 }  // namespace exactsplit

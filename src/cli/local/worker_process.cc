@@ -88,6 +88,11 @@ bool ProcessIdentity::is_running() const {
   return pid > 0 && !start_time.empty() && read_start_time(pid) == start_time;
 }
 
+std::filesystem::path ProcessIdentity::find_log_path() const {
+  std::error_code error;
+  return is_running() ? std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", pid, STDERR_FILENO), error) : "";
+}
+
 void stop_processes(std::span<const ProcessIdentity> processes, std::chrono::milliseconds grace_period) {
   send_signal(processes, SIGTERM);
   send_signal(processes, SIGCONT);

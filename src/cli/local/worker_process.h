@@ -25,6 +25,8 @@ struct ProcessIdentity {
 
   // Returns false for a zombie.
   [[nodiscard]] bool is_running() const;
+  // Returns the current path of the process's standard error, which follows a rename. Empty if it is unknown.
+  [[nodiscard]] std::filesystem::path find_log_path() const;
 };
 
 // Sends SIGTERM to the running `processes`, and SIGKILL to those that still run after `grace_period`. Returns when all

@@ -23,6 +23,9 @@ std::filesystem::path CredentialsOption::get_path() const {
 Credentials CredentialsOption::load_or_create_file() const {
   const std::filesystem::path path = get_path();
   create_private_directory(path.parent_path());
+  // First, so that no concurrent command takes the new file for a copy.
+  if (std::error_code error; !std::filesystem::exists(path, error))
+    std::filesystem::create_directory(get_history_directory(), error);
   return load_or_create_credentials(path);
 }
 

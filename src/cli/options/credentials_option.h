@@ -18,6 +18,8 @@ class CredentialsOption {
   [[nodiscard]] bool is_default() const { return path_.empty(); }
   // Returns an absolute path.
   [[nodiscard]] std::filesystem::path get_path() const;
+  // Returns the directory beside the file that records its stores. A copy of the file alone lacks it.
+  [[nodiscard]] std::filesystem::path get_history_directory() const { return get_path().string() + ".stores"; }
 
   [[nodiscard]] Credentials load_or_create_file() const;
 
