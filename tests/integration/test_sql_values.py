@@ -25,7 +25,7 @@ def query_leaves(directory, policy, cells):
 )
 def test_sql_fails_for_text_that_is_no_number(cluster, tmp_path, threshold_policy, text):
     assert "is not a number" in cluster.read_refusal(write_single_column_job(tmp_path, ["1", "2", text], 0))
-    with pytest.raises(duckdb.InvalidInputException, match="column x has the value .* which is not a number"):
+    with pytest.raises(duckdb.InvalidInputException, match="(?s)column x has the value .* which is not a number"):
         query_leaves(tmp_path, threshold_policy, ["1", text])
 
 
