@@ -24,10 +24,15 @@ class DirectoryStore final : public Store {
   DirectoryStore(const fs::path& root, std::string marker_key)
       : root_(fs::absolute(root)), marker_key_(std::move(marker_key)) {}
 
-  bool put_if_absent(const std::string& key, ByteView bytes) override {
-    const bool exists = contains(key);
-    if (exists) sync_parent_directory(get_path(key));
-    const bool is_created = !exists && create_file_if_absent(prepare_path(key), encode_object(bytes));
+  bool put_object(const std::string& key, ByteView bytes, const PutOptions& options) override {
+    bool is_created = options.replaces_object;
+    if (options.replaces_object) {
+      replace_file(prepare_path(key), encode_object(bytes, options.format_version));
+    } else if (contains(key)) {
+      sync_parent_directory(get_path(key));
+    } else {
+      is_created = create_file_if_absent(prepare_path(key), encode_object(bytes, options.format_version));
+    }
     // The volume may have been unmounted, or unmounted and mounted again, during the write.
     check_root();
     if (!contains(key)) {
@@ -90,6 +95,11 @@ class DirectoryStore final : public Store {
     if (!is_write_once) throw_refused("cannot use store \"{}\": link replaced an existing file", root_.string());
   }
 
+  void check_readable() override {
+    if (!marker_key_.empty()) std::ignore = read_object(marker_key_);
+    check_root();
+  }
+
  private:
   [[nodiscard]] fs::path get_path(const std::string& key) const {
     validate_key(key);
@@ -148,7 +158,7 @@ class DirectoryStore final : public Store {
          file.increment(error)) {
       const std::string name = file->path().filename();
       const std::string key = directory_key + name;
-      if (name.starts_with('.') || !key.starts_with(prefix)) continue;
+      if (!is_valid_key(key) || !key.starts_with(prefix)) continue;
       std::error_code file_error;
       if (file->is_directory(file_error)) {
         collect_entries(key + '/', prefix, entries);

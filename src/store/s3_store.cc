@@ -15,18 +15,20 @@ class S3Store final : public Store {
     if (!root_.key.empty() && !root_.key.ends_with('/')) root_.key += '/';
   }
 
-  bool put_if_absent(const std::string& key, ByteView bytes) override {
-    const bool is_created = put_without_barrier(key, bytes);
+  bool put_object(const std::string& key, ByteView bytes, const PutOptions& options) override {
+    bool is_created = true;
+    if (options.replaces_object) {
+      check_marker();
+      call_client(&S3Client::put_object, get_location(key), encode_object(bytes, options.format_version));
+    } else {
+      is_created = create_object(key, bytes, options.format_version);
+    }
     run_barrier();
     return is_created;
   }
 
   bool put_without_barrier(const std::string& key, ByteView bytes) override {
-    // MinIO serializes the conditional puts of one key. The HEAD request keeps late losers out of that queue.
-    auto marker_check = std::async(std::launch::async, [this] { check_marker(); });
-    const bool exists = probe_object(key);
-    marker_check.get();
-    return !exists && call_client(&S3Client::put_object_if_absent, get_location(key), encode_object(bytes));
+    return create_object(key, bytes, PutOptions().format_version);
   }
 
   std::optional<Bytes> get(const std::string& key) override {
@@ -63,8 +65,7 @@ class S3Store final : public Store {
     const std::vector<S3ObjectInfo> objects = call_client(&S3Client::list_objects, append_to_root(prefix));
     for (const S3ObjectInfo& object : objects) {
       std::string key = object.key.substr(root_.key.size());
-      const bool is_hidden = key.starts_with('.') || key.find("/.") != std::string::npos;
-      if (!is_hidden && !is_directory_placeholder(object, objects))
+      if (is_valid_key(key) && !is_directory_placeholder(object, objects))
         entries.push_back({std::move(key), object.modification_time});
     }
     return entries;
@@ -88,7 +89,20 @@ class S3Store final : public Store {
     }
   }
 
+  void check_readable() override {
+    if (!marker_key_.empty()) std::ignore = look_up_object(&S3Client::get_object, marker_key_);
+  }
+
  private:
+  bool create_object(const std::string& key, ByteView bytes, uint32_t format_version) {
+    // MinIO serializes the conditional puts of one key. The HEAD request keeps late losers out of that queue.
+    auto marker_check = std::async(std::launch::async, [this] { check_marker(); });
+    const bool exists = probe_object(key);
+    marker_check.get();
+    return !exists &&
+           call_client(&S3Client::put_object_if_absent, get_location(key), encode_object(bytes, format_version));
+  }
+
   // A store with a marker has worked before, so a rejection, such as a missing bucket, is an outage.
   template <typename Method, typename... Arguments>
   std::invoke_result_t<Method, S3Client&, const Arguments&...> call_client(Method method,

@@ -16,6 +16,11 @@ struct StoreEntry {
   std::chrono::system_clock::time_point modification_time;
 };
 
+struct PutOptions {
+  uint32_t format_version = 1;   // Of the object's header. Releases up to 0.4.1 leave an object of version 2 alone.
+  bool replaces_object = false;  // Only to repair an object whose key determines its content.
+};
+
 // A write-once object store. An object appears whole or not at all, and carries a format version and a checksum.
 //
 // A key is a sequence of '/'-separated segments of [A-Za-z0-9._:@=,+-]. No segment is empty, starts with '.' or exceeds
@@ -29,7 +34,8 @@ class Store {
 
   // Stores `bytes` unless `key` exists, and returns whether this call stored them. In both cases the object at `key`
   // is durable on return.
-  virtual bool put_if_absent(const std::string& key, ByteView bytes) = 0;
+  bool put_if_absent(const std::string& key, ByteView bytes) { return put_object(key, bytes, {}); }
+  virtual bool put_object(const std::string& key, ByteView bytes, const PutOptions& options) = 0;
 
   // The same, but a power loss may remove the object until the next durable put. Saves a put on S3.
   virtual bool put_without_barrier(const std::string& key, ByteView bytes) { return put_if_absent(key, bytes); }
@@ -44,7 +50,7 @@ class Store {
   [[nodiscard]] virtual std::optional<uint64_t> get_size(const std::string& key) = 0;
   [[nodiscard]] bool contains(const std::string& key) { return get_size(key).has_value(); }
 
-  // Returns the objects at any depth whose keys start with `prefix`, sorted by key.
+  // Returns the objects at any depth whose keys start with `prefix`, sorted by key. Omits names that are no valid keys.
   [[nodiscard]] virtual std::vector<StoreEntry> list(const std::string& prefix) = 0;
 
   // Like contains and list, with fewer requests: the answer may come from a store that lacks the marker. For callers
@@ -61,6 +67,9 @@ class Store {
   // Throws kRefused if the store lets a put-if-absent replace an object. Costs two puts and a removal of a private key,
   // so concurrent callers do not contend.
   virtual void check_put_if_absent() = 0;
+
+  // Throws kUnavailable unless the marker can be read. Tells an outage from the failure of one object.
+  virtual void check_readable() = 0;
 };
 
 // Returns the PATH of "file://PATH" or "PATH", and nothing for "s3://...". Throws kRefused for another scheme.

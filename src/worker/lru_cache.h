@@ -40,6 +40,14 @@ class LruCache {
     return entries_.front().value;
   }
 
+  void erase(const std::string& key) {
+    const std::scoped_lock lock(mutex_);
+    const auto position = positions_.extract(key);
+    if (!position) return;
+    used_bytes_ -= position.mapped()->charged_bytes;
+    entries_.erase(position.mapped());
+  }
+
  private:
   static constexpr uint64_t kEntryOverheadBytes = 256;
 

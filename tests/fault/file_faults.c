@@ -1,7 +1,7 @@
 // An LD_PRELOAD library that injects faults into a worker's file operations.
 //
-// The symbolic link $FAULT_DIRECTORY/FAULT enables FAULT for the paths that match its target, a shell pattern. The first
-// injection creates the link FAULT.injected, whose target is the process id.
+// The symbolic link $FAULT_DIRECTORY/FAULT enables FAULT for the paths that match its target, a shell pattern. The
+// first injection creates the link FAULT.injected, whose target is the process id.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -86,6 +86,11 @@ ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
   if (match_descriptor("full_disk", descriptor)) return return_error(ENOSPC);
   if (match_descriptor("lost_write", descriptor)) return size;
   return syscall(SYS_pwrite64, descriptor, buffer, size, offset);
+}
+
+ssize_t read(int descriptor, void* buffer, size_t size) {
+  if (match_descriptor("bad_sector", descriptor)) return return_error(EIO);
+  return syscall(SYS_read, descriptor, buffer, size);
 }
 
 ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {

@@ -1,8 +1,11 @@
 """The directory store fails, for all workers or for one."""
 
 import contextlib
+import os
 import re
+import signal
 import time
+from pathlib import Path
 
 import pytest
 from deployment import Deployment
@@ -93,12 +96,18 @@ def test_job_is_saved_after_store_outage(tmp_path, near_tie_case, file_faults, o
 
 
 def test_no_worker_shows_result_until_its_directory_entry_is_durable(tmp_path, near_tie_case, file_faults):
-    with FaultCluster(tmp_path) as cluster, file_faults.enable_fault("sync_error", "*/store/outcomes"):
+    with FaultCluster(tmp_path) as cluster:
         cluster.add_nodes(3, launcher=file_faults.launcher)
-        job = cluster.submit_job(near_tie_case)
-        wait_until((cluster.store / "outcomes" / job.job_id).exists)
-        cluster.assert_result_unavailable(job)
-        assert cluster.client.send_request("cancel", job)["status"] == 503
+        # A save also syncs outcomes/ before it first uses a subdirectory, so the fault begins at the outcome's link.
+        with file_faults.enable_fault("stop_before_link", "*/outcomes/[0-9a-f]*"):
+            job = cluster.submit_job(near_tie_case)
+            writer_pid = file_faults.wait_for_injection("stop_before_link")
+            wait_until(lambda: "T (stopped)" in Path(f"/proc/{writer_pid}/status").read_text())
+        with file_faults.enable_fault("sync_error", "*/store/outcomes"):
+            os.kill(writer_pid, signal.SIGCONT)
+            wait_until((cluster.store / "outcomes" / job.job_id).exists)
+            cluster.assert_result_unavailable(job)
+            assert cluster.client.send_request("cancel", job)["status"] == 503
 
 
 @pytest.mark.parametrize("directory_name", ["records", "active"])

@@ -10,21 +10,8 @@ from faults import pause_node
 from promise_check.history import HistoryWriter
 from promise_check.load import LoadGenerator
 from promise_check.workload import load_cases
+from store_backup import copy_store, get_job_id, restore_store
 from support.program import wait_until
-
-
-def copy_store(deployment):
-    ignore = shutil.ignore_patterns(".tmp-*", "leases")
-    return shutil.copytree(deployment.store, deployment.directory / "backup", ignore=ignore)
-
-
-def restore_store(deployment, backup_directory):
-    deployment.store.rename(deployment.directory / "lost")
-    backup_directory.rename(deployment.store)
-
-
-def get_job_id(job_path):
-    return job_path.rpartition("/")[2]
 
 
 @pytest.mark.parametrize("is_lost_job_running", [False, True])
@@ -113,7 +100,7 @@ def test_unreadable_objects_do_not_stop_recovery_of_other_jobs(tmp_path, near_ti
             worker.process.wait()
         truncate_file(store / "records" / corrupt)
         (store / "records" / empty).write_text("")
-        (store / "records" / newer).write_text("exactsplit-object 2 0\n")
+        (store / "records" / newer).write_text("exactsplit-object 99 0\n")
         (store / "records" / index_only).unlink()
         truncate_file(*store.glob(f"active/*{index_only}"))
         (store / "outcomes" / ended).write_text("corrupt")

@@ -39,8 +39,9 @@ STORE_POINTS = {
     "after_inventory": ("stop_after_link", "*/jobs/*/inventory"),
     "after_plan": ("stop_after_link", "*/plans/*"),
     "before_manifest": ("stop_before_link", "*/manifests/*"),
-    "before_save": ("stop_before_link", "*/outcomes/*"),
-    "during_save": ("stop_after_link", "*/outcomes/*"),
+    "before_save": ("stop_before_link", "*/outcomes/[0-9a-f]*"),
+    "during_save": ("stop_after_link", "*/outcomes/[0-9a-f]*"),
+    "after_marker": ("stop_after_link", "*/outcomes/objects/saves/*"),
 }
 
 

@@ -4,7 +4,7 @@
 #include "model/job.h"
 #include "model/manifest_encoding.h"
 #include "scoring/randomization/confounding.h"
-#include "store/store.h"
+#include "store/content_object.h"
 
 namespace exactsplit {
 namespace {
@@ -62,7 +62,8 @@ std::unique_ptr<Step> FreezeProgram::create_freeze_step(double progress_end) {
 
 JobOutput FreezeProgram::build_output() {
   const std::string digest = manifest_->compute_digest();
-  if (!context_.job->manifest) context_.store->put_if_absent(get_manifest_key(digest), encode_manifest(*manifest_));
+  // Also a cited manifest, which the store may have lost or corrupted since a worker cached it.
+  put_content_object(*context_.store, get_manifest_key(digest), encode_manifest(*manifest_));
   return {digest + "\n",
           {{"row_count", totals_.row_count}, {"filtered_row_count", totals_.filtered_row_count}, {"manifest", digest}}};
 }

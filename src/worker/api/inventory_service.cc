@@ -6,7 +6,7 @@
 #include "input/inventory/inventory_agreement.h"
 #include "input/io/file_uri.h"
 #include "model/job.h"
-#include "store/store.h"
+#include "store/content_object.h"
 #include "worker/api/file_inspector.h"
 #include "worker/job_store/job_store.h"
 #include "worker/not_found_error.h"
@@ -20,6 +20,11 @@ std::string get_inventory_key(const std::string& digest) {
     throw_refused("invalid inventory digest {}: expected 64 lower-case hexadecimal digits", quote_text(digest));
   }
   return "inventories/" + digest;
+}
+
+[[noreturn]] void throw_not_found(const std::string& digest) {
+  throw NotFoundError(
+      fmt::format("cannot find inventory={} in the store; create it with `exactsplit inventory`", digest));
 }
 
 void check_absolute_paths(const JobInput& input) {
@@ -40,6 +45,9 @@ InventoryService::InventoryService(Store& store, ObjectRelay& object_relay, cons
 void InventoryService::validate_input(const Job& job) {
   check_absolute_paths(job.input);
   if (job.input.inventory) {
+    // The caches outlive a restore of the store.
+    if (!get_content_object_size(store_, get_inventory_key(*job.input.inventory)))
+      throw_not_found(*job.input.inventory);
     const auto inventory = load_inventory(*job.input.inventory, std::nullopt);
     check_inventory_agreement(*inventory, job.input);
   } else if (std::ranges::any_of(job.input.paths, is_local_uri)) {
@@ -54,11 +62,35 @@ std::string InventoryService::pin_inventory(const JobRecord& record, const Job& 
   if (job.input.inventory) return *job.input.inventory;  // The record pins it, and the submission validated it.
   const std::string key = fmt::format("{}{:016x}/inventory", get_job_prefix(record.id), record.checksum);
   if (std::optional<Bytes> digest = is_new_job ? std::nullopt : store_.get(key)) return *digest;
-  const auto inventory = create_inventory(record.job_document, task_runner);
+  const auto inventory = create_job_inventory(record, task_runner);
   // A job that loses its pin and its plans starts again.
   if (store_.put_without_barrier(key, inventory->digest)) return inventory->digest;
   if (std::optional<Bytes> digest = store_.get_without_barrier(key)) return *digest;
   throw_unavailable("cannot read key={}, which the store reports as present", key);
+}
+
+std::shared_ptr<const Inventory> InventoryService::create_job_inventory(const JobRecord& record,
+                                                                        TaskRunner& task_runner) {
+  return create_inventory(record.job_document, task_runner);
+}
+
+void InventoryService::restore_inventory(const JobRecord& record, const std::string& digest, TaskRunner& task_runner) {
+  if (get_content_object_size(store_, get_inventory_key(digest))) return;
+  if (const auto cached = inventories_.find(digest)) return store_inventory(*cached);
+  if (create_job_inventory(record, task_runner)->digest == digest) return;
+  throw_refused("cannot resume the job: the store lacks its inventory={}, and its input has changed; submit it again",
+                digest);
+}
+
+void InventoryService::store_inventory(const Inventory& inventory) {
+  put_inventory(inventory, encode_inventory(inventory));
+}
+
+void InventoryService::put_inventory(const Inventory& inventory, ByteView bytes) {
+  // Release 0.4 refuses a job whose inventory has a later format, but waits if the object has a later version.
+  constexpr uint32_t kLatestReaderVersionOfRelease04 = 3;
+  put_content_object(store_, get_inventory_key(inventory.digest), bytes,
+                     inventory.reader_version > kLatestReaderVersionOfRelease04 ? 2 : 1);
 }
 
 std::shared_ptr<const Inventory> InventoryService::create_inventory(const nlohmann::json& job_document,
@@ -71,27 +103,23 @@ std::shared_ptr<const Inventory> InventoryService::create_inventory(const nlohma
         "hides its files");
   }
   const auto inventory = std::make_shared<const Inventory>(file_inspector_.build_inventory(job_document, task_runner));
-  const std::string key = get_inventory_key(inventory->digest);
-  if (auto cached = inventories_.find(inventory->digest); cached && store_.contains(key)) return cached;
   const Bytes bytes = encode_inventory(*inventory);
-  store_.put_if_absent(key, bytes);
-  object_relay_.cache_object(key, bytes);
+  put_inventory(*inventory, bytes);
+  object_relay_.cache_object(get_inventory_key(inventory->digest), bytes);
   return inventories_.insert(inventory->digest, inventory, bytes.size());
 }
 
 std::shared_ptr<const Inventory> InventoryService::load_inventory(const std::string& digest,
                                                                   const std::optional<WorkerIdentity>& upstream) {
   if (auto inventory = inventories_.find(digest)) return inventory;
-  const std::string key = get_inventory_key(digest);
-  const auto bytes = object_relay_.fetch_object(key, upstream);
-  if (!bytes) {
-    throw NotFoundError(
-        fmt::format("cannot find inventory={} in the store; create it with `exactsplit inventory`", digest));
-  }
-  const auto inventory = std::make_shared<const Inventory>(decode_inventory(*bytes));
-  if (inventory->digest != digest)
-    throw_internal("cannot load key={}: its content has digest={}", key, inventory->digest);
-  return inventories_.insert(digest, inventory, bytes->size());
+  std::shared_ptr<const Inventory> inventory;
+  object_relay_.decode_object(get_inventory_key(digest), upstream, [&](const Bytes& bytes) {
+    const auto decoded = std::make_shared<const Inventory>(decode_inventory(bytes));
+    if (decoded->digest != digest) throw_internal("its content has digest={}", decoded->digest);
+    inventory = inventories_.insert(digest, decoded, bytes.size());
+  });
+  if (!inventory) throw_not_found(digest);
+  return inventory;
 }
 
 }  // namespace exactsplit

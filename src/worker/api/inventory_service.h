@@ -33,6 +33,13 @@ class InventoryService {
   // input.paths that any worker has built for the job.
   std::string pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner, bool is_new_job = false);
 
+  // Builds the job's pinned inventory again if the store lacks it, as a backup that is no snapshot may. Throws kRefused
+  // if the input no longer gives `digest`.
+  void restore_inventory(const JobRecord& record, const std::string& digest, TaskRunner& task_runner);
+
+  // Makes `inventory` durable, and repairs its objects if they are corrupt.
+  void store_inventory(const Inventory& inventory);
+
   // Builds and stores an inventory of input.paths, ignoring input.inventory.
   std::shared_ptr<const Inventory> create_inventory(const nlohmann::json& job_document, TaskRunner& task_runner);
 
@@ -41,6 +48,9 @@ class InventoryService {
                                                   const std::optional<WorkerIdentity>& upstream);
 
  private:
+  std::shared_ptr<const Inventory> create_job_inventory(const JobRecord& record, TaskRunner& task_runner);
+  void put_inventory(const Inventory& inventory, ByteView bytes);
+
   Store& store_;
   ObjectRelay& object_relay_;
   const FileInspector& file_inspector_;

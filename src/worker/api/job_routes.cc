@@ -4,6 +4,7 @@
 #include "model/job.h"
 #include "model/json_field.h"
 #include "step/job_context.h"
+#include "store/unreadable_object.h"
 #include "worker/api/handler.h"
 #include "worker/api/inventory_service.h"
 #include "worker/api/job_status.h"
@@ -77,10 +78,10 @@ nlohmann::json describe_stored_job(ApiContext& context, const std::string& job_i
   return describe_job(*record, context.services.job_store.load_outcome(*record).get());
 }
 
-// One corrupt or newer object must not hide the other jobs.
+// One corrupt, unreadable or newer object must not hide the other jobs.
 nlohmann::json describe_listed_job(ApiContext& context, const std::string& job_id) {
   try {
-    return describe_stored_job(context, job_id);
+    return read_unless_defective(context.services.store, [&] { return describe_stored_job(context, job_id); });
   } catch (const Error& error) {
     if (error.get_kind() == ErrorKind::kUnavailable) throw;
     nlohmann::json status = describe_job({.id = job_id}, nullptr);
@@ -106,7 +107,7 @@ HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
   }
   // The client repeats a request when it got no response, so the first acceptor may have died before it made a plan.
   const auto stored = find_record(context, record.id);
-  if (!context.services.job_store.has_outcome(record.id) && context.engine.load_members(*stored).empty()) {
+  if (!context.services.job_store.has_outcome(*stored) && context.engine.load_members(*stored).empty()) {
     context.engine.start_job(record.id, stored->checksum, /*is_new=*/false);
   }
   nlohmann::json status = describe_stored_job(context, record.id);

@@ -48,7 +48,7 @@ class JobWatcher {
   // Returns the progress after `timeout`. Returns nothing, and earlier, if the job ended or no worker reports on it.
   std::optional<JobProgress> watch_job(milliseconds timeout) {
     if (context_.engine.get_progress(record_.id)) return watch_local_job(context_.engine, record_.id, timeout);
-    while (!context_.services.job_store.has_outcome(record_.id)) {
+    while (!context_.services.job_store.has_outcome(record_)) {
       if (candidates_.empty()) candidates_ = find_candidates();
       if (candidates_.empty()) break;
       if (auto progress = watch_remote_job(candidates_.front(), timeout)) return progress;
@@ -99,6 +99,15 @@ nlohmann::json describe_unfinished_job(const JobRecord& record, const std::optio
   return status;
 }
 
+// A job that no worker runs may have lost its entry in a restore. This is sooner than the next rebuild of the index.
+void restore_index_entry(ApiContext& context, const JobRecord& record) {
+  try {
+    context.services.job_store.restore_index_entry(record);
+  } catch (const Error& error) {
+    log_debug(record.id, "cannot restore the index entry: {}", error.what());
+  }
+}
+
 HttpResponse get_progress(ApiContext& context, const HttpRequest& request) {
   const milliseconds timeout(get_query_integer(request, {"wait_ms", 0, 0, kOutcomeCheckInterval.count()}));
   const auto progress = watch_local_job(context.engine, request.path_parameters.at("job_id"), timeout);
@@ -136,6 +145,7 @@ nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, mil
     if (const auto outcome = context.services.job_store.load_outcome(record))
       return describe_job(record, outcome.get());
     if (Clock::now() >= deadline || context.state == WorkerState::kStopping) {
+      if (!progress) restore_index_entry(context, record);
       return describe_unfinished_job(record, progress);
     }
     if (!progress) std::this_thread::sleep_for(limit_delay(retry_delay));

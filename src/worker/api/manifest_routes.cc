@@ -1,6 +1,8 @@
+#include <map>
+
 #include "model/enum_names.h"
 #include "model/manifest_encoding.h"
-#include "store/store.h"
+#include "store/content_object.h"
 #include "worker/api/handler.h"
 #include "worker/api/request_memory.h"
 #include "worker/relay/object_relay.h"
@@ -17,13 +19,16 @@ std::shared_ptr<const Manifest> find_manifest(ApiContext& context, const HttpReq
 }
 
 HttpResponse list_manifests(ApiContext& context, const HttpRequest& /*request*/) {
-  const std::string prefix = "manifests/";
-  nlohmann::json manifests = nlohmann::json::array();
-  for (const StoreEntry& entry : context.services.store.list(prefix)) {
-    manifests.push_back(
-        {{"digest", entry.key.substr(prefix.size())},
-         {"creation_time_ms", entry.modification_time.time_since_epoch() / std::chrono::milliseconds(1)}});
+  std::map<std::string, int64_t> creation_times_ms;
+  for (const std::string& prefix : {std::string("manifests/"), kRetainedPrefix + "manifests/"}) {
+    for (const StoreEntry& entry : context.services.store.list(prefix)) {
+      creation_times_ms.emplace(entry.key.substr(prefix.size()),
+                                entry.modification_time.time_since_epoch() / std::chrono::milliseconds(1));
+    }
   }
+  nlohmann::json manifests = nlohmann::json::array();
+  for (const auto& [digest, time_ms] : creation_times_ms)
+    manifests.push_back({{"digest", digest}, {"creation_time_ms", time_ms}});
   return create_json_response({{"manifests", manifests}});
 }
 
@@ -69,7 +74,7 @@ HttpResponse export_encoded_manifest(ApiContext& context, const HttpRequest& req
 
 HttpResponse store_manifest(ApiContext& context, const Manifest& manifest) {
   const std::string digest = manifest.compute_digest();
-  context.services.store.put_if_absent(get_manifest_key(digest), encode_manifest(manifest));
+  put_content_object(context.services.store, get_manifest_key(digest), encode_manifest(manifest));
   return create_json_response({{"digest", digest}});
 }
 

@@ -5,7 +5,7 @@
 
 #include "model/json_memory.h"
 #include "model/manifest.h"
-#include "store/store.h"
+#include "store/content_object.h"
 #include "worker/engine/memory_budget.h"
 #include "worker/relay/object_relay.h"
 
@@ -46,7 +46,7 @@ std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, c
   ObjectRelay& relay = context.services.object_relay;
   const auto needs_decoding = [&] { return !relay.has_decoded_manifest(digest); };
   const uint64_t stored_size =
-      needs_decoding() ? context.services.store.get_size(get_manifest_key(digest)).value_or(0) : 0;
+      needs_decoding() ? get_content_object_size(context.services.store, get_manifest_key(digest)).value_or(0) : 0;
   const std::shared_ptr<void> reservation = wait_for_memory(context, kBytesPerStoredByte * stored_size, needs_decoding);
   return relay.load_manifest(digest, std::nullopt, content);
 }

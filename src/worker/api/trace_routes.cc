@@ -24,7 +24,8 @@ constexpr uint64_t kMaxConcurrentRequestCount = 128;
 constexpr uint64_t kMemoryLimitPerRequest = uint64_t{4} << 20;
 
 HttpResponse get_own_events(ApiContext& context, const HttpRequest& request) {
-  Timeline timeline = context.engine.get_timeline(request.path_parameters.at("job_id"));
+  Timeline timeline = context.engine.get_timeline(request.path_parameters.at("job_id"),
+                                                  get_query_integer(request, {"record_checksum", 0, 0, UINT64_MAX}));
   if (timeline.steps.empty()) return {};
   const auto origin_time = static_cast<double>(get_query_integer(request, {"origin_ms", 0, 0, INT64_MAX})) / 1000;
   return {.body = format_trace_events(
@@ -75,6 +76,7 @@ HttpResponse get_trace(ApiContext& context, const HttpRequest& request) {
     return context.peer_client.send_request(workers[index],
                                             {.path = kEventsRoutePrefix + job_id,
                                              .query = {{"origin_ms", std::to_string(record->submission_time_ms)},
+                                                       {"record_checksum", std::to_string(record->checksum)},
                                                        {"event_count", std::to_string(worker_event_count)},
                                                        {"process_id", std::to_string(index + 1)}}});
   };

@@ -131,27 +131,39 @@ size_t ActivityRecorder::get_span_count() const {
   return timeline_.spans.size();
 }
 
+ActivityArchive::Entry& ActivityArchive::open_entry(const std::string& job_id) {
+  const auto entry = std::ranges::find(entries_, job_id, &Entry::job_id);
+  return entry != entries_.end() ? *entry
+                                 : entries_.emplace_back(job_id, std::make_shared<ActivityRecorder>(thread_count_));
+}
+
+void ActivityArchive::bind_record(const std::string& job_id, uint64_t record_checksum) {
+  const std::lock_guard lock(mutex_);
+  Entry& entry = open_entry(job_id);
+  if (!entry.matches_record(record_checksum)) entry.recorder = std::make_shared<ActivityRecorder>(thread_count_);
+  if (record_checksum != 0) entry.record_checksum = record_checksum;
+}
+
 std::shared_ptr<ActivityRecorder> ActivityArchive::open_recorder(const std::string& job_id) {
   const std::lock_guard lock(mutex_);
-  auto entry = std::ranges::find(entries_, job_id, &Entry::first);
-  if (entry == entries_.end())
-    entry = entries_.emplace(entry, job_id, std::make_shared<ActivityRecorder>(thread_count_));
-  auto recorder = entry->second;
+  auto recorder = open_entry(job_id).recorder;
   const auto finished =
-      std::ranges::stable_partition(entries_, [](const Entry& job) { return job.second.use_count() > 1; });
+      std::ranges::stable_partition(entries_, [](const Entry& job) { return job.recorder.use_count() > 1; });
   size_t span_count = 0;
-  for (entry = finished.begin(); entry != entries_.end(); ++entry) {
-    span_count += entry->second->get_span_count() + kArchiveEntryOverheadSpans;
+  auto entry = finished.begin();
+  for (; entry != entries_.end(); ++entry) {
+    span_count += entry->recorder->get_span_count() + kArchiveEntryOverheadSpans;
     if (span_count > kMaxArchivedSpanCount) break;
   }
   entries_.erase(entry, entries_.end());
   return recorder;
 }
 
-Timeline ActivityArchive::get_timeline(const std::string& job_id) {
+Timeline ActivityArchive::get_timeline(const std::string& job_id, uint64_t record_checksum) {
   const std::lock_guard lock(mutex_);
-  const auto entry = std::ranges::find(entries_, job_id, &Entry::first);
-  return entry == entries_.end() ? Timeline() : entry->second->get_timeline();
+  const auto entry = std::ranges::find(entries_, job_id, &Entry::job_id);
+  return entry == entries_.end() || !entry->matches_record(record_checksum) ? Timeline()
+                                                                            : entry->recorder->get_timeline();
 }
 
 }  // namespace exactsplit

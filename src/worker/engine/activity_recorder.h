@@ -75,11 +75,24 @@ class ActivityArchive {
 
   // Creates the job's recorder if it has none. The recorder is kept at least as long as the result.
   std::shared_ptr<ActivityRecorder> open_recorder(const std::string& job_id);
+  // Attributes the job's recorder to one record of its id, and discards that of another. 0 matches any record.
+  void bind_record(const std::string& job_id, uint64_t record_checksum);
   // Returns an empty timeline for an unknown job.
-  Timeline get_timeline(const std::string& job_id);
+  Timeline get_timeline(const std::string& job_id, uint64_t record_checksum = 0);
 
  private:
-  using Entry = std::pair<std::string, std::shared_ptr<ActivityRecorder>>;
+  struct Entry {
+    std::string job_id;
+    std::shared_ptr<ActivityRecorder> recorder;
+    uint64_t record_checksum = 0;
+
+    [[nodiscard]] bool matches_record(uint64_t checksum) const {
+      return checksum == 0 || record_checksum == 0 || checksum == record_checksum;
+    }
+  };
+
+  // Requires mutex_.
+  Entry& open_entry(const std::string& job_id);
 
   size_t thread_count_;
   std::mutex mutex_;

@@ -38,8 +38,8 @@ void handle_crash_signal(int signal_number, siginfo_t* information, void* /*cont
 
 }  // namespace
 
-ReadingScope::ReadingScope(const std::string& job_id, RowRange rows)
-    : job_id_(job_id), rows_(rows), enclosing_(current_scope) {
+ReadingScope::ReadingScope(const std::string& job_id, RowRange rows, uint64_t record_checksum)
+    : job_id_(job_id), rows_(rows), record_checksum_(record_checksum), enclosing_(current_scope) {
   current_scope = this;
 }
 

@@ -12,19 +12,21 @@ namespace exactsplit {
 class ReadingScope {
  public:
   // `job_id` must outlive the scope.
-  ReadingScope(const std::string& job_id, RowRange rows);
+  ReadingScope(const std::string& job_id, RowRange rows, uint64_t record_checksum = 0);
   // Continues another thread's scope on the calling thread.
-  ReadingScope(const ReadingScope& other) : ReadingScope(other.job_id_, other.rows_) {}
+  ReadingScope(const ReadingScope& other) : ReadingScope(other.job_id_, other.rows_, other.record_checksum_) {}
   ~ReadingScope();
 
   // Returns the calling thread's scope, or null.
   static const ReadingScope* get_current();
   [[nodiscard]] const std::string& get_job_id() const { return job_id_; }
   [[nodiscard]] RowRange get_rows() const { return rows_; }
+  [[nodiscard]] uint64_t get_record_checksum() const { return record_checksum_; }
 
  private:
   const std::string& job_id_;
   RowRange rows_;
+  uint64_t record_checksum_;
   const ReadingScope* enclosing_;
 };
 

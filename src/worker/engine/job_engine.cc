@@ -150,7 +150,8 @@ class JobEngine::Implementation {
   // Blocks. Returns false if the store is unavailable.
   [[nodiscard]] bool is_unfinished_in_store(const std::string& job_id) const {
     try {
-      return !resources.services.job_store.has_outcome(job_id) && resources.services.job_store.load_record(job_id);
+      const auto record = resources.services.job_store.load_record(job_id, RecordContent::kWithoutDocuments);
+      return record && !resources.services.job_store.has_outcome(*record);
     } catch (const Error&) {
       return false;
     }
@@ -159,6 +160,7 @@ class JobEngine::Implementation {
   void discard_host_of_other_record(const std::string& job_id, uint64_t record_checksum) {
     const auto entry = hosts_.find(job_id);
     if (entry != hosts_.end() && !entry->second->bind_record(record_checksum)) hosts_.erase(entry);
+    resources.activity_archive.bind_record(job_id, record_checksum);
   }
 
   // Creates the job's host if it has none.
@@ -206,7 +208,7 @@ class JobEngine::Implementation {
   void report_crash(const ReadingScope& scope) const {
     log_error(scope.get_job_id(), "crashed while reading rows {}", RangeSet(scope.get_rows()).to_string());
     try {
-      RecoveryStore(resources.services.store, scope.get_job_id())
+      RecoveryStore(resources.services.store, scope.get_job_id(), scope.get_record_checksum())
           .store_crash(resources.options.identity.incarnation, scope.get_rows());
     } catch (const Error& error) {
       log_error(scope.get_job_id(), "cannot record the crash: {}", error.what());
@@ -251,8 +253,8 @@ std::optional<JobProgress> JobEngine::get_progress(const std::string& job_id) co
   return entry == implementation_->progress_by_job.end() ? std::nullopt : std::optional(entry->second);
 }
 
-Timeline JobEngine::get_timeline(const std::string& job_id) const {
-  return implementation_->resources.activity_archive.get_timeline(job_id);
+Timeline JobEngine::get_timeline(const std::string& job_id, uint64_t record_checksum) const {
+  return implementation_->resources.activity_archive.get_timeline(job_id, record_checksum);
 }
 
 std::vector<WorkerIdentity> JobEngine::load_members(const JobRecord& record) const {

@@ -85,7 +85,7 @@ class JobEngine {
   [[nodiscard]] std::optional<JobProgress> get_progress(const std::string& job_id) const;
 
   // Returns an empty timeline unless this worker is a member of the job, or has been one recently.
-  [[nodiscard]] Timeline get_timeline(const std::string& job_id) const;
+  [[nodiscard]] Timeline get_timeline(const std::string& job_id, uint64_t record_checksum) const;
 
   // Reads the job's latest plan from the store and returns its members, the root first.
   [[nodiscard]] std::vector<WorkerIdentity> load_members(const JobRecord& record) const;

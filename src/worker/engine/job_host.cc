@@ -263,7 +263,7 @@ void JobHost::perform_action(const StoreCheckpoints& action) {
         if (!loader.is_record_stored()) return &Participant::finish_job;
         loader.get_recovery_store().store_checkpoints(*plan, action.decisions);
         // The job may have ended meanwhile, or been cancelled by a worker that failed before it told the members.
-        if (!job_store.load_outcome(loader.get_job_id())) return [](Participant&) {};
+        if (!job_store.load_outcome(*loader.load_record())) return [](Participant&) {};
         job_store.schedule_cleanup(loader.get_job_id());
         return &Participant::finish_job;
       },

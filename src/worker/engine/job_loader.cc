@@ -121,10 +121,7 @@ void JobLoader::restore_inventory() {
   std::unique_lock lock(mutex_);
   const auto inventory = inventory_;
   lock.unlock();
-  if (!inventory) return;
-  Store& store = resources_.services.store;
-  const std::string key = "inventories/" + inventory->digest;
-  if (!store.contains(key)) store.put_if_absent(key, encode_inventory(*inventory));
+  if (inventory) resources_.services.inventory_service.store_inventory(*inventory);
 }
 
 JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
@@ -199,6 +196,7 @@ wire::JobSummary JobLoader::summarize_job(bool is_new_job) {
   InventoryService& inventories = resources_.services.inventory_service;
   wire::JobSummary summary;
   summary.set_inventory_digest(inventories.pin_inventory(*record, *job, task_queue_, is_new_job));
+  if (!is_new_job) inventories.restore_inventory(*record, summary.inventory_digest(), task_queue_);
   const Dataset& dataset = load_dataset(summary.inventory_digest());
   summary.set_record_checksum(record->checksum);
   summary.set_row_count(dataset.get_row_count());
@@ -218,18 +216,21 @@ StoreSnapshot JobLoader::load_snapshot(const LoadStoreSnapshot& request) {
   // Each read is a round trip to the store, so independent ones run in parallel.
   auto workers =
       std::async(std::launch::async, [this] { return resources_.services.worker_directory.list_workers({}); });
-  auto outcome = std::async(std::launch::async, [this] { return resources_.services.job_store.load_outcome(job_id_); });
-  if (is_new_job_.exchange(false)) {
+  const bool is_new_job = is_new_job_.exchange(false);
+  if (!is_new_job && !is_record_stored()) return {.has_outcome = true};
+  auto outcome =
+      std::async(std::launch::async, [this] { return resources_.services.job_store.load_outcome(*load_record()); });
+  if (is_new_job) {
     const wire::JobSummary job = summarize_job(/*is_new_job=*/true);
     return {.has_outcome = outcome.get() != nullptr, .job = job, .leased_workers = workers.get()};
   }
-  if (!is_record_stored()) return {.has_outcome = true};
   StoreSnapshot snapshot{.latest_plan = get_recovery_store().load_latest_plan()};
   if (outcome.get()) return {.has_outcome = true};
   snapshot.job = snapshot.latest_plan ? snapshot.latest_plan->get_content().job() : summarize_job(/*is_new_job=*/false);
   snapshot.leased_workers = workers.get();
   if (!snapshot.latest_plan) return snapshot;
 
+  resources_.services.inventory_service.restore_inventory(*load_record(), snapshot.job.inventory_digest(), task_queue_);
   const CrashHistory crashes = get_recovery_store().load_crashes();
   if (!crashes.repeated_rows.empty()) {
     load_dataset(snapshot.job.inventory_digest());

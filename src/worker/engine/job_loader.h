@@ -25,6 +25,8 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   ~JobLoader();
 
   [[nodiscard]] const std::string& get_job_id() const { return job_id_; }
+  // Returns 0 until a record is bound.
+  [[nodiscard]] uint64_t get_record_checksum() const { return record_checksum_; }
   [[nodiscard]] RecoveryStore get_recovery_store() const {
     return {resources_.services.store, job_id_, record_checksum_};
   }
@@ -47,7 +49,7 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   // Starts to load the manifest in the background. The result must be destroyed before this object.
   JobContext load_context(const Plan& plan, Slot slot);
 
-  // Stores the inventory again if a restore from a backup has removed it.
+  // Stores the inventory again if a restore from a backup has removed it, or if it is corrupt.
   void restore_inventory();
 
   // Pins the inventory if the job has no plan. Throws kRefused if the same rows have crashed two readers.

@@ -5,23 +5,24 @@
 
 #include "common/hash.h"
 #include "common/release.h"
+#include "store/unreadable_object.h"
 #include "worker/job_store/job_store.h"
 #include "worker/process/log.h"
 
 namespace exactsplit {
 namespace {
 
-constexpr size_t kMaxKeysPerEpoch = 8;
+constexpr size_t kMaxKeysPerEpoch = 128;
 
 // Padding makes the order of keys the order of numbers.
 std::string append_number(const std::string& prefix, uint64_t number) {
   return fmt::format("{}{:010}", prefix, number);
 }
 
-// Returns nothing for a corrupt object too: all recovery state can be recomputed.
+// Returns nothing for a corrupt or unreadable object too: all recovery state can be recomputed.
 std::optional<Bytes> read_intact_object(Store& store, const std::string& key) {
   try {
-    return store.get_without_barrier(key);
+    return read_unless_defective(store, [&] { return store.get_without_barrier(key); });
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kInternal) throw;
     log_debug({}, "object skipped: {}", error.what());
@@ -32,14 +33,25 @@ std::optional<Bytes> read_intact_object(Store& store, const std::string& key) {
 }  // namespace
 
 RecoveryStore::RecoveryStore(Store& store, const std::string& job_id, uint64_t record_checksum)
-    : store_(store), prefix_(get_job_prefix(job_id)), record_checksum_(record_checksum) {}
+    : store_(store), job_id_(job_id), prefix_(get_job_prefix(job_id)), record_checksum_(record_checksum) {}
 
 PlanPointer RecoveryStore::read_plan(const std::string& key) const {
   std::optional<Bytes> bytes = read_intact_object(store_, key);
   if (!bytes) return nullptr;
-  auto plan = std::make_shared<const Plan>(std::move(*bytes));
+  PlanPointer plan;
+  try {
+    plan = std::make_shared<const Plan>(std::move(*bytes));
+  } catch (const Error& error) {
+    log_debug(job_id_, "plan with key={} skipped: {}", key, error.what());
+    return nullptr;
+  }
   const uint64_t record_checksum = plan->get_content().job().record_checksum();
-  return record_checksum == 0 || record_checksum == record_checksum_ ? plan : nullptr;
+  return record_checksum == record_checksum_ || (record_checksum == 0 && has_record_without_release()) ? plan : nullptr;
+}
+
+bool RecoveryStore::has_record_without_release() const {
+  const std::optional<Bytes> bytes = store_.get_without_barrier(kRecordPrefix + job_id_);
+  return bytes && decode_job_record(*bytes).release.empty();
 }
 
 PlanPointer RecoveryStore::load_latest_plan() const {
@@ -90,10 +102,13 @@ void RecoveryStore::store_checkpoints(const Plan& plan, const DecisionLog& decis
   }
 }
 
+std::string RecoveryStore::get_crash_suffix() const { return fmt::format("-{:016x}", record_checksum_); }
+
 CrashHistory RecoveryStore::load_crashes() const {
   CrashHistory history;
   RangeSet crashed_rows;
   for (const StoreEntry& entry : store_.probe_prefix(prefix_ + "crashes/")) {
+    if (!entry.key.ends_with(get_crash_suffix())) continue;
     wire::RangeSet encoded;
     const std::optional<Bytes> bytes = read_intact_object(store_, entry.key);
     if (!bytes || !encoded.ParseFromString(*bytes)) continue;
@@ -105,7 +120,7 @@ CrashHistory RecoveryStore::load_crashes() const {
 }
 
 void RecoveryStore::store_crash(Incarnation incarnation, RowRange rows) const {
-  store_.put_if_absent(append_number(prefix_ + "crashes/", incarnation),
+  store_.put_if_absent(append_number(prefix_ + "crashes/", incarnation) + get_crash_suffix(),
                        encode_range_set(RangeSet(rows)).SerializeAsString());
 }
 

@@ -19,7 +19,7 @@ std::string format_lineage(const Plan& plan);
 // One job's plans, checkpoints and crash records. Methods block and throw as Store does. Thread-safe.
 class RecoveryStore {
  public:
-  // `store` must outlive this object. Plans and checkpoints are skipped if they are corrupt, or belong to a record
+  // `store` must outlive this object. Objects are skipped if they are corrupt or unreadable, or belong to a record
   // whose checksum is not `record_checksum`.
   RecoveryStore(Store& store, const std::string& job_id, uint64_t record_checksum = 0);
 
@@ -39,9 +39,13 @@ class RecoveryStore {
  private:
   // Returns null if the plan is skipped.
   [[nodiscard]] PlanPointer read_plan(const std::string& key) const;
+  // A plan of release 0.2.0 names no record, so it cannot belong to one that names a release.
+  [[nodiscard]] bool has_record_without_release() const;
+  [[nodiscard]] std::string get_crash_suffix() const;
   [[nodiscard]] std::string get_checkpoint_prefix(const Plan& plan) const;
 
   Store& store_;
+  std::string job_id_;
   std::string prefix_;
   uint64_t record_checksum_;
 };

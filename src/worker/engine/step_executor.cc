@@ -151,7 +151,7 @@ void StepExecutor::submit_idle_task(const std::shared_ptr<const std::vector<RowR
     try {
       for (size_t index = first_index; index < shards->size();
            index += self->resources_.memory_budget.get_thread_count()) {
-        const ReadingScope scope(self->loader_->get_job_id(), (*shards)[index]);
+        const ReadingScope scope(self->loader_->get_job_id(), (*shards)[index], self->loader_->get_record_checksum());
         if (self->program_->run_idle_task((*shards)[index])) return self->submit_idle_task(shards, index, generation);
       }
     } catch (const std::exception& exception) {
@@ -268,7 +268,7 @@ std::optional<Bytes> StepExecutor::add_shard(size_t shard_index, const TileAccum
                                              PartialBuilder& builder) {
   const ComputeTile& action = accumulator.action;
   const RowRange shard = action.shards[shard_index];
-  const ReadingScope scope(loader_->get_job_id(), shard);
+  const ReadingScope scope(loader_->get_job_id(), shard, loader_->get_record_checksum());
   const std::shared_ptr<ReadPlan> read_plan = accumulator.read_plan.lock();
   if (is_cold_ && read_plan && !is_filling_cache_ && !step_->list_reads(action.task.tile_index, shard).empty()) {
     is_filling_cache_ = true;
@@ -357,7 +357,7 @@ void StepExecutor::start_action(const RebuildShardState& action) {
       const auto priority_index = static_cast<uint32_t>((tile_index - range.begin) * range.begin / range.size() / 2);
       submit_task(Activity::kShardState, action.token, {priority_index}, action.shard,
                   [this, tile_index, shard = action.shard] {
-                    const ReadingScope scope(loader_->get_job_id(), shard);
+                    const ReadingScope scope(loader_->get_job_id(), shard, loader_->get_record_checksum());
                     step_->rebuild_shard_state(tile_index, shard);
                   });
     }

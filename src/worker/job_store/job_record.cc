@@ -35,10 +35,18 @@ void set_job_document(const nlohmann::json& document, uint32_t default_format, J
   record.job_document.emplace("format", default_format);
 }
 
-bool have_same_job(const JobRecord& first, const JobRecord& second) {
+bool have_same_request(const JobRecord& first, const JobRecord& second) {
   nlohmann::json document = first.job_document;
   if (first.has_default_format && second.has_default_format) document["format"] = second.job_document.at("format");
-  return document == second.job_document;
+  return document == second.job_document && first.kind == second.kind && first.parameters == second.parameters &&
+         first.worker_count == second.worker_count;
+}
+
+bool is_outcome_of(const Outcome& outcome, const JobRecord& record) {
+  if (record.release.empty()) return outcome.record_checksum == 0 || outcome.record_checksum == record.checksum;
+  // A repeated request makes release 0.3.0 run the job, and it takes every later format for an error of the job.
+  const bool is_error = outcome.state == OutcomeState::kRefused || outcome.state == OutcomeState::kFailed;
+  return outcome.record_checksum == record.checksum && !(is_error && outcome.release == "0.3.0");
 }
 
 std::string create_job_id(const std::string& request_id) {
@@ -113,6 +121,7 @@ JobRecord decode_job_record(ByteView bytes) {
 Bytes encode_outcome(const Outcome& outcome) {
   nlohmann::json document = describe_outcome(outcome);
   document["record_checksum"] = fmt::format("{:016x}", outcome.record_checksum);
+  if (!outcome.save_id.empty()) document["save_id"] = outcome.save_id;
   // An error message may quote input that is not UTF-8.
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n" + outcome.result;
 }
@@ -135,6 +144,7 @@ Outcome decode_outcome(Bytes bytes) {
     outcome.run_report = document.at("report");
     document.at("completion_time_ms").get_to(outcome.completion_time_ms);
     outcome.record_checksum = std::stoull(document.value("record_checksum", "0"), nullptr, 16);
+    outcome.save_id = document.value("save_id", "");
     return outcome;
   });
 }

@@ -10,6 +10,8 @@
 
 namespace exactsplit {
 
+inline const std::string kRecordPrefix = "records/";
+
 // An accepted request. It never changes.
 struct JobRecord {
   std::string id;
@@ -47,14 +49,20 @@ struct Outcome {
   std::string release;
   int64_t completion_time_ms = 0;
   uint64_t record_checksum = 0;  // 0 in outcomes of release 0.2.0 and earlier.
+  // Names the marker that was stored after the objects of the job's bundle. Empty if the outcome needs no marker.
+  std::string save_id;
 };
 
 // Sets record.job_document, with `default_format` if `document` names no result format. Throws kRefused unless
 // `document` is an object.
 void set_job_document(const nlohmann::json& document, uint32_t default_format, JobRecord& record);
 
-// Returns whether both records have the same job, either as submitted or after adding the default format.
-bool have_same_job(const JobRecord& first, const JobRecord& second);
+// Returns whether both records result from the same submission, or from a repetition of it.
+bool have_same_request(const JobRecord& first, const JobRecord& second);
+
+// Returns whether `outcome`, which is stored under the id of `record`, ends that job. It does not if it belongs to a
+// job that was lost in a restore, or if it only shows that an earlier release cannot run the job.
+bool is_outcome_of(const Outcome& outcome, const JobRecord& record);
 
 // Returns 24 hexadecimal digits: a function of `request_id`, or random if it is empty.
 std::string create_job_id(const std::string& request_id);
@@ -66,7 +74,7 @@ int64_t get_unix_time_ms();
 // Returns "succeeded", "refused", "cancelled" or "failed".
 std::string get_state_name(OutcomeState state);
 
-// Returns all members of `outcome` except `result` and `record_checksum`.
+// Returns all members of `outcome` except `result`, `record_checksum` and `save_id`.
 nlohmann::json describe_outcome(const Outcome& outcome);
 
 // The stored formats of docs/store.md. The decoders throw kInternal for malformed bytes.

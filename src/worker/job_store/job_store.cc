@@ -2,12 +2,19 @@
 
 #include <algorithm>
 #include <future>
+#include <ranges>
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
+#include "common/io_task_runner.h"
 #include "common/release.h"
 #include "model/json_memory.h"
-#include "store/store.h"
+#include "model/manifest.h"
+#include "store/content_object.h"
+#include "store/unreadable_object.h"
+#include "worker/job_store/job_index.h"
+#include "worker/job_store/store_check.h"
+#include "worker/job_store/submission_order.h"
 #include "worker/process/log.h"
 #include "worker/relay/object_relay.h"
 
@@ -17,23 +24,23 @@ namespace {
 constexpr uint64_t kCacheBytes = uint64_t{2} << 20;
 // Of a stored record or outcome that is read concurrently with others.
 constexpr uint64_t kMaxSmallObjectSize = uint64_t{128} << 10;
-constexpr std::chrono::hours kIdleCleanupInterval{1};
-const std::string kRecordPrefix = "records/";
+constexpr std::chrono::hours kIdleInterval{1};
 const std::string kOutcomePrefix = "outcomes/";
-// Precedes the job id in the index keys that release 0.3.0 wrote.
-const std::string kIndexVersionPrefix = "2,";
+// A short-lived worker never rebuilds the index. For others, its listings cost a small part of the scans' requests.
+constexpr int64_t kScansUntilFirstRebuild = 3;
+constexpr int64_t kMinScansPerRebuild = 15;
+constexpr int64_t kRebuiltRecordsPerScan = 50;
+// Releases up to 0.4.1 put a record and its index entry in parallel.
+constexpr int64_t kMaxEntryDelayMs = 10'000;
 
-// Returns the job ids that follow `prefix` in the keys of `entries`, the oldest object first.
-std::vector<std::string> list_job_ids(std::vector<StoreEntry> entries, const std::string& prefix) {
-  std::ranges::stable_sort(entries, {}, &StoreEntry::modification_time);
-  std::vector<std::string> job_ids;
-  std::set<std::string> listed_ids;
-  for (const StoreEntry& entry : entries) {
-    std::string job_id = entry.key.substr(prefix.size());
-    if (job_id.starts_with(kIndexVersionPrefix)) job_id.erase(0, kIndexVersionPrefix.size());
-    if (is_job_id(job_id) && listed_ids.insert(job_id).second) job_ids.push_back(std::move(job_id));
-  }
-  return job_ids;
+// An object that is no outcome of the job cannot be removed safely, so all writers and readers continue with the same
+// next key.
+std::string get_outcome_key(const std::string& job_id, size_t skipped_count) {
+  return skipped_count == 0 ? kOutcomePrefix + job_id : fmt::format("{}{},{}", kOutcomePrefix, job_id, skipped_count);
+}
+
+std::string get_save_key(const JobRecord& record, const Outcome& outcome) {
+  return fmt::format("{}saves/{},{}", kRetainedPrefix, record.id, outcome.save_id);
 }
 
 uint64_t estimate_outcome_memory(ByteView bytes) {
@@ -41,10 +48,7 @@ uint64_t estimate_outcome_memory(ByteView bytes) {
 }
 
 void check_same_request(const JobRecord& record, const JobRecord& stored) {
-  if (record.kind == stored.kind && have_same_job(record, stored) && record.parameters == stored.parameters &&
-      record.worker_count == stored.worker_count) {
-    return;
-  }
+  if (have_same_request(record, stored)) return;
   throw_refused(
       "cannot submit the job: request_id={} belongs to job_id={}, which has another kind, job, parameters or "
       "worker_count; use a new request id",
@@ -59,48 +63,72 @@ JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& p
     : store_(store),
       object_relay_(object_relay),
       pool_id_(pool_id),
-      index_prefix_("active/" + pool_id + ","),
       outcomes_(kCacheBytes),
       small_keys_(kCacheBytes / 8),
-      cleanup_task_("clean up finished jobs", [this] {
-        clean_up_jobs();
-        return kIdleCleanupInterval;
+      scans_until_rebuild_(kScansUntilFirstRebuild),
+      cleanup_task_("clean up finished jobs",
+                    [this] {
+                      clean_up_jobs();
+                      return kIdleInterval;
+                    }),
+      rebuild_task_("rebuild the index of unfinished jobs", [this] {
+        if (scans_until_rebuild_ <= 0) rebuild_index();
+        return kIdleInterval;
       }) {
-  cleanup_task_.start(kIdleCleanupInterval);
+  cleanup_task_.start(kIdleInterval);
+  rebuild_task_.start(kIdleInterval);
 }
 
-// A backup that is no snapshot can hold a job's outcome without its record.
-void JobStore::check_no_orphaned_outcome(const JobRecord& record) {
-  if (!has_outcome(record.id) || store_.contains(kRecordPrefix + record.id)) return;
-  throw_refused(
-      "cannot submit the job: request_id={} belongs to job_id={}, which has an outcome but no record in the store; use "
-      "a new request id",
-      quote_text(record.request_id), record.id);
+// A backup that is no snapshot can hold an outcome without its record. Unless it can be read, nothing shows that it
+// belongs to another job.
+void JobStore::check_outcome_is_readable(const JobRecord& record) {
+  try {
+    std::ignore = has_outcome(record);
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kUnavailable) throw;
+    throw_refused("cannot submit the job: request_id={} has an unreadable outcome: {}; use a new request id",
+                  quote_text(record.request_id), error.what());
+  }
 }
 
 bool JobStore::submit_job(const JobRecord& record) {
-  auto orphan_check = std::async(std::launch::async, [&] { check_no_orphaned_outcome(record); });
-  const size_t unfinished_count = store_.probe_prefix(index_prefix_).size();
-  orphan_check.get();
-  if (unfinished_count >= kMaxUnfinishedJobCount && !load_record(record.id)) {
+  auto outcome_check = std::async(std::launch::async, [&] { check_outcome_is_readable(record); });
+  std::set<std::string> unfinished_ids;
+  for (IndexEntry& entry : list_index_entries(store_, pool_id_)) unfinished_ids.insert(std::move(entry.job_id));
+  outcome_check.get();
+  if (unfinished_ids.size() >= kMaxUnfinishedJobCount && !load_record(record.id)) {
     throw_unavailable("cannot submit the job: unfinished_job_count={}, limit={}; retry later or cancel jobs",
-                      unfinished_count, kMaxUnfinishedJobCount);
+                      unfinished_ids.size(), kMaxUnfinishedJobCount);
   }
-  // The index entry is a copy of the record, so the two puts need no order: restore_record completes a lone entry.
+  // The record decides whose job the id names, so it comes first. The entry's put makes both durable.
+  const std::string key = kRecordPrefix + record.id;
   const Bytes bytes = encode_job_record(record);
-  auto index_put = std::async(std::launch::async, [&] { store_.put_if_absent(index_prefix_ + record.id, bytes); });
-  const bool is_new = store_.put_if_absent(kRecordPrefix + record.id, bytes);
-  index_put.get();
-  if (is_new) {
-    record_object_size(kRecordPrefix + record.id, bytes.size());
-    object_relay_.cache_object(append_checksum(kRecordPrefix + record.id, compute_checksum(bytes)), bytes);
+  if (store_.put_without_barrier(key, bytes)) {
+    const uint64_t checksum = compute_checksum(bytes);
+    auto time_put =
+        std::async(std::launch::async, [&] { put_submission_time(store_, record.id, record.submission_time_ms); });
+    store_.put_if_absent(get_index_key(pool_id_, {.id = record.id, .checksum = checksum}), bytes);
+    time_put.get();
+    record_object_size(key, bytes.size());
+    object_relay_.cache_object(append_checksum(key, checksum), bytes);
     return true;
   }
-  if (has_outcome(record.id)) schedule_cleanup(record.id);
   const auto stored = load_record(record.id);
   if (!stored) throw_unavailable("cannot read the record of job_id={}, which the store reports as present", record.id);
   check_same_request(record, *stored);
+  put_submission_time(store_, stored->id, stored->submission_time_ms);
+  if (!has_outcome(*stored)) put_index_entry(pool_id_, *stored);
   return false;
+}
+
+void JobStore::put_index_entry(const std::string& pool_id, const JobRecord& record) {
+  const std::string key = kRecordPrefix + record.id;
+  const auto lock = lock_if_large(small_keys_.find(key) ? 0 : UINT64_MAX);
+  const std::optional<Bytes> bytes = store_.get_without_barrier(key);
+  if (!bytes || compute_checksum(*bytes) != record.checksum) {
+    throw_unavailable("cannot index job_id={}: a restore of the store has removed its record", record.id);
+  }
+  store_.put_if_absent(get_index_key(pool_id, record), *bytes);
 }
 
 std::unique_lock<std::mutex> JobStore::lock_if_large(uint64_t object_size) {
@@ -134,32 +162,55 @@ std::shared_ptr<const JobRecord> JobStore::fetch_record(const std::string& job_i
   return std::make_shared<JobRecord>(decode_job_record(*bytes));
 }
 
+// The put of an outcome may be delayed until a backup has replaced the store. That store lacks the marker, whose key is
+// never used again, so the outcome stays without effect there.
+void JobStore::mark_save(const JobRecord& record, Outcome& outcome) {
+  const std::array keys{get_manifest_key(outcome.details.at("manifest").get<std::string>()),
+                        "inventories/" + outcome.inventory_digest};
+  IoTaskRunner().run_parallel(keys.size(), [&](size_t index) { retain_content_object(store_, keys[index]); });
+  outcome.save_id = encode_hex(generate_random_bytes(8));
+  store_.put_without_barrier(get_save_key(record, outcome), "");
+  for (const std::string& key : keys) {
+    if (!store_.contains(kRetainedPrefix + key)) {
+      throw_unavailable("cannot save the outcome of job_id={}: the store has lost key={}", record.id, key);
+    }
+  }
+}
+
+bool JobStore::is_save_complete(const JobRecord& record, const Outcome& outcome) {
+  return outcome.save_id.empty() || store_.contains(get_save_key(record, outcome));
+}
+
 std::shared_ptr<const Outcome> JobStore::save_outcome(const JobRecord& record, Outcome outcome) {
   if (outcome.state == OutcomeState::kSucceeded) outcome.result_digest = compute_sha256(outcome.result);
   outcome.job_document = record.job_document;
   outcome.record_checksum = record.checksum;
   outcome.release = get_release();
   outcome.completion_time_ms = get_unix_time_ms();
-  const Bytes bytes = encode_outcome(outcome);
-  if (store_.put_if_absent(kOutcomePrefix + record.id, bytes)) {
-    record_object_size(kOutcomePrefix + record.id, bytes.size());
-    ++saved_counts_[static_cast<size_t>(outcome.state)];
-    log_info(record.id, "saved the outcome: state={} {}", get_state_name(outcome.state),
-             outcome.error.empty() ? "result_digest=" + outcome.result_digest : "error=" + outcome.error);
-    schedule_cleanup(record.id);
-    auto saved = std::make_shared<const Outcome>(std::move(outcome));
-    return bytes.size() > kMaxSmallObjectSize
-               ? saved
-               : outcomes_.insert(compute_sha256(bytes), saved, estimate_outcome_memory(bytes));
+  std::string key;
+  std::shared_ptr<const Outcome> stored = find_outcome(record, key);
+  if (!stored) {
+    if (outcome.details.contains("manifest")) mark_save(record, outcome);
+    const Bytes bytes = encode_outcome(outcome);
+    if (store_.put_if_absent(key, bytes) && is_save_complete(record, outcome)) {
+      record_object_size(key, bytes.size());
+      ++saved_counts_[static_cast<size_t>(outcome.state)];
+      log_info(record.id, "saved the outcome: state={} {}", get_state_name(outcome.state),
+               outcome.error.empty() ? "result_digest=" + outcome.result_digest : "error=" + outcome.error);
+      auto saved = std::make_shared<const Outcome>(std::move(outcome));
+      if (bytes.size() <= kMaxSmallObjectSize)
+        outcomes_.insert(compute_sha256(bytes), saved, estimate_outcome_memory(bytes));
+      // A restore may have removed an earlier key, which readers would stop at.
+      if (key == get_outcome_key(record.id, 0)) stored = std::move(saved);
+    }
   }
-  auto stored = load_outcome(record.id);
-  if (!stored) throw_unavailable("cannot read the outcome of job_id={}, which the store reports as present", record.id);
+  if (!stored) stored = load_outcome(record);
+  if (!stored) throw_unavailable("cannot save the outcome of job_id={}: a restore has replaced the store", record.id);
   schedule_cleanup(record.id);
   return stored;
 }
 
-std::shared_ptr<const Outcome> JobStore::load_outcome(const std::string& job_id) {
-  const std::string key = kOutcomePrefix + job_id;
+std::shared_ptr<const Outcome> JobStore::read_outcome(const std::string& key) {
   if (small_keys_.find(key)) {
     const std::optional<Bytes> bytes = store_.get_without_barrier(key);
     if (!bytes) return nullptr;
@@ -176,53 +227,140 @@ std::shared_ptr<const Outcome> JobStore::load_outcome(const std::string& job_id)
                           estimate_outcome_memory(*bytes));
 }
 
-std::shared_ptr<const Outcome> JobStore::load_outcome(const JobRecord& record) {
-  auto outcome = load_outcome(record.id);
-  if (outcome && outcome->record_checksum != 0 && outcome->record_checksum != record.checksum) {
-    throw_internal(
-        "cannot read the outcome of job_id={}: record_checksum={:016x}, expected {:016x}; submit the job with a new "
-        "request id",
-        record.id, outcome->record_checksum, record.checksum);
+std::shared_ptr<const Outcome> JobStore::find_outcome(const JobRecord& record, std::string& key) {
+  for (size_t skipped_count = 0;; ++skipped_count) {
+    key = get_outcome_key(record.id, skipped_count);
+    auto outcome = read_outcome(key);
+    if (!outcome || (is_outcome_of(*outcome, record) && is_save_complete(record, *outcome))) return outcome;
   }
-  return outcome;
 }
 
-bool JobStore::has_outcome(const std::string& job_id) { return store_.probe_object(kOutcomePrefix + job_id); }
+std::shared_ptr<const Outcome> JobStore::load_outcome(const JobRecord& record) {
+  std::string key;
+  return find_outcome(record, key);
+}
+
+bool JobStore::has_outcome(const JobRecord& record) {
+  return store_.probe_object(get_outcome_key(record.id, 0)) && load_outcome(record);
+}
 
 std::vector<std::string> JobStore::list_jobs(size_t limit) {
-  std::vector<std::string> job_ids = list_job_ids(store_.list(kRecordPrefix), kRecordPrefix);
-  std::ranges::reverse(job_ids);
-  job_ids.resize(std::min(limit, job_ids.size()));
-  return job_ids;
+  return list_latest_jobs(store_, limit, [this](const std::string& job_id) -> std::optional<int64_t> {
+    try {
+      const auto record =
+          read_unless_defective(store_, [&] { return load_record(job_id, RecordContent::kWithoutDocuments); });
+      if (record) return record->submission_time_ms;
+    } catch (const Error& error) {
+      if (error.get_kind() == ErrorKind::kUnavailable) throw;
+    }
+    return std::nullopt;
+  });
 }
 
 std::vector<std::string> JobStore::list_unfinished_jobs() {
-  std::vector<std::string> job_ids;
-  for (const std::string& job_id : list_job_ids(store_.probe_prefix(index_prefix_), index_prefix_)) {
+  if (--scans_until_rebuild_ == 0) rebuild_task_.wake();
+  std::set<std::pair<int64_t, std::string>> jobs;
+  for (const IndexEntry& entry : list_index_entries(store_, pool_id_)) {
     try {
-      if (has_outcome(job_id)) {
-        schedule_cleanup(job_id);
-      } else if (store_.contains(kRecordPrefix + job_id) || restore_record(job_id)) {
-        job_ids.push_back(job_id);
-      }
+      if (const std::optional<int64_t> time_ms = check_index_entry(entry)) jobs.emplace(*time_ms, entry.job_id);
     } catch (const Error& error) {
-      log_debug(job_id, "index entry skipped: {}", error.what());
+      log_debug(entry.job_id, "index entry skipped: {}", error.what());
     }
   }
-  return job_ids;
+  const auto job_ids = jobs | std::views::values;
+  return {job_ids.begin(), job_ids.end()};
 }
 
-bool JobStore::restore_record(const std::string& job_id) {
-  std::optional<Bytes> bytes = store_.get(index_prefix_ + kIndexVersionPrefix + job_id);
-  if (!bytes) bytes = store_.get(index_prefix_ + job_id);
-  if (bytes) store_.put_if_absent(kRecordPrefix + job_id, *bytes);
+std::optional<int64_t> JobStore::check_index_entry(const IndexEntry& entry) {
+  auto record = load_record(entry.job_id, RecordContent::kWithoutDocuments);
+  if (!record && restore_record(entry)) record = load_record(entry.job_id, RecordContent::kWithoutDocuments);
+  if (!record) return std::nullopt;
+  if (has_outcome(*record)) {
+    schedule_cleanup(record->id);
+    if (!entry.record_checksum || entry.record_checksum == record->checksum) return std::nullopt;
+  }
+  if (is_entry_of(entry, *record)) return record->submission_time_ms;
+  store_.check_readable();
+  store_.remove(entry.key);
+  return std::nullopt;
+}
+
+bool JobStore::is_entry_of(const IndexEntry& entry, const JobRecord& record) {
+  if (entry.record_checksum) return entry.record_checksum == record.checksum;
+  // An earlier release wrote the entry for any request with the job's id, even if it then refused the request.
+  try {
+    const auto complete_record = load_record(record.id);
+    const std::optional<Bytes> bytes = store_.get_without_barrier(entry.key);
+    if (!complete_record || !bytes || compute_checksum(*bytes) == record.checksum) return true;
+    JobRecord request = decode_job_record(*bytes);
+    request.job_document["format"] = complete_record->job_document.at("format");  // Each release has its default.
+    return have_same_request(request, *complete_record);
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kInternal) throw;
+    return true;
+  }
+}
+
+bool JobStore::restore_record(const IndexEntry& entry) {
+  const std::optional<Bytes> bytes = store_.get(entry.key);
+  if (bytes) store_.put_if_absent(kRecordPrefix + entry.job_id, *bytes);
   return bytes.has_value();
+}
+
+void JobStore::restore_index_entry(const JobRecord& record) {
+  if (record.pool_id.empty() || store_.probe_object(get_index_key(record.pool_id, record))) return;
+  put_index_entry(record.pool_id, record);
+}
+
+bool JobStore::has_index_entry_of_release_0_3_0(const std::string& job_id) {
+  return store_.contains(get_index_key_of_release_0_3_0(pool_id_, job_id));
+}
+
+void JobStore::rebuild_index() {
+  // An entry is removed after its outcome is stored, so this order of listings finds one of them for a finished job.
+  std::set<std::string> job_ids;
+  for (const StoreEntry& entry : store_.list(kRecordPrefix)) job_ids.insert(entry.key.substr(kRecordPrefix.size()));
+  const int64_t scan_count = std::max(kMinScansPerRebuild, std::ssize(job_ids) / kRebuiltRecordsPerScan);
+  std::set<std::string> indexed_ids;
+  for (const IndexEntry& entry : list_index_entries(store_, "")) {
+    if (entry.pool_id == pool_id_) job_ids.erase(entry.job_id);
+    indexed_ids.insert(entry.job_id);
+  }
+  for (const StoreEntry& entry : store_.list(kOutcomePrefix)) job_ids.erase(entry.key.substr(kOutcomePrefix.size()));
+  for (const std::string& job_id : job_ids) {
+    try {
+      const auto record = load_record(job_id, RecordContent::kWithoutDocuments);
+      if (!record) continue;
+      // A record of release 0.4.1 or earlier names no pool, so the default pool takes it if no other has it.
+      const bool is_unowned = record->pool_id.empty() && !indexed_ids.contains(job_id) &&
+                              std::abs(get_unix_time_ms() - record->submission_time_ms) > kMaxEntryDelayMs;
+      if (record->pool_id != pool_id_ && !(is_unowned && is_default_pool(pool_id_))) continue;
+      put_index_entry(pool_id_, *record);
+      log_info(job_id, "restored the job's index entry");
+    } catch (const Error& error) {
+      log_debug(job_id, "record skipped: {}", error.what());
+    }
+  }
+  scans_until_rebuild_ = scan_count;
 }
 
 void JobStore::schedule_cleanup(const std::string& job_id) {
   const std::scoped_lock lock(cleanup_mutex_);
   cleanup_job_ids_.insert(job_id);
   cleanup_task_.wake();
+}
+
+void JobStore::clean_up_job(const std::string& job_id) {
+  const auto record = load_record(job_id, RecordContent::kWithoutDocuments);
+  if (!record || !load_outcome(*record))
+    return;  // Also the barrier: the outcome must be durable before the entry goes.
+  // Unlike a lookup that finds its object, a listing fails while a restore is in progress.
+  for (const StoreEntry& entry : store_.list(get_job_prefix(job_id) + "steps/")) store_.remove(entry.key);
+  store_.remove(get_index_key_of_release_0_3_0(pool_id_, job_id));
+  store_.remove(get_unversioned_index_key(pool_id_, job_id));
+  store_.remove(get_index_key(pool_id_, *record));
+  // A backup in which the job is unfinished may have been restored meanwhile. If this fails, rebuild_index does it.
+  if (!has_outcome(*record)) put_index_entry(pool_id_, *record);
 }
 
 void JobStore::clean_up_jobs() {
@@ -232,13 +370,7 @@ void JobStore::clean_up_jobs() {
   // After a failure the index entries remain, so list_unfinished_jobs schedules these jobs again.
   for (const std::string& job_id : job_ids) {
     try {
-      if (!load_outcome(job_id)) continue;  // Also the barrier: the outcome must be durable before the entry goes.
-      for (const StoreEntry& entry : store_.probe_prefix(get_job_prefix(job_id) + "steps/")) store_.remove(entry.key);
-      store_.remove((index_prefix_ + kIndexVersionPrefix).append(job_id));
-      store_.remove(index_prefix_ + job_id);
-      if (has_outcome(job_id)) continue;
-      // A backup in which the job is unfinished was restored meanwhile, and nothing would resume it without its entry.
-      if (const auto record = store_.get(kRecordPrefix + job_id)) store_.put_if_absent(index_prefix_ + job_id, *record);
+      clean_up_job(job_id);
     } catch (const Error& error) {
       log_debug(job_id, "cleanup skipped: {}", error.what());
     }

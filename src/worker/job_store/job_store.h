@@ -18,6 +18,7 @@ namespace exactsplit {
 
 class ObjectRelay;
 class Store;
+struct IndexEntry;
 
 // Concurrent submissions can exceed this limit by their own number.
 inline constexpr size_t kMaxUnfinishedJobCount = 256;
@@ -38,9 +39,9 @@ class JobStore {
 
   [[nodiscard]] const std::string& get_pool_id() const { return pool_id_; }
 
-  // Makes the record and its index entry durable, with parallel puts. Returns false if the same request was submitted
-  // before. Throws kRefused if record.id belongs to a different request, and kUnavailable if the pool has
-  // kMaxUnfinishedJobCount other unfinished jobs.
+  // Makes the record and its index entry durable. Returns false if the same request was submitted before. Throws
+  // kRefused if record.id belongs to a different request, and kUnavailable if the pool has kMaxUnfinishedJobCount
+  // other unfinished jobs. Neither error has an effect on the store.
   bool submit_job(const JobRecord& record);
 
   // Reads the record from the store. Returns null for an unknown job.
@@ -51,25 +52,33 @@ class JobStore {
   std::shared_ptr<const JobRecord> fetch_record(const std::string& job_id, uint64_t checksum,
                                                 const std::optional<WorkerIdentity>& upstream);
 
-  // Stores `outcome` with one put-if-absent and returns the job's durable outcome, which may be an earlier one.
-  // Calls schedule_cleanup.
+  // Stores `outcome` with one put-if-absent and returns the job's durable outcome, which may be an earlier one. If
+  // `outcome` names a manifest, the caller has passed that and the inventory to put_content_object. Throws
+  // kUnavailable if a restore has removed them since. Calls schedule_cleanup.
   std::shared_ptr<const Outcome> save_outcome(const JobRecord& record, Outcome outcome);
 
   // Returns the durable outcome, or null if the job has none.
-  std::shared_ptr<const Outcome> load_outcome(const std::string& job_id);
-  // Also throws kInternal if the outcome belongs to another record with the same id. Use it to answer clients.
   std::shared_ptr<const Outcome> load_outcome(const JobRecord& record);
 
-  // Cheaper than load_outcome because it runs no barrier and no marker check. Never show its answer to a client.
-  bool has_outcome(const std::string& job_id);
+  // Cheaper than load_outcome for an unfinished job, because it runs no marker check. Never show its answer to a
+  // client.
+  bool has_outcome(const JobRecord& record);
 
-  // Returns the ids of the `limit` most recently submitted jobs of all pools, the newest first.
+  // Returns the ids of the `limit` jobs of all pools with the latest submission_time_ms, the latest first.
   std::vector<std::string> list_jobs(size_t limit);
 
   // Returns the ids of the pool's jobs that have a record and no outcome, the oldest first. Costs one listing and two
   // lookups for each entry. Omits entries whose lookups fail. Schedules the cleanup of entries whose job has an
-  // outcome.
+  // outcome. Some calls also start rebuild_index in the background.
   std::vector<std::string> list_unfinished_jobs();
+
+  // Restores the index entries of the pool's records that have no outcome. Lists all records and outcomes.
+  void rebuild_index();
+
+  // Restores the entry of one unfinished job, in the index of the pool that accepted it, if the record names that.
+  void restore_index_entry(const JobRecord& record);
+
+  bool has_index_entry_of_release_0_3_0(const std::string& job_id);
 
   // Removes the steps/ objects and the index entry of a job that has an outcome, in the background. Does not block.
   void schedule_cleanup(const std::string& job_id);
@@ -78,9 +87,21 @@ class JobStore {
   [[nodiscard]] uint64_t get_saved_count(OutcomeState state) const { return saved_counts_[static_cast<size_t>(state)]; }
 
  private:
-  // Completes a submission that stored only its index entry. Returns false if that entry is gone.
-  bool restore_record(const std::string& job_id);
-  void check_no_orphaned_outcome(const JobRecord& record);
+  // Copies the entry to the job's record if that is absent. Returns false if the entry is gone.
+  bool restore_record(const IndexEntry& entry);
+  // Returns the submission time of the entry's job, or nothing if this pool must not run the job.
+  std::optional<int64_t> check_index_entry(const IndexEntry& entry);
+  bool is_entry_of(const IndexEntry& entry, const JobRecord& record);
+  // Copies the stored record to `pool_id`'s index, unless another record has replaced it.
+  void put_index_entry(const std::string& pool_id, const JobRecord& record);
+  void check_outcome_is_readable(const JobRecord& record);
+  std::shared_ptr<const Outcome> read_outcome(const std::string& key);
+  // Returns the job's outcome, or null. Sets `key` to its key, or else to the key that the outcome must get.
+  std::shared_ptr<const Outcome> find_outcome(const JobRecord& record, std::string& key);
+  // Retains the objects of the job's bundle, and then stores the marker of `outcome`.
+  void mark_save(const JobRecord& record, Outcome& outcome);
+  bool is_save_complete(const JobRecord& record, const Outcome& outcome);
+  void clean_up_job(const std::string& job_id);
   void clean_up_jobs();
   // Large objects are read one at a time and are not cached, so their memory does not grow with the number of callers.
   std::unique_lock<std::mutex> lock_if_large(uint64_t object_size);
@@ -89,7 +110,6 @@ class JobStore {
   Store& store_;
   ObjectRelay& object_relay_;
   const std::string pool_id_;
-  const std::string index_prefix_;
   LruCache<Outcome> outcomes_;  // Known to be durable. The key is the SHA-256 of the stored bytes.
   // The keys of records and outcomes that are known to be small. Reading them needs no request for their size.
   LruCache<std::monostate> small_keys_;
@@ -97,7 +117,10 @@ class JobStore {
   std::mutex large_object_mutex_;
   std::mutex cleanup_mutex_;
   std::set<std::string> cleanup_job_ids_;
-  PeriodicTask cleanup_task_;  // Declared last, so that it stops first.
+  std::atomic<int64_t> scans_until_rebuild_;
+  // Declared last, so that they stop first.
+  PeriodicTask cleanup_task_;
+  PeriodicTask rebuild_task_;
 };
 
 }  // namespace exactsplit

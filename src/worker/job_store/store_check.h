@@ -17,6 +17,10 @@ std::unique_ptr<Store> open_cluster_store(const std::string& uri, const std::str
 
 bool is_cluster_registered(Store& store, const std::string& cluster_id);
 
+inline const std::string kDefaultPoolName = "default";
+
+inline bool is_default_pool(const std::string& pool_id) { return pool_id.ends_with("." + kDefaultPoolName); }
+
 // Returns the name that scopes leases and the index of unfinished jobs. Throws kRefused for an invalid `pool_name`.
 std::string get_pool_id(const std::string& cluster_id, const std::string& pool_name);
 

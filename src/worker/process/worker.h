@@ -10,6 +10,7 @@
 #include <string>
 
 #include "common/worker_identity.h"
+#include "worker/job_store/store_check.h"
 
 namespace exactsplit {
 
@@ -21,7 +22,7 @@ struct WorkerOptions {
   uint16_t peer_port = 0;                      // Port of the peer transport. 0 selects a free port.
   std::filesystem::path credentials_path;
   // Workers of one pool run each other's jobs. Pools of one store share manifests, inventories and outcomes.
-  std::string pool_name = "default";
+  std::string pool_name = kDefaultPoolName;
   uint32_t thread_count = 0;              // 0: get_default_thread_count().
   uint64_t memory_limit = 0;              // 0: get_default_memory_limit().
   std::optional<uint64_t> disk_limit;     // Default: half of the space available in cache_directory.

@@ -3,7 +3,7 @@
 #include "cache/memory_limit.h"
 #include "common/hash.h"
 #include "model/manifest_encoding.h"
-#include "store/store.h"
+#include "store/content_object.h"
 #include "worker/not_found_error.h"
 #include "worker/process/log.h"
 #include "worker/relay/object_transfer.h"
@@ -59,7 +59,8 @@ std::shared_ptr<const Bytes> ObjectRelay::fetch_object(const std::string& key,
 
 std::shared_ptr<const Bytes> ObjectRelay::read_from_store(const std::string& key) {
   const std::string store_key = key.substr(0, key.find('@'));
-  std::optional<Bytes> bytes = store_.get_without_barrier(store_key);
+  std::optional<Bytes> bytes =
+      key == store_key ? read_content_object(store_, key) : store_.get_without_barrier(store_key);
   if (bytes && key != store_key && key != append_checksum(store_key, compute_checksum(*bytes))) return nullptr;
   return bytes ? std::make_shared<const Bytes>(std::move(*bytes)) : nullptr;
 }
@@ -101,6 +102,20 @@ std::shared_ptr<const Bytes> ObjectRelay::download_object(const std::string& key
   }
 }
 
+void ObjectRelay::decode_object(const std::string& key, const std::optional<WorkerIdentity>& upstream,
+                                const std::function<void(const Bytes&)>& decode) {
+  for (const bool is_last_attempt : {false, true}) {
+    const auto bytes = is_last_attempt ? read_from_store(key) : fetch_object(key, upstream);
+    try {
+      if (bytes) decode(*bytes);
+      return;
+    } catch (const Error& error) {
+      objects_.erase(key);
+      if (is_last_attempt) throw_internal("cannot load key={}: {}", key, error.what());
+    }
+  }
+}
+
 void ObjectRelay::cache_object(const std::string& key, Bytes bytes) {
   const auto object = std::make_shared<const Bytes>(std::move(bytes));
   objects_.insert(key, object, object->size());
@@ -132,7 +147,7 @@ std::shared_ptr<const Manifest> ObjectRelay::load_manifest(const std::string& di
                                                            const std::optional<WorkerIdentity>& upstream,
                                                            ManifestContent content) {
   const std::string key = get_manifest_key(digest);
-  const std::optional<uint64_t> stored_size = upstream ? std::nullopt : store_.get_size(key);
+  const std::optional<uint64_t> stored_size = upstream ? std::nullopt : get_content_object_size(store_, key);
   const bool is_stored = upstream || stored_size;  // The caches outlive a restore of the store.
   if (const uint64_t size = stored_size.value_or(0);
       size > memory_limit_ / kSmallManifestDivisor && compute_sufficient_memory_limit(size) > memory_limit_) {
@@ -140,24 +155,33 @@ std::shared_ptr<const Manifest> ObjectRelay::load_manifest(const std::string& di
                   compute_sufficient_memory_limit(size) / kMebibyte);
   }
   if (auto manifest = manifests_.find(key); manifest && is_stored) return manifest;
-  const auto bytes = is_stored ? fetch_object(key, upstream) : nullptr;
-  if (!bytes) {
+  // Without its edges a manifest has no digest to check, so cached bytes might be those of a repaired object.
+  if (content != ManifestContent::kComplete) objects_.erase(key);
+  std::shared_ptr<const Manifest> manifest;
+  const auto decode = [&](const Bytes& bytes) {
+    manifest = content == ManifestContent::kComplete ? decode_complete_manifest(digest, bytes)
+                                                     : std::make_shared<Manifest>(decode_manifest(bytes, content));
+  };
+  if (is_stored) decode_object(key, upstream, decode);
+  if (!manifest) {
     throw NotFoundError(fmt::format(
         "cannot find manifest={} in the store; create it with `exactsplit manifest freeze` or `manifest import`",
         digest));
   }
-  if (content != ManifestContent::kComplete) return std::make_shared<const Manifest>(decode_manifest(*bytes, content));
+  return manifest;
+}
+
+std::shared_ptr<const Manifest> ObjectRelay::decode_complete_manifest(const std::string& digest, const Bytes& bytes) {
+  const std::string key = get_manifest_key(digest);
   const std::scoped_lock lock(decode_mutex_);
   if (auto manifest = manifests_.find(key)) return manifest;
-  const auto manifest = std::make_shared<const Manifest>(decode_manifest(*bytes));
-  if (manifest->compute_digest() != digest) {
-    throw_internal("cannot load key={}: its content has digest={}", key, manifest->compute_digest());
-  }
+  const auto manifest = std::make_shared<const Manifest>(decode_manifest(bytes));
+  if (manifest->compute_digest() != digest) throw_internal("its content has digest={}", manifest->compute_digest());
   uint64_t size_bytes = 0;
   for (const ManifestColumn& column : manifest->columns) {
     size_bytes += column.edges.size() * sizeof(double) + column.categories.size() * sizeof(std::string);
   }
-  return manifests_.insert(key, manifest, std::max<uint64_t>(size_bytes, bytes->size()));
+  return manifests_.insert(key, manifest, std::max<uint64_t>(size_bytes, bytes.size()));
 }
 
 }  // namespace exactsplit

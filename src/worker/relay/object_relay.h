@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -38,6 +39,11 @@ class ObjectRelay {
   // Concurrent calls for one key share a transfer. Throws kUnavailable only if the store fails.
   std::shared_ptr<const Bytes> fetch_object(const std::string& key, const std::optional<WorkerIdentity>& upstream);
 
+  // Calls `decode` with the object, unless the store lacks it. If that throws, the bytes leave the cache, and those of
+  // the store get one more attempt. Its error becomes kInternal and names `key`.
+  void decode_object(const std::string& key, const std::optional<WorkerIdentity>& upstream,
+                     const std::function<void(const Bytes&)>& decode);
+
   // Caches an object that is durable in the store, for this worker and its downstream workers.
   void cache_object(const std::string& key, Bytes bytes);
 
@@ -51,6 +57,7 @@ class ObjectRelay {
 
  private:
   std::shared_ptr<const Bytes> read_from_store(const std::string& key);
+  std::shared_ptr<const Manifest> decode_complete_manifest(const std::string& digest, const Bytes& bytes);
   // Returns null if the upstream worker fails.
   std::shared_ptr<const Bytes> download_object(const std::string& key, const WorkerIdentity& upstream,
                                                ObjectTransfer& transfer);

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "common/file.h"
+#include "store/object_format.h"
 #include "store/store.h"
 #include "unit/error_matcher.h"
 #include "unit/temporary_directory.h"
@@ -69,11 +70,24 @@ TEST_F(DirectoryStoreTest, DetectsEveryCorruptByteAndTruncation) {
   }
 }
 
-TEST_F(DirectoryStoreTest, ReadsFormatVersion1AndRefusesVersion2) {
+TEST_F(DirectoryStoreTest, ReadsFormatVersions1And2AndRefusesVersion3) {
   replace_file(root_ + "/old", "exactsplit-object 1 2d06800538d394c2\n");
-  replace_file(root_ + "/new", "exactsplit-object 2 2d06800538d394c2\n");
+  store_->put_object("current", "content", {.format_version = 2});
+  store_->put_object("new", "", {.format_version = 3});
   EXPECT_EQ(store_->get("old"), "");
-  EXPECT_THAT([&] { return store_->get("new"); }, throws_error(ErrorKind::kRefused, "format_version=2"));
+  EXPECT_EQ(store_->get("current"), "content");
+  EXPECT_THAT([&] { return store_->get("new"); }, throws_error(ErrorKind::kRefused, "format_version=3"));
+}
+
+TEST_F(DirectoryStoreTest, ReportsEveryFlippedBitAsCorruption) {
+  for (const uint32_t format_version : {1, 2}) {
+    const Bytes object = encode_object("content", format_version);
+    for (size_t bit = 0; bit < 8 * object.size(); ++bit) {
+      Bytes corrupt = object;
+      corrupt[bit / 8] = static_cast<char>(corrupt[bit / 8] ^ (1 << bit % 8));
+      EXPECT_THAT([&] { return decode_object("key", corrupt); }, throws_error(ErrorKind::kInternal, "key")) << bit;
+    }
+  }
 }
 
 TEST_F(DirectoryStoreTest, ReportsOutageWhileRootIsMissing) {

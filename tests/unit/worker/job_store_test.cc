@@ -2,9 +2,11 @@
 
 #include "common/hash.h"
 #include "common/io_task_runner.h"
+#include "store/content_object.h"
 #include "unit/error_matcher.h"
 #include "unit/wait_until.h"
 #include "unit/worker/service_fixture.h"
+#include "worker/job_store/submission_order.h"
 
 namespace exactsplit {
 namespace {
@@ -13,13 +15,15 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 JobRecord create_record(const std::string& request_id) {
-  return {.id = create_job_id(request_id),
-          .request_id = request_id,
-          .kind = "train",
-          .job_document = {{"format", 1}, {"payoff", -0.45}},
-          .worker_count = 7,
-          .acceptor = UINT64_MAX,
-          .submission_time_ms = 1799380891000};
+  JobRecord record{.id = create_job_id(request_id),
+                   .request_id = request_id,
+                   .kind = "train",
+                   .job_document = {{"format", 1}, {"payoff", -0.45}},
+                   .worker_count = 7,
+                   .acceptor = UINT64_MAX,
+                   .submission_time_ms = 1799380891000};
+  record.checksum = compute_checksum(encode_job_record(record));
+  return record;
 }
 
 // Loses the outcomes before each removal, as a store does when an older backup replaces it at that time.
@@ -27,13 +31,16 @@ class RestoredStore final : public Store {
  public:
   explicit RestoredStore(Store& store) : store_(store) {}
 
-  bool put_if_absent(const std::string& key, ByteView bytes) override { return store_.put_if_absent(key, bytes); }
+  bool put_object(const std::string& key, ByteView bytes, const PutOptions& options) override {
+    return store_.put_object(key, bytes, options);
+  }
   std::optional<Bytes> get(const std::string& key) override { return store_.get(key); }
   std::optional<Bytes> get_without_barrier(const std::string& key) override { return store_.get(key); }
   std::optional<uint64_t> get_size(const std::string& key) override { return store_.get_size(key); }
   std::vector<StoreEntry> list(const std::string& prefix) override { return store_.list(prefix); }
   void overwrite(const std::string& key, ByteView bytes) override { store_.overwrite(key, bytes); }
   void check_put_if_absent() override {}
+  void check_readable() override {}
   void remove(const std::string& key) override {
     for (const StoreEntry& entry : store_.list("outcomes/")) store_.remove(entry.key);
     store_.remove(key);
@@ -46,6 +53,13 @@ class RestoredStore final : public Store {
 class JobStoreTest : public testing::Test {
  protected:
   JobStore open_job_store(const std::string& pool_id = "pool") { return {*node_.store, node_.relay, pool_id}; }
+
+  std::shared_ptr<const JobRecord> submit_current_job(JobRecord record) {
+    record.release = "0.5.0";
+    record.pool_id = "pool";
+    EXPECT_TRUE(job_store_.submit_job(record));
+    return job_store_.load_record(record.id);
+  }
 
   TemporaryDirectory directory_;
   RelayNode node_{directory_.get_path()};
@@ -73,6 +87,8 @@ TEST_F(JobStoreTest, RefusesDifferentRequestWithSameRequestId) {
   job_store_.submit_job(record_);
   record_.job_document["payoff"] = 1;
   EXPECT_THAT([&] { job_store_.submit_job(record_); }, throws_error(ErrorKind::kRefused, "request_id=\"nightly\""));
+  EXPECT_THAT([&] { open_job_store("pool2").submit_job(record_); }, throws_error(ErrorKind::kRefused, "request_id"));
+  EXPECT_EQ(node_.store->list("active/").size(), 1);
 }
 
 TEST_F(JobStoreTest, RestoresRecordWhenAcceptorStoredOnlyIndexEntry) {
@@ -106,7 +122,7 @@ TEST_F(JobStoreTest, ReturnsOneOutcomeToAllConcurrentWriters) {
 
 TEST_F(JobStoreTest, StoresErrorThatQuotesInvalidUtf8) {
   job_store_.save_outcome(record_, {.state = OutcomeState::kRefused, .error = "label \xFF"});
-  EXPECT_EQ(open_job_store().load_outcome(record_.id)->error, "label \uFFFD");
+  EXPECT_EQ(open_job_store().load_outcome(record_)->error, "label \uFFFD");
 }
 
 TEST_F(JobStoreTest, RemovesStepsAndIndexEntryWhenWriterOfOutcomeCrashed) {
@@ -127,7 +143,7 @@ TEST_F(JobStoreTest, KeepsJobOfBackupThatIsRestoredDuringItsCleanup) {
   {
     JobStore job_store(store, node_.relay, "pool");
     job_store.save_outcome(record_, {.state = OutcomeState::kSucceeded});
-    ASSERT_TRUE(wait_until([&] { return !job_store.has_outcome(record_.id); }));
+    ASSERT_TRUE(wait_until([&] { return !job_store.has_outcome(record_); }));
   }
   EXPECT_THAT(job_store_.list_unfinished_jobs(), ElementsAre(record_.id));
 }
@@ -142,31 +158,109 @@ TEST_F(JobStoreTest, DeclinesOnlyNewJobsAtUnfinishedJobLimit) {
   EXPECT_FALSE(job_store_.submit_job(record_));
 }
 
-TEST_F(JobStoreTest, WithholdsOutcomeThatLostRecordWithSameIdSavedLate) {
-  job_store_.submit_job(record_);
-  const auto lost_record = job_store_.load_record(record_.id);
-  node_.store->remove("records/" + record_.id);
-  record_.job_document["payoff"] = 1;
-  ASSERT_TRUE(job_store_.submit_job(record_));
-  job_store_.save_outcome(*lost_record, {.state = OutcomeState::kSucceeded});
-  EXPECT_THAT([&] { job_store_.load_outcome(*job_store_.load_record(record_.id)); },
-              throws_error(ErrorKind::kInternal, "record_checksum"));
+TEST_F(JobStoreTest, SkipsOutcomesOfLostRecordsWithSameId) {
+  for (const int payoff : {1, 2, 3}) {
+    record_.job_document["payoff"] = payoff;
+    const auto record = submit_current_job(record_);
+    EXPECT_EQ(job_store_.load_outcome(*record), nullptr);
+    EXPECT_THAT(job_store_.list_unfinished_jobs(), ElementsAre(record_.id));
+    node_.store->remove("records/" + record_.id);
+    for (const StoreEntry& entry : node_.store->list("active/")) node_.store->remove(entry.key);
+    const Bytes result = std::to_string(payoff);
+    EXPECT_EQ(job_store_.save_outcome(*record, {.state = OutcomeState::kSucceeded, .result = result})->result, result);
+    EXPECT_EQ(open_job_store().save_outcome(*record, {.state = OutcomeState::kCancelled})->result, result);
+  }
 }
 
-TEST_F(JobStoreTest, RefusesRequestIdThatHasOutcomeButNoRecord) {
-  job_store_.save_outcome(record_, {.state = OutcomeState::kSucceeded});
-  EXPECT_THAT([&] { job_store_.submit_job(record_); }, throws_error(ErrorKind::kRefused, "no record"));
+TEST_F(JobStoreTest, RefusesRequestIdThatHasUnreadableOutcome) {
+  node_.store->put_if_absent("outcomes/" + record_.id, "corrupt");
+  EXPECT_THAT([&] { job_store_.submit_job(record_); }, throws_error(ErrorKind::kRefused, "unreadable outcome"));
+  EXPECT_THAT(job_store_.list_jobs(1), IsEmpty());
+}
+
+TEST_F(JobStoreTest, IgnoresOutcomeWhoseSaveBeganInAnotherStore) {
+  const auto record = submit_current_job(record_);
+  const std::string digest = compute_sha256("");
+  const Outcome outcome{
+      .state = OutcomeState::kSucceeded, .details = {{"manifest", digest}}, .inventory_digest = digest};
+  put_content_object(*node_.store, "manifests/" + digest, "");
+  EXPECT_THAT([&] { job_store_.save_outcome(*record, outcome); },
+              throws_error(ErrorKind::kUnavailable, "inventories/"));
+  put_content_object(*node_.store, "inventories/" + digest, "");
+  const std::string save_id = job_store_.save_outcome(*record, outcome)->save_id;
+  for (const StoreEntry& entry : node_.store->list(kRetainedPrefix + "saves/")) node_.store->remove(entry.key);
+  EXPECT_EQ(job_store_.load_outcome(*record), nullptr);
+  EXPECT_NE(job_store_.save_outcome(*record, outcome)->save_id, save_id);
+  EXPECT_NE(open_job_store().load_outcome(*record), nullptr);
+}
+
+TEST_F(JobStoreTest, IgnoresRefusalOfLaterJobByRelease030) {
+  const auto record = submit_current_job(record_);
+  Outcome outcome{.state = OutcomeState::kCancelled, .release = "0.3.0", .record_checksum = record->checksum};
+  EXPECT_TRUE(is_outcome_of(outcome, *record));
+  outcome.state = OutcomeState::kRefused;
+  node_.store->put_if_absent("outcomes/" + record->id, encode_outcome(outcome));
+  EXPECT_THAT(job_store_.list_unfinished_jobs(), ElementsAre(record->id));
+}
+
+TEST_F(JobStoreTest, RemovesIndexEntriesOfOtherRequestsWithSameId) {
+  submit_current_job(record_);
+  record_.job_document["payoff"] = 1;
+  node_.store->put_if_absent("active/pool2," + record_.id, encode_job_record(record_));
+  node_.store->put_if_absent("active/pool2,0123456789abcdef," + record_.id, encode_job_record(record_));
+  EXPECT_THAT(open_job_store("pool2").list_unfinished_jobs(), IsEmpty());
+  EXPECT_EQ(node_.store->list("active/").size(), 1);
+}
+
+TEST_F(JobStoreTest, RebuildsIndexOfEachPoolFromRecords) {
+  const auto record = submit_current_job(record_);
+  job_store_.save_outcome(*submit_current_job(create_record("finished")), {.state = OutcomeState::kCancelled});
+  JobRecord old_record = create_record("without pool");
+  old_record.submission_time_ms = 1;
+  job_store_.submit_job(old_record);
+  for (const StoreEntry& entry : node_.store->list("active/")) node_.store->remove(entry.key);
+  old_record.id = create_job_id("indexed by another pool");
+  open_job_store("other").submit_job(old_record);
+
+  const auto rebuild_and_list = [&](const std::string& pool_id) {
+    JobStore job_store = open_job_store(pool_id);
+    job_store.rebuild_index();
+    return job_store.list_unfinished_jobs();
+  };
+  EXPECT_THAT(rebuild_and_list("pool2"), IsEmpty());
+  EXPECT_THAT(rebuild_and_list("pool"), ElementsAre(record->id));
+  EXPECT_THAT(rebuild_and_list("cluster.default"), ElementsAre(create_job_id("without pool")));
+}
+
+TEST_F(JobStoreTest, OrdersJobsBySubmissionTimeOfTheirRecords) {
+  std::vector<std::string> expected_ids;
+  for (int index = 0; index < 10; ++index) {
+    JobRecord record = create_record(std::to_string(index));
+    record.submission_time_ms = 1005 - index;
+    expected_ids.push_back(record.id);
+    if (index % 2 == 0) {
+      job_store_.submit_job(record);
+    } else {
+      node_.store->put_if_absent("records/" + record.id, encode_job_record(record));
+      node_.store->put_if_absent("active/pool," + record.id, encode_job_record(record));
+    }
+  }
+  put_submission_time(*node_.store, expected_ids[8], 2000);  // Of a lost job with that id.
+  EXPECT_EQ(job_store_.list_jobs(10), expected_ids);
+  EXPECT_THAT(job_store_.list_jobs(2), ElementsAre(expected_ids[0], expected_ids[1]));
+  std::ranges::reverse(expected_ids);
+  EXPECT_EQ(job_store_.list_unfinished_jobs(), expected_ids);
 }
 
 TEST_F(JobStoreTest, ForgetsKnownRecordAndOutcomeWhenStoreLosesThem) {
   job_store_.submit_job(record_);
   job_store_.save_outcome(record_, {.state = OutcomeState::kCancelled, .error = "cancelled"});
   ASSERT_NE(job_store_.load_record(record_.id), nullptr);
-  ASSERT_NE(job_store_.load_outcome(record_.id), nullptr);
+  ASSERT_NE(job_store_.load_outcome(record_), nullptr);
   node_.store->remove("records/" + record_.id);
   node_.store->remove("outcomes/" + record_.id);
   EXPECT_EQ(job_store_.load_record(record_.id), nullptr);
-  EXPECT_EQ(job_store_.load_outcome(record_.id), nullptr);
+  EXPECT_EQ(job_store_.load_outcome(record_), nullptr);
 }
 
 TEST(JobRecordTest, StoresReleaseAndPoolOnlyIfSet) {

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "store/store.h"
+
+// Content objects are those whose key ends with a digest of their content: inventories and manifests. All functions
+// block and throw as Store does.
+namespace exactsplit {
+
+// A backup lists "outcomes/" before it lists this subdirectory, whether it copies recursively or in key order. So a
+// backup that has an outcome also has every object that was stored here before that outcome.
+inline const std::string kRetainedPrefix = "outcomes/objects/";
+
+// Makes `bytes` durable at `key`. Replaces an existing object that is unreadable or has other content.
+void put_content_object(Store& store, const std::string& key, ByteView bytes, uint32_t format_version = 1);
+
+// Copies the object, which the caller has just put, to kRetainedPrefix. Does nothing if the store has lost it.
+void retain_content_object(Store& store, const std::string& key);
+
+// Both use the retained copy if the object is absent, and read_content_object also if it is unreadable.
+std::optional<Bytes> read_content_object(Store& store, const std::string& key);
+std::optional<uint64_t> get_content_object_size(Store& store, const std::string& key);
+
+}  // namespace exactsplit

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+// The empty objects "submissions/TIME_MS,JOB_ID" cache each record's submission_time_ms, so that a listing reads only
+// the records that it returns. Modification times would not survive a copy of the store.
+namespace exactsplit {
+
+class Store;
+
+void put_submission_time(Store& store, const std::string& job_id, int64_t submission_time_ms);
+
+// Returns the ids of the `limit` latest records, the latest first. Calls `read_submission_time` concurrently for the
+// jobs without exactly one cached time, and caches its results. That function returns nothing for an unreadable
+// record, which is ordered by its modification time.
+std::vector<std::string> list_latest_jobs(
+    Store& store, size_t limit, const std::function<std::optional<int64_t>(const std::string&)>& read_submission_time);
+
+}  // namespace exactsplit

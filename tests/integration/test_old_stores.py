@@ -1,0 +1,43 @@
+"""Stores that earlier releases wrote open whole, and their unfinished jobs finish."""
+
+import hashlib
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from deployment import Deployment
+from support.program import wait_until
+
+STORES_DIRECTORY = Path(__file__).parent.parent / "golden/stores"
+REQUEST_IDS = ["accepted", "planned", "finished"]  # The latest first.
+
+
+def get_job_id(request_id):
+    return hashlib.sha256(request_id.encode()).hexdigest()[:24]
+
+
+@pytest.mark.parametrize("has_index", [True, False])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.4.1"])
+def test_unfinished_jobs_of_earlier_release_finish_with_its_result(tmp_path, release, has_index):
+    store = shutil.copytree(STORES_DIRECTORY / release, tmp_path / "store", copy_function=shutil.copyfile)
+    finished_outcome = (store / "outcomes" / get_job_id("finished")).read_bytes()
+    with Deployment(tmp_path) as deployment:
+        (cluster_path,) = store.glob("clusters/*")
+        for entry in list(store.glob("active/*")):
+            if has_index:
+                entry.rename(entry.with_stem(cluster_path.name))
+            else:
+                entry.unlink()
+        worker = deployment.start_worker()
+        for request_id in REQUEST_IDS:
+            job_id = get_job_id(request_id)
+            wait_until((store / "outcomes" / job_id).exists, timeout=60)
+            assert worker.wait_for_result(f"/v1/jobs/{job_id}") == finished_outcome.split(b"\n", 2)[2]
+            bundle_path = tmp_path / f"{request_id}.bundle"
+            deployment.read_output("export", job_id, "--bundle", "--output", bundle_path, "--cluster", worker.address)
+            job = json.loads((store / "records" / job_id).read_bytes().split(b"\n")[1])["job"]
+            assert worker.request_document("/v1/jobs", {"job": job, "request_id": request_id})["is_repeated"]
+        assert [job["request_id"] for job in worker.request_document("/v1/jobs")["jobs"]] == REQUEST_IDS
+        wait_until(lambda: not any(store.glob("active/*")))
+    assert (store / "outcomes" / get_job_id("finished")).read_bytes() == finished_outcome
