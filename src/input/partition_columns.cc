@@ -3,12 +3,15 @@
 #include <arrow/util/uri.h>
 
 #include <cmath>
+#include <map>
 #include <regex>
 #include <set>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "common/rational.h"
 #include "input/inventory/path_pattern.h"
+#include "input/parquet/decimal.h"
 #include "input/value_text.h"
 #include "model/text.h"
 
@@ -36,15 +39,42 @@ bool is_float(const std::string& text) {
   return is_number_matching(text, expression);
 }
 
-std::optional<size_t> find_decimal_scale(const std::string& text) {
-  static const std::regex expression(R"(-?(0|[1-9]\d*)\.\d+)");
-  return is_number_matching(text, expression) ? std::optional(text.size() - text.find('.') - 1) : std::nullopt;
+// Returns false for the codes among the texts of is_float, such as 1E03, 1e3 and 2E417. Only Java and Rust print a
+// positive exponent without its sign: Java after a fraction from 1.0E7 on, and Rust from 1e16 on.
+bool has_printed_exponent(const std::string& text) {
+  static const std::regex expression(R"(.*[eE][+-]\d+|.*\.\d+E([7-9]|[1-9]\d+)|.*e(1[6-9]|[2-9]\d|[1-3]\d\d))");
+  if (text.find_first_of("eE") == std::string::npos) return true;
+  const double number = parse_number(text).value_or(0);
+  return std::isfinite(number) && number != 0 && std::regex_match(text, expression);
 }
 
-std::string normalize_number(const std::string& text) {
+std::optional<size_t> find_decimal_scale(const std::string& text, uint32_t reader_version) {
+  static const std::regex expression(R"(-?(0|[1-9]\d*)\.\d+)");
+  // Arrow, Java and Python print a decimal below 1e-6 as 0E-18 or 1.00000000000E-7.
+  static const std::regex scientific_expression(R"((0|-?[1-9](\.\d+)?)E-([7-9]|[1-9]\d))");
+  if (is_number_matching(text, expression)) return text.size() - text.find('.') - 1;
+  if (reader_version < 4 || !is_number_matching(text, scientific_expression)) return std::nullopt;
+  const size_t exponent_index = text.find('E');
+  return exponent_index - std::min(text.find('.'), exponent_index - 1) - 1 +
+         std::stoul(text.substr(exponent_index + 2));
+}
+
+std::string normalize_decimal(std::string text, size_t scale) {
+  if (text.find('E') == std::string::npos) return format_decimal_text(std::move(text));
+  text.erase(text.find('E'));
+  std::erase(text, '.');
+  return format_scaled_decimal(std::move(text), static_cast<int32_t>(scale));
+}
+
+bool is_integer(std::string_view text) { return text.find_first_not_of("-0123456789") == std::string_view::npos; }
+
+// If `may_be_padded`, an integer may be a float64 whose shortest digits Rust has padded with zeros.
+std::string normalize_number(const std::string& text, bool may_be_padded) {
   const double number = parse_number(text).value_or(0);
   // An integer may have more digits than a float64.
-  if (number != 0 && text.find_first_not_of("-0123456789") == std::string::npos) return text;
+  if (number != 0 && is_integer(text) &&
+      !(may_be_padded && parse_rational(text) == parse_rational(format_number(number))))
+    return text;
   return std::isnan(number) ? "" : format_number(number);
 }
 
@@ -69,12 +99,20 @@ PartitionValues::PartitionValues(const Inventory& inventory) : reader_version_(i
       if (!is_null(text, reader_version_)) values.emplace(std::move(name), std::move(text));
     }
   }
+  std::map<std::pair<std::string_view, std::string>, std::string_view> texts_by_number;
   for (const auto& [name, text] : values) {
-    const std::optional<size_t> scale = find_decimal_scale(text);
+    const std::optional<size_t> scale = find_decimal_scale(text, reader_version_);
     PossibleTypes& types = types_by_name_.try_emplace(name, PossibleTypes{.decimal_scale = scale}).first->second;
     types.is_boolean = types.is_boolean && is_boolean(text);
     types.is_float = types.is_float && is_float(text);
     if (scale != types.decimal_scale) types.decimal_scale.reset();
+    types.is_integer = types.is_integer && is_integer(text);
+    if (reader_version_ < 4 || !types.is_float) continue;
+    // Two different numbers must not become one text.
+    const std::string_view first_text =
+        texts_by_number.try_emplace({name, normalize_number(text, false)}, text).first->second;
+    types.is_float =
+        has_printed_exponent(text) && (first_text == text || parse_rational(first_text) == parse_rational(text));
   }
 }
 
@@ -102,8 +140,11 @@ std::string PartitionValues::normalize_text(const std::string& column_name, cons
   if (is_null(text, reader_version_)) return "";
   const PossibleTypes& types = types_by_name_.at(column_name);
   if (types.is_boolean) return parse_number(text) == 1 ? "true" : "false";
-  if (types.decimal_scale && reader_version_ >= 3) return format_decimal_text(text);
-  return types.is_float || types.decimal_scale ? normalize_number(text) : text;
+  const bool is_scientific_float = types.is_float && text.find('E') != std::string::npos;
+  if (types.decimal_scale && reader_version_ >= 3 && !is_scientific_float)
+    return normalize_decimal(text, *types.decimal_scale);
+  return types.is_float || types.decimal_scale ? normalize_number(text, reader_version_ >= 4 && !types.is_integer)
+                                               : text;
 }
 
 }  // namespace exactsplit

@@ -39,6 +39,7 @@ class PartitionValues {
     bool is_boolean = true;
     bool is_float = true;
     std::optional<size_t> decimal_scale;
+    bool is_integer = true;
   };
 
   uint32_t reader_version_;

@@ -96,7 +96,9 @@ std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, c
   const ParquetFooter footer = read_parquet_footer(*reader);
   columns.reserve(footer.schema->types.size());
   for (size_t index = 0; index < footer.schema->types.size(); ++index) {
-    columns.push_back({footer.schema->names.get_names()[index], get_value_type(footer.schema->types[index])});
+    const std::string& name = footer.schema->names.get_names()[index];
+    const bool is_unsupported = csv_options.reader_version >= 4 && footer.unsupported_types.contains(name);
+    columns.push_back({name, is_unsupported ? ValueType::kUnsupported : get_value_type(footer.schema->types[index])});
   }
   return columns;
 }

@@ -34,6 +34,7 @@ struct RowGroup {
 // The used fields of a footer, before validation.
 struct FileMetadata {
   ByteView encoded_schema;
+  ByteView encoded_key_values;
   ByteView writer_name;
   int64_t row_count = 0;
   std::vector<RowGroup> row_groups;
@@ -105,12 +106,14 @@ RowGroup parse_row_group(ThriftReader& reader) {
 }
 
 FileMetadata parse_metadata(ByteView bytes) {
-  enum : uint8_t { kSchema = 2, kRowCount, kRowGroups, kWriterName = 6 };
+  enum : uint8_t { kSchema = 2, kRowCount, kRowGroups, kKeyValues, kWriterName };
   ThriftReader reader(bytes);
   FileMetadata metadata;
   const ThriftIntegers fields = reader.read_struct([&](ThriftField field) {
     if (field == ThriftField{kSchema, ThriftType::kList})
       metadata.encoded_schema = reader.read_encoded_value(field.type);
+    if (field == ThriftField{kKeyValues, ThriftType::kList})
+      metadata.encoded_key_values = reader.read_encoded_value(field.type);
     if (field == ThriftField{kWriterName, ThriftType::kBinary}) metadata.writer_name = reader.read_binary();
     if (field != ThriftField{kRowGroups, ThriftType::kList}) return;
     for (uint64_t count = reader.read_struct_count(); count > 0; --count) {
@@ -166,6 +169,7 @@ ParquetFooter create_footer(ByteView encoded_schema) {
 ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size) {
   using parquet::ApplicationVersion;
   ParquetFooter footer = create_footer(metadata.encoded_schema);
+  footer.unsupported_types = find_unsupported_writer_types(metadata.encoded_key_values, *footer.schema);
   const bool is_always_compressed = ApplicationVersion(std::string(metadata.writer_name))
                                         .VersionLt(ApplicationVersion::PARQUET_CPP_10353_FIXED_VERSION());
   for (const RowGroup& group : metadata.row_groups) {
@@ -200,7 +204,9 @@ size_t ParquetFooter::find_row_group(uint64_t row) const {
 }
 
 uint64_t ParquetFooter::estimate_memory_bytes() const {
-  return sizeof(*this) + (shares_schema ? 0 : schema->estimate_memory_bytes()) + std::span(first_rows).size_bytes() +
+  constexpr uint64_t kBytesPerType = 192;
+  return sizeof(*this) + kBytesPerType * unsupported_types.size() +
+         (shares_schema ? 0 : schema->estimate_memory_bytes()) + std::span(first_rows).size_bytes() +
          std::span(chunks).size_bytes() + std::span(offset_indices).size_bytes();
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/canonical_json.h"
 #include "common/io_task_runner.h"
 #include "input/parquet/parquet_column.h"
 #include "input/synthetic/synthetic_loans.h"
@@ -84,6 +85,13 @@ bool ParquetSource::read_column(const FileSlice& slice, const std::string& colum
       footer->schema->names.find_index(column_name, files_.get_inventory().files[slice.file_index].uri);
   if (!column_index) return false;
   files_.read_file(slice.file_index, [&](const FileReader& reader) {
+    const auto type = footer->unsupported_types.find(column_name);
+    if (type != footer->unsupported_types.end() && files_.get_inventory().reader_version >= 4) {
+      reader.throw_invalid(fmt::format(
+          "column {} has the unsupported type {}, whose stored numbers or bytes are not its values; convert it to "
+          "numbers in one unit, booleans, text or dates",
+          quote_text(column_name), quote_text(type->second)));
+    }
     const auto find_extent = [&](uint64_t offset) { return read != nullptr ? read->take_extent(reader, offset) : ""; };
     const auto find_chunk_pages =
         std::bind_front(&ParquetSource::find_pages, this, slice.file_index, std::cref(*footer));

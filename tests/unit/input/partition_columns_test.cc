@@ -31,6 +31,27 @@ TEST(PartitionValuesTest, KeepsTextsThatNoNumericColumnProduces) {
   }
 }
 
+TEST(PartitionValuesTest, KeepsCodesThatNoWriterPrintsForANumber) {
+  for (const Texts& values : std::vector<Texts>{{"1000", "1E03"},
+                                                {"1000", "1e3"},
+                                                {"1E21"},
+                                                {"2E417", "5E902"},
+                                                {"2e+417", "1"},
+                                                {"1e-400", "0"},
+                                                {"0.1", "0.10000000000000000001"}}) {
+    EXPECT_EQ(read_partition_texts(values), values);
+  }
+  EXPECT_EQ(read_partition_texts({"1E03", "2E417"}, 3), (Texts{"1000", "Infinity"}));
+}
+
+TEST(PartitionValuesTest, ReadsTheSpellingsOfSmallDecimalsAndLargeFloats) {
+  EXPECT_EQ(read_partition_texts({"0E-18", "-1.00000000000E-7", "1E-18", "1.500000000000000000"}),
+            (Texts{"0", "-1e-7", "1e-18", "1.5"}));
+  EXPECT_EQ(read_partition_texts({"0.5", "1000000000000000000000", "0.0000001", "2e21", "1e+05"}),
+            (Texts{"0.5", "1e+21", "1e-7", "2e+21", "100000"}));
+  EXPECT_EQ(read_partition_texts({"1", "1000000000000000000000"}), (Texts{"1", "1000000000000000000000"}));
+}
+
 TEST(PartitionValuesTest, KeepsAllTextsInReaderVersion1) {
   EXPECT_EQ(read_partition_texts({"1.0", "NULL"}, 1), (Texts{"1.0", "NULL"}));
 }

@@ -1,0 +1,119 @@
+"""Each Parquet and Arrow type is read as its values, or refused with its column's name."""
+
+import datetime
+import json
+from decimal import Decimal
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+from support.jobs import create_job, create_table, write_job
+from support.program import run_command
+
+ROW_COUNT = 1200
+INTEGERS = pa.array(np.arange(ROW_COUNT) % 4)
+TEXTS = INTEGERS.cast(pa.string())
+
+
+def create_extension_table(name, storage):
+    table = create_table(ROW_COUNT)
+    return table.append_column(pa.field("value", storage.type, metadata={"ARROW:extension:name": name}), storage)
+
+
+def create_spark_table(type_name):
+    schema = {"type": "struct", "fields": [{"name": "value", "type": type_name}, {"name": "interval", "type": {}}]}
+    metadata = {"org.apache.spark.sql.parquet.row.metadata": json.dumps(schema)}
+    return create_table(ROW_COUNT, value=INTEGERS).replace_schema_metadata(metadata)
+
+
+def create_value_table(values):
+    return create_table(ROW_COUNT, value=values)
+
+
+def write_value_job(directory, table, is_categorical=True, **members):
+    job = create_job(features=["x", "value"], categorical=["value"] * is_categorical, **members)
+    return write_job(directory, job, [table])
+
+
+READABLE_TABLES = {
+    **{
+        str(value_type): lambda value_type=value_type: create_value_table(INTEGERS.cast(value_type))
+        for value_type in [pa.int8(), pa.uint16(), pa.uint32(), pa.uint64(), pa.float16(), pa.float32(), pa.float64()]
+    },
+    **{
+        str(value_type): lambda value_type=value_type: create_value_table(TEXTS.cast(value_type))
+        for value_type in [
+            *[pa.decimal128(5, 2), pa.decimal128(38, 18), pa.decimal256(60, 0)],
+            *[pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary(), pa.binary(1), pa.json_()],
+        ]
+    },
+    "dictionary": lambda: create_value_table(INTEGERS.dictionary_encode()),
+    "R labels": lambda: create_extension_table("arrow.r.vctrs", INTEGERS),
+    "text extension": lambda: create_extension_table("other.code", TEXTS),
+    "Spark long": lambda: create_spark_table("long"),
+}
+
+WRITER_TYPE_TABLES = {
+    **{
+        f"duration[{unit}]": lambda unit=unit: create_value_table(INTEGERS.cast(pa.duration(unit)))
+        for unit in ["s", "ms", "us", "ns"]
+    },
+    "duration": lambda: create_value_table(INTEGERS.cast(pa.duration("s")).dictionary_encode()),
+    "pandas.period": lambda: pa.Table.from_pandas(
+        create_table(ROW_COUNT).to_pandas().assign(value=pd.PeriodIndex.from_ordinals(INTEGERS.to_numpy(), freq="M"))
+    ),
+    "arrow.bool8": lambda: create_value_table(pa.ExtensionArray.from_storage(pa.bool8(), INTEGERS.cast(pa.int8()))),
+    "other.integer": lambda: create_extension_table("other.integer", INTEGERS),
+    "other.bytes": lambda: create_extension_table("other.bytes", TEXTS.cast(pa.binary())),
+    "interval day to second": lambda: create_spark_table("interval day to second"),
+}
+
+OTHER_VALUES = {
+    "date": pa.array([datetime.date(2023, 7, 1)], pa.date64()),
+    "time": pa.array([datetime.time(1)], pa.time32("s")),
+    "timestamp": pa.array([1], pa.timestamp("s")),
+    "uuid": pa.ExtensionArray.from_storage(pa.uuid(), pa.array([b"0123456789abcdef"], pa.binary(16))),
+    "list": pa.array([[1]]),
+    "map": pa.array([[("a", 1)]], pa.map_(pa.string(), pa.int8())),
+    "interval": pa.array(pd.arrays.IntervalArray.from_breaks([0, 1])),
+    "tensor": pa.FixedShapeTensorArray.from_numpy_ndarray(np.ones((1, 1))),
+}
+
+
+@pytest.mark.parametrize("is_categorical", [False, True])
+@pytest.mark.parametrize("name", READABLE_TABLES)
+def test_reads_type_as_its_values(cluster, tmp_path, name, is_categorical):
+    expected = cluster.compute_policy(write_value_job(tmp_path / "a", create_value_table(INTEGERS), is_categorical))
+    assert cluster.compute_policy(write_value_job(tmp_path / "b", READABLE_TABLES[name](), is_categorical)) == expected
+
+
+@pytest.mark.parametrize("name", WRITER_TYPE_TABLES)
+def test_refuses_type_that_only_the_writer_records(cluster, tmp_path, name):
+    table = WRITER_TYPE_TABLES[name]()
+    message = f'column "value" has the unsupported type "{name}'
+    assert message in cluster.read_refusal(write_value_job(tmp_path / "feature", table, is_categorical=False))
+    job = create_job(input={"filter": [{"column": "value", "op": "!=", "value": "2023-07"}]})
+    assert message in cluster.read_refusal(write_job(tmp_path / "filter", job, [table]))
+    cluster.compute_policy(write_value_job(tmp_path / "version3", table, input={"reader_version": 3}))
+
+    (tmp_path / "policy.json").write_text(cluster.compute_policy(write_job(tmp_path, create_job(), [table])))
+    arguments = ["apply", tmp_path / "policy.json", tmp_path / "data", "--key=value", "--output", tmp_path / "output"]
+    assert 'key column "value"' in run_command(*arguments, *cluster.arguments, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("name", OTHER_VALUES)
+def test_refuses_other_type_only_if_it_is_used(cluster, tmp_path, name):
+    table = create_value_table(pa.concat_arrays([OTHER_VALUES[name]] * ROW_COUNT))
+    assert 'column "value" has an unsupported type' in cluster.read_refusal(write_value_job(tmp_path, table))
+    cluster.compute_policy(write_job(tmp_path, create_job()))
+
+
+def test_partition_directories_of_small_decimals_give_the_flat_policy(cluster, tmp_path):
+    decimals = [Decimal(0), Decimal("1e-7"), Decimal("1.5")] * (ROW_COUNT // 3)
+    table = create_value_table(pa.array(decimals, pa.decimal128(38, 18)))
+    expected = cluster.compute_policy(write_value_job(tmp_path / "flat", table))
+    pyarrow.parquet.write_to_dataset(table, tmp_path / "data", partition_cols=["value"])
+    job_path = write_job(tmp_path, create_job(features=["x", "value"], categorical=["value"]))
+    assert cluster.compute_policy(job_path) == expected
