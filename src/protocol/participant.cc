@@ -98,7 +98,7 @@ void Participant::send_heartbeats() {
 }
 
 void Participant::handle_connection_failure(Incarnation peer, bool is_terminated, std::string_view error) {
-  const bool is_new_termination = is_terminated && state_.terminated_workers.insert(peer).second;
+  const bool is_new_termination = is_terminated && state_.terminated_workers.try_emplace(peer, state_.now).second;
   if (is_new_termination) proposer_->handle_termination(peer);
   if (!links_) return;
   if (const auto slot = state_.plan->find_slot(peer); slot && is_new_termination) {
@@ -142,16 +142,18 @@ void Participant::begin_epoch(Slot slot, const PeerLinks* previous_links) {
                                                options.collect_statistics);
 }
 
-void Participant::announce_plan(const WorkerIdentity& peer) {
+void Participant::announce_plan(const WorkerIdentity& peer, bool includes_decisions) {
   wire::Message message;
   message.set_epoch(state_.get_epoch());
   message.mutable_plan_announcement();
+  if (includes_decisions) *message.mutable_inherited_decisions() = state_.history.encode_decisions(0);
   state_.actions.emplace_back(SendMessage{peer, std::move(message), state_.plan->get_bytes()});
 }
 
 void Participant::handle_message(ReceivedMessage received) {
   const wire::Message& message = received.message;
   if ((message.has_sync() || message.has_plan_announcement()) && message.epoch() > state_.get_epoch()) {
+    if (!links_) state_.history.add_decisions(message.inherited_decisions());
     learn_plan(std::make_shared<const Plan>(std::exchange(received.payload, {})));
   }
   if (message.relay_targets_size() != 0) {
@@ -220,6 +222,7 @@ void Participant::handle_snapshot(const std::optional<StoreSnapshot>& snapshot) 
   if (snapshot && snapshot->has_outcome) return finish_job();
   if (!proposer_->is_loading_snapshot()) return;
   if (!snapshot) return proposer_->handle_store_failure();
+  proposer_->revoke_terminations(snapshot->leased_workers);
   if (const PlanPointer& plan = snapshot->latest_plan; plan && plan->get_epoch() > state_.get_epoch()) {
     if (links_ || plan->find_slot(state_.options.identity.incarnation)) return learn_plan(plan);
     state_.plan = plan;
@@ -241,7 +244,11 @@ void Participant::handle_plan_stored(const PlanPointer& winning_plan) {
   const std::vector<WorkerIdentity> previous_members =
       links_ ? state_.plan->list_members() : std::vector<WorkerIdentity>();
   learn_plan(winning_plan);
-  announce_plan(state_.plan->get_identity(state_.plan->get_topology().get_members().front()));
+  const bool has_survivor = std::ranges::any_of(previous_members, [this](const WorkerIdentity& worker) {
+    return state_.plan->find_slot(worker.incarnation).has_value();
+  });
+  announce_plan(state_.plan->get_identity(state_.plan->get_topology().get_members().front()),
+                /*includes_decisions=*/!previous_members.empty() && !has_survivor);
   // The decision tree does not reach the members that leave.
   for (const WorkerIdentity& worker : previous_members) {
     const Incarnation incarnation = worker.incarnation;

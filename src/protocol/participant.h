@@ -45,7 +45,8 @@ class Participant {
   // Call it about every 50 ms. Time during which this process did not run is not counted against its peers.
   void handle_tick(Seconds elapsed);
   void handle_message(ReceivedMessage received);
-  // Messages to `peer` may have been lost. `is_terminated` means that its incarnation no longer exists.
+  // Messages to `peer` may have been lost. `is_terminated` means that its address refuses connections to that
+  // incarnation. The host then omits it from the leased workers until it renews its lease.
   void handle_connection_failure(Incarnation peer, bool is_terminated, std::string_view error = {});
 
   // Replies to actions. An empty argument means that the worker is busy, or that the store is unavailable.
@@ -65,13 +66,15 @@ class Participant {
   [[nodiscard]] const Proposer& get_proposer() const { return *proposer_; }
   // Returns null unless this worker is reducing a step's tiles.
   [[nodiscard]] const TileReducer* get_reducer() const { return sequencer_ ? sequencer_->get_reducer() : nullptr; }
+  // Returns whether this member has pending tasks, and has completed none within the stall timeout.
+  [[nodiscard]] bool is_stalled() const { return monitor_ && monitor_->is_stalled(); }
   // Returns a count that starts at 0 in each epoch, and grows while any member completes tasks.
   [[nodiscard]] uint64_t get_activity_count() const { return links_ ? links_->get_activity_count() : 0; }
 
  private:
   void learn_plan(const PlanPointer& plan);
   void begin_epoch(Slot slot, const PeerLinks* previous_links);
-  void announce_plan(const WorkerIdentity& peer);
+  void announce_plan(const WorkerIdentity& peer, bool includes_decisions = false);
   void handle_epoch_message(ReceivedMessage received);
   void answer_early_heartbeat(const WorkerIdentity& sender);
   void handle_poll_reply(Incarnation sender, const wire::PollReply& reply);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <set>
+#include <map>
 #include <string>
 
 #include "protocol/job_history.h"
@@ -28,7 +28,8 @@ struct ParticipantState {
   PlanPointer plan;  // The latest known plan, or null. This worker need not be a member.
   JobHistory history;
   EpochPricing pricing;
-  std::set<Incarnation> terminated_workers;
+  // Those that refused a connection, and when. A firewall can do that too, so a later lease removes the entry.
+  std::map<Incarnation, Seconds> terminated_workers;
   bool is_draining = false;
   ActionQueue actions;
 

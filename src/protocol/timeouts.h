@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstddef>
+#include <cstdint>
 
 namespace exactsplit {
 
@@ -38,6 +39,11 @@ struct Timeouts {
   [[nodiscard]] Seconds get_min_stealable_backlog() const { return failure / 8; }
   // Applies to a message that heartbeats have announced, and to a worker that completes none of its tasks.
   [[nodiscard]] Seconds get_stall_timeout() const { return 20 * failure; }
+  // Applies instead if most members complete no task, which may mean that the job's tasks are long. Each eviction for
+  // that cause increments `backoff_exponent`, so a task of any length is eventually left to finish.
+  [[nodiscard]] Seconds get_blocking_timeout(size_t member_count, uint32_t backoff_exponent) const {
+    return get_stall_timeout() * (member_count == 1 ? 1 : 2) * std::exp2(backoff_exponent);
+  }
   [[nodiscard]] Seconds get_poll_timeout(size_t target_count) const {
     return failure * (1 + static_cast<double>(target_count) / 100);
   }

@@ -47,13 +47,14 @@ class Node:
     def worker(self):
         return self.workers[-1]
 
+    def start_proxies(self):
+        forward = functools.partial(forward_frames, self.address, self.cluster.intercept_frame)
+        self.proxies.enter_context(run_proxy((PUBLIC_HOST, self.api_port), (PROXIED_HOST, self.api_port)))
+        self.proxies.enter_context(run_proxy((PUBLIC_HOST, self.peer_port), (PROXIED_HOST, self.peer_port), forward))
+
     def start_process(self):
         if self.cluster.network == "proxy":
-            forward = functools.partial(forward_frames, self.address, self.cluster.intercept_frame)
-            self.proxies.enter_context(run_proxy((PUBLIC_HOST, self.api_port), (PROXIED_HOST, self.api_port)))
-            self.proxies.enter_context(
-                run_proxy((PUBLIC_HOST, self.peer_port), (PROXIED_HOST, self.peer_port), forward)
-            )
+            self.start_proxies()
         options = map(str, self.options)
         self.workers.append(self.cluster.start_worker(*options, launcher=self.launcher, program=self.program))
         self.is_started = True

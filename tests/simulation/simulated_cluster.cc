@@ -85,8 +85,9 @@ void SimulatedCluster::send_message(const SimulatedWorker& sender, SendMessage a
 void SimulatedCluster::deliver_message(Incarnation receiver, const std::shared_ptr<ReceivedMessage>& message) {
   const size_t from = machines_[message->sender.incarnation];
   const size_t to = machines_[receiver];
-  if (is_silent_[to] || (from != to && network.is_blocked && network.is_blocked(from, to))) return;
-  if (workers[to] && workers[to]->identity.incarnation == receiver) {
+  const bool is_blocked = from != to && network.is_blocked && network.is_blocked(from, to);
+  if (is_silent_[to] || (is_blocked && !network.refuses_blocked_messages)) return;
+  if (!is_blocked && workers[to] && workers[to]->identity.incarnation == receiver) {
     workers[to]->receive_message(message);
   } else if (workers[from] && workers[from]->identity == message->sender) {
     workers[from]->report_connection_failure(receiver, true);

@@ -30,6 +30,7 @@ struct SimulationOptions {
   Seconds merge_seconds = 0;           // Of the compute thread, for each merged partial sum.
   Seconds state_transfer_seconds = 0;  // To send the shard state of an equal share of the rows.
   Seconds table_seconds = 0;           // For each task, however few rows it has.
+  size_t member_count = 0;             // That the job can use. 0 means all machines.
 };
 
 struct NetworkConditions {
@@ -37,6 +38,7 @@ struct NetworkConditions {
   double delay_probability = 0;  // Of a delay of up to 6 s, which also reorders messages and outlasts epochs.
   double loss_probability = 0;   // Most losses are reported to the sender as a reset.
   std::function<bool(size_t from, size_t to)> is_blocked;
+  bool refuses_blocked_messages = false;  // As a firewall's REJECT rule does, instead of dropping them.
   Seconds max_connect_time = 0;
 };
 

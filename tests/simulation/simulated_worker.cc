@@ -66,6 +66,7 @@ void SimulatedWorker::run_next_task() {
     if (queued_tasks_.empty()) return;
     running_task_ = std::move(queued_tasks_.extract(queued_tasks_.begin()).mapped());
   }
+  if (cluster_.now < blocking_end_time) return schedule_event(kTickInterval, [this] { run_next_task(); });
   const Seconds seconds = running_task_->run_part(running_task_->next_part_index++);
   schedule_event(seconds, [this, seconds, task_slowdown = running_task_->slowdown] {
     if (seconds > 0) record_task_time(seconds, task_slowdown);
@@ -377,7 +378,8 @@ void SimulatedWorker::perform_action(const LoadStoreSnapshot& action) {
                   .leased_workers = cluster.list_leased_workers(),
                   .checkpoints = action.needs_checkpoints ? cluster.store.checkpoints : DecisionLog()};
       snapshot->job.set_row_count(cluster.options.job.row_count);
-      snapshot->job.set_requested_worker_count(cluster.options.machine_count);
+      snapshot->job.set_requested_worker_count(cluster.options.member_count != 0 ? cluster.options.member_count
+                                                                                 : cluster.options.machine_count);
       snapshot->job.set_has_local_input(cluster.options.replica_count != 0);
     }
     return [snapshot](Participant& participant) { participant.handle_snapshot(snapshot); };

@@ -44,13 +44,13 @@ void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartb
   const bool has_completed_task = std::exchange(observed_task_seconds_, task_seconds) != task_seconds || has_read;
   if (has_completed_task) links_.record_activity();
   if (has_completed_task || !has_pending_task) record_task_completion();
+  if (is_stalled()) request_optional_plan();
   if (links_.get_peer_count() == 0) return;
   heartbeat.set_speed(state_.options.get_speed().latest());
   const Slot slot = links_.get_slot();
   if (state_.plan->get_member(slot).is_slow() && state_.plan->count_rows(slot) == 0) {
     state_.actions.emplace_back(ProbeSpeed{});
   }
-  if (is_stalled()) request_optional_plan();
 }
 
 void EpochMonitor::check_speed(bool has_pending_task) {
@@ -69,8 +69,14 @@ bool EpochMonitor::has_recovered() const {
                                 .backoff_exponent = std::max(member.demotion_count(), 1U) - 1});
 }
 
-bool EpochMonitor::is_stalled() const {
-  return state_.now - task_completion_time_ > state_.get_timeouts().get_stall_timeout();
+bool EpochMonitor::is_stalled(Seconds tolerance) const {
+  return state_.now - task_completion_time_ + tolerance > state_.get_timeouts().get_stall_timeout();
+}
+
+bool EpochMonitor::is_blocked() const {
+  const Seconds timeout = state_.get_timeouts().get_blocking_timeout(
+      state_.plan->get_member_count(), state_.plan->get_content().stall_backoff_exponent());
+  return failures_.empty() && state_.now - task_completion_time_ > timeout;
 }
 
 wire::PollReply EpochMonitor::collect_evidence() const {
@@ -82,7 +88,8 @@ wire::PollReply EpochMonitor::collect_evidence() const {
   }
   for (wire::Failure& failure : links_.list_failures(state_.now)) *reply.add_failures() = std::move(failure);
   reply.mutable_failures()->Add(failures_.begin(), failures_.end());
-  reply.set_is_stalled(is_stalled());
+  reply.set_is_stalled(is_stalled(state_.get_timeouts().failure));
+  reply.set_is_blocked(is_blocked());
   reply.set_is_lagging(pace_monitor_.is_lagging());
   reply.set_has_recovered(has_recovered());
   return reply;

@@ -32,13 +32,15 @@ class EpochMonitor {
 
   [[nodiscard]] PaceMonitor& get_pace_monitor() { return pace_monitor_; }
   [[nodiscard]] wire::PollReply collect_evidence() const;
+  // `tolerance` is subtracted from the stall timeout.
+  [[nodiscard]] bool is_stalled(Seconds tolerance = 0) const;
 
  private:
   void request_optional_plan();
   // Returns the number of unsuspected members before this one.
   size_t send_replan_request(bool is_required);
   [[nodiscard]] bool has_recovered() const;
-  [[nodiscard]] bool is_stalled() const;
+  [[nodiscard]] bool is_blocked() const;
 
   ParticipantState& state_;
   PeerLinks& links_;

@@ -13,6 +13,12 @@ uint32_t find_backoff_exponent(const Plan& plan, const std::string& api_address)
   return eviction == evictions.end() ? 0 : eviction->backoff_exponent();
 }
 
+bool is_evicted_straggler(const Plan& plan, const WorkerIdentity& worker) {
+  return std::ranges::any_of(plan.get_content().evictions(), [&worker](const wire::Eviction& eviction) {
+    return eviction.is_straggler() && eviction.incarnation() == worker.incarnation;
+  });
+}
+
 }  // namespace
 
 void JoinPolicy::record_workers(const std::vector<WorkerIdentity>& workers) {
@@ -20,8 +26,10 @@ void JoinPolicy::record_workers(const std::vector<WorkerIdentity>& workers) {
   for (const WorkerIdentity& worker : workers) {
     if (state_.plan->find_slot(worker.incarnation)) continue;
     const auto known = known_workers.find(worker.incarnation);
+    // The last listing may be long before a straggler's eviction, because a complete plan lists no workers.
+    const Seconds appearance_time = is_evicted_straggler(*state_.plan, worker) ? state_.now : listing_time_.value_or(0);
     waiting_workers_[worker.incarnation] =
-        known != known_workers.end() ? known->second : WaitingWorker{worker.api_address, listing_time_.value_or(0)};
+        known != known_workers.end() ? known->second : WaitingWorker{worker.api_address, appearance_time};
   }
   listing_time_ = state_.now;
 }

@@ -71,7 +71,29 @@ void assess_paces(const Plan& previous, const Members& members, MemberAssessment
   for (const auto& [member, reply] : members) {
     const bool was_slow = previous.get_member(*previous.find_slot(member)).is_slow();
     if (reply->is_lagging() || (was_slow && !reply->has_recovered())) assessment.slow_members.insert(member);
-    if (reply->is_stalled()) assessment.stragglers.emplace(member, "completes no task");
+    if (!reply->is_stalled()) continue;
+    assessment.stalled_members.insert(member);
+    assessment.stragglers.emplace(member, "completes no task");
+  }
+}
+
+// A cause that most members share is no reason to evict them, until it has blocked one of them for long.
+void assess_straggling_majority(const Members& members, MemberAssessment& assessment) {
+  if (2 * assessment.stragglers.size() <= members.size()) return;
+  assessment.has_blocked_majority =
+      std::ranges::any_of(members, [](const auto& member) { return member.second->is_blocked(); });
+  std::erase_if(assessment.stragglers, [&](const auto& entry) {
+    return !assessment.has_blocked_majority || !assessment.stalled_members.contains(entry.first);
+  });
+}
+
+// A member that has lost its rows still prepares steps and merges. If that fails too, it would end every epoch.
+void assess_own_failures(const Plan& previous, const Members& members, MemberAssessment& assessment) {
+  for (const auto& [member, reply] : members) {
+    if (previous.count_rows(*previous.find_slot(member)) == 0 && reply->readable_rows().ranges().empty() &&
+        std::ranges::count(reply->failures(), Incarnation{0}, &wire::Failure::peer) != 0) {
+      assessment.stragglers.emplace(member, "cannot run the job");
+    }
   }
 }
 
@@ -83,7 +105,8 @@ void assess_previous_members(const PlanRequest& request, MemberAssessment& asses
   assess_links(*request.previous, members, assessment);
   assess_paces(*request.previous, members, assessment);
   assess_slow_reports(*request.previous, members, assessment);
-  if (2 * assessment.stragglers.size() > members.size()) assessment.stragglers.clear();
+  assess_straggling_majority(members, assessment);
+  assess_own_failures(*request.previous, members, assessment);
   // Earlier marks stay, or two slow members of three would be marked and cleared in turn, for ever.
   if (2 * assessment.slow_members.size() > members.size()) {
     std::erase_if(assessment.slow_members, [&previous = *request.previous](Incarnation member) {

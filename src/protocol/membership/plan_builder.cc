@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kMinRowsPerWorker = 65'536;
 constexpr uint64_t kMinCellsPerWorker = 4'000'000;
 constexpr uint32_t kMaxBackoffExponent = 16;
+// The stall timeout is 240 times the cost of an epoch, and the job should run for longer than that between two stalls.
+constexpr uint32_t kStallBackoffExponent = 10;
 constexpr size_t kMaxListedReasonCount = 8;
 
 using Grid = std::vector<const PlanCandidate*>;  // By slot. Null is a vacancy.
@@ -213,6 +215,8 @@ class PlanBuilder {
       record_eviction(worker);
     }
     *plan_.mutable_lost_rows() = encode_range_set(lost_rows);
+    if (assessment_.has_blocked_majority && !lost_rows.empty())
+      plan_.set_stall_backoff_exponent(plan_.stall_backoff_exponent() + 1);
   }
 
   void record_eviction(const WorkerIdentity& worker) {
@@ -223,7 +227,9 @@ class PlanBuilder {
     eviction.set_is_straggler(assessment_.stragglers.contains(worker.incarnation));
     // A live process with a fault probably keeps it, and finding that again costs about 16 times as much as an epoch.
     const bool is_alive = eviction.is_straggler() || assessment_.disconnected.contains(worker.incarnation);
-    eviction.set_backoff_exponent(std::clamp(eviction.backoff_exponent() + 1, is_alive ? 4U : 1U, kMaxBackoffExponent));
+    uint32_t min_exponent = is_alive ? 4 : 1;
+    if (assessment_.stalled_members.contains(worker.incarnation)) min_exponent = kStallBackoffExponent;
+    eviction.set_backoff_exponent(std::clamp(eviction.backoff_exponent() + 1, min_exponent, kMaxBackoffExponent));
   }
 
   const PlanRequest& request_;

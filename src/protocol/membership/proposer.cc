@@ -41,6 +41,7 @@ void Proposer::look_for_workers() {
 
 void Proposer::handle_worker_list(std::vector<WorkerIdentity> workers) {
   if (!state_.is_member()) return;
+  revoke_terminations(workers);
   std::erase_if(workers, [this](const auto& worker) { return state_.terminated_workers.contains(worker.incarnation); });
   join_policy_.record_workers(workers);
   if (join_policy_.is_join_due()) schedule_proposal(0, ProposalPurpose::kAddWorkers);
@@ -71,7 +72,7 @@ std::vector<WorkerIdentity> Proposer::list_leased_members(const StoreSnapshot& s
 
 // Prefers the same workers for the same input (rendezvous hashing), because they may have its bins cached.
 std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) const {
-  const bool is_optional = state_.is_member() && blocker_.kind != PlanBlocker::Kind::kRowsUnreachable;
+  const bool is_optional = state_.is_member() && !needs_other_workers();
   std::vector<WorkerIdentity> workers = snapshot_.leased_workers;
   std::erase_if(workers, [&](const WorkerIdentity& worker) {
     return (state_.plan && state_.plan->find_slot(worker.incarnation)) ||
@@ -81,7 +82,8 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
   std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
     // A worker that resumes a job must be a member, because it holds the checkpoints.
     const bool holds_decisions = worker == state_.options.identity && state_.history.get_step_index() > 0;
-    return std::tuple(unavailable_workers_.contains(worker.incarnation), !holds_decisions,
+    const bool was_evicted = has_blocked_member_ && !join_policy_.may_join(worker);
+    return std::tuple(unavailable_workers_.contains(worker.incarnation), was_evicted, !holds_decisions,
                       compute_checksum(worker.api_address, seed));
   });
   const size_t useful_count = compute_useful_worker_count(snapshot_.job);
@@ -98,7 +100,7 @@ void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
   std::set<Incarnation> leased_workers;
   for (const WorkerIdentity& worker : snapshot.leased_workers) leased_workers.insert(worker.incarnation);
   const auto is_leased = [&](const WorkerIdentity& member) { return leased_workers.contains(member.incarnation); };
-  const bool needs_workers = targets.empty() || blocker_.kind == PlanBlocker::Kind::kRowsUnreachable;
+  const bool needs_workers = targets.empty() || needs_other_workers();
   // A draining member has removed its lease, and a new worker can take its slot and shard state.
   std::set<Incarnation> optional_targets;
   if (needs_workers || purpose_ == ProposalPurpose::kAddWorkers || !std::ranges::all_of(targets, is_leased)) {
@@ -143,6 +145,16 @@ void Proposer::handle_termination(Incarnation worker) {
   advance_time();
 }
 
+void Proposer::revoke_terminations(const std::vector<WorkerIdentity>& leased_workers) {
+  if (state_.terminated_workers.empty()) return;
+  for (const WorkerIdentity& worker : leased_workers) {
+    // The listing may have begun before a recent termination.
+    const auto entry = state_.terminated_workers.find(worker.incarnation);
+    if (entry != state_.terminated_workers.end() && state_.now - entry->second > state_.get_timeouts().failure)
+      state_.terminated_workers.erase(entry);
+  }
+}
+
 // A majority of the leased members may write at once. Without one, the side that has the first leased member waits
 // until a majority elsewhere would have written. Any other side waits longer still, in case that member is stuck.
 bool Proposer::check_majority() {
@@ -169,19 +181,22 @@ void Proposer::finish_poll() {
                       .timeouts = state_.get_timeouts(),
                       .team_size = state_.pricing.get_team_size(),
                       .shard_rows = state_.options.shard_rows,
-                      .terminated_workers = state_.terminated_workers,
                       .has_crashed_reader = snapshot_.has_crashed_reader};
+  for (const auto& [incarnation, time] : state_.terminated_workers) request.terminated_workers.insert(incarnation);
   bool has_busy_worker = false;
+  has_blocked_member_ =
+      std::ranges::any_of(poll_->get_replies(), [](const auto& entry) { return entry.second.reply.is_blocked(); });
   for (const auto& [incarnation, worker] : poll_->get_pending_targets()) unavailable_workers_.insert(incarnation);
   for (const auto& [incarnation, candidate] : poll_->get_replies()) {
     if (candidate.reply.status() == wire::PollReply::READY) request.candidates.push_back(candidate);
     if (candidate.reply.status() == wire::PollReply::DRAINING) request.draining_workers.insert(incarnation);
     has_busy_worker |= candidate.reply.status() == wire::PollReply::BUSY;
-    if (candidate.reply.status() != wire::PollReply::BUSY &&
-        decode_range_set(candidate.reply.readable_rows()).size() < snapshot_.job.row_count()) {
-      unavailable_workers_.insert(incarnation);
-    }
+    // The replacement of a blocked member does not wait for a busy worker.
+    const bool lacks_rows = (has_blocked_member_ || candidate.reply.status() != wire::PollReply::BUSY) &&
+                            decode_range_set(candidate.reply.readable_rows()).size() < snapshot_.job.row_count();
+    if (lacks_rows || (has_blocked_member_ && candidate.reply.is_stalled())) unavailable_workers_.insert(incarnation);
   }
+  if (has_blocked_member_) restart_exhausted_selection();
   // The rows of a failed member are spread over the survivors, because their state must be rebuilt.
   if (state_.is_member() &&
       !std::ranges::all_of(state_.plan->list_members(), std::bind_front(&WorkerPoll::has_replied, &*poll_))) {
@@ -211,15 +226,18 @@ void Proposer::finish_poll() {
   }
 }
 
-void Proposer::fail_attempt(PlanBlocker blocker) {
-  phase_ = is_required() ? Phase::kScheduled : Phase::kIdle;
-  if (!is_required()) return;
-  blocker_ = std::move(blocker);
-  // Every worker has failed a poll, so the order of preference starts again.
+void Proposer::restart_exhausted_selection() {
   if (std::ranges::all_of(snapshot_.leased_workers,
                           [this](const auto& worker) { return unavailable_workers_.contains(worker.incarnation); })) {
     unavailable_workers_.clear();
   }
+}
+
+void Proposer::fail_attempt(PlanBlocker blocker) {
+  phase_ = is_required() ? Phase::kScheduled : Phase::kIdle;
+  if (!is_required()) return;
+  blocker_ = std::move(blocker);
+  restart_exhausted_selection();
   // Busy workers delay their replies to a queued job and keep room for it, which a backoff would leave unused.
   if (blocker_.kind == PlanBlocker::Kind::kWorkersBusy) failure_count_ = 0;
   const double jitter = static_cast<double>(compute_checksum(state_.options.job_id, ++failure_count_) % 1024) / 1024;

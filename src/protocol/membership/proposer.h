@@ -54,6 +54,8 @@ class Proposer {
   void handle_store_failure();
   void handle_poll_reply(Incarnation sender, const wire::PollReply& reply);
   void handle_termination(Incarnation worker);
+  // Forgets the earlier terminations of those workers that still hold a lease.
+  void revoke_terminations(const std::vector<WorkerIdentity>& leased_workers);
 
   // Returns the members of the latest plan that hold a lease and are not known to be terminated, in rank order.
   [[nodiscard]] std::vector<WorkerIdentity> list_leased_members(const StoreSnapshot& snapshot) const;
@@ -63,9 +65,15 @@ class Proposer {
 
   [[nodiscard]] std::vector<WorkerIdentity> select_new_workers(size_t member_count) const;
   [[nodiscard]] bool is_required() const { return purpose_ == ProposalPurpose::kRequired; }
+  // Returns whether the last attempt has shown that the members alone cannot go on.
+  [[nodiscard]] bool needs_other_workers() const {
+    return has_blocked_member_ || blocker_.kind == PlanBlocker::Kind::kRowsUnreachable;
+  }
   void start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnation> optional_targets);
   void finish_poll();
   bool check_majority();
+  // Starts the order of preference again if every worker has failed a poll.
+  void restart_exhausted_selection();
   void fail_attempt(PlanBlocker blocker);
 
   ParticipantState& state_;
@@ -78,7 +86,8 @@ class Proposer {
   Seconds start_time_ = 0;
   uint32_t failure_count_ = 0;
   std::optional<Seconds> first_minority_time_;
-  std::set<Incarnation> unavailable_workers_;  // Did not offer to read all rows in an earlier poll.
+  std::set<Incarnation> unavailable_workers_;  // Were stalled, or did not offer to read all rows, in an earlier poll.
+  bool has_blocked_member_ = false;            // In the last poll.
   PlanBlocker blocker_;
   StoreSnapshot snapshot_;
   std::optional<WorkerPoll> poll_;

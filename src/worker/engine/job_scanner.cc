@@ -37,6 +37,7 @@ void JobScanner::run_scans(const std::stop_token& stop_token) {
   size_t idle_seconds = 0;
   while (!stopped.wait_for(lock, stop_token, std::chrono::seconds(1), [&] { return stop_token.stop_requested(); })) {
     adoption_charges_.clear();
+    unreachable_members_.clear();
     try {
       const std::optional<size_t> rank = services_.worker_directory.get_rank();
       if (!rank) continue;
@@ -88,6 +89,19 @@ bool JobScanner::is_healthy(const WorkerIdentity& worker) const {
   }
 }
 
+bool JobScanner::is_running_epoch(const WorkerIdentity& member, const std::string& job_id, uint64_t epoch) {
+  if (unreachable_members_.contains(member.incarnation)) return false;
+  try {
+    const auto progress =
+        nlohmann::json::parse(services_.peer_client.send_request(member, {.path = "/internal/progress/" + job_id}));
+    return !progress.is_null() && progress.at("epoch").get<uint64_t>() >= epoch;
+  } catch (const Error& error) {
+    log_debug(job_id, "cannot get progress from member {}: {}", member.api_address, error.what());
+    unreachable_members_.insert(member.incarnation);
+    return false;
+  }
+}
+
 void JobScanner::scan_job(const std::string& job_id, size_t scan_count) {
   const auto record = services_.job_store.load_record(job_id);
   if (!record) return;
@@ -101,9 +115,13 @@ void JobScanner::scan_job(const std::string& job_id, size_t scan_count) {
   const bool is_plan_overdue = !plan && scan_count >= kMaxScansWithoutPlan && std::has_single_bit(scan_count);
   // A responsible worker may not know the job, if a put that seemed to fail took effect.
   if (is_responsible(identity_)) return adopt_job_(*record);
-  // Members monitor each other, but nothing else would notice a failed acceptor before its lease expires.
+  // A lease does not show that its holder lives, or has received the plan. Members monitor each other, so one that runs
+  // the epoch suffices. While a member holds a lease, an adoption only announces the plan.
   const auto responsible = std::ranges::find_if(workers, is_responsible);
-  if (!is_plan_overdue && responsible != workers.end() && (plan || is_healthy(*responsible))) return;
+  if (!is_plan_overdue && responsible != workers.end() &&
+      (plan ? is_running_epoch(*responsible, job_id, plan->get_epoch()) : is_healthy(*responsible))) {
+    return;
+  }
   // The jobs of many lost workers may not fit together. Those that do not stay in the store until a later scan.
   const uint64_t size_bytes = estimate_record_memory(*record);
   if (size_bytes > kMaxSmallRecordBytes && memory_budget_.is_queue_full()) return;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -12,9 +13,9 @@ namespace exactsplit {
 
 class MemoryBudget;
 
-// Looks in the store for unfinished jobs whose workers may all be gone. The first worker in address order scans every
-// second, and later ones less often, so the store's load grows only slowly with the cluster. A worker that has
-// found a peer unreachable also scans every second.
+// Looks in the store for unfinished jobs that no worker runs. The worker with rank 0 scans every second, and later ones
+// less often, so the store's load grows only slowly with the cluster. A worker that has found a peer unreachable also
+// scans every second.
 class JobScanner {
  public:
   // `adopt_job` is called on the scanner's thread. `memory_budget` must outlive the scanner.
@@ -26,6 +27,8 @@ class JobScanner {
   void scan_jobs();
   void scan_job(const std::string& job_id, size_t scan_count);
   [[nodiscard]] bool is_healthy(const WorkerIdentity& worker) const;
+  // Returns whether `member` reports that it runs `epoch` of the job, or a later one.
+  bool is_running_epoch(const WorkerIdentity& member, const std::string& job_id, uint64_t epoch);
   void check_job_is_supported(const JobRecord& record) const;
 
   EngineServices services_;
@@ -34,6 +37,7 @@ class JobScanner {
   std::function<void(const JobRecord&)> adopt_job_;
   size_t rank_ = 0;
   std::map<std::string, size_t> scan_counts_;  // How many scans have listed each unfinished job.
+  std::set<Incarnation> unreachable_members_;  // In this scan, so that each costs one timeout.
   // Of the jobs that the last scan adopted. Their hosts charge the records only after they have loaded them.
   std::vector<std::shared_ptr<void>> adoption_charges_;
   std::jthread thread_;

@@ -74,6 +74,10 @@ std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Err
   const PlanBlocker& blocker = participant_.get_proposer().get_blocker();
   switch (blocker.kind) {
     case PlanBlocker::Kind::kNone:
+      if (participant_.is_stalled()) {
+        progress.detail = fmt::format("worker {} has completed no task for over {:g} s",
+                                      state.options.identity.api_address, state.get_timeouts().get_stall_timeout());
+      }
       return progress;
     case PlanBlocker::Kind::kWorkersBusy:
       progress.detail = "other jobs use the workers' memory";

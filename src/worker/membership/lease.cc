@@ -61,12 +61,29 @@ seconds compute_idle_renewal_interval(size_t worker_count) {
   return seconds(std::min(kMaxIdleRenewalSeconds, std::bit_ceil((worker_count + 1) / 2)));
 }
 
-LeaseListing classify_leases(std::vector<StoreEntry> entries, const WorkerIdentity& own_identity,
-                             milliseconds outage_allowance) {
+const LeaseClassifier::Observation& LeaseClassifier::observe_entry(const StoreEntry& entry,
+                                                                   TimePoint::duration stamped_age, TimePoint now) {
+  Observation current{entry.modification_time, now - std::max(stamped_age, TimePoint::duration(0)), now, now};
+  const auto [position, is_new] = observations_.try_emplace(entry.key, current);
+  Observation& stored = position->second;
+  if (is_new) {
+    stored.renewal_time = std::max(stored.renewal_time, complete_listing_time_.value_or(TimePoint::min()));
+  } else if (const auto advance = entry.modification_time - stored.modification_time; advance.count() != 0) {
+    // The difference of two times from the writer's clock holds for any offset of that clock.
+    const TimePoint latest_time = advance.count() < 0 ? now : std::min(now, stored.last_listing_time + advance);
+    current.renewal_time = std::max(current.renewal_time, latest_time);
+    stored = current;
+  }
+  stored.last_listing_time = std::max(stored.last_listing_time, now);
+  return stored;
+}
+
+LeaseListing LeaseClassifier::classify_leases(std::vector<StoreEntry> entries, std::string_view name_prefix,
+                                              TimePoint now, milliseconds outage_allowance) {
   LeaseListing listing;
   if (entries.empty()) return listing;
   std::ranges::stable_sort(entries, std::greater(), &StoreEntry::modification_time);
-  const std::string own_prefix = format_incarnation(own_identity.incarnation);
+  const std::string own_prefix = format_incarnation(own_identity_.incarnation);
   const auto own_entry =
       std::ranges::find_if(entries, [&](const auto& entry) { return entry.key.starts_with(own_prefix); });
   const auto reference_time = (own_entry == entries.end() ? entries.front() : *own_entry).modification_time;
@@ -75,16 +92,22 @@ LeaseListing classify_leases(std::vector<StoreEntry> entries, const WorkerIdenti
   for (const StoreEntry& entry : entries) {
     const std::optional<Lease> lease = decode_lease_name(entry.key);
     if (!lease) continue;
-    const auto age = reference_time - entry.modification_time - outage_allowance;
+    const Observation& observation = observe_entry(entry, reference_time - entry.modification_time, now);
+    const auto age = now - observation.renewal_time - outage_allowance;
+    const bool is_unchanged = now - observation.first_listing_time - outage_allowance > lease->get_expiry_age();
     const bool is_predecessor =
-        lease->identity.api_address == own_identity.api_address && lease->identity != own_identity;
-    if (is_predecessor || age > 2 * lease->get_expiry_age()) {
+        lease->identity.api_address == own_identity_.api_address && lease->identity != own_identity_;
+    if (is_predecessor || (is_unchanged && age > 2 * lease->get_expiry_age())) {
       listing.obsolete_names.push_back(entry.key);
     } else if (age <= lease->get_expiry_age()) {
       leases_by_address.try_emplace(lease->identity.api_address, *lease);  // The newest lease of an address wins.
     }
   }
   for (auto& [address, lease] : leases_by_address) listing.fresh_leases.push_back(std::move(lease));
+  std::erase_if(observations_, [&](const auto& entry) {
+    return entry.first.starts_with(name_prefix) && entry.second.last_listing_time < now;
+  });
+  if (name_prefix.empty()) complete_listing_time_ = now;
   return listing;
 }
 

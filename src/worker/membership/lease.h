@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -43,9 +44,35 @@ struct LeaseListing {
   std::vector<std::string> obsolete_names;  // Leases that are long expired, or older incarnations at our address.
 };
 
-// Judges `entries`, whose keys are lease names, against the modification time of the lease of `own_identity`, or of the
-// newest lease if that is absent. `outage_allowance` is subtracted from every age.
-LeaseListing classify_leases(std::vector<StoreEntry> entries, const WorkerIdentity& own_identity,
-                             std::chrono::milliseconds outage_allowance);
+// Estimates when each lease was last renewed, on this worker's monotonic clock. Modification times may come from clocks
+// that differ or step, so a lease that changes between listings is renewed, and one that does not change ages, whatever
+// its modification time. Not thread-safe.
+class LeaseClassifier {
+ public:
+  using TimePoint = std::chrono::steady_clock::time_point;
+
+  explicit LeaseClassifier(WorkerIdentity own_identity) : own_identity_(std::move(own_identity)) {}
+
+  // Judges `entries`, which a listing at `now` has found under `name_prefix`, and whose keys are lease names. A new
+  // lease is compared with the lease of `own_identity`, or with the newest one if that is absent. `outage_allowance` is
+  // subtracted from every age.
+  LeaseListing classify_leases(std::vector<StoreEntry> entries, std::string_view name_prefix, TimePoint now,
+                               std::chrono::milliseconds outage_allowance);
+
+ private:
+  struct Observation {
+    std::chrono::system_clock::time_point modification_time;
+    TimePoint renewal_time;
+    TimePoint first_listing_time;  // With this modification_time.
+    TimePoint last_listing_time;
+  };
+
+  // `stamped_age` is the difference between the reference lease's modification time and the entry's.
+  const Observation& observe_entry(const StoreEntry& entry, TimePoint::duration stamped_age, TimePoint now);
+
+  WorkerIdentity own_identity_;
+  std::map<std::string, Observation> observations_;  // By lease name.
+  std::optional<TimePoint> complete_listing_time_;
+};
 
 }  // namespace exactsplit

@@ -28,6 +28,22 @@ constexpr seconds kFailedProbeRetention{10};
 // Returns the first hexadecimal digit of the incarnation.
 size_t get_sample_index(const WorkerIdentity& worker) { return worker.incarnation >> 60; }
 
+// Returns nothing unless the sample of `worker` in `leases` is large. The first worker of each sample has a low rank,
+// so that one exists whichever workers have listed only their samples.
+std::optional<size_t> compute_sample_rank(const std::vector<Lease>& leases, const WorkerIdentity& worker) {
+  constexpr size_t kMaxFirstRank = 3;
+  size_t sample_size = 0;
+  size_t position = 0;
+  for (const Lease& lease : leases) {
+    if (get_sample_index(lease.identity) != get_sample_index(worker)) continue;
+    ++sample_size;
+    if (lease.identity.incarnation < worker.incarnation) ++position;
+  }
+  if (sample_size < kMinSampleSize) return std::nullopt;
+  const size_t rank = position * kWorkersPerSampledLease + get_sample_index(worker);
+  return position == 0 ? std::min(rank, kMaxFirstRank) : rank;
+}
+
 }  // namespace
 
 WorkerDirectory::WorkerDirectory(Store& store, const std::string& pool_id, WorkerIdentity identity,
@@ -85,6 +101,9 @@ milliseconds WorkerDirectory::renew_lease() {
   const std::string key = key_prefix_ + encode_lease_name(lease);
   own_keys_.insert(key);
   const Clock::time_point start_time = Clock::now();
+  // A worker that was idle must notice a store outage as early as a busy one.
+  if (const std::scoped_lock lock(mutex_); renewal_deadline_)
+    renewal_deadline_ = std::min(*renewal_deadline_, start_time + lease.renewal_interval);
   store_.overwrite(key, "");
   put_latency_ = std::chrono::duration_cast<milliseconds>(Clock::now() - start_time);
   record_renewal(lease, busy_lease);
@@ -189,10 +208,14 @@ bool WorkerDirectory::has_listing(Clock::time_point call_time, milliseconds max_
 }
 
 std::vector<Lease> WorkerDirectory::list_fresh_leases(const std::string& name_prefix) {
+  const Clock::time_point start_time = Clock::now();
   std::vector<StoreEntry> entries = store_.probe_prefix(key_prefix_ + name_prefix);
   for (StoreEntry& entry : entries) entry.key.erase(0, key_prefix_.size());
-  LeaseListing listing = classify_leases(std::move(entries), identity_, get_outage_allowance());
+  // A slow listing may show the leases as they were when it began.
+  const Clock::time_point now = Clock::now();
+  const milliseconds allowance = get_outage_allowance() + std::chrono::duration_cast<milliseconds>(now - start_time);
   const std::scoped_lock lock(mutex_);
+  LeaseListing listing = lease_classifier_.classify_leases(std::move(entries), name_prefix, now, allowance);
   std::ranges::sample(listing.obsolete_names, std::back_inserter(obsolete_names_), kMaxRemovalsPerListing,
                       std::minstd_rand(std::random_device()()));
   ring_leases_ = listing.fresh_leases;
@@ -201,12 +224,12 @@ std::vector<Lease> WorkerDirectory::list_fresh_leases(const std::string& name_pr
 
 // Incarnations are random, so the leases that share this worker's first hexadecimal digit are a uniform sample.
 bool WorkerDirectory::estimate_pool_size() {
-  const size_t sample_size = list_fresh_leases(format_incarnation(identity_.incarnation).substr(0, 1)).size();
-  if (sample_size < kMinSampleSize) return false;
-  const size_t worker_count = (sample_size - 1) * kWorkersPerSampledLease + 1;
+  const std::vector<Lease> sample = list_fresh_leases(format_incarnation(identity_.incarnation).substr(0, 1));
+  const std::optional<size_t> rank = compute_sample_rank(sample, identity_);
+  if (!rank) return false;
   const std::scoped_lock lock(mutex_);
-  worker_count_ = worker_count;
-  rank_ = identity_.incarnation % worker_count;
+  worker_count_ = (sample.size() - 1) * kWorkersPerSampledLease + 1;
+  rank_ = rank;
   return true;
 }
 
@@ -215,12 +238,13 @@ void WorkerDirectory::refresh_listing() {
   std::vector<Lease> leases = list_fresh_leases("");
   const std::scoped_lock lock(mutex_);
   worker_count_ = std::max<size_t>(1, leases.size());
-  rank_ = std::ranges::count_if(
+  const size_t address_rank = std::ranges::count_if(
       leases, [this](const Lease& lease) { return lease.identity.api_address < identity_.api_address; });
+  rank_ = compute_sample_rank(leases, identity_).value_or(address_rank);
   fresh_leases_ = std::move(leases);
   listing_time_ = start_time;
-  std::erase_if(termination_times_,
-                [&](const auto& entry) { return start_time - entry.second > kTerminationRetention; });
+  std::erase_if(terminations_,
+                [&](const auto& entry) { return start_time - entry.second.time > kTerminationRetention; });
   schedule_removals();
 }
 
@@ -233,15 +257,19 @@ std::optional<size_t> WorkerDirectory::get_rank() const {
 
 void WorkerDirectory::remove_lease(const WorkerIdentity& identity) {
   const std::scoped_lock lock(mutex_);
-  termination_times_.emplace(identity.incarnation, Clock::now());
+  terminations_.try_emplace(identity.incarnation, Termination{Clock::now()});
   schedule_removals();
 }
 
 void WorkerDirectory::schedule_removals() {
   std::erase_if(fresh_leases_, [this](const Lease& lease) {
-    if (!termination_times_.contains(lease.identity.incarnation)) return false;
-    obsolete_names_.push_back(encode_lease_name(lease));
-    return true;
+    const auto termination = terminations_.find(lease.identity.incarnation);
+    if (termination == terminations_.end()) return false;
+    const auto [removal, is_new] =
+        termination->second.removal_times.try_emplace(encode_lease_name(lease), Clock::time_point::max());
+    if (is_new) obsolete_names_.push_back(removal->first);
+    // A lease that is listed after its removal was renewed, so its holder lives.
+    return removal->second >= listing_time_;
   });
   if (!obsolete_names_.empty()) maintenance_task_.wake();
 }
@@ -266,7 +294,13 @@ milliseconds WorkerDirectory::maintain_leases() {
   std::unique_lock lock(mutex_);
   const std::vector<std::string> names = std::exchange(obsolete_names_, {});
   lock.unlock();
-  for (const std::string& name : names) store_.remove(key_prefix_ + name);
+  for (const std::string& name : names) {
+    store_.remove(key_prefix_ + name);
+    const std::scoped_lock removal_lock(mutex_);
+    for (auto& [incarnation, termination] : terminations_) {
+      if (termination.removal_times.contains(name)) termination.removal_times[name] = Clock::now();
+    }
+  }
   return std::chrono::ceil<milliseconds>(next_idle_listing_time_ - Clock::now());
 }
 

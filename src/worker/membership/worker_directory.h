@@ -64,15 +64,21 @@ class WorkerDirectory {
   [[nodiscard]] size_t get_worker_count() const;
 
   // Returns this worker's index among them, for staggering background work, or nothing before the first listing.
-  // Estimated ranks are uniformly distributed but not unique. Does not block.
+  // Estimated ranks are not unique, but some worker has a rank below 4. Does not block.
   [[nodiscard]] std::optional<size_t> get_rank() const;
 
   // Excludes a terminated incarnation from later results and removes its lease in the background. Does not block.
-  // If the worker is alive after all (a firewall can refuse connections), it reappears after 30 s.
+  // If the worker is alive after all (a firewall can refuse connections), it reappears with its next renewal.
   void remove_lease(const WorkerIdentity& identity);
 
  private:
   using Clock = std::chrono::steady_clock;
+
+  struct Termination {
+    Clock::time_point time;
+    // By lease name. The maximum while the removal is pending.
+    std::map<std::string, Clock::time_point> removal_times;
+  };
 
   // These return the delay until their next call.
   std::chrono::milliseconds renew_lease();
@@ -114,7 +120,8 @@ class WorkerDirectory {
   std::optional<size_t> rank_;
   std::vector<std::weak_ptr<const Clock::time_point>> write_deadlines_;
   std::optional<Clock::time_point> listing_time_;
-  std::map<Incarnation, Clock::time_point> termination_times_;
+  LeaseClassifier lease_classifier_{identity_};
+  std::map<Incarnation, Termination> terminations_;
   std::optional<Clock::time_point> renewal_deadline_;
   Clock::time_point lease_expiry_time_;
   Clock::duration outage_duration_{0};

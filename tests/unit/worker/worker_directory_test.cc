@@ -27,9 +27,24 @@ const Lease kOwnLease{create_identity(UINT64_MAX, 1)};
 const Lease kPeerLease{create_identity(2, 2)};
 
 LeaseListing classify_peer(const Lease& peer, std::chrono::seconds age, std::chrono::seconds outage_allowance = 0s) {
-  return classify_leases({create_entry(peer, 1000s - age), create_entry(kOwnLease, 1000s)}, kOwnLease.identity,
-                         outage_allowance);
+  return LeaseClassifier(kOwnLease.identity)
+      .classify_leases({create_entry(peer, 1000s - age), create_entry(kOwnLease, 1000s)}, "", {}, outage_allowance);
 }
+
+// Successive listings of the two leases.
+class LeaseHistoryTest : public testing::Test {
+ protected:
+  LeaseListing list_leases(std::chrono::seconds now, std::chrono::seconds own_stamp, std::chrono::seconds peer_stamp,
+                           std::chrono::seconds outage_allowance = 0s) {
+    return classifier_.classify_leases({create_entry(kOwnLease, own_stamp), create_entry(kPeerLease, peer_stamp)}, "",
+                                       LeaseClassifier::TimePoint(now), outage_allowance);
+  }
+  bool is_peer_fresh(std::chrono::seconds now, std::chrono::seconds own_stamp, std::chrono::seconds peer_stamp) {
+    return list_leases(now, own_stamp, peer_stamp).fresh_leases.size() == 2;
+  }
+
+  LeaseClassifier classifier_{kOwnLease.identity};
+};
 
 TEST(LeaseTest, DecodesOnlyWellFormedNames) {
   EXPECT_EQ(decode_lease_name(encode_lease_name(kOwnLease)), kOwnLease);
@@ -42,8 +57,37 @@ TEST(LeaseTest, ExpiresAgainstOwnModificationTime) {
   EXPECT_THAT(classify_peer(kPeerLease, 8s).fresh_leases, ElementsAre(kOwnLease, kPeerLease));
   EXPECT_THAT(classify_peer(kPeerLease, -500s).fresh_leases, ElementsAre(kOwnLease, kPeerLease));
   EXPECT_THAT(classify_peer(kPeerLease, 9s).fresh_leases, ElementsAre(kOwnLease));
-  EXPECT_THAT(classify_peer(kPeerLease, 16s).obsolete_names, IsEmpty());
-  EXPECT_THAT(classify_peer(kPeerLease, 17s).obsolete_names, ElementsAre(encode_lease_name(kPeerLease)));
+}
+
+TEST_F(LeaseHistoryTest, RemovesLeaseAfterTwoExpiryPeriods) {
+  EXPECT_TRUE(is_peer_fresh(0s, 1000s, 1000s));
+  EXPECT_THAT(list_leases(16s, 1016s, 1000s).obsolete_names, IsEmpty());
+  EXPECT_THAT(list_leases(17s, 1017s, 1000s).obsolete_names, ElementsAre(encode_lease_name(kPeerLease)));
+}
+
+TEST_F(LeaseHistoryTest, ExpiresUnchangedLeaseFromTheFuture) {
+  EXPECT_TRUE(is_peer_fresh(0s, 1000s, 4600s));
+  EXPECT_TRUE(is_peer_fresh(8s, 1008s, 4600s));
+  EXPECT_FALSE(is_peer_fresh(9s, 1009s, 4600s));
+}
+
+TEST_F(LeaseHistoryTest, KeepsLeaseOfWorkerWithSlowClockWhileItChanges) {
+  EXPECT_THAT(list_leases(0s, 1000s, 900s).obsolete_names, IsEmpty());
+  EXPECT_TRUE(is_peer_fresh(2s, 1002s, 902s));
+  EXPECT_TRUE(is_peer_fresh(300s, 1300s, 1199s));
+  EXPECT_FALSE(is_peer_fresh(600s, 1600s, 1300s));
+}
+
+TEST_F(LeaseHistoryTest, KeepsLeaseWhenTheClockOfTheStoreSteps) {
+  EXPECT_TRUE(is_peer_fresh(0s, 5000s, 5000s));
+  EXPECT_TRUE(is_peer_fresh(1s, 9001s, 5000s));
+  EXPECT_TRUE(is_peer_fresh(20s, 9020s, 9020s));
+  EXPECT_TRUE(is_peer_fresh(40s, 9039s, 40s));
+}
+
+TEST_F(LeaseHistoryTest, KeepsUnchangedLeaseDuringStoreOutage) {
+  EXPECT_TRUE(is_peer_fresh(0s, 1000s, 1000s));
+  EXPECT_THAT(list_leases(65s, 1065s, 1000s, 60s).fresh_leases, ElementsAre(kOwnLease, kPeerLease));
 }
 
 TEST(LeaseTest, UsesRenewalIntervalOfHolderForExpiry) {
@@ -59,7 +103,8 @@ TEST(LeaseTest, KeepsLeasesFreshAfterStoreOutage) {
 TEST(LeaseTest, SelectsNewestIncarnationOfAddress) {
   const Lease successor{create_identity(1, 2)};
   const LeaseListing listing =
-      classify_leases({create_entry(successor, 11s), create_entry(kPeerLease, 10s)}, kOwnLease.identity, 0s);
+      LeaseClassifier(kOwnLease.identity)
+          .classify_leases({create_entry(successor, 11s), create_entry(kPeerLease, 10s)}, "", {}, 0s);
   EXPECT_THAT(listing.fresh_leases, ElementsAre(successor));
 }
 
@@ -111,6 +156,26 @@ TEST_F(WorkerDirectoryTest, RemovesLeaseOfTerminatedPeer) {
   workers_.remove_lease(kPeerLease.identity);
   EXPECT_THAT(workers_.list_workers(1h), ElementsAre(kOwnLease.identity));
   EXPECT_TRUE(wait_for_lease_count(1));
+}
+
+TEST_F(WorkerDirectoryTest, ListsTerminatedPeerAgainOnceItRenewsItsLease) {
+  workers_.acquire_lease();
+  write_lease(kPeerLease);
+  ASSERT_EQ(workers_.list_workers(0ms).size(), 2);
+  workers_.remove_lease(kPeerLease.identity);
+  ASSERT_TRUE(wait_for_lease_count(1));
+  write_lease(kPeerLease);
+  EXPECT_TRUE(wait_until([&] { return workers_.list_workers(0ms).size() == 2; }));
+}
+
+TEST_F(WorkerDirectoryTest, GivesFirstWorkerOfLargeSampleALowRank) {
+  for (int index = 0; index < 10; ++index) write_lease({create_identity(UINT64_MAX - index, 1 + index), 3600s});
+  WorkerDirectory workers(*store_, "pool", create_identity(UINT64_MAX - 100, 99));
+  workers.acquire_lease();
+  ASSERT_TRUE(wait_until([&] { return workers.get_rank().has_value(); }));
+  EXPECT_EQ(workers.get_rank(), 3);
+  workers.list_workers(0ms);
+  EXPECT_EQ(workers.get_rank(), 3);
 }
 
 TEST_F(WorkerDirectoryTest, RenewsRarelyWhileIdleAndAtOnceWhenBusy) {

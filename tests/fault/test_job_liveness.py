@@ -1,0 +1,98 @@
+"""Jobs whose workers all keep their leases must still end."""
+
+import contextlib
+import os
+import re
+import shutil
+import time
+from pathlib import Path
+
+from fault_cluster import FaultCluster
+from faults import intercept_frames, pause_node, suspend_job
+from support.program import wait_until
+
+
+def submit_for_one_member(cluster, case):
+    job = cluster.client.create_job(case, worker_count=1)
+    cluster.client.submit_job(job)
+    return job
+
+
+def add_node_that_never_scans(cluster):
+    """The node's view of the store lacks the index. A node with a high rank in a large pool scans almost as rarely."""
+    store, view = cluster.store, cluster.directory / "store_without_index"
+    view.mkdir()
+    for name in "clusters", "inventories", "jobs", "leases", "manifests", "outcomes", "records":
+        (store / name).mkdir(exist_ok=True)
+        (view / name).symlink_to(store / name)
+    cluster.store = view
+    cluster.add_nodes(1)
+    cluster.store = store
+
+
+@contextlib.contextmanager
+def refuse_connections(cluster):
+    def reset_connection(_):
+        raise ConnectionResetError
+
+    with intercept_frames(cluster, reset_connection):
+        for node in cluster.nodes.values():
+            node.proxies.close()
+        yield
+    for node in cluster.nodes.values():
+        node.start_proxies()
+
+
+def test_job_resumes_if_its_plan_was_never_announced(tmp_path, near_tie_case, file_faults):
+    with FaultCluster(tmp_path) as cluster:
+        add_node_that_never_scans(cluster)
+        (acceptor,) = cluster.add_nodes(1, launcher=file_faults.launcher)
+        with file_faults.enable_fault("stop_after_link", "*/plans/*"):
+            job = cluster.submit_job(near_tie_case, acceptor)
+            file_faults.wait_for_injection("stop_after_link")
+            acceptor.restart_process()
+        assert cluster.wait_for_outcome(job)["state"] == "succeeded"
+
+
+def test_job_on_local_files_resumes_after_refused_connections(tmp_path, near_tie_case):
+    with FaultCluster(tmp_path, "proxy") as cluster:
+        paths = sorted(Path(near_tie_case.job["input"]["paths"][0]).iterdir())
+        for index in range(3):
+            directory = tmp_path / f"disk{index}/rows"
+            directory.mkdir(parents=True)
+            for path in paths[index::3]:
+                shutil.copy(path, directory)
+            cluster.add_nodes(1, "--data-directory", directory.parent)
+        case = cluster.client.pin_inventory(near_tie_case.replace_input(paths=["local://rows"]))
+        with suspend_job(cluster, case, "level 1") as (job, _), refuse_connections(cluster):
+            pattern = re.compile("lost the link.*Connection refused")
+            wait_until(lambda: all(pattern.search(node.read_log()) for node in cluster.nodes.values()))
+        assert cluster.wait_for_outcome(job)["state"] == "succeeded"
+
+
+def test_only_member_is_replaced_while_its_reads_block(tmp_path, near_tie_case, file_faults):
+    with FaultCluster(tmp_path, failure_timeout=0.5) as cluster:
+        (member,) = cluster.add_nodes(1, launcher=file_faults.launcher)
+        case = cluster.client.pin_inventory(near_tie_case)
+        with file_faults.enable_fault("blocked_read", "*.parquet"):
+            job = submit_for_one_member(cluster, case)
+            path = f"/v1/jobs/{job.job_id}"
+            wait_until(lambda: "completed no task" in member.worker.request_document(path)["progress"]["detail"])
+            cluster.add_nodes(1)
+            assert cluster.wait_for_outcome(job)["state"] == "succeeded"
+
+
+def test_job_resumes_although_lease_of_silent_member_is_from_the_future(tmp_path, near_tie_case, file_faults):
+    with FaultCluster(tmp_path) as cluster:
+        (member,) = cluster.add_nodes(1, launcher=file_faults.launcher)
+        case = cluster.client.pin_inventory(near_tie_case)
+        with file_faults.enable_fault("blocked_read", "*.parquet"):
+            job = submit_for_one_member(cluster, case)
+            wait_until(lambda: "epoch=1 begins" in member.read_log())
+            file_faults.wait_for_injection("blocked_read")
+            with pause_node(member):
+                for path in (cluster.store / "leases").iterdir():
+                    os.utime(path, (time.time() + 3600,) * 2)
+                cluster.add_nodes(1)
+                wait_until((cluster.store / "outcomes" / job.job_id).exists)
+        assert cluster.wait_for_outcome(job)["state"] == "succeeded"

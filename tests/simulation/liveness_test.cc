@@ -1,0 +1,133 @@
+// Bounds the time in which a job recovers, without a restart, from faults that leave every lease fresh.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "common/hash.h"
+#include "simulation/simulated_cluster.h"
+#include "simulation/simulated_worker.h"
+
+namespace exactsplit {
+namespace {
+
+constexpr Timeouts kTimeouts;
+constexpr Seconds kForever = 1e9;
+// For a job that takes 8 s on all machines.
+constexpr Seconds kRecoveryTimeout = 20 * kTimeouts.failure;
+
+SimulationOptions create_options(size_t machine_count, size_t member_count = 0, uint64_t seed = 0) {
+  return {
+      .seed = seed,
+      .machine_count = machine_count,
+      .job = {.row_count = 1'000'000, .step_count = 8, .min_tile_count = 20, .max_tile_count = 20, .group_count = 20},
+      .member_count = member_count};
+}
+
+void run_first_steps(SimulatedCluster& cluster) {
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.decision_count == 4; }, 200));
+}
+
+std::vector<SimulatedWorker*> list_members(const SimulatedCluster& cluster) {
+  std::vector<SimulatedWorker*> members;
+  for (const auto& worker : cluster.workers) {
+    if (cluster.get_latest_plan()->find_slot(worker->identity.incarnation)) members.push_back(worker.get());
+  }
+  return members;
+}
+
+void refuse_connections(SimulatedCluster& cluster, std::function<bool(size_t, size_t)> is_blocked, Seconds duration) {
+  cluster.network = {.is_blocked = std::move(is_blocked), .refuses_blocked_messages = true};
+  cluster.run_until_outcome(duration);
+  cluster.network = {};
+}
+
+TEST(RefusedConnectionTest, ResumesJobOnLocalFiles) {
+  for (const Seconds duration : {1, 10, 100}) {
+    SimulationOptions options = create_options(3);
+    options.replica_count = 1;
+    SimulatedCluster cluster(options);
+    run_first_steps(cluster);
+    refuse_connections(cluster, [](size_t, size_t) { return true; }, duration);
+    ASSERT_FALSE(cluster.store.has_outcome);
+    EXPECT_TRUE(cluster.run_until_outcome(kRecoveryTimeout)) << "duration=" << duration;
+  }
+}
+
+TEST(RefusedConnectionTest, ReadmitsBothSidesToJobOnSharedFiles) {
+  SimulationOptions options = create_options(8);
+  options.job.step_count = 100;
+  SimulatedCluster cluster(options);
+  run_first_steps(cluster);
+  refuse_connections(cluster, [](size_t from, size_t to) { return from % 2 != to % 2; }, 3);
+  ASSERT_LT(list_members(cluster).size(), 8);
+  EXPECT_TRUE(cluster.run_until([&] { return list_members(cluster).size() == 8; }, kRecoveryTimeout));
+}
+
+TEST(BlockedReadTest, ReplacesOnlyMemberAndKeepsItsDecisions) {
+  SimulatedCluster cluster(create_options(3, 1));
+  run_first_steps(cluster);
+  list_members(cluster).front()->blocking_end_time = kForever;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.store.plans.size() == 2; }, 22 * kTimeouts.failure));
+  ASSERT_TRUE(cluster.run_until_outcome(kRecoveryTimeout));
+  EXPECT_EQ(list_members(cluster).size(), 1);
+  EXPECT_LE(cluster.finalized_tile_count, 9 * 20);
+}
+
+TEST(BlockedReadTest, ReplacesMajorityOfMembers) {
+  for (const auto [member_count, blocked_count] : {std::pair(2, 2), {3, 2}, {5, 4}}) {
+    SimulatedCluster cluster(create_options(5, member_count));
+    run_first_steps(cluster);
+    const std::vector<SimulatedWorker*> members = list_members(cluster);
+    for (int index = 0; index < blocked_count; ++index) members[index]->blocking_end_time = kForever;
+    EXPECT_TRUE(cluster.run_until_outcome(40 * kTimeouts.failure + kRecoveryTimeout))
+        << "member_count=" << member_count;
+  }
+}
+
+TEST(BlockedReadTest, FindsOnlyWorkerThatCanRead) {
+  for (size_t healthy_machine = 0; healthy_machine < 4; ++healthy_machine) {
+    SimulatedCluster cluster(create_options(4, 1));
+    for (size_t machine = 0; machine < 4; ++machine) {
+      if (machine != healthy_machine) cluster.workers[machine]->blocking_end_time = kForever;
+    }
+    EXPECT_TRUE(cluster.run_until_outcome((20 + 40 + 80) * kTimeouts.failure + kRecoveryTimeout));
+  }
+}
+
+TEST(BlockedReadTest, LetsTasksFinishThatOutlastTheStallTimeout) {
+  SimulationOptions options = create_options(2, 1);
+  options.job = {.row_count = 1'000'000, .step_count = 2, .min_tile_count = 2, .max_tile_count = 2, .group_count = 2};
+  options.tile_seconds = 200;
+  options.shards_per_machine = 1;
+  SimulatedCluster cluster(options);
+  EXPECT_TRUE(cluster.run_until_outcome(2400));  // It computes for 1,600 s.
+  EXPECT_LE(cluster.store.plans.size(), 3);
+}
+
+TEST(LivenessTest, EndsWithinBoundOnceRandomFaultsStop) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    SimulationOptions options = create_options(2 + seed % 5, seed % 3, seed);
+    options.replica_count = options.member_count == 0 ? seed / 3 % 3 : 0;
+    SimulatedCluster cluster(options);
+    for (int fault_index = 0; fault_index < 4; ++fault_index) {
+      cluster.run_until_outcome(cluster.draw_number(1));
+      const Seconds duration = cluster.draw_number(cluster.draw_number() < 0.5 ? 5 : 150);
+      const uint64_t key = cluster.draw_index(1'000'000);
+      const auto is_blocked = [key](size_t from, size_t to) { return mix_bits(key + from * 1009 + to) % 3 != 0; };
+      if (cluster.draw_number() < 0.5) {
+        refuse_connections(cluster, is_blocked, duration);
+        continue;
+      }
+      for (const auto& worker : cluster.workers) {
+        if (cluster.draw_number() < 0.7) worker->blocking_end_time = cluster.now + duration;
+      }
+      cluster.run_until_outcome(duration);
+    }
+    const Seconds job_time = 8 * static_cast<double>(options.machine_count);
+    EXPECT_TRUE(cluster.run_until_outcome(job_time + kRecoveryTimeout)) << "seed=" << seed;
+  }
+}
+
+}  // namespace
+}  // namespace exactsplit
