@@ -162,3 +162,18 @@ def test_csv_option_replaces_options_of_original_files(tmp_path):
 def test_export_names_remedy_when_store_lacks_job(bundle_path, tmp_path):
     process = run_command("export", bundle_path.with_name("policy.json"), "--bundle", "--store", tmp_path, exit_code=2)
     assert "--store or --cluster" in process.stderr
+
+
+def test_verify_reads_given_input_although_the_bundles_job_is_large(cluster, tmp_path):
+    padding = "/." * 1500
+    (tmp_path / "data").mkdir()
+    for index in range(3000):
+        (tmp_path / f"data/{index}.csv").write_text(f"x,y\n{index},{index % 2}\n")
+    job = {"label": {"column": "y"}, "features": ["x"]}
+    job_path = write_job(tmp_path, job | {"input": {"paths": [f"data{padding}/{index}.csv" for index in range(3000)]}})
+    assert job_path.stat().st_size > 8 << 20
+    job_id = read_line("submit", job_path, *cluster.arguments)
+    run_command("export", job_id, "--bundle", "--output", tmp_path / "bundle", *cluster.arguments)
+    arguments = ["verify", tmp_path / "bundle", *cluster.arguments]
+    assert "the data differs" in run_command(*arguments, "--input", tmp_path / "data/0.csv", exit_code=4).stderr
+    run_command(*arguments)

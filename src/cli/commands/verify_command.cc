@@ -58,12 +58,12 @@ nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory&
     input["replay"] = true;
     if (cites_inventory) copy_csv_dialect(inventory, input);
   }
-  nlohmann::json paths = options.input_paths;
+  nlohmann::json original_paths = std::exchange(input.at("paths"), options.input_paths);
   if (options.input_paths.empty()) {
-    for (const InputFile& file : inventory.files) paths.push_back(file.uri);
+    for (const InputFile& file : inventory.files) input.at("paths").push_back(file.uri);
+    // If the URIs would not fit into a job, the original paths are listed again.
+    if (job.dump().size() >= kMaxJobBytes / 2) input["paths"] = std::move(original_paths);
   }
-  // If the URIs would not fit into a job, the original paths are listed again.
-  if (paths.dump().size() + job.dump().size() < kMaxJobBytes / 2) input["paths"] = std::move(paths);
   if (!options.csv_options.empty()) input["csv"] = parse_strict_json(options.csv_options, "--csv");
   return resolve_input_paths(std::move(job), std::filesystem::current_path());
 }
