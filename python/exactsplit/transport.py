@@ -29,6 +29,7 @@ class Transport:
         self._credentials = credentials
         self._timeout = timeout
         self._has_reached_worker = False
+        self._unauthorized_addresses: set[tuple[str, int]] = set()
         self._addresses: deque[tuple[str, int]] = deque()  # The first is the current worker.
         self.add_addresses(addresses)
         if not self._addresses:
@@ -68,6 +69,14 @@ class Transport:
         with contextlib.closing(self._create_connection(timeout)) as connection:
             connection.request(method, path, content, headers)
             response = connection.getresponse()
+            # http.client takes the end of the stream for the end of the header, and then of the body.
+            if response.length is None and not response.chunked:
+                raise UnavailableError("the response ends within its header")
+            # A worker of another cluster may have taken the port of a worker that ended.
+            if response.status == http.HTTPStatus.UNAUTHORIZED:
+                self._unauthorized_addresses.add(self._addresses[0])
+                if self._has_reached_worker or not self._unauthorized_addresses.issuperset(self._addresses):
+                    raise UnavailableError("it expects other credentials")
             self._has_reached_worker = True
             return _check_response(response.status, response.read())
 

@@ -1,6 +1,9 @@
 #include "cli/client/cluster_client.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <future>
 #include <ranges>
 #include <thread>
 
@@ -18,6 +21,7 @@ using std::chrono::milliseconds;
 constexpr milliseconds kInitialResponseTimeout{3000};
 constexpr milliseconds kMaxResponseTimeout{60000};
 constexpr milliseconds kFirstContactTimeout{5000};
+constexpr milliseconds kProbeInterval{1000};
 constexpr milliseconds kMinRetryDelay{20};
 constexpr milliseconds kMaxRetryDelay{1000};
 constexpr size_t kSufficientAddressCount = 4;
@@ -96,14 +100,35 @@ void ClusterClient::warn_of_missing_workers() {
                requested_worker_count_, live_count);
 }
 
-HttpResponse ClusterClient::send_to_current_worker(const HttpRequest& request, milliseconds timeout) {
-  if (!connection_)
-    connection_ = std::make_unique<HttpClient>(addresses_[failure_count_ % addresses_.size()], credentials_);
-  HttpResponse response = connection_->send_request(request, timeout);
+HttpResponse ClusterClient::send_while_probing(const HttpRequest& request, milliseconds processing_time,
+                                               milliseconds response_timeout) {
+  HttpClient probe_connection(get_current_address(), credentials_);
+  auto response = std::async(std::launch::async,
+                             [&] { return connection_->send_request(request, processing_time + response_timeout); });
+  while (response.wait_for(kProbeInterval) != std::future_status::ready) {
+    try {
+      probe_connection.send_request({.path = "/v1/workers/self"}, response_timeout);
+    } catch (const Error&) {
+      while (response.wait_for(kMinRetryDelay) != std::future_status::ready) connection_->abort_request();
+    }
+  }
+  return response.get();
+}
+
+HttpResponse ClusterClient::send_to_current_worker(const HttpRequest& request, milliseconds processing_time,
+                                                   milliseconds response_timeout) {
+  if (!connection_) connection_ = std::make_unique<HttpClient>(get_current_address(), credentials_);
+  HttpResponse response = processing_time > kProbeInterval && addresses_.size() > 1
+                              ? send_while_probing(request, processing_time, response_timeout)
+                              : connection_->send_request(request, processing_time + response_timeout);
   // A worker of another cluster may have taken the port of a worker that ended.
-  if (response.status == 401 && has_reached_worker_) {
-    throw_unavailable("cannot authenticate at {}: it expects other credentials",
-                      addresses_[failure_count_ % addresses_.size()]);
+  if (response.status == 401) {
+    unauthorized_addresses_.insert(get_current_address());
+    const auto is_unauthorized = [this](const std::string& address) {
+      return unauthorized_addresses_.contains(address);
+    };
+    if (has_reached_worker_ || !std::ranges::all_of(addresses_, is_unauthorized))
+      throw_unavailable("cannot authenticate at {}: it expects other credentials", get_current_address());
   }
   has_reached_worker_ = true;
   check_response(response);
@@ -116,7 +141,7 @@ Bytes ClusterClient::send_request(const HttpRequest& request, milliseconds proce
   for (size_t attempt_count = 1;; ++attempt_count) {
     const Clock::time_point attempt_time = Clock::now();
     try {
-      return send_to_current_worker(request, processing_time + response_timeout).body;
+      return send_to_current_worker(request, processing_time, response_timeout).body;
     } catch (const Error& error) {
       if (error.get_kind() != ErrorKind::kUnavailable) throw;
       if (Clock::now() - attempt_time >= response_timeout)
@@ -125,7 +150,10 @@ Bytes ClusterClient::send_request(const HttpRequest& request, milliseconds proce
       const std::chrono::duration<double> elapsed = Clock::now() - start_time;
       if (elapsed >= timeout_ ||
           (!may_recover && attempt_count >= addresses_.size() && elapsed >= kFirstContactTimeout)) {
-        throw_unavailable("the cluster is unavailable after {:.0f} s: {}", elapsed.count(), error.what());
+        throw_unavailable("the cluster is unavailable after {:.0f} s: {}{}", elapsed.count(), error.what(),
+                          unauthorized_addresses_.empty() ? ""
+                                                          : fmt::format("; other credentials are expected at {}",
+                                                                        fmt::join(unauthorized_addresses_, ", ")));
       }
     }
     connection_.reset();
@@ -142,9 +170,6 @@ nlohmann::json ClusterClient::request_json(const HttpRequest& request, milliseco
   return nlohmann::json::parse(send_request(request, processing_time));
 }
 
-Bytes ClusterClient::send_long_request(const HttpRequest& request) {
-  send_request({.path = "/v1/workers/self"});
-  return send_request(request, timeout_);
-}
+Bytes ClusterClient::send_long_request(const HttpRequest& request) { return send_request(request, timeout_); }
 
 }  // namespace exactsplit

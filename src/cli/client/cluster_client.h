@@ -3,6 +3,7 @@
 #include <chrono>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -44,17 +45,25 @@ class ClusterClient {
   // Prints a warning if --workers exceeds the live workers. That is no refusal, because a worker may be restarting.
   void warn_of_missing_workers();
 
-  // Returns the body of a successful response. Tries another worker after a connection failure, status 503, or no
-  // response within a few seconds more than `processing_time`. Throws the error of any other status, and kUnavailable
-  // after get_timeout(), or after a few seconds if every connection so far was refused.
+  // Returns the body of a successful response. Tries another worker after a connection failure, status 503 or 401, or
+  // no response within a few seconds more than `processing_time`. Throws the error of any other status, kRefused if all
+  // addresses give 401 from the start, and kUnavailable after get_timeout(), or after a few seconds if no worker has
+  // been reached.
   Bytes send_request(const HttpRequest& request, std::chrono::milliseconds processing_time = {});
   nlohmann::json request_json(const HttpRequest& request, std::chrono::milliseconds processing_time = {});
 
-  // For a request that may take up to get_timeout(): first finds a worker that responds.
+  // For a request that may take up to get_timeout(): tries another worker if this one stops answering meanwhile.
   Bytes send_long_request(const HttpRequest& request);
 
  private:
-  HttpResponse send_to_current_worker(const HttpRequest& request, std::chrono::milliseconds timeout);
+  [[nodiscard]] const std::string& get_current_address() const {
+    return addresses_[failure_count_ % addresses_.size()];
+  }
+  HttpResponse send_to_current_worker(const HttpRequest& request, std::chrono::milliseconds processing_time,
+                                      std::chrono::milliseconds response_timeout);
+  // Throws kUnavailable if the worker does not answer a further request within `response_timeout` meanwhile.
+  HttpResponse send_while_probing(const HttpRequest& request, std::chrono::milliseconds processing_time,
+                                  std::chrono::milliseconds response_timeout);
 
   std::chrono::milliseconds timeout_;
   uint32_t requested_worker_count_;
@@ -64,6 +73,7 @@ class ClusterClient {
   size_t failure_count_ = 0;  // The current worker is addresses_[failure_count_ % addresses_.size()].
   std::unique_ptr<HttpClient> connection_;
   bool has_reached_worker_ = false;
+  std::set<std::string> unauthorized_addresses_;  // Those that answered with status 401.
 };
 
 }  // namespace exactsplit

@@ -59,6 +59,8 @@ HttpResponse HttpClient::send_request(const HttpRequest& request, std::chrono::m
   return download_response(request, nullptr, timeout);
 }
 
+void HttpClient::abort_request() { implementation_->client->stop(); }
+
 HttpResponse HttpClient::download_response(const HttpRequest& request, const std::function<void(ByteView)>& write_chunk,
                                            std::chrono::milliseconds timeout) {
   httplib::ClientImpl& client = *implementation_->client;

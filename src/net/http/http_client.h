@@ -33,6 +33,9 @@ class HttpClient {
   HttpResponse download_response(const HttpRequest& request, const std::function<void(ByteView)>& write_chunk,
                                  std::chrono::milliseconds timeout = kDefaultTimeout);
 
+  // Makes a request that another thread is waiting for fail. Thread-safe.
+  void abort_request();
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

@@ -1,0 +1,13 @@
+# The clients stayed with a failed worker
+
+Found by independent testers of the clients and of the store.
+
+| Find | How it showed | Cause | Fix |
+|---|---|---|---|
+| `no_failover_in_long_request` | A command waited for all of `--timeout` if its worker paused during a listing or a download | One attempt had the whole timeout, and only a probe before it | With several addresses, the client probes the worker each second during such a request, and aborts it when a probe fails |
+| `first_address_has_other_credentials`, `python_no_failover_on_reused_port` | Status 401 of one address ended the command | The command switched only after it had reached a worker, and the Python client never | Both refuse only if every address gives 401 before any worker has answered |
+| `python_reply_cut_in_header` | `JSONDecodeError`, for a job that was running | `http.client` takes the end of the stream for the end of the header | A response with neither a length nor chunks is retried |
+
+**Tests.** `tests/fault/test_client_failover.py`.
+
+**Cost.** One more connection and one request a second, during requests that take over a second.

@@ -1,0 +1,97 @@
+"""Both clients go on to the next address after any failure of one worker."""
+
+import json
+import signal
+
+import exactsplit
+import pytest
+from deployment import Deployment
+from fault_cluster import PORTS, PUBLIC_HOST
+from proxy import run_proxy
+from support.program import run_command
+
+
+def create_proxy(deployment, worker, **forwarders):
+    """Returns the address of a proxy for `worker`."""
+    host, port = worker.address.split(":")
+    proxy_port = next(PORTS)
+    deployment.enter_context(run_proxy((PUBLIC_HOST, proxy_port), (host, int(port)), **forwarders))
+    return f"{PUBLIC_HOST}:{proxy_port}"
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        yield deployment
+
+
+@pytest.fixture
+def foreign_worker(tmp_path):
+    """A worker with other credentials."""
+    (tmp_path / "foreign").mkdir()
+    with Deployment(tmp_path / "foreign") as deployment:
+        yield deployment.start_worker()
+
+
+@pytest.mark.parametrize("request_prefix", [b"GET /v1/inventories/", b"GET /v1/manifests/"])
+def test_command_switches_if_worker_pauses_in_long_request(deployment, tmp_path, request_prefix):
+    paused_worker, worker = deployment.start_worker(), deployment.start_worker()
+    job_id = worker.wait_for_outcome(worker.submit_job(deployment.generate_job()))["id"]
+    paused_requests = []
+
+    def pause_at_request(source, destination):
+        while data := source.recv(1 << 16):
+            if data.startswith(request_prefix):
+                paused_worker.process.send_signal(signal.SIGSTOP)
+                paused_requests.append(data)
+            if not paused_requests:
+                destination.sendall(data)
+
+    addresses = f"{create_proxy(deployment, paused_worker, forward_requests=pause_at_request)},{worker.address}"
+    options = ["--output", tmp_path / "bundle", "--cluster", addresses, "--timeout", "60s"]
+    deployment.read_output("export", job_id, "--bundle", *options)
+    assert paused_requests
+
+
+def test_clients_skip_first_address_with_other_credentials(deployment, foreign_worker):
+    worker = deployment.start_worker()
+    addresses = f"{foreign_worker.address},{worker.address}"
+    assert json.loads(deployment.read_output("list", "--json", "--cluster", addresses)) == {"jobs": []}
+    assert exactsplit.Client(addresses, credentials=deployment.credentials_path).discover_workers() == [worker.address]
+
+
+def test_clients_refuse_if_all_addresses_have_other_credentials(deployment, foreign_worker):
+    addresses = f"{foreign_worker.address},{create_proxy(deployment, foreign_worker)}"
+    assert "authenticate" in run_command("list", "--cluster", addresses, env=deployment.environment, exit_code=2).stderr
+    with pytest.raises(exactsplit.RefusedError, match="authenticate"):
+        exactsplit.Client(addresses, credentials=deployment.credentials_path).list_jobs()
+
+
+def test_python_client_switches_if_another_cluster_takes_the_port(deployment, tmp_path):
+    address = f"{PUBLIC_HOST}:{next(PORTS)}"
+    stopped_worker, worker = deployment.start_worker("--listen", address), deployment.start_worker()
+    client = exactsplit.Client([address, worker.address], credentials=deployment.credentials_path)
+    assert client.list_jobs().empty
+    stopped_worker.stop_process()
+    (tmp_path / "foreign").mkdir()
+    with Deployment(tmp_path / "foreign") as foreign_deployment:
+        foreign_deployment.start_worker("--listen", address)
+        assert client.list_jobs().empty
+
+
+def test_clients_retry_a_response_that_is_cut_at_any_byte(deployment):
+    worker = deployment.start_worker()
+    responses = []
+
+    def cut_response(source, destination):
+        responses.append(source.recv(1 << 16))
+        destination.sendall(responses[-1][: min(len(responses) - 1, len(responses[-1]) - 1)])
+
+    addresses = f"{create_proxy(deployment, worker, forward_responses=cut_response)},{worker.address}"
+    for list_jobs in (
+        lambda: json.loads(deployment.read_output("list", "--json", "--cluster", addresses))["jobs"],
+        lambda: exactsplit.Client(addresses, credentials=deployment.credentials_path).list_jobs(),
+    ):
+        responses.clear()
+        while not responses or len(responses) < len(responses[-1]):
+            assert len(list_jobs()) == 0
