@@ -3,8 +3,9 @@
 import contextlib
 import numbers
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -12,6 +13,7 @@ from typing import Any, TypeAlias
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute
 import pyarrow.parquet
 
 from .errors import RefusedError
@@ -19,10 +21,16 @@ from .errors import RefusedError
 Column: TypeAlias = pa.Array | pa.ChunkedArray
 
 FILE_ROW_COUNT = 250_000
+WHOLE_BOUND_PATTERN = r"\.0([,)\]])"
 
 
-def convert_frame(data: pd.DataFrame, column_names: Collection[str], settings: Mapping[str, Any]) -> dict[str, Column]:
-    """Returns the columns whose names, as text, are in `column_names`. `settings` is a job or a policy's settings."""
+def convert_frame(
+    data: pd.DataFrame, column_names: Collection[str], settings: Mapping[str, Any], splits: Collection[Any] = ()
+) -> dict[str, Column]:
+    """Returns the columns whose names, as text, are in `column_names`.
+
+    `settings` is a job or a policy's settings, and `splits` are those of the policies that will read the columns.
+    """
     if not isinstance(data, pd.DataFrame):
         raise RefusedError(f"invalid data: expected a pandas DataFrame, found {type(data)}")
     indicator_names = _list_indicator_columns(settings)
@@ -36,6 +44,8 @@ def convert_frame(data: pd.DataFrame, column_names: Collection[str], settings: M
             values = _convert_column(data.iloc[:, index])
         except (pa.ArrowException, TypeError, ValueError) as error:
             raise RefusedError(f"cannot convert column {name!r} of the DataFrame: {error}") from error
+        if _has_intervals(data.iloc[:, index]):
+            values = _match_interval_spellings(values, set(_iterate_compared_texts([settings, *splits], name)))
         columns[name] = values.cast(pa.int8()) if name in indicator_names and values.type == pa.bool_() else values
     return columns
 
@@ -71,9 +81,38 @@ def _list_indicator_columns(settings: Mapping[str, Any]) -> list[str]:
     return [name for name, values in declarations if {str(value).removesuffix(".0") for value in values} == {"0", "1"}]
 
 
+def _has_intervals(column: pd.Series) -> bool:
+    values = column.cat.categories if isinstance(column.dtype, pd.CategoricalDtype) else column
+    return bool(pd.api.types.infer_dtype(values.dropna() if values.dtype == object else values) == "interval")
+
+
+def _iterate_compared_texts(value: Any, column_name: str) -> Iterator[str]:
+    """Yields the categories and filter values for one column in `value`, a part of a job or a policy."""
+    if isinstance(value, dict):
+        if column_name in (value.get("feature"), value.get("column")):
+            yield from (value[key] for key in ("category", "value", "text") if isinstance(value.get(key), str))
+        value = list(value.values())
+    if isinstance(value, list):
+        for element in value:
+            yield from _iterate_compared_texts(element, column_name)
+
+
+def _match_interval_spellings(values: Column, texts: Collection[str]) -> Column:
+    """Spells an interval as in `texts`, because one missing value makes pandas convert integer bounds to floats."""
+    short_values = pyarrow.compute.replace_substring_regex(values, WHOLE_BOUND_PATTERN, r"\1")
+    for text in sorted(texts):
+        is_match = pyarrow.compute.equal(short_values, re.sub(WHOLE_BOUND_PATTERN, r"\1", text))
+        values = pyarrow.compute.if_else(is_match, pa.scalar(text, values.type), values)
+    return values
+
+
 def _convert_column(column: pd.Series) -> Column:
     if isinstance(column.dtype, pd.SparseDtype):
-        return _convert_column(pd.Series(np.asarray(column.array)))
+        dense_values = np.asarray(column.array)
+        if dense_values.dtype != column.dtype.subtype:  # NumPy promoted the values to the type of the fill value.
+            dense_values = np.full(len(column), column.dtype.fill_value, object)
+            dense_values[column.array.sp_index.to_int_index().indices] = column.array.sp_values.astype(object)
+        return _convert_column(pd.Series(dense_values, dtype=dense_values.dtype))
     if isinstance(column.dtype, pd.CategoricalDtype):
         codes = column.cat.codes.to_numpy()
         return _convert_column(pd.Series(column.cat.categories)).take(pa.array(codes, mask=codes < 0))
@@ -91,7 +130,10 @@ def _convert_column(column: pd.Series) -> Column:
 
 def _convert_objects(column: pd.Series) -> Column:
     """Values of several types, and integers beyond 64 bits, become text, which the program reads as it reads CSV."""
-    if not pd.api.types.infer_dtype(column).startswith(("mixed", "interval", "period")):
+    kind = pd.api.types.infer_dtype(column)
+    if kind == "date" and any(isinstance(value, datetime) and value is not pd.NaT for value in column):
+        raise TypeError("it mixes dates and datetimes; convert it with pd.to_datetime")
+    if not kind.startswith(("mixed", "interval", "period")):
         with contextlib.suppress(OverflowError, pa.ArrowInvalid):
             return pa.array(column, from_pandas=True)
     return pa.array(map(_format_value, column), pa.large_string())
@@ -106,10 +148,8 @@ def _format_value(value: object) -> str | None:
         return "true" if value else "false"
     if isinstance(value, float | np.floating):
         return repr(float(value)).removesuffix(".0")
-    if isinstance(value, numbers.Integral | Decimal | pd.Period):
+    if isinstance(value, numbers.Integral | Decimal | pd.Period | pd.Interval):
         return str(value)
-    if isinstance(value, pd.Interval):  # One missing value makes pandas convert integer bounds to floats.
-        return re.sub(r"\.0(?=[,)\]])", "", str(value))
     if isinstance(value, bytes):
         return value.decode()
     raise TypeError(f"a value has the type {type(value).__name__}, expected a number, a boolean or text")

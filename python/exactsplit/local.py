@@ -12,11 +12,12 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.parquet
 
 from .errors import RefusedError
 from .frames import convert_frame, write_columns
 from .jobs import JobArgument, PathArgument, iterate_column_names, load_job
-from .outputs import check_output_options, list_input_paths
+from .outputs import check_output_path, list_input_paths, parse_output_options
 from .program import run_program
 from .results import Comparison, Evaluation, JobResult, Policy, load_policy
 
@@ -46,7 +47,9 @@ def run_local_job(
     """
     document = load_job(job)
     input_paths = list_input_paths(document if data is None else {}, job)
-    check_output_options(options, input_paths)  # The program reads a copy of the job file.
+    output_paths = parse_output_options(options)
+    for path in output_paths.values():
+        check_output_path(path, input_paths)  # The program reads a copy of the job file.
     with _create_directory() as directory:
         job_path, data_path, report_path = (directory / name for name in ("job.json", "data", "report.json"))
         if data is not None:
@@ -59,7 +62,8 @@ def run_local_job(
         arguments = ["run", str(job_path), f"--report={report_path}", *_format_options(worker_count, store)]
         process = run_program(program, [*arguments, *options])
         job_id = SUMMARY_PATTERN.findall(process.stderr)[-1].decode()
-        return JobResult(job_id, Policy(process.stdout, input_paths), json.loads(report_path.read_bytes()))
+        content = process.stdout or Path(output_paths["--output"]).read_bytes()
+        return JobResult(job_id, Policy(content, input_paths), json.loads(report_path.read_bytes()))
 
 
 def evaluate_policy(
@@ -134,9 +138,20 @@ def apply_policy(
         ]
         arguments += [f"--output={output_directory}", *_format_options(worker_count, store)]
         run_program(program, [*arguments, *options])
-        decisions = pd.read_parquet(output_directory, engine="pyarrow")
+        decisions = _read_decisions(output_directory)
     row_indices = decisions.pop(ROW_INDEX_COLUMN).to_numpy()
     return decisions.set_axis(data.index.take(row_indices))
+
+
+def _read_decisions(directory: Path) -> pd.DataFrame:
+    """An integer key with missing values gets a nullable type, because float64 would round it."""
+    table = pyarrow.parquet.read_table(directory)
+    decisions = table.to_pandas()
+    for name, values in zip(table.column_names, table.columns, strict=True):
+        if pa.types.is_integer(values.type) and values.null_count > 0:
+            nullable_type = pd.Int64Dtype() if pa.types.is_signed_integer(values.type) else pd.UInt64Dtype()
+            decisions[name] = nullable_type.__from_arrow__(values)
+    return decisions
 
 
 @contextmanager
@@ -163,12 +178,13 @@ def _write_inputs(
     """
     policy_paths = [directory / f"policy-{index}.json" for index in range(len(policies))]
     column_names: set[str] = set()
+    splits = []
     for argument, path in zip(policies, policy_paths, strict=True):
         try:
             policy = argument if isinstance(argument, Policy) else load_policy(argument)
             settings = policy.document["settings"]
             checked_settings = settings if has_all_features else settings | {"features": []}
-            splits = [node["split"] for node in policy.document["nodes"]]
+            splits += [node["split"] for node in policy.document["nodes"]]
             column_names.update(iterate_column_names([splits, checked_settings]))
         except (KeyError, OSError, TypeError, ValueError) as error:
             raise RefusedError(f"cannot load the policy: {type(error).__name__}: {error}") from error
@@ -176,6 +192,6 @@ def _write_inputs(
     for name in map(str, getattr(data, "columns", [])):
         if any(name in option and re.search(rf"(?<![\w-]){re.escape(name)}(?![\w-])", option) for option in options):
             column_names.add(name)
-    columns = convert_frame(data, column_names, settings) | {ROW_INDEX_COLUMN: pa.array(np.arange(len(data)))}
+    columns = convert_frame(data, column_names, settings, splits) | {ROW_INDEX_COLUMN: pa.array(np.arange(len(data)))}
     write_columns(columns, directory / "data")
     return [str(path) for path in [*policy_paths, directory / "data"]]

@@ -36,12 +36,14 @@ def check_output_path(output_path: PathArgument, input_paths: Sequence[str]) -> 
             raise RefusedError(f"cannot write {output_path}: it is, or would become, part of the input {input_path!r}")
 
 
-def check_output_options(options: Sequence[str], input_paths: Sequence[str]) -> None:
-    """Calls check_output_path for each file that the command-line `options` would write."""
+def parse_output_options(options: Sequence[str]) -> dict[str, str]:
+    """Returns the path of each file that the command-line `options` would write, by the option's name."""
     arguments = list(map(str, options))
-    for argument, next_argument in zip(arguments, [*arguments[1:], ""], strict=False):
-        if (match := OUTPUT_OPTION_PATTERN.fullmatch(argument)) and (path := match[1] or next_argument):
-            check_output_path(path, input_paths)
+    return {
+        argument.partition("=")[0]: path
+        for argument, next_argument in zip(arguments, [*arguments[1:], ""], strict=False)
+        if (match := OUTPUT_OPTION_PATTERN.fullmatch(argument)) and (path := match[1] or next_argument)
+    }
 
 
 def _find_identity(path: PathArgument) -> tuple[int, int] | None:

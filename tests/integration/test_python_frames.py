@@ -1,5 +1,6 @@
 """Training, evaluation and decisions on DataFrames."""
 
+from datetime import date, datetime
 from decimal import Decimal
 
 import numpy as np
@@ -58,9 +59,64 @@ def test_column_types_give_policy_and_evaluation_of_plain_types(data, policy, na
 def test_intervals_are_categories_with_their_text(data, column_type):
     intervals = pd.cut(data.x, [-9.5, 0, 9.5])
     policy = train_policy(data.assign(channel=intervals.astype(column_type)), features=["channel"])
-    texts = ["(-9.5, 0]", "(0, 9.5]"]
+    texts = ["(-9.5, 0.0]", "(0.0, 9.5]"]
     assert policy.nodes.category[0] in texts
     assert policy == train_policy(data.assign(channel=intervals.cat.rename_categories(texts)), features=["channel"])
+
+
+def test_intervals_give_policy_of_the_frames_csv_file(cluster, data, tmp_path):
+    rows = data.assign(channel=pd.cut(data.x, [-np.inf, 0, np.inf]))
+    job_path = write_job(tmp_path, create_job(features=["channel"]))
+    rows.to_csv(tmp_path / "data/rows.csv", index=False)
+    assert train_policy(rows, features=["channel"]).content.decode() == cluster.compute_policy(job_path)
+
+
+@pytest.mark.parametrize("trains_on_floats", [False, True])
+def test_intervals_match_whether_or_not_their_bounds_became_floats(data, trains_on_floats):
+    rows = data.dropna()
+    frames = [rows.assign(channel=pd.cut(rows.x, np.array([-9, 0, 9], dtype))) for dtype in (int, float)]
+    policy = train_policy(frames[trains_on_floats], features=["channel"])
+    pd.testing.assert_frame_equal(*(compute_decisions(policy, frame[:8]) for frame in frames))
+    condition = {"column": "channel", "op": "==", "value": "(0, 9]"}
+    policy = train_policy(frames[trains_on_floats], input={"filter": [condition]})
+    assert policy.document["row_count"] == (rows.x > 0).sum()
+
+
+@pytest.mark.parametrize(
+    ("sparse_type", "values"),
+    [
+        (pd.SparseDtype("uint64", 0), [2**63 + 1, 2**63 + 2, 0]),
+        (pd.SparseDtype("int64", np.nan), [2**60 + 1, 2**60 + 2, np.nan]),
+        (pd.SparseDtype(bool, np.nan), [True, False, np.nan]),
+    ],
+    ids=str,
+)
+def test_sparse_column_keeps_its_values(data, sparse_type, values):
+    cells = pd.Series([values[0 if x > 0 else 1 if x < 0 else 2] for x in data.x], dtype=object)
+    sparse_cells = pd.arrays.SparseArray(cells.to_numpy(), dtype=sparse_type)
+    policy = train_policy(data.assign(channel=sparse_cells), features=["channel"])
+    assert policy.nodes.category[0] in [str(value).lower() for value in values[:2]]
+    assert policy == train_policy(data.assign(channel=cells), features=["channel"])
+
+
+def test_refuses_mix_of_dates_and_datetimes(data):
+    cells = [date(2023, 6, 30), datetime(2023, 6, 30, 15)] * (len(data) // 2)
+    condition = {"column": "sent", "op": "<", "value": "2023-06-30T12:00:00"}
+    with pytest.raises(RefusedError, match="'sent'.* mixes dates and datetimes"):
+        train_policy(data.assign(sent=cells), input={"filter": [condition]})
+    dates = [cells[0], pd.NaT] * (len(data) // 2)
+    assert train_policy(data.assign(sent=dates), input={"filter": [condition]}).document["row_count"] == len(data) // 2
+
+
+@pytest.mark.parametrize("key_type", ["Int64", "UInt64"])
+def test_integer_keys_with_a_missing_value_stay_exact(data, policy, key_type):
+    keys = pd.Series([pd.NA, *range(2**60 + 1, 2**60 + len(data))], dtype=key_type, name="id")
+    pd.testing.assert_series_equal(compute_decisions(policy, data.assign(id=keys), "--key", "id").id, keys)
+
+
+def test_policy_is_returned_although_options_write_it_to_a_file(data, policy, tmp_path):
+    options = [*OPTIONS, "--output", str(tmp_path / "policy.json")]
+    assert run_local_job(create_job(), data, program=PROGRAM, options=options).policy == policy
 
 
 def test_integer_column_names_are_text(data):
