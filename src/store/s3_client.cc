@@ -177,6 +177,7 @@ class S3Client::Implementation {
       }
       const S3Error& error = outcome.GetError();
       if (std::chrono::steady_clock::now() - start_time >= options_.stall_timeout) ++slow_attempt_count;
+      if (is_denial(error)) credentials_->record_denial();
       if (options_.is_paced && is_throttling(error)) {
         pacer.record_throttling();
         throttling_end_time_ = std::chrono::steady_clock::now() + kThrottlingDuration;

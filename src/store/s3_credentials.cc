@@ -1,6 +1,7 @@
 #include "store/s3_credentials.h"
 
 #include <aws/core/auth/AWSCredentialsProviderChain.h>
+#include <aws/core/config/AWSConfigFileProfileConfigLoader.h>
 #include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 #include <aws/core/utils/json/JsonSerializer.h>
 #include <fcntl.h>
@@ -22,7 +23,8 @@ namespace {
 using Aws::Auth::AWSCredentials;
 using Clock = std::chrono::steady_clock;
 
-constexpr int kFileReloadIntervalMs = 1000;
+constexpr std::chrono::seconds kFileReloadInterval{1};
+constexpr std::chrono::seconds kMinProcessInterval{10};
 constexpr size_t kMaxOutputBytes = size_t{1} << 20;
 
 // Returns the bytes up to the end of the stream, or nothing at `deadline`.
@@ -90,13 +92,19 @@ AWSCredentials parse_process_output(const std::string& output) {
   return credentials;
 }
 
+AWSCredentials load_profile_keys(const std::string& path, bool is_config_file) {
+  Aws::Config::AWSConfigFileProfileConfigLoader loader(path, /*useProfilePrefix=*/is_config_file);
+  loader.Load();
+  const auto profile = loader.GetProfiles().find(Aws::Auth::GetConfigProfileName());
+  return profile == loader.GetProfiles().end() ? AWSCredentials() : profile->second.GetCredentials();
+}
+
 }  // namespace
 
 S3CredentialsProvider::S3CredentialsProvider(std::chrono::milliseconds process_timeout,
                                              bool allows_instance_credentials)
     : process_timeout_(process_timeout),
-      process_command_(Aws::Config::GetCachedConfigProfile(Aws::Auth::GetConfigProfileName()).GetCredentialProcess()),
-      file_provider_(kFileReloadIntervalMs) {
+      process_command_(Aws::Config::GetCachedConfigProfile(Aws::Auth::GetConfigProfileName()).GetCredentialProcess()) {
   // The SDK's chain would run the credential_process without a timeout.
   if (allows_instance_credentials && process_command_.empty())
     instance_provider_ = std::make_unique<Aws::Auth::DefaultAWSCredentialsProviderChain>();
@@ -112,12 +120,19 @@ void S3CredentialsProvider::refresh_credentials() {
     if (const std::optional<std::string> output = run_command(process_command_, process_timeout_)) {
       const std::lock_guard lock(credentials_mutex_);
       process_credentials_ = parse_process_output(*output);
+      process_credentials_time_ = Clock::now();
       return;
     }
     last_timeout_time_ = Clock::now();
   }
   throw_unavailable("cannot get AWS credentials: the credential_process of profile {:?} did not finish within {} s",
                     Aws::Auth::GetConfigProfileName(), std::chrono::duration<double>(process_timeout_).count());
+}
+
+void S3CredentialsProvider::record_denial() {
+  const std::lock_guard lock(credentials_mutex_);
+  if (Clock::now() - process_credentials_time_ >= kMinProcessInterval)
+    process_credentials_.SetExpiration(Aws::Utils::DateTime::Now());
 }
 
 AWSCredentials S3CredentialsProvider::GetAWSCredentials() {
@@ -128,8 +143,18 @@ AWSCredentials S3CredentialsProvider::GetAWSCredentials() {
 }
 
 AWSCredentials S3CredentialsProvider::find_static_credentials() {
-  AWSCredentials credentials = environment_provider_.GetAWSCredentials();
-  return credentials.IsEmpty() ? file_provider_.GetAWSCredentials() : credentials;
+  if (AWSCredentials credentials = environment_provider_.GetAWSCredentials(); !credentials.IsEmpty())
+    return credentials;
+  const std::lock_guard lock(credentials_mutex_);
+  if (Clock::now() >= next_reload_time_) {
+    file_credentials_ = load_profile_keys(
+        Aws::Auth::ProfileConfigFileAWSCredentialsProvider::GetCredentialsProfileFilename(), /*is_config_file=*/false);
+    // As in the AWS CLI, a credential_process precedes the keys in the config file.
+    if (file_credentials_.IsEmpty() && process_command_.empty())
+      file_credentials_ = load_profile_keys(Aws::Auth::GetConfigProfileFilename(), /*is_config_file=*/true);
+    next_reload_time_ = Clock::now() + kFileReloadInterval;
+  }
+  return file_credentials_;
 }
 
 }  // namespace exactsplit

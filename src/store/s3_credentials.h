@@ -9,9 +9,9 @@
 
 namespace exactsplit {
 
-// Provides the first credentials that it finds: in the environment, in the credentials file, from the profile's
-// credential_process, or, if allowed, from the SDK's sources that need a request. The SDK must be initialized.
-// Thread-safe.
+// Provides the first credentials that it finds: in the environment, the credentials file or the config file, from the
+// profile's credential_process, or, if allowed, from the SDK's sources that need a request. The SDK must be
+// initialized. Thread-safe.
 class S3CredentialsProvider final : public Aws::Auth::AWSCredentialsProvider {
  public:
   S3CredentialsProvider(std::chrono::milliseconds process_timeout, bool allows_instance_credentials);
@@ -20,7 +20,10 @@ class S3CredentialsProvider final : public Aws::Auth::AWSCredentialsProvider {
   // its credentials have expired. Throws kUnavailable if that process exceeds `process_timeout`.
   void refresh_credentials();
 
-  // Rereads the credentials file at most once a second. Never throws, as the SDK requires.
+  // Makes refresh_credentials run the credential_process again, unless it ran in the last 10 s.
+  void record_denial();
+
+  // Rereads the files at most once a second. Never throws, as the SDK requires.
   Aws::Auth::AWSCredentials GetAWSCredentials() override;
 
  private:
@@ -29,12 +32,14 @@ class S3CredentialsProvider final : public Aws::Auth::AWSCredentialsProvider {
   const std::chrono::milliseconds process_timeout_;
   const std::string process_command_;
   Aws::Auth::EnvironmentAWSCredentialsProvider environment_provider_;
-  Aws::Auth::ProfileConfigFileAWSCredentialsProvider file_provider_;
   std::unique_ptr<Aws::Auth::AWSCredentialsProvider> instance_provider_;
   std::mutex process_mutex_;  // Held while the process runs.
   std::chrono::steady_clock::time_point last_timeout_time_;
   std::mutex credentials_mutex_;
+  std::chrono::steady_clock::time_point next_reload_time_;
+  Aws::Auth::AWSCredentials file_credentials_;
   Aws::Auth::AWSCredentials process_credentials_;
+  std::chrono::steady_clock::time_point process_credentials_time_;
 };
 
 }  // namespace exactsplit

@@ -27,19 +27,26 @@ def proxy(tmp_path):
         yield proxy
 
 
-def test_waiting_job_uses_rotated_keys(tmp_path, proxy):
-    text = "[default]\naws_access_key_id = {0}\naws_secret_access_key = {0}\n"
-    (tmp_path / "keys").write_text(text.format("revoked"))
+PROFILE_TEXT = "[default]\naws_access_key_id = KEY\naws_secret_access_key = KEY\n"
+PROCESS_OUTPUT = json.dumps({"Version": 1, "AccessKeyId": "KEY", "SecretAccessKey": "KEY"})
+
+
+@pytest.mark.parametrize(
+    ("file_name", "text"), [("keys", PROFILE_TEXT), ("config", PROFILE_TEXT), ("output", PROCESS_OUTPUT)]
+)
+def test_waiting_job_uses_rotated_keys(tmp_path, proxy, file_name, text):
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = cat {tmp_path}/output\n")
+    (tmp_path / file_name).write_text(text.replace("KEY", "revoked"))
     with Deployment(tmp_path, variables=proxy.variables) as deployment:
         worker = deployment.start_worker()
         job_path = worker.submit_job(JOB)
         wait_until(lambda: "HTTP status 403" in worker.log_path.read_text())
-        (tmp_path / "keys").write_text(text.format(ACCESS_KEY))
+        (tmp_path / file_name).write_text(text.replace("KEY", ACCESS_KEY))
         assert json.loads(worker.wait_for_result(job_path))["row_count"] == 1200
 
 
 def test_job_outlives_credential_process_that_hangs_once(tmp_path, proxy):
-    document = json.dumps({"Version": 1, "AccessKeyId": ACCESS_KEY, "SecretAccessKey": ACCESS_KEY})
+    document = PROCESS_OUTPUT.replace("KEY", ACCESS_KEY)
     (tmp_path / "process.sh").write_text(
         f"mkdir {tmp_path}/ran 2>/dev/null && sleep 150\necho {shlex.quote(document)}\n"
     )
