@@ -8,6 +8,7 @@
 #include "model/job.h"
 #include "store/content_object.h"
 #include "worker/api/file_inspector.h"
+#include "worker/api/inventory_activity.h"
 #include "worker/job_store/job_store.h"
 #include "worker/not_found_error.h"
 #include "worker/relay/object_relay.h"
@@ -71,7 +72,20 @@ std::string InventoryService::pin_inventory(const JobRecord& record, const Job& 
 
 std::shared_ptr<const Inventory> InventoryService::create_job_inventory(const JobRecord& record,
                                                                         TaskRunner& task_runner) {
-  return create_inventory(record.job_document, task_runner);
+  const auto activity = std::make_shared<InventoryActivity>(task_runner);
+  {
+    const std::scoped_lock lock(activity_mutex_);
+    std::erase_if(activities_by_job_, [](const auto& entry) { return entry.second.expired(); });
+    activities_by_job_[record.id] = activity;
+  }
+  return create_inventory(record.job_document, *activity);
+}
+
+uint64_t InventoryService::get_activity_count(const std::string& job_id) {
+  const std::scoped_lock lock(activity_mutex_);
+  const auto entry = activities_by_job_.find(job_id);
+  const auto activity = entry == activities_by_job_.end() ? nullptr : entry->second.lock();
+  return activity ? activity->get_activity_count() : 0;
 }
 
 void InventoryService::restore_inventory(const JobRecord& record, const std::string& digest, TaskRunner& task_runner) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <mutex>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
@@ -13,6 +15,7 @@
 namespace exactsplit {
 
 class FileInspector;
+class InventoryActivity;
 class ObjectRelay;
 class Store;
 struct Job;
@@ -47,6 +50,9 @@ class InventoryService {
   std::shared_ptr<const Inventory> load_inventory(const std::string& digest,
                                                   const std::optional<WorkerIdentity>& upstream);
 
+  // Returns the progress of this worker's running attempt to build the job's inventory, or 0. Does not block.
+  [[nodiscard]] uint64_t get_activity_count(const std::string& job_id);
+
  private:
   std::shared_ptr<const Inventory> create_job_inventory(const JobRecord& record, TaskRunner& task_runner);
   void put_inventory(const Inventory& inventory, ByteView bytes);
@@ -55,6 +61,8 @@ class InventoryService {
   ObjectRelay& object_relay_;
   const FileInspector& file_inspector_;
   LruCache<Inventory> inventories_;
+  std::mutex activity_mutex_;
+  std::map<std::string, std::weak_ptr<const InventoryActivity>> activities_by_job_;
 };
 
 }  // namespace exactsplit

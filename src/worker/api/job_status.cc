@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "common/error_json.h"
-#include "store/s3_client.h"
 #include "worker/api/handler.h"
+#include "worker/api/inventory_service.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
@@ -32,11 +32,12 @@ constexpr milliseconds kMaxListingAge{5000};
 constexpr size_t kMaxCandidateCount = 3;
 
 // Waits until this worker stops running the job, or for `timeout`, and returns its progress then.
-std::optional<JobProgress> watch_local_job(JobEngine& engine, const std::string& job_id, milliseconds timeout) {
-  engine.wait_for_job(job_id, timeout);
-  std::optional<JobProgress> progress = engine.get_progress(job_id);
+std::optional<JobProgress> watch_local_job(ApiContext& context, const std::string& job_id, milliseconds timeout) {
+  context.engine.wait_for_job(job_id, timeout);
+  std::optional<JobProgress> progress = context.engine.get_progress(job_id);
   // An inventory has no tasks, and takes minutes if S3 throttles its requests.
-  if (progress && progress->phase == "inventory") progress->activity_count = get_s3_client().get_success_count();
+  if (progress && progress->phase == "inventory")
+    progress->activity_count = context.services.inventory_service.get_activity_count(job_id);
   return progress;
 }
 
@@ -47,7 +48,7 @@ class JobWatcher {
 
   // Returns the progress after `timeout`. Returns nothing, and earlier, if the job ended or no worker reports on it.
   std::optional<JobProgress> watch_job(milliseconds timeout) {
-    if (context_.engine.get_progress(record_.id)) return watch_local_job(context_.engine, record_.id, timeout);
+    if (context_.engine.get_progress(record_.id)) return watch_local_job(context_, record_.id, timeout);
     while (!context_.services.job_store.has_outcome(record_)) {
       if (candidates_.empty()) candidates_ = find_candidates();
       if (candidates_.empty()) break;
@@ -110,7 +111,7 @@ void restore_index_entry(ApiContext& context, const JobRecord& record) {
 
 HttpResponse get_progress(ApiContext& context, const HttpRequest& request) {
   const milliseconds timeout(get_query_integer(request, {"wait_ms", 0, 0, kOutcomeCheckInterval.count()}));
-  const auto progress = watch_local_job(context.engine, request.path_parameters.at("job_id"), timeout);
+  const auto progress = watch_local_job(context, request.path_parameters.at("job_id"), timeout);
   return create_json_response(progress ? nlohmann::json(*progress) : nlohmann::json());
 }
 
