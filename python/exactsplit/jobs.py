@@ -33,8 +33,11 @@ def load_job(job: JobArgument) -> dict[str, Any]:
         document = _format_column_names(document)
     match document:
         case {"input": {"paths": list(paths)}}:
+            # Path would remove the final slash of a pattern that selects directories.
             paths[:] = [
-                str(directory / path) if isinstance(path, str) and path and not URI_PATTERN.match(path) else path
+                os.path.join(directory, path)
+                if isinstance(path, str) and path and not URI_PATTERN.match(path)
+                else path
                 for path in paths
             ]
     return document

@@ -13,6 +13,7 @@
 #include "input/csv/csv_source.h"
 #include "input/inventory/file_inspection.h"
 #include "input/inventory/pinned_files.h"
+#include "input/io/cache_generation.h"
 #include "input/io/file_uri.h"
 #include "input/missing_numbers.h"
 #include "input/parquet/parquet_source.h"
@@ -344,6 +345,10 @@ void Dataset::check_versions(RowRange rows) const {
   } else {
     implementation_->task_runner_.run_parallel(slices.size(), check_version);
   }
+}
+
+void Dataset::invalidate_cached_objects() const {
+  for (const InputFile& file : implementation_->inventory_->files) invalidate_cached_content(file.uri);
 }
 
 std::vector<uint32_t> Dataset::sort_by_storage_order(std::span<const std::string> column_names) const {

@@ -85,6 +85,10 @@ class Dataset {
   // An S3 object costs one HEAD request in the dataset's lifetime, or none after a read.
   void check_versions(RowRange rows) const;
 
+  // Makes later datasets fetch the S3 objects again. Call it if their content is refused: a response may have been
+  // corrupt.
+  void invalidate_cached_objects() const;
+
   // Returns the indices of `column_names` in the order in which their reads merge best. It is equal on all workers.
   [[nodiscard]] std::vector<uint32_t> sort_by_storage_order(std::span<const std::string> column_names) const;
 

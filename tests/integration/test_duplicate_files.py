@@ -6,6 +6,7 @@ import shutil
 import numpy as np
 import pyarrow.parquet
 import pytest
+from deployment import Deployment
 from exactsplit import run_local_job
 from exactsplit.frames import FILE_ROW_COUNT
 from support.jobs import create_job, create_table, write_job
@@ -49,3 +50,38 @@ def test_accepts_data_frame_with_equal_slices():
     data = pyarrow.concat_tables([create_table(FILE_ROW_COUNT)] * 2).to_pandas()
     policy = run_local_job(create_job(), data, program=PROGRAM, options=["--threads", "2"]).policy
     assert policy.nodes.row_count[0] == 2 * FILE_ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    ("first", "second"), [("36", "36.0"), ("True", "true"), ("null", "__HIVE_DEFAULT_PARTITION__")]
+)
+def test_refuses_copy_under_another_spelling_of_a_partition_value(cluster, tmp_path, first, second):
+    job_path = write_job(tmp_path, create_job())
+    for value in (first, second):
+        (tmp_path / f"data/term={value}").mkdir()
+        pyarrow.parquet.write_table(create_table(), tmp_path / f"data/term={value}/0.parquet")
+    assert "have the same content" in cluster.read_refusal(job_path)
+    policy = cluster.compute_policy(write_job(tmp_path, create_job(input={"reader_version": 3})))
+    assert json.loads(policy)["row_count"] == 2400
+
+
+@pytest.mark.parametrize(
+    ("shared_name", "reader_version", "is_refused"),
+    [
+        ("disk/term=36/0.parquet", 4, True),
+        ("copy/term=36.0/0.parquet", 4, True),
+        ("copy/0.parquet", 4, True),
+        ("copy/term=60/0.parquet", 4, False),
+        ("disk/term=36/0.parquet", 3, False),
+    ],
+)
+def test_compares_local_files_with_shared_files(tmp_path, shared_name, reader_version, is_refused):
+    for name in ("disk/term=36/0.parquet", shared_name):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        pyarrow.parquet.write_table(create_table(), tmp_path / name)
+    paths = ["local://term=36", str(tmp_path / shared_name)]
+    job = create_job(input={"paths": paths, "expected_row_count": 2400, "reader_version": reader_version})
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker("--data-directory", tmp_path / "disk")
+        response = worker.send_request("POST", "/v1/inventories", {"job": job})
+    assert b"have the same content" in response.body if is_refused else response.document["digest"]

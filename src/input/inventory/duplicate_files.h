@@ -7,13 +7,14 @@
 
 namespace exactsplit {
 
-// Throws kRefused if two shared files or S3 objects with rows have the same bytes and the same partition directories.
-// `files` are results of inspect_file. Of files with equal sizes and footers it reads a sample, and of those with equal
-// samples all bytes. Throws as FileReader does.
-void check_no_duplicates(const std::vector<InputFile>& files, TaskRunner& task_runner);
+// Throws kRefused if two shared files or S3 objects with rows have the same bytes and the same partition values. From
+// reader version 4, so it does if one has the bytes of a local:// file that is pinned by content, unless their
+// directories give a column different values. `files` are results of inspect_file. Of files with equal sizes and
+// footers it reads a sample, and of those with equal samples all bytes. Throws as FileReader does.
+void check_no_duplicates(const std::vector<InputFile>& files, uint32_t reader_version, TaskRunner& task_runner);
 
 // Returns the ascending indices of the local:// files that must be pinned by content but are not: those that may equal
-// another of `files`, as its replica or under another path.
-std::vector<size_t> select_files_to_hash(const std::vector<InputFile>& files);
+// another of `files`, as its replica or under another path. Throws as FileReader does.
+std::vector<size_t> select_files_to_hash(const std::vector<InputFile>& files, uint32_t reader_version);
 
 }  // namespace exactsplit

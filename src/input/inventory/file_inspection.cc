@@ -1,7 +1,5 @@
 #include "input/inventory/file_inspection.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -10,7 +8,7 @@
 #include "input/csv/csv_index.h"
 #include "input/inventory/content_digest.h"
 #include "input/inventory/duplicate_files.h"
-#include "input/inventory/file_listing.h"
+#include "input/inventory/input_snapshot.h"
 #include "input/io/file_memo.h"
 #include "input/io/file_uri.h"
 #include "input/parquet/parquet_footer.h"
@@ -55,14 +53,6 @@ InputFile inspect_version(const std::string& uri, const FileStatus& status, cons
   return memo.find_or_compute(uri, status, data_directory, options_key, [&](const FileReader& reader) {
     return inspect_content(reader, csv_options, task_runner);
   });
-}
-
-// Waiting for a permission would never end, so inspection refuses what a later read reports as unavailable.
-void check_read_permission(const std::string& uri, const std::filesystem::path& data_directory) {
-  if (uri.starts_with(kS3Scheme)) return;
-  const std::filesystem::path path = resolve_file_path(uri, data_directory);
-  if (::access(path.c_str(), R_OK) != 0 && errno == EACCES)
-    throw_refused("cannot read file {}: Permission denied", quote_text(uri));
 }
 
 ValueType get_value_type(const ParquetColumnType& type) {
@@ -149,11 +139,13 @@ std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const
 }
 
 Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner) {
-  const std::vector<std::string> uris = list_input_files(input.paths, data_directory, input.reader_version);
-  std::vector<InputFile> files = inspect_files(uris, input.csv, data_directory, task_runner, get_default_pin(input));
-  for (const size_t index : select_files_to_hash(files))
-    files[index] = inspect_file(uris[index], input.csv, data_directory, task_runner, LocalPin::kContent);
-  if (input.reader_version >= 3) check_no_duplicates(files, task_runner);
+  const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& /*statuses*/) {
+    return inspect_files(uris, input.csv, data_directory, task_runner, get_default_pin(input));
+  };
+  std::vector<InputFile> files = pin_input_snapshot(input.paths, data_directory, input.reader_version, pin_files);
+  for (const size_t index : select_files_to_hash(files, input.reader_version))
+    files[index] = inspect_file(files[index].uri, input.csv, data_directory, task_runner, LocalPin::kContent);
+  check_no_duplicates(files, input.reader_version, task_runner);
   return assemble_inventory(std::move(files), input);
 }
 

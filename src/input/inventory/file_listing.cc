@@ -47,6 +47,15 @@ fs::path normalize_path(const fs::path& path, const fs::path& canonical_path) {
 // An empty Parquet file is truncated, which its inspection reports by name.
 bool may_hold_rows(std::string_view name, uint64_t size_bytes) { return size_bytes > 0 || name.ends_with(".parquet"); }
 
+// Returns the text before "=" of each partition directory of the file `uri`.
+std::set<std::string_view> list_partition_names(std::string_view uri) {
+  std::set<std::string_view> names;
+  for (const std::string_view name : split_path(uri.substr(0, uri.rfind('/') + 1))) {
+    if (is_partition_name(name)) names.insert(name.substr(0, name.find('=')));
+  }
+  return names;
+}
+
 class FileLister {
  public:
   FileLister(fs::path data_directory, uint32_t reader_version, ListedStatuses* statuses)
@@ -61,8 +70,10 @@ class FileLister {
       const S3Location object = get_s3_object(parse_s3_uri(uris[index]));
       // A policy that covers only KEY/* denies this request. MinIO rejects "//", and only its listing says why.
       if (append_slash(object.key) == object.key || object.key.find("//") != std::string::npos) return;
-      if (get_s3_client().probe_object(object).value_or(S3ObjectInfo()).size == 0) return;
+      const S3ObjectInfo status = get_s3_client().probe_object(object).value_or(S3ObjectInfo());
+      if (status.size == 0) return;
       const std::scoped_lock lock(mutex);
+      if (statuses_ != nullptr) (*statuses_)[get_bucket_uri(object.bucket) + object.key] = {status.etag, status.size};
       s3_object_paths_.insert(uris[index]);
     });
   }
@@ -77,13 +88,15 @@ class FileLister {
       add_s3_path(path);
     } else if (is_local_uri(path)) {
       const std::string uri = normalize_local_uri(path);
-      if (!data_directory_.empty() && fs::exists(data_directory_)) add_file_system_path(uri);
+      if (!data_directory_.empty() && fs::exists(data_directory_)) add_file_system_path(uri, path.ends_with('/'));
     } else if (is_uri(path)) {
       throw_refused("cannot list input path {}: unknown scheme; expected s3://, local:// or synthetic://",
                     quote_text(path));
     } else {
       add_file_system_path(fs::absolute(path));
     }
+    if (reader_version_ >= 4) remove_staged_partitions();
+    path_identities_.clear();
     if (is_version_1_) return;
     for (const std::string& directory : std::exchange(used_directories_, {})) markers_.check_ancestors(directory, path);
     if (!has_content_ && !is_local_uri(path)) {
@@ -128,6 +141,25 @@ class FileLister {
       throw_refused("cannot list input.paths: one file is reached twice, as {} and as {}", quote_text(entry->second),
                     quote_text(uri));
     }
+    path_identities_.push_back(&entry->first);
+  }
+
+  // A directory such as ".day=1.tmp" is hidden if other files of the current path have the partition column "day".
+  // Otherwise it supplies the column ".day".
+  void remove_staged_partitions() {
+    std::set<std::string> staging_names;
+    for (const std::string* identity : path_identities_) {
+      const std::set<std::string_view> names = list_partition_names(uris_by_identity_.at(*identity));
+      for (const std::string_view name : names) {
+        if (std::string staging_name = fmt::format(".{}", name); !names.contains(staging_name))
+          staging_names.insert(std::move(staging_name));
+      }
+    }
+    for (const std::string* identity : path_identities_) {
+      const auto entry = uris_by_identity_.find(*identity);
+      const auto is_staging_name = [&](std::string_view name) { return staging_names.contains(std::string(name)); };
+      if (std::ranges::any_of(list_partition_names(entry->second), is_staging_name)) uris_by_identity_.erase(entry);
+    }
   }
 
   void add_s3_file(const std::string& uri) { add_file(uri, uri); }
@@ -157,8 +189,8 @@ class FileLister {
     return candidates;
   }
 
-  // `uri` is an absolute path or a normalized local:// URI.
-  void add_file_system_path(const std::string& uri) {
+  // `uri` is an absolute path, or a normalized local:// URI, which has lost its final slash.
+  void add_file_system_path(const std::string& uri, bool has_final_slash = false) {
     std::string root = uri;
     while (has_wildcard(root) && !fs::exists(resolve_file_path(root, data_directory_))) {
       root.resize(root.rfind('/', root.find_last_of(kWildcardCharacters)) + 1);
@@ -171,7 +203,8 @@ class FileLister {
     if (!entry.is_directory()) return add_regular_file(root_uri, entry);
     probe_ancestors(entry);
     used_directories_.insert(append_slash(entry.path()));
-    add_directory({append_slash(root_uri), PathPattern(uri.substr(root.size()))}, "", entry);
+    const std::string pattern = uri.substr(root.size()) + (has_final_slash && root != uri ? "/" : "");
+    add_directory({append_slash(root_uri), PathPattern(pattern, reader_version_)}, "", entry);
   }
 
   void probe_ancestors(const fs::path& canonical_path) {
@@ -277,7 +310,8 @@ class FileLister {
       pattern = location.key.substr(root.size());
       objects = client.list_objects({location.bucket, root});
     }
-    if (!objects.empty()) return add_s3_objects({location.bucket, root}, PathPattern(pattern), objects);
+    if (!objects.empty())
+      return add_s3_objects({location.bucket, root}, PathPattern(pattern, reader_version_), objects);
     if (may_be_object && client.head_object(object)) return add_s3_file(object_uri);
     throw_refused("cannot list input path {}: no such object or prefix", quote_text(path));
   }
@@ -310,6 +344,7 @@ class FileLister {
   ListedStatuses* statuses_;
   bool is_version_1_ = reader_version_ == 1;
   std::unordered_map<std::string, std::string> uris_by_identity_;
+  std::vector<const std::string*> path_identities_;  // The keys that the current path has added.
   std::vector<fs::path> ancestors_;
   size_t entry_count_ = 0;
   DirectoryMarkers markers_;

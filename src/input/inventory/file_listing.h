@@ -10,7 +10,7 @@
 
 namespace exactsplit {
 
-// By URI, what an S3 listing said of its objects.
+// By URI, what S3 said of its objects while they were listed.
 using ListedStatuses = std::unordered_map<std::string, FileStatus>;
 
 // Returns the sorted URIs of the files that `paths` (input.paths) reach, without reading them. Directories and S3

@@ -14,11 +14,13 @@ namespace {
 // Finds the paths, patterns included, that contain a URI.
 class PathIndex {
  public:
-  explicit PathIndex(const std::vector<std::string>& paths) {
+  // `paths` must outlive the index.
+  PathIndex(const std::vector<std::string>& paths, uint32_t reader_version) : paths_(paths) {
     for (size_t index = 0; index < paths.size(); ++index) {
       const std::string root = normalize_uri(paths[index]);
       indices_by_root_.emplace(root, index);
-      if (has_wildcard(root)) patterns_.emplace_back(PathPattern(root), index);
+      const std::string pattern = paths[index].ends_with('/') ? root : root.substr(0, root.size() - 1);
+      if (has_wildcard(root)) patterns_.emplace_back(PathPattern(pattern, reader_version), index);
     }
   }
 
@@ -28,10 +30,17 @@ class PathIndex {
     std::vector<size_t> indices;
     for (size_t end = normalized.find('/'); end != std::string::npos; end = normalized.find('/', end + 1)) {
       const auto [first, last] = indices_by_root_.equal_range(std::string_view(normalized).substr(0, end + 1));
-      for (auto entry = first; entry != last; ++entry) indices.push_back(entry->second);
+      for (auto entry = first; entry != last; ++entry) {
+        // "data/*/" omits the plain files that "data/*" selects.
+        const bool is_narrower =
+            is_pattern && end + 1 == normalized.size() && !uri.ends_with('/') && paths_[entry->second].ends_with('/');
+        if (!is_narrower) indices.push_back(entry->second);
+      }
     }
+    const std::string_view path =
+        std::string_view(normalized).substr(0, normalized.size() - (uri.ends_with('/') ? 0 : 1));
     for (const auto& [pattern, index] : patterns_) {
-      if (!is_pattern && pattern.contains(normalized)) indices.push_back(index);
+      if (!is_pattern && pattern.contains(path)) indices.push_back(index);
     }
     return indices;
   }
@@ -42,6 +51,7 @@ class PathIndex {
     return std::filesystem::path(uri + "/").lexically_normal();
   }
 
+  const std::vector<std::string>& paths_;
   std::multimap<std::string, size_t, std::less<>> indices_by_root_;
   std::vector<std::pair<PathPattern, size_t>> patterns_;
 };
@@ -51,7 +61,7 @@ class PathIndex {
 }
 
 void check_paths(const Inventory& inventory, const std::vector<std::string>& paths) {
-  const PathIndex job_paths(paths);
+  const PathIndex job_paths(paths, inventory.reader_version);
   std::vector<bool> has_file(paths.size());
   for (const InputFile& file : inventory.files) {
     const std::vector<size_t> indices = job_paths.find_containing_paths(file.uri);
@@ -67,7 +77,7 @@ void check_paths(const Inventory& inventory, const std::vector<std::string>& pat
 // A path that is wider than the listed ones may have files that the inventory lacks.
 void check_paths_were_listed(const Inventory& inventory, const InventorySelection& selection,
                              const std::vector<std::string>& paths) {
-  const PathIndex listed_paths(selection.paths);
+  const PathIndex listed_paths(selection.paths, inventory.reader_version);
   for (const std::string& path : paths) {
     if (std::ranges::binary_search(inventory.files, path, {}, &InputFile::uri)) continue;
     if (listed_paths.find_containing_paths(path, has_wildcard(path)).empty())

@@ -1,9 +1,9 @@
 #include "input/inventory/path_pattern.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 #include <utility>
+
+#include "input/inventory/name_pattern.h"
 
 namespace exactsplit {
 namespace {
@@ -11,9 +11,10 @@ namespace {
 constexpr std::string_view kAnyDirectories = "**";
 
 // `name` is a component of `path`.
+bool is_directory(std::string_view name, std::string_view path) { return name.end() != path.end(); }
+
 bool is_hidden(std::string_view name, std::string_view path) {
-  const bool is_directory = name.end() != path.end();
-  return (name.starts_with('.') || name.starts_with('_')) && !(is_directory && is_partition_name(name));
+  return (name.starts_with('.') || name.starts_with('_')) && !(is_directory(name, path) && is_partition_name(name));
 }
 
 }  // namespace
@@ -37,7 +38,8 @@ bool has_hidden_component(std::string_view relative_path) {
                              [&](std::string_view name) { return is_hidden(name, relative_path); });
 }
 
-PathPattern::PathPattern(std::string_view pattern) {
+PathPattern::PathPattern(std::string_view pattern, uint32_t reader_version)
+    : reader_version_(reader_version), matches_only_directories_(reader_version >= 4 && pattern.ends_with('/')) {
   for (const std::string_view component : split_path(pattern)) components_.emplace_back(component);
   components_.emplace_back(kAnyDirectories);
 }
@@ -60,15 +62,18 @@ std::vector<bool> PathPattern::match_prefixes(std::string_view path, bool skips_
     states[index] = true;
     while (index < components_.size() && components_[index] == kAnyDirectories) states[++index] = true;
   };
+  const auto match_name = reader_version_ >= 4 ? match_name_characters : match_name_bytes;
   enter_state(0);
   for (const std::string_view name : split_path(path)) {
     const std::vector<bool> previous_states = std::exchange(states, std::vector<bool>(states.size()));
     for (size_t index = 0; index < components_.size(); ++index) {
       const std::string& component = components_[index];
-      if (!previous_states[index] || (skips_hidden_names && is_hidden(name, path) && component[0] != name[0])) continue;
+      if (!previous_states[index]) continue;
+      if (skips_hidden_names && is_hidden(name, path) && component[0] != name[0]) continue;
+      if (matches_only_directories_ && index + 2 == components_.size() && !is_directory(name, path)) continue;
       if (component == kAnyDirectories) {
         enter_state(index);
-      } else if (component == name || ::fnmatch(component.c_str(), std::string(name).c_str(), FNM_NOESCAPE) == 0) {
+      } else if (component == name || match_name(component, name)) {
         enter_state(index + 1);
       }
     }

@@ -4,6 +4,8 @@
 #include <string_view>
 #include <vector>
 
+#include "model/job.h"
+
 namespace exactsplit {
 
 inline constexpr std::string_view kWildcardCharacters = "*?[";
@@ -19,14 +21,15 @@ std::vector<std::string_view> split_path(std::string_view path);
 bool is_partition_name(std::string_view name);
 
 // Returns whether a listing skips `relative_path`, because a component begins with "." or "_" and is no partition
-// directory. The path of a directory must end in "/".
+// directory such as "_batch=1". The path of a directory must end in "/".
 bool has_hidden_component(std::string_view relative_path);
 
 // A path whose components may have the wildcards of fnmatch(3). "**" stands for any number of directories. A component
-// also matches its own text. Performs no I/O.
+// also matches its own text. From reader version 4, wildcards match characters instead of bytes, and a component that
+// precedes a final "/" matches only directories. Performs no I/O.
 class PathPattern {
  public:
-  explicit PathPattern(std::string_view pattern);
+  explicit PathPattern(std::string_view pattern, uint32_t reader_version = kLatestReaderVersion);
 
   // Returns whether `path` or one of its ancestors matches.
   [[nodiscard]] bool contains(std::string_view path) const;
@@ -41,6 +44,8 @@ class PathPattern {
   // Element i of the result says whether the first i components can consume `path`.
   [[nodiscard]] std::vector<bool> match_prefixes(std::string_view path, bool skips_hidden_names) const;
 
+  uint32_t reader_version_;
+  bool matches_only_directories_;
   std::vector<std::string> components_;  // The last one is "**".
 };
 

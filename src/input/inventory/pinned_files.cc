@@ -5,7 +5,9 @@
 
 #include <atomic>
 
+#include "common/hash.h"
 #include "input/inventory/content_digest.h"
+#include "input/io/cache_generation.h"
 #include "input/io/file_uri.h"
 #include "input/synthetic/synthetic_uri.h"
 
@@ -51,7 +53,12 @@ PinnedFiles::~PinnedFiles() {
 
 const std::string& PinnedFiles::get_identity(size_t file_index) {
   ReaderSlot& slot = slots_[file_index];
-  std::call_once(slot.identity_flag, [&] { slot.identity = compute_file_identity(inventory_.files[file_index]); });
+  std::call_once(slot.identity_flag, [&] {
+    const InputFile& file = inventory_.files[file_index];
+    slot.identity = compute_file_identity(file);
+    if (const uint32_t generation = get_cache_generation(file.uri); generation > 0)
+      slot.identity = compute_sha256(slot.identity + std::to_string(generation));
+  });
   return slot.identity;
 }
 

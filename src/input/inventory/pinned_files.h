@@ -22,7 +22,8 @@ class PinnedFiles {
   [[nodiscard]] const Inventory& get_inventory() const { return inventory_; }
   [[nodiscard]] const ReadCounters& get_counters() const { return *counters_; }
 
-  // Returns compute_file_identity of the file, which it calls once.
+  // Returns a digest for this process's cache keys, of compute_file_identity and the file's cache generation at the
+  // first call.
   [[nodiscard]] const std::string& get_identity(size_t file_index);
 
   // Throws unless the file's URI now refers to the pinned version.

@@ -7,6 +7,8 @@
 #include <thread>
 #include <unordered_map>
 
+#include "common/error.h"
+#include "input/io/cache_generation.h"
 #include "input/io/file_reader.h"
 
 namespace exactsplit {
@@ -16,17 +18,26 @@ template <typename Value>
 class FileMemo {
  public:
   // Returns the value for the version in `status`. Concurrent callers wait for one call of `compute`, whose result may
-  // depend only on the file and on `options_key`.
+  // depend only on the file and on `options_key`. If it refuses a remote file, it is called again with refetched bytes.
   Value find_or_compute(const std::string& uri, const FileStatus& status, const std::filesystem::path& data_directory,
                         std::string_view options_key, const std::function<Value(const FileReader&)>& compute) {
     const std::shared_ptr<Entry> entry =
         get_entry(fmt::format("{}\n{}\n{}", options_key, data_directory.string(), uri));
     const std::lock_guard lock(entry->mutex);
-    if (entry->version != status.version) {
+    if (entry->version != status.version || entry->generation != get_cache_generation(uri)) {
       entry->version.reset();
       wait_for_next_timestamp(status.change_time);
       const std::unique_ptr<FileReader> reader = open_file(uri, status, data_directory);
-      reader->run_with_version_check([&] { entry->value = compute(*reader); });
+      const auto compute_value = [&] {
+        entry->generation = get_cache_generation(uri);
+        reader->run_with_version_check([&] { entry->value = compute(*reader); });
+      };
+      try {
+        compute_value();
+      } catch (const Error& error) {
+        if (error.get_kind() != ErrorKind::kRefused || !reader->is_remote()) throw;
+        compute_value();
+      }
       entry->version = status.version;
     }
     return entry->value;
@@ -38,6 +49,7 @@ class FileMemo {
   struct Entry {
     std::mutex mutex;
     std::optional<std::string> version;
+    uint32_t generation = 0;
     Value value;
   };
 

@@ -11,6 +11,8 @@
 #include <atomic>
 
 #include "common/canonical_json.h"
+#include "common/hash.h"
+#include "input/io/cache_generation.h"
 #include "input/io/direct_read.h"
 #include "input/io/file_uri.h"
 #include "input/io/object_chunk_cache.h"
@@ -24,12 +26,13 @@ namespace {
 }
 
 constexpr std::string_view kUnknownInode = ",inode=0,";
+constexpr std::string_view kProvisionalPrefix = "no-etag:";
 
 // FUSE and SMB clients may number inodes themselves, differently on each machine and after each lookup.
-bool has_stable_inodes(const std::filesystem::path& path) {
+bool has_stable_inodes(int descriptor) {
   constexpr std::array<uint32_t, 3> kFuseCifsAndSmb2 = {0x65735546, 0xFF534D42, 0xFE534D42};
   struct statfs status{};
-  return ::statfs(path.c_str(), &status) != 0 ||
+  return ::fstatfs(descriptor, &status) != 0 ||
          std::ranges::count(kFuseCifsAndSmb2, static_cast<uint32_t>(status.f_type)) == 0;
 }
 
@@ -50,15 +53,55 @@ FileStatus convert_status(const struct stat& status, bool has_inode) {
       std::chrono::system_clock::from_time_t(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec)};
 }
 
+// O_NONBLOCK prevents a hang if the file was replaced by a FIFO.
+int open_descriptor(const std::string& uri, const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (descriptor < 0) throw_unreachable(uri, errno);
+  return descriptor;
+}
+
+// An NFS client answers stat from its attribute cache, and revalidates that only when it opens the file.
+FileStatus fetch_posix_status(const std::string& uri, const std::filesystem::path& path) {
+  const int descriptor = open_descriptor(uri, path);
+  struct stat status{};
+  const int error_number = ::fstat(descriptor, &status) == 0 ? 0 : errno;
+  const bool has_inode = has_stable_inodes(descriptor);
+  ::close(descriptor);
+  if (error_number != 0) throw_unreachable(uri, error_number);
+  return convert_status(status, has_inode);
+}
+
+[[noreturn]] void throw_absent_object(const std::string& uri, const S3Location& location) {
+  // A server that has started without its volume lacks the bucket.
+  try {
+    get_s3_client().check_bucket(location);
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kRefused) throw;
+    throw_unavailable("cannot read file {}: {}", quote_text(uri), error.what());
+  }
+  if (get_s3_client().head_object(location)) throw_unreachable(uri, EAGAIN);
+  throw_refused("cannot read file {}: it was deleted after it was listed", quote_text(uri));
+}
+
+FileStatus fetch_object_status(const std::string& uri) {
+  constexpr int kMaxRequestCount = 3;
+  const S3Location location = parse_s3_uri(uri);
+  for (int request_count = 1;; ++request_count) {
+    const std::optional<S3ObjectInfo> object = get_s3_client().head_object(location);
+    if (!object) throw_absent_object(uri, location);
+    if (!object->etag.empty()) return {object->etag, object->size};
+    if (request_count < kMaxRequestCount) continue;
+    return {fmt::format("{}size={},mtime={},nonce={}", kProvisionalPrefix, object->size,
+                        std::chrono::system_clock::to_time_t(object->modification_time),
+                        encode_hex(generate_random_bytes(8))),
+            object->size};
+  }
+}
+
 class PosixFileReader final : public FileReader {
  public:
-  // O_NONBLOCK prevents a hang if the file was replaced by a FIFO.
   PosixFileReader(const std::string& uri, const FileStatus& status, const std::filesystem::path& path)
-      : FileReader(uri, status),
-        has_inode_(has_stable_inodes(path)),
-        descriptor_(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)) {
-    if (descriptor_ < 0) throw_unreachable(uri, errno);
-  }
+      : FileReader(uri, status), descriptor_(open_descriptor(uri, path)), has_inode_(has_stable_inodes(descriptor_)) {}
   ~PosixFileReader() override { ::close(descriptor_); }
 
   [[nodiscard]] size_t get_efficient_read_size() const override { return has_read_directly_ ? size_t{1} << 20 : 0; }
@@ -98,8 +141,8 @@ class PosixFileReader final : public FileReader {
     check_same_version(get_uri(), convert_status(status, has_inode_).version, get_version());
   }
 
-  bool has_inode_;
   int descriptor_;
+  bool has_inode_;
   mutable std::atomic<bool> has_read_directly_ = false;
   mutable std::atomic<bool> is_in_memory_ = false;
   mutable std::atomic<std::chrono::steady_clock::time_point> next_sample_time_;
@@ -129,7 +172,8 @@ class S3ObjectReader final : public FileReader {
   }
 
   void fetch_range(uint64_t offset, std::span<char> destination) const {
-    if (!get_s3_client().read_range(location_, get_version(), offset, destination)) {
+    const std::string etag = is_provisional_version(get_version()) ? "" : get_version();
+    if (!get_s3_client().read_range(location_, etag, offset, destination)) {
       check_same_version(get_uri(), fetch_file_status(get_uri(), {}).version, get_version());
       throw_unreachable(get_uri(), EAGAIN);
     }
@@ -167,7 +211,8 @@ Bytes FileReader::read_bytes(uint64_t offset, size_t size) const {
 void FileReader::run_with_version_check(const std::function<void()>& read) const {
   try {
     read();
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kRefused) invalidate_cached_content(uri_);
     check_version();
     throw;
   }
@@ -178,25 +223,36 @@ void FileReader::throw_invalid(std::string_view reason) const {
   throw_invalid_input("cannot read file {}: {}", quote_text(uri_), reason);
 }
 
+bool is_provisional_version(std::string_view version) { return version.starts_with(kProvisionalPrefix); }
+
+bool is_same_version(const std::string& version, const std::string& expected_version) {
+  if (is_provisional_version(version)) {
+    // Releases up to 0.4.1 pinned the empty ETag.
+    return expected_version.empty() || expected_version.starts_with(version.substr(0, version.rfind('=') + 1));
+  }
+  return version == expected_version || erase_inode(version) == expected_version ||
+         version == erase_inode(expected_version);
+}
+
 void check_same_version(const std::string& uri, const std::string& version, const std::string& expected_version) {
-  if (version == expected_version || erase_inode(version) == expected_version ||
-      version == erase_inode(expected_version))
-    return;
+  if (is_same_version(version, expected_version)) return;
+  if (is_provisional_version(version) && !is_provisional_version(expected_version))
+    throw_unavailable("cannot read file {}: the server sends no ETag", quote_text(uri));
   throw Error(is_local_uri(uri) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
               fmt::format("cannot read file {}: it changed after it was pinned: version {}, expected {}",
                           quote_text(uri), quote_text(version), quote_text(expected_version)));
 }
 
-FileStatus fetch_file_status(const std::string& uri, const std::filesystem::path& data_directory) {
-  if (uri.starts_with(kS3Scheme)) {
-    const std::optional<S3ObjectInfo> object = get_s3_client().head_object(parse_s3_uri(uri));
-    if (!object) throw_unreachable(uri, ENOENT);
-    return {object->etag, object->size};
-  }
-  struct stat status{};
+void check_read_permission(const std::string& uri, const std::filesystem::path& data_directory) {
+  if (uri.starts_with(kS3Scheme)) return;
   const std::filesystem::path path = resolve_file_path(uri, data_directory);
-  if (::stat(path.c_str(), &status) != 0) throw_unreachable(uri, errno);
-  return convert_status(status, has_stable_inodes(path));
+  if (::access(path.c_str(), R_OK) != 0 && errno == EACCES)
+    throw_refused("cannot read file {}: Permission denied", quote_text(uri));
+}
+
+FileStatus fetch_file_status(const std::string& uri, const std::filesystem::path& data_directory) {
+  if (uri.starts_with(kS3Scheme)) return fetch_object_status(uri);
+  return fetch_posix_status(uri, resolve_file_path(uri, data_directory));
 }
 
 std::unique_ptr<FileReader> open_file(const std::string& uri, const FileStatus& status,

@@ -58,7 +58,7 @@ class FileReader {
   [[nodiscard]] Bytes read_bytes(uint64_t offset, size_t size) const;
 
   // Calls `read`, and then checks that the file has not changed. That error replaces any Error from `read`, because a
-  // file that is being rewritten also appears corrupt.
+  // file that is being rewritten also appears corrupt. A refusal invalidates the file's cached content.
   void run_with_version_check(const std::function<void()>& read) const;
 
   // Throws kRefused: "cannot read file URI: REASON".
@@ -77,10 +77,21 @@ class FileReader {
   std::shared_ptr<ReadCounters> counters_;
 };
 
+// Returns whether `version` is that of an S3 object without an ETag. It has the size and the modification time, which
+// do not identify the content, and a random suffix, so that it matches no cache key of another status.
+bool is_provisional_version(std::string_view version);
+
+bool is_same_version(const std::string& version, const std::string& expected_version);
+
 // Throws if the versions differ: kUnavailable for local://, of which another worker may have a replica, else kRefused.
 void check_same_version(const std::string& uri, const std::string& version, const std::string& expected_version);
 
-// Costs one stat or HEAD request. Throws kUnavailable if the file is absent or unreachable.
+// Throws kRefused if the process may not read the file. Waiting for a permission would never end, so pinning refuses
+// what a later read reports as unavailable.
+void check_read_permission(const std::string& uri, const std::filesystem::path& data_directory);
+
+// Opens the file, or sends a HEAD request. Throws kUnavailable if the file is absent or unreachable, but kRefused for
+// an S3 object that is absent from an existing bucket.
 FileStatus fetch_file_status(const std::string& uri, const std::filesystem::path& data_directory);
 
 // Returns a reader of the version that `status` describes.

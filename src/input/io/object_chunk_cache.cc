@@ -7,6 +7,7 @@
 
 #include "cache/cache.h"
 #include "common/error.h"
+#include "input/io/cache_generation.h"
 
 namespace exactsplit {
 namespace {
@@ -16,10 +17,14 @@ constexpr uint64_t kChunkBytes = uint64_t{4} << 20;
 std::shared_mutex instance_mutex;
 const ObjectChunkCache* instance = nullptr;
 
+std::string identify_content(const FileReader& reader) {
+  return fmt::format("{}\n{}\n{}", get_cache_generation(reader.get_uri()), reader.get_version(), reader.get_uri());
+}
+
 // Returns null if the chunk is not cached, and `keeps_chunk` is false or the cache has no room.
 SharedBuffer load_chunk(JobCache& cache, const FileReader& reader, uint64_t chunk_offset, bool keeps_chunk,
                         const ObjectChunkCache::Fetcher& fetch) {
-  const CacheKey key{fmt::format("object-chunk/{}\n{}\n{}", chunk_offset, reader.get_version(), reader.get_uri())};
+  const CacheKey key{fmt::format("object-chunk/{}\n{}", chunk_offset, identify_content(reader))};
   if (!keeps_chunk) return cache.contains_entry(key) ? cache.find_buffer(key) : nullptr;
   // Concurrent reads of a chunk share its request.
   static std::array<std::mutex, 4096> mutexes;
@@ -49,7 +54,7 @@ ObjectChunkCache::~ObjectChunkCache() {
 
 Bytes ObjectChunkCache::find_or_fetch(const FileReader& reader, std::string_view name,
                                       const std::function<Bytes()>& fetch) {
-  const CacheKey key{fmt::format("object-part/{}\n{}\n{}", name, reader.get_version(), reader.get_uri())};
+  const CacheKey key{fmt::format("object-part/{}\n{}", name, identify_content(reader))};
   if (const std::shared_lock lock(instance_mutex); instance != nullptr) {
     if (const auto bytes = JobCache(instance->cache_).find_object<const Bytes>(key)) return *bytes;
   }

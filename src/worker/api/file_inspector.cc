@@ -10,7 +10,7 @@
 #include "common/io_task_runner.h"
 #include "input/inventory/column_order.h"
 #include "input/inventory/duplicate_files.h"
-#include "input/inventory/file_listing.h"
+#include "input/inventory/input_snapshot.h"
 #include "input/inventory/path_pattern.h"
 #include "input/io/file_uri.h"
 #include "model/json_field.h"
@@ -43,7 +43,7 @@ void check_local_paths_have_files(const JobInput& input, const std::vector<Input
   if (input.reader_version == 1) return;
   for (const std::string& path : input.paths) {
     if (!is_local_uri(path)) continue;
-    const PathPattern pattern(path);
+    const PathPattern pattern(path, input.reader_version);
     if (std::ranges::none_of(files, [&](const InputFile& file) { return pattern.contains(file.uri); })) {
       throw_refused("cannot list input path {}: no worker has data files there", quote_text(path));
     }
@@ -70,7 +70,7 @@ void check_inventory_memory(const std::vector<std::string>& uris, uint64_t memor
 struct FileInspector::Inspection {
   const nlohmann::json& job_document;
   const CsvOptions& csv_options;
-  const std::vector<std::string> uris;
+  const std::vector<std::string>& uris;
   const ListedStatuses& statuses;
   std::vector<InputFile> files = std::vector<InputFile>(uris.size());  // An empty `uri` marks a missing result.
   std::atomic<size_t> next_index = 0;
@@ -85,17 +85,18 @@ FileInspector::FileInspector(WorkerDirectory& worker_directory, PeerClient peer_
 
 Inventory FileInspector::build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const {
   const Job job = parse_job(job_document);
-  ListedStatuses statuses;
-  Inspection inspection{
-      job_document, job.input.csv,
-      list_input_files(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, &statuses), statuses};
-  check_inventory_memory(inspection.uris, memory_limit_);
-  std::vector<InputFile> files = inspect_shared_files(inspection, task_runner);
-  if (job.input.reader_version >= 3) check_no_duplicates(files, task_runner);
+  const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {
+    check_inventory_memory(uris, memory_limit_);
+    Inspection inspection{job_document, job.input.csv, uris, statuses};
+    return inspect_shared_files(inspection, task_runner);
+  };
+  std::vector<InputFile> files =
+      pin_input_snapshot(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, pin_files);
   std::vector<std::string> column_order = read_column_order(files, job.input);
   std::vector<std::string> unreachable_addresses;
   if (std::ranges::any_of(job.input.paths, is_local_uri))
-    unreachable_addresses = collect_local_files(job_document, get_default_pin(job.input), files);
+    unreachable_addresses = collect_local_files(job_document, job.input, files);
+  check_no_duplicates(files, job.input.reader_version, task_runner);
   try {
     check_local_paths_have_files(job.input, files);
     return assemble_inventory(std::move(files), job.input, std::move(column_order));
@@ -172,7 +173,7 @@ void FileInspector::delegate_batches(Inspection& inspection, const WorkerIdentit
   }
 }
 
-std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json& job_document, LocalPin pin,
+std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json& job_document, const JobInput& input,
                                                             std::vector<InputFile>& files) const {
   const std::vector<WorkerIdentity> workers = worker_directory_.list_workers(milliseconds(0));
   std::vector<std::string> unreachable_addresses;
@@ -190,28 +191,32 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
     }
   };
   IoTaskRunner task_runner(workers.size());
-  std::vector<InputFile> copies;
-  std::vector<size_t> holder_indices;  // For each copy.
+  std::vector<size_t> holder_indices(files.size());  // For each file.
   task_runner.run_parallel(workers.size(), [&](size_t index) {
-    std::vector<InputFile> own_copies =
-        request_files(workers[index], {{"job", job_document}, {"pins_copies", pin == LocalPin::kCopy}});
+    std::vector<InputFile> own_copies = request_files(
+        workers[index], {{"job", job_document}, {"pins_copies", get_default_pin(input) == LocalPin::kCopy}});
     const std::scoped_lock lock(mutex);
-    std::ranges::move(own_copies, std::back_inserter(copies));
-    holder_indices.resize(copies.size(), index);
+    std::ranges::move(own_copies, std::back_inserter(files));
+    holder_indices.resize(files.size(), index);
   });
 
-  std::vector<std::vector<std::string>> uris_to_hash(workers.size());
-  for (const size_t index : select_files_to_hash(copies))
-    uris_to_hash[holder_indices[index]].push_back(std::exchange(copies[index].uri, {}));
-  std::erase_if(copies, [](const InputFile& copy) { return copy.uri.empty(); });
-  std::ranges::move(copies, std::back_inserter(files));
-  task_runner.run_parallel(workers.size(), [&](size_t index) {
-    if (uris_to_hash[index].empty()) return;
-    std::vector<InputFile> replicas =
-        request_files(workers[index], {{"job", job_document}, {"uris", uris_to_hash[index]}});
-    const std::scoped_lock lock(mutex);
-    std::ranges::move(replicas, std::back_inserter(files));
+  std::vector<std::vector<size_t>> indices_to_hash(workers.size());
+  for (const size_t index : select_files_to_hash(files, input.reader_version))
+    indices_to_hash[holder_indices[index]].push_back(index);
+  task_runner.run_parallel(workers.size(), [&](size_t holder_index) {
+    const std::vector<size_t>& indices = indices_to_hash[holder_index];
+    if (indices.empty()) return;
+    nlohmann::json request = {{"job", job_document}};
+    for (const size_t index : indices) request["uris"].push_back(files[index].uri);
+    std::vector<InputFile> replicas = request_files(workers[holder_index], request);
+    replicas.resize(indices.size());
+    for (size_t position = 0; position < indices.size(); ++position) {
+      const InputFile copy = std::exchange(files[indices[position]], replicas[position]);
+      if (!replicas[position].uri.empty() && replicas[position].partial_checksum != copy.partial_checksum)
+        throw_unavailable("cannot pin file {}: it changed after it was listed", quote_text(copy.uri));
+    }
   });
+  std::erase_if(files, [](const InputFile& file) { return file.uri.empty(); });
   return unreachable_addresses;
 }
 
@@ -232,14 +237,16 @@ Bytes FileInspector::serve_inspection(const nlohmann::json& request) const {
   nlohmann::json response;
   try {
     const Job job = parse_job(request.at("job"));
-    const std::vector<std::string> uris =
-        request.contains("uris")
-            ? request.at("uris").get<std::vector<std::string>>()
-            : list_input_files(select_paths(job, /*is_local=*/true), data_directory_, job.input.reader_version);
-    check_inventory_memory(uris, memory_limit_);
     IoTaskRunner task_runner;
     const LocalPin pin = request.value("pins_copies", false) ? LocalPin::kCopy : LocalPin::kContent;
-    const std::vector<InputFile> files = inspect_files(uris, job.input.csv, data_directory_, task_runner, pin);
+    const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& /*statuses*/) {
+      check_inventory_memory(uris, memory_limit_);
+      return inspect_files(uris, job.input.csv, data_directory_, task_runner, pin);
+    };
+    const std::vector<InputFile> files = request.contains("uris")
+                                             ? pin_files(request.at("uris").get<std::vector<std::string>>(), {})
+                                             : pin_input_snapshot(select_paths(job, /*is_local=*/true), data_directory_,
+                                                                  job.input.reader_version, pin_files);
     response = {{"files", files}, {"checksums", nlohmann::json::array()}};
     for (const InputFile& file : files) response["checksums"].push_back(file.partial_checksum);
   } catch (const Error& error) {

@@ -36,7 +36,7 @@ class FileInspector {
   void delegate_batches(Inspection& inspection, const WorkerIdentity& peer, size_t batch_size) const;
   // Appends every reachable worker's local:// files to `files`, and returns the addresses of the other workers.
   // Files that may be replicas are inspected again, and pinned by content.
-  std::vector<std::string> collect_local_files(const nlohmann::json& job_document, LocalPin pin,
+  std::vector<std::string> collect_local_files(const nlohmann::json& job_document, const JobInput& input,
                                                std::vector<InputFile>& files) const;
   [[nodiscard]] std::vector<InputFile> request_inspection(const WorkerIdentity& peer,
                                                           const nlohmann::json& request) const;

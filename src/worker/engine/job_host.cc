@@ -308,6 +308,9 @@ void JobHost::handle_task_error(StepToken token, const Error& error, RowRange sh
 }
 
 bool JobHost::record_error(const Error& error) {
+  if (const Dataset* dataset = loader_->find_dataset();
+      dataset != nullptr && error.get_cause() == ErrorCause::kInputContent)
+    dataset->invalidate_cached_objects();
   if (error_policy_.record_error(error)) return true;
   participant_.fail_job(error);
   return false;

@@ -103,6 +103,27 @@ TEST_P(SchemeListingTest, AcceptsUnrelatedMetadataAndStagingDirectories) {
   EXPECT_EQ(list_names({"loans"}), Texts{"loans/a"});
 }
 
+TEST_P(SchemeListingTest, PatternsMatchCharactersFromVersion4) {
+  const Texts names = {"s=NÖ/a", "s=OÖ/a", "s=ST/a"};
+  create_files(names);
+  for (const char* pattern : {"s=\?\?/*", "s=[NOS][OÖT]"}) EXPECT_EQ(list_names({pattern}), names) << pattern;
+  EXPECT_EQ(list_names({"s=\?\?/*"}, 3), Texts{"s=ST/a"});
+}
+
+TEST_P(SchemeListingTest, SkipsHiddenCopiesOfPartitionsFromVersion4) {
+  create_files({"t/.day=1.tmp/a", "t/_batch=1/a", "t/day=1/a"});
+  EXPECT_EQ(list_names({"t"}), (Texts{"t/_batch=1/a", "t/day=1/a"}));
+  EXPECT_EQ(list_names({"t/.day=*"}), Texts{"t/.day=1.tmp/a"});
+  EXPECT_EQ(list_names({"t"}, 3).size(), 3);
+}
+
+TEST_P(SchemeListingTest, PatternWithFinalSlashSelectsOnlyDirectoriesFromVersion4) {
+  create_files({"t/day=1/a", "t/summary.csv"});
+  EXPECT_EQ(list_names({"t/*/"}), Texts{"t/day=1/a"});
+  for (const char* path : {"t/*", "t/**/", "t/"}) EXPECT_EQ(list_names({path}).size(), 2) << path;
+  EXPECT_EQ(list_names({"t/*/"}, 3).size(), 2);
+}
+
 TEST_P(SchemeListingTest, RefusesUnfinishedWrites) {
   create_files({"a/day=1/part", "a/_temporary/0/part", "append/part", "append/_SUCCESS", "append/_temporary/0/part",
                 "b/part", "b/.spark-staging-1/part", "c/part", "c/_started_8", "c/_committed_7"});

@@ -1,0 +1,184 @@
+"""S3 objects that change, have unusual keys, or are described incompletely."""
+
+import gzip
+import json
+import re
+import threading
+
+import pyarrow as pa
+import pyarrow.csv
+import pytest
+from deployment import Deployment, replace_input
+from s3_fault_proxy import FaultHandler, run_fault_proxy
+from s3_servers import BUCKET
+from support.jobs import create_job, create_table
+from support.program import run_command
+
+JOB = create_job(input={"paths": [f"s3://{BUCKET}/table/input"]})
+
+
+@pytest.fixture
+def proxy(tmp_path):
+    with run_fault_proxy(tmp_path) as proxy:
+        yield proxy
+
+
+@pytest.fixture
+def deployment(tmp_path, proxy):
+    with Deployment(tmp_path, variables=proxy.variables) as deployment:
+        yield deployment
+
+
+@pytest.fixture
+def worker(deployment):
+    return deployment.start_worker()
+
+
+def count_rows(worker, job=JOB):
+    return json.loads(worker.run_job(job))["row_count"]
+
+
+def read_refusal(worker, job=JOB):
+    status = worker.wait_for_outcome(worker.submit_job(job))
+    assert status["state"] == "refused", status
+    return status["error"]
+
+
+def encode_csv(table):
+    stream = pa.BufferOutputStream()
+    pyarrow.csv.write_csv(table, stream)
+    return stream.getvalue().to_pybytes()
+
+
+def test_reads_unusual_keys_on_several_pages(proxy, worker):
+    names = ["a&#xA;b", "a&amp;b", "a&b", "a+b", "a b", "a%20b", " a", "ä<'>"]
+    for index in range(1050):
+        proxy.put_object(f"table/input/_{index}+ %.crc", b"")
+    for seed, name in enumerate(names):
+        proxy.put_table(f"table/input/{name}.parquet", create_table(seed=seed))
+    assert count_rows(worker) == 1200 * len(names)
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize("part_count", [2, 6])
+def test_counts_rows_of_prefix_that_is_rewritten_after_listing(proxy, worker, suffix, part_count):
+    def write_parts(count):
+        proxy.file_system.delete_dir_contents(f"{BUCKET}/table", missing_dir_ok=True)
+        for index in range(count):
+            proxy.put_table(
+                f"table/input/{index}.{suffix}", create_table(1200).slice(index * 1200 // count, 1200 // count)
+            )
+
+    lock, pending_counts = threading.Lock(), [part_count]
+
+    def serve_request(handler):
+        with lock:
+            if handler.key.endswith(suffix) and pending_counts:
+                write_parts(pending_counts.pop())
+        handler.forward_request()
+
+    write_parts(3)
+    proxy.serve_request = serve_request
+    assert count_rows(worker) == 1200
+    assert not pending_counts
+
+
+def test_refuses_deleted_object_of_inventory(proxy, worker):
+    for seed in range(2):
+        proxy.put_table(f"table/input/{seed}.parquet", create_table(seed=seed))
+    job = replace_input(JOB, inventory=worker.request_document("/v1/inventories", {"job": JOB})["digest"])
+    proxy.file_system.delete_file(f"{BUCKET}/table/input/1.parquet")
+    assert re.search("1.parquet.*deleted", read_refusal(worker, job))
+
+
+def test_object_without_etag_is_refused_or_read_again(proxy, worker):
+    def remove_etags(handler):
+        handler.wfile.write(re.sub(rb"(?i)(\r\n|</?)ETag(?=[:>])", rb"\1XTag", handler.fetch_response()))
+
+    table = create_table()
+    proxy.put_table("table/input/a.csv", table)
+    job = replace_input(JOB, reader_version=3)
+    job["manifest"] = json.loads(worker.run_job(job))["manifest"]
+    expected_policies = {}
+    for serve_request in (FaultHandler.forward_request, remove_etags):
+        proxy.serve_request = serve_request
+        for labels in (table["accepted"].to_numpy(), 1 - table["accepted"].to_numpy()):
+            proxy.put_table("table/input/a.csv", create_table(accepted=labels))
+            policy = worker.run_job(job)
+            assert policy == expected_policies.setdefault(labels[0], policy)
+    assert "no ETag" in read_refusal(worker)
+
+
+def test_credentials_need_only_the_prefix_of_the_input(proxy, worker):
+    proxy.put_table("table/input/a.parquet", create_table())
+    proxy.serve_request = lambda handler: (
+        handler.forward_request() if handler.key.startswith("table/input/") else handler.deny_request()
+    )
+    assert count_rows(worker) == count_rows(worker) == 1200
+
+
+def test_recognizes_table_despite_transient_denials(proxy, worker):
+    proxy.put_table("table/input/a.parquet", create_table())
+    proxy.put_object("table/_delta_log/0.json", b"{}")
+    denials = iter(range(8))
+    proxy.serve_request = lambda handler: (
+        handler.deny_request()
+        if handler.key == "table/_delta_log/" and next(denials, None) is not None
+        else handler.forward_request()
+    )
+    assert "Delta Lake" in read_refusal(worker)
+
+
+@pytest.mark.parametrize(
+    ("name", "old_bytes", "new_bytes"),
+    [
+        ("a.csv.gz", b"\x1f\x8b\x08", b"\x1f\x8b\x09"),
+        ("a.csv", b'"accepted"', b'"accepteD"'),
+        ("a.csv", b'"control"', b'"contrOl"'),
+        ("a.csv", b"\n0.", b"\nx."),
+        ("a.parquet", b"accepted", b"accepteD"),
+        ("a.parquet", b"branch", b"brancH"),
+    ],
+)
+def test_corrupt_response_does_not_affect_later_job(proxy, worker, name, old_bytes, new_bytes):
+    def corrupt_response(handler):
+        handler.wfile.write(handler.fetch_response().replace(old_bytes, new_bytes))
+
+    if name.endswith(".gz"):
+        proxy.put_object(f"table/input/{name}", gzip.compress(encode_csv(create_table())))
+    else:
+        proxy.put_table(f"table/input/{name}", create_table())
+    proxy.serve_request = corrupt_response
+    read_refusal(worker)
+    proxy.serve_request = FaultHandler.forward_request
+    assert count_rows(worker) == 1200
+
+
+def test_inventory_repeats_corrupt_response(proxy, worker):
+    corruptions = iter([True])
+
+    def corrupt_first_response(handler):
+        response = bytearray(handler.fetch_response())
+        if len(response) > 5000 and next(corruptions, False):
+            response[-1000] ^= 1
+        handler.wfile.write(response)
+
+    proxy.put_object("table/input/a.csv.gz", gzip.compress(encode_csv(create_table())))
+    proxy.serve_request = corrupt_first_response
+    assert count_rows(worker) == 1200
+    assert not list(corruptions)
+
+
+def test_timeout_expires_while_inventory_keeps_failing(tmp_path, proxy, deployment, worker):
+    def withhold_objects(handler):
+        if handler.key.endswith(".parquet") and handler.operation == "GET":
+            handler.wfile.write(b"HTTP/1.1 412 Precondition Failed\r\nContent-Length: 0\r\n\r\n")
+        else:
+            handler.forward_request()
+
+    proxy.put_table("table/input/a.parquet", create_table())
+    proxy.serve_request = withhold_objects
+    (tmp_path / "job.json").write_text(json.dumps(JOB))
+    arguments = ["run", tmp_path / "job.json", "--cluster", worker.address, "--timeout", "5s"]
+    message = run_command(*arguments, exit_code=3, env=deployment.environment, timeout=90).stderr
+    assert "no progress" in message
