@@ -6,7 +6,7 @@
 
 namespace exactsplit {
 
-// Returns the RFC 8785 encoding of `document`, without a newline. Object keys must be ASCII, and numbers must be
+// Returns the RFC 8785 encoding of `document`, without a newline. Object keys are in UTF-8 byte order. Numbers must be
 // integers: other numbers are written as strings, with format_number. Throws kInternal for a floating-point number or
 // invalid UTF-8.
 std::string encode_canonical_json(const nlohmann::json& document);
