@@ -104,12 +104,28 @@ void replace_file(const fs::path& path, ByteView bytes, const FileOptions& optio
   if (options.is_durable) sync_parent_directory(path);
 }
 
-bool create_file_if_absent(const fs::path& path, ByteView bytes, const FileOptions& options) {
+bool create_file_if_absent(const fs::path& path, ByteView bytes, const FileOptions& options,
+                           const std::function<void()>& check_precondition) {
   const TemporaryFile file(path);
   file.write_content(bytes, options);
+  if (check_precondition) check_precondition();
   const bool is_created = link_if_absent(file.get_path(), path);
   if (options.is_durable) sync_parent_directory(path);
   return is_created;
+}
+
+void check_file_creation(const fs::path& directory) {
+  const auto refuse_if_unsupported = [&](std::string_view operation, int error_number) {
+    if (error_number != EPERM && error_number != EINVAL && error_number != ENOTSUP && error_number != ENOSYS) return;
+    throw_refused("cannot write to \"{}\": its file system does not support {}: {}", directory.string(), operation,
+                  std::generic_category().message(error_number));
+  };
+  const TemporaryFile source(directory / "");
+  const TemporaryFile destination(directory / "");
+  source.write_content("", {.is_durable = false});
+  if (::link(source.get_path().c_str(), destination.get_path().c_str()) != 0)
+    refuse_if_unsupported("hard links", errno);
+  refuse_if_unsupported("fsync of a directory", try_sync_directory(directory));
 }
 
 void sync_parent_directory(const fs::path& path) {

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "common/bytes.h"
@@ -25,8 +26,13 @@ std::optional<Bytes> read_file(const std::filesystem::path& path);
 void replace_file(const std::filesystem::path& path, ByteView bytes, const FileOptions& options = {});
 
 // Creates `path` atomically unless it exists, and returns whether it did. Its directory must exist, and is synced in
-// both cases.
-bool create_file_if_absent(const std::filesystem::path& path, ByteView bytes, const FileOptions& options = {});
+// both cases. `check_precondition` is called once the temporary file exists, and may throw. So whoever invalidates the
+// precondition and then removes the temporary files stops every writer, however long that pauses.
+bool create_file_if_absent(const std::filesystem::path& path, ByteView bytes, const FileOptions& options = {},
+                           const std::function<void()>& check_precondition = {});
+
+// Throws kRefused if the file system of `directory` lacks an operation that create_file_if_absent needs.
+void check_file_creation(const std::filesystem::path& directory);
 
 // Makes the directory entry of `path` durable.
 void sync_parent_directory(const std::filesystem::path& path);

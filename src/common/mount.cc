@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <optional>
 
 namespace exactsplit {
@@ -28,6 +29,7 @@ fs::path find_mount_point(const fs::path& directory) {
 void revalidate_ancestors(const std::string& path, size_t offset) {
   for (size_t end = path.find('/', offset); end != std::string::npos; end = path.find('/', end + 1)) {
     const int descriptor = ::open(end == 0 ? "/" : path.substr(0, end).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor < 0 && errno == ENOENT) return;
     if (descriptor >= 0) ::close(descriptor);
   }
 }

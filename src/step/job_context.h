@@ -28,8 +28,9 @@ struct ClusterShape {
 // Everything that a program may use. The referenced objects outlive the program.
 struct JobContext {
   std::string job_id;
-  std::string kind;           // Selects the program: "train", "freeze", ...
-  nlohmann::json parameters;  // Arguments that are specific to `kind`.
+  uint64_t record_checksum = 0;  // Distinguishes jobs with one id, in different stores or before a restore.
+  std::string kind;              // Selects the program: "train", "freeze", ...
+  nlohmann::json parameters;     // Arguments that are specific to `kind`.
   std::shared_ptr<const Job> job;
   // Returns the stored manifest that the job cites, if it does. Blocks while that is on its way, so call it late.
   std::function<std::shared_ptr<const Manifest>()> load_manifest;

@@ -1,8 +1,5 @@
 #include "store/directory_store.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <atomic>
 #include <mutex>
@@ -10,6 +7,7 @@
 
 #include "common/file.h"
 #include "common/hash.h"
+#include "common/mount.h"
 #include "store/object_format.h"
 
 namespace exactsplit {
@@ -138,15 +136,8 @@ class DirectoryStore final : public Store {
     return read_file(get_path(key));
   }
 
-  // Makes a following "no such file" for `key` reliable. An NFS client caches that answer until it fetches the
-  // attributes of the parent directory again, which opening the directory forces (close-to-open consistency).
   void revalidate_directories(const std::string& key) const {
-    const std::string path = root_.string() + '/' + key;
-    for (size_t end = root_.native().size(); end != std::string::npos; end = path.find('/', end + 1)) {
-      const int descriptor = ::open(path.substr(0, end).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-      if (descriptor < 0) break;
-      ::close(descriptor);
-    }
+    revalidate_ancestors(root_.string() + '/' + key, root_.native().size());
     check_root();
   }
 

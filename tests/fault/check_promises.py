@@ -18,7 +18,7 @@ from promise_check.client import RecordingClient
 from promise_check.history import HistoryWriter, read_events
 from promise_check.load import LoadGenerator, audit_jobs
 from promise_check.revisions import ChangingInput
-from promise_check.workload import create_team_cases, load_cases
+from promise_check.workload import create_apply_cases, create_team_cases, load_cases
 
 REVISION_DIRECTORY_NAME = "revisions"
 
@@ -44,8 +44,10 @@ def run_recording(options):
     client = create_client(options)
     cases = load_cases(options.workload, is_local=not options.shared_mount)
     cases = {name: cases[name] for name in options.cases or cases}
+    apply_cases = create_apply_cases(cases, options.apply_outputs) if options.apply_outputs else {}
     if options.teams:
         cases |= create_team_cases(cases)
+    cases |= apply_cases
     max_worker_count = options.max_workers or len(client.addresses)
     with LoadGenerator(client, options.seed) as load:
         load.start_submitters(options.submitters, cases.values(), max_worker_count)
@@ -102,6 +104,7 @@ def parse_arguments():
         default=[],
         help="shared directories or s3:// prefixes. One more submitter for each changes files there between its jobs",
     )
+    record.add_argument("--apply-outputs", type=Path, help="shared directory. Also submit and cancel `apply` jobs")
     record.add_argument("--submitters", type=int, default=4)
     record.add_argument("--readers", type=int, default=4)
     record.add_argument("--max-workers", type=int, help="greatest worker_count of a job. Default: that of --cluster")

@@ -52,6 +52,7 @@ static int return_error(int error_number) {
 }
 
 int link(const char* source, const char* destination) {
+  if (match_path("unsupported_link", destination) != kNone) return return_error(EPERM);
   if (match_path("stop_before_link", destination) == kFirst) raise(SIGSTOP);
   if (linkat(AT_FDCWD, source, AT_FDCWD, destination, 0) != 0) return -1;
   if (match_path("stop_after_link", destination) == kFirst) raise(SIGSTOP);
@@ -74,6 +75,7 @@ int open(const char* path, int flags, ...) {
 
 int fsync(int descriptor) {
   block_while_enabled("blocked_sync", descriptor);
+  if (match_descriptor("unsupported_sync", descriptor)) return return_error(EINVAL);
   return match_descriptor("sync_error", descriptor) ? return_error(EIO) : syscall(SYS_fsync, descriptor);
 }
 

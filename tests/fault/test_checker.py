@@ -129,6 +129,27 @@ def test_accepts_refusal_only_if_it_names_faulty_file(error, expected_promises):
     assert find_promises(events) == expected_promises
 
 
+@pytest.mark.parametrize(
+    ("state", "success_digest", "file_count", "expected_promises"),
+    [
+        ("succeeded", "summary", 2, set()),
+        ("succeeded", None, 2, {"apply_output"}),
+        ("succeeded", "summary", 3, {"apply_output"}),
+        ("cancelled", None, 1, set()),
+        ("cancelled", "summary", 2, {"apply_output"}),
+    ],
+)
+def test_requires_success_file_exactly_for_succeeded_apply(state, success_digest, file_count, expected_promises):
+    success = create_success(result_digest="summary", details={"row_count": 10, "file_count": 2})
+    status = success if state == "succeeded" else create_status(state)
+    events = [
+        {"type": "request", "operation": "cancel"},
+        status | {"output": {"success_digest": success_digest, "file_count": file_count}},
+    ]
+    submission = {"kind": "apply", "job": {"input": {"expected_row_count": 10}}}
+    assert find_promises(create_history(events, submission=submission, policy_digest=None)) == expected_promises
+
+
 @pytest.mark.parametrize(("fingerprint", "expected_promises"), [("f", set()), ("g", {"fingerprint"})])
 def test_compares_fingerprint_with_expected_one(fingerprint, expected_promises):
     assert find_promises(create_history([SUCCESS], fingerprint=fingerprint)) == expected_promises

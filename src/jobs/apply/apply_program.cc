@@ -7,7 +7,7 @@
 #include "input/io/file_uri.h"
 #include "jobs/apply/decision_file.h"
 #include "jobs/apply/drift_check.h"
-#include "jobs/apply/output_directory.h"
+#include "jobs/apply/output_commit.h"
 #include "jobs/decision_limits.h"
 #include "jobs/decision_monitoring.h"
 #include "jobs/row_chunks.h"
@@ -67,22 +67,13 @@ ApplyParameters parse_parameters(const nlohmann::json& document) {
   return parameters;
 }
 
-// Jobs of different stores may have one id, so the identity also covers everything that determines the output.
-Bytes encode_identity(const JobContext& context) {
-  const std::string digest = compute_sha256(compute_row_class_digest(context) + context.parameters.dump());
-  return encode_canonical_json({{"format", 1}, {"job_id", context.job_id}, {"request_digest", digest}}) + "\n";
-}
-
-std::string get_part_name(size_t part_index) { return fmt::format("part-{:08}.parquet", part_index); }
-
 // Returns the rows of each output file, which are the same in all epochs. Workers hold different local:// files, so a
 // part does not span those.
-std::vector<RowRange> list_parts(const JobContext& context) {
+std::vector<RowRange> list_parts(const JobContext& context, uint64_t part_row_count) {
   const Dataset& dataset = *context.dataset;
   const RowRange all_rows{0, dataset.get_row_count()};
   const bool has_local_files = std::ranges::any_of(dataset.list_files(all_rows), is_local_uri);
-  return split_into_chunks(has_local_files ? dataset.list_file_rows() : std::vector{all_rows},
-                           std::min(kRoutingChunkRows, context.cluster.shard_rows));
+  return split_into_chunks(has_local_files ? dataset.list_file_rows() : std::vector{all_rows}, part_row_count);
 }
 
 // The shard that has a part's first row writes the whole part.
@@ -92,55 +83,60 @@ class ApplyProgram final : public StagedProgram {
       : context_(context),
         parameters_(parse_parameters(context.parameters)),
         router_(parameters_.policy, parameters_.spelling_variants),
-        output_(parameters_.output, encode_identity(context)),
-        parts_(list_parts(context)),
-        columns_{.has_reasons = parameters_.has_reasons},
-        pass_count_(std::clamp<size_t>(
-            parts_.size() / context.cluster.worker_count / context.cluster.thread_count / kMinPartsPerThreadAndPass, 1,
-            kMaxPassCount)) {
+        output_(parameters_.output, {context.job_id, context.record_checksum, context.dataset->get_inventory_digest(),
+                                     std::min(kRoutingChunkRows, context.cluster.shard_rows)}),
+        commit_(*context.store, context.job_id, context.record_checksum, parameters_.output),
+        columns_{.has_reasons = parameters_.has_reasons} {
     add_stage([this] { return create_schema_step(context_); },
               [this](const ResultEntries& decision) { select_key_types(read_schema_decision(decision)); });
-    add_stage([this] { return create_claim_step(); }, [](const ResultEntries&) {});
-    for (size_t pass_index = 0; pass_index < pass_count_; ++pass_index) {
-      add_stage([this, pass_index] { return create_write_step(pass_index); },
-                [this](const ResultEntries& decision) {
-                  const Counters counters = CounterStep::read_decision(decision);
-                  accumulate_counts(std::span(counters).first(get_decision_counter_count()), row_counts_);
-                  accumulate_counts(
-                      std::span(counters).subspan(get_decision_counter_count(), parameters_.policy.nodes.size()),
-                      category_match_counts_);
-                  filtered_row_count_ += counters.back();
-                });
-    }
+    add_stage([this] { return create_claim_step(); },
+              [this](const ResultEntries& decision) { select_parts(CounterStep::read_decision(decision).at(0)); });
+    add_repeated_stage([this] { return pass_index_ < pass_count_ ? create_write_step(pass_index_) : nullptr; },
+                       [this](const ResultEntries& decision) { finish_pass(CounterStep::read_decision(decision)); });
+    add_stage([this] { return create_commit_step(); }, [](const ResultEntries&) {});
   }
 
-  JobOutput build_output() override {
+  JobOutput build_output() override { return create_apply_output(build_summary()); }
+
+ private:
+  // Returns the content of _SUCCESS. Throws kRefused if the decisions exceed a limit.
+  [[nodiscard]] Bytes build_summary() const {
     const DecisionCounts counts = get_decision_counts();
     const uint64_t row_count = count_rows(counts.total);
     if (row_count + filtered_row_count_ != context_.dataset->get_row_count()) {
       throw_internal("cannot complete the output: row_count={} and filtered_row_count={}, expected a sum of {}",
                      row_count, filtered_row_count_, context_.dataset->get_row_count());
     }
-    const nlohmann::json details = {{"row_count", row_count},
-                                    {"filtered_row_count", filtered_row_count_},
-                                    {"file_count", parts_.size()},
-                                    {"policy", compute_sha256(encode_policy(parameters_.policy))}};
-    nlohmann::json summary = {{"format", 1}, {"inventory", context_.dataset->get_inventory_digest()}};
-    summary.update(details);
+    nlohmann::json summary = {{"format", 1},
+                              {"inventory", context_.dataset->get_inventory_digest()},
+                              {"row_count", row_count},
+                              {"filtered_row_count", filtered_row_count_},
+                              {"file_count", parts_.size()},
+                              {"policy", compute_sha256(encode_policy(parameters_.policy))}};
     summary.update(monitor_decisions(parameters_.policy, router_, counts));
     parameters_.limits.check_summary(summary);
     if (!parameters_.allows_drift) {
       check_category_matches(parameters_.policy, counts, category_match_counts_);
       if (!parameters_.limits.max_psi) check_severe_drift(parameters_.policy, router_, counts);
     }
-    const Bytes result = summary.dump() + "\n";
-    std::set<std::string> names;
-    for (size_t index = 0; index < parts_.size(); ++index) names.insert(get_part_name(index));
-    output_.commit_directory(names, result);
-    return {result, details};
+    return summary.dump() + "\n";
   }
 
- private:
+  void select_parts(uint64_t part_row_count) {
+    output_.set_part_row_count(part_row_count);
+    parts_ = list_parts(context_, part_row_count);
+    const size_t thread_count = size_t{context_.cluster.worker_count} * context_.cluster.thread_count;
+    pass_count_ = std::clamp<size_t>(parts_.size() / thread_count / kMinPartsPerThreadAndPass, 1, kMaxPassCount);
+  }
+
+  void finish_pass(std::span<const uint64_t> counters) {
+    accumulate_counts(counters.first(get_decision_counter_count()), row_counts_);
+    accumulate_counts(counters.subspan(get_decision_counter_count(), parameters_.policy.nodes.size()),
+                      category_match_counts_);
+    filtered_row_count_ += counters.back();
+    ++pass_index_;
+  }
+
   [[nodiscard]] size_t get_decision_counter_count() const {
     return parameters_.policy.nodes.size() + parameters_.policy.cutoffs.size();
   }
@@ -183,8 +179,16 @@ class ApplyProgram final : public StagedProgram {
       const RowRange first_row{0, 1};
       const PlannedReads reads = context_.dataset->prefetch_chunks(list_read_columns(), {&first_row, 1});
       std::ignore = encode_rows(first_row);  // Refuses input without the policy's columns before anything is written.
-      output_.claim_directory();
-      return {1};
+      commit_.check_undecided();
+      return {output_.claim_directory()};
+    });
+  }
+
+  // The commit is a task, so that another worker gets it if this one cannot write to the output.
+  std::unique_ptr<Step> create_commit_step() {
+    return std::make_unique<CounterStep>("commit", ProgressRange{1, 1}, [this](RowRange shard) -> Counters {
+      if (shard.begin == 0) commit_.commit_output(output_, build_summary());
+      return {0};
     });
   }
 
@@ -212,7 +216,7 @@ class ApplyProgram final : public StagedProgram {
     context_.task_runner->run_parallel(part_indices.size(), [&](size_t index) {
       const RowRange rows = part_rows[index];
       DecisionFile file = encode_rows(rows);
-      output_.write_file(get_part_name(part_indices[index]), file.bytes);
+      output_.write_part(part_indices[index], file.bytes);
       std::ranges::copy(file.category_match_counts, std::back_inserter(file.row_counts));
       file.row_counts.push_back(rows.size() - count_rows(std::span(file.row_counts).first(node_count)));
       const std::lock_guard lock(mutex);
@@ -225,15 +229,25 @@ class ApplyProgram final : public StagedProgram {
   ApplyParameters parameters_;
   PolicyRouter router_;
   OutputDirectory output_;
+  OutputCommit commit_;
   std::vector<RowRange> parts_;
   DecisionColumns columns_;
-  size_t pass_count_;
+  size_t pass_count_ = 0;
+  size_t pass_index_ = 0;
   Counters row_counts_;  // As in DecisionFile.
   Counters category_match_counts_;
   uint64_t filtered_row_count_ = 0;
 };
 
 }  // namespace
+
+JobOutput create_apply_output(const Bytes& summary) {
+  const auto document = nlohmann::json::parse(summary);
+  JobOutput output{.result = summary};
+  for (const char* key : {"row_count", "filtered_row_count", "file_count", "policy"})
+    output.details[key] = document.at(key);
+  return output;
+}
 
 void validate_apply_request(const nlohmann::json& parameters, const Job& /*job*/) { parse_parameters(parameters); }
 

@@ -5,6 +5,9 @@
 // The job kind "apply": writes a saved policy's decisions for each row as Parquet. See docs/analysis.md.
 namespace exactsplit {
 
+// Returns the output of the job whose file _SUCCESS holds `summary`.
+JobOutput create_apply_output(const Bytes& summary);
+
 // Throws kRefused for invalid `parameters`.
 void validate_apply_request(const nlohmann::json& parameters, const Job& job);
 

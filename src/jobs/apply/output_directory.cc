@@ -3,10 +3,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <vector>
 
 #include "common/canonical_json.h"
 #include "common/file.h"
+#include "common/hash.h"
+#include "common/mount.h"
 #include "input/io/file_uri.h"
 #include "store/s3_client.h"
 
@@ -17,65 +20,204 @@ namespace fs = std::filesystem;
 
 constexpr const char* kIdentityName = "_JOB";
 constexpr const char* kSuccessName = "_SUCCESS";
+constexpr std::string_view kErrorPrefix = "cannot use the output ";
+constexpr int kIdentityFormat = 2;
 
-bool is_temporary_file(const fs::path& path) { return path.filename().string().starts_with(kTemporaryFilePrefix); }
+// Requests run on compute threads, so an outage must release those to other jobs soon. The job repeats the task later.
+S3Client& get_output_client() {
+  static auto* const client = new S3Client({.timeout = std::chrono::seconds(2)});
+  return *client;
+}
+
+// Names the output in the I/O errors of `access_output`.
+auto call_with_error_prefix(const std::string& prefix, const auto& access_output) {
+  try {
+    return access_output();
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) throw;
+    throw Error(error.get_kind(), fmt::format("{}{}: {}", kErrorPrefix, quote_text(prefix), error.what()),
+                error.get_cause());
+  }
+}
+
+bool is_temporary_name(const std::string& name) {
+  constexpr size_t kRandomDigitCount = 16;
+  return name.starts_with(kTemporaryFilePrefix) &&
+         name.find_last_not_of("0123456789abcdef") + 1 + kRandomDigitCount == name.size();
+}
+
+// Omits the extension, which the patterns of readers would match.
+std::string create_temporary_name(const std::string& name) {
+  return fmt::format("{}{}-{}", kTemporaryFilePrefix, name.substr(0, name.find('.')),
+                     encode_hex(generate_random_bytes(8)));
+}
+
+std::string get_part_name(size_t part_index) { return fmt::format("part-{:08}.parquet", part_index); }
+
+// Releases up to 0.4.1 identified the job by its id and a digest that depends on the release. Their directories are
+// accepted by the id, and write_file compares each existing part.
+bool is_format_1(const OutputIdentity& identity) { return identity.part_row_count == 0; }
 
 // Waiting would not make a path writable, so this refuses what a later write reports as unavailable.
 void create_writable_directory(const fs::path& directory) {
+  revalidate_ancestors(directory);
   std::error_code error;
   fs::create_directories(directory, error);
   if (!error && ::access(directory.c_str(), R_OK | W_OK | X_OK) != 0) error.assign(errno, std::generic_category());
   if (error) throw_refused("cannot write to directory {}: {}", quote_text(directory.string()), error.message());
+  check_file_creation(directory);
   create_directories_durably(directory);
 }
 
 }  // namespace
 
-OutputDirectory::OutputDirectory(std::string uri, Bytes identity)
+void to_json(nlohmann::json& document, const OutputIdentity& identity) {
+  document = {{"format", kIdentityFormat},
+              {"job_id", identity.job_id},
+              {"record_checksum", fmt::format("{:016x}", identity.record_checksum)},
+              {"inventory", identity.inventory_digest},
+              {"part_row_count", identity.part_row_count}};
+}
+
+void from_json(const nlohmann::json& document, OutputIdentity& identity) {
+  document.at("job_id").get_to(identity.job_id);
+  if (document.at("format") == 1) return;
+  identity.record_checksum = std::stoull(document.at("record_checksum").get<std::string>(), nullptr, 16);
+  document.at("inventory").get_to(identity.inventory_digest);
+  document.at("part_row_count").get_to(identity.part_row_count);
+}
+
+OutputDirectory::OutputDirectory(std::string uri, OutputIdentity identity)
     : prefix_(std::move(uri)), identity_(std::move(identity)) {
   if (!prefix_.ends_with('/')) prefix_ += '/';
 }
 
-void OutputDirectory::claim_directory() const {
-  if (!is_s3()) create_writable_directory(prefix_);
-  if (list_names().empty()) std::ignore = create_object(kIdentityName, identity_);
-  if (read_object(kIdentityName) != identity_) {
-    throw_refused("cannot write to {}: it is not empty; name a new directory", quote_text(prefix_));
+uint64_t OutputDirectory::claim_directory() const {
+  return call_with_error_prefix(prefix_, [this] {
+    const auto create_identity = [this, bytes = encode_canonical_json(identity_) + "\n"] {
+      if (!is_s3()) return create_file_if_absent(prefix_ + kIdentityName, bytes);
+      return get_output_client().put_object_if_absent(parse_s3_uri(prefix_ + kIdentityName), bytes);
+    };
+    if (!is_s3()) create_writable_directory(prefix_);
+    if (const std::set<std::string> names = list_names(); std::ranges::all_of(names, is_temporary_name)) {
+      for (const std::string& name : names) remove_object(name);
+      // An earlier job's writer may have used its temporary file before the removal.
+      if (names.empty() || std::ranges::all_of(list_names(), is_temporary_name)) create_identity();
+    }
+    const std::optional<OutputIdentity> stored = read_identity();
+    if (stored && is_format_1(*stored) && stored->job_id == identity_.job_id) return identity_.part_row_count;
+    OutputIdentity expected = identity_;
+    if (stored) expected.part_row_count = stored->part_row_count;
+    if (stored != expected) {
+      throw_refused("cannot write to {}: it is not empty; name a new directory", quote_text(prefix_));
+    }
+    if (create_identity()) {
+      throw_refused("cannot write to {}: {}, so put-if-absent does not work", quote_text(prefix_),
+                    is_s3() ? "the server ignores If-None-Match" : "link replaces existing files");
+    }
+    return expected.part_row_count;
+  });
+}
+
+void OutputDirectory::write_part(size_t part_index, ByteView bytes) const {
+  call_with_error_prefix(prefix_, [&] { write_file(get_part_name(part_index), bytes); });
+}
+
+void OutputDirectory::check_parts(size_t part_count) const {
+  std::set<std::string> names = call_with_error_prefix(prefix_, [this] {
+    check_identity();
+    if (!is_s3()) revalidate_ancestors(prefix_);
+    return list_names();
+  });
+  std::erase_if(names, [](const std::string& name) { return name.starts_with('_') || name.starts_with('.'); });
+  for (size_t index = 0; index < part_count; ++index) {
+    if (names.erase(get_part_name(index)) == 1) continue;
+    throw_refused("cannot complete {}: file {} is missing", quote_text(prefix_), quote_text(get_part_name(index)));
+  }
+  if (names.empty()) return;
+  throw_refused("cannot complete {}: file {} is not from this job", quote_text(prefix_), quote_text(*names.begin()));
+}
+
+void OutputDirectory::write_summary(ByteView summary) const {
+  call_with_error_prefix(prefix_, [&] {
+    write_file(kSuccessName, summary);
+    // As in the store, a further put is the barrier that makes the previous one durable on MinIO.
+    if (is_s3()) get_output_client().put_object(parse_s3_uri(prefix_ + create_temporary_name("barrier")), "1");
+    for (const std::string& name : list_names()) {
+      if (is_temporary_name(name)) try_remove_object(name);
+    }
+  });
+}
+
+std::optional<std::pair<OutputIdentity, Bytes>> OutputDirectory::find_summary() const {
+  const std::optional<OutputIdentity> stored = read_identity();
+  if (!stored || is_format_1(*stored) || stored->job_id != identity_.job_id ||
+      stored->record_checksum != identity_.record_checksum) {
+    return std::nullopt;
+  }
+  std::optional<Bytes> summary = read_object(kSuccessName);
+  // Another job may have reused the directory between the two reads.
+  if (!summary || read_identity() != stored) return std::nullopt;
+  return std::pair(*stored, std::move(*summary));
+}
+
+std::string OutputDirectory::find_mount_point() const {
+  return is_s3() ? "" : exactsplit::find_mount_point(prefix_).string();
+}
+
+std::optional<OutputIdentity> OutputDirectory::read_identity() const {
+  const std::optional<Bytes> bytes = read_object(kIdentityName);
+  if (!bytes) return std::nullopt;
+  try {
+    return nlohmann::json::parse(*bytes).get<OutputIdentity>();
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
+OutputIdentity OutputDirectory::check_identity() const {
+  const std::optional<OutputIdentity> stored = read_identity();
+  if (stored && (is_format_1(*stored) ? stored->job_id == identity_.job_id : stored == identity_)) return *stored;
+  throw_refused(
+      "cannot write to {}: a worker does not find this job's file {} there; the directory must be shared by all "
+      "workers, or be an s3:// prefix, and stay in place until the job ends",
+      quote_text(prefix_), kIdentityName);
+}
+
+// A _JOB of format 1 does not fix the size of the parts, so a complete output could gain a part with repeated rows.
+void OutputDirectory::check_writable(const std::string& name) const {
+  if (is_format_1(check_identity()) && read_object(kSuccessName) && !read_object(name)) {
+    throw_refused("cannot write {}: the directory already has {}", quote_text(prefix_ + name), kSuccessName);
   }
 }
 
 void OutputDirectory::write_file(const std::string& name, ByteView bytes) const {
   check_identity();
-  if (!create_object(name, bytes) && read_object(name) != bytes) {
+  const bool is_created = is_s3() ? create_s3_object(name, bytes)
+                                  : create_file_if_absent(prefix_ + name, bytes, {}, [&] { check_writable(name); });
+  if (!is_created && read_object(name) != bytes) {
     throw_refused("cannot write {}: it exists with other content", quote_text(prefix_ + name));
   }
 }
 
-void OutputDirectory::commit_directory(const std::set<std::string>& expected_names, ByteView summary) const {
-  check_identity();
-  std::set<std::string> names = list_names();
-  std::erase_if(names, [](const std::string& name) { return name.starts_with('_') || name.starts_with('.'); });
-  std::vector<std::string> differences;
-  std::ranges::set_symmetric_difference(names, expected_names, std::back_inserter(differences));
-  if (!differences.empty()) {
-    throw_refused("cannot complete {}: file {} is {}", quote_text(prefix_), quote_text(differences.front()),
-                  names.contains(differences.front()) ? "not from this job" : "missing");
+bool OutputDirectory::create_s3_object(const std::string& name, ByteView bytes) const {
+  S3Client& client = get_output_client();
+  const S3Location destination = parse_s3_uri(prefix_ + name);
+  if (client.head_object(destination)) return false;
+  const std::string temporary_name = create_temporary_name(name);
+  const S3Location source = parse_s3_uri(prefix_ + temporary_name);
+  client.put_object(source, bytes);
+  try {
+    check_writable(name);
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kRefused) try_remove_object(temporary_name);
+    throw;
   }
-  write_file(kSuccessName, summary);
-  // As in the store, a further put is the barrier that makes the previous one durable on MinIO.
-  if (is_s3()) return get_s3_client().put_object(parse_s3_uri(prefix_ + kIdentityName), identity_);
-  std::error_code ignored_error;  // Readers skip hidden files.
-  for (const fs::path& path : fs::directory_iterator(prefix_, ignored_error)) {
-    if (is_temporary_file(path)) fs::remove(path, ignored_error);
+  if (!client.copy_object(source, destination)) {
+    throw_unavailable("cannot write {}: the temporary object {} was removed", name, temporary_name);
   }
-}
-
-void OutputDirectory::check_identity() const {
-  if (read_object(kIdentityName) == identity_) return;
-  throw_refused(
-      "cannot write to {}: a worker does not find this job's file {} there; the directory must be shared by all "
-      "workers, or be an s3:// prefix, and stay in place until the job ends",
-      quote_text(prefix_), kIdentityName);
+  try_remove_object(temporary_name);
+  return true;
 }
 
 bool OutputDirectory::is_s3() const { return prefix_.starts_with(kS3Scheme); }
@@ -84,26 +226,41 @@ std::set<std::string> OutputDirectory::list_names() const {
   std::set<std::string> names;
   if (is_s3()) {
     const S3Location location = parse_s3_uri(prefix_);
-    for (const S3ObjectInfo& object : get_s3_client().list_objects(location)) {
+    for (const S3ObjectInfo& object : get_output_client().list_objects(location)) {
       if (object.key != location.key) names.insert(object.key.substr(location.key.size()));
     }
     return names;
   }
   std::error_code error;
-  for (const fs::path& path : fs::directory_iterator(prefix_, error)) {
-    if (!is_temporary_file(path)) names.insert(path.filename());
-  }
-  if (error) throw_unavailable("cannot list {}: {}", quote_text(prefix_), error.message());
+  for (fs::directory_iterator entry(prefix_, error); !error && entry != fs::directory_iterator();
+       entry.increment(error))
+    names.insert(entry->path().filename());
+  if (error) throw_unavailable("cannot list the directory: {}", error.message());
   return names;
 }
 
 std::optional<Bytes> OutputDirectory::read_object(const std::string& name) const {
-  return is_s3() ? get_s3_client().get_object(parse_s3_uri(prefix_ + name)) : read_file(prefix_ + name);
+  if (is_s3()) return get_output_client().get_object(parse_s3_uri(prefix_ + name));
+  if (std::optional<Bytes> bytes = read_file(prefix_ + name)) return bytes;
+  revalidate_ancestors(prefix_);
+  return read_file(prefix_ + name);
 }
 
-bool OutputDirectory::create_object(const std::string& name, ByteView bytes) const {
-  if (!is_s3()) return create_file_if_absent(prefix_ + name, bytes);
-  return get_s3_client().put_object_if_absent(parse_s3_uri(prefix_ + name), bytes);
+void OutputDirectory::remove_object(const std::string& name) const {
+  if (is_s3()) return get_output_client().delete_object(parse_s3_uri(prefix_ + name));
+  if (::unlink((prefix_ + name).c_str()) == 0 || errno == ENOENT) return;
+  throw_refused("cannot remove {}: {}; name a new directory", quote_text(prefix_ + name),
+                std::generic_category().message(errno));
 }
+
+void OutputDirectory::try_remove_object(const std::string& name) const {
+  try {
+    remove_object(name);
+  } catch (const Error&) {
+    return;  // Readers skip hidden files, so a job needs no permission to delete.
+  }
+}
+
+bool is_output_error(const Error& error) { return std::string_view(error.what()).starts_with(kErrorPrefix); }
 
 }  // namespace exactsplit

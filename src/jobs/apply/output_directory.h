@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <set>
 #include <string>
@@ -8,33 +9,72 @@
 
 namespace exactsplit {
 
+// The content of the file _JOB. It determines the name and the rows of every part, in every plan and release.
+struct OutputIdentity {
+  std::string job_id;
+  uint64_t record_checksum = 0;
+  std::string inventory_digest;
+  uint64_t part_row_count = 0;
+
+  bool operator==(const OutputIdentity&) const = default;
+};
+
+void to_json(nlohmann::json& document, const OutputIdentity& identity);
+void from_json(const nlohmann::json& document, OutputIdentity& identity);
+
 // The directory or s3:// prefix that one job fills with write-once files. A file appears whole or not at all, and every
-// attempt writes the same bytes to it, so a repeated or late write changes nothing. Thread-safe. Methods throw
-// kUnavailable for an I/O error, and kRefused if the directory has content that is not this job's.
+// attempt writes the same rows to it, so a repeated or late write changes nothing. A writer first stores a temporary
+// file, then checks _JOB, and then links or copies that file. A claim removes the temporary files, so no write of an
+// earlier job can follow it.
+//
+// Const methods are thread-safe. They throw kUnavailable for an I/O error, and kRefused if the directory has content
+// that is not this job's.
 class OutputDirectory {
  public:
-  // `identity` is the content of the file _JOB. It must differ between jobs. Performs no I/O.
-  OutputDirectory(std::string uri, Bytes identity);
+  // Performs no I/O.
+  OutputDirectory(std::string uri, OutputIdentity identity);
 
-  // Reserves the directory, which must be absent, empty or already reserved by this job.
-  void claim_directory() const;
+  [[nodiscard]] const OutputIdentity& get_identity() const { return identity_; }
+  void set_part_row_count(uint64_t part_row_count) { identity_.part_row_count = part_row_count; }
 
-  // Creates a file durably, unless it exists with the same content.
-  void write_file(const std::string& name, ByteView bytes) const;
+  // Reserves the directory, which must be absent, empty or already reserved by this job. Returns the part_row_count of
+  // the first claim. Throws kRefused if the file system or server cannot create files atomically.
+  [[nodiscard]] uint64_t claim_directory() const;
 
-  // Checks that the data files are exactly `expected_names`, and then writes `summary` to the file _SUCCESS.
-  void commit_directory(const std::set<std::string>& expected_names, ByteView summary) const;
+  // Creates a part durably, unless it exists with the same content.
+  void write_part(size_t part_index, ByteView bytes) const;
+
+  // Checks that the directory is this job's, and that its data files are exactly the first `part_count` parts.
+  void check_parts(size_t part_count) const;
+
+  // Writes `summary` to the file _SUCCESS, durably. Only OutputCommit may call it.
+  void write_summary(ByteView summary) const;
+
+  // If a job with this job_id and record_checksum has written _SUCCESS, returns its identity and that file.
+  [[nodiscard]] std::optional<std::pair<OutputIdentity, Bytes>> find_summary() const;
+
+  // Returns the mount point of the directory on this machine, or "" on S3.
+  [[nodiscard]] std::string find_mount_point() const;
 
  private:
-  void check_identity() const;
+  // Returns nothing if _JOB is absent or malformed. That of release 0.4.1 or earlier has only a job_id.
+  [[nodiscard]] std::optional<OutputIdentity> read_identity() const;
+  void check_writable(const std::string& name) const;
+  // Returns the content of _JOB.
+  OutputIdentity check_identity() const;  // NOLINT(modernize-use-nodiscard)
+  void write_file(const std::string& name, ByteView bytes) const;
+  [[nodiscard]] bool create_s3_object(const std::string& name, ByteView bytes) const;
   [[nodiscard]] bool is_s3() const;
-  // Omits the temporary files of interrupted writes.
   [[nodiscard]] std::set<std::string> list_names() const;
   [[nodiscard]] std::optional<Bytes> read_object(const std::string& name) const;
-  [[nodiscard]] bool create_object(const std::string& name, ByteView bytes) const;
+  void remove_object(const std::string& name) const;
+  void try_remove_object(const std::string& name) const;
 
   std::string prefix_;  // Ends in '/'.
-  Bytes identity_;
+  OutputIdentity identity_;
 };
+
+// Returns whether `error` is an I/O error of an OutputDirectory. Its message names the output.
+bool is_output_error(const Error& error);
 
 }  // namespace exactsplit

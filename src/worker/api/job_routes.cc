@@ -10,6 +10,7 @@
 #include "worker/api/job_status.h"
 #include "worker/api/request_memory.h"
 #include "worker/api/submitted_policies.h"
+#include "worker/engine/apply_outcome.h"
 #include "worker/job_store/job_store.h"
 #include "worker/not_found_error.h"
 #include "worker/process/log.h"
@@ -164,7 +165,11 @@ HttpResponse post_cancellation(ApiContext& context, const HttpRequest& request) 
 
 void cancel_job(ApiContext& context, const std::string& job_id, const std::string& reason) {
   const auto record = find_record(context, job_id, RecordContent::kComplete);
-  context.services.job_store.save_outcome(*record, {.state = OutcomeState::kCancelled, .error = reason});
+  JobStore& job_store = context.services.job_store;
+  if (!job_store.load_outcome(*record)) {
+    const Outcome cancellation{.state = OutcomeState::kCancelled, .error = reason};
+    job_store.save_outcome(*record, resolve_outcome(context.services.store, *record, cancellation));
+  }
   context.engine.stop_job(*record);
 }
 

@@ -145,6 +145,7 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
     queued_record_charge_.reset();
   }
   return {.job_id = job_id_,
+          .record_checksum = record->checksum,
           .kind = record->kind,
           .parameters = record->parameters,
           .job = job,

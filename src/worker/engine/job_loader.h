@@ -30,6 +30,7 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   [[nodiscard]] RecoveryStore get_recovery_store() const {
     return {resources_.services.store, job_id_, record_checksum_};
   }
+  [[nodiscard]] Store& get_store() const { return resources_.services.store; }
   JobCache& get_cache() { return cache_; }
   TaskQueue& get_task_queue() { return task_queue_; }
 

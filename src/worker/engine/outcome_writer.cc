@@ -1,5 +1,6 @@
 #include "worker/engine/outcome_writer.h"
 
+#include "worker/engine/apply_outcome.h"
 #include "worker/job_store/job_store.h"
 #include "worker/process/log.h"
 
@@ -39,14 +40,15 @@ void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore&
   loader.restore_inventory();
   Outcome outcome;
   try {
-    outcome = create_outcome(*completion.executor, completion.error);
+    outcome = resolve_outcome(loader.get_store(), *record, create_outcome(*completion.executor, completion.error));
   } catch (const Error&) {
     // If the store accepts the plan again, the job's own output failed, which must not cost the worker its lease.
     if (completion.plan) std::ignore = loader.get_recovery_store().store_plan(completion.plan, /*needs_barrier=*/true);
     loader.set_write_pending(false);
     throw;
   }
-  if (completion.plan) outcome.inventory_digest = completion.plan->get_content().job().inventory_digest();
+  if (completion.plan && outcome.inventory_digest.empty())
+    outcome.inventory_digest = completion.plan->get_content().job().inventory_digest();
   outcome.run_report.update(
       completion.report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000));
   const OutcomeState state = call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome)); })->state;

@@ -1,5 +1,6 @@
 #include "worker/engine/progress_tracker.h"
 
+#include "jobs/apply/output_directory.h"
 #include "worker/process/log.h"
 
 namespace exactsplit {
@@ -90,6 +91,10 @@ std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Err
           fmt::format("worker {} reaches no majority of the job's workers", state.options.identity.api_address);
       break;
     case PlanBlocker::Kind::kRowsUnreachable:
+      if (last_error && is_output_error(*last_error)) {
+        progress.detail = last_error->what();
+        break;
+      }
       progress.detail = "no reachable worker can read " + loader_.describe_rows(blocker.unreachable_rows);
       if (progress.detail.find("local://") != std::string::npos)
         progress.detail += "; a file that was changed or copied since needs a new `exactsplit inventory`";

@@ -24,6 +24,7 @@ class JobHistory:
     def __init__(self, events, texts):
         self.events = events
         self.expected = events[0]
+        self.is_apply = self.expected["submission"].get("kind") == "apply"
         self.responses = sorted((event for event in events if event["type"] == "response"), key=lambda e: e["time"])
         self.final_responses = [response for response in self.responses if get_state(response) in FINAL_STATES]
         self.results = {event["digest"]: texts[event["digest"]] for event in self.responses if "digest" in event}
@@ -60,8 +61,10 @@ def is_unfinished(response):
 
 def check_exact_result(job):
     digests = {*job.results, *(document["result_digest"] for document in job.list_documents("succeeded"))}
-    for digest in digests - {job.expected["policy_digest"]}:
-        yield f"result digest={digest}, expected {job.expected['policy_digest']}"
+    # The result of `apply` depends on the plan, and check_apply_output compares it with _SUCCESS.
+    expected = min(digests, default=None) if job.is_apply else job.expected["policy_digest"]
+    for digest in digests - {expected}:
+        yield f"result digest={digest}, expected {expected}"
 
 
 def check_row_count(job):
@@ -79,12 +82,12 @@ def check_row_count(job):
 
 def check_whole_result(job):
     for digest, text in job.results.items():
-        if parse_policy(text) is None:
+        if not job.is_apply and parse_policy(text) is None:
             yield f"the result with digest={digest} is not a whole policy"
 
 
 def check_outcome_cause(job):
-    allowed_states = {"succeeded" if job.expected["policy_digest"] else "refused"}
+    allowed_states = {"succeeded" if job.expected["policy_digest"] or job.is_apply else "refused"}
     if "cancel" in job.list_operations("request"):
         allowed_states.add("cancelled")
     faulty_file = job.expected.get("faulty_file")
@@ -93,6 +96,15 @@ def check_outcome_cause(job):
             continue
         if get_state(response) not in allowed_states:
             yield f"expected a state in {sorted(allowed_states)}: {response['document']}"
+
+
+def check_apply_output(job):
+    for response in job.final_responses if job.is_apply else []:
+        status, output = response["document"], response["output"]
+        if output["success_digest"] != status.get("result_digest"):
+            yield f"state={status['state']}, but _SUCCESS has digest={output['success_digest']}"
+        elif output["success_digest"] and output["file_count"] != status["details"]["file_count"]:
+            yield f"the output has file_count={output['file_count']}, expected {status['details']['file_count']}"
 
 
 def check_durability(job):
@@ -148,6 +160,7 @@ JOB_CHECKS = {
     "row_count": check_row_count,
     "whole_result": check_whole_result,
     "outcome_cause": check_outcome_cause,
+    "apply_output": check_apply_output,
     "durability": check_durability,
     "single_outcome": check_single_outcome,
     "unknown_values": check_unknown_values,
@@ -161,6 +174,8 @@ def check_fingerprints(jobs):
     """Jobs with one expected policy read the same rows, in different layouts."""
     fingerprints = defaultdict(set)
     for job in jobs:
+        if job.is_apply:
+            continue
         if expected_fingerprint := job.expected.get("fingerprint"):
             fingerprints[job.expected["policy_digest"]].add(expected_fingerprint)
         for document in job.list_documents("succeeded"):
@@ -201,7 +216,8 @@ def summarize_reports(jobs):
     """Counts the jobs that used each mechanism. A report covers only what its job's last root observed."""
     job_counts = Counter()
     for job in filter(JobHistory.list_reports, jobs):
-        report = job.list_reports()[0]
+        if not (report := job.list_reports()[0]):  # A cancellation completed a committed `apply` job.
+            continue
         parameters = job.expected["submission"].get("parameters", {})
         job_counts["teams"] += parameters.get("team_size", 1) > 1 and report["worker_count"] > 1
         job_counts["changed_files"] += job.expected["case"].startswith("revision_")

@@ -1,6 +1,7 @@
 """A client of the HTTP API that records each request and response."""
 
 import contextlib
+import hashlib
 import http.client
 import json
 import random
@@ -9,6 +10,7 @@ import ssl
 import time
 import uuid
 from dataclasses import dataclass
+from pathlib import Path
 
 from promise_check.history import FINAL_STATES, get_state
 
@@ -42,6 +44,12 @@ def is_final(response):
     return is_definite(response) and (response["status"] != 200 or get_state(response) in FINAL_STATES)
 
 
+def describe_output(directory):
+    success_path = directory / "_SUCCESS"
+    success_digest = hashlib.sha256(success_path.read_bytes()).hexdigest() if success_path.exists() else None
+    return {"success_digest": success_digest, "file_count": len(list(directory.glob("[!._]*")))}
+
+
 class RecordingClient:
     """Sends each request to a random one of `addresses`, and retries for up to `timeout` seconds. Thread-safe."""
 
@@ -49,6 +57,7 @@ class RecordingClient:
         self.addresses = addresses
         self.history = history
         self.timeout = timeout
+        self.output_paths = {}  # Of `apply` jobs, by request id.
         token = json.loads(credentials_path.read_text().splitlines()[0])["token"]
         self.headers = {"Authorization": f"Bearer {token}"}
         self.tls_context = ssl.create_default_context(cafile=credentials_path)
@@ -83,6 +92,8 @@ class RecordingClient:
         except (OSError, http.client.HTTPException) as error:
             return self.history.append_event("response", **members, status=None, document={"error": repr(error)})
         members |= self.describe_body(operation, status, content)
+        if job.request_id in self.output_paths and get_state(members) in FINAL_STATES:
+            members["output"] = describe_output(Path(self.output_paths[job.request_id]))
         return self.history.append_event("response", **members, status=status)
 
     def retry_request(self, operation, job, body=None, address=None, is_complete=is_definite):
@@ -107,6 +118,9 @@ class RecordingClient:
         submission = {"job": case.job, "request_id": request_id, "worker_count": worker_count}
         if case.parameters:
             submission["parameters"] = case.parameters
+        if case.output_directory:
+            self.output_paths[request_id] = f"{case.output_directory}/{request_id}"
+            submission |= {"kind": "apply", "parameters": case.parameters | {"output": self.output_paths[request_id]}}
         self.history.append_event(
             "job",
             request_id=request_id,

@@ -5,7 +5,8 @@ job        `request_id`, `case`, `submission`, `policy_digest`, `fingerprint`, `
            a job's first event
 request    `request_id`, `operation`: precedes a POST, which may take effect although no response is recorded
 response   `request_id`, `operation`, `address`, `start_time`, `status`, and `document` or, for a result, `digest`.
-           `status` is null after a connection error or a socket timeout
+           `status` is null after a connection error or a socket timeout. A final status of an `apply` job also has
+           `output`: the `success_digest` and `file_count` that the client found next
 timeout    `request_id`, `operation`: no worker completed the operation within the client's timeout
 fault      `name`: for diagnosis only
 audit      `job_count`: every acknowledged job was read again

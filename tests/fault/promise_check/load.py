@@ -86,7 +86,8 @@ class LoadGenerator(contextlib.AbstractContextManager):
         return response
 
     def send_optional_request(self, generator, job):
-        match generator.choices(["submit", "submit_conflict", "cancel", None], weights=[10, 5, 10, 75])[0]:
+        weights = [10, 5, 50, 35] if job.submission.get("kind") == "apply" else [10, 5, 10, 75]
+        match generator.choices(["submit", "submit_conflict", "cancel", None], weights=weights)[0]:
             case "submit":
                 self.client.send_request("submit", job, job.submission)
             case "submit_conflict":
@@ -107,7 +108,11 @@ def audit_jobs(client):
                 client.retry_request("report", job)
             client.retry_request("result", job)
 
-    acknowledgments = filter(is_acknowledgment, read_events(client.history.path))
+    events = read_events(client.history.path)
+    for event in events:
+        if event.get("submission", {}).get("kind") == "apply":
+            client.output_paths[event["request_id"]] = event["submission"]["parameters"]["output"]
+    acknowledgments = filter(is_acknowledgment, events)
     job_ids = {event["request_id"]: event["document"]["id"] for event in acknowledgments}
     with ThreadPoolExecutor(AUDIT_THREAD_COUNT) as executor:
         list(executor.map(audit_job, job_ids.keys(), job_ids.values()))

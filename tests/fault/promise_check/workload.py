@@ -15,6 +15,7 @@ class Case:
     job: dict
     parameters: dict | None = field(default=None, kw_only=True)
     fingerprint: str | None = field(default=None, kw_only=True)
+    output_directory: str | None = field(default=None, kw_only=True)  # Of an `apply` case: the parent of its outputs.
     policy: str | None = None
     unknown_values: dict | None = None
     faulty_file: str | None = None  # A refusal that names this input file is correct too.
@@ -42,5 +43,20 @@ def create_team_cases(cases):
         replace(case, name=f"{name}_in_teams_of_{size}", parameters=(case.parameters or {}) | {"team_size": size})
         for name, case in cases.items()
         for size in TEAM_SIZES
+    )
+    return {case.name: case for case in copies}
+
+
+def create_apply_cases(cases, output_directory):
+    """Returns cases that apply the expected policy of each unfiltered case to its own rows, by name."""
+    copies = (
+        Case(
+            f"apply_{name}",
+            {key: case.job[key] for key in ("input", "label")},
+            parameters={"policy": json.loads(case.policy), "keys": [case.job["label"]["column"]]},
+            output_directory=str(output_directory.resolve()),
+        )
+        for name, case in cases.items()
+        if case.policy and "filter" not in case.job["input"]
     )
     return {case.name: case for case in copies}

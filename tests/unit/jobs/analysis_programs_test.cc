@@ -67,26 +67,42 @@ TEST_F(AnalysisProgramsTest, ApplyWritesIdenticalFilesUnderReshardingAndRepeated
               write_output("expected", {.shard_count = kFaultyDriver.shard_count, .seed = 2}));
 }
 
-TEST(OutputDirectoryTest, RefusesLateWriteAfterAnotherJobReusedThePath) {
-  const TemporaryDirectory directory;
-  const OutputDirectory first(directory.get_path(), "first");
-  first.claim_directory();
-  fs::remove_all(directory.get_path());
-  OutputDirectory(directory.get_path(), "second").claim_directory();
-  EXPECT_THAT([&] { first.write_file("part", "1"); }, throws_error(ErrorKind::kRefused, "_JOB"));
-  EXPECT_FALSE(fs::exists(directory.get_path() / "part"));
+TEST(OutputDirectoryTest, RefusesLateWriteAfterAnotherClaimOfThePath) {
+  for (const OutputIdentity& next_identity :
+       {OutputIdentity{"other", 1, "a", 8}, {"job", 2, "a", 8}, {"job", 1, "b", 8}, {"job", 1, "a", 4}}) {
+    const TemporaryDirectory directory;
+    const OutputDirectory first(directory.get_path(), {"job", 1, "a", 8});
+    EXPECT_EQ(first.claim_directory(), 8);
+    fs::remove_all(directory.get_path());
+    EXPECT_EQ(OutputDirectory(directory.get_path(), next_identity).claim_directory(), next_identity.part_row_count);
+    EXPECT_THAT([&] { first.write_part(0, "1"); }, throws_error(ErrorKind::kRefused, "_JOB"));
+    EXPECT_FALSE(fs::exists(directory.get_path() / "part-00000000.parquet"));
+  }
 }
 
 TEST(OutputDirectoryTest, CommitsOnlyTheExpectedFilesWithTheirFirstContent) {
   const TemporaryDirectory directory;
-  const OutputDirectory output(directory.get_path(), "job");
-  output.claim_directory();
-  output.write_file("a", "1");
-  EXPECT_THAT([&] { output.write_file("a", "2"); }, throws_error(ErrorKind::kRefused, "other content"));
-  EXPECT_THAT([&] { output.commit_directory({"a", "b"}, ""); }, throws_error(ErrorKind::kRefused, R"("b" is missing)"));
-  EXPECT_THAT([&] { output.commit_directory({}, ""); }, throws_error(ErrorKind::kRefused, "not from this job"));
+  const OutputDirectory output(directory.get_path(), {"job", 1, "a", 8});
+  EXPECT_EQ(output.claim_directory(), 8);
+  EXPECT_EQ(OutputDirectory(directory.get_path(), {"job", 1, "a", 4}).claim_directory(), 8);
+  output.write_part(0, "1");
+  EXPECT_THAT([&] { output.write_part(0, "2"); }, throws_error(ErrorKind::kRefused, "other content"));
+  EXPECT_THAT([&] { output.check_parts(2); }, throws_error(ErrorKind::kRefused, R"(1.parquet" is missing)"));
+  EXPECT_THAT([&] { output.check_parts(0); }, throws_error(ErrorKind::kRefused, "not from this job"));
   EXPECT_FALSE(fs::exists(directory.get_path() / "_SUCCESS"));
-  EXPECT_EQ(read_file(directory.get_path() / "a"), "1");
+  EXPECT_EQ(read_file(directory.get_path() / "part-00000000.parquet"), "1");
+}
+
+TEST(OutputDirectoryTest, AddsNoPartToCompleteOutputOfEarlierRelease) {
+  const TemporaryDirectory directory;
+  replace_file(directory.get_path() / "_JOB", R"({"format":1,"job_id":"job","request_digest":"0"})");
+  const OutputDirectory output(directory.get_path(), {"job", 1, "a", 8});
+  EXPECT_EQ(output.claim_directory(), 8);
+  output.write_part(0, "1");
+  output.write_summary("summary");
+  output.write_part(0, "1");
+  EXPECT_THAT([&] { output.write_part(1, "2"); }, throws_error(ErrorKind::kRefused, "already has _SUCCESS"));
+  EXPECT_FALSE(fs::exists(directory.get_path() / "part-00000001.parquet"));
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ ProgramDriver& SimulatedCluster::start_job(const nlohmann::json& job_document, c
   const auto job = std::make_shared<Job>(parse_job(job_document));
   const auto inventory = std::make_shared<Inventory>(build_inventory(job->input, {}, task_runner_));
   JobContext context{
+      .job_id = "job",
       .kind = kind,
       .parameters = parameters,
       .job = job,

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "jobs/apply/output_directory.h"
+
+namespace exactsplit {
+
+class Store;
+
+// The commit point of one apply job: a write-once object in the store that says either "commit" or "abort". _SUCCESS is
+// written only after a commit, and an outcome other than success only after an abort. A commit holds all that _SUCCESS
+// needs, so any worker can complete it. Thread-safe. Methods throw kUnavailable for an I/O error, and are safe to
+// retry.
+class OutputCommit {
+ public:
+  struct Decision {
+    std::optional<Bytes> summary;  // The content of _SUCCESS, if the job has committed.
+    nlohmann::json abort_reason;   // Otherwise that of the first call of abort_output.
+  };
+
+  // `store` must outlive the object. Performs no I/O.
+  OutputCommit(Store& store, std::string job_id, uint64_t record_checksum, std::string output_uri);
+
+  // Throws kRefused if the job has a decision, from which abort_output then gives the outcome.
+  void check_undecided() const;
+
+  // Checks the parts, commits, and writes `summary` to _SUCCESS. Throws kRefused if the job has another decision.
+  void commit_output(const OutputDirectory& output, const Bytes& summary) const;
+
+  // Aborts unless the job has a decision, and returns the decision. After a commit, it first writes _SUCCESS, or
+  // throws kRefused if the directory was deleted or changed.
+  [[nodiscard]] Decision abort_output(const nlohmann::json& reason) const;
+
+ private:
+  [[nodiscard]] std::optional<nlohmann::json> load_document() const;
+  // Returns the first document that was stored.
+  [[nodiscard]] nlohmann::json store_document(const nlohmann::json& document) const;
+  [[nodiscard]] std::optional<nlohmann::json> recover_commit() const;
+  void complete_commit(const nlohmann::json& document) const;
+
+  Store& store_;
+  OutputIdentity identity_;  // Only its job_id and record_checksum are set.
+  std::string output_uri_;
+  std::string key_;
+};
+
+}  // namespace exactsplit
