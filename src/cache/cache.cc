@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
 #include <future>
 #include <mutex>
 #include <unordered_map>
@@ -15,6 +13,7 @@
 #include "cache/memory_limit.h"
 #include "cache/page_pool.h"
 #include "cache/scratch_limiter.h"
+#include "common/io_thread_pool.h"
 
 namespace exactsplit {
 namespace {
@@ -76,8 +75,7 @@ struct Cache::Implementation {
   std::atomic<uint64_t> memory_hit_count = 0;
   std::atomic<uint64_t> disk_hit_count = 0;
   std::atomic<uint64_t> miss_count = 0;
-  std::once_flag background_start;
-  std::optional<asio::thread_pool> background_threads;
+  IoThreadPool background_threads{kBackgroundThreadCount};
 };
 
 Cache::Cache(const CacheOptions& options) : implementation_(std::make_unique<Implementation>(options)) {}
@@ -151,8 +149,7 @@ void JobCache::prefetch_buffer(const CacheKey& key) {
 uint64_t JobCache::get_capacity_bytes() const { return cache_.memory_bytes; }
 
 void JobCache::run_in_background(std::function<void()> task) {
-  std::call_once(cache_.background_start, [this] { cache_.background_threads.emplace(kBackgroundThreadCount); });
-  asio::post(*cache_.background_threads, std::move(task));
+  std::ignore = cache_.background_threads.try_submit_task(std::move(task));
 }
 
 bool JobCache::contains_entry(const CacheKey& key) {

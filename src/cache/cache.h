@@ -117,7 +117,7 @@ class JobCache {
   [[nodiscard]] uint64_t get_capacity_bytes() const;
 
   // Runs `task`, which may block on I/O and must not throw, on one of the Cache's threads. It may outlive the JobCache.
-  // The Cache's destructor waits for running tasks and discards the others.
+  // The Cache's destructor waits for running tasks and discards the others. So may a process at its thread limit.
   void run_in_background(std::function<void()> task);
 
   // Returns the object of `key`. If there is none, `create` runs on the calling thread while concurrent callers with

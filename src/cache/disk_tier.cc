@@ -1,8 +1,6 @@
 #include "cache/disk_tier.h"
 
 #include <algorithm>
-#include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
 
 #include "common/hash.h"
 
@@ -54,15 +52,12 @@ class DiskTier::SpilledBuffer {
   std::atomic<bool> is_written_ = false;
 };
 
-struct DiskTier::IoThreads {
-  asio::thread_pool pool{kIoThreadCount};
-};
-
 DiskTier::DiskTier(const CacheOptions& options, PagePool& page_pool)
     : max_disk_bytes_(options.disk_bytes),
       max_queue_bytes_(std::min(options.memory_bytes / 32, kMaxQueueBytes)),
       page_pool_(page_pool),
-      file_(options.directory) {}
+      file_(options.directory),
+      io_threads_(kIoThreadCount) {}
 
 DiskTier::~DiskTier() = default;
 
@@ -88,14 +83,14 @@ void DiskTier::queue_write(uint64_t job_number, const std::string& key, const Sh
   std::unique_lock lock(mutex_);
   write_finished_.wait(
       lock, [&] { return queued_write_bytes_ == 0 || queued_write_bytes_ + buffer->capacity() <= max_queue_bytes_; });
-  if (!io_threads_) io_threads_ = std::make_unique<IoThreads>();
-  queued_write_bytes_ += buffer->capacity();
-  asio::post(io_threads_->pool, [this, spilled = std::move(spilled), buffer] {
+  // An entry that is never written is a miss.
+  const bool is_queued = io_threads_.try_submit_task([this, spilled = std::move(spilled), buffer] {
     spilled->write_content(*buffer);
     const std::lock_guard completion_lock(mutex_);
     queued_write_bytes_ -= buffer->capacity();
     write_finished_.notify_all();
   });
+  if (is_queued) queued_write_bytes_ += buffer->capacity();
 }
 
 SharedBuffer DiskTier::read_buffer(uint64_t job_number, const std::string& key) {
@@ -111,7 +106,7 @@ void DiskTier::prefetch_buffer(uint64_t job_number, const std::string& key) {
   const auto spilled = std::static_pointer_cast<SpilledBuffer>(table_.find_entry(job_number, key));
   if (!spilled) return;
   const std::lock_guard lock(mutex_);
-  if (!io_threads_ || find_prefetch(spilled) != prefetches_.end()) return;
+  if (find_prefetch(spilled) != prefetches_.end()) return;
 
   uint64_t queued_bytes = spilled->get_size();
   for (const Prefetch& prefetch : prefetches_) queued_bytes += prefetch.size_bytes;
@@ -123,13 +118,14 @@ void DiskTier::prefetch_buffer(uint64_t job_number, const std::string& key) {
   }
 
   const std::weak_ptr<SpilledBuffer> source = spilled;
-  std::packaged_task<SharedBuffer()> task([this, source] {
+  const auto task = std::make_shared<std::packaged_task<SharedBuffer()>>([this, source] {
     const auto locked_source = source.lock();
     return locked_source ? locked_source->read_content(page_pool_) : nullptr;
   });
+  std::future<SharedBuffer> content = task->get_future();
+  if (!io_threads_.try_submit_task([task] { (*task)(); })) return;
   prefetches_.push_front(
-      {source, spilled->get_size(), std::chrono::steady_clock::now() + kPrefetchTimeout, task.get_future()});
-  asio::post(io_threads_->pool, [task = std::move(task)]() mutable { task(); });
+      {source, spilled->get_size(), std::chrono::steady_clock::now() + kPrefetchTimeout, std::move(content)});
 }
 
 bool DiskTier::update_capacity() {

@@ -11,11 +11,12 @@
 #include "cache/cache.h"
 #include "cache/entry_table.h"
 #include "cache/spill_file.h"
+#include "common/io_thread_pool.h"
 
 namespace exactsplit {
 
 // The buffers that are spilled to disk. Queued writes and prefetched buffers each occupy at most 1/32 of
-// options.memory_bytes, or one buffer. The I/O threads start at the first write. Thread-safe.
+// options.memory_bytes, or one buffer. Thread-safe.
 class DiskTier {
  public:
   // `page_pool` must outlive the tier.
@@ -38,7 +39,6 @@ class DiskTier {
 
  private:
   class SpilledBuffer;
-  struct IoThreads;
   struct Prefetch {
     std::weak_ptr<SpilledBuffer> source;
     uint64_t size_bytes = 0;
@@ -62,7 +62,7 @@ class DiskTier {
   std::condition_variable write_finished_;
   uint64_t queued_write_bytes_ = 0;
   std::list<Prefetch> prefetches_;  // Newest first.
-  std::unique_ptr<IoThreads> io_threads_;
+  IoThreadPool io_threads_;
 };
 
 }  // namespace exactsplit

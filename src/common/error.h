@@ -5,6 +5,7 @@
 #include <memory>
 #include <stdexcept>
 #include <string>
+#include <system_error>
 #include <utility>
 
 namespace exactsplit {
@@ -40,8 +41,21 @@ class Error : public std::exception {
   std::shared_ptr<const std::string> message_;
 };
 
-// Returns a copy of `exception` that shares no state with it. The kind is kInternal unless it is an Error.
+// Returns whether `exception` reports a limit on threads or open files.
+inline bool is_resource_limit(const std::exception& exception) {
+  const auto* error = dynamic_cast<const std::system_error*>(&exception);
+  return error != nullptr &&
+         (error->code() == std::errc::resource_unavailable_try_again ||
+          error->code() == std::errc::too_many_files_open || error->code() == std::errc::too_many_files_open_in_system);
+}
+
+// Returns a copy of `exception` that shares no state with it. The kind is kInternal unless it is an Error or a resource
+// limit.
 inline Error convert_to_error(const std::exception& exception) {
+  if (is_resource_limit(exception)) {
+    return {ErrorKind::kUnavailable,
+            fmt::format("the process is at its limit on threads or open files: {}", exception.what())};
+  }
   const auto* error = dynamic_cast<const Error*>(&exception);
   if (error == nullptr) return {ErrorKind::kInternal, exception.what()};
   return {error->get_kind(), error->what(), error->get_cause()};

@@ -3,10 +3,20 @@
 #include <algorithm>
 #include <atomic>
 #include <exception>
+#include <system_error>
 #include <thread>
 #include <vector>
 
 namespace exactsplit {
+
+bool try_start_thread(std::vector<std::jthread>& threads, const std::function<void()>& function) {
+  try {
+    threads.emplace_back(function);
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
 
 void IoTaskRunner::run_parallel(size_t count, const std::function<void(size_t)>& function) {
   std::atomic<size_t> next_index = 0;
@@ -23,7 +33,8 @@ void IoTaskRunner::run_parallel(size_t count, const std::function<void(size_t)>&
   };
   {
     std::vector<std::jthread> threads;
-    while (threads.size() + 1 < std::min(count, thread_count_)) threads.emplace_back(run_tasks);
+    while (threads.size() + 1 < std::min(count, thread_count_) && try_start_thread(threads, run_tasks)) {
+    }
     run_tasks();
   }
   for (const std::exception_ptr& error : errors) {

@@ -1,8 +1,14 @@
 #pragma once
 
+#include <thread>
+#include <vector>
+
 #include "common/task_runner.h"
 
 namespace exactsplit {
+
+// Appends a thread that runs `function`. Returns false if the process is at its thread limit.
+bool try_start_thread(std::vector<std::jthread>& threads, const std::function<void()>& function);
 
 // Runs tasks that mostly wait for the store, files or peers on temporary threads, outside the engine's thread pool.
 class IoTaskRunner : public TaskRunner {
@@ -11,7 +17,8 @@ class IoTaskRunner : public TaskRunner {
 
   explicit IoTaskRunner(size_t thread_count = kDefaultThreadCount) : thread_count_(thread_count) {}
 
-  // Starts no call after an exception, and rethrows that of the lowest index.
+  // Starts no call after an exception, and rethrows that of the lowest index. Uses fewer threads at the process's
+  // limit.
   void run_parallel(size_t count, const std::function<void(size_t)>& function) override;
 
   [[nodiscard]] size_t get_thread_count() const override { return thread_count_; }

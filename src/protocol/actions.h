@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -61,7 +62,9 @@ using TaskResult = std::variant<TileComputed, TileMerged, TileFinalized, ShardSt
 struct Admission {
   wire::Capacity capacity;
   RangeSet readable_rows;
-  RangeSet cached_rows;  // This worker's rows in its latest job on any of the files.
+  RangeSet cached_rows;     // This worker's rows in its latest job on any of the files.
+  RangeSet retryable_rows;  // It has failed to read them, so it gets them only if no other worker is found.
+  RangeSet changed_rows;    // It held their only copy, which has changed. So no worker can ever read them.
 };
 
 struct StoreSnapshot {
@@ -71,6 +74,9 @@ struct StoreSnapshot {
   std::vector<WorkerIdentity> leased_workers;
   DecisionLog checkpoints;
   bool has_crashed_reader = false;
+  // Rows that have crashed the readers of one machine repeatedly, and the workers that should not read them again.
+  RangeSet crashing_rows;
+  std::set<Incarnation> suspected_readers;
 };
 
 // Actions that a Participant asks its host to perform. Each comment names the method that takes the reply, or the

@@ -19,6 +19,7 @@ class JobSaver {
   // Call it repeatedly once this member holds the last decision. Every member does, so each takes its turn to store the
   // output if those before it cannot.
   void store_output_when_due();
+  [[nodiscard]] bool is_storing_output() const { return is_storing_output_; }
 
  private:
   [[nodiscard]] double get_rank() const;

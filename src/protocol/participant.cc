@@ -86,7 +86,7 @@ void Participant::send_heartbeats() {
   heartbeat_time_ = state_.now;
   sequencer_->send_result_backup();
   wire::Heartbeat heartbeat;
-  monitor_->check_progress(sequencer_->has_pending_task(), heartbeat);
+  monitor_->check_progress(sequencer_->has_pending_task() || saver_.is_storing_output(), heartbeat);
   if (const TileReducer* reducer = get_reducer()) {
     // A thief would share the limit on the request rate, or read columns that this member must still read for its
     // cache.
@@ -248,7 +248,7 @@ void Participant::handle_plan_stored(const PlanPointer& winning_plan) {
     return state_.plan->find_slot(worker.incarnation).has_value();
   });
   announce_plan(state_.plan->get_identity(state_.plan->get_topology().get_members().front()),
-                /*includes_decisions=*/!previous_members.empty() && !has_survivor);
+                /*includes_decisions=*/!state_.is_member() && !has_survivor);
   // The decision tree does not reach the members that leave.
   for (const WorkerIdentity& worker : previous_members) {
     const Incarnation incarnation = worker.incarnation;

@@ -105,6 +105,30 @@ TEST(BlockedReadTest, LetsTasksFinishThatOutlastTheStallTimeout) {
   EXPECT_LE(cluster.store.plans.size(), 3);
 }
 
+TEST(LivenessTest, ReplacesOnlyMemberThatCannotSave) {
+  SimulatedCluster cluster(create_options(3, 1));
+  run_first_steps(cluster);
+  list_members(cluster).front()->can_save = false;
+  EXPECT_TRUE(cluster.run_until_outcome(20 * kTimeouts.failure + kRecoveryTimeout));
+  EXPECT_EQ(cluster.finalized_tile_count, 8 * 20);
+}
+
+// Each file has two holders, of which the empty machine has lost its copies. So its two neighbors are required.
+TEST(LivenessTest, EvictsEndOfFailedLinkThatJobCanDoWithout) {
+  for (size_t empty_machine = 0; empty_machine < 3; ++empty_machine) {
+    for (const size_t offset : {1, 2}) {
+      SimulationOptions options = create_options(3);
+      options.replica_count = 2;
+      SimulatedCluster cluster(options);
+      cluster.workers[empty_machine]->has_files = false;
+      const std::set ends{empty_machine, (empty_machine + offset) % 3};
+      run_first_steps(cluster);
+      cluster.network.is_blocked = [ends](size_t from, size_t to) { return ends == std::set{from, to}; };
+      EXPECT_TRUE(cluster.run_until_outcome(kRecoveryTimeout)) << "empty_machine=" << empty_machine;
+    }
+  }
+}
+
 TEST(LivenessTest, EndsWithinBoundOnceRandomFaultsStop) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     SimulationOptions options = create_options(2 + seed % 5, seed % 3, seed);

@@ -353,6 +353,7 @@ void SimulatedWorker::perform_action(const ProbeSpeed& /*action*/) {
 
 RangeSet SimulatedWorker::list_readable_rows() const {
   const SimulationOptions& options = cluster_.options;
+  if (!has_files) return {};
   if (options.replica_count == 0) return RangeSet({0, options.job.row_count});
   RangeSet rows;
   for (size_t replica = 0; replica < options.replica_count; ++replica) {
@@ -406,6 +407,7 @@ void SimulatedWorker::perform_action(const StoreOutcome& action) {
   if (action.error || decisions.size() != cluster_.options.job.step_count) {
     throw SafetyViolation(fmt::format("outcome after {} decisions", decisions.size()));
   }
+  if (!can_save) return;
   schedule_store_request([&store = cluster_.store](bool /*is_answered*/) -> Event {
     store.has_outcome = true;
     return &Participant::finish_job;

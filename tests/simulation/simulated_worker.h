@@ -28,6 +28,8 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   const WorkerIdentity identity;
   Seconds pause_end_time = 0;
   Seconds blocking_end_time = 0;  // Until then its reads block, so it completes no task.
+  bool can_save = true;
+  bool has_files = true;
   double slowdown = 1;
   double cpu_share = 1;         // The part of its core that the process gets, which explains as much of `slowdown`.
   bool has_other_jobs = false;  // Their threads explain the rest, instead of a slow processor.

@@ -1,10 +1,10 @@
 #include "input/io/sequential_read.h"
 
 #include <array>
-#include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
 #include <future>
 #include <vector>
+
+#include "common/io_thread_pool.h"
 
 namespace exactsplit {
 namespace {
@@ -38,13 +38,14 @@ void read_sequentially(const FileReader& reader, const std::function<void(ByteVi
   const std::shared_ptr<void> call_guard(nullptr, [](void*) { --call_count; });
   const size_t slot_count = std::max<size_t>(2, kFirstCallSlotCount / call_number);
   std::vector<Slot> slots(slot_count);
-  asio::thread_pool threads(slot_count);
+  IoThreadPool threads(slot_count);
   const auto start_read = [&](uint64_t index) {
     if (index >= part_count) return;
     Slot& slot = slots[index % slot_count];
-    std::packaged_task<ByteView()> task([&reader, &slot, index] { return read_part(reader, index, slot); });
-    slot.content = task.get_future();
-    asio::post(threads, [task = std::move(task)]() mutable { task(); });
+    const auto task = std::make_shared<std::packaged_task<ByteView()>>(
+        [&reader, &slot, index] { return read_part(reader, index, slot); });
+    slot.content = task->get_future();
+    if (!threads.try_submit_task([task] { (*task)(); })) (*task)();
   };
   for (uint64_t index = 0; index < slot_count; ++index) start_read(index);
   for (uint64_t index = 0; index < part_count; ++index) {

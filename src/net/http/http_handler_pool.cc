@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/error.h"
+#include "common/io_task_runner.h"
 
 namespace exactsplit {
 namespace {
@@ -21,7 +22,9 @@ asio::awaitable<void> call_function(const std::function<void()>& function, std::
 }  // namespace
 
 asio::awaitable<void> HttpHandlerPool::run_function(const std::function<void()>& function) {
-  if (running_count_ == threads_.size()) threads_.emplace_back([this] { context_.run(); });
+  // At the process's thread limit, the function waits for a running one.
+  if (running_count_ >= threads_.size() && !try_start_thread(threads_, [this] { context_.run(); }) && threads_.empty())
+    throw_unavailable("cannot handle the request: the process is at its limit on threads");
   std::optional<Error> error;
   ++running_count_;
   co_await asio::co_spawn(context_, call_function(function, error), asio::use_awaitable);

@@ -12,8 +12,20 @@ namespace {
 using Members = std::map<Incarnation, const wire::PollReply*>;
 using FailedLink = std::pair<Incarnation, Incarnation>;
 
-// Returns a small set of workers that includes one end of every link: a greedy vertex cover.
-std::set<Incarnation> cover_links(std::set<FailedLink> links) {
+// Returns whether the members that are not in `omitted` can read all rows that `worker` can.
+bool is_replaceable(Incarnation worker, const Members& members, const std::set<Incarnation>& omitted) {
+  RangeSet rows = decode_range_set(members.at(worker)->readable_rows());
+  for (auto member = members.begin(); member != members.end() && !rows.empty(); ++member) {
+    if (member->first != worker && !omitted.contains(member->first))
+      rows = rows.compute_difference(decode_range_set(member->second->readable_rows()));
+  }
+  return rows.empty();
+}
+
+// Returns a small set of members that includes one end of every link: a greedy vertex cover, which prefers the ends
+// that the job can do without.
+std::set<Incarnation> cover_links(std::set<FailedLink> links, const Members& members) {
+  std::set<Incarnation> required_members;
   std::set<Incarnation> cover;
   while (!links.empty()) {
     std::map<Incarnation, size_t> degrees;
@@ -21,8 +33,10 @@ std::set<Incarnation> cover_links(std::set<FailedLink> links) {
       ++degrees[first];
       ++degrees[second];
     }
-    const Incarnation worst =
-        std::ranges::max_element(degrees, {}, [](const auto& entry) { return entry.second; })->first;
+    const Incarnation worst = std::ranges::max_element(degrees, {}, [&](const auto& entry) {
+                                return std::pair(!required_members.contains(entry.first), entry.second);
+                              })->first;
+    if (!is_replaceable(worst, members, cover) && required_members.insert(worst).second) continue;
     cover.insert(worst);
     std::erase_if(links, [worst](const FailedLink& link) { return link.first == worst || link.second == worst; });
   }
@@ -46,7 +60,7 @@ void assess_links(const Plan& previous, const Members& members, MemberAssessment
       }
     }
   }
-  assessment.disconnected = cover_links(std::move(repeated_failures));
+  assessment.disconnected = cover_links(std::move(repeated_failures), members);
 }
 
 void assess_slow_reports(const Plan& previous, const Members& members, MemberAssessment& assessment) {

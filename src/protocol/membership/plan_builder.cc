@@ -267,7 +267,12 @@ PlanProposal build_plan(const PlanRequest& request) {
     }
   }
   PlanProposal proposal = PlanBuilder(request, assessment, healthy_candidates).build_proposal();
-  return proposal.plan ? proposal : PlanBuilder(request, assessment, all_candidates).build_proposal();
+  if (proposal.plan) return proposal;
+  std::erase_if(all_candidates, [&](const PlanCandidate* candidate) {
+    return std::ranges::count(healthy_candidates, candidate) == 0 &&
+           decode_range_set(candidate->reply.readable_rows()).compute_intersection(proposal.unreachable_rows).empty();
+  });
+  return PlanBuilder(request, assessment, all_candidates).build_proposal();
 }
 
 }  // namespace exactsplit

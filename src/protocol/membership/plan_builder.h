@@ -38,7 +38,7 @@ struct PlanProposal {
 size_t compute_useful_worker_count(const wire::JobSummary& job);
 
 // Builds the plan that follows request.previous. It omits stragglers and the disconnected members (see
-// MemberAssessment), unless their rows have no other reader.
+// MemberAssessment), except those that can read rows that no other candidate can.
 PlanProposal build_plan(const PlanRequest& request);
 
 }  // namespace exactsplit

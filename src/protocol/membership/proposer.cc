@@ -80,10 +80,11 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
   });
   const uint64_t seed = snapshot_.job.location_checksum();
   std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
-    // A worker that resumes a job must be a member, because it holds the checkpoints.
+    // A worker that resumes a job is preferred, because it holds the checkpoints.
     const bool holds_decisions = worker == state_.options.identity && state_.history.get_step_index() > 0;
     const bool was_evicted = has_blocked_member_ && !join_policy_.may_join(worker);
-    return std::tuple(unavailable_workers_.contains(worker.incarnation), was_evicted, !holds_decisions,
+    return std::tuple(unavailable_workers_.contains(worker.incarnation), was_evicted,
+                      snapshot_.suspected_readers.contains(worker.incarnation), !holds_decisions,
                       compute_checksum(worker.api_address, seed));
   });
   const size_t useful_count = compute_useful_worker_count(snapshot_.job);
@@ -173,6 +174,19 @@ bool Proposer::check_majority() {
   return state_.now - *first_minority_time_ >= (has_first_member ? delay : 3 * delay);
 }
 
+// Each failed attempt polls other workers, so the first few look for one that has not failed on the rows.
+PlanCandidate Proposer::select_readable_rows(PlanCandidate candidate) const {
+  constexpr uint32_t kAttemptCountBeforeRetry = 3;
+  RangeSet rows = decode_range_set(candidate.reply.readable_rows());
+  if (failure_count_ >= kAttemptCountBeforeRetry) {
+    rows.insert(decode_range_set(candidate.reply.retryable_rows()));
+  } else if (snapshot_.suspected_readers.contains(candidate.identity.incarnation)) {
+    rows = rows.compute_difference(snapshot_.crashing_rows);
+  }
+  *candidate.reply.mutable_readable_rows() = encode_range_set(rows);
+  return candidate;
+}
+
 void Proposer::finish_poll() {
   PlanRequest request{.job_id = state_.options.job_id,
                       .job = snapshot_.job,
@@ -184,11 +198,14 @@ void Proposer::finish_poll() {
                       .has_crashed_reader = snapshot_.has_crashed_reader};
   for (const auto& [incarnation, time] : state_.terminated_workers) request.terminated_workers.insert(incarnation);
   bool has_busy_worker = false;
+  RangeSet changed_rows;
   has_blocked_member_ =
       std::ranges::any_of(poll_->get_replies(), [](const auto& entry) { return entry.second.reply.is_blocked(); });
   for (const auto& [incarnation, worker] : poll_->get_pending_targets()) unavailable_workers_.insert(incarnation);
   for (const auto& [incarnation, candidate] : poll_->get_replies()) {
-    if (candidate.reply.status() == wire::PollReply::READY) request.candidates.push_back(candidate);
+    if (candidate.reply.status() == wire::PollReply::READY)
+      request.candidates.push_back(select_readable_rows(candidate));
+    changed_rows.insert(decode_range_set(candidate.reply.changed_rows()));
     if (candidate.reply.status() == wire::PollReply::DRAINING) request.draining_workers.insert(incarnation);
     has_busy_worker |= candidate.reply.status() == wire::PollReply::BUSY;
     // The replacement of a blocked member does not wait for a busy worker.
@@ -208,7 +225,10 @@ void Proposer::finish_poll() {
   if (has_busy_worker && !state_.is_member()) return fail_attempt({PlanBlocker::Kind::kWorkersBusy});
   if (!check_majority()) return fail_attempt({PlanBlocker::Kind::kNoMajority});
   PlanProposal proposal = build_plan(request);
-  if (!proposal.plan) return fail_attempt({PlanBlocker::Kind::kRowsUnreachable, std::move(proposal.unreachable_rows)});
+  if (!proposal.plan) {
+    return fail_attempt({PlanBlocker::Kind::kRowsUnreachable, proposal.unreachable_rows,
+                         proposal.unreachable_rows.compute_intersection(changed_rows)});
+  }
   if (proposal.is_needed) {
     phase_ = Phase::kStoring;
     wire::Message cancellation;

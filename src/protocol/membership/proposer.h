@@ -15,6 +15,7 @@ struct PlanBlocker {
   enum class Kind { kNone, kStoreUnavailable, kWorkersBusy, kNoMajority, kRowsUnreachable };
   Kind kind = Kind::kNone;
   RangeSet unreachable_rows;
+  RangeSet changed_rows;  // Those of unreachable_rows that cannot return: see Admission.
 };
 
 // In increasing urgency.
@@ -70,6 +71,8 @@ class Proposer {
     return has_blocked_member_ || blocker_.kind == PlanBlocker::Kind::kRowsUnreachable;
   }
   void start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnation> optional_targets);
+  // Returns `candidate` with the readable rows that this attempt may give it.
+  [[nodiscard]] PlanCandidate select_readable_rows(PlanCandidate candidate) const;
   void finish_poll();
   bool check_majority();
   // Starts the order of preference again if every worker has failed a poll.

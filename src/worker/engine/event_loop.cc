@@ -25,8 +25,19 @@ void EventLoop::post_event(std::function<void()> event) {
 }
 
 void EventLoop::run_blocking(std::function<void()> call) {
-  blocking_calls_.push_back(
-      std::async(std::launch::async, [call = std::move(call)]() mutable { std::exchange(call, nullptr)(); }));
+  waiting_calls_.push_back(std::make_shared<std::function<void()>>(std::move(call)));
+  start_waiting_calls();
+}
+
+void EventLoop::start_waiting_calls() {
+  try {
+    for (; !waiting_calls_.empty(); waiting_calls_.pop_front()) {
+      blocking_calls_.push_back(
+          std::async(std::launch::async, [call = waiting_calls_.front()] { std::exchange(*call, nullptr)(); }));
+    }
+  } catch (const std::system_error& error) {
+    log_debug({}, "call_count={} wait for a thread: {}", waiting_calls_.size(), error.what());
+  }
 }
 
 void EventLoop::stop() {
@@ -36,6 +47,7 @@ void EventLoop::stop() {
   }
   event_available_.notify_one();
   thread_.join();
+  waiting_calls_.clear();
   blocking_calls_.clear();
 }
 
@@ -59,6 +71,7 @@ void EventLoop::run_events(const std::function<void(double)>& handle_tick) {
     handle_tick(since_tick.restart());
     blocking_calls_.remove_if(
         [](const auto& call) { return call.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+    start_waiting_calls();
   }
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <future>
 #include <list>
+#include <memory>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -19,19 +21,22 @@ class EventLoop {
   // Runs `event` on the loop's thread, in the order of posting. Thread-safe. After stop, the event is dropped.
   void post_event(std::function<void()> event);
 
-  // Runs `call` on a new thread, so that a stalled store call delays nothing else. Call it from the loop's thread.
+  // Runs `call` on a new thread, so that a stalled store call delays nothing else. At the process's thread limit, it
+  // waits for a later tick. Call it from the loop's thread.
   void run_blocking(std::function<void()> call);
 
   // Runs the posted events, stops the thread, and waits for the blocking calls.
   void stop();
 
  private:
+  void start_waiting_calls();
   void run_events(const std::function<void(double)>& handle_tick);
 
   std::mutex mutex_;
   std::condition_variable event_available_;
   std::vector<std::function<void()>> events_;
   bool is_stopping_ = false;
+  std::deque<std::shared_ptr<std::function<void()>>> waiting_calls_;
   std::list<std::future<void>> blocking_calls_;
   std::thread thread_;
 };

@@ -64,8 +64,16 @@ class ParallelLoop {
 }  // namespace
 
 TaskPool::TaskPool(size_t thread_count) : thread_count_(thread_count) {
-  for (size_t index = 0; index < thread_count; ++index) {
-    threads_.push_back(std::async(std::launch::async, [this]() noexcept { run_tasks(nullptr); }));
+  try {
+    for (size_t index = 0; index < thread_count; ++index) {
+      threads_.push_back(std::async(std::launch::async, [this]() noexcept { run_tasks(nullptr); }));
+    }
+  } catch (const std::system_error&) {
+    // The destructor of threads_ waits for those that have started.
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    notify_all_threads();
+    throw;
   }
 }
 
@@ -84,9 +92,15 @@ void TaskPool::replace_small_job_threads(std::shared_ptr<void> scratch_memory, s
   threads_.remove_if(
       [](const auto& thread) { return thread.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
   for (size_t index = 0; small_job_memory_ && index < thread_count; ++index) {
-    threads_.push_back(std::async(std::launch::async, [this, memory = small_job_memory_]() mutable noexcept {
-      run_tasks(std::exchange(memory, nullptr));
-    }));
+    try {
+      threads_.push_back(std::async(std::launch::async, [this, memory = small_job_memory_]() mutable noexcept {
+        run_tasks(std::exchange(memory, nullptr));
+      }));
+    } catch (const std::system_error&) {
+      // The process is at its thread limit. Without a thread of their own, small jobs use the regular ones.
+      if (index == 0) small_job_memory_.reset();
+      return;
+    }
   }
 }
 
