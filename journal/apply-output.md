@@ -24,6 +24,5 @@ Known costs:
 - Parts and `evaluate` read 262,144 rows at a time. In one very large row group, time grew faster than the rows: from 6M
   to 60M rows, `evaluate` went from 0.67 to 9.8 s and `apply` from 1.04 to 15.9 s (one run each). The likely cause, not
   profiled, is that each read passes over all earlier pages.
-- A writer checks `_JOB` and then creates its part. If it is paused between the two while someone deletes the directory
-  and starts another job there, it can add one stale part. That job detects it, unless the part has a name that the job
-  does not use and arrives after its final listing. `file_count` in `_SUCCESS` then differs from the number of parts.
+
+Late writes into a reused directory are the subject of [apply-stale-parts.md](apply-stale-parts.md).

@@ -1,10 +1,11 @@
 # Outputs that replaced inputs
 
 **Found by** independent testers of the clients and of input values: `result_overwrites_input`, `output_overwrites_linked_input`,
-`report_overwrites_job_file`, `trace_overwrites_policy` and `init_output_inside_input`.
+`report_overwrites_job_file`, `apply_output_matches_input_pattern`, `trace_overwrites_policy` and `init_output_inside_input`.
 
 **Symptom.** `result` and `export --bundle` replaced a data file of their job. `run --output` replaced one behind a linked
 subdirectory. `report` replaced its `--job`, `--trace ./a` replaced `--output a`, and `init` wrote its job into the input.
+`apply` wrote parts that its own input pattern selected.
 
 **Cause.** Each command passed its own, incomplete list of inputs. The check compared path text, and only with the top-level inputs.
 
