@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <cstring>
 #include <thread>
@@ -131,6 +132,23 @@ void process_columns(size_t column_count, const std::function<void(size_t)>& pro
   IoTaskRunner(std::min(1 + column_count / kColumnsPerThread, core_count)).run_parallel(column_count, process_column);
 }
 
+std::vector<ByteView> split_columns(ByteView bytes) {
+  const ByteView content = bytes.substr(0, bytes.size() - std::min(bytes.size(), sizeof(uint64_t)));
+  if (!content.starts_with(kMagic) ||
+      ByteReader(bytes.substr(content.size())).read_fixed<uint64_t>() != compute_checksum(content)) {
+    throw_internal("cannot decode manifest of {} bytes: wrong signature or checksum", bytes.size());
+  }
+  ByteReader reader(content.substr(kMagic.size()));
+  if (const auto format = reader.read_fixed<uint32_t>(); format != kFormat) {
+    throw_refused("cannot decode manifest: format={}, expected {}; use a newer release", format, kFormat);
+  }
+  std::vector<ByteView> encoded_columns;
+  const uint64_t column_count = reader.read_varint();
+  while (encoded_columns.size() < column_count) encoded_columns.push_back(reader.read_string());
+  check_at_end(reader);
+  return encoded_columns;
+}
+
 }  // namespace
 
 Bytes encode_manifest_column(const ManifestColumn& column) {
@@ -173,22 +191,19 @@ Bytes encode_manifest(const Manifest& manifest) {
   return bytes;
 }
 
+bool is_encoding_of(ByteView bytes, const Manifest& manifest) {
+  const std::vector<ByteView> encoded_columns = split_columns(bytes);
+  std::atomic<bool> is_equal = encoded_columns.size() == manifest.columns.size();
+  process_columns(encoded_columns.size(), [&](size_t index) {
+    if (is_equal && encoded_columns[index] != encode_manifest_column(manifest.columns[index])) is_equal = false;
+  });
+  return is_equal;
+}
+
 Manifest decode_manifest(ByteView bytes, ManifestContent decoded_content) {
-  const ByteView content = bytes.substr(0, bytes.size() - std::min(bytes.size(), sizeof(uint64_t)));
-  if (!content.starts_with(kMagic) ||
-      ByteReader(bytes.substr(content.size())).read_fixed<uint64_t>() != compute_checksum(content)) {
-    throw_internal("cannot decode manifest of {} bytes: wrong signature or checksum", bytes.size());
-  }
-  ByteReader reader(content.substr(kMagic.size()));
-  if (const auto format = reader.read_fixed<uint32_t>(); format != kFormat) {
-    throw_refused("cannot decode manifest: format={}, expected {}; use a newer release", format, kFormat);
-  }
-  std::vector<ByteView> encoded_columns;
-  const uint64_t column_count = reader.read_varint();
-  while (encoded_columns.size() < column_count) encoded_columns.push_back(reader.read_string());
-  check_at_end(reader);
-  std::vector<ManifestColumn> columns(column_count);
-  process_columns(column_count, [&](size_t index) {
+  const std::vector<ByteView> encoded_columns = split_columns(bytes);
+  std::vector<ManifestColumn> columns(encoded_columns.size());
+  process_columns(encoded_columns.size(), [&](size_t index) {
     columns[index] = decode_manifest_column(encoded_columns[index], decoded_content);
   });
   return create_manifest(std::move(columns));

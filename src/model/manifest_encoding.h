@@ -20,6 +20,8 @@ ManifestColumn decode_manifest_column(ByteView bytes, ManifestContent content = 
 // The stored encoding: versioned, checksummed and permanent. Decoding throws Error for corrupt bytes.
 Bytes encode_manifest(const Manifest& manifest);
 Manifest decode_manifest(ByteView bytes, ManifestContent decoded_content = ManifestContent::kComplete);
+// Returns whether `bytes` equal encode_manifest(manifest), without the memory for that. Throws as decoding does.
+bool is_encoding_of(ByteView bytes, const Manifest& manifest);
 // For bytes from a user: every error is kRefused.
 Manifest decode_untrusted_manifest(ByteView bytes);
 

@@ -1,29 +1,36 @@
 #include "store/content_object.h"
 
 #include "common/error.h"
+#include "common/hash.h"
+#include "store/object_format.h"
 
 namespace exactsplit {
-namespace {
 
-bool has_content(Store& store, const std::string& key, ByteView bytes) {
+bool has_content(Store& store, const std::string& key, const std::function<bool(ByteView)>& is_expected) {
   try {
-    return store.get_without_barrier(key) == bytes;
+    const std::optional<Bytes> bytes = store.get_without_barrier(key);
+    return bytes && is_expected(*bytes);
   } catch (const Error& error) {
     if (error.get_cause() == ErrorCause::kNewerFormat) throw;
     return false;
   }
 }
 
-}  // namespace
-
 void put_content_object(Store& store, const std::string& key, ByteView bytes, uint32_t format_version) {
-  if (store.put_object(key, bytes, {.format_version = format_version}) || has_content(store, key, bytes)) return;
-  store.put_object(key, bytes, {.format_version = format_version, .replaces_object = true});
+  if (store.put_encoded_object(key, encode_object(bytes, format_version), PutMode::kIfAbsent)) return;
+  if (has_content(store, key, [&](ByteView stored) { return stored == bytes; })) return;
+  store.put_encoded_object(key, encode_object(bytes, format_version), PutMode::kReplace);
 }
 
 void retain_content_object(Store& store, const std::string& key) {
-  if (const std::optional<Bytes> bytes = store.get_without_barrier(key))
-    put_content_object(store, kRetainedPrefix + key, *bytes);
+  const std::string copy_key = kRetainedPrefix + key;
+  for (const PutMode mode : {PutMode::kIfAbsent, PutMode::kReplace}) {
+    std::optional<Bytes> bytes = store.get_without_barrier(key);
+    if (!bytes) return;
+    const uint64_t checksum = compute_checksum(*bytes);
+    if (store.put_encoded_object(copy_key, encode_object_in_place(std::move(*bytes)), mode)) return;
+    if (has_content(store, copy_key, [&](ByteView stored) { return compute_checksum(stored) == checksum; })) return;
+  }
 }
 
 std::optional<Bytes> read_content_object(Store& store, const std::string& key) {

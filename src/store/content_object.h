@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -13,10 +14,14 @@ namespace exactsplit {
 // backup that has an outcome also has every object that was stored here before that outcome.
 inline const std::string kRetainedPrefix = "outcomes/objects/";
 
+// Returns whether the object exists, is intact and satisfies `is_expected`.
+bool has_content(Store& store, const std::string& key, const std::function<bool(ByteView)>& is_expected);
+
 // Makes `bytes` durable at `key`. Replaces an existing object that is unreadable or has other content.
 void put_content_object(Store& store, const std::string& key, ByteView bytes, uint32_t format_version = 1);
 
-// Copies the object, which the caller has just put, to kRetainedPrefix. Does nothing if the store has lost it.
+// Copies the object, which the caller has just verified, to kRetainedPrefix. Does nothing if the store has lost it.
+// Holds one copy of the content at a time.
 void retain_content_object(Store& store, const std::string& key);
 
 // Both use the retained copy if the object is absent, and read_content_object also if it is unreadable.

@@ -22,14 +22,14 @@ class DirectoryStore final : public Store {
   DirectoryStore(const fs::path& root, std::string marker_key)
       : root_(fs::absolute(root)), marker_key_(std::move(marker_key)) {}
 
-  bool put_object(const std::string& key, ByteView bytes, const PutOptions& options) override {
-    bool is_created = options.replaces_object;
-    if (options.replaces_object) {
-      replace_file(prepare_path(key), encode_object(bytes, options.format_version));
+  bool put_encoded_object(const std::string& key, ByteView object, PutMode mode) override {
+    bool is_created = mode == PutMode::kReplace;
+    if (mode == PutMode::kReplace) {
+      replace_file(prepare_path(key), object);
     } else if (contains(key)) {
       sync_parent_directory(get_path(key));
     } else {
-      is_created = create_file_if_absent(prepare_path(key), encode_object(bytes, options.format_version));
+      is_created = create_file_if_absent(prepare_path(key), object);
     }
     // The volume may have been unmounted, or unmounted and mounted again, during the write.
     check_root();

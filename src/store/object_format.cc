@@ -62,6 +62,11 @@ Bytes encode_object(ByteView payload, uint32_t format_version) {
   return object;
 }
 
+Bytes encode_object_in_place(Bytes payload) {
+  payload.insert(0, format_first_line(payload, 1));
+  return payload;
+}
+
 Bytes decode_object(const std::string& key, Bytes object) {
   const size_t line_size = object.find('\n') + 1;
   uint32_t version = 0;

@@ -16,8 +16,11 @@ void validate_key(const std::string& key);
 void validate_key_prefix(const std::string& prefix);
 
 // Returns the line "exactsplit-object VERSION CHECKSUM", followed by `payload`. CHECKSUM is the payload's XXH3 with the
-// seed VERSION - 1, as 16 hexadecimal digits.
+// seed VERSION - 1, as 16 hexadecimal digits. Release 0.4 does not end a job that needs an object of version 2.
 Bytes encode_object(ByteView payload, uint32_t format_version = 1);
+
+// The same for version 1, without a second copy of a payload that decode_object has returned.
+Bytes encode_object_in_place(Bytes payload);
 
 // Returns the payload. Throws kRefused for a later version and kInternal for corruption, naming `key`.
 Bytes decode_object(const std::string& key, Bytes object);

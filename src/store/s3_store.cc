@@ -15,20 +15,20 @@ class S3Store final : public Store {
     if (!root_.key.empty() && !root_.key.ends_with('/')) root_.key += '/';
   }
 
-  bool put_object(const std::string& key, ByteView bytes, const PutOptions& options) override {
+  bool put_encoded_object(const std::string& key, ByteView object, PutMode mode) override {
     bool is_created = true;
-    if (options.replaces_object) {
+    if (mode == PutMode::kReplace) {
       check_marker();
-      call_client(&S3Client::put_object, get_location(key), encode_object(bytes, options.format_version));
+      call_client(&S3Client::put_object, get_location(key), object);
     } else {
-      is_created = create_object(key, bytes, options.format_version);
+      is_created = create_object(key, object);
     }
     run_barrier();
     return is_created;
   }
 
   bool put_without_barrier(const std::string& key, ByteView bytes) override {
-    return create_object(key, bytes, PutOptions().format_version);
+    return create_object(key, encode_object(bytes));
   }
 
   std::optional<Bytes> get(const std::string& key) override {
@@ -94,13 +94,12 @@ class S3Store final : public Store {
   }
 
  private:
-  bool create_object(const std::string& key, ByteView bytes, uint32_t format_version) {
+  bool create_object(const std::string& key, ByteView object) {
     // MinIO serializes the conditional puts of one key. The HEAD request keeps late losers out of that queue.
     auto marker_check = std::async(std::launch::async, [this] { check_marker(); });
     const bool exists = probe_object(key);
     marker_check.get();
-    return !exists &&
-           call_client(&S3Client::put_object_if_absent, get_location(key), encode_object(bytes, format_version));
+    return !exists && call_client(&S3Client::put_object_if_absent, get_location(key), object);
   }
 
   // A store with a marker has worked before, so a rejection, such as a missing bucket, is an outage.

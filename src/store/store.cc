@@ -1,9 +1,14 @@
 #include "store/store.h"
 
 #include "store/directory_store.h"
+#include "store/object_format.h"
 #include "store/s3_store.h"
 
 namespace exactsplit {
+
+bool Store::put_if_absent(const std::string& key, ByteView bytes) {
+  return put_encoded_object(key, encode_object(bytes), PutMode::kIfAbsent);
+}
 
 std::optional<std::string> parse_store_directory(const std::string& uri) {
   constexpr std::string_view kFileScheme = "file://";

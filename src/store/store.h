@@ -16,10 +16,8 @@ struct StoreEntry {
   std::chrono::system_clock::time_point modification_time;
 };
 
-struct PutOptions {
-  uint32_t format_version = 1;   // Of the object's header. Releases up to 0.4.1 leave an object of version 2 alone.
-  bool replaces_object = false;  // Only to repair an object whose key determines its content.
-};
+// kReplace is only for the repair of an object whose key determines its content.
+enum class PutMode { kIfAbsent, kReplace };
 
 // A write-once object store. An object appears whole or not at all, and carries a format version and a checksum.
 //
@@ -34,8 +32,9 @@ class Store {
 
   // Stores `bytes` unless `key` exists, and returns whether this call stored them. In both cases the object at `key`
   // is durable on return.
-  bool put_if_absent(const std::string& key, ByteView bytes) { return put_object(key, bytes, {}); }
-  virtual bool put_object(const std::string& key, ByteView bytes, const PutOptions& options) = 0;
+  bool put_if_absent(const std::string& key, ByteView bytes);
+  // The same for a result of encode_object.
+  virtual bool put_encoded_object(const std::string& key, ByteView object, PutMode mode) = 0;
 
   // The same, but a power loss may remove the object until the next durable put. Saves a put on S3.
   virtual bool put_without_barrier(const std::string& key, ByteView bytes) { return put_if_absent(key, bytes); }

@@ -12,6 +12,7 @@
 #include "input/inventory/inventory.h"
 #include "jobs/memory_demand.h"
 #include "model/policy.h"
+#include "store/content_object.h"
 #include "worker/api/inventory_service.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -121,7 +122,16 @@ void JobLoader::restore_inventory() {
   std::unique_lock lock(mutex_);
   const auto inventory = inventory_;
   lock.unlock();
-  if (inventory) resources_.services.inventory_service.store_inventory(*inventory);
+  if (!inventory) return;
+  // Encoding takes several times the memory of the stored bytes.
+  const auto is_expected = [&](ByteView bytes) { return compute_sha256(bytes) == inventory->digest; };
+  if (!has_content(resources_.services.store, "inventories/" + inventory->digest, is_expected))
+    resources_.services.inventory_service.store_inventory(*inventory);
+}
+
+void JobLoader::evict_encoded_manifest() {
+  const std::lock_guard lock(mutex_);
+  if (job_ && job_->manifest) resources_.services.object_relay.evict_object(get_manifest_key(*job_->manifest));
 }
 
 JobContext JobLoader::load_context(const Plan& plan, Slot slot) {

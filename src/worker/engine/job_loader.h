@@ -52,6 +52,8 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
 
   // Stores the inventory again if a restore from a backup has removed it, or if it is corrupt.
   void restore_inventory();
+  // Frees the cached bytes of the cited manifest, whose memory a save needs to verify the stored ones.
+  void evict_encoded_manifest();
 
   // Pins the inventory if the job has no plan. Throws kRefused if the same rows have crashed two readers.
   StoreSnapshot load_snapshot(const LoadStoreSnapshot& request);

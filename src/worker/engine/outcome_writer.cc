@@ -37,6 +37,7 @@ void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore&
   if (!loader.is_record_stored()) return;
   const auto record = loader.load_record();
   loader.set_write_pending(true);
+  loader.evict_encoded_manifest();
   loader.restore_inventory();
   Outcome outcome;
   try {

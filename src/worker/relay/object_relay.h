@@ -47,6 +47,8 @@ class ObjectRelay {
   // Caches an object that is durable in the store, for this worker and its downstream workers.
   void cache_object(const std::string& key, Bytes bytes);
 
+  void evict_object(const std::string& key) { objects_.erase(key); }
+
   // Returns the stored manifest, decoded once for all jobs. Throws kRefused if the store lacks it, or if it is too
   // large for `memory_limit`. With kWithoutEdges, the result may be either.
   std::shared_ptr<const Manifest> load_manifest(const std::string& digest,

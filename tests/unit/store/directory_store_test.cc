@@ -72,8 +72,8 @@ TEST_F(DirectoryStoreTest, DetectsEveryCorruptByteAndTruncation) {
 
 TEST_F(DirectoryStoreTest, ReadsFormatVersions1And2AndRefusesVersion3) {
   replace_file(root_ + "/old", "exactsplit-object 1 2d06800538d394c2\n");
-  store_->put_object("current", "content", {.format_version = 2});
-  store_->put_object("new", "", {.format_version = 3});
+  store_->put_encoded_object("current", encode_object("content", 2), PutMode::kIfAbsent);
+  store_->put_encoded_object("new", encode_object("", 3), PutMode::kIfAbsent);
   EXPECT_EQ(store_->get("old"), "");
   EXPECT_EQ(store_->get("current"), "content");
   EXPECT_THAT([&] { return store_->get("new"); }, throws_error(ErrorKind::kRefused, "format_version=3"));

@@ -31,8 +31,8 @@ class RestoredStore final : public Store {
  public:
   explicit RestoredStore(Store& store) : store_(store) {}
 
-  bool put_object(const std::string& key, ByteView bytes, const PutOptions& options) override {
-    return store_.put_object(key, bytes, options);
+  bool put_encoded_object(const std::string& key, ByteView object, PutMode mode) override {
+    return store_.put_encoded_object(key, object, mode);
   }
   std::optional<Bytes> get(const std::string& key) override { return store_.get(key); }
   std::optional<Bytes> get_without_barrier(const std::string& key) override { return store_.get(key); }
