@@ -197,6 +197,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Document"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/policies:
+    get:
+      operationId: list_policy_results
+      summary: List the results with a policy's counts digest, and tell whether the store has its manifest
+      parameters:
+        - {name: digest, in: query, required: true, schema: {type: string}}
+        - {name: counts_digest, in: query, required: true, schema: {type: string}}
+        - {name: manifest, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Document"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/workers:
     get:
       operationId: list_workers

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/canonical_json.h"
+#include "common/hash.h"
 #include "model/split_rules.h"
 #include "scoring/cutoff/cutoff_objective.h"
 #include "scoring/split/criteria.h"
@@ -92,6 +93,15 @@ void check_edge(const SplitRule& rule, const Manifest& manifest, std::string_vie
 
 }  // namespace
 
+std::string compute_counts_digest(Policy policy) {
+  for (PolicyNode& node : policy.nodes) {
+    if (node.split) static_cast<SplitRule&>(*node.split) = {};
+    for (SplitRule& rule : node.runner_ups) rule = {};
+  }
+  for (PolicyCutoff& cutoff : policy.cutoffs) cutoff.threshold.reset();
+  return compute_sha256(encode_policy(policy));
+}
+
 void check_policy_counts(const Policy& policy) {
   StratumCounts root_counts;
   ClassCounts total_counts(policy.settings.get_class_count());
@@ -123,6 +133,18 @@ void check_policy_edges(const Policy& policy, const Manifest& manifest) {
     check_edge({.feature = get_cutoff_settings(policy, cutoff).score, .threshold = *cutoff.threshold}, manifest,
                describe_cutoff(cutoff));
   }
+}
+
+void check_policy_origin(const Policy& policy, std::span<const PolicyEntry> entries,
+                         const std::function<std::shared_ptr<const Manifest>()>& find_manifest) {
+  const std::string digest = compute_sha256(encode_policy(policy));
+  if (std::ranges::count(entries, digest, &PolicyEntry::digest) > 0) return;
+  if (const auto manifest = find_manifest()) check_policy_edges(policy, *manifest);
+  if (entries.empty()) return;
+  throw_edited("digest=" + digest,
+               fmt::format("a split or threshold differs from the policy that job {} computed with the same counts; "
+                           "`exactsplit result {}` prints that",
+                           entries.front().job_id, entries.front().job_id));
 }
 
 }  // namespace exactsplit

@@ -1,23 +1,81 @@
 #include "cli/client/training_job.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <set>
 
 #include "cli/client/job_client.h"
+#include "common/hash.h"
+#include "model/manifest_encoding.h"
+#include "scoring/policy_check.h"
 
 namespace exactsplit {
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr int kFirstListedJobCount = 100;
 constexpr int kRecentJobCount = 1000;
 constexpr int kMaxListedJobCount = 10000;
 
+struct StoreEvidence {
+  std::vector<PolicyEntry> entries;
+  bool has_manifest = false;
+};
+
+StoreEvidence fetch_store_evidence(ClusterClient& client, const Policy& policy, const std::string& digest) {
+  const Json response = Json::parse(client.send_long_request(
+      {.path = "/v1/policies",
+       .query = {
+           {"digest", digest}, {"counts_digest", compute_counts_digest(policy)}, {"manifest", policy.manifest}}}));
+  StoreEvidence evidence{.has_manifest = response.at("has_manifest")};
+  for (const Json& result : response.at("results"))
+    evidence.entries.push_back({result.at("result_digest"), result.at("job_id")});
+  return evidence;
+}
+
+// Returns the statuses of the jobs whose result is `policy`, the newest first. Those of earlier releases may lack an
+// entry in the policy index, and are found among the newest `job_count` jobs.
+std::vector<Json> list_jobs_of_policy(ClusterClient& client, const Policy& policy, int job_count) {
+  const std::string digest = compute_sha256(encode_policy(policy));
+  std::vector<Json> statuses =
+      Json::parse(client.send_long_request({.path = "/v1/jobs", .query = {{"limit", std::to_string(job_count)}}}))
+          .at("jobs");
+  if (std::ssize(statuses) == job_count) {
+    std::set<std::string> listed_ids;
+    for (const Json& status : statuses) listed_ids.insert(status.at("id").get<std::string>());
+    for (const PolicyEntry& entry : fetch_store_evidence(client, policy, digest).entries) {
+      if (entry.digest != digest || listed_ids.contains(entry.job_id)) continue;
+      try {
+        statuses.push_back(client.request_json({.path = get_job_path(entry.job_id)}));
+      } catch (const Error& error) {
+        // As in the listing, a job that is unreadable or was lost in a restore has no result.
+        if (error.get_kind() == ErrorKind::kUnavailable) throw;
+      }
+    }
+  }
+  std::erase_if(statuses, [&](const Json& status) { return status.value("result_digest", "") != digest; });
+  std::ranges::stable_sort(statuses, std::greater(),
+                           [](const Json& status) { return status.at("submission_time_ms").get<int64_t>(); });
+  return statuses;
+}
+
+// `verify` cites an inventory and names its reader version. Another job has no reason to do both.
+bool is_rerun_input(const Json& input) { return input.contains("inventory") && input.contains("reader_version"); }
+
+// A URI or a pattern does not count as deleted.
+bool is_deleted_path(const std::string& path) {
+  std::error_code error;
+  return path.starts_with('/') && path.find_first_of("*?[") == std::string::npos &&
+         std::filesystem::status(path, error).type() == std::filesystem::file_type::not_found;
+}
+
+std::string fetch_inventory_digest(ClusterClient& client, const Json& status) {
+  return Json::parse(fetch_job_outcome(client, status)).at("inventory");
+}
+
 // Returns an identity for each input file with rows. That of a stored file does not depend on its path.
-std::set<Json> list_file_identities(ClusterClient& client, const Json& status) {
-  const std::string digest = Json::parse(fetch_job_outcome(client, status)).at("inventory");
-  const Json inventory = Json::parse(client.send_long_request({.path = "/v1/inventories/" + digest}));
+std::set<Json> list_file_identities(ClusterClient& client, const std::string& inventory_digest) {
+  const Json inventory = Json::parse(client.send_long_request({.path = "/v1/inventories/" + inventory_digest}));
   std::set<Json> identities;
   for (const Json& file : inventory.at("files")) {
     if (file.at("row_count") == 0) continue;
@@ -28,33 +86,42 @@ std::set<Json> list_file_identities(ClusterClient& client, const Json& status) {
 
 }  // namespace
 
-std::optional<Json> find_job_of_policy(ClusterClient& client, const std::string& policy_digest, int job_count) {
-  for (const int limit : {kFirstListedJobCount, job_count}) {
-    const Json jobs =
-        Json::parse(client.send_long_request({.path = "/v1/jobs", .query = {{"limit", std::to_string(limit)}}}))
-            .at("jobs");
-    for (const Json& status : jobs) {
-      if (status.value("result_digest", "") == policy_digest) return std::make_optional(status);
-    }
-    if (std::ssize(jobs) < limit) break;
+void check_policy_against_store(ClusterClient& client, const Policy& policy) {
+  const StoreEvidence evidence = fetch_store_evidence(client, policy, compute_sha256(encode_policy(policy)));
+  check_policy_origin(policy, evidence.entries, [&] {
+    return evidence.has_manifest
+               ? std::make_shared<const Manifest>(decode_manifest(fetch_encoded_manifest(client, policy.manifest)))
+               : nullptr;
+  });
+}
+
+Json get_job_of_policy(ClusterClient& client, const Policy& policy) {
+  const std::vector<Json> statuses = list_jobs_of_policy(client, policy, kMaxListedJobCount);
+  if (statuses.empty()) {
+    check_policy_against_store(client, policy);
+    throw_refused("cannot find a job with policy digest={} in the store; give the --store or --cluster that ran it",
+                  compute_sha256(encode_policy(policy)));
   }
-  return std::nullopt;
+  std::vector<std::pair<bool, bool>> ranks;
+  for (const Json& status : statuses) {
+    const Json input = fetch_job_input(client, status);
+    const std::vector<std::string> paths = input.value("paths", std::vector<std::string>());
+    ranks.emplace_back(is_rerun_input(input), std::ranges::any_of(paths, is_deleted_path));
+    if (ranks.back() == std::pair(false, false)) break;
+  }
+  return statuses[std::ranges::min_element(ranks) - ranks.begin()];
 }
 
-Json get_job_of_policy(ClusterClient& client, const std::string& policy_digest) {
-  if (const auto status = find_job_of_policy(client, policy_digest, kMaxListedJobCount)) return *status;
-  throw_refused(
-      "cannot find a job with policy digest={} among the store's newest {} jobs; give the --store or --cluster that "
-      "ran it",
-      policy_digest, kMaxListedJobCount);
-}
-
-bool shares_training_file(ClusterClient& client, const Json& status, const std::string& policy_digest) {
-  const std::optional<Json> training_status = find_job_of_policy(client, policy_digest, kRecentJobCount);
-  if (!training_status) return false;
-  const std::set<Json> training_files = list_file_identities(client, *training_status);
-  return std::ranges::any_of(list_file_identities(client, status),
-                             [&](const Json& identity) { return training_files.contains(identity); });
+bool shares_training_file(ClusterClient& client, const Json& status, const Policy& policy) {
+  std::set<std::string> inventory_digests;
+  for (const Json& training_status : list_jobs_of_policy(client, policy, kRecentJobCount))
+    inventory_digests.insert(fetch_inventory_digest(client, training_status));
+  if (inventory_digests.empty()) return false;
+  const std::set<Json> files = list_file_identities(client, fetch_inventory_digest(client, status));
+  return std::ranges::any_of(inventory_digests, [&](const std::string& digest) {
+    return std::ranges::any_of(list_file_identities(client, digest),
+                               [&](const Json& identity) { return files.contains(identity); });
+  });
 }
 
 }  // namespace exactsplit

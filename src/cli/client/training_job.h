@@ -1,22 +1,19 @@
 #pragma once
 
-#include <optional>
-#include <string>
-
 #include "cli/client/cluster_client.h"
+#include "model/policy.h"
 
-// Finds the job that trained a policy in the store of a cluster. All functions throw as the client's requests do.
+// Finds the jobs that computed a policy in the store of a cluster. All functions throw as the client's requests do.
 namespace exactsplit {
 
-// Returns the status of the newest job whose result has `policy_digest`, among the newest `job_count` jobs.
-std::optional<nlohmann::json> find_job_of_policy(ClusterClient& client, const std::string& policy_digest,
-                                                 int job_count);
+// Throws kRefused if `policy` contradicts the store's result with its counts, or its manifest in the store.
+void check_policy_against_store(ClusterClient& client, const Policy& policy);
 
-// Searches further back, and throws kRefused if there is no such job.
-nlohmann::json get_job_of_policy(ClusterClient& client, const std::string& policy_digest);
+// Returns the status of the newest job whose result is `policy`. Prefers jobs that `verify` did not run, and then those
+// whose input paths still exist. Throws kRefused if there is none.
+nlohmann::json get_job_of_policy(ClusterClient& client, const Policy& policy);
 
-// Returns whether the policy's training job read an input file of the finished job with this `status`. Returns false
-// if the training job is not among the store's recent jobs.
-bool shares_training_file(ClusterClient& client, const nlohmann::json& status, const std::string& policy_digest);
+// Returns whether any job whose result is `policy` read an input file of the finished job with this `status`.
+bool shares_training_file(ClusterClient& client, const nlohmann::json& status, const Policy& policy);
 
 }  // namespace exactsplit

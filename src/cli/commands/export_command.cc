@@ -8,7 +8,6 @@
 #include "cli/options/training_filter_options.h"
 #include "cli/output_check.h"
 #include "common/hash.h"
-#include "model/manifest_encoding.h"
 #include "render/policy_sql.h"
 #include "scoring/policy_check.h"
 #include "worker/job_store/job_record.h"
@@ -57,24 +56,19 @@ Bytes load_policy_bytes(const ExportOptions& options) {
   return fetch_job_result(client, status);
 }
 
-// Starts no workers for a default store that lacks the manifest.
-std::optional<Manifest> find_manifest(const ClusterOptions& cluster, const std::string& digest) {
-  try {
-    if (cluster.addresses.empty() && cluster.store_uri.empty() &&
-        !std::filesystem::exists(get_default_store() / get_manifest_key(digest)))
-      return std::nullopt;
-    ClusterClient client(cluster);
-    return decode_manifest(fetch_encoded_manifest(client, digest));
-  } catch (const Error& error) {
-    if (error.get_kind() == ErrorKind::kUnavailable) throw;
-    return std::nullopt;
-  }
+// Starts no workers for a default store without results and manifests.
+void check_policy_file(const ClusterOptions& cluster, const Policy& policy) {
+  const auto has_objects = [](const char* prefix) { return std::filesystem::exists(get_default_store() / prefix); };
+  if (cluster.addresses.empty() && cluster.store_uri.empty() && !has_objects("outcomes") && !has_objects("manifests"))
+    return;
+  ClusterClient client(cluster);
+  check_policy_against_store(client, policy);
 }
 
 void export_sql(const ExportOptions& options) {
   Policy policy = parse_policy(load_policy_bytes(options));
   check_policy_counts(policy);
-  if (const auto manifest = find_manifest(options.cluster, policy.manifest)) check_policy_edges(policy, *manifest);
+  if (!options.has_job_id()) check_policy_file(options.cluster, policy);
   const std::string digest = compute_sha256(encode_policy(policy));
   options.training_filter.check_choice(policy.settings.filter);
   if (options.training_filter.omits_filter) policy.settings.filter.clear();
@@ -89,11 +83,10 @@ void export_bundle(const ExportOptions& options) {
   if (options.output_path.empty() && isatty(STDOUT_FILENO) != 0) {
     throw_refused("cannot write a bundle to a terminal, because it is binary; give --output");
   }
-  const std::string policy_digest =
-      options.has_job_id() ? "" : compute_sha256(encode_policy(parse_policy(read_user_file(options.source))));
+  const auto policy = options.has_job_id() ? std::nullopt : std::optional(parse_policy(read_user_file(options.source)));
   ClusterClient client(options.cluster);
   const nlohmann::json status =
-      policy_digest.empty() ? wait_for_train_job(client, options.source) : get_job_of_policy(client, policy_digest);
+      policy ? get_job_of_policy(client, *policy) : wait_for_train_job(client, options.source);
   check_output_outside_job(options, client, status);
   Bundle bundle{.outcome = fetch_job_outcome(client, status), .policy = fetch_job_result(client, status)};
   const OutcomeSummary outcome = parse_outcome_summary(bundle.outcome);

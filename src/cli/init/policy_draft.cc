@@ -7,7 +7,6 @@
 #include "cli/client/job_client.h"
 #include "cli/client/training_job.h"
 #include "cli/files.h"
-#include "common/hash.h"
 #include "model/job.h"
 #include "model/settings_json.h"
 #include "model/split_rules.h"
@@ -56,9 +55,8 @@ Json draft_job_from_policy(const PolicyDraftOptions& options, const InputOptions
 
   ClusterClient client(cluster);
   if (bundle) client.send_long_request({.method = "POST", .path = "/v1/manifests/encoded", .body = bundle->manifest});
-  const OutcomeSummary outcome = parse_outcome_summary(
-      bundle ? bundle->outcome
-             : fetch_job_outcome(client, get_job_of_policy(client, compute_sha256(encode_policy(policy)))));
+  const OutcomeSummary outcome =
+      parse_outcome_summary(bundle ? bundle->outcome : fetch_job_outcome(client, get_job_of_policy(client, policy)));
   Json job = outcome.job_document;
   job["input"] = input.build_input(job.at("input"));
   job.erase("max_bins");

@@ -4,7 +4,6 @@
 
 #include "cli/client/training_job.h"
 #include "cli/options/monitoring_options.h"
-#include "common/hash.h"
 #include "render/rule_text.h"
 
 namespace exactsplit {
@@ -44,7 +43,7 @@ void BalanceCheckOption::update_request(const Policy& policy, JobRequest& reques
 std::string refine_training_overlap(ClusterClient& client, const RoutingOptions& options, const JobRequest& request,
                                     const nlohmann::json& status, const Policy& policy,
                                     const std::string& job_overlap) {
-  if (job_overlap == "unknown" && shares_training_file(client, status, compute_sha256(encode_policy(policy)))) {
+  if (job_overlap == "unknown" && shares_training_file(client, status, policy)) {
     return "shared_files";
   }
   if (job_overlap == "disjoint_filters" && contains_training_rows(client, options, policy, request.job.at("input"))) {

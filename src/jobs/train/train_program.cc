@@ -1,7 +1,9 @@
 #include "jobs/train/train_program.h"
 
+#include "common/hash.h"
 #include "jobs/freeze/freeze_program.h"
 #include "jobs/memory_demand.h"
+#include "jobs/policy_index.h"
 #include "jobs/train/cutoff_builder.h"
 #include "jobs/train/fingerprint_step.h"
 #include "jobs/train/policy_nodes.h"
@@ -69,13 +71,15 @@ class TrainProgram final : public StagedProgram {
     output.details["data_fingerprint"] = data_fingerprint_;
     output.statistics = {{"passes", tree_->get_statistics().pass_count},
                          {"recounted_rows", tree_->get_statistics().recounted_row_count}};
-    output.result =
-        encode_policy({.manifest = freezing_.get_manifest().compute_digest(job.columns),
-                       .row_count = freezing_.get_totals().row_count,
-                       .filtered_row_count = freezing_.get_totals().filtered_row_count,
-                       .settings = job.settings,
-                       .nodes = build_policy_nodes(job.settings, strata_, *tree_->get_tree(), tree_->get_runner_ups()),
-                       .cutoffs = cutoffs_->list_cutoffs()});
+    Policy policy{.manifest = freezing_.get_manifest().compute_digest(job.columns),
+                  .row_count = freezing_.get_totals().row_count,
+                  .filtered_row_count = freezing_.get_totals().filtered_row_count,
+                  .settings = job.settings,
+                  .nodes = build_policy_nodes(job.settings, strata_, *tree_->get_tree(), tree_->get_runner_ups()),
+                  .cutoffs = cutoffs_->list_cutoffs()};
+    output.result = encode_policy(policy);
+    put_policy_entry(*context_.store, compute_counts_digest(std::move(policy)),
+                     {compute_sha256(output.result), context_.job_id});
     return output;
   }
 

@@ -181,6 +181,7 @@ void add_job_routes(HttpServer& server, ApiContext& context) {
   server.add_route({"GET", "/v1/jobs/:job_id/outcome", bind_handler(context, get_outcome)});
   server.add_route({"GET", "/v1/jobs/:job_id/report", bind_handler(context, get_report)});
   server.add_route({"POST", "/v1/jobs/:job_id/cancel", bind_handler(context, post_cancellation)});
+  add_policy_route(server, context);
   add_progress_route(server, context);
 }
 

@@ -1,22 +1,92 @@
 #include "worker/api/submitted_policies.h"
 
+#include <atomic>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
-#include "scoring/policy_check.h"
+#include "common/hash.h"
+#include "common/io_task_runner.h"
+#include "jobs/policy_index.h"
+#include "model/job.h"
+#include "store/content_object.h"
+#include "store/unreadable_object.h"
 #include "worker/api/handler.h"
 #include "worker/api/request_memory.h"
+#include "worker/job_store/job_store.h"
 
 namespace exactsplit {
 namespace {
 
-// A policy is usable without its manifest: if that is absent, corrupt or too large for this worker.
-std::shared_ptr<const Manifest> find_manifest(ApiContext& context, const std::string& digest) {
-  try {
-    return load_manifest_for_request(context, digest);
-  } catch (const Error& error) {
-    if (error.get_kind() == ErrorKind::kUnavailable) throw;
-    return nullptr;
+constexpr size_t kMaxSearchedJobCount = 10000;
+
+struct PolicyQuery {
+  std::string digest;
+  std::string counts_digest;
+  std::string manifest_digest;
+};
+
+// Returns null unless the job is a succeeded "train" job of release 0.4.1 or earlier, which wrote no policy entry.
+std::shared_ptr<const Outcome> load_unindexed_outcome(JobStore& job_store, const std::string& job_id) {
+  const auto record = job_store.load_record(job_id, RecordContent::kWithoutDocuments);
+  if (!record || record->kind != "train" || !record->release.empty()) return nullptr;
+  auto outcome = job_store.load_outcome(*record);
+  return outcome && outcome->state == OutcomeState::kSucceeded ? outcome : nullptr;
+}
+
+// Adds the entries of earlier releases' results with the query's counts digest. Stops at the policy itself.
+void index_earlier_results(ApiContext& context, const PolicyQuery& query) {
+  Store& store = context.services.store;
+  const std::vector<std::string> job_ids = context.services.job_store.list_jobs(kMaxSearchedJobCount);
+  std::atomic<bool> is_found = false;
+  std::mutex parsing_mutex;  // Bounds the memory of parsed policies.
+  const auto find_entry = [&](const std::string& job_id) -> std::optional<PolicyEntry> {
+    const auto outcome = load_unindexed_outcome(context.services.job_store, job_id);
+    if (!outcome || outcome->details.value("manifest", "") != query.manifest_digest) return std::nullopt;
+    const std::scoped_lock lock(parsing_mutex);
+    if (compute_counts_digest(parse_policy(outcome->result)) != query.counts_digest) return std::nullopt;
+    return PolicyEntry{outcome->result_digest, job_id};
+  };
+  std::vector<std::optional<PolicyEntry>> entries(job_ids.size());
+  IoTaskRunner().run_parallel(job_ids.size(), [&](size_t index) {
+    if (is_found) return;
+    try {
+      entries[index] = read_unless_defective(store, [&] { return find_entry(job_ids[index]); });
+    } catch (const Error& error) {
+      // A defective object affects only its own job.
+      if (error.get_kind() == ErrorKind::kUnavailable) throw;
+    }
+    if (entries[index] && entries[index]->digest == query.digest) is_found = true;
+  });
+  for (const std::optional<PolicyEntry>& entry : entries) {
+    if (entry) put_policy_entry(store, query.counts_digest, *entry);
   }
+  if (!is_found) mark_policy_search(store, query.counts_digest);
+}
+
+bool has_manifest(ApiContext& context, const std::string& digest) {
+  return get_content_object_size(context.services.store, get_manifest_key(digest)).has_value();
+}
+
+std::vector<PolicyEntry> find_policy_entries(ApiContext& context, const PolicyQuery& query) {
+  PolicyListing listing = list_policy_entries(context.services.store, query.counts_digest);
+  if (!listing.entries.empty() || listing.has_search_marker || !has_manifest(context, query.manifest_digest))
+    return std::move(listing.entries);
+  index_earlier_results(context, query);
+  return list_policy_entries(context.services.store, query.counts_digest).entries;
+}
+
+HttpResponse get_policy_entries(ApiContext& context, const HttpRequest& request) {
+  const auto get_query_digest = [&](const std::string& name) {
+    const auto parameter = request.query.find(name);
+    if (parameter == request.query.end() || !is_digest(parameter->second))
+      throw_refused("invalid query parameter {}: expected 64 lower-case hexadecimal digits", name);
+    return parameter->second;
+  };
+  const PolicyQuery query{get_query_digest("digest"), get_query_digest("counts_digest"), get_query_digest("manifest")};
+  nlohmann::json results = nlohmann::json::array();
+  for (const PolicyEntry& entry : find_policy_entries(context, query))
+    results.push_back({{"result_digest", entry.digest}, {"job_id", entry.job_id}});
+  return create_json_response({{"results", results}, {"has_manifest", has_manifest(context, query.manifest_digest)}});
 }
 
 }  // namespace
@@ -26,8 +96,15 @@ void check_submitted_policies(ApiContext& context, const nlohmann::json& paramet
     if (!parameters.contains(key)) continue;
     const Policy policy = parse_policy(parameters.at(key).dump());
     check_policy_counts(policy);
-    if (const auto manifest = find_manifest(context, policy.manifest)) check_policy_edges(policy, *manifest);
+    const PolicyQuery query{compute_sha256(encode_policy(policy)), compute_counts_digest(policy), policy.manifest};
+    check_policy_origin(policy, find_policy_entries(context, query), [&] {
+      return has_manifest(context, policy.manifest) ? load_manifest_for_request(context, policy.manifest) : nullptr;
+    });
   }
+}
+
+void add_policy_route(HttpServer& server, ApiContext& context) {
+  server.add_route({"GET", "/v1/policies", bind_handler(context, get_policy_entries)});
 }
 
 }  // namespace exactsplit

@@ -4,10 +4,14 @@
 
 namespace exactsplit {
 
+class HttpServer;
 struct ApiContext;
 
-// Throws kRefused if a policy in a job's validated `parameters` contradicts its counts, or its manifest if this worker
-// can load that. Jobs that are already stored are not checked again.
+// Throws kRefused if a policy in a job's validated `parameters` contradicts its counts, or the store's result with
+// those counts, or its manifest in the store. Jobs that are already stored are not checked again.
 void check_submitted_policies(ApiContext& context, const nlohmann::json& parameters);
+
+// Adds the route that gives a client the same evidence.
+void add_policy_route(HttpServer& server, ApiContext& context);
 
 }  // namespace exactsplit

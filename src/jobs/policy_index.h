@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "scoring/policy_check.h"
+
+// The store's index of the policies that its jobs computed, by compute_counts_digest. All functions block and throw as
+// Store does.
+namespace exactsplit {
+
+class Store;
+
+// The entry is durable after the store's next durable put, such as that of the job's outcome.
+void put_policy_entry(Store& store, const std::string& counts_digest, const PolicyEntry& entry);
+
+// Records that all results of earlier releases with `counts_digest` have their entries.
+void mark_policy_search(Store& store, const std::string& counts_digest);
+
+struct PolicyListing {
+  std::vector<PolicyEntry> entries;
+  bool has_search_marker = false;
+};
+
+// Costs one listing, which does not grow with the number of other jobs.
+PolicyListing list_policy_entries(Store& store, const std::string& counts_digest);
+
+}  // namespace exactsplit
