@@ -51,7 +51,8 @@ set_target_properties(exactsplit_complete PROPERTIES
   OUTPUT_NAME libexec/exactsplit RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 # --as-needed drops the shared libraries that the client commands do not use.
 add_executable(exactsplit src/client_main.cc)
-target_link_libraries(exactsplit PRIVATE exactsplit_cli)
+# libstdc++ comes first, or the linker may extract any object that has instantiated a member of std::string.
+target_link_libraries(exactsplit PRIVATE stdc++ exactsplit_cli)
 add_dependencies(exactsplit exactsplit_complete)
 
 add_fuzzers(exactsplit_cli)

@@ -1,11 +1,10 @@
 #include "input/inventory/name_pattern.h"
 
-#include <arrow/result.h>
-#include <arrow/util/utf8.h>
 #include <fnmatch.h>
 
 #include <algorithm>
 #include <cwctype>
+#include <filesystem>
 #include <optional>
 #include <string>
 
@@ -18,14 +17,14 @@ struct TokenMatch {
 };
 
 // `pattern` begins with "[". Returns nothing if the bracket expression is not closed.
-std::optional<TokenMatch> match_bracket_expression(std::wstring_view pattern, wchar_t character) {
-  const bool is_negated = pattern.starts_with(L"[!") || pattern.starts_with(L"[^");
+std::optional<TokenMatch> match_bracket_expression(std::u32string_view pattern, char32_t character) {
+  const bool is_negated = pattern.starts_with(U"[!") || pattern.starts_with(U"[^");
   const size_t first_index = is_negated ? 2 : 1;
   bool is_member = false;
   for (size_t index = first_index; index < pattern.size();) {
-    const std::wstring_view rest = pattern.substr(index);
+    const std::u32string_view rest = pattern.substr(index);
     if (rest[0] == ']' && index > first_index) return TokenMatch{index + 1, is_member != is_negated};
-    if (const size_t end = rest.find(L":]", 2); rest.starts_with(L"[:") && end != std::wstring_view::npos) {
+    if (const size_t end = rest.find(U":]", 2); rest.starts_with(U"[:") && end != std::u32string_view::npos) {
       const std::string class_name(rest.begin() + 2, rest.begin() + end);
       is_member = is_member || std::iswctype(character, std::wctype(class_name.c_str())) != 0;
       index += end + 2;
@@ -39,15 +38,15 @@ std::optional<TokenMatch> match_bracket_expression(std::wstring_view pattern, wc
 }
 
 // Matches one character against the first token of `pattern`, which is not "*".
-TokenMatch match_token(std::wstring_view pattern, wchar_t character) {
+TokenMatch match_token(std::u32string_view pattern, char32_t character) {
   if (pattern.empty()) return {};
   const TokenMatch single_character{1, pattern[0] == '?' || pattern[0] == character};
   return pattern[0] == '[' ? match_bracket_expression(pattern, character).value_or(single_character) : single_character;
 }
 
-bool match_code_points(std::wstring_view pattern, std::wstring_view name) {
+bool match_code_points(std::u32string_view pattern, std::u32string_view name) {
   // The text after the latest "*", and the part of the name that it has not consumed.
-  std::optional<std::pair<std::wstring_view, std::wstring_view>> fallback;
+  std::optional<std::pair<std::u32string_view, std::u32string_view>> fallback;
   while (!name.empty()) {
     if (pattern.starts_with('*')) {
       pattern.remove_prefix(1);
@@ -62,7 +61,7 @@ bool match_code_points(std::wstring_view pattern, std::wstring_view name) {
       return false;
     }
   }
-  return pattern.find_first_not_of('*') == std::wstring_view::npos;
+  return pattern.find_first_not_of('*') == std::u32string_view::npos;
 }
 
 bool is_ascii(std::string_view text) {
@@ -74,10 +73,12 @@ bool is_ascii(std::string_view text) {
 // fnmatch would need a UTF-8 locale, which a machine may lack, and there glibc also accepts a match by bytes.
 bool match_name_characters(std::string_view pattern, std::string_view name) {
   if (is_ascii(pattern) && is_ascii(name)) return match_name_bytes(pattern, name);
-  const auto wide_pattern = arrow::util::UTF8ToWideString(pattern);
-  const auto wide_name = arrow::util::UTF8ToWideString(name);
-  if (!wide_pattern.ok() || !wide_name.ok()) return match_name_bytes(pattern, name);
-  return match_code_points(*wide_pattern, *wide_name);
+  try {
+    // std::filesystem::path decodes UTF-8 in any locale.
+    return match_code_points(std::filesystem::path(pattern).u32string(), std::filesystem::path(name).u32string());
+  } catch (const std::filesystem::filesystem_error&) {
+    return match_name_bytes(pattern, name);
+  }
 }
 
 bool match_name_bytes(std::string_view pattern, std::string_view name) {
