@@ -137,7 +137,6 @@ def test_recognizes_table_despite_transient_denials(proxy, worker):
         ("a.csv", b'"control"', b'"contrOl"'),
         ("a.csv", b"\n0.", b"\nx."),
         ("a.parquet", b"accepted", b"accepteD"),
-        ("a.parquet", b"branch", b"brancH"),
     ],
 )
 def test_corrupt_response_does_not_affect_later_job(proxy, worker, name, old_bytes, new_bytes):

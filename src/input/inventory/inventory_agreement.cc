@@ -1,60 +1,14 @@
 #include "input/inventory/inventory_agreement.h"
 
 #include <algorithm>
-#include <map>
 #include <nlohmann/json.hpp>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
-#include "input/inventory/path_pattern.h"
+#include "input/inventory/path_index.h"
 
 namespace exactsplit {
 namespace {
-
-// Finds the paths, patterns included, that contain a URI.
-class PathIndex {
- public:
-  // `paths` must outlive the index.
-  PathIndex(const std::vector<std::string>& paths, uint32_t reader_version) : paths_(paths) {
-    for (size_t index = 0; index < paths.size(); ++index) {
-      const std::string root = normalize_uri(paths[index]);
-      indices_by_root_.emplace(root, index);
-      const std::string pattern = paths[index].ends_with('/') ? root : root.substr(0, root.size() - 1);
-      if (has_wildcard(root)) patterns_.emplace_back(PathPattern(pattern, reader_version), index);
-    }
-  }
-
-  // A pattern is contained only by its own text, or that of a directory above it.
-  [[nodiscard]] std::vector<size_t> find_containing_paths(const std::string& uri, bool is_pattern = false) const {
-    const std::string normalized = normalize_uri(uri);
-    std::vector<size_t> indices;
-    for (size_t end = normalized.find('/'); end != std::string::npos; end = normalized.find('/', end + 1)) {
-      const auto [first, last] = indices_by_root_.equal_range(std::string_view(normalized).substr(0, end + 1));
-      for (auto entry = first; entry != last; ++entry) {
-        // "data/*/" omits the plain files that "data/*" selects.
-        const bool is_narrower =
-            is_pattern && end + 1 == normalized.size() && !uri.ends_with('/') && paths_[entry->second].ends_with('/');
-        if (!is_narrower) indices.push_back(entry->second);
-      }
-    }
-    const std::string_view path =
-        std::string_view(normalized).substr(0, normalized.size() - (uri.ends_with('/') ? 0 : 1));
-    for (const auto& [pattern, index] : patterns_) {
-      if (!is_pattern && pattern.contains(path)) indices.push_back(index);
-    }
-    return indices;
-  }
-
- private:
-  // Removes redundant segments, and appends '/'. So a directory's result is a prefix of its files' results.
-  static std::string normalize_uri(const std::string& uri) {
-    return std::filesystem::path(uri + "/").lexically_normal();
-  }
-
-  const std::vector<std::string>& paths_;
-  std::multimap<std::string, size_t, std::less<>> indices_by_root_;
-  std::vector<std::pair<PathPattern, size_t>> patterns_;
-};
 
 [[noreturn]] void throw_disagreement(const std::string& difference) {
   throw_refused("invalid job at $.input.inventory: {}; run `exactsplit inventory` again", difference);
@@ -62,16 +16,12 @@ class PathIndex {
 
 void check_paths(const Inventory& inventory, const std::vector<std::string>& paths) {
   const PathIndex job_paths(paths, inventory.reader_version);
-  std::vector<bool> has_file(paths.size());
   for (const InputFile& file : inventory.files) {
-    const std::vector<size_t> indices = job_paths.find_containing_paths(file.uri);
-    if (indices.empty())
+    if (!job_paths.contains_uri(file.uri))
       throw_disagreement(fmt::format("it lists {}, which is outside input.paths", quote_text(file.uri)));
-    for (const size_t index : indices) has_file[index] = true;
   }
-  for (size_t index = 0; index < paths.size(); ++index) {
-    if (!has_file[index]) throw_disagreement(fmt::format("it lists no file of the path {}", quote_text(paths[index])));
-  }
+  if (const auto path = job_paths.find_path_without_files(inventory.files))
+    throw_disagreement(fmt::format("it lists no file of the path {}", quote_text(*path)));
 }
 
 // A path that is wider than the listed ones may have files that the inventory lacks.
@@ -80,7 +30,7 @@ void check_paths_were_listed(const Inventory& inventory, const InventorySelectio
   const PathIndex listed_paths(selection.paths, inventory.reader_version);
   for (const std::string& path : paths) {
     if (std::ranges::binary_search(inventory.files, path, {}, &InputFile::uri)) continue;
-    if (listed_paths.find_containing_paths(path, has_wildcard(path)).empty())
+    if (!listed_paths.contains_uri(path, has_wildcard(path)))
       throw_disagreement(fmt::format("it was not taken for all of the path {}", quote_text(path)));
   }
 }
