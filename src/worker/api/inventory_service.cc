@@ -39,9 +39,13 @@ void check_absolute_paths(const JobInput& input) {
 
 }  // namespace
 
-InventoryService::InventoryService(Store& store, ObjectRelay& object_relay, const FileInspector& file_inspector,
-                                   uint64_t cache_bytes)
-    : store_(store), object_relay_(object_relay), file_inspector_(file_inspector), inventories_(cache_bytes) {}
+InventoryService::InventoryService(Store& store, JobStore& job_store, ObjectRelay& object_relay,
+                                   const FileInspector& file_inspector, uint64_t cache_bytes)
+    : store_(store),
+      job_store_(job_store),
+      object_relay_(object_relay),
+      file_inspector_(file_inspector),
+      inventories_(cache_bytes) {}
 
 void InventoryService::validate_input(const Job& job) {
   check_absolute_paths(job.input);
@@ -78,7 +82,7 @@ std::shared_ptr<const Inventory> InventoryService::create_job_inventory(const Jo
     std::erase_if(activities_by_job_, [](const auto& entry) { return entry.second.expired(); });
     activities_by_job_[record.id] = activity;
   }
-  return create_inventory(record.job_document, *activity);
+  return create_inventory(job_store_.complete_job_document(record), *activity);
 }
 
 uint64_t InventoryService::get_activity_count(const std::string& job_id) {

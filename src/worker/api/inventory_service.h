@@ -16,6 +16,7 @@ namespace exactsplit {
 
 class FileInspector;
 class InventoryActivity;
+class JobStore;
 class ObjectRelay;
 class Store;
 struct Job;
@@ -26,7 +27,8 @@ struct JobRecord;
 class InventoryService {
  public:
   // The referenced objects must outlive the service. `cache_bytes` bounds the decoded inventories.
-  InventoryService(Store& store, ObjectRelay& object_relay, const FileInspector& file_inspector, uint64_t cache_bytes);
+  InventoryService(Store& store, JobStore& job_store, ObjectRelay& object_relay, const FileInspector& file_inspector,
+                   uint64_t cache_bytes);
 
   // Checks job.input without reading a file: its paths are absolute, and input.inventory fits them and is given if a
   // path is local://.
@@ -58,6 +60,7 @@ class InventoryService {
   void put_inventory(const Inventory& inventory, ByteView bytes);
 
   Store& store_;
+  JobStore& job_store_;
   ObjectRelay& object_relay_;
   const FileInspector& file_inspector_;
   LruCache<Inventory> inventories_;

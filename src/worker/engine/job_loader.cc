@@ -98,8 +98,10 @@ std::shared_ptr<const JobRecord> JobLoader::keep_record(const std::shared_ptr<co
 
 std::shared_ptr<const Job> JobLoader::load_job(const Upstream& upstream) {
   const auto record = load_record(upstream);
+  if (const std::lock_guard lock(mutex_); job_) return job_;
+  const nlohmann::json document = resources_.services.job_store.complete_job_document(*record);
   const std::lock_guard lock(mutex_);
-  if (!job_) job_ = std::make_shared<const Job>(parse_job(record->job_document));
+  if (!job_) job_ = std::make_shared<const Job>(parse_job(document));
   return job_;
 }
 

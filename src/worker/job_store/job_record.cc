@@ -97,6 +97,7 @@ Bytes encode_job_record(const JobRecord& record) {
   // Earlier releases ignore these keys, so their workers can still show and cancel the job.
   if (!record.release.empty()) document["release"] = record.release;
   if (!record.pool_id.empty()) document["pool_id"] = record.pool_id;
+  if (record.default_reader_version != 0) document["default_reader_version"] = record.default_reader_version;
   return document.dump();
 }
 
@@ -114,6 +115,7 @@ JobRecord decode_job_record(ByteView bytes) {
     document.at("submission_time_ms").get_to(record.submission_time_ms);
     record.release = document.value("release", "");
     record.pool_id = document.value("pool_id", "");
+    record.default_reader_version = document.value("default_reader_version", 0U);
     return record;
   });
 }

@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "common/error.h"
 #include "common/worker_identity.h"
+#include "model/job.h"
 
 namespace exactsplit {
 
@@ -26,6 +27,7 @@ struct JobRecord {
   // The acceptor's release, whose defaults the job has, and its pool. Empty in records of release 0.4.1 and earlier.
   std::string release;
   std::string pool_id;
+  uint32_t default_reader_version = kLatestReaderVersion;  // That release's, or 0 in those records.
   // Of the stored bytes; set by decode_job_record. It distinguishes two jobs with one id, of which the first was lost
   // when the store was restored from a backup.
   uint64_t checksum = 0;

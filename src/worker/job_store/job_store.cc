@@ -8,6 +8,7 @@
 #include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "common/release.h"
+#include "model/job.h"
 #include "model/json_memory.h"
 #include "model/manifest.h"
 #include "store/content_object.h"
@@ -312,8 +313,23 @@ void JobStore::restore_index_entry(const JobRecord& record) {
   put_index_entry(record.pool_id, record);
 }
 
-bool JobStore::has_index_entry_of_release_0_3_0(const std::string& job_id) {
-  return store_.contains(get_index_key_of_release_0_3_0(pool_id_, job_id));
+nlohmann::json JobStore::complete_job_document(const JobRecord& record) {
+  nlohmann::json document = record.job_document;
+  nlohmann::json& input = document.at("input");
+  if (record.default_reader_version != 0) {
+    input.emplace("reader_version", record.default_reader_version);
+    return document;
+  }
+  // Only releases up to 0.2.0 stored no format, and only 0.3.0 wrote such an index entry.
+  if (record.has_default_format) {
+    input["reader_version"] = 1;
+  } else if (store_.contains(get_index_key_of_release_0_3_0(pool_id_, record.id))) {
+    input.emplace("reader_version", 2);
+  }
+  // Of the earlier releases, only 0.4.1 had the checks that a replay omits, and only for a job without a version.
+  input["replay"] = input.contains("reader_version");
+  input.emplace("reader_version", kMaxReplayReaderVersion);
+  return document;
 }
 
 void JobStore::rebuild_index() {

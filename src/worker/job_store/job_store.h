@@ -78,7 +78,8 @@ class JobStore {
   // Restores the entry of one unfinished job, in the index of the pool that accepted it, if the record names that.
   void restore_index_entry(const JobRecord& record);
 
-  bool has_index_entry_of_release_0_3_0(const std::string& job_id);
+  // Returns record.job_document with the reading rules of the release that accepted the job.
+  nlohmann::json complete_job_document(const JobRecord& record);
 
   // Removes the steps/ objects and the index entry of a job that has an outcome, in the background. Does not block.
   void schedule_cleanup(const std::string& job_id);

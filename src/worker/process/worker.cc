@@ -52,7 +52,8 @@ class Worker {
         job_store_(*store_, object_relay_, pool_id_),
         worker_directory_(*store_, pool_id_, options_.identity),
         file_inspector_(worker_directory_, peer_client_, options_.data_directory, options_.memory_limit),
-        inventory_service_(*store_, object_relay_, file_inspector_, options_.memory_limit / kServiceCacheDivisor) {
+        inventory_service_(*store_, job_store_, object_relay_, file_inspector_,
+                           options_.memory_limit / kServiceCacheDivisor) {
     configure_heap(options_.memory_limit);
     set_digest_cache_directory(options_.cache_directory);
     configure_logging(options.log_level, options_.identity.api_address);

@@ -6,6 +6,7 @@
 #include "unit/worker/service_fixture.h"
 #include "worker/api/file_inspector.h"
 #include "worker/job_store/job_record.h"
+#include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
 
 namespace exactsplit {
@@ -29,7 +30,8 @@ struct InventoryNode : RelayNode {
 
   WorkerDirectory workers{*store, "pool", identity};
   FileInspector inspector{workers, peer_client, {}};
-  InventoryService service{*store, relay, inspector, uint64_t{1} << 20};
+  JobStore job_store{*store, relay, "pool"};
+  InventoryService service{*store, job_store, relay, inspector, uint64_t{1} << 20};
 };
 
 class InventoryServiceTest : public testing::Test {
