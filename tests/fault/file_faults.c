@@ -99,6 +99,8 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   block_while_enabled("blocked_read", descriptor);
   if (match_descriptor("crash_on_read", descriptor)) abort();
   if (match_descriptor("read_error", descriptor)) return return_error(EIO);
+  // Longer than a worker withholds the rows that it has failed to read.
+  if (match_descriptor("slow_read_error", descriptor)) return sleep(7), return_error(EIO);
   if (offset > 0 && match_descriptor("misdirected_read", descriptor)) offset = 0;
   const ssize_t read_size = syscall(SYS_pread64, descriptor, buffer, size, offset);
   if (read_size > 0 && match_descriptor("flipped_bit", descriptor)) ((char*)buffer)[read_size / 2] ^= 4;

@@ -5,6 +5,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
+#include <climits>
+#include <fstream>
+
 #include "common/file.h"
 #include "common/hash.h"
 #include "input/io/file_memo.h"
@@ -15,19 +19,20 @@ namespace exactsplit {
 namespace {
 
 constexpr std::string_view kDigestPrefix = "sha256:";
+constexpr std::string_view kHolderPrefix = ",holder=";
 
-std::string hash_content(const FileReader& reader) {
-  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  bool is_successful = context && EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr) == 1;
-  read_sequentially(reader, [&](ByteView part) {
-    is_successful = is_successful && EVP_DigestUpdate(context.get(), part.data(), part.size()) == 1;
-  });
-  Bytes digest(32, '\0');
-  if (!is_successful ||
-      EVP_DigestFinal_ex(context.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr) != 1) {
-    throw_internal("cannot compute the SHA-256 of {}: OpenSSL failed", reader.get_uri());
-  }
-  return std::string(kDigestPrefix) + encode_hex(digest);
+// Returns "inode=NUMBER" from the version of a file.
+std::string_view find_inode(std::string_view version) {
+  version.remove_prefix(std::min(version.size(), version.find("inode=")));
+  return version.substr(0, version.find(','));
+}
+
+std::string read_machine_name() {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  ::gethostname(host_name.data(), HOST_NAME_MAX);
+  std::string machine_id;
+  std::ifstream("/etc/machine-id") >> machine_id;
+  return fmt::format("{}\n{}", host_name.data(), machine_id);
 }
 
 struct RecordDirectory {
@@ -80,6 +85,20 @@ std::string load_or_hash_content(const FileReader& reader, const std::filesystem
 
 }  // namespace
 
+std::string hash_content(const FileReader& reader) {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  bool is_successful = context && EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr) == 1;
+  read_sequentially(reader, [&](ByteView part) {
+    is_successful = is_successful && EVP_DigestUpdate(context.get(), part.data(), part.size()) == 1;
+  });
+  Bytes digest(32, '\0');
+  if (!is_successful ||
+      EVP_DigestFinal_ex(context.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr) != 1) {
+    throw_internal("cannot compute the SHA-256 of {}: OpenSSL failed", reader.get_uri());
+  }
+  return std::string(kDigestPrefix) + encode_hex(digest);
+}
+
 void set_digest_cache_directory(const std::filesystem::path& cache_directory) {
   const std::lock_guard lock(get_record_directory().mutex);
   get_record_directory().path = cache_directory / fmt::format("exactsplit-digests-{}", ::geteuid());
@@ -108,6 +127,26 @@ uint64_t compute_sample_checksum(const std::string& uri, const FileStatus& statu
 std::string compute_copy_version(const std::string& uri, const FileStatus& status,
                                  const std::filesystem::path& data_directory) {
   return fmt::format("{},sample={:016x}", status.version, compute_sample_checksum(uri, status, data_directory));
+}
+
+std::string format_holder_suffix(const std::filesystem::path& data_directory) {
+  static const std::string machine_name = read_machine_name();
+  return fmt::format(
+      "{}{:016x}", kHolderPrefix,
+      compute_checksum(std::filesystem::absolute(data_directory).native(), compute_checksum(machine_name)));
+}
+
+std::string remove_holder_suffix(const std::string& version) { return version.substr(0, version.find(kHolderPrefix)); }
+
+bool is_changed_copy(const std::string& pinned_version, const FileStatus& status,
+                     const std::filesystem::path& data_directory) {
+  if (is_content_digest(pinned_version) ||
+      is_same_version(status.version, pinned_version.substr(0, pinned_version.find(",sample="))))
+    return false;
+  if (pinned_version.find(kHolderPrefix) != std::string::npos)
+    return pinned_version.ends_with(format_holder_suffix(data_directory));
+  // Releases up to 0.4.1 named no holder.
+  return find_inode(status.version) != "inode=0" && find_inode(status.version) == find_inode(pinned_version);
 }
 
 bool is_content_digest(std::string_view version) { return version.starts_with(kDigestPrefix); }

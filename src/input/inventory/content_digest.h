@@ -10,7 +10,10 @@ namespace exactsplit {
 // Makes this process record digests under `cache_directory`, and use the records of earlier processes. Thread-safe.
 void set_digest_cache_directory(const std::filesystem::path& cache_directory);
 
-// Returns "sha256:HEX" for the version of a file that `status` describes. Each version is hashed once.
+// Reads the whole file, and returns "sha256:HEX".
+std::string hash_content(const FileReader& reader);
+
+// Returns hash_content for the version of a file that `status` describes. Each version is hashed once.
 // Thread-safe. Throws as FileReader does.
 std::string compute_content_digest(const std::string& uri, const FileStatus& status,
                                    const std::filesystem::path& data_directory);
@@ -23,6 +26,15 @@ uint64_t compute_sample_checksum(const std::string& uri, const FileStatus& statu
 // machines can give different files the same status.
 std::string compute_copy_version(const std::string& uri, const FileStatus& status,
                                  const std::filesystem::path& data_directory);
+
+// Returns a suffix for a pinned copy version that names this machine and `data_directory`. Comparisons ignore it, so a
+// disk may move to another machine.
+std::string format_holder_suffix(const std::filesystem::path& data_directory);
+std::string remove_holder_suffix(const std::string& version);
+
+// Returns whether `status` shows that the copy with `pinned_version` was here, and has been changed or replaced.
+bool is_changed_copy(const std::string& pinned_version, const FileStatus& status,
+                     const std::filesystem::path& data_directory);
 
 // Returns whether `version` is a result of compute_content_digest.
 bool is_content_digest(std::string_view version);

@@ -5,6 +5,7 @@
 
 #include <atomic>
 
+#include "common/canonical_json.h"
 #include "common/hash.h"
 #include "input/inventory/content_digest.h"
 #include "input/io/cache_generation.h"
@@ -76,11 +77,54 @@ bool PinnedFiles::is_version_confirmed(size_t file_index) {
   return slot.is_version_confirmed || (slot.reader && slot.reader->has_confirmed_version());
 }
 
-void PinnedFiles::read_file(size_t file_index, const std::function<void(const FileReader&)>& read) {
+bool PinnedFiles::has_changed_copy(size_t file_index) const {
+  const InputFile& file = inventory_.files[file_index];
+  try {
+    return is_local_uri(file.uri) &&
+           is_changed_copy(file.version, fetch_file_status(file.uri, data_directory_), data_directory_);
+  } catch (const Error&) {
+    return false;  // An absent file may return with its mount.
+  }
+}
+
+bool PinnedFiles::has_recent_failure(size_t file_index) const {
+  constexpr std::chrono::seconds kMaxAge{2};
+  return is_local_uri(inventory_.files[file_index].uri) &&
+         std::chrono::steady_clock::now() - kMaxAge < slots_[file_index].failure_time.load();
+}
+
+void PinnedFiles::verify_replica(size_t file_index, const FileReader& reader, bool is_forced) {
+  const InputFile& file = inventory_.files[file_index];
+  if (!is_local_uri(file.uri) || !is_content_digest(file.version)) return;
+  ReaderSlot& slot = slots_[file_index];
+  const std::lock_guard lock(slot.verification_mutex);
+  if (slot.is_content_verified && !is_forced) return;
+  slot.is_content_verified = false;
+  std::string digest;
+  reader.run_with_version_check([&] { digest = hash_content(reader); });
+  if (digest != file.version) {
+    throw_unavailable("cannot read file {}: this worker's replica is corrupt: it has {}, expected {}",
+                      quote_text(file.uri), digest, file.version);
+  }
+  slot.is_content_verified = true;
+}
+
+void PinnedFiles::read_verified_file(size_t file_index, const std::function<void(const FileReader&)>& read) {
   const std::shared_ptr<const FileReader> reader = get_reader(file_index);
+  verify_replica(file_index, *reader, /*is_forced=*/false);
   try {
     reader->run_with_version_check([&] { read(*reader); });
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) verify_replica(file_index, *reader, /*is_forced=*/true);
+    throw;
+  }
+}
+
+void PinnedFiles::read_file(size_t file_index, const std::function<void(const FileReader&)>& read) {
+  try {
+    read_verified_file(file_index, read);
   } catch (const Error&) {
+    slots_[file_index].failure_time = std::chrono::steady_clock::now();
     // A retry must open the file again: the descriptor may be stale, or the replica restored.
     const std::lock_guard lock(slots_[file_index].mutex);
     release_reader(slots_[file_index].reader);
@@ -104,7 +148,7 @@ FileStatus PinnedFiles::fetch_checked_status(const InputFile& file) const {
   const bool may_be_copy = is_local_uri(file.uri) && status.size_bytes == file.size_bytes;
   const auto compute_version = is_content_digest(file.version) ? compute_content_digest : compute_copy_version;
   check_same_version(file.uri, may_be_copy ? compute_version(file.uri, status, data_directory_) : status.version,
-                     file.version);
+                     is_local_uri(file.uri) ? remove_holder_suffix(file.version) : file.version);
   return status;
 }
 

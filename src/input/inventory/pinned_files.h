@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -32,7 +33,14 @@ class PinnedFiles {
   // Returns whether the file is an S3 object whose version a read or check_version has confirmed.
   [[nodiscard]] bool is_version_confirmed(size_t file_index);
 
-  // Calls `read` with the file's reader, and then checks the version.
+  // Returns whether this worker held the only copy of the local:// file, and that has changed.
+  [[nodiscard]] bool has_changed_copy(size_t file_index) const;
+
+  // Returns whether the file is a local:// one whose read has just failed. Does not block.
+  [[nodiscard]] bool has_recent_failure(size_t file_index) const;
+
+  // Calls `read` with the file's reader, and then checks the version. A replica is hashed before its first read and
+  // after a refusal, because a disk can corrupt it without changing its status. A corrupt one is unavailable.
   void read_file(size_t file_index, const std::function<void(const FileReader&)>& read);
 
   // Returns a reader for background reads. Null if the file is in memory, or if the descriptor limit does not allow its
@@ -46,9 +54,14 @@ class PinnedFiles {
     std::atomic<bool> is_version_confirmed = false;
     std::once_flag identity_flag;
     std::string identity;
+    std::atomic<std::chrono::steady_clock::time_point> failure_time = std::chrono::steady_clock::time_point::min();
+    std::mutex verification_mutex;
+    bool is_content_verified = false;  // Guarded by verification_mutex.
   };
 
   [[nodiscard]] FileStatus fetch_checked_status(const InputFile& file) const;
+  void verify_replica(size_t file_index, const FileReader& reader, bool is_forced);
+  void read_verified_file(size_t file_index, const std::function<void(const FileReader&)>& read);
   std::shared_ptr<const FileReader> get_reader(size_t file_index);
 
   const Inventory& inventory_;

@@ -7,11 +7,13 @@
 
 #include "cache/memory_limit.h"
 #include "common/canonical_json.h"
+#include "common/error_json.h"
 #include "common/io_task_runner.h"
 #include "input/inventory/column_order.h"
 #include "input/inventory/duplicate_files.h"
 #include "input/inventory/input_snapshot.h"
 #include "input/inventory/path_pattern.h"
+#include "input/inventory/path_presence.h"
 #include "input/io/file_uri.h"
 #include "model/json_field.h"
 #include "worker/membership/worker_directory.h"
@@ -84,6 +86,37 @@ FileInspector::FileInspector(WorkerDirectory& worker_directory, PeerClient peer_
       memory_limit_(memory_limit) {}
 
 Inventory FileInspector::build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const {
+  try {
+    return build_own_inventory(job_document, task_runner);
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kRefused || has_files_at_paths(parse_job(job_document).input.paths)) throw;
+    return delegate_inventory(job_document, error);
+  }
+}
+
+Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, const Error& refusal) const {
+  std::vector<WorkerIdentity> peers = worker_directory_.list_workers(milliseconds(0));
+  std::erase(peers, worker_directory_.get_identity());
+  // An earlier release takes the request for one to inspect no files.
+  const nlohmann::json request{{"job", job_document}, {"uris", nlohmann::json::array()}, {"finds_paths", true}};
+  std::atomic<const WorkerIdentity*> holder = nullptr;
+  std::atomic<bool> has_unreachable_worker = false;
+  IoTaskRunner(kMaxRequestCount).run_parallel(peers.size(), [&](size_t index) {
+    try {
+      if (holder == nullptr && send_request(peers[index], request).value("has_paths", false)) holder = &peers[index];
+    } catch (const Error& error) {
+      log_info({}, "cannot ask worker={} for the input paths: {}", peers[index].api_address, error.what());
+      if (error.get_kind() == ErrorKind::kUnavailable) has_unreachable_worker = true;
+    }
+  });
+  if (holder == nullptr) throw AbsentPathError(refusal, has_unreachable_worker);
+  log_info({}, "worker={} builds an inventory, because this one lacks a path: {}", holder.load()->api_address,
+           refusal.what());
+  return decode_inventory(
+      send_request(*holder, {{"job", job_document}, {"builds_inventory", true}}).at("inventory").get<std::string>());
+}
+
+Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const {
   const Job job = parse_job(job_document);
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {
     check_inventory_memory(uris, memory_limit_);
@@ -220,11 +253,17 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
   return unreachable_addresses;
 }
 
+nlohmann::json FileInspector::send_request(const WorkerIdentity& peer, const nlohmann::json& request) const {
+  auto response = nlohmann::json::parse(
+      peer_client_.send_request(peer, {.method = "POST", .path = kRoute, .body = request.dump()}, kKeepAliveInterval));
+  if (!response.contains("error")) return response;
+  throw Error(response.at("kind").get<ErrorKind>(), response.at("error"),
+              response.value("cause", ErrorCause::kUnspecified));
+}
+
 std::vector<InputFile> FileInspector::request_inspection(const WorkerIdentity& peer,
                                                          const nlohmann::json& request) const {
-  const auto response = nlohmann::json::parse(
-      peer_client_.send_request(peer, {.method = "POST", .path = kRoute, .body = request.dump()}, kKeepAliveInterval));
-  if (response.contains("error")) throw Error(response.at("kind").get<ErrorKind>(), response.at("error"));
+  const nlohmann::json response = send_request(peer, request);
   if (!response.contains("checksums")) throw_unavailable("worker={} runs an earlier release", peer.api_address);
   auto files = response.at("files").get<std::vector<InputFile>>();
   for (size_t index = 0; index < files.size(); ++index)
@@ -233,24 +272,36 @@ std::vector<InputFile> FileInspector::request_inspection(const WorkerIdentity& p
 }
 
 // Inspects request.uris, or else this worker's files under the local:// paths of request.job.
+nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& request) const {
+  const Job job = parse_job(request.at("job"));
+  IoTaskRunner task_runner;
+  const LocalPin pin = request.value("pins_copies", false) ? LocalPin::kCopy : LocalPin::kContent;
+  const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& /*statuses*/) {
+    check_inventory_memory(uris, memory_limit_);
+    return inspect_files(uris, job.input.csv, data_directory_, task_runner, pin);
+  };
+  const std::vector<InputFile> files = request.contains("uris")
+                                           ? pin_files(request.at("uris").get<std::vector<std::string>>(), {})
+                                           : pin_input_snapshot(select_paths(job, /*is_local=*/true), data_directory_,
+                                                                job.input.reader_version, pin_files);
+  nlohmann::json response = {{"files", files}, {"checksums", nlohmann::json::array()}};
+  for (const InputFile& file : files) response["checksums"].push_back(file.partial_checksum);
+  return response;
+}
+
 Bytes FileInspector::serve_inspection(const nlohmann::json& request) const {
   nlohmann::json response;
   try {
-    const Job job = parse_job(request.at("job"));
-    IoTaskRunner task_runner;
-    const LocalPin pin = request.value("pins_copies", false) ? LocalPin::kCopy : LocalPin::kContent;
-    const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& /*statuses*/) {
-      check_inventory_memory(uris, memory_limit_);
-      return inspect_files(uris, job.input.csv, data_directory_, task_runner, pin);
-    };
-    const std::vector<InputFile> files = request.contains("uris")
-                                             ? pin_files(request.at("uris").get<std::vector<std::string>>(), {})
-                                             : pin_input_snapshot(select_paths(job, /*is_local=*/true), data_directory_,
-                                                                  job.input.reader_version, pin_files);
-    response = {{"files", files}, {"checksums", nlohmann::json::array()}};
-    for (const InputFile& file : files) response["checksums"].push_back(file.partial_checksum);
+    if (request.contains("finds_paths")) {
+      response = {{"has_paths", has_files_at_paths(parse_job(request.at("job")).input.paths)}};
+    } else if (request.contains("builds_inventory")) {
+      IoTaskRunner task_runner;
+      response = {{"inventory", encode_inventory(build_own_inventory(request.at("job"), task_runner))}};
+    } else {
+      response = inspect_requested_files(request);
+    }
   } catch (const Error& error) {
-    response = {{"error", error.what()}, {"kind", error.get_kind()}};
+    response = {{"error", error.what()}, {"kind", error.get_kind()}, {"cause", error.get_cause()}};
   }
   return response.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }

@@ -13,6 +13,14 @@ namespace exactsplit {
 
 class WorkerDirectory;
 
+// The refusal of a job at one of whose paths no reachable worker finds a file.
+struct AbsentPathError : Error {
+  AbsentPathError(const Error& error, bool is_answer_missing)
+      : Error(error), has_unreachable_worker(is_answer_missing) {}
+
+  bool has_unreachable_worker;
+};
+
 // Builds inventories with the help of the pool's other workers. Thread-safe. Methods throw kRefused for invalid input,
 // and kUnavailable if a retry may succeed.
 class FileInspector {
@@ -25,12 +33,16 @@ class FileInspector {
   void add_routes(HttpServer& server) const;
 
   // Lists and inspects input.paths of `job_document`, and asks every worker for its files under the local:// paths.
-  // Shares a slow inspection with other workers, and repeats the share of any that fails.
+  // Shares a slow inspection with other workers, and repeats the share of any that fails. If this worker lacks a path,
+  // one that has it builds the inventory.
   [[nodiscard]] Inventory build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const;
 
  private:
   struct Inspection;
 
+  [[nodiscard]] Inventory build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const;
+  // Throws AbsentPathError with `refusal` if no other worker has the paths.
+  [[nodiscard]] Inventory delegate_inventory(const nlohmann::json& job_document, const Error& refusal) const;
   [[nodiscard]] std::vector<InputFile> inspect_shared_files(Inspection& inspection, TaskRunner& task_runner) const;
   void share_inspection(Inspection& inspection) const;
   void delegate_batches(Inspection& inspection, const WorkerIdentity& peer, size_t batch_size) const;
@@ -40,6 +52,8 @@ class FileInspector {
                                                std::vector<InputFile>& files) const;
   [[nodiscard]] std::vector<InputFile> request_inspection(const WorkerIdentity& peer,
                                                           const nlohmann::json& request) const;
+  [[nodiscard]] nlohmann::json send_request(const WorkerIdentity& peer, const nlohmann::json& request) const;
+  [[nodiscard]] nlohmann::json inspect_requested_files(const nlohmann::json& request) const;
   [[nodiscard]] Bytes serve_inspection(const nlohmann::json& request) const;
 
   WorkerDirectory& worker_directory_;

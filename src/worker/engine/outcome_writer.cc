@@ -31,30 +31,35 @@ auto call_retriable(const auto& store_call) {
   }
 }
 
-}  // namespace
-
-void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store) {
-  if (!loader.is_record_stored()) return;
+OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store) {
   const auto record = loader.load_record();
-  loader.set_write_pending(true);
   loader.evict_encoded_manifest();
   loader.restore_inventory();
-  Outcome outcome;
-  try {
-    outcome = resolve_outcome(loader.get_store(), *record, create_outcome(*completion.executor, completion.error));
-  } catch (const Error&) {
-    // If the store accepts the plan again, the job's own output failed, which must not cost the worker its lease.
-    if (completion.plan) std::ignore = loader.get_recovery_store().store_plan(completion.plan, /*needs_barrier=*/true);
-    loader.set_write_pending(false);
-    throw;
-  }
+  Outcome outcome =
+      resolve_outcome(loader.get_store(), *record, create_outcome(*completion.executor, completion.error));
   if (completion.plan && outcome.inventory_digest.empty())
     outcome.inventory_digest = completion.plan->get_content().job().inventory_digest();
   outcome.run_report.update(
       completion.report.build_document(static_cast<double>(get_unix_time_ms() - record->submission_time_ms) / 1000));
-  const OutcomeState state = call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome)); })->state;
+  return call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome)); })->state;
+}
+
+}  // namespace
+
+void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store) {
+  if (!loader.is_record_stored()) return;
+  loader.set_write_pending(true);
+  try {
+    const OutcomeState state = save_outcome(completion, loader, job_store);
+    log_info(loader.get_job_id(), "outcome is durable: {}", get_state_name(state));
+  } catch (const std::exception&) {
+    // If the store accepts the plan again, the fault concerns only this job, and must not cost the worker its lease.
+    if (!completion.plan) throw;
+    std::ignore = loader.get_recovery_store().store_plan(completion.plan, /*needs_barrier=*/true);
+    loader.set_write_pending(false);
+    throw;
+  }
   loader.set_write_pending(false);
-  log_info(record->id, "outcome is durable: {}", get_state_name(state));
 }
 
 }  // namespace exactsplit

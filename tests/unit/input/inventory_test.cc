@@ -109,7 +109,8 @@ TEST_F(DatasetTest, ReadsOnlyThePinnedCopyOfALocalFileWithoutReplicas) {
   for (const int value : {0, 1, 2}) write_file(std::to_string(value), encode_x(fmt::format("[{}]", value)));
   Inventory inventory = pin_input();
   // The status of file 0 with another sample, as on a cloned machine.
-  inventory.files[0].version.back() ^= 1;
+  std::string& version = inventory.files[0].version;
+  version.at(version.find(",holder=") - 1) ^= 1;
   write_file("1", encode_x("[1]"));
   const Dataset dataset = open_dataset(inventory);
   EXPECT_EQ(dataset.find_readable_rows(), RangeSet({2, 3}));
