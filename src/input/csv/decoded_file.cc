@@ -1,6 +1,5 @@
 #include "input/csv/decoded_file.h"
 
-#include <fcntl.h>
 #include <iconv.h>
 #include <unistd.h>
 
@@ -14,6 +13,7 @@
 #include "common/hash.h"
 #include "input/csv/csv_limits.h"
 #include "input/csv/decompression.h"
+#include "input/csv/temporary_file_pool.h"
 
 namespace exactsplit {
 namespace {
@@ -61,31 +61,25 @@ class Utf8Converter {
 
 class DecodedFile final : public DecodedContent {
  public:
-  DecodedFile(const FileReader& reader, arrow::Compression::type compression, std::string encoding)
-      : compression_(compression), encoding_(std::move(encoding)) {
-    std::error_code error;
-    std::string path = std::filesystem::temp_directory_path(error) / "exactsplit-XXXXXX";
-    if (error) throw_io_error(reader, error.value());
-    descriptor_ = ::mkostemp(path.data(), O_CLOEXEC);
-    if (descriptor_ < 0) throw_io_error(reader, errno);
-    ::unlink(path.c_str());
-  }
+  DecodedFile(arrow::Compression::type compression, std::string encoding)
+      : compression_(compression), encoding_(std::move(encoding)) {}
   DecodedFile(const DecodedFile&) = delete;
   DecodedFile& operator=(const DecodedFile&) = delete;
-  ~DecodedFile() override { ::close(descriptor_); }
+  ~DecodedFile() override { pool_.remove_file(file_.lock()); }
 
   [[nodiscard]] uint64_t get_content_size() const override { return size_; }
 
-  // The file occupies no memory. This charge makes the cache bound the open descriptors and the disk space.
+  // The file occupies no memory. This charge makes the cache close the files of finished jobs.
   [[nodiscard]] uint64_t estimate_memory_bytes() const override { return (uint64_t{1} << 20) + size_ / 64; }
 
   void write_content(const FileReader& reader, uint64_t prefix_size) {
-    decode_pages(reader, prefix_size, [&](uint64_t offset, ByteView page) {
+    const std::shared_ptr<TemporaryFile> file = open_temporary_file(reader);
+    decode_pages(reader, prefix_size, *file, [&](uint64_t offset, ByteView page) {
       size_ = offset + page.size();
       check_decoded_size(reader, size_);
       checksums_.push_back(compute_checksum(page));
       while (!page.empty()) {
-        const ssize_t size = ::write(descriptor_, page.data(), page.size());
+        const ssize_t size = ::write(file->descriptor, page.data(), page.size());
         if (size == 0 || (size < 0 && errno != EINTR)) throw_io_error(reader, size == 0 ? EIO : errno);
         page.remove_prefix(std::max<ssize_t>(size, 0));
       }
@@ -93,22 +87,36 @@ class DecodedFile final : public DecodedContent {
   }
 
   void read_content(const FileReader& reader, uint64_t offset, std::span<char> destination) const override {
-    if (try_read_pages(offset, destination)) return;
+    const std::shared_ptr<TemporaryFile> file = open_temporary_file(reader);
+    if (try_read_pages(*file, offset, destination)) return;
     const std::lock_guard lock(repair_mutex_);
-    if (try_read_pages(offset, destination)) return;
+    if (try_read_pages(*file, offset, destination)) return;
     // `destination` is filled from memory, because the disk may corrupt or reject the rewritten pages too.
     uint64_t decoded_size = 0;
-    decode_pages(reader, size_, [&](uint64_t page_offset, ByteView page) {
+    decode_pages(reader, size_, *file, [&](uint64_t page_offset, ByteView page) {
       if (compute_checksum(page) != checksums_[page_offset / kPageBytes]) return;
       decoded_size += page.size();
       copy_overlap(page_offset, page, offset, destination);
-      [[maybe_unused]] const ssize_t size = ::pwrite(descriptor_, page.data(), page.size(), page_offset);
+      [[maybe_unused]] const ssize_t size = ::pwrite(file->descriptor, page.data(), page.size(), page_offset);
     });
     if (decoded_size != size_)
       throw_unavailable("cannot decode file {} again: its content differs", quote_text(reader.get_uri()));
   }
 
  private:
+  // Returns an empty file if the pool has closed the previous one.
+  std::shared_ptr<TemporaryFile> open_temporary_file(const FileReader& reader) const {
+    const std::lock_guard lock(file_mutex_);
+    std::shared_ptr<TemporaryFile> file = file_.lock();
+    try {
+      if (!file) file_ = file = pool_.create_file();
+    } catch (const std::system_error& error) {
+      throw_io_error(reader, error.code().value());
+    }
+    file->last_use_time = TemporaryFile::Clock::now();
+    return file;
+  }
+
   [[noreturn]] static void throw_io_error(const FileReader& reader, int error_number) {
     throw_unavailable("cannot decode file {} into the temporary directory (TMPDIR): {}", quote_text(reader.get_uri()),
                       std::generic_category().message(error_number));
@@ -120,9 +128,18 @@ class DecodedFile final : public DecodedContent {
     if (begin < end) page.copy(&destination[begin - offset], end - begin, begin - page_offset);
   }
 
-  // Calls consume_page(offset, page) for each page that begins before `prefix_size`.
-  template <typename PageConsumer>
-  void decode_pages(const FileReader& reader, uint64_t prefix_size, PageConsumer consume_page) const {
+  // Calls write_page(offset, page) for each page that begins before `prefix_size`, and records the growth of `file`.
+  template <typename PageWriter>
+  void decode_pages(const FileReader& reader, uint64_t prefix_size, TemporaryFile& file, PageWriter write_page) const {
+    constexpr uint64_t kEvictionIntervalBytes = 16 * kPageBytes;
+    const auto start_time = TemporaryFile::Clock::now();
+    const auto consume_page = [&](uint64_t page_offset, ByteView content) {
+      file.size_bytes = std::max<uint64_t>(file.size_bytes, page_offset + content.size());
+      if (file.size_bytes % kEvictionIntervalBytes == 0) pool_.evict_files();
+      write_page(page_offset, content);
+      file.last_use_time = TemporaryFile::Clock::now();
+      file.write_duration = file.last_use_time.load() - start_time;
+    };
     std::optional<Utf8Converter> converter;
     if (!encoding_.empty()) converter.emplace(reader, encoding_);
     uint64_t offset = 0;
@@ -146,11 +163,11 @@ class DecodedFile final : public DecodedContent {
   }
 
   // Returns false if a page is unreadable or has a wrong checksum.
-  [[nodiscard]] bool try_read_pages(uint64_t offset, std::span<char> destination) const {
+  [[nodiscard]] bool try_read_pages(const TemporaryFile& file, uint64_t offset, std::span<char> destination) const {
     Bytes page;
     for (uint64_t index = offset / kPageBytes; index * kPageBytes < offset + destination.size(); ++index) {
       page.resize(std::min(kPageBytes, size_ - index * kPageBytes));
-      if (std::cmp_not_equal(::pread(descriptor_, page.data(), page.size(), index * kPageBytes), page.size()) ||
+      if (std::cmp_not_equal(::pread(file.descriptor, page.data(), page.size(), index * kPageBytes), page.size()) ||
           compute_checksum(page) != checksums_[index])
         return false;
       copy_overlap(index * kPageBytes, page, offset, destination);
@@ -160,7 +177,9 @@ class DecodedFile final : public DecodedContent {
 
   arrow::Compression::type compression_;
   std::string encoding_;
-  int descriptor_ = -1;
+  TemporaryFilePool& pool_ = TemporaryFilePool::get_instance();
+  mutable std::mutex file_mutex_;
+  mutable std::weak_ptr<TemporaryFile> file_;
   uint64_t size_ = 0;
   std::vector<uint64_t> checksums_;  // For each page.
   mutable std::mutex repair_mutex_;
@@ -171,7 +190,7 @@ class DecodedFile final : public DecodedContent {
 std::shared_ptr<const DecodedContent> decode_to_temporary_file(const FileReader& reader,
                                                                arrow::Compression::type compression,
                                                                const std::string& encoding, uint64_t prefix_size) {
-  const auto file = std::make_shared<DecodedFile>(reader, compression, encoding);
+  const auto file = std::make_shared<DecodedFile>(compression, encoding);
   file->write_content(reader, prefix_size);
   return file;
 }

@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "common/canonical_json.h"
+#include "common/descriptor_budget.h"
 #include "common/hash.h"
 #include "input/inventory/content_digest.h"
 #include "input/io/cache_generation.h"
@@ -17,9 +18,7 @@ namespace {
 
 // Returns the number of further readers that the process may keep open.
 std::atomic<int64_t>& get_descriptor_budget() {
-  constexpr int64_t kOtherDescriptorCount = 8192;
-  static std::atomic<int64_t> budget =
-      std::max(::sysconf(_SC_OPEN_MAX) / 4, ::sysconf(_SC_OPEN_MAX) - kOtherDescriptorCount);
+  static std::atomic<int64_t> budget = compute_descriptor_budget().input_file_count;
   return budget;
 }
 

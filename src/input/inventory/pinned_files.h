@@ -12,8 +12,7 @@
 namespace exactsplit {
 
 // Opens the pinned versions of an inventory's files. Readers stay open until the object is destroyed, as long as all
-// objects together leave 8,192 descriptors or three quarters of the process's limit. Thread-safe. Throws as FileReader
-// does.
+// objects together are within DescriptorBudget::input_file_count. Thread-safe. Throws as FileReader does.
 class PinnedFiles {
  public:
   // `inventory` must outlive the object.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/descriptor_budget.h"
 #include "model/json_memory.h"
 #include "model/manifest.h"
 #include "store/content_object.h"
@@ -72,9 +73,11 @@ void check_queue_memory(const ApiContext& context, ByteView submission) {
 HttpServerLimits create_server_limits(ApiContext& context) {
   // A stalled TLS connection takes up to 128 KiB, so the connections take a sixteenth of the limit. The bodies leave
   // room for the largest document, so requests cannot deadlock.
-  return {.max_connection_count = std::clamp<uint64_t>(context.options.memory_limit / (2 * kMebibyte), 64, 4096),
-          .max_total_body_size = compute_cache_bytes(context.options) / 32 * 3,
-          .try_reserve_memory = std::bind_front(&JobEngine::try_reserve_request_memory, &context.engine)};
+  const uint64_t connection_count = std::max<uint64_t>(context.options.memory_limit / (2 * kMebibyte), 64);
+  return {
+      .max_connection_count = std::min<uint64_t>(connection_count, compute_descriptor_budget().http_connection_count),
+      .max_total_body_size = compute_cache_bytes(context.options) / 32 * 3,
+      .try_reserve_memory = std::bind_front(&JobEngine::try_reserve_request_memory, &context.engine)};
 }
 
 }  // namespace exactsplit

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/release.h"
+#include "input/csv/temporary_file_pool.h"
 #include "net/peer/transport.h"
 #include "worker/engine/crash_reporter.h"
 #include "worker/engine/job_host.h"
@@ -23,6 +24,7 @@ class JobEngine::Implementation {
         crash_reporter_([this](const ReadingScope& scope) { report_crash(scope); }),
         scanner_(services, resources.options.identity, resources.memory_budget,
                  [this](const JobRecord& record) { adopt_job(record.id, record.checksum, /*is_new=*/false); }) {
+    TemporaryFilePool::get_instance().set_disk_limit(resources.options.disk_limit);
     resources.event_loop.start([this](double elapsed) {
       if (!hosts_.empty()) resources.services.worker_directory.mark_busy();
       for (auto entry = hosts_.begin(); entry != hosts_.end();) (entry++)->second->handle_tick(elapsed);

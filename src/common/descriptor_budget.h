@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+namespace exactsplit {
+
+// The division of RLIMIT_NOFILE. The shares leave at least 7/16 of the limit, or 3,584 descriptors, for the store, the
+// peers and short-lived reads.
+struct DescriptorBudget {
+  int64_t input_file_count = 0;  // Kept open between reads.
+  int64_t temporary_file_count = 0;
+  int64_t http_connection_count = 0;
+};
+
+// Divides the process's current limit. Thread-safe.
+DescriptorBudget compute_descriptor_budget();
+
+}  // namespace exactsplit

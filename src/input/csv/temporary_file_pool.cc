@@ -1,0 +1,69 @@
+#include "input/csv/temporary_file_pool.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <system_error>
+#include <utility>
+
+#include "common/descriptor_budget.h"
+
+namespace exactsplit {
+
+TemporaryFile::TemporaryFile() {
+  std::string path = std::filesystem::temp_directory_path() / "exactsplit-XXXXXX";
+  descriptor = ::mkostemp(path.data(), O_CLOEXEC);
+  if (descriptor < 0) throw std::system_error(errno, std::generic_category());
+  ::unlink(path.c_str());
+}
+
+TemporaryFile::~TemporaryFile() { ::close(descriptor); }
+
+TemporaryFilePool& TemporaryFilePool::get_instance() {
+  static TemporaryFilePool pool;
+  return pool;
+}
+
+std::shared_ptr<TemporaryFile> TemporaryFilePool::create_file() {
+  evict_files();
+  auto file = std::make_shared<TemporaryFile>();
+  const std::lock_guard lock(mutex_);
+  files_.push_back(file);
+  return file;
+}
+
+void TemporaryFilePool::remove_file(const std::shared_ptr<TemporaryFile>& file) {
+  const std::lock_guard lock(mutex_);
+  std::erase(files_, file);
+}
+
+void TemporaryFilePool::evict_files() {
+  std::error_code error;  // The space is then unlimited, and the caller's write reports the cause.
+  const uint64_t available_bytes = std::filesystem::space(std::filesystem::temp_directory_path(error), error).available;
+  const int64_t max_file_count = compute_descriptor_budget().temporary_file_count;
+  std::vector<std::shared_ptr<TemporaryFile>> evicted_files;  // Closed after the lock is released.
+  const std::lock_guard lock(mutex_);
+  uint64_t total_bytes = 0;
+  for (const auto& file : files_) total_bytes += file->size_bytes;
+  const uint64_t max_bytes = std::min<uint64_t>(disk_limit_, available_bytes / 2 + total_bytes / 2);
+  const auto lacks_descriptor = [&] {
+    return std::cmp_greater_equal(files_.size() - evicted_files.size(), max_file_count);
+  };
+  if (!lacks_descriptor() && total_bytes <= max_bytes) return;
+  std::multimap<TemporaryFile::Clock::time_point, size_t> idle_file_indices;
+  for (size_t index = 0; index < files_.size(); ++index) {
+    if (files_[index].use_count() == 1) idle_file_indices.emplace(files_[index]->last_use_time, index);
+  }
+  for (const auto& [last_use_time, index] : idle_file_indices) {
+    const bool is_expired = TemporaryFile::Clock::now() - last_use_time > files_[index]->write_duration.load();
+    if (!lacks_descriptor() && (total_bytes <= max_bytes || !is_expired)) continue;
+    total_bytes -= std::min<uint64_t>(total_bytes, files_[index]->size_bytes);
+    evicted_files.push_back(std::move(files_[index]));
+  }
+  std::erase(files_, nullptr);
+}
+
+}  // namespace exactsplit
