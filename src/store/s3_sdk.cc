@@ -2,6 +2,7 @@
 
 #include <aws/core/Aws.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
+#include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 #include <aws/core/config/EndpointResolver.h>
 #include <aws/core/internal/AWSHttpResourceClient.h>
 #include <unistd.h>
@@ -51,12 +52,20 @@ void initialize_sdk() {
   Aws::Internal::CleanupEC2MetadataClient();
 }
 
+std::string get_endpoint_variable() { return get_first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}); }
+
+// Returns whether the profile's server expects the bucket in the host name.
+bool requires_virtual_addressing() {
+  return get_endpoint_variable().empty() &&
+         Aws::Config::GetCachedConfigValue(Aws::Auth::GetConfigProfileName(), "addressing_style") == "virtual";
+}
+
 Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options, const std::string& region) {
   Aws::S3::S3ClientConfiguration configuration(
       Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = !allows_instance_credentials()});
   if (!region.empty()) configuration.region = region;
   configuration.endpointOverride = options.endpoint_url.empty() ? get_configured_endpoint() : options.endpoint_url;
-  configuration.useVirtualAddressing = configuration.endpointOverride.empty();
+  configuration.useVirtualAddressing = configuration.endpointOverride.empty() || requires_virtual_addressing();
   configuration.caFile = find_ca_file();
   configuration.maxConnections = kMaxConnectionCount;
   configuration.connectTimeoutMs = configuration.requestTimeoutMs = options.stall_timeout.count();
@@ -76,7 +85,7 @@ void ensure_sdk_initialized() {
 }  // namespace
 
 std::string get_configured_endpoint() {
-  if (std::string url = get_first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}); !url.empty()) return url;
+  if (std::string url = get_endpoint_variable(); !url.empty()) return url;
   ensure_sdk_initialized();
   return Aws::Config::EndpointResolver::EndpointSource("s3", Aws::Auth::GetConfigProfileName());
 }

@@ -72,13 +72,14 @@ subprocess.run(sys.argv[1:])
 
 
 @pytest.mark.parametrize(
-    "setting",
+    ("setting", "expected_path"),
     [
-        "endpoint_url = http://localhost:9000",
-        "services = a\n[services a]\ns3 =\n  endpoint_url = http://localhost:9000",
+        ("endpoint_url = http://localhost:9000", f"/{BUCKET}/store/"),
+        ("services = a\n[services a]\ns3 =\n  endpoint_url = http://localhost:9000", f"/{BUCKET}/store/"),
+        ("endpoint_url = http://localhost:9000\ns3 =\n  addressing_style = virtual", "/store/"),
     ],
 )
-def test_uses_endpoint_of_profile(tmp_path, setting):
+def test_uses_endpoint_of_profile(tmp_path, setting, expected_path):
     """Runs in a network namespace without a route, where a request to the default endpoint cannot leave."""
     if not shutil.which("unshare") or subprocess.run([*UNSHARE, "true"]).returncode != 0:
         pytest.skip("cannot create a network namespace")
@@ -89,4 +90,4 @@ def test_uses_endpoint_of_profile(tmp_path, setting):
     command = [PROGRAM, "cluster", "credentials", "--store", f"s3://{BUCKET}/store"]
     launcher = [*UNSHARE, sys.executable, "-c", SERVER_SCRIPT]
     messages = subprocess.run([*launcher, *command], env=environment, capture_output=True, text=True).stderr
-    assert f" /{BUCKET}/store/" in messages
+    assert f" {expected_path}" in messages
