@@ -6,6 +6,7 @@ import duckdb
 import numpy as np
 import pyarrow.parquet
 import pytest
+from deployment import Deployment
 from support.jobs import create_job, create_table, write_job
 from support.program import Cluster, read_line, run_command
 
@@ -66,3 +67,16 @@ def test_local_path_that_no_worker_has_is_refused(cluster, data_directory, tmp_p
         "inventory", write_job(tmp_path, create_job(input=job_input)), *cluster.arguments, exit_code=2
     )
     assert '"local://unmounted": no worker has data files' in process.stderr
+
+
+def test_local_path_with_brackets_is_no_pattern_on_other_workers(tmp_path):
+    names = ["a[1].parquet", "a1.parquet"]
+    with Deployment(tmp_path) as deployment:
+        for index, name in enumerate(names):
+            (tmp_path / str(index)).mkdir()
+            pyarrow.parquet.write_table(create_table(seed=index), tmp_path / str(index) / name)
+            worker = deployment.start_worker("--data-directory", tmp_path / str(index))
+        for paths, file_count in [(names, 2), (names[:1], 1), (["a[12].parquet"], 1)]:
+            paths = [f"local://{path}" for path in paths]
+            job = create_job(input={"paths": paths, "expected_row_count": 1200 * file_count})
+            assert worker.request_document("/v1/inventories", {"job": job})["file_count"] == file_count

@@ -12,7 +12,7 @@ from deployment import Deployment, replace_input
 from s3_fault_proxy import FaultHandler, run_fault_proxy
 from s3_servers import BUCKET
 from support.jobs import create_job, create_table
-from support.program import run_command
+from support.program import run_command, wait_until
 
 JOB = create_job(input={"paths": [f"s3://{BUCKET}/table/input"]})
 
@@ -181,3 +181,17 @@ def test_timeout_expires_while_inventory_keeps_failing(tmp_path, proxy, deployme
     arguments = ["run", tmp_path / "job.json", "--cluster", worker.address, "--timeout", "5s"]
     message = run_command(*arguments, exit_code=3, env=deployment.environment, timeout=90).stderr
     assert "no progress" in message
+
+
+def test_job_waits_for_missing_bucket(proxy, worker):
+    def report_missing_bucket(handler):
+        body = b"" if handler.command == "HEAD" else b"<Error><Code>NoSuchBucket</Code></Error>"
+        handler.wfile.write(b"HTTP/1.1 404 Not Found\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+    proxy.put_table("table/input/a.parquet", create_table())
+    job = replace_input(JOB, inventory=worker.request_document("/v1/inventories", {"job": JOB})["digest"])
+    proxy.serve_request = report_missing_bucket
+    job_path = worker.submit_job(job)
+    wait_until(lambda: "HTTP status 404" in worker.log_path.read_text())
+    proxy.serve_request = FaultHandler.forward_request
+    assert json.loads(worker.wait_for_result(job_path))["row_count"] == 1200

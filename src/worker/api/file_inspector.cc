@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <future>
+#include <set>
 
 #include "cache/memory_limit.h"
 #include "common/canonical_json.h"
@@ -12,7 +13,7 @@
 #include "input/inventory/column_order.h"
 #include "input/inventory/duplicate_files.h"
 #include "input/inventory/input_snapshot.h"
-#include "input/inventory/path_pattern.h"
+#include "input/inventory/path_index.h"
 #include "input/inventory/path_presence.h"
 #include "input/io/file_uri.h"
 #include "model/json_field.h"
@@ -43,13 +44,25 @@ std::vector<std::string> select_paths(const Job& job, bool is_local) {
 // One worker may lack a local:// path, but not all of them.
 void check_local_paths_have_files(const JobInput& input, const std::vector<InputFile>& files) {
   if (input.reader_version == 1) return;
+  std::vector<std::string> paths = input.paths;
+  std::erase_if(paths, std::not_fn(is_local_uri));
+  if (paths.empty()) return;
+  if (const auto path = PathIndex(paths, input.reader_version).find_path_without_files(files))
+    throw_refused("cannot list input path {}: no worker has data files there", quote_text(*path));
+}
+
+bool may_be_local_pattern(const std::string& path) { return is_local_uri(path) && has_wildcard(path); }
+
+// Returns the local:// paths with wildcard characters that exist on this worker.
+std::set<std::string> list_literal_paths(const JobInput& input, const std::filesystem::path& data_directory) {
+  std::set<std::string> paths;
+  if (data_directory.empty()) return paths;
   for (const std::string& path : input.paths) {
-    if (!is_local_uri(path)) continue;
-    const PathPattern pattern(path, input.reader_version);
-    if (std::ranges::none_of(files, [&](const InputFile& file) { return pattern.contains(file.uri); })) {
-      throw_refused("cannot list input path {}: no worker has data files there", quote_text(path));
-    }
+    std::error_code error;  // The listing reports it.
+    if (may_be_local_pattern(path) && std::filesystem::exists(resolve_file_path(path, data_directory), error))
+      paths.insert(path);
   }
+  return paths;
 }
 
 // Each file has several copies of its inventory entry, a reader and cache entries.
@@ -211,23 +224,40 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
   const std::vector<WorkerIdentity> workers = worker_directory_.list_workers(milliseconds(0));
   std::vector<std::string> unreachable_addresses;
   std::mutex mutex;
-  // Returns no files for an unreachable worker.
-  const auto request_files = [&](const WorkerIdentity& worker, const nlohmann::json& request) {
+  // Returns an empty result for an unreachable worker.
+  const auto call_worker = [&](const WorkerIdentity& worker, const auto& send) {
     try {
-      return request_inspection(worker, request);
+      return send();
     } catch (const Error& error) {
       if (error.get_kind() == ErrorKind::kRefused) throw_refused("worker={}: {}", worker.api_address, error.what());
       log_warning({}, "cannot get the local:// files of worker={}: {}", worker.api_address, error.what());
       const std::scoped_lock lock(mutex);
       unreachable_addresses.push_back(worker.api_address);
-      return std::vector<InputFile>();
+      return decltype(send())();
     }
   };
+  const auto request_files = [&](const WorkerIdentity& worker, const nlohmann::json& request) {
+    return call_worker(worker, [&] { return request_inspection(worker, request); });
+  };
   IoTaskRunner task_runner(workers.size());
+  // A path that exists on any worker is a pattern on none. A replay names the files of its bundle.
+  std::set<std::string> literal_paths;
+  if ((input.reader_version >= 4 || input.is_replay) && std::ranges::any_of(input.paths, may_be_local_pattern)) {
+    task_runner.run_parallel(workers.size(), [&](size_t index) {
+      std::set<std::string> paths = call_worker(workers[index], [&] {
+        return send_request(workers[index], {{"job", job_document}, {"finds_literal_paths", true}})
+            .value("literal_paths", std::set<std::string>());
+      });
+      const std::scoped_lock lock(mutex);
+      literal_paths.merge(paths);
+    });
+  }
   std::vector<size_t> holder_indices(files.size());  // For each file.
   task_runner.run_parallel(workers.size(), [&](size_t index) {
-    std::vector<InputFile> own_copies = request_files(
-        workers[index], {{"job", job_document}, {"pins_copies", get_default_pin(input) == LocalPin::kCopy}});
+    std::vector<InputFile> own_copies =
+        request_files(workers[index], {{"job", job_document},
+                                       {"pins_copies", get_default_pin(input) == LocalPin::kCopy},
+                                       {"literal_paths", literal_paths}});
     const std::scoped_lock lock(mutex);
     std::ranges::move(own_copies, std::back_inserter(files));
     holder_indices.resize(files.size(), index);
@@ -280,10 +310,13 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
     check_inventory_memory(uris, memory_limit_);
     return inspect_files(uris, job.input.csv, data_directory_, task_runner, pin);
   };
-  const std::vector<InputFile> files = request.contains("uris")
-                                           ? pin_files(request.at("uris").get<std::vector<std::string>>(), {})
-                                           : pin_input_snapshot(select_paths(job, /*is_local=*/true), data_directory_,
-                                                                job.input.reader_version, pin_files);
+  std::vector<std::string> paths = select_paths(job, /*is_local=*/true);
+  auto absent_paths = request.value("literal_paths", std::set<std::string>());
+  for (const std::string& path : list_literal_paths(job.input, data_directory_)) absent_paths.erase(path);
+  std::erase_if(paths, [&](const std::string& path) { return absent_paths.contains(path); });
+  const std::vector<InputFile> files =
+      request.contains("uris") ? pin_files(request.at("uris").get<std::vector<std::string>>(), {})
+                               : pin_input_snapshot(paths, data_directory_, job.input.reader_version, pin_files);
   nlohmann::json response = {{"files", files}, {"checksums", nlohmann::json::array()}};
   for (const InputFile& file : files) response["checksums"].push_back(file.partial_checksum);
   return response;
@@ -294,6 +327,8 @@ Bytes FileInspector::serve_inspection(const nlohmann::json& request) const {
   try {
     if (request.contains("finds_paths")) {
       response = {{"has_paths", has_files_at_paths(parse_job(request.at("job")).input.paths)}};
+    } else if (request.contains("finds_literal_paths")) {
+      response = {{"literal_paths", list_literal_paths(parse_job(request.at("job")).input, data_directory_)}};
     } else if (request.contains("builds_inventory")) {
       IoTaskRunner task_runner;
       response = {{"inventory", encode_inventory(build_own_inventory(request.at("job"), task_runner))}};
