@@ -1,0 +1,18 @@
+# AWS profiles: keys, processes and endpoints
+
+**Found by** an independent tester of operations, and as suspicions by a reviewer of the source.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Keys in `~/.aws/config` were ignored (`aws_config_keys_ignored`) | The SDK reads only the credentials file | Both files are read |
+| Rotated keys were unused for 5 minutes, and those of a `credential_process` for ever (`rotated_aws_keys_unused`) | The SDK's reload interval | The files are reread each second, and a denial reruns the process, at most every 10 s |
+| A `credential_process` that hung blocked all S3 requests | The SDK runs it without a timeout | It is killed after 30 s, and the request is unavailable with that cause |
+| A profile's `endpoint_url` was requested as `BUCKET.HOST` | Only an endpoint from the environment selected path-style requests | So does the profile's, unless it sets `addressing_style = virtual` |
+
+The suspicion that `endpoint_url` is ignored was refuted: 0.4.1 reached that server.
+
+**Test.** `test_s3_configuration.py`. Its test of endpoints runs in a network namespace without a route, and is skipped where
+none can be created.
+
+**Cost.** A profile with a `credential_process` no longer falls back to instance credentials. The record of a store
+now names the profile's endpoint, so such a store counts once more as used for the first time.
