@@ -64,7 +64,10 @@ def test_job_on_local_files_resumes_after_refused_connections(tmp_path, near_tie
                 shutil.copy(path, directory)
             cluster.add_nodes(1, "--data-directory", directory.parent)
         case = cluster.client.pin_inventory(near_tie_case.replace_input(paths=["local://rows"]))
-        with suspend_job(cluster, case, "level 1") as (job, _), refuse_connections(cluster):
+        suspension = cluster.enter_context(contextlib.ExitStack())
+        job, _ = suspension.enter_context(suspend_job(cluster, case, "level 1"))
+        with refuse_connections(cluster):
+            suspension.close()
             pattern = re.compile(r"lost the link to (\S+): .*Connection refused")
             nodes = cluster.nodes.values()
             wait_until(lambda: all(len(set(pattern.findall(node.read_log()))) == 2 for node in nodes))

@@ -126,8 +126,9 @@ def test_job_does_not_inherit_crash_records_of_lost_job(tmp_path, near_tie_case,
         with file_faults.enable_fault("crash_on_read", "*.parquet"):
             worker.submit_job(job, request_id="nightly")
             worker.process.wait()
-            deployment.start_worker(launcher=file_faults.launcher).process.wait()
-        assert len(list(deployment.store.glob("jobs/*/crashes/[0-9]*"))) == 2
+            for _ in range(2):
+                deployment.start_worker(launcher=file_faults.launcher).process.wait()
+        assert len(list(deployment.store.glob("jobs/*/crashes/[0-9]*"))) == 3
         restore_store(deployment, copy_without(deployment, "active", "records"))
         job_path = submit_and_interrupt(deployment, file_faults, near_tie_case.job, request_id="nightly")
         assert deployment.start_worker().wait_for_result(job_path).decode() == near_tie_case.policy

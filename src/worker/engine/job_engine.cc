@@ -211,7 +211,7 @@ class JobEngine::Implementation {
     log_error(scope.get_job_id(), "crashed while reading rows {}", RangeSet(scope.get_rows()).to_string());
     try {
       RecoveryStore(resources.services.store, scope.get_job_id(), scope.get_record_checksum())
-          .store_crash(resources.options.identity.incarnation, scope.get_rows());
+          .store_crash(resources.options.identity, start_time_ms_, scope.get_rows());
     } catch (const Error& error) {
       log_error(scope.get_job_id(), "cannot record the crash: {}", error.what());
     }
@@ -222,6 +222,7 @@ class JobEngine::Implementation {
   std::deque<std::string> finished_job_ids_;  // The latest first. Late messages must not revive these jobs.
   std::map<std::string, std::vector<ReceivedMessage>> late_messages_;
   bool is_draining_ = false;
+  const int64_t start_time_ms_ = get_unix_time_ms();
   CrashReporter crash_reporter_;
   JobScanner scanner_;
 };

@@ -14,6 +14,7 @@
 #include "model/policy.h"
 #include "store/content_object.h"
 #include "worker/api/inventory_service.h"
+#include "worker/engine/crash_history.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/relay/object_relay.h"
@@ -244,13 +245,16 @@ StoreSnapshot JobLoader::load_snapshot(const LoadStoreSnapshot& request) {
   if (!snapshot.latest_plan) return snapshot;
 
   resources_.services.inventory_service.restore_inventory(*load_record(), snapshot.job.inventory_digest(), task_queue_);
-  const CrashHistory crashes = get_recovery_store().load_crashes();
-  if (!crashes.repeated_rows.empty()) {
+  const std::vector<wire::CrashRecord> crashes = get_recovery_store().load_crashes();
+  CrashHistory history = assess_crashes(crashes, snapshot.leased_workers);
+  if (!history.refused_rows.empty()) {
     load_dataset(snapshot.job.inventory_digest());
     throw_refused("cannot read {}: 2 workers crashed while reading them; rewrite or remove the files",
-                  describe_rows(crashes.repeated_rows));
+                  describe_rows(history.refused_rows));
   }
-  snapshot.has_crashed_reader = crashes.has_crashed_reader;
+  snapshot.has_crashed_reader = !crashes.empty();
+  snapshot.crashing_rows = std::move(history.crashing_rows);
+  snapshot.suspected_readers = std::move(history.suspected_readers);
   const bool has_leased_member =
       std::ranges::any_of(snapshot.leased_workers, [&snapshot](const WorkerIdentity& worker) {
         return snapshot.latest_plan->find_slot(worker.incarnation).has_value();

@@ -104,24 +104,25 @@ void RecoveryStore::store_checkpoints(const Plan& plan, const DecisionLog& decis
 
 std::string RecoveryStore::get_crash_suffix() const { return fmt::format("-{:016x}", record_checksum_); }
 
-CrashHistory RecoveryStore::load_crashes() const {
-  CrashHistory history;
-  RangeSet crashed_rows;
+std::vector<wire::CrashRecord> RecoveryStore::load_crashes() const {
+  std::vector<wire::CrashRecord> crashes;
   for (const StoreEntry& entry : store_.probe_prefix(prefix_ + "crashes/")) {
     if (!entry.key.ends_with(get_crash_suffix())) continue;
-    wire::RangeSet encoded;
+    wire::CrashRecord crash;
     const std::optional<Bytes> bytes = read_intact_object(store_, entry.key);
-    if (!bytes || !encoded.ParseFromString(*bytes)) continue;
-    history.has_crashed_reader = true;
-    history.repeated_rows.insert(decode_range_set(encoded).compute_intersection(crashed_rows));
-    crashed_rows.insert(decode_range_set(encoded));
+    if (bytes && crash.ParseFromString(*bytes)) crashes.push_back(std::move(crash));
   }
-  return history;
+  return crashes;
 }
 
-void RecoveryStore::store_crash(Incarnation incarnation, RowRange rows) const {
-  store_.put_if_absent(append_number(prefix_ + "crashes/", incarnation) + get_crash_suffix(),
-                       encode_range_set(RangeSet(rows)).SerializeAsString());
+void RecoveryStore::store_crash(const WorkerIdentity& worker, int64_t start_time_ms, RowRange rows) const {
+  wire::CrashRecord crash;
+  *crash.add_rows() = encode_range(rows);
+  crash.set_api_address(worker.api_address);
+  crash.set_start_time_ms(start_time_ms);
+  crash.set_crash_time_ms(get_unix_time_ms());
+  store_.put_if_absent(append_number(prefix_ + "crashes/", worker.incarnation) + get_crash_suffix(),
+                       crash.SerializeAsString());
 }
 
 }  // namespace exactsplit

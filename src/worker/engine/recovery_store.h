@@ -8,11 +8,6 @@
 
 namespace exactsplit {
 
-struct CrashHistory {
-  bool has_crashed_reader = false;
-  RangeSet repeated_rows;  // Rows that two or more workers were reading when they crashed.
-};
-
 // Returns text that is equal for two plans if the decisions of one apply to the other.
 std::string format_lineage(const Plan& plan);
 
@@ -33,8 +28,9 @@ class RecoveryStore {
   [[nodiscard]] DecisionLog load_checkpoints(const Plan& plan) const;
   void store_checkpoints(const Plan& plan, const DecisionLog& decisions) const;
 
-  [[nodiscard]] CrashHistory load_crashes() const;
-  void store_crash(Incarnation incarnation, RowRange rows) const;
+  [[nodiscard]] std::vector<wire::CrashRecord> load_crashes() const;
+  // `start_time_ms` is the Unix time at which `worker` started.
+  void store_crash(const WorkerIdentity& worker, int64_t start_time_ms, RowRange rows) const;
 
  private:
   // Returns null if the plan is skipped.

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "unit/temporary_directory.h"
+#include "worker/engine/crash_history.h"
 #include "worker/engine/recovery_store.h"
 
 namespace exactsplit {
@@ -30,7 +31,7 @@ class CrashReporterDeathTest : public testing::Test {
 
   void crash_while_reading(Incarnation incarnation, RowRange rows, void (*crash)()) {
     const CrashReporter reporter(
-        [&](const ReadingScope& scope) { recovery_store_.store_crash(incarnation, scope.get_rows()); });
+        [&](const ReadingScope& scope) { recovery_store_.store_crash({incarnation}, 0, scope.get_rows()); });
     const ReadingScope scope(job_id_, rows);
     crash();
   }
@@ -43,10 +44,10 @@ class CrashReporterDeathTest : public testing::Test {
 
 TEST_F(CrashReporterDeathTest, RecordsTheRowsThatCrashedTwoReaders) {
   EXPECT_DEATH(crash_while_reading(1, {100, 200}, std::abort), "");
-  EXPECT_TRUE(recovery_store_.load_crashes().has_crashed_reader);
-  EXPECT_TRUE(recovery_store_.load_crashes().repeated_rows.empty());
+  EXPECT_EQ(recovery_store_.load_crashes().size(), 1);
+  EXPECT_TRUE(assess_crashes(recovery_store_.load_crashes(), {}).refused_rows.empty());
   EXPECT_DEATH(crash_while_reading(2, {150, 300}, std::abort), "");
-  EXPECT_EQ(recovery_store_.load_crashes().repeated_rows, RangeSet({150, 200}));
+  EXPECT_EQ(assess_crashes(recovery_store_.load_crashes(), {}).refused_rows, RangeSet({150, 200}));
 }
 
 TEST_F(CrashReporterDeathTest, IgnoresASignalFromAnotherProcess) {
@@ -55,7 +56,7 @@ TEST_F(CrashReporterDeathTest, IgnoresASignalFromAnotherProcess) {
     while (true) pause();
   };
   EXPECT_DEATH(crash_while_reading(1, {100, 200}, receive_signal), "");
-  EXPECT_FALSE(recovery_store_.load_crashes().has_crashed_reader);
+  EXPECT_TRUE(recovery_store_.load_crashes().empty());
 }
 
 }  // namespace

@@ -1,0 +1,54 @@
+#include "worker/engine/crash_history.h"
+
+#include <gmock/gmock.h>
+
+namespace exactsplit {
+namespace {
+
+using testing::ElementsAre;
+
+const RangeSet kRows({100, 200});
+const std::vector<WorkerIdentity> kOneMachine{{1, "a:1"}, {2, "a:2"}};
+const std::vector<WorkerIdentity> kTwoMachines{{1, "a:1"}, {2, "a:2"}, {3, "b:1"}};
+
+wire::CrashRecord create_crash(const std::string& address, int64_t start_time_ms) {
+  wire::CrashRecord crash;
+  *crash.add_rows() = encode_range({100, 200});
+  crash.set_api_address(address);
+  crash.set_start_time_ms(start_time_ms);
+  crash.set_crash_time_ms(start_time_ms + 10);
+  return crash;
+}
+
+TEST(CrashHistoryTest, SuspectsOneMachineInsteadOfItsRows) {
+  for (const int64_t start_time_ms : {0, 20}) {
+    const CrashHistory history =
+        assess_crashes({create_crash("a:1", 0), create_crash("a:3", start_time_ms)}, kTwoMachines);
+    EXPECT_TRUE(history.refused_rows.empty());
+    EXPECT_EQ(history.crashing_rows, kRows);
+    EXPECT_THAT(history.suspected_readers, ElementsAre(1, 2));
+  }
+}
+
+TEST(CrashHistoryTest, SuspectsRestartedWorkerOfOnlyMachine) {
+  const CrashHistory history = assess_crashes({create_crash("a:1", 20), create_crash("a:1", 0)}, kOneMachine);
+  EXPECT_TRUE(history.refused_rows.empty());
+  EXPECT_THAT(history.suspected_readers, ElementsAre(1));
+}
+
+TEST(CrashHistoryTest, RefusesRowsThatCrashIndependentReaders) {
+  const wire::CrashRecord crash = create_crash("a:1", 0);
+  EXPECT_EQ(assess_crashes({crash, create_crash("b:1", 20)}, kTwoMachines).refused_rows, kRows);
+  EXPECT_EQ(assess_crashes({crash, create_crash("a:2", 5)}, kOneMachine).refused_rows, kRows);
+  EXPECT_EQ(assess_crashes({crash, create_crash("a:1", 20), create_crash("a:1", 40)}, kTwoMachines).refused_rows,
+            kRows);
+}
+
+TEST(CrashHistoryTest, ReadsRecordsOfEarlierReleases) {
+  wire::CrashRecord crash;
+  ASSERT_TRUE(crash.ParseFromString(encode_range_set(kRows).SerializeAsString()));
+  EXPECT_EQ(assess_crashes({crash, crash}, kOneMachine).refused_rows, kRows);
+}
+
+}  // namespace
+}  // namespace exactsplit
