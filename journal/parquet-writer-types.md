@@ -16,9 +16,11 @@ A duration has no unit that a threshold could assume, which is also why the Pyth
 | UUID, INTERVAL, BSON, geometry, variant, lists, maps, structs (pandas intervals, tensors) | Refused, as before |
 | Arrow's durations, Spark's intervals | Refused |
 | Extension types over integers or bytes, such as `pandas.period` and `arrow.bool8` | Refused, except R's and BigQuery's |
+| Fixed-length bytes, if the Arrow schema cannot be decoded. Meant for Polars' `Int128`, and not tested with Polars | Refused |
 | Extension types over other types | Read as their storage |
 
-**Limit.** A duration that was written with `store_schema=False` equals an INT64 column.
+**Limit.** A duration that was written with `store_schema=False` equals an INT64 column, and so does one in an
+Arrow schema that cannot be decoded.
 
 **Test.** `test_parquet_types.py`. It has no file for enums, INTERVAL, BSON, geometry or variant.
 

@@ -46,9 +46,10 @@ void consume_masked(const NumericConsumer& consume, uint64_t offset, std::span<c
 
 }  // namespace
 
-NumberSink::NumberSink(const NumericConsumer& consume, CellRules rules)
+NumberSink::NumberSink(const NumericConsumer& consume, CellRules rules, RowPredicate is_ignored)
     : consume_(consume),
       rules_(std::move(rules)),
+      is_ignored_(std::move(is_ignored)),
       needs_texts_(std::ranges::any_of(rules_.non_numeric_missing_texts, is_convertible_to_number)) {}
 
 void NumberSink::append_numbers(NumericBatch values) {
@@ -76,21 +77,22 @@ void NumberSink::append_indices(std::span<const uint32_t> indices) {
     for (size_t row = 0; row < batch_.size(); ++row) {
       std::optional<double>& number = dictionary_numbers_[indices[row]];
       if (!number) number = convert_text(dictionary_[indices[row]], row_count_ + row);
-      batch_[row] = *number;
+      batch_[row] = number.value_or(NAN);
     }
     append_numbers(std::span<const double>(batch_));
   }
 }
 
-double NumberSink::convert_text(std::string_view text, uint64_t row_offset) const {
+std::optional<double> NumberSink::convert_text(std::string_view text, uint64_t row_offset) const {
   const std::optional<double> number = parse_number(text, decimal_separator_);
   if ((!number || needs_texts_) && rules_.is_missing_text(text)) return NAN;
-  if (number) return *number;
+  if (number || (is_ignored_ && is_ignored_(row_offset))) return number;
   throw InvalidValueError(
       row_offset, fmt::format("value {} is not a number; {}", quote_excerpt(text), suggest_remedy(std::string(text))));
 }
 
-TextSink::TextSink(size_t expected_row_count, CellRules rules) : rules_(std::move(rules)) {
+TextSink::TextSink(size_t expected_row_count, CellRules rules, RowPredicate is_ignored)
+    : rules_(std::move(rules)), is_ignored_(std::move(is_ignored)) {
   codes_.reserve(expected_row_count);
   recent_numbers_.fill({kNoNumberBits, kNoCode});
 }
@@ -118,7 +120,9 @@ void TextSink::append_numbers(NumericBatch values) {
           auto& recent = recent_numbers_[(bits * 0x9E3779B97F4A7C15) >> 56];  // Fibonacci hashing.
           if (recent.first != bits) [[unlikely]]
             recent = {bits, intern_number(number)};
-          *code++ = recent.second;
+          *code = recent.second != kNoCode ? recent.second
+                                           : handle_invalid_text(format_number(number), code - codes_.begin());
+          ++code;
         }
       },
       values);
@@ -132,21 +136,29 @@ void TextSink::set_dictionary(std::span<const std::string_view> texts, char /*de
 void TextSink::append_indices(std::span<const uint32_t> indices) {
   auto code = codes_.insert(codes_.end(), indices.size(), 0);
   for (const uint32_t index : indices) {
-    if (dictionary_codes_[index] == kNoCode) {
-      const std::string_view text = trim_text(dictionary_[index]);
-      if (!is_valid_utf8(text)) {
-        throw InvalidValueError(
-            taken_row_count_ + (code - codes_.begin()),
-            fmt::format("value {} is not valid UTF-8; for CSV, set input.csv.encoding, such as \"windows-1252\"",
-                        quote_excerpt(text)));
-      }
-      dictionary_codes_[index] = intern_text(text);
-    }
-    *code++ = dictionary_codes_[index];
+    uint32_t& text_code = dictionary_codes_[index];
+    if (text_code == kNoCode) text_code = intern_text(trim_text(dictionary_[index]));
+    *code =
+        text_code != kNoCode ? text_code : handle_invalid_text(trim_text(dictionary_[index]), code - codes_.begin());
+    ++code;
   }
 }
 
+uint32_t TextSink::handle_invalid_text(std::string_view text, size_t index) {
+  const uint64_t row_offset = taken_row_count_ + index;
+  if (is_ignored_ && is_ignored_(row_offset)) return intern_text("");
+  throw InvalidValueError(
+      row_offset,
+      fmt::format(
+          "value {} {}", quote_excerpt(text),
+          is_valid_utf8(text)
+              ? "is a number in missing_values, but categories are compared as text; add this spelling as a string"
+              : R"(is not valid UTF-8; for CSV, set input.csv.encoding, such as "windows-1252")"));
+}
+
 uint32_t TextSink::intern_text(std::string_view text) {
+  if (!is_valid_utf8(text) || (rules_.checks_missing_spellings && rules_.is_respelled_missing_number(text)))
+    return kNoCode;
   std::string category = rules_.is_missing_text(text) ? "" : rules_.normalize_category(text);
   const auto [entry, is_new] = codes_by_text_.try_emplace(std::move(category), codes_by_text_.size());
   if (is_new) text_bytes_ += kHashTableEntryBytes + entry->first.size();

@@ -63,7 +63,7 @@ class ColumnSink {
 class NumberSink final : public ColumnSink {
  public:
   // `consume` must outlive the sink.
-  explicit NumberSink(const NumericConsumer& consume, CellRules rules = {});
+  explicit NumberSink(const NumericConsumer& consume, CellRules rules = {}, RowPredicate is_ignored = {});
 
   [[nodiscard]] bool is_numeric() const override { return !needs_texts_; }
   [[nodiscard]] std::span<const std::string> get_missing_texts() const override { return rules_.get_texts_to_match(); }
@@ -72,10 +72,12 @@ class NumberSink final : public ColumnSink {
   void append_indices(std::span<const uint32_t> indices) override;
 
  private:
-  [[nodiscard]] double convert_text(std::string_view text, uint64_t row_offset) const;
+  // Returns nothing for invalid text in an ignored row.
+  [[nodiscard]] std::optional<double> convert_text(std::string_view text, uint64_t row_offset) const;
 
   const NumericConsumer& consume_;
   CellRules rules_;
+  RowPredicate is_ignored_;
   bool needs_texts_;  // Whether a source could convert a missing text to a number that is not missing.
   uint64_t row_count_ = 0;
   std::span<const std::string_view> dictionary_;
@@ -86,7 +88,7 @@ class NumberSink final : public ColumnSink {
 
 class TextSink final : public ColumnSink {
  public:
-  explicit TextSink(size_t expected_row_count, CellRules rules = {});
+  explicit TextSink(size_t expected_row_count, CellRules rules = {}, RowPredicate is_ignored = {});
 
   // Returns the rows that were appended since the previous call.
   [[nodiscard]] TextColumn take_column();
@@ -102,10 +104,14 @@ class TextSink final : public ColumnSink {
  private:
   static constexpr uint32_t kNoCode = UINT32_MAX;
 
+  // Both return kNoCode for an invalid text.
   uint32_t intern_text(std::string_view text);
   uint32_t intern_number(double value);
+  // Returns the code of a missing value if the row at `index` in `codes_` is ignored. Otherwise throws.
+  uint32_t handle_invalid_text(std::string_view text, size_t index);
 
   CellRules rules_;
+  RowPredicate is_ignored_;
   uint64_t taken_row_count_ = 0;
   uint64_t text_bytes_ = 0;
   std::vector<uint32_t> codes_;

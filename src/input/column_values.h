@@ -18,6 +18,10 @@ using NumericBatch = std::variant<std::span<const float>, std::span<const double
 // `offset` is the index of the batch's first value among the requested rows. `batch` is valid only during the call.
 using NumericConsumer = std::function<void(uint64_t offset, NumericBatch batch)>;
 
+// Called with the index, among the requested rows, of a cell that cannot be converted. If it returns true, the cell is
+// missing instead of an error. May be empty.
+using RowPredicate = std::function<bool(uint64_t offset)>;
+
 // Nanoseconds since 1970.
 using Timestamp = __int128_t;
 

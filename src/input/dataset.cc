@@ -66,7 +66,7 @@ class Dataset::Implementation {
         parquet_source_(files_, pipeline_, cache, task_runner, !job.input.is_replay),
         csv_source_(files_, pipeline_, job, settings, cache, task_runner),
         synthetic_source_(*inventory_),
-        partition_values_(*inventory_),
+        partition_values_(*inventory_, job.input.text_partitions),
         column_order_(inventory_->column_order) {
     csv_options_.reader_version = inventory_->reader_version;
     std::set<std::vector<std::string>> empty_schemas;
@@ -167,7 +167,8 @@ class Dataset::Implementation {
       const uint64_t first_row = first_rows_[slice.file_index];
       for (PartitionColumn& partition : parse_partition_columns(inventory_->files[slice.file_index].uri)) {
         if (partition.name != column_name) continue;
-        PartitionCheckSink check(std::move(partition.text), !sink.is_numeric());
+        const bool accepts_float32 = !sink.is_numeric() || is_float32_equivalent(settings, column_name, partition.text);
+        PartitionCheckSink check(std::move(partition.text), accepts_float32);
         read_column(column_name, {first_row + slice.rows.begin, first_row + slice.rows.end}, check);
       }
     }
@@ -261,8 +262,11 @@ std::string Dataset::get_cell_rules_digest() const { return compute_cell_rules_d
 CellRules Dataset::get_cell_rules(const std::string& column_name) const {
   CellRules rules = create_cell_rules(*settings_, column_name);
   rules.keeps_decimal_digits = get_reader_version() >= 3;
+  rules.checks_missing_spellings = get_reader_version() >= 4;
   return rules;
 }
+
+const NumberFormat& Dataset::get_number_format() const { return implementation_->csv_options_.syntax.number_format; }
 
 RangeSet Dataset::find_readable_rows() const {
   const std::vector<InputFile>& files = implementation_->inventory_->files;
@@ -332,6 +336,18 @@ std::vector<RowRange> Dataset::list_file_rows() const {
 
 std::vector<ColumnDescription> Dataset::describe_file(uint64_t row) const {
   return describe_columns(locate_row(row).uri, implementation_->csv_options_, implementation_->data_directory_);
+}
+
+StoredType Dataset::find_stored_type(const std::string& column_name, uint64_t row) const {
+  const size_t file_index = implementation_->split_rows({row, row + 1}).front().file_index;
+  StoredType stored{.end_row = implementation_->first_rows_[file_index + 1]};
+  if (implementation_->inventory_->files[file_index].csv) return stored;
+  for (const auto& [name, type] : describe_file(row)) {
+    if (name == column_name && type != ValueType::kNumericText) stored.type = type;
+  }
+  // The result is cached under the pinned version.
+  implementation_->files_.check_version(file_index);
+  return stored;
 }
 
 void Dataset::check_versions(RowRange rows) const {
@@ -411,13 +427,14 @@ ReadPipeline& Dataset::get_read_pipeline() const { return implementation_->pipel
 
 const ReadCounters& Dataset::get_read_counters() const { return implementation_->files_.get_counters(); }
 
-void Dataset::read_numbers(const std::string& column_name, RowRange rows, const NumericConsumer& consume) const {
-  NumberSink sink(consume, get_cell_rules(column_name));
+void Dataset::read_numbers(const std::string& column_name, RowRange rows, const NumericConsumer& consume,
+                           RowPredicate is_ignored) const {
+  NumberSink sink(consume, get_cell_rules(column_name), std::move(is_ignored));
   implementation_->read_checked_column(*settings_, column_name, rows, sink);
 }
 
-TextColumn Dataset::read_texts(const std::string& column_name, RowRange rows) const {
-  TextSink sink(rows.size(), get_cell_rules(column_name));
+TextColumn Dataset::read_texts(const std::string& column_name, RowRange rows, RowPredicate is_ignored) const {
+  TextSink sink(rows.size(), get_cell_rules(column_name), std::move(is_ignored));
   implementation_->read_checked_column(*settings_, column_name, rows, sink);
   return sink.take_column();
 }

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,12 +20,19 @@ class ColumnSink;
 class JobCache;
 class ReadPipeline;
 struct Job;
+struct NumberFormat;
 struct ReadCounters;
 struct Settings;
 
 struct RowLocation {
   std::string uri;
   uint64_t row_index = 0;  // Counts the file's data rows from 0.
+};
+
+// How one file stores a column.
+struct StoredType {
+  std::optional<ValueType> type;  // Absent if the cells are CSV or a directory's name.
+  uint64_t end_row = 0;           // Of the file, among the dataset's rows.
 };
 
 // Reads whose bytes may be fetched early. The bytes are released when the read ends or this object is destroyed, which
@@ -57,6 +65,7 @@ class Dataset {
   // With a RowIdentity and a column name, this determines the values and whether a read is refused.
   [[nodiscard]] const std::string& get_read_rules_digest() const { return read_rules_digest_; }
   [[nodiscard]] uint32_t get_reader_version() const;
+  [[nodiscard]] const NumberFormat& get_number_format() const;
   // Returns whether any file is on S3.
   [[nodiscard]] bool is_remote() const;
 
@@ -80,6 +89,8 @@ class Dataset {
   [[nodiscard]] std::vector<RowRange> list_file_rows() const;
   // Returns the columns of the file that holds `row`, partition columns included.
   [[nodiscard]] std::vector<ColumnDescription> describe_file(uint64_t row) const;
+  // Reads the footer of the file that holds `row`.
+  [[nodiscard]] StoredType find_stored_type(const std::string& column_name, uint64_t row) const;
 
   // Throws as a read of `rows` would if a file has changed or is unreachable. Costs one stat a file.
   // An S3 object costs one HEAD request in the dataset's lifetime, or none after a read.
@@ -106,10 +117,12 @@ class Dataset {
   [[nodiscard]] const ReadCounters& get_read_counters() const;
 
   // Passes the values of `rows` to `consume` in row order, on the calling thread.
-  void read_numbers(const std::string& column_name, RowRange rows, const NumericConsumer& consume) const;
+  void read_numbers(const std::string& column_name, RowRange rows, const NumericConsumer& consume,
+                    RowPredicate is_ignored = {}) const;
 
   // Returns the texts of `rows`, of which there are fewer than 2^32.
-  [[nodiscard]] TextColumn read_texts(const std::string& column_name, RowRange rows) const;
+  [[nodiscard]] TextColumn read_texts(const std::string& column_name, RowRange rows,
+                                      RowPredicate is_ignored = {}) const;
 
   // Passes the cells of `rows` to `sink` as the files store them.
   void read_cells(const std::string& column_name, RowRange rows, ColumnSink& sink) const;

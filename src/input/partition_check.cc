@@ -5,15 +5,29 @@
 
 #include "input/date_text.h"
 #include "input/value_text.h"
+#include "model/settings.h"
 #include "model/text.h"
 
 namespace exactsplit {
 
-PartitionCheckSink::PartitionCheckSink(std::string directory_text, bool is_category)
+bool is_float32_equivalent(const Settings& settings, const std::string& column_name,
+                           const std::string& directory_text) {
+  constexpr double kMaxWidenedEdge = 1 << 18;
+  const double number = parse_number(directory_text).value_or(NAN);
+  if (settings.format < 2 || !(std::abs(number) < kMaxWidenedEdge)) return false;
+  const auto float32 = static_cast<float>(number);
+  return parse_number(fmt::to_string(float32)) == number &&
+         std::ranges::all_of(settings.filter, [&](const FilterCondition& condition) {
+           return condition.column != column_name || !condition.is_numeric ||
+                  condition.accepts_number(number) == condition.accepts_number(float32);
+         });
+}
+
+PartitionCheckSink::PartitionCheckSink(std::string directory_text, bool accepts_float32)
     : directory_text_(std::move(directory_text)),
       directory_number_(parse_number(directory_text_)),
       directory_timestamp_(parse_timestamp(directory_text_)),
-      is_category_(is_category) {}
+      accepts_float32_(accepts_float32) {}
 
 void PartitionCheckSink::append_timestamps(std::span<const std::optional<Timestamp>> values) {
   for (const std::optional<Timestamp>& value : values)
@@ -44,7 +58,7 @@ void PartitionCheckSink::append_indices(std::span<const uint32_t> indices) {
 bool PartitionCheckSink::matches_number(double value) const {
   if (!directory_number_) return false;
   if (std::isnan(value)) return std::isnan(*directory_number_);
-  return value == *directory_number_ || (is_category_ && value == static_cast<float>(*directory_number_));
+  return value == *directory_number_ || (accepts_float32_ && value == static_cast<float>(*directory_number_));
 }
 
 bool PartitionCheckSink::matches_text(std::string_view text) const {

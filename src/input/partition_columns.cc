@@ -2,6 +2,7 @@
 
 #include <arrow/util/uri.h>
 
+#include <algorithm>
 #include <cmath>
 #include <map>
 #include <regex>
@@ -92,7 +93,8 @@ std::vector<PartitionColumn> parse_partition_columns(std::string_view uri) {
   return columns;
 }
 
-PartitionValues::PartitionValues(const Inventory& inventory) : reader_version_(inventory.reader_version) {
+PartitionValues::PartitionValues(const Inventory& inventory, std::span<const std::string> text_names)
+    : reader_version_(inventory.reader_version) {
   std::set<std::pair<std::string, std::string>> values;
   for (const InputFile& file : inventory.files) {
     for (auto& [name, text] : parse_partition_columns(file.uri)) {
@@ -106,6 +108,7 @@ PartitionValues::PartitionValues(const Inventory& inventory) : reader_version_(i
     types.is_boolean = types.is_boolean && is_boolean(text);
     types.is_float = types.is_float && is_float(text);
     if (scale != types.decimal_scale) types.decimal_scale.reset();
+    types.has_typed_value = types.has_typed_value || is_boolean(text) || is_float(text) || scale;
     types.is_integer = types.is_integer && is_integer(text);
     if (reader_version_ < 4 || !types.is_float) continue;
     // Two different numbers must not become one text.
@@ -114,6 +117,16 @@ PartitionValues::PartitionValues(const Inventory& inventory) : reader_version_(i
     types.is_float =
         has_printed_exponent(text) && (first_text == text || parse_rational(first_text) == parse_rational(text));
   }
+  for (const std::string& name : text_names) types_by_name_[name] = {.is_boolean = false, .is_float = false};
+}
+
+std::vector<std::string> PartitionValues::list_mixed_columns() const {
+  std::vector<std::string> names;
+  for (const auto& [name, types] : types_by_name_) {
+    if (types.has_typed_value && !types.is_boolean && !types.is_float && !types.decimal_scale) names.push_back(name);
+  }
+  std::ranges::sort(names);
+  return names;
 }
 
 std::optional<std::string> PartitionValues::find_text(const std::string& uri, const std::string& column_name) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -22,7 +23,11 @@ std::vector<PartitionColumn> parse_partition_columns(std::string_view uri);
 // so that a value has the text that it would have inside a Parquet file. Immutable.
 class PartitionValues {
  public:
-  explicit PartitionValues(const Inventory& inventory);
+  // The columns `text_names` are read as spelled, whatever their values.
+  explicit PartitionValues(const Inventory& inventory, std::span<const std::string> text_names = {});
+
+  // Returns the columns that are read as spelled, but would have a type without some of their values, in byte order.
+  [[nodiscard]] std::vector<std::string> list_mixed_columns() const;
 
   // Returns nullopt unless a directory of the inventory's file `uri` supplies the column. Throws kRefused if two do.
   [[nodiscard]] std::optional<std::string> find_text(const std::string& uri, const std::string& column_name) const;
@@ -40,6 +45,7 @@ class PartitionValues {
     bool is_float = true;
     std::optional<size_t> decimal_scale;
     bool is_integer = true;
+    bool has_typed_value = false;  // Whether any value is a boolean or a number.
   };
 
   uint32_t reader_version_;

@@ -10,8 +10,9 @@ constexpr uint64_t kMaxBatchTextBytes = uint64_t{8} << 20;
 
 }  // namespace
 
-TextBatchSink::TextBatchSink(size_t expected_row_count, CellRules rules, const TextConsumer& consume)
-    : sink_(expected_row_count, std::move(rules)), consume_(consume) {}
+TextBatchSink::TextBatchSink(size_t expected_row_count, CellRules rules, const TextConsumer& consume,
+                             RowPredicate is_ignored)
+    : sink_(expected_row_count, std::move(rules), std::move(is_ignored)), consume_(consume) {}
 
 template <typename Cell, typename Method>
 void TextBatchSink::append_parts(std::span<const Cell> cells, Method append_part) {
@@ -40,13 +41,13 @@ void TextBatchSink::flush_batch() {
 }
 
 void read_text_batches(const Dataset& dataset, const std::string& column_name, RowRange rows,
-                       const TextConsumer& consume) {
-  read_text_batches(dataset, column_name, rows, dataset.get_cell_rules(column_name), consume);
+                       const TextConsumer& consume, RowPredicate is_ignored) {
+  read_text_batches(dataset, column_name, rows, dataset.get_cell_rules(column_name), consume, std::move(is_ignored));
 }
 
 void read_text_batches(const Dataset& dataset, const std::string& column_name, RowRange rows, CellRules rules,
-                       const TextConsumer& consume) {
-  TextBatchSink sink(rows.size(), std::move(rules), consume);
+                       const TextConsumer& consume, RowPredicate is_ignored) {
+  TextBatchSink sink(rows.size(), std::move(rules), consume, std::move(is_ignored));
   dataset.read_cells(column_name, rows, sink);
   sink.flush_batch();
 }

@@ -17,7 +17,7 @@ using TextConsumer = std::function<void(uint64_t offset, const TextColumn& batch
 class TextBatchSink final : public ColumnSink {
  public:
   // `consume` must outlive the sink.
-  TextBatchSink(size_t expected_row_count, CellRules rules, const TextConsumer& consume);
+  TextBatchSink(size_t expected_row_count, CellRules rules, const TextConsumer& consume, RowPredicate is_ignored = {});
 
   [[nodiscard]] bool is_numeric() const override { return false; }
   [[nodiscard]] bool needs_decimal_texts() const override { return sink_.needs_decimal_texts(); }
@@ -39,10 +39,10 @@ class TextBatchSink final : public ColumnSink {
 
 // Reads a column through a TextBatchSink. Calls `consume` in row order, on the calling thread.
 void read_text_batches(const Dataset& dataset, const std::string& column_name, RowRange rows,
-                       const TextConsumer& consume);
+                       const TextConsumer& consume, RowPredicate is_ignored = {});
 
 // Applies `rules` instead of those of the column.
 void read_text_batches(const Dataset& dataset, const std::string& column_name, RowRange rows, CellRules rules,
-                       const TextConsumer& consume);
+                       const TextConsumer& consume, RowPredicate is_ignored = {});
 
 }  // namespace exactsplit

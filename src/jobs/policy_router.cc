@@ -49,8 +49,8 @@ struct NodePartition {
 };
 
 void partition_by_threshold(const Dataset& dataset, const std::string& feature, RowRange rows,
-                            std::span<NodePartition> partitions) {
-  dataset.read_numbers(feature, rows, [&](uint64_t first_offset, NumericBatch batch) {
+                            std::span<const uint8_t> classes, std::span<NodePartition> partitions) {
+  const auto partition_batch = [&](uint64_t first_offset, NumericBatch batch) {
     const auto consume_batch = [&](auto values) {
       for (NodePartition& partition : partitions) {
         const double threshold = partition.node->split->threshold;
@@ -62,7 +62,8 @@ void partition_by_threshold(const Dataset& dataset, const std::string& feature, 
       }
     };
     std::visit(consume_batch, batch);
-  });
+  };
+  dataset.read_numbers(feature, rows, partition_batch, ignore_filtered_rows(classes));
 }
 
 // Finds the rows of a batch that go right only because of how their category or null is written.
@@ -191,7 +192,7 @@ PolicyRouter::PolicyRouter(const Policy& policy, SpellingVariants spelling_varia
 std::vector<uint32_t> PolicyRouter::find_roots(const Dataset& dataset, RowRange rows,
                                                std::span<const uint8_t> classes) const {
   const std::string& column_name = policy_.settings.treatment.strata.value();
-  const TextColumn column = dataset.read_texts(column_name, rows);
+  const TextColumn column = dataset.read_texts(column_name, rows, ignore_filtered_rows(classes));
   std::vector<const PolicyNode*> roots_by_code(column.texts.size());
   std::ranges::transform(column.texts, roots_by_code.begin(),
                          [&](const std::string& text) { return policy_.find_node(1, text); });
@@ -226,16 +227,17 @@ std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange 
       partitions.push_back({&policy_.nodes[index], std::exchange(rows_by_node[index], {})});
     }
     if (is_categorical) {
-      read_text_batches(dataset, feature, rows, [&](uint64_t offset, const TextColumn& batch) {
+      const auto partition_batch = [&](uint64_t offset, const TextColumn& batch) {
         if (spelling_variants_ == SpellingVariants::kRefuse) {
           const SpellingCheck check(dataset, rows, offset, batch, partitions);
           check.check_categories();
           check.check_nulls(unknown_null_tokens_.at(feature));
         }
         partition_by_category(offset, batch, partitions);
-      });
+      };
+      read_text_batches(dataset, feature, rows, partition_batch, ignore_filtered_rows(classes));
     } else {
-      partition_by_threshold(dataset, feature, rows, partitions);
+      partition_by_threshold(dataset, feature, rows, classes, partitions);
     }
     for (const NodePartition& partition : partitions) {
       if (!category_match_counts.empty())
@@ -262,11 +264,12 @@ std::vector<std::string> PolicyRouter::list_read_columns() const {
   return names;
 }
 
-std::vector<ScoreResult> PolicyRouter::compare_scores(const Dataset& dataset, RowRange rows, size_t cutoff_index,
+std::vector<ScoreResult> PolicyRouter::compare_scores(const Dataset& dataset, RowRange rows,
+                                                      std::span<const uint8_t> classes, size_t cutoff_index,
                                                       std::span<const uint32_t> leaves) const {
   const CutoffSettings& cutoff = policy_.settings.cutoffs[cutoff_index];
   std::vector<ScoreResult> results(rows.size());
-  visit_numbers(dataset, cutoff.score, rows, [&](size_t offset, double score) {
+  visit_numbers(dataset, cutoff.score, rows, classes, [&](size_t offset, double score) {
     const bool is_selected =
         selects_score(cutoff.select, policy_.cutoffs[get_rule_index(cutoff_index, leaves[offset])], score);
     results[offset] = std::isnan(score) ? ScoreResult::kMissing : static_cast<ScoreResult>(is_selected);

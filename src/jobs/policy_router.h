@@ -11,6 +11,7 @@
 #include "input/dataset.h"
 #include "model/json_field.h"
 #include "model/policy.h"
+#include "shard/row_classes.h"
 
 namespace exactsplit {
 
@@ -58,7 +59,8 @@ class PolicyRouter {
 
   // Applies settings.cutoffs[cutoff_index] to each of `rows`. `leaves` is the result of route_rows. Throws as Dataset's
   // reads do.
-  [[nodiscard]] std::vector<ScoreResult> compare_scores(const Dataset& dataset, RowRange rows, size_t cutoff_index,
+  [[nodiscard]] std::vector<ScoreResult> compare_scores(const Dataset& dataset, RowRange rows,
+                                                        std::span<const uint8_t> classes, size_t cutoff_index,
                                                         std::span<const uint32_t> leaves) const;
 
  private:
@@ -81,15 +83,18 @@ inline bool selects_score(Selection selection, const PolicyCutoff& rule, double 
   return selection == Selection::kAbove ? score > *rule.threshold : score <= *rule.threshold;
 }
 
-// Calls visit_value(offset among `rows`, value) for each row of a numeric column.
+// Calls visit_value(offset among `rows`, value) for each row of a numeric column. Invalid cells of filtered rows are
+// NaN.
 template <typename Visitor>
-void visit_numbers(const Dataset& dataset, const std::string& column_name, RowRange rows, Visitor visit_value) {
-  dataset.read_numbers(column_name, rows, [&](uint64_t offset, NumericBatch batch) {
+void visit_numbers(const Dataset& dataset, const std::string& column_name, RowRange rows,
+                   std::span<const uint8_t> classes, Visitor visit_value) {
+  const auto consume_batch = [&](uint64_t offset, NumericBatch batch) {
     const auto visit_batch = [&](auto values) {
       for (size_t index = 0; index < values.size(); ++index) visit_value(offset + index, values[index]);
     };
     std::visit(visit_batch, batch);
-  });
+  };
+  dataset.read_numbers(column_name, rows, consume_batch, ignore_filtered_rows(classes));
 }
 
 }  // namespace exactsplit

@@ -30,6 +30,14 @@ bool CellRules::is_missing_text(std::string_view text) const {
   return !missing_texts.empty() && std::ranges::binary_search(missing_texts, normalize_class_text(text));
 }
 
+bool CellRules::is_respelled_missing_number(std::string_view text) const {
+  if (missing_numbers.empty() || text.find('.') == std::string_view::npos || is_missing_text(text)) return false;
+  const std::optional<double> number = parse_spelled_number(text);
+  return number && std::ranges::binary_search(missing_numbers, *number) &&
+         std::ranges::any_of(missing_texts,
+                             [&](const std::string& entry) { return parse_spelled_number(entry) == number; });
+}
+
 std::span<const std::string> CellRules::get_texts_to_match() const {
   return non_numeric_missing_texts.empty() ? std::span<const std::string>() : missing_texts;
 }

@@ -20,6 +20,7 @@ inline constexpr auto kMissingNumberTexts =
 struct CellRules {
   bool normalizes_categories = false;
   bool keeps_decimal_digits = false;           // Whether a Parquet decimal becomes text as in format_decimal_text.
+  bool checks_missing_spellings = false;       // Whether is_respelled_missing_number refuses a category.
   std::span<const std::string> missing_texts;  // Normalized, in byte order.
   // The float64 of each of missing_texts that spells a number, and its nearest float32 if finite. Strictly ascending.
   std::vector<double> missing_numbers;
@@ -28,6 +29,8 @@ struct CellRules {
   // Returns the category of the trimmed `text`, without regard to missing_texts.
   [[nodiscard]] std::string normalize_category(std::string_view text) const;
   [[nodiscard]] bool is_missing_text(std::string_view text) const;
+  // Returns whether `text` is not a missing text, but has a fraction and equals a missing number, as 9.90 does 9.9.
+  [[nodiscard]] bool is_respelled_missing_number(std::string_view text) const;
   // Returns missing_texts, or nothing if missing_numbers suffice for a numeric column.
   [[nodiscard]] std::span<const std::string> get_texts_to_match() const;
 };

@@ -24,6 +24,7 @@ struct JobInput {
   std::optional<uint64_t> expected_row_count;
   std::optional<std::string> inventory;  // Digest of a stored file list. The parser does not require it for local://.
   CsvOptions csv;
+  std::vector<std::string> text_partitions;        // Partition columns that are read as spelled.
   uint32_t reader_version = kLatestReaderVersion;  // For a new inventory. A stored inventory keeps its own.
   bool names_reader_version = false;
   // The job repeats one of a release that did not compare files with their partition directories, pages with their

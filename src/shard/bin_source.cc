@@ -214,13 +214,15 @@ void BinSource::bin_input(RowRange shard, const ManifestColumn& column, const Ro
                 {part.source_offset, part.source_offset + range.size()}, first_row, selection, consume);
     } else if (column.kind == ColumnKind::kNumeric) {
       if (!binner) binner = binners_.get_binner(column);
-      context_.dataset->read_numbers(column.name, range, [&](uint64_t offset, NumericBatch batch) {
+      const auto bin_batch = [&](uint64_t offset, NumericBatch batch) {
         bin_numbers(*binner, batch, first_row + offset, selection, consume);
-      });
+      };
+      context_.dataset->read_numbers(column.name, range, bin_batch, ignore_filtered_rows(context_, shard, range));
     } else {
-      read_text_batches(*context_.dataset, column.name, range, [&](uint64_t offset, const TextColumn& batch) {
+      const auto bin_batch = [&](uint64_t offset, const TextColumn& batch) {
         bin_texts(column, batch, first_row + offset, selection, consume);
-      });
+      };
+      read_text_batches(*context_.dataset, column.name, range, bin_batch, ignore_filtered_rows(context_, shard, range));
     }
     first_row += range.size();
   }

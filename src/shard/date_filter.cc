@@ -1,5 +1,6 @@
 #include "shard/date_filter.h"
 
+#include <algorithm>
 #include <cctype>
 #include <cmath>
 
@@ -7,7 +8,6 @@
 #include "input/date_text.h"
 #include "input/value_text.h"
 #include "model/text.h"
-#include "shard/row_classes.h"
 
 namespace exactsplit {
 namespace {
@@ -41,36 +41,88 @@ std::string_view get_year_separator(std::string_view sortable_date) {
   return rest.substr(0, rest.find_first_of("0123456789"));
 }
 
+// As parse_timestamp, but also for "2023/07/01" and BigQuery's "2023-07-01 14:30:00 UTC".
+std::optional<Timestamp> parse_sortable_timestamp(std::string_view text) {
+  if (const std::optional<Timestamp> value = parse_timestamp(text)) return value;
+  constexpr size_t kMonthIndex = 5;
+  constexpr size_t kDayIndex = 8;
+  if (text.size() <= kDayIndex || !is_sortable_date(text)) return std::nullopt;
+  std::string iso_text(text.substr(0, text.find(" UTC")));
+  iso_text[kMonthIndex - 1] = iso_text[kDayIndex - 1] = '-';
+  return parse_timestamp(iso_text);
+}
+
+// Returns whether `text` holds a year, or enough digits for a date such as 20230701 or a count of days or seconds.
+bool has_date_digits(std::string_view text) {
+  for (size_t begin = 0; begin < text.size(); ++begin) {
+    const std::string_view digits = text.substr(begin, text.find_first_not_of("0123456789", begin) - begin);
+    if (digits.size() > 4 || (digits.size() == 4 && (digits.starts_with("19") || digits.starts_with("20"))))
+      return true;
+    begin += digits.size();
+  }
+  return false;
+}
+
+// fastparquet stores NumPy's NaT as the least int64 of any unit, if the column is not nullable.
+bool is_not_a_time(Timestamp value) {
+  constexpr Timestamp kMin = INT64_MIN;
+  return value == kMin || value == kMin * 1'000 || value == kMin * 1'000'000;
+}
+
+bool is_compact_date(std::string_view text) {
+  return text.size() == std::string_view("YYYYMMDD").size() &&
+         parse_timestamp(fmt::format("{}-{}-{}", text.substr(0, 4), text.substr(4, 2), text.substr(6)));
+}
+
 }  // namespace
 
 bool is_date_condition(const FilterCondition& condition) {
   return !condition.is_numeric && (parse_timestamp(condition.text) || resembles_date(condition.text));
 }
 
-DateFilter::DateFilter(const FilterCondition& condition, CellRules rules, bool checks_notation,
-                       std::span<uint8_t> classes)
+DateFilter::DateFilter(const FilterCondition& condition, CellRules rules, uint32_t reader_version, FilterPass& pass)
     : condition_(condition),
       rules_(std::move(rules)),
       operand_(parse_timestamp(condition.text)),
       is_operand_sortable_(is_sortable_date(condition.text)),
-      checks_notation_(checks_notation),
-      classes_(classes) {}
+      reader_version_(reader_version),
+      pass_(pass) {
+  if (reader_version < 4) return;
+  sortable_operand_ = parse_sortable_timestamp(condition.text);
+  for (const std::string& text : rules_.missing_texts) {
+    if (const std::optional<Timestamp> value = parse_sortable_timestamp(text)) {
+      missing_timestamps_.push_back(*value);
+    } else if (resembles_date(text) || is_compact_date(text)) {
+      other_missing_date_ = text;
+    }
+  }
+  std::ranges::sort(missing_timestamps_);
+}
 
 template <typename Predicate>
 void DateFilter::filter_next_row(Predicate is_accepted) {
-  if (classes_[row_count_] != kFilteredRowClass && !is_accepted()) classes_[row_count_] = kFilteredRowClass;
+  if (!pass_.is_removed(row_count_) && !is_accepted().value_or(true)) pass_.remove_row(row_count_);
   ++row_count_;
 }
 
 void DateFilter::append_timestamps(std::span<const std::optional<Timestamp>> values) {
+  if (!other_missing_date_.empty()) {
+    throw InvalidValueError(
+        row_count_,
+        fmt::format("the date {} in missing_values is not in ISO 8601; expected a form such as \"1900-01-01\"",
+                    quote_excerpt(other_missing_date_)));
+  }
   for (const std::optional<Timestamp>& value : values)
-    filter_next_row([&] { return value && accepts_timestamp(*value); });
+    filter_next_row([&] {
+      return std::optional(value && !(reader_version_ >= 4 && is_not_a_time(*value)) && !is_missing_timestamp(value) &&
+                           accepts_timestamp(*value));
+    });
 }
 
 void DateFilter::append_numbers(NumericBatch values) {
   const auto filter_numbers = [this](auto numbers) {
     for (const double number : numbers)
-      filter_next_row([&] { return !std::isnan(number) && accepts_text(format_number(number)); });
+      filter_next_row([&] { return accepts_text(std::isnan(number) ? "" : format_number(number)); });
   };
   std::visit(filter_numbers, values);
 }
@@ -85,7 +137,7 @@ void DateFilter::append_indices(std::span<const uint32_t> indices) {
     filter_next_row([&] {
       std::optional<bool>& result = dictionary_results_[index];
       if (!result) result = accepts_text(trim_text(dictionary_[index]));
-      return *result;
+      return result;
     });
   }
 }
@@ -100,9 +152,15 @@ bool DateFilter::accepts_timestamp(Timestamp value) const {
   return condition_.accepts_order(value <=> *operand_);
 }
 
-bool DateFilter::accepts_text(std::string_view text) const {
+bool DateFilter::is_missing_timestamp(std::optional<Timestamp> value) const {
+  return value && std::ranges::binary_search(missing_timestamps_, *value);
+}
+
+std::optional<bool> DateFilter::accepts_text(std::string_view text) {
   if (text.empty() || rules_.is_missing_text(text)) return false;
-  if (checks_notation_ && !is_byte_order_valid(text)) {
+  if (!missing_timestamps_.empty() && is_missing_timestamp(parse_sortable_timestamp(text))) return false;
+  if (reader_version_ > 1 && !is_byte_order_valid(text)) {
+    if (pass_.try_defer_row(row_count_)) return std::nullopt;
     throw InvalidValueError(
         row_count_,
         fmt::format("value {} cannot be compared with the filter's date {}, because text is compared in byte order; "
@@ -116,6 +174,10 @@ bool DateFilter::accepts_text(std::string_view text) const {
 bool DateFilter::is_byte_order_valid(std::string_view text) const {
   if (const std::optional<Timestamp> value = parse_timestamp(text); value && operand_)
     return accepts_timestamp(*value) == condition_.accepts_text(text);
+  if (const std::optional<Timestamp> value = sortable_operand_ ? parse_sortable_timestamp(text) : std::nullopt;
+      value && sortable_operand_ &&
+      condition_.accepts_order(*value <=> *sortable_operand_) != condition_.accepts_text(text))
+    return false;
   if (is_operand_sortable_ && is_sortable_date(text)) {
     if (get_year_separator(text) != get_year_separator(condition_.text)) return false;
     if (text.size() == condition_.text.size()) return true;
@@ -125,7 +187,11 @@ bool DateFilter::is_byte_order_valid(std::string_view text) const {
     return !condition_.text.starts_with(text);
   }
   if (condition_.comparison != Comparison::kEqual && condition_.comparison != Comparison::kNotEqual) return false;
-  if (text == condition_.text || !resembles_date(text)) return true;
+  if (text == condition_.text) return true;
+  if (!resembles_date(text)) {
+    const bool is_number = std::isfinite(parse_number(text).value_or(NAN));
+    return reader_version_ < 4 || !(has_date_digits(text) || (is_number && (operand_ || is_operand_sortable_)));
+  }
   const DateSpelling cell = analyze_spelling(text);
   const DateSpelling operand = analyze_spelling(condition_.text);
   return cell.notation == operand.notation && cell.content != operand.content;

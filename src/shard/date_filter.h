@@ -7,6 +7,7 @@
 
 #include "input/column_sink.h"
 #include "model/settings.h"
+#include "shard/filter_pass.h"
 
 namespace exactsplit {
 
@@ -17,10 +18,9 @@ bool is_date_condition(const FilterCondition& condition);
 // text in byte order. Not thread-safe.
 class DateFilter final : public ColumnSink {
  public:
-  // Sets the element of `classes` to kFilteredRowClass for each row that fails `condition`. If `checks_notation`,
-  // throws InvalidValueError for a row that is not yet filtered, and whose byte order may differ from its order in
-  // time.
-  DateFilter(const FilterCondition& condition, CellRules rules, bool checks_notation, std::span<uint8_t> classes);
+  // Removes each row that fails `condition`. From reader version 2, throws InvalidValueError for a row that `pass` does
+  // not defer, and whose byte order may differ from its order in time.
+  DateFilter(const FilterCondition& condition, CellRules rules, uint32_t reader_version, FilterPass& pass);
 
   [[nodiscard]] bool is_numeric() const override { return false; }
   [[nodiscard]] bool accepts_timestamps() const override { return true; }
@@ -30,19 +30,23 @@ class DateFilter final : public ColumnSink {
   void append_indices(std::span<const uint32_t> indices) override;
 
  private:
-  // Calls `is_accepted` only if the next row is not yet filtered.
+  // Calls `is_accepted` only if the next row is not yet filtered. It returns nothing for a deferred row.
   template <typename Predicate>
   void filter_next_row(Predicate is_accepted);
   [[nodiscard]] bool accepts_timestamp(Timestamp value) const;
-  [[nodiscard]] bool accepts_text(std::string_view text) const;
+  [[nodiscard]] std::optional<bool> accepts_text(std::string_view text);
+  [[nodiscard]] bool is_missing_timestamp(std::optional<Timestamp> value) const;
   [[nodiscard]] bool is_byte_order_valid(std::string_view text) const;
 
   const FilterCondition& condition_;
   CellRules rules_;
   std::optional<Timestamp> operand_;
   bool is_operand_sortable_;
-  bool checks_notation_;
-  std::span<uint8_t> classes_;
+  uint32_t reader_version_;
+  FilterPass& pass_;
+  std::optional<Timestamp> sortable_operand_;  // From reader version 4, the operand in any sortable notation.
+  std::vector<Timestamp> missing_timestamps_;  // Sorted.
+  std::string_view other_missing_date_;        // A date in missing_values whose time is unknown, or empty.
   uint64_t row_count_ = 0;
   std::span<const std::string_view> dictionary_;
   std::vector<std::optional<bool>> dictionary_results_;

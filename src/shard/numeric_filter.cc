@@ -4,9 +4,9 @@
 
 #include "common/canonical_json.h"
 #include "input/column_sink.h"
+#include "input/csv/formatted_number.h"
 #include "input/value_text.h"
 #include "model/text.h"
-#include "shard/row_classes.h"
 
 namespace exactsplit {
 namespace {
@@ -14,11 +14,17 @@ namespace {
 // Filters the rows whose float64 equals the operand's, by the digits that the file stores.
 class TieFilter final : public ColumnSink {
  public:
-  TieFilter(const FilterCondition& condition, const std::vector<bool>& is_tied, std::span<uint8_t> classes)
-      : condition_(condition), is_tied_(is_tied), classes_(classes) {}
+  TieFilter(const Dataset& dataset, const FilterCondition& condition, const std::vector<bool>& is_tied,
+            FilterPass& pass)
+      : number_format_(dataset.get_number_format()),
+        reads_all_digits_(dataset.get_reader_version() >= 4),
+        condition_(condition),
+        is_tied_(is_tied),
+        pass_(pass) {}
 
   [[nodiscard]] bool is_numeric() const override { return false; }
   [[nodiscard]] bool needs_stored_integers() const override { return true; }
+  [[nodiscard]] bool needs_decimal_texts() const override { return reads_all_digits_; }
 
   void append_numbers(NumericBatch values) override {
     // A source passes integers of 53 bits as numbers, and -2^53 is one.
@@ -37,30 +43,44 @@ class TieFilter final : public ColumnSink {
 
  private:
   void filter_next_row(std::string_view text) {
-    if (is_tied_[row_count_] && !condition_.accepts_order(compare_cell(text))) classes_[row_count_] = kFilteredRowClass;
+    if (is_tied_[row_count_]) filter_tied_row(trim_text(text));
     ++row_count_;
   }
 
-  // A cell whose `text` is no integer stands for the shortest decimal of its float64.
-  [[nodiscard]] std::strong_ordering compare_cell(std::string_view text) const {
-    text = trim_text(text);
+  // Returns nothing if the cell stands for the shortest decimal of its float64.
+  [[nodiscard]] std::optional<Rational> parse_digits(std::string_view text) const {
+    if (reads_all_digits_) return parse_exact_number(text, number_format_);
     const auto integer = parse_integer(normalize_class_text(text.substr(text.starts_with('+') ? 1 : 0)));
-    if (integer && condition_.integer) return *integer <=> *condition_.integer;
-    const std::string cell_text = integer ? fmt::to_string(*integer) : shortest_text_;
-    if (cell_text == operand_text_) return std::strong_ordering::equal;
-    throw InvalidValueError(
-        row_count_,
-        fmt::format("value {} cannot be compared with the filter's {}, because both round to one float64; {}",
-                    cell_text, operand_text_,
-                    integer ? "give the filter a 64-bit integer without a fraction or an exponent, or a string"
-                            : "store the column as integers"));
+    return integer ? parse_rational(fmt::to_string(*integer)) : std::nullopt;
   }
 
+  void filter_tied_row(std::string_view text) {
+    const std::optional<Rational> digits = parse_digits(text);
+    // A writer prints an exponent only for a float, which may have lost digits.
+    const bool is_exact = digits && (text.find_first_of("eE") == std::string_view::npos ||
+                                     remove_number_formatting(text, number_format_));
+    const int order = cmp(digits.value_or(shortest_value_), operand_value_);
+    if (order == 0 || (is_exact && condition_.integer)) {
+      if (!condition_.accepts_order(order <=> 0)) pass_.remove_row(row_count_);
+    } else if (!pass_.try_defer_row(row_count_)) {
+      throw InvalidValueError(
+          row_count_,
+          fmt::format("value {} cannot be compared with the filter's {}, because both round to one float64; {}",
+                      digits ? text : shortest_text_, operand_text_,
+                      is_exact ? "give the filter a 64-bit integer without a fraction or an exponent, or a string"
+                               : "store the column as integers"));
+    }
+  }
+
+  const NumberFormat& number_format_;
+  bool reads_all_digits_;  // Also those of fractions and formatted numbers.
   const FilterCondition& condition_;
   const std::string operand_text_ = condition_.format_operand();
   const std::string shortest_text_ = format_number(condition_.number);
+  const Rational operand_value_ = parse_rational(operand_text_).value_or(0);
+  const Rational shortest_value_ = parse_rational(shortest_text_).value_or(0);
   const std::vector<bool>& is_tied_;
-  std::span<uint8_t> classes_;
+  FilterPass& pass_;
   uint64_t row_count_ = 0;
   std::span<const std::string_view> dictionary_;
 };
@@ -68,7 +88,7 @@ class TieFilter final : public ColumnSink {
 }  // namespace
 
 void apply_numeric_condition(const Dataset& dataset, const FilterCondition& condition, RowRange rows,
-                             std::span<uint8_t> classes) {
+                             FilterPass& pass) {
   if (condition.integer && dataset.get_reader_version() < 3) {
     throw_invalid_input(
         "cannot filter column {} by {}: the inventory has reader version {}, which rounds such integers; run "
@@ -77,21 +97,22 @@ void apply_numeric_condition(const Dataset& dataset, const FilterCondition& cond
   }
   const bool resolves_ties = dataset.get_reader_version() >= 3 && std::abs(condition.number) >= kMinRoundedInteger;
   std::vector<bool> is_tied;
-  dataset.read_numbers(condition.column, rows, [&](uint64_t offset, NumericBatch batch) {
+  const auto filter_batch = [&](uint64_t offset, NumericBatch batch) {
     const auto filter_values = [&](auto values) {
       for (size_t index = 0; index < values.size(); ++index) {
         if (resolves_ties && values[index] == condition.number) {
           is_tied.resize(rows.size());
           is_tied[offset + index] = true;
         } else if (!condition.accepts_number(values[index])) {
-          classes[offset + index] = kFilteredRowClass;
+          pass.remove_row(offset + index);
         }
       }
     };
     std::visit(filter_values, batch);
-  });
+  };
+  dataset.read_numbers(condition.column, rows, filter_batch, pass.create_deferral());
   if (is_tied.empty()) return;
-  TieFilter sink(condition, is_tied, classes);
+  TieFilter sink(dataset, condition, is_tied, pass);
   dataset.read_cells(condition.column, rows, sink);
 }
 

@@ -1,22 +1,19 @@
 #include "shard/row_classes.h"
 
 #include <algorithm>
-#include <ranges>
 #include <span>
 
 #include "cache/cache.h"
-#include "common/canonical_json.h"
 #include "common/hash.h"
 #include "input/dataset.h"
 #include "input/text_batches.h"
-#include "input/value_text.h"
 #include "model/job.h"
 #include "model/text.h"
 #include "shard/chunked_read.h"
 #include "shard/class_summary.h"
 #include "shard/date_filter.h"
 #include "shard/numeric_filter.h"
-#include "shard/text_order.h"
+#include "shard/text_filter.h"
 
 namespace exactsplit {
 namespace {
@@ -35,45 +32,11 @@ struct ClassColumn {
   UnknownValues unknown_values;        // Of the rows that pass the filter.
 };
 
-// An export that reads a code as a number removes its leading zeros.
-void check_leading_zeros(const FilterCondition& condition, std::span<const std::string> texts) {
-  if (condition.text.find_first_not_of("0123456789") != std::string::npos) return;
-  const auto remove_zeros = [](std::string_view text) {
-    return text.substr(std::min(text.find_first_not_of('0'), text.size() - 1));
-  };
-  for (const std::string& text : texts) {
-    if (text.empty() || text == condition.text || remove_zeros(text) != remove_zeros(condition.text)) continue;
-    throw_invalid_input(
-        "cannot filter column {}: its value {} differs from the filter's {} only in leading zeros; spell both alike, "
-        "or give the filter a JSON number",
-        quote_text(condition.column), quote_excerpt(text), quote_excerpt(condition.text));
-  }
-}
-
-void check_text_comparison(const FilterCondition& condition, std::span<const std::string> texts) {
-  if (condition.comparison == Comparison::kEqual || condition.comparison == Comparison::kNotEqual)
-    return check_leading_zeros(condition, texts);
-  const TextOrderCheck check(condition.text);
-  for (const std::string& text : texts) {
-    if (!check.is_misleading(text)) continue;
-    throw_invalid_input(
-        "cannot filter column {}: its value {} and the filter's {} would be compared in byte order, not as numbers; "
-        "give the filter a JSON number, and set input.csv so that the cells are read as numbers",
-        quote_text(condition.column), quote_excerpt(text), quote_excerpt(condition.text));
-  }
-}
-
-void apply_text_condition(const Dataset& dataset, const FilterCondition& condition, RowRange rows,
-                          std::span<uint8_t> classes) {
-  FilterCondition normalized = condition;
-  normalized.text = dataset.get_cell_rules(condition.column).normalize_category(condition.text);
-  read_text_batches(dataset, condition.column, rows, [&](uint64_t offset, const TextColumn& batch) {
-    if (dataset.get_reader_version() > 1) check_text_comparison(normalized, batch.texts);
-    std::vector<uint8_t> masks;
-    masks.reserve(batch.texts.size());
-    for (const std::string& text : batch.texts) masks.push_back(normalized.accepts_text(text) ? 0 : kFilteredRowClass);
-    for (const uint32_t code : batch.codes) classes[offset++] |= masks[code];
-  });
+void apply_condition(const Dataset& dataset, const FilterCondition& condition, RowRange rows, FilterPass& pass) {
+  if (!is_date_condition(condition))
+    return (condition.is_numeric ? apply_numeric_condition : apply_text_condition)(dataset, condition, rows, pass);
+  DateFilter sink(condition, dataset.get_cell_rules(condition.column), dataset.get_reader_version(), pass);
+  dataset.read_cells(condition.column, rows, sink);
 }
 
 // Applies no CellRules, so that an error names unknown values as the files spell them.
@@ -81,7 +44,7 @@ ClassColumn read_class_column(const Dataset& dataset, const std::string& column_
                               std::span<const std::string> declared_values, RowRange rows,
                               std::span<const uint8_t> classes) {
   ClassColumn column{std::vector<uint8_t>(rows.size())};
-  read_text_batches(dataset, column_name, rows, CellRules{}, [&](uint64_t offset, const TextColumn& batch) {
+  const auto match_batch = [&](uint64_t offset, const TextColumn& batch) {
     std::vector<uint8_t> indices_by_code;
     for (const std::string& text : batch.texts) {
       const auto match = std::ranges::find(declared_values, normalize_class_text(text));
@@ -95,7 +58,8 @@ ClassColumn read_class_column(const Dataset& dataset, const std::string& column_
         column.unknown_values.add_value(batch.texts[code], {.row_count = 1, .first_row = rows.begin + offset});
       ++offset;
     }
-  });
+  };
+  read_text_batches(dataset, column_name, rows, CellRules{}, match_batch, ignore_filtered_rows(classes));
   return column;
 }
 
@@ -176,15 +140,22 @@ std::shared_ptr<const ClassifiedShard> get_classified_shard(const JobContext& co
 }  // namespace
 
 void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint8_t> classes) {
-  const Dataset& dataset = *context.dataset;
-  const std::vector<FilterCondition>& filter = context.job->settings.filter;
-  for (const FilterCondition& condition : filter | std::views::filter(std::not_fn(is_date_condition)))
-    (condition.is_numeric ? apply_numeric_condition : apply_text_condition)(dataset, condition, rows, classes);
-  // Applied last, so that another condition can remove a row whose date cannot be compared.
-  for (const FilterCondition& condition : filter | std::views::filter(is_date_condition)) {
-    DateFilter sink(condition, dataset.get_cell_rules(condition.column), dataset.get_reader_version() > 1, classes);
-    dataset.read_cells(condition.column, rows, sink);
+  std::vector<const FilterCondition*> deferred_conditions;
+  for (const FilterCondition& condition : context.job->settings.filter) {
+    FilterPass pass(classes, /*is_final=*/false);
+    apply_condition(*context.dataset, condition, rows, pass);
+    if (pass.has_deferred_rows()) deferred_conditions.push_back(&condition);
   }
+  FilterPass final_pass(classes, /*is_final=*/true);
+  for (const FilterCondition* condition : deferred_conditions)
+    apply_condition(*context.dataset, *condition, rows, final_pass);
+}
+
+RowPredicate ignore_filtered_rows(const JobContext& context, RowRange shard, RowRange rows) {
+  if (context.job->settings.filter.empty()) return {};
+  return [classes = get_row_classes(context, shard), first_offset = rows.begin - shard.begin](uint64_t offset) {
+    return (*classes)[first_offset + offset] == kFilteredRowClass;
+  };
 }
 
 std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, RowRange shard) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/range_set.h"
+#include "input/column_values.h"
 #include "step/job_context.h"
 
 namespace exactsplit {
@@ -16,6 +17,15 @@ inline constexpr uint8_t kFilteredRowClass = 255;
 
 // One element for each row of a shard, in input order: 2 * treatment + label, or kFilteredRowClass.
 using RowClasses = std::vector<uint8_t>;
+
+// Returns the `is_ignored` argument for a read of the rows of `classes`, which must outlive it: a cell in a filtered
+// row is not validated.
+inline RowPredicate ignore_filtered_rows(std::span<const uint8_t> classes) {
+  return [classes](uint64_t offset) { return classes[offset] == kFilteredRowClass; };
+}
+
+// The same for `rows` of `shard`. It is empty if the job has no filter. Otherwise it calls get_row_classes at once.
+RowPredicate ignore_filtered_rows(const JobContext& context, RowRange shard, RowRange rows);
 
 // Sets the element of `classes` to kFilteredRowClass for each of `rows` that input.filter removes. Thread-safe.
 void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint8_t> classes);

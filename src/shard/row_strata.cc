@@ -40,7 +40,8 @@ std::vector<uint32_t> list_summarized_codes(const TextColumn& column, std::span<
 
 StrataChunk read_chunk(const JobContext& context, RowRange rows, std::span<const uint8_t> classes) {
   const Settings& settings = context.job->settings;
-  const TextColumn column = context.dataset->read_texts(settings.treatment.strata.value(), rows);
+  const TextColumn column =
+      context.dataset->read_texts(settings.treatment.strata.value(), rows, ignore_filtered_rows(classes));
   StrataChunk chunk{.codes = std::vector<uint8_t>(rows.size())};
   StrataSummary summary{settings.get_class_count()};
   std::vector<uint8_t> chunk_codes(column.texts.size());

@@ -110,6 +110,16 @@ def test_refuses_other_type_only_if_it_is_used(cluster, tmp_path, name):
     cluster.compute_policy(write_job(tmp_path, create_job()))
 
 
+def test_unknown_arrow_schema_refuses_only_fixed_length_bytes(cluster, tmp_path):
+    table = create_value_table(TEXTS.cast(pa.binary(1)))
+    job_path = write_value_job(tmp_path, table)
+    with pyarrow.parquet.ParquetWriter(tmp_path / "data/part0.parquet", table.schema, store_schema=False) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"ARROW:schema": "AAAA"})
+    assert 'column "value" has the unsupported type' in cluster.read_refusal(job_path)
+    cluster.compute_policy(write_job(tmp_path, create_job()))
+
+
 def test_partition_directories_of_small_decimals_give_the_flat_policy(cluster, tmp_path):
     decimals = [Decimal(0), Decimal("1e-7"), Decimal("1.5")] * (ROW_COUNT // 3)
     table = create_value_table(pa.array(decimals, pa.decimal128(38, 18)))

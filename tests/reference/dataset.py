@@ -17,6 +17,7 @@ MISSING_PATTERN = re.compile(r"|na|n/a|<na>|nan|null|none|\\n|\?|\.[a-z_]?|#(n/a
 BOOLEAN_TOKENS = {"false": 0.0, "true": 1.0}
 NUMBER_PATTERN = re.compile(r"[+-]?(([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?|inf|infinity)")
 MAX_CATEGORY_COUNT = 65_534
+CSV_METADATA = {b"format": b"csv"}
 
 
 class InputError(Exception):
@@ -56,11 +57,17 @@ def read_tables(paths: list[Path], column_names: list[str]) -> list[pa.Table]:
         if count > 1:
             raise InputError(f"file {file} is reached {count} times")
     return [
-        pyarrow.csv.read_csv(file, parse_options=parse_options, convert_options=options)
+        pyarrow.csv.read_csv(file, parse_options=parse_options, convert_options=options).replace_schema_metadata(
+            CSV_METADATA
+        )
         if file.name.lower().endswith((".csv", ".csv.gz"))
         else pyarrow.parquet.ParquetFile(file).read(column_names)
         for file in files
     ]
+
+
+def is_csv_table(table: pa.Table) -> bool:
+    return table.schema.metadata == CSV_METADATA
 
 
 def parse_number(value: Any, column_name: str, missing_values: list[str]) -> float:
@@ -74,6 +81,10 @@ def parse_number(value: Any, column_name: str, missing_values: list[str]) -> flo
     return float(text)
 
 
+def parse_missing_numbers(missing_values: list[str]) -> list[float]:
+    return [float(text) for text in missing_values if NUMBER_PATTERN.fullmatch(text.lower())]
+
+
 def read_numbers(tables: list[pa.Table], name: str, missing_values: list[str]) -> np.ndarray:
     parts = []
     for table in tables:
@@ -83,7 +94,7 @@ def read_numbers(tables: list[pa.Table], name: str, missing_values: list[str]) -
         else:
             parts.append(np.array([parse_number(value, name, missing_values) for value in column.to_pylist()], float))
     values = np.concatenate(parts) + 0.0  # Adding 0.0 maps -0.0 to 0.0.
-    missing_numbers = [float(text) for text in missing_values if NUMBER_PATTERN.fullmatch(text.lower())]
+    missing_numbers = parse_missing_numbers(missing_values)
     with np.errstate(over="ignore"):
         singles = np.array(missing_numbers, float).astype(np.float32)
     return np.where(np.isin(values, [*missing_numbers, *singles[np.isfinite(singles)].tolist()]), np.nan, values)
@@ -135,6 +146,7 @@ def widen_edge(edge: float) -> float:
 class CellReader:
     format_version: int
     missing_values: dict[str, list[str]]  # By column name, with "*" expanded.
+    reader_version: int = 4
 
     def read_numbers(self, tables: list[pa.Table], name: str) -> np.ndarray:
         return read_numbers(tables, name, self.missing_values.get(name, []))
@@ -146,6 +158,10 @@ class CellReader:
         texts = read_texts(tables, name)
         categories = {text: self.normalize_category(text) for text in set(texts)}
         missing_values = self.missing_values.get(name, [])
+        missing_numbers = parse_missing_numbers(missing_values) if self.reader_version >= 4 else []
+        for category in sorted(set(categories.values()) - set(missing_values)):
+            if "." in category and NUMBER_PATTERN.fullmatch(category.lower()) and float(category) in missing_numbers:
+                raise InputError(f"column {name!r}: category {category!r} is another spelling of a missing number")
         return ["" if categories[text] in missing_values else categories[text] for text in texts]
 
 

@@ -2,14 +2,14 @@
 
 import operator
 import re
+from datetime import UTC, date, datetime
 from decimal import Decimal
-from itertools import accumulate
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 from canonical import format_number
-from dataset import CellReader, InputError
+from dataset import BOOLEAN_TOKENS, NUMBER_PATTERN, CellReader, InputError, is_csv_table
 from search import Document
 
 COMPARISONS = {
@@ -37,44 +37,92 @@ def normalize_condition(condition: Document, reader_version: int) -> Document:
     return {"column": condition["column"], "op": condition["op"]} | operand
 
 
-def evaluate_tie(condition: Document, cell: Any) -> bool:
+def evaluate_tie(condition: Document, cell: Any, reader_version: int) -> bool:
     """Compare a cell that shares its float64 with the operand, which is at least MIN_ROUNDED_INTEGER in magnitude."""
-    compare = COMPARISONS[condition["op"]]
     text = str(cell).strip(" \t")
-    is_whole_decimal = isinstance(cell, Decimal) and cell.as_tuple().exponent == 0
-    is_integer = (is_whole_decimal or isinstance(cell, (int, str))) and re.fullmatch(r"[+-]?[0-9]+(\.0+)?", text)
-    if is_integer and has_integer_operand(condition, 3):
-        return compare(int(Decimal(text)), condition["value"])
-    if (str(int(Decimal(text))) if is_integer else format_number(float(cell))) != normalize_condition(condition, 3)[
-        "number"
-    ]:
+    if reader_version >= 4:
+        has_digits = not isinstance(cell, float)
+        is_exact = has_digits and (isinstance(cell, Decimal) or "e" not in text.lower())
+    else:
+        is_whole = isinstance(cell, (int, str)) or (isinstance(cell, Decimal) and cell.as_tuple().exponent == 0)
+        has_digits = is_exact = is_whole and bool(re.fullmatch(r"[+-]?[0-9]+(\.0+)?", text))
+    number = Decimal(text if has_digits else format_number(float(cell)))
+    operand = Decimal(normalize_condition(condition, reader_version)["number"])
+    if number != operand and not (is_exact and has_integer_operand(condition, reader_version)):
         raise InputError(f"column {condition['column']!r}: value {text} cannot be compared with the operand")
-    return compare(0, 0)
+    return COMPARISONS[condition["op"]](number, operand)
 
 
-def evaluate_condition(
-    condition: Document, tables: list[pa.Table], reader: CellReader, reader_version: int
-) -> np.ndarray:
-    """Return the mask of rows that meet the job's condition. A missing value meets none."""
-    compare = COMPARISONS[condition["op"]]
-    if not isinstance(value := condition["value"], str):
-        numbers = reader.read_numbers(tables, condition["column"])
-        mask = ~np.isnan(numbers) & compare(numbers, float(value))
-        if reader_version >= 3 and abs(value) >= MIN_ROUNDED_INTEGER:
-            cells = [cell for table in tables for cell in table[condition["column"]].to_pylist()]
-            for index in np.flatnonzero(numbers == float(value)):
-                mask[index] = evaluate_tie(condition, cells[index])
-        return mask
+def parse_spelling(text: str) -> Decimal | None:
+    """Return the finite number that a text spells. Codes such as 12E3 spell none."""
+    text = text.lower()
+    if text in BOOLEAN_TOKENS:
+        return Decimal(BOOLEAN_TOKENS[text])
+    is_number = NUMBER_PATTERN.fullmatch(text) and not re.fullmatch(r"[0-9]+e[0-9]+|.*inf.*", text)
+    return Decimal(text) if is_number else None
+
+
+def parse_time(value: Any) -> datetime | None:
+    try:
+        time = datetime.fromisoformat(str(value))
+    except ValueError:
+        return None
+    return time if time.tzinfo else time.replace(tzinfo=UTC)
+
+
+def evaluate_cell(condition: Document, table: pa.Table, reader: CellReader, reader_version: int) -> bool:
+    """Return whether the first row of `table` meets the condition. A missing value meets none."""
+    name, value, compare = condition["column"], condition["value"], COMPARISONS[condition["op"]]
+    cell = table[name][0].as_py()
+    if not isinstance(value, str):
+        number = reader.read_numbers([table], name)[0]
+        if reader_version >= 3 and abs(value) >= MIN_ROUNDED_INTEGER and number == float(value):
+            return evaluate_tie(condition, cell, reader_version)
+        return not np.isnan(number) and compare(number, float(value))
     operand = reader.normalize_category(value.strip(" \t"))
-    texts = reader.read_categories(tables, condition["column"])
-    return np.array([text != "" and compare(text, operand) for text in texts], bool)
+    time = parse_time(cell) if reader_version >= 4 and "-" in operand else None
+    if time and time in map(parse_time, reader.missing_values.get(name, [])):
+        return False
+    if isinstance(cell, date):
+        if not (operand_time := parse_time(operand)):
+            raise InputError(f"column {name!r}: {operand!r} is not an ISO 8601 date")
+        return compare(parse_time(cell), operand_time)
+    text = reader.read_categories([table], name)[0]
+    is_respelled = (
+        text != operand and parse_spelling(text) is not None and parse_spelling(text) == parse_spelling(operand)
+    )
+    if reader_version >= 4 and reader.format_version >= 2 and condition["op"] in ("==", "!=") and is_respelled:
+        if is_csv_table(table):
+            raise InputError(f"column {name!r}: {text!r} and {operand!r} are two spellings of one number")
+        if not isinstance(cell, (str, bytes)):
+            return compare(0, 0)
+    return text != "" and compare(text, operand)
+
+
+def filter_table(conditions: list[Document], table: pa.Table, reader: CellReader, reader_version: int) -> pa.Table:
+    """A cell that cannot be compared refuses the job, unless another condition removes its row."""
+    mask = np.ones(len(table), bool)
+    errors = {}
+    for condition in conditions:
+        results: dict[Any, bool | InputError] = {}
+        column = table.select([condition["column"]])
+        for index, cell in enumerate(column[0].to_pylist()):
+            if cell not in results:
+                try:
+                    results[cell] = evaluate_cell(condition, column.slice(index, 1), reader, reader_version)
+                except InputError as error:
+                    results[cell] = error
+            if isinstance(result := results[cell], InputError):
+                errors[index] = result
+            elif not result:
+                mask[index] = False
+    for index, result in errors.items():
+        if mask[index]:
+            raise result
+    return table.filter(mask)
 
 
 def filter_tables(
     conditions: list[Document], tables: list[pa.Table], reader: CellReader, reader_version: int
 ) -> list[pa.Table]:
-    if not conditions:
-        return tables
-    mask = np.all([evaluate_condition(condition, tables, reader, reader_version) for condition in conditions], axis=0)
-    masks = np.split(mask, list(accumulate(map(len, tables[:-1]))))
-    return [table.filter(table_mask) for table, table_mask in zip(tables, masks, strict=True)]
+    return [filter_table(conditions, table, reader, reader_version) for table in tables] if conditions else tables

@@ -108,7 +108,8 @@ def compute_policy(job: Document, job_directory: Path, manifest_paths: list[Path
     if input_row_count != expected_row_count:
         raise dataset.InputError(f"input has {input_row_count} rows; expected_row_count is {expected_row_count}")
     reader = create_reader(settings, format_version, names)
-    tables = filter_tables(job["input"].get("filter", []), tables, reader, job["input"].get("reader_version", 4))
+    reader.reader_version = job["input"].get("reader_version", 4)
+    tables = filter_tables(job["input"].get("filter", []), tables, reader, reader.reader_version)
     manifest_tables = dataset.read_tables(manifest_paths, names) if manifest_paths else tables
     if manifest_paths and not manifest_tables:
         raise dataset.InputError("--manifest-input contains no files")

@@ -9,6 +9,7 @@
 #include "common/hash.h"
 #include "input/inventory/inventory.h"
 #include "input/io/file_uri.h"
+#include "input/partition_columns.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/manifest_encoding.h"
@@ -57,6 +58,11 @@ nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory&
   if (inventory.reader_version <= kMaxReplayReaderVersion) {
     input["replay"] = true;
     if (cites_inventory) copy_csv_dialect(inventory, input);
+  }
+  // Other files may lack the directories that kept a column from being read as numbers.
+  for (const std::string& name : PartitionValues(inventory).list_mixed_columns()) {
+    nlohmann::json& names = input["text_partitions"];
+    if (std::ranges::find(names, nlohmann::json(name)) == names.end()) names.push_back(name);
   }
   nlohmann::json original_paths = std::exchange(input.at("paths"), options.input_paths);
   if (options.input_paths.empty()) {

@@ -96,6 +96,15 @@ std::optional<double> parse_formatted_number(std::string_view text, const Number
   return plain_text ? parse_number(*plain_text, format.decimal_separator) : std::nullopt;
 }
 
+std::optional<Rational> parse_exact_number(std::string_view text, const NumberFormat& format) {
+  const bool is_plain = parse_number(text) || parse_number(text, format.decimal_separator);
+  std::string plain_text =
+      remove_number_formatting(text, format).value_or(is_plain ? convert_to_lower_case(trim_text(text)) : "");
+  if (plain_text == "true" || plain_text == "false") return Rational(plain_text == "true" ? 1 : 0);
+  std::ranges::replace(plain_text, ',', '.');
+  return plain_text.empty() ? std::nullopt : parse_rational(plain_text);
+}
+
 bool is_zero_padded_integer(std::string_view text) {
   // "000" is also how a quantity such as a score spells 0.
   return text.starts_with('0') && text.find_first_not_of('0') != std::string_view::npos &&

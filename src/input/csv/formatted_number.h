@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/rational.h"
 #include "model/csv_options.h"
 
 namespace exactsplit {
@@ -16,6 +17,9 @@ std::optional<std::string> remove_number_formatting(std::string_view text, const
 
 // As parse_number, but also for the numbers of remove_number_formatting.
 std::optional<double> parse_formatted_number(std::string_view text, const NumberFormat& format);
+
+// Returns the exact value of a finite number or a boolean, spelled plainly or in `format`.
+std::optional<Rational> parse_exact_number(std::string_view text, const NumberFormat& format);
 
 // Returns whether `text` has only digits, and a leading zero that the number would not have.
 bool is_zero_padded_integer(std::string_view text);

@@ -7,7 +7,9 @@
 #include <arrow/type.h>
 #include <arrow/util/base64.h>
 #include <arrow/util/key_value_metadata.h>
+#include <fmt/format.h>
 #include <parquet/exception.h>
+#include <parquet/types.h>
 
 #include <nlohmann/json.hpp>
 
@@ -16,6 +18,11 @@
 
 namespace exactsplit {
 namespace {
+
+struct WriterSchema {
+  WriterTypes types;
+  bool has_unknown_arrow_schema = false;
+};
 
 // Returns the empty string unless `field` has a type whose storage may mean something else.
 std::string find_unsupported_type(const arrow::Field& field) {
@@ -37,16 +44,18 @@ std::string find_unsupported_type(const arrow::Field& field) {
   return is_encoding ? extension_name : "";
 }
 
-void add_arrow_types(ByteView base64_schema, WriterTypes& types) {
+// Returns false if the schema is invalid, or has a type that the Arrow library lacks.
+bool try_add_arrow_types(ByteView base64_schema, WriterTypes& types) {
   arrow::Result<std::string> encoded = arrow::util::base64_decode(base64_schema);
-  if (!encoded.ok()) return;
+  if (!encoded.ok()) return false;
   arrow::io::BufferReader stream(arrow::Buffer::FromString(encoded.MoveValueUnsafe()));
   arrow::ipc::DictionaryMemo memo;
   const auto schema = arrow::ipc::ReadSchema(&stream, &memo);
-  if (!schema.ok()) return;
+  if (!schema.ok()) return false;
   for (const auto& field : (*schema)->fields()) {
     if (std::string type = find_unsupported_type(*field); !type.empty()) types[field->name()] = std::move(type);
   }
+  return true;
 }
 
 void add_spark_types(ByteView json_schema, WriterTypes& types) {
@@ -60,9 +69,9 @@ void add_spark_types(ByteView json_schema, WriterTypes& types) {
   }
 }
 
-WriterTypes decode_writer_types(ByteView encoded_metadata) {
+WriterSchema decode_writer_schema(ByteView encoded_metadata) {
   enum : uint8_t { kKey = 1, kValue };  // Field ids of parquet.thrift.
-  WriterTypes types;
+  WriterSchema schema;
   try {
     ThriftReader reader(encoded_metadata);
     for (uint64_t count = reader.read_struct_count(); count > 0; --count) {
@@ -72,13 +81,13 @@ WriterTypes decode_writer_types(ByteView encoded_metadata) {
         if (field == ThriftField{kKey, ThriftType::kBinary}) key = reader.read_binary();
         if (field == ThriftField{kValue, ThriftType::kBinary}) value = reader.read_binary();
       });
-      if (key == "ARROW:schema") add_arrow_types(value, types);
-      if (key == "org.apache.spark.sql.parquet.row.metadata") add_spark_types(value, types);
+      if (key == "ARROW:schema") schema.has_unknown_arrow_schema = !try_add_arrow_types(value, schema.types);
+      if (key == "org.apache.spark.sql.parquet.row.metadata") add_spark_types(value, schema.types);
     }
   } catch (const parquet::ParquetException&) {
-    return types;
+    return schema;
   }
-  return types;
+  return schema;
 }
 
 }  // namespace
@@ -86,10 +95,10 @@ WriterTypes decode_writer_types(ByteView encoded_metadata) {
 WriterTypes find_unsupported_writer_types(ByteView encoded_metadata, const ParquetSchema& schema) {
   if (encoded_metadata.empty()) return {};
   // The files of one input often have equal metadata.
-  thread_local std::pair<uint64_t, WriterTypes> last_result;
+  thread_local std::pair<uint64_t, WriterSchema> last_result;
   if (const uint64_t checksum = compute_checksum(encoded_metadata); checksum != last_result.first)
-    last_result = {checksum, decode_writer_types(encoded_metadata)};
-  WriterTypes types = last_result.second;
+    last_result = {checksum, decode_writer_schema(encoded_metadata)};
+  WriterTypes types = last_result.second.types;
   // A tool that converts a column may copy the old metadata.
   std::erase_if(types, [&](const auto& entry) {
     const std::span<const uint32_t> indices = schema.names.find_all_indices(entry.first);
@@ -97,6 +106,12 @@ WriterTypes find_unsupported_writer_types(ByteView encoded_metadata, const Parqu
     const ParquetKind kind = schema.types[indices.front()].kind;
     return kind != ParquetKind::kSigned && kind != ParquetKind::kUnsigned && kind != ParquetKind::kText;
   });
+  // Polars stores its Int128, which Arrow lacks, as 16 bytes without an annotation.
+  for (size_t index = 0; last_result.second.has_unknown_arrow_schema && index < schema.types.size(); ++index) {
+    const ParquetColumnType& type = schema.types[index];
+    if (type.kind == ParquetKind::kText && type.physical_type == parquet::Type::FIXED_LEN_BYTE_ARRAY)
+      types[schema.names.get_names()[index]] = fmt::format("unknown[{} bytes]", type.fixed_length);
+  }
   return types;
 }
 

@@ -12,8 +12,8 @@ namespace exactsplit {
 using WriterTypes = std::map<std::string, std::string, std::less<>>;
 
 // Returns the columns of `schema` whose stored integers or bytes are not their values, according to the schemas that
-// Arrow and Spark add to a footer. `encoded_metadata` is the Thrift list of its key-value pairs, or empty. Metadata
-// that cannot be decoded is ignored, because it is optional in Parquet.
+// Arrow and Spark add to a footer. `encoded_metadata` is the Thrift list of its key-value pairs, or empty. If Arrow's
+// schema cannot be decoded, returns the columns of fixed-length bytes.
 WriterTypes find_unsupported_writer_types(ByteView encoded_metadata, const ParquetSchema& schema);
 
 }  // namespace exactsplit

@@ -140,7 +140,7 @@ DecisionFile encode_decision_file(const JobContext& context, const Policy& polic
 
   for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) {
     const CutoffSettings& cutoff = policy.settings.cutoffs[index];
-    const std::vector<ScoreResult> results = router.compare_scores(dataset, rows, index, leaves);
+    const std::vector<ScoreResult> results = router.compare_scores(dataset, rows, classes, index, leaves);
     const auto get_rule_index = [&](size_t offset) { return router.get_rule_index(index, leaves[offset]); };
     const auto is_selected = [&](size_t offset) { return results[offset] == ScoreResult::kSelected; };
     for (const uint32_t offset : table.get_offsets())

@@ -119,11 +119,12 @@ class PolicyDecider {
 
   // A cutoff that the policy lacks selects no row.
   [[nodiscard]] std::vector<uint8_t> decide_cutoff(const std::string& name, RowRange rows,
+                                                   std::span<const uint8_t> classes,
                                                    std::span<const uint32_t> leaves) const {
     std::vector<uint8_t> decisions(leaves.size());
     const size_t index = std::ranges::find(settings_.cutoffs, name, &CutoffSettings::name) - settings_.cutoffs.begin();
     if (index == settings_.cutoffs.size()) return decisions;
-    std::ranges::transform(router_.compare_scores(dataset_, rows, index, leaves), leaves, decisions.begin(),
+    std::ranges::transform(router_.compare_scores(dataset_, rows, classes, index, leaves), leaves, decisions.begin(),
                            [&](ScoreResult result, uint32_t leaf) {
                              return (result == ScoreResult::kSelected) *
                                     rule_decisions_[router_.get_rule_index(index, leaf)];
@@ -248,8 +249,8 @@ class DiffProgram final : public LabeledProgram {
     count_changes(0, parameters_.has_value, old_decider_.decide_treatments(old_leaves),
                   new_decider_.decide_treatments(new_leaves));
     for (size_t matrix_index = 1; const std::string& name : parameters_.cutoff_names) {
-      count_changes(matrix_index++, has_cutoff_value(name), old_decider_.decide_cutoff(name, rows, old_leaves),
-                    new_decider_.decide_cutoff(name, rows, new_leaves));
+      count_changes(matrix_index++, has_cutoff_value(name), old_decider_.decide_cutoff(name, rows, classes, old_leaves),
+                    new_decider_.decide_cutoff(name, rows, classes, new_leaves));
     }
     counters[kRowCountIndex] = offsets.size();
     counters[kChangedRowCountIndex] = std::ranges::count(is_changed, 1);

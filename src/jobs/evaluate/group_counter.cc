@@ -48,7 +48,7 @@ Counters GroupCounter::count_shard(const JobContext& context, RowRange shard) co
     for (const uint32_t offset : offsets)
       ++counters[policy_.nodes[leaves[offset]].treatment * bin_count + bins[offset]];
     for (size_t index = 0; index < cutoff_count; ++index) {
-      const std::vector<ScoreResult> results = router_.compare_scores(dataset, rows, index, leaves);
+      const std::vector<ScoreResult> results = router_.compare_scores(dataset, rows, classes, index, leaves);
       for (const uint32_t offset : offsets) {
         counters[(treatment_count + index) * bin_count + bins[offset]] += results[offset] == ScoreResult::kSelected;
       }

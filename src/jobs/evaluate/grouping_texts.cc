@@ -49,7 +49,9 @@ class GroupingTextSink final : public ColumnSink {
 
 void read_grouping_texts(const Dataset& dataset, const std::string& column_name, RowRange rows,
                          const TextConsumer& consume) {
-  TextBatchSink text_sink(rows.size(), dataset.get_cell_rules(column_name), consume);
+  CellRules rules = dataset.get_cell_rules(column_name);
+  rules.checks_missing_spellings = false;  // The column may be a numeric feature.
+  TextBatchSink text_sink(rows.size(), std::move(rules), consume);
   GroupingTextSink sink(text_sink);
   dataset.read_cells(column_name, rows, sink);
   text_sink.flush_batch();

@@ -56,11 +56,12 @@ void PolicyCounter::count_chunk(const Dataset& dataset, RowRange rows, std::span
     if (classes[offset] != kFilteredRowClass) ++counters[leaves[offset] * class_count_ + classes[offset]];
   }
   for (size_t cutoff_index = 0; cutoff_index < policy_.settings.cutoffs.size(); ++cutoff_index) {
-    visit_numbers(dataset, policy_.settings.cutoffs[cutoff_index].score, rows, [&](size_t offset, double score) {
-      if (classes[offset] == kFilteredRowClass || std::isnan(score)) return;
-      const RuleBins& rule = rules_[router_.get_rule_index(cutoff_index, leaves[offset])];
-      ++counters[rule.first_counter + find_bin(rule.edges, score) * class_count_ + classes[offset]];
-    });
+    visit_numbers(dataset, policy_.settings.cutoffs[cutoff_index].score, rows, classes,
+                  [&](size_t offset, double score) {
+                    if (classes[offset] == kFilteredRowClass || std::isnan(score)) return;
+                    const RuleBins& rule = rules_[router_.get_rule_index(cutoff_index, leaves[offset])];
+                    ++counters[rule.first_counter + find_bin(rule.edges, score) * class_count_ + classes[offset]];
+                  });
   }
 }
 

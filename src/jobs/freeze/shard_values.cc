@@ -34,7 +34,7 @@ void visit_mutable_values(Buffer& buffer, Visitor visitor) {
 void read_kept_values(const JobContext& context, const std::string& column_name, RowRange shard, RowRange rows,
                       const ValueConsumer& consume) {
   const auto row_classes = context.job->settings.filter.empty() ? nullptr : get_row_classes(context, shard);
-  context.dataset->read_numbers(column_name, rows, [&](uint64_t offset, NumericBatch batch) {
+  const auto consume_batch = [&](uint64_t offset, NumericBatch batch) {
     const auto consume_masked = [&]<typename Value>(std::span<const Value> values) {
       const uint8_t* classes = row_classes->data() + (rows.begin - shard.begin) + offset;
       std::array<Value, kMaxBatchRows> masked;
@@ -44,7 +44,8 @@ void read_kept_values(const JobContext& context, const std::string& column_name,
       consume(std::span<const Value>(masked.data(), values.size()));
     };
     row_classes ? std::visit(consume_masked, batch) : consume(batch);
-  });
+  };
+  context.dataset->read_numbers(column_name, rows, consume_batch, ignore_filtered_rows(context, shard, rows));
 }
 
 Buffer read_shard_values(const JobContext& context, const std::string& column_name, RowRange shard) {
@@ -74,7 +75,7 @@ std::vector<std::string> read_shard_categories(const JobContext& context, const 
                                                RowRange shard) {
   const auto row_classes = context.job->settings.filter.empty() ? nullptr : get_row_classes(context, shard);
   std::unordered_set<std::string> categories;
-  read_text_batches(*context.dataset, column_name, shard, [&](uint64_t offset, const TextColumn& batch) {
+  const auto add_categories = [&](uint64_t offset, const TextColumn& batch) {
     std::vector<uint8_t> is_used(batch.texts.size(), row_classes ? 0 : 1);
     for (size_t row = 0; row_classes && row < batch.codes.size(); ++row) {
       if ((*row_classes)[offset + row] != kFilteredRowClass) is_used[batch.codes[row]] = 1;
@@ -82,7 +83,8 @@ std::vector<std::string> read_shard_categories(const JobContext& context, const 
     for (size_t code = 0; code < is_used.size() && categories.size() <= kMaxEdgeCount; ++code) {
       if (is_used[code] != 0 && !batch.texts[code].empty()) categories.insert(batch.texts[code]);
     }
-  });
+  };
+  read_text_batches(*context.dataset, column_name, shard, add_categories, ignore_filtered_rows(context, shard, shard));
   std::vector<std::string> texts(categories.size());
   for (std::string& text : texts) text = std::move(categories.extract(categories.begin()).value());
   return texts;

@@ -1,0 +1,265 @@
+"""Filters and missing_values compare a cell's value, or refuse it. Cells of removed rows are not validated."""
+
+import json
+from datetime import date, datetime
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+from support.jobs import create_job, create_table, replace_values, write_job
+from support.program import read_json, read_line, run_command
+from support.reference import run_reference
+
+LIMIT = 10**18
+
+
+def create_conditions(*conditions):
+    return [{"column": column, "op": operator, "value": value} for column, operator, value in conditions]
+
+
+def write_cell_job(directory, cells, operator, value, is_csv=False, missing_values=None, **input_members):
+    """Cell i is in 2^i rows, so that a row count identifies the kept cells."""
+    cells = pa.array(cells)
+    column = cells.take([index for index in range(len(cells)) for _ in range(2**index)])
+    tables = [pa.table({"cell": column, "accepted": [1] * len(column)})]
+    job = {
+        "input": {"filter": create_conditions(("cell", operator, value))} | input_members,
+        "label": {"column": "accepted"},
+        "missing_values": {"cell": missing_values or []},
+        "min_treatment_rows": 1,
+    }
+    return write_job(directory, job, [] if is_csv else tables, tables if is_csv else [])
+
+
+def list_kept_cells(cluster, job_path):
+    row_count = json.loads(cluster.compute_policy(job_path))["row_count"]
+    return [index for index in range(row_count.bit_length()) if row_count >> index & 1]
+
+
+DAYS = [date(1900, 1, 1), date(2023, 3, 1), date(2023, 9, 1)]
+
+
+@pytest.mark.parametrize("missing_value", ["1900-01-01", "1900-01-01T00:00:00", "1900/01/01"])
+@pytest.mark.parametrize(
+    "cells",
+    [
+        pa.array(DAYS),
+        pa.array(DAYS).cast(pa.timestamp("ns")),
+        pa.array(DAYS).cast(pa.timestamp("ms", "UTC")),
+        pa.array(DAYS).cast(pa.string()),
+        [f"{day} 00:00:00 UTC" for day in DAYS],
+    ],
+    ids=["date", "timestamp", "UTC timestamp", "text", "BigQuery text"],
+)
+def test_missing_date_fails_the_condition(cluster, tmp_path, cells, missing_value):
+    job_path = write_cell_job(tmp_path, cells, "<", "2023-07-01", missing_values=[missing_value, -999, "unknown"])
+    assert list_kept_cells(cluster, job_path) == [1]
+
+
+@pytest.mark.parametrize("unit", ["ms", "us", "ns"])
+def test_not_a_time_is_missing(cluster, tmp_path, unit):
+    cells = pa.array([-(2**63), 0]).cast(pa.timestamp(unit))
+    assert list_kept_cells(cluster, write_cell_job(tmp_path, cells, "<", "2023-07-01")) == [1]
+
+
+@pytest.mark.parametrize("missing_value", ["01/01/1900", 19000101])
+def test_refuses_missing_date_in_other_notation_for_stored_dates(cluster, tmp_path, missing_value):
+    job_path = write_cell_job(tmp_path, DAYS, "<", "2023-07-01", missing_values=[missing_value])
+    assert "in missing_values is not in ISO 8601" in cluster.read_refusal(job_path)
+
+
+@pytest.mark.parametrize("operator", ["==", "!="])
+@pytest.mark.parametrize(
+    ("cell", "value"),
+    [
+        (20230701, "2023-07-01"),
+        ("20230701T1200", "2023-07-01"),
+        (202307, "2023-07"),
+        (45108, "07/01/2023"),
+        (1688169600.0, "2023-07-01"),
+        (642, "2023-07"),
+        ("2023年7月1日", "2023-07-01"),
+        ("2023-07-01", "20230701"),
+        ("Jul-2023", "202307"),
+        ("2023-07-01 14:30:00 UTC", "2023-07-01T14:30:00"),
+    ],
+)
+def test_refuses_equality_of_dates_in_two_notations(cluster, tmp_path, cell, value, operator):
+    message = cluster.read_refusal(write_cell_job(tmp_path, [cell], operator, value))
+    assert "cannot be compared" in message or "another notation" in message
+
+
+@pytest.mark.parametrize("separator", ["-", "/"])
+@pytest.mark.parametrize(("operator", "time"), [("<", "T14:30:00"), (">=", " 15:00:00.000")])
+def test_refuses_misleading_order_of_timestamps_with_zone_name(cluster, tmp_path, separator, operator, time):
+    day = "2023-07-01".replace("-", separator)
+    job_path = write_cell_job(tmp_path, [f"{day} 15:00:00 UTC"], operator, day + time)
+    assert "cannot be compared" in cluster.read_refusal(job_path)
+
+
+@pytest.mark.parametrize(
+    ("cells", "value"),
+    [
+        (["2023-07-01", "pending", "step 2"], "2023-07-01"),
+        (["1.2.23", "1.2", "1.2.3"], "1.2.23"),
+        (["12000", "12E3", "12000.5"], "12000"),
+        (["120210000000000001", "120210000000000002", "a"], "120210000000000001"),
+    ],
+)
+def test_other_text_differs_from_the_operand(cluster, tmp_path, cells, value):
+    assert list_kept_cells(cluster, write_cell_job(tmp_path, cells, "!=", value, is_csv=True)) == [1, 2]
+
+
+@pytest.mark.parametrize(("operator", "expected"), [("==", [0]), ("!=", [1])])
+@pytest.mark.parametrize(
+    ("cells", "value"),
+    [
+        (pa.array([Decimal("1.5"), Decimal("2.25")], pa.decimal128(5, 2)), "1.50"),
+        (pa.array([Decimal("1.5"), Decimal("2.25")], pa.decimal128(38, 18)), "1.50"),
+        ([1.5, 2.25], "+1.5"),
+        ([100000, 2], "1e+05"),
+        ([True, False], "1"),
+        ([0, 1], "False"),
+    ],
+)
+def test_stored_number_equals_any_spelling(cluster, tmp_path, cells, value, operator, expected):
+    job_path = write_cell_job(tmp_path, cells, operator, value)
+    assert list_kept_cells(cluster, job_path) == expected
+    assert cluster.compute_policy(job_path) == run_reference(job_path)
+
+
+@pytest.mark.parametrize(
+    ("cell", "value", "options"),
+    [("1.50", "1.5", {}), ("1.5", "1.50", {}), ("TRUE", "1", {}), ("1,5", "1.5", {"decimal_separator": ","})],
+)
+def test_two_spellings_differ_as_strings_and_are_refused_in_csv(cluster, tmp_path, cell, value, options):
+    assert list_kept_cells(cluster, write_cell_job(tmp_path / "parquet", [cell, value], "!=", value)) == [0]
+    job_path = write_cell_job(tmp_path / "csv", [cell, value], "!=", value, is_csv=True, csv=options)
+    assert "two spellings of one number" in cluster.read_refusal(job_path)
+
+
+@pytest.mark.parametrize(("cells", "missing_value"), [([9.9, 1.0], "9.90"), (["9.90", "1"], 9.9)])
+def test_refuses_category_that_respells_a_missing_number(cluster, tmp_path, cells, missing_value):
+    job_path = write_cell_job(tmp_path, cells, "!=", "2", missing_values=[missing_value])
+    assert "add this spelling" in cluster.read_refusal(job_path)
+    assert run_reference(job_path) is None
+    job_path = write_cell_job(tmp_path, cells, "!=", "2", missing_values=["9.90", 9.9])
+    assert list_kept_cells(cluster, job_path) == [1]
+
+
+@pytest.mark.parametrize(("operator", "expected"), [("<", [0]), ("==", [1]), (">", [2])])
+@pytest.mark.parametrize(
+    ("cells", "options"),
+    [
+        ([f"{LIMIT + offset:,}" for offset in (-1, 0, 1)], {"thousands_separator": ","}),
+        ([f"{LIMIT + offset} EUR" for offset in (-1, 0, 1)], {"number_symbols": ["EUR"]}),
+        ([f"{LIMIT - 1},5", f"{LIMIT},0", f"{LIMIT},5"], {"decimal_separator": ","}),
+        ([f"{LIMIT - 1}.5", f"{LIMIT}.0", f"{LIMIT}.5"], {}),
+        ([Decimal(f"{LIMIT - 1}.5"), Decimal(f"{LIMIT}.0"), Decimal(f"{LIMIT}.5")], None),
+    ],
+    ids=["grouped", "unit", "decimal comma", "fraction", "Parquet decimal"],
+)
+def test_compares_large_numbers_by_their_digits(cluster, tmp_path, cells, options, operator, expected):
+    job_path = write_cell_job(tmp_path, cells, operator, LIMIT, is_csv=options is not None, csv=options or {})
+    assert list_kept_cells(cluster, job_path) == expected
+    if not options:
+        assert cluster.compute_policy(job_path) == run_reference(job_path)
+
+
+def test_reader_version_3_keeps_its_rows(cluster, tmp_path):
+    for index, (cells, operator, value) in enumerate(
+        [
+            ([20230701], "!=", "2023-07-01"),
+            ([1.5], "!=", "1.50"),
+            ([f"{LIMIT}.5"], "==", LIMIT),
+            ([datetime(1900, 1, 1)], "<", "2023-07-01"),
+        ]
+    ):
+        job_path = write_cell_job(
+            tmp_path / str(index), cells, operator, value, False, ["1900-01-01"], reader_version=3
+        )
+        assert list_kept_cells(cluster, job_path) == [0]
+
+
+ROW_COUNT = 6000
+INVALID_ROWS = range(0, ROW_COUNT, 601)
+STATUSES = ["withdrawn" if row in INVALID_ROWS else "approved" for row in range(ROW_COUNT)]
+
+
+@pytest.mark.parametrize("is_csv", [False, True])
+@pytest.mark.parametrize("order", [1, -1])
+def test_cells_of_removed_rows_are_not_validated(cluster, tmp_path, is_csv, order):
+    conditions = [("status", "==", "approved"), ("x", ">", -2), ("day", "<", "2024-01-01"), ("term", ">", "5 months")]
+    job = create_job(input={"filter": create_conditions(*conditions[::order])})
+    table = create_table(ROW_COUNT, status=STATUSES, day=["2023-07-01"] * ROW_COUNT, term=["6 months"] * ROW_COUNT)
+    invalid_table = table
+    for name, text in {"x": "not scored", "day": "7/1/2023", "term": "12 months", "channel": "~", "offer": "~"}.items():
+        invalid_table = replace_values(invalid_table, name, dict.fromkeys(INVALID_ROWS, text))
+    results = []
+    for name, rows in {"valid": table, "invalid": invalid_table}.items():
+        directory = tmp_path / name
+        job_path = write_job(directory, job, [] if is_csv else [rows], [rows] if is_csv else [])
+        if is_csv:
+            csv_path = directory / "data/part0.csv"
+            csv_path.write_bytes(csv_path.read_bytes().replace(b"~", b"\xff"))
+        policy_path = directory / "policy.json"
+        policy_path.write_text(cluster.compute_policy(job_path))
+        arguments = [directory / "data", "--training-filter", *cluster.arguments]
+        run_command("apply", policy_path, *arguments, "--key=status", "--output", directory / "output")
+        evaluation = read_json("evaluate", policy_path, *arguments, "--json")
+        difference = read_json(
+            "diff",
+            policy_path,
+            policy_path,
+            directory / "data",
+            "--filter=status == approved",
+            "--json",
+            *cluster.arguments,
+        )
+        decisions = pyarrow.parquet.read_table(directory / "output").to_pydict()
+        results.append([policy_path.read_text(), decisions, evaluation["value"], difference["row_count"]])
+    assert results[0] == results[1]
+
+
+def test_invalid_cell_of_a_kept_row_is_refused_after_a_removed_one(cluster, tmp_path):
+    table = replace_values(create_table(ROW_COUNT, status=STATUSES), "x", {0: "not scored", 5000: "not scored"})
+    for conditions in [[], [("x", ">", -9)]]:
+        job = create_job(input={"filter": create_conditions(*conditions, ("status", "==", "approved"))})
+        assert 'row_index=5000: value "not scored"' in cluster.read_refusal(write_job(tmp_path, job, [table]))
+
+
+def write_partitions(directory, name, tables_by_text):
+    for text, table in tables_by_text.items():
+        (directory / f"data/{name}={text}").mkdir(parents=True)
+        pyarrow.parquet.write_table(table, directory / f"data/{name}={text}/part.parquet")
+
+
+def test_stored_float32_agrees_with_its_directory(cluster, tmp_path):
+    rates = ["0.1", "0.7"]
+    tables = {rate: create_table(seed=index, rate=np.full(1200, rate, "f4")) for index, rate in enumerate(rates)}
+    write_partitions(tmp_path, "rate", tables)
+    job = create_job(features=["x", "channel", "rate"], input={"filter": create_conditions(("rate", "<", 0.9))})
+    expected = cluster.compute_policy(write_job(tmp_path / "flat", job, tables.values()))
+    assert cluster.compute_policy(write_job(tmp_path, job)) == expected
+    job["input"]["filter"] = create_conditions(("rate", ">", 0.1))
+    assert "partition directory" in cluster.read_refusal(write_job(tmp_path, job))
+
+
+@pytest.mark.parametrize("condition", [("model", "==", "2.10"), ("kept", "==", True)])
+def test_verify_reads_remaining_directories_with_their_original_type(cluster, tmp_path, condition):
+    tables = {"2.9": create_table(kept=[False] * 1200), "2.10": create_table(seed=1, kept=[True] * 1200)}
+    write_partitions(tmp_path, "model", tables)
+    names = ["channel", "model"]
+    job = create_job(features=["x", *names], categorical=names, input={"filter": create_conditions(condition)})
+    job_id = read_line("submit", write_job(tmp_path, job), *cluster.arguments)
+    run_command("result", job_id, *cluster.arguments)
+    run_command("export", job_id, "--bundle", "--output", tmp_path / "job.bundle", *cluster.arguments)
+    run_command("verify", tmp_path / "job.bundle", "--input", tmp_path / "data/model=2.10", *cluster.arguments)
+
+
+def test_single_directory_equals_its_own_spelling(cluster, tmp_path):
+    write_partitions(tmp_path, "model", {"2.10": create_table()})
+    job_path = write_job(tmp_path, create_job(input={"filter": create_conditions(("model", "==", "2.10"))}))
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 1200
