@@ -1,0 +1,14 @@
+# A cell in a removed row refused the job
+
+**Found by** an independent tester of exactness. The filter `status == "approved"` removed the rows whose score is
+`not scored`, and the job was refused for that text.
+
+**Cause.** Columns were converted before the filter's mask was applied. The same held for invalid UTF-8, for `apply`,
+`evaluate` and `diff`, and for the filter's own columns.
+
+**Fix.** A read takes a predicate that it asks only about invalid cells, and reads those of removed rows as missing. A
+condition defers the rows that it cannot compare, and refuses those that remain after all conditions, in any order.
+
+**Test.** `test_filter_values.py`, for training, `apply`, `evaluate` and `diff`.
+
+**Cost.** A filter column with such a cell is read twice for that chunk.
