@@ -10,9 +10,13 @@ stayed in phase `save` beside idle workers.
 outside the plan.
 
 **Fix.** The commit is a task, so it moves like one whose rows are unreadable. The job is then `waiting`, with the output's error.
-Requests to the output are retried for 2 s instead of 30 s, because they occupy compute threads.
 
-**Test.** `tests/fault/test_apply_commit.py`.
+A write that hangs would also keep its compute thread from other jobs. So each operation runs on another thread, and its task
+fails after 5 s (`src/jobs/apply/output_timeout.cc`). Until the operation ends, further ones on that output fail at once. If it
+succeeds, the timeout doubles, so a slow output does not stop the job.
 
-**Cost.** An S3 outage of more than 2 s starts a new epoch, which repeats one pass. A request that gets no answer still occupies
-its thread until the stall timeout, and a blocked file system until it returns.
+**Test.** `tests/fault/test_apply_commit.py` and `OutputTimeoutTest`.
+
+**Cost.** A thread for each operation. One that takes over 5 s starts a new epoch, which repeats one pass. Other jobs can wait
+that long for a thread, once for a blocked file system and once for each 30 s of retries on S3. An abandoned operation holds its
+part outside the memory limit.

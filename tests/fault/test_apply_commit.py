@@ -255,6 +255,21 @@ def test_output_outage_affects_only_its_job(s3_scenario, is_cancelled):
     assert ("_SUCCESS" in list_s3_names(proxy)) != is_cancelled
 
 
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_blocked_output_leaves_compute_threads_to_other_jobs(scenario, is_cancelled):
+    writer = scenario.writer
+    with scenario.file_faults.enable_fault("blocked_sync", "*/output/*"):
+        job_path = scenario.submit_job()
+        scenario.file_faults.wait_for_injection("blocked_sync")
+        assert json.loads(writer.run_job(scenario.job)) == scenario.policy
+        expected_detail = f'cannot use the output "{scenario.output}/"'
+        wait_until(lambda: writer.request_document(job_path)["progress"]["detail"].startswith(expected_detail))
+        assert writer.send_request("GET", "/healthz").status == 200
+        if is_cancelled:
+            assert writer.request_document(job_path + "/cancel", {})["state"] == "cancelled"
+    scenario.assert_state(writer.wait_for_outcome(job_path), "cancelled" if is_cancelled else "succeeded")
+
+
 @pytest.mark.parametrize("path_pattern", ["*/output/part-00000001.parquet", "*/commit"])
 def test_idle_worker_completes_job_whose_only_member_cannot_write(scenario, path_pattern):
     job_path = scenario.submit_and_stop("stop_after_link", path_pattern)

@@ -216,7 +216,7 @@ class ApplyProgram final : public StagedProgram {
     context_.task_runner->run_parallel(part_indices.size(), [&](size_t index) {
       const RowRange rows = part_rows[index];
       DecisionFile file = encode_rows(rows);
-      output_.write_part(part_indices[index], file.bytes);
+      output_.write_part(part_indices[index], std::move(file.bytes));
       std::ranges::copy(file.category_match_counts, std::back_inserter(file.row_counts));
       file.row_counts.push_back(rows.size() - count_rows(std::span(file.row_counts).first(node_count)));
       const std::lock_guard lock(mutex);

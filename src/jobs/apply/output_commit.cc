@@ -1,8 +1,5 @@
 #include "jobs/apply/output_commit.h"
 
-#include <future>
-#include <thread>
-
 #include "common/canonical_json.h"
 #include "model/json_field.h"
 #include "store/store.h"
@@ -13,7 +10,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr uint64_t kFormatVersion = 1;
-constexpr std::chrono::seconds kRecoveryTimeout{2};
 
 Json create_commit(const OutputDirectory& output, const OutputIdentity& identity, const Bytes& summary) {
   return {{"format", kFormatVersion},
@@ -77,20 +73,14 @@ Json OutputCommit::store_document(const Json& document) const {
   return std::move(*stored);
 }
 
-// A restore from a backup can remove a commit whose _SUCCESS exists. A job whose output hangs must still be
-// cancellable, so the thread that looks for that file is abandoned after a timeout.
+// A restore from a backup can remove a commit whose _SUCCESS exists.
 std::optional<Json> OutputCommit::recover_commit() const {
-  std::packaged_task task([output = OutputDirectory(output_uri_, identity_)]() -> std::optional<Json> {
+  try {
+    const OutputDirectory output(output_uri_, identity_);
     const auto found = output.find_summary();
     return found ? std::make_optional(create_commit(output, found->first, found->second)) : std::nullopt;
-  });
-  std::future<std::optional<Json>> result = task.get_future();
-  try {
-    std::thread(std::move(task)).detach();
-    if (result.wait_for(kRecoveryTimeout) != std::future_status::ready) return std::nullopt;
-    return result.get();
-  } catch (const std::exception&) {
-    return std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;  // A job whose output is unavailable must still be cancellable.
   }
 }
 

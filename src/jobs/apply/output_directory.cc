@@ -11,6 +11,7 @@
 #include "common/hash.h"
 #include "common/mount.h"
 #include "input/io/file_uri.h"
+#include "jobs/apply/output_timeout.h"
 #include "store/s3_client.h"
 
 namespace exactsplit {
@@ -22,23 +23,9 @@ constexpr const char* kIdentityName = "_JOB";
 constexpr const char* kSuccessName = "_SUCCESS";
 constexpr std::string_view kErrorPrefix = "cannot use the output ";
 constexpr int kIdentityFormat = 2;
-
-// Requests run on compute threads, so an outage must release those to other jobs soon. The job repeats the task later.
-S3Client& get_output_client() {
-  static auto* const client = new S3Client({.timeout = std::chrono::seconds(2)});
-  return *client;
-}
-
-// Names the output in the I/O errors of `access_output`.
-auto call_with_error_prefix(const std::string& prefix, const auto& access_output) {
-  try {
-    return access_output();
-  } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kUnavailable) throw;
-    throw Error(error.get_kind(), fmt::format("{}{}: {}", kErrorPrefix, quote_text(prefix), error.what()),
-                error.get_cause());
-  }
-}
+constexpr std::chrono::seconds kOperationTimeout{5};
+// A cancellation waits for this, and its client tries another worker after 3 s.
+constexpr std::chrono::seconds kSummaryLookupTimeout{2};
 
 bool is_temporary_name(const std::string& name) {
   constexpr size_t kRandomDigitCount = 16;
@@ -92,42 +79,40 @@ OutputDirectory::OutputDirectory(std::string uri, OutputIdentity identity)
   if (!prefix_.ends_with('/')) prefix_ += '/';
 }
 
+template <typename Function>
+auto OutputDirectory::run_operation(std::chrono::milliseconds timeout, Function operation) const {
+  using Result = std::invoke_result_t<Function, const OutputDirectory&>;
+  try {
+    if constexpr (std::is_void_v<Result>) {
+      run_output_operation(prefix_, timeout, [output = *this, operation = std::move(operation)] { operation(output); });
+    } else {
+      const auto result = std::make_shared<Result>();
+      run_output_operation(prefix_, timeout,
+                           [output = *this, operation, result] { *result = std::invoke(operation, output); });
+      return Result(std::move(*result));
+    }
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) throw;
+    throw Error(error.get_kind(), fmt::format("{}{}: {}", kErrorPrefix, quote_text(prefix_), error.what()),
+                error.get_cause());
+  }
+}
+
 uint64_t OutputDirectory::claim_directory() const {
-  return call_with_error_prefix(prefix_, [this] {
-    const auto create_identity = [this, bytes = encode_canonical_json(identity_) + "\n"] {
-      if (!is_s3()) return create_file_if_absent(prefix_ + kIdentityName, bytes);
-      return get_output_client().put_object_if_absent(parse_s3_uri(prefix_ + kIdentityName), bytes);
-    };
-    if (!is_s3()) create_writable_directory(prefix_);
-    if (const std::set<std::string> names = list_names(); std::ranges::all_of(names, is_temporary_name)) {
-      for (const std::string& name : names) remove_object(name);
-      // An earlier job's writer may have used its temporary file before the removal.
-      if (names.empty() || std::ranges::all_of(list_names(), is_temporary_name)) create_identity();
-    }
-    const std::optional<OutputIdentity> stored = read_identity();
-    if (stored && is_format_1(*stored) && stored->job_id == identity_.job_id) return identity_.part_row_count;
-    OutputIdentity expected = identity_;
-    if (stored) expected.part_row_count = stored->part_row_count;
-    if (stored != expected) {
-      throw_refused("cannot write to {}: it is not empty; name a new directory", quote_text(prefix_));
-    }
-    if (create_identity()) {
-      throw_refused("cannot write to {}: {}, so put-if-absent does not work", quote_text(prefix_),
-                    is_s3() ? "the server ignores If-None-Match" : "link replaces existing files");
-    }
-    return expected.part_row_count;
+  return run_operation(kOperationTimeout, &OutputDirectory::store_identity);
+}
+
+void OutputDirectory::write_part(size_t part_index, Bytes bytes) const {
+  run_operation(kOperationTimeout, [part_index, bytes = std::move(bytes)](const OutputDirectory& output) {
+    output.write_file(get_part_name(part_index), bytes);
   });
 }
 
-void OutputDirectory::write_part(size_t part_index, ByteView bytes) const {
-  call_with_error_prefix(prefix_, [&] { write_file(get_part_name(part_index), bytes); });
-}
-
 void OutputDirectory::check_parts(size_t part_count) const {
-  std::set<std::string> names = call_with_error_prefix(prefix_, [this] {
-    check_identity();
-    if (!is_s3()) revalidate_ancestors(prefix_);
-    return list_names();
+  std::set<std::string> names = run_operation(kOperationTimeout, [](const OutputDirectory& output) {
+    output.check_identity();
+    if (!output.is_s3()) revalidate_ancestors(output.prefix_);
+    return output.list_names();
   });
   std::erase_if(names, [](const std::string& name) { return name.starts_with('_') || name.starts_with('.'); });
   for (size_t index = 0; index < part_count; ++index) {
@@ -138,18 +123,54 @@ void OutputDirectory::check_parts(size_t part_count) const {
   throw_refused("cannot complete {}: file {} is not from this job", quote_text(prefix_), quote_text(*names.begin()));
 }
 
-void OutputDirectory::write_summary(ByteView summary) const {
-  call_with_error_prefix(prefix_, [&] {
-    write_file(kSuccessName, summary);
+void OutputDirectory::write_summary(Bytes summary) const {
+  run_operation(kOperationTimeout, [summary = std::move(summary)](const OutputDirectory& output) {
+    output.write_file(kSuccessName, summary);
     // As in the store, a further put is the barrier that makes the previous one durable on MinIO.
-    if (is_s3()) get_output_client().put_object(parse_s3_uri(prefix_ + create_temporary_name("barrier")), "1");
-    for (const std::string& name : list_names()) {
-      if (is_temporary_name(name)) try_remove_object(name);
+    if (output.is_s3())
+      get_s3_client().put_object(parse_s3_uri(output.prefix_ + create_temporary_name("barrier")), "1");
+    for (const std::string& name : output.list_names()) {
+      if (is_temporary_name(name)) output.try_remove_object(name);
     }
   });
 }
 
 std::optional<std::pair<OutputIdentity, Bytes>> OutputDirectory::find_summary() const {
+  return run_operation(kSummaryLookupTimeout, &OutputDirectory::read_summary);
+}
+
+std::string OutputDirectory::find_mount_point() const {
+  if (is_s3()) return "";
+  return run_operation(kOperationTimeout,
+                       [](const OutputDirectory& output) { return exactsplit::find_mount_point(output.prefix_); });
+}
+
+uint64_t OutputDirectory::store_identity() const {
+  const auto create_identity = [this, bytes = encode_canonical_json(identity_) + "\n"] {
+    if (!is_s3()) return create_file_if_absent(prefix_ + kIdentityName, bytes);
+    return get_s3_client().put_object_if_absent(parse_s3_uri(prefix_ + kIdentityName), bytes);
+  };
+  if (!is_s3()) create_writable_directory(prefix_);
+  if (const std::set<std::string> names = list_names(); std::ranges::all_of(names, is_temporary_name)) {
+    for (const std::string& name : names) remove_object(name);
+    // An earlier job's writer may have used its temporary file before the removal.
+    if (names.empty() || std::ranges::all_of(list_names(), is_temporary_name)) create_identity();
+  }
+  const std::optional<OutputIdentity> stored = read_identity();
+  if (stored && is_format_1(*stored) && stored->job_id == identity_.job_id) return identity_.part_row_count;
+  OutputIdentity expected = identity_;
+  if (stored) expected.part_row_count = stored->part_row_count;
+  if (stored != expected) {
+    throw_refused("cannot write to {}: it is not empty; name a new directory", quote_text(prefix_));
+  }
+  if (create_identity()) {
+    throw_refused("cannot write to {}: {}, so put-if-absent does not work", quote_text(prefix_),
+                  is_s3() ? "the server ignores If-None-Match" : "link replaces existing files");
+  }
+  return expected.part_row_count;
+}
+
+std::optional<std::pair<OutputIdentity, Bytes>> OutputDirectory::read_summary() const {
   const std::optional<OutputIdentity> stored = read_identity();
   if (!stored || is_format_1(*stored) || stored->job_id != identity_.job_id ||
       stored->record_checksum != identity_.record_checksum) {
@@ -159,10 +180,6 @@ std::optional<std::pair<OutputIdentity, Bytes>> OutputDirectory::find_summary() 
   // Another job may have reused the directory between the two reads.
   if (!summary || read_identity() != stored) return std::nullopt;
   return std::pair(*stored, std::move(*summary));
-}
-
-std::string OutputDirectory::find_mount_point() const {
-  return is_s3() ? "" : exactsplit::find_mount_point(prefix_).string();
 }
 
 std::optional<OutputIdentity> OutputDirectory::read_identity() const {
@@ -201,7 +218,7 @@ void OutputDirectory::write_file(const std::string& name, ByteView bytes) const 
 }
 
 bool OutputDirectory::create_s3_object(const std::string& name, ByteView bytes) const {
-  S3Client& client = get_output_client();
+  S3Client& client = get_s3_client();
   const S3Location destination = parse_s3_uri(prefix_ + name);
   if (client.head_object(destination)) return false;
   const std::string temporary_name = create_temporary_name(name);
@@ -226,7 +243,7 @@ std::set<std::string> OutputDirectory::list_names() const {
   std::set<std::string> names;
   if (is_s3()) {
     const S3Location location = parse_s3_uri(prefix_);
-    for (const S3ObjectInfo& object : get_output_client().list_objects(location)) {
+    for (const S3ObjectInfo& object : get_s3_client().list_objects(location)) {
       if (object.key != location.key) names.insert(object.key.substr(location.key.size()));
     }
     return names;
@@ -240,14 +257,14 @@ std::set<std::string> OutputDirectory::list_names() const {
 }
 
 std::optional<Bytes> OutputDirectory::read_object(const std::string& name) const {
-  if (is_s3()) return get_output_client().get_object(parse_s3_uri(prefix_ + name));
+  if (is_s3()) return get_s3_client().get_object(parse_s3_uri(prefix_ + name));
   if (std::optional<Bytes> bytes = read_file(prefix_ + name)) return bytes;
   revalidate_ancestors(prefix_);
   return read_file(prefix_ + name);
 }
 
 void OutputDirectory::remove_object(const std::string& name) const {
-  if (is_s3()) return get_output_client().delete_object(parse_s3_uri(prefix_ + name));
+  if (is_s3()) return get_s3_client().delete_object(parse_s3_uri(prefix_ + name));
   if (::unlink((prefix_ + name).c_str()) == 0 || errno == ENOENT) return;
   throw_refused("cannot remove {}: {}; name a new directory", quote_text(prefix_ + name),
                 std::generic_category().message(errno));

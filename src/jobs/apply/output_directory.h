@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <set>
@@ -27,8 +28,8 @@ void from_json(const nlohmann::json& document, OutputIdentity& identity);
 // file, then checks _JOB, and then links or copies that file. A claim removes the temporary files, so no write of an
 // earlier job can follow it.
 //
-// Const methods are thread-safe. They throw kUnavailable for an I/O error, and kRefused if the directory has content
-// that is not this job's.
+// Const methods are thread-safe. They throw kUnavailable for an I/O error or a timeout, and kRefused if the directory
+// has content that is not this job's.
 class OutputDirectory {
  public:
   // Performs no I/O.
@@ -42,13 +43,13 @@ class OutputDirectory {
   [[nodiscard]] uint64_t claim_directory() const;
 
   // Creates a part durably, unless it exists with the same content.
-  void write_part(size_t part_index, ByteView bytes) const;
+  void write_part(size_t part_index, Bytes bytes) const;
 
   // Checks that the directory is this job's, and that its data files are exactly the first `part_count` parts.
   void check_parts(size_t part_count) const;
 
   // Writes `summary` to the file _SUCCESS, durably. Only OutputCommit may call it.
-  void write_summary(ByteView summary) const;
+  void write_summary(Bytes summary) const;
 
   // If a job with this job_id and record_checksum has written _SUCCESS, returns its identity and that file.
   [[nodiscard]] std::optional<std::pair<OutputIdentity, Bytes>> find_summary() const;
@@ -57,6 +58,13 @@ class OutputDirectory {
   [[nodiscard]] std::string find_mount_point() const;
 
  private:
+  // Returns the result of `operation` on a copy of this object, as run_output_operation does. Errors name the output.
+  template <typename Function>
+  auto run_operation(std::chrono::milliseconds timeout, Function operation) const;
+
+  // The remaining methods have no timeout.
+  [[nodiscard]] uint64_t store_identity() const;
+  [[nodiscard]] std::optional<std::pair<OutputIdentity, Bytes>> read_summary() const;
   // Returns nothing if _JOB is absent or malformed. That of release 0.4.1 or earlier has only a job_id.
   [[nodiscard]] std::optional<OutputIdentity> read_identity() const;
   void check_writable(const std::string& name) const;
