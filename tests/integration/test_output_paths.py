@@ -108,3 +108,13 @@ def test_python_client_refuses_output_among_inputs(cluster, job_id, tmp_path):
         exactsplit.run_local_job(job_path, options=["--trace", str(job_path)])
     assert read_files(tmp_path) == expected_files
     policy.write_file(tmp_path / "data/policy.json")
+
+
+@pytest.mark.parametrize("output", ["../february/job.json", "link/../job.json", "../january/job.json", "./job.json"])
+def test_drafted_job_reads_the_input_of_init(cluster, tmp_path, output):
+    for name, row_count in [("january", 1200), ("february", 900)]:
+        write_job(tmp_path / name, {}, [create_table(row_count)]).unlink()
+    directory = tmp_path / "january"
+    (directory / "link").symlink_to("../february/data")
+    run_command("init", "data", *INIT_OPTIONS.split(), "--output", output, *cluster.arguments, cwd=directory)
+    assert json.loads(cluster.compute_policy(directory / output))["row_count"] == 1200

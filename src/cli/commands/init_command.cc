@@ -106,9 +106,12 @@ Draft draft_input(const nlohmann::json& input, const fs::path& job_path) {
   Draft draft = {{"paths", input.at("paths")}};
   draft.update(input);
   if (job_path.empty()) return draft;
+  const fs::path job_directory = fs::absolute(job_path).parent_path();
+  const fs::path normalized_directory = job_directory.lexically_normal();
+  // ".." after a link does not cancel it.
+  if (std::error_code error; !fs::equivalent(job_directory, normalized_directory, error)) return draft;
   for (Draft& path : draft["paths"]) {
-    const fs::path relative_path =
-        fs::path(path.get<std::string>()).lexically_relative(fs::absolute(job_path).parent_path());
+    const fs::path relative_path = fs::path(path.get<std::string>()).lexically_relative(normalized_directory);
     if (!relative_path.empty() && *relative_path.begin() != "..") path = relative_path.string();
   }
   return draft;
