@@ -1,12 +1,16 @@
 """A cluster directory is moved, copied or restored, and a store is missing."""
 
 import contextlib
+import fcntl
 import json
+import os
 import shutil
+import subprocess
 
 import pytest
+from s3_servers import BUCKET, run_minio
 from support.jobs import create_job, create_table, write_job
-from support.program import Cluster, read_json, read_line, run_command
+from support.program import PROGRAM, Cluster, read_json, read_line, run_command
 
 
 @pytest.fixture
@@ -144,3 +148,68 @@ def test_first_use_of_empty_directory_is_one_command(job_path, tmp_path):
         assert "warning" not in run_command(*arguments).stderr
     shutil.rmtree(store)
     assert "no longer exists" in run_command(*arguments).stderr
+
+
+@pytest.fixture
+def long_job_path(tmp_path):
+    return read_line("generate", "--rows", 10**11, "--features", 5, "--job-only", "--output", tmp_path / "long")
+
+
+def test_lost_credentials_strand_no_unfinished_job(create_cluster, long_job_path, tmp_path):
+    cluster = create_cluster("cluster")
+    cluster.options += ("--credentials", tmp_path / "credentials")
+    with cluster:
+        job_id = read_line("submit", long_job_path, *cluster.arguments, "--credentials", tmp_path / "credentials")
+    (tmp_path / "credentials").rename(tmp_path / "backup")
+    arguments = ["cluster", "up", "--directory", cluster.directory]
+    assert "not the credentials file that accepted them" in run_command(*arguments, exit_code=2).stderr
+    options = ["--credentials", tmp_path / "backup"]
+    address = read_line(*arguments, *options)
+    assert read_json("cancel", job_id, "--cluster", address, *options)["state"] == "cancelled"
+
+
+def test_replaced_credentials_restart_the_workers(create_cluster, tmp_path):
+    cluster = create_cluster("cluster")
+    cluster.options += ("--credentials", tmp_path / "credentials")
+    cluster.start_workers()
+    (tmp_path / "credentials").unlink()
+    cluster.start_workers()
+    run_command("list", *cluster.arguments, "--credentials", tmp_path / "credentials")
+
+
+def test_relative_file_uri_names_one_store(create_cluster, job_path, tmp_path):
+    cluster = create_cluster("cluster")
+    run_command("cluster", "up", "--directory", "cluster", "--threads", 1, "--store", "file://store", cwd=tmp_path)
+    cluster.stop_workers()
+    cluster.start_workers()
+    assert (tmp_path / "store/records" / save_result(cluster, job_path)).exists()
+
+
+def test_workers_keep_no_descriptor_of_the_caller(create_cluster, tmp_path):
+    with (tmp_path / "lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        directory = create_cluster("cluster").directory
+        run_command("cluster", "up", "--directory", directory, "--threads", 1, pass_fds=[lock_file.fileno()])
+    with (tmp_path / "lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_store_is_not_created_again_under_absent_bind_mount(job_path, tmp_path):
+    unshare = ["unshare", "--map-root-user", "--mount"]
+    if not shutil.which("unshare") or subprocess.run([*unshare, "true"]).returncode != 0:
+        pytest.skip("needs a mount namespace")
+    for name in ["source", "mount"]:
+        (tmp_path / name).mkdir()
+    arguments = ["run", job_path, "--threads", "1", "--store", tmp_path / "mount/store"]
+    script = 'mount --bind source mount && exec "$@"'
+    subprocess.run([*unshare, "sh", "-c", script, "sh", PROGRAM, *arguments], cwd=tmp_path, check=True)
+    assert "mount its volume" in run_command(*arguments, exit_code=2).stderr
+
+
+def test_command_that_times_out_cancels_its_job(tmp_path):
+    job_path = write_job(tmp_path, create_job(input={"paths": [f"s3://{BUCKET}/loans"]}))
+    options = ["--store", tmp_path / "store"]
+    with run_minio(tmp_path / "minio") as variables:
+        environment = os.environ | variables | {"AWS_SECRET_ACCESS_KEY": "expired"}
+        run_command("run", job_path, *options, "--threads", 1, "--timeout", "2s", exit_code=3, env=environment)
+    assert [job["state"] for job in read_json("list", *options)["jobs"]] == ["cancelled"]

@@ -42,8 +42,18 @@ std::string get_store_location(const std::string& store_uri) {
 
 }  // namespace
 
-void register_credentials(const CredentialsOption& credentials, const std::string& store_uri, StoreCreation creation) {
+std::string register_credentials(const CredentialsOption& credentials, const std::string& store_uri,
+                                 StoreCreation creation) {
   const std::unique_ptr<Store> store = open_store(store_uri);
+  const auto check_no_unfinished_job = [&] {
+    if (creation != StoreCreation::kNever || store->list("active/").empty()) return;
+    throw_refused(
+        "cannot resume the unfinished jobs in store {0:?}: {1:?} is not the credentials file that accepted them; "
+        "restore "
+        "that file, or abandon the jobs with `exactsplit cluster credentials --store {0:?} --output {1:?}`",
+        store_uri, credentials.get_path().string());
+  };
+  if (std::error_code error; !fs::exists(credentials.get_path(), error)) check_no_unfinished_job();
   const std::string cluster_id = credentials.load_or_create_file().cluster_id;
   const bool is_directory = parse_store_directory(store_uri).has_value();
 
@@ -68,6 +78,7 @@ void register_credentials(const CredentialsOption& credentials, const std::strin
     if (creation == StoreCreation::kNever && store->list("clusters/").empty()) {
       refuse_store("the cluster has used it before, but it is now absent or empty");
     }
+    check_no_unfinished_job();
     if (previous_mount_point) {
       if (!is_directory || !is_deleted(location, *previous_mount_point)) {
         refuse_store("it no longer has cluster_id=" + cluster_id);
@@ -88,6 +99,7 @@ void register_credentials(const CredentialsOption& credentials, const std::strin
   if (mount_point != previous_mount_point && ::access(history_directory.c_str(), W_OK) == 0) {
     replace_file(history_path, mount_point);
   }
+  return cluster_id;
 }
 
 }  // namespace exactsplit

@@ -10,12 +10,12 @@ namespace exactsplit {
 enum class StoreCreation {
   kAlways,
   kUnlessUnmounted,  // Not where the store's volume appears to be unmounted.
-  kNever,
+  kNever,            // Nor may new credentials strand the unfinished jobs of earlier ones.
 };
 
 // Creates the credentials file if it is absent, and allows its workers to use the store. Throws kRefused if that would
-// start a store that `creation` does not allow.
-void register_credentials(const CredentialsOption& credentials, const std::string& store_uri,
-                          StoreCreation creation = StoreCreation::kUnlessUnmounted);
+// start a store that `creation` does not allow. Returns the cluster id.
+std::string register_credentials(const CredentialsOption& credentials, const std::string& store_uri,
+                                 StoreCreation creation = StoreCreation::kUnlessUnmounted);
 
 }  // namespace exactsplit

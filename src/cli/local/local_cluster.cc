@@ -33,8 +33,9 @@ std::string read_last_line(const std::filesystem::path& path) {
 }
 
 std::string resolve_location(const std::string& location) {
-  if (is_uri(location)) return location;
-  return (std::filesystem::weakly_canonical(std::filesystem::absolute(location)) / "").parent_path();
+  const std::optional<std::string> path = parse_store_directory(location);
+  return path ? (std::filesystem::weakly_canonical(std::filesystem::absolute(*path)) / "").parent_path().string()
+              : location;
 }
 
 bool is_other_cluster(const std::filesystem::path& directory, const std::filesystem::path& own_directory) {
@@ -66,6 +67,7 @@ void LocalCluster::load_state() {
   for (const nlohmann::json& worker : state.at("workers")) {
     workers_.push_back({worker.at("address"), {worker.at("pid"), worker.at("start_time")}});
   }
+  cluster_id_ = state.value("cluster_id", "");
   has_started_ = state.value("has_started", false) ||
                  std::ranges::any_of(workers_, [](const Worker& worker) { return !worker.address.empty(); });
   for (Worker& worker : workers_) {
@@ -114,6 +116,7 @@ void LocalCluster::save_state() const {
   nlohmann::json state = {{"format", kStateFormat},
                           {"directory", resolve_location(directory_)},
                           {"has_started", has_started_},
+                          {"cluster_id", cluster_id_},
                           {"arguments", arguments_}};
   for (const auto& [address, process] : workers_) {
     state["workers"].push_back({{"address", address}, {"pid", process.pid}, {"start_time", process.start_time}});
@@ -135,7 +138,9 @@ void LocalCluster::merge_arguments(const WorkerArguments& arguments) {
   for (auto [name, value] : arguments) {
     if (name == "--store" || name == "--credentials") {
       value = resolve_location(value);
-      if (arguments_.contains(name) && arguments_[name] != value) {
+      // Credentials are elsewhere on another machine.
+      if (arguments_.contains(name) && resolve_location(arguments_[name]) != value &&
+          (name == "--store" || std::filesystem::exists(arguments_[name]))) {
         throw_refused("invalid {} {}: the cluster in {} uses {}", name, value, directory_.string(), arguments_[name]);
       }
     }
@@ -149,9 +154,12 @@ void LocalCluster::start_workers(uint32_t worker_count, const WorkerArguments& a
   if (worker_count == 0) worker_count = std::max<size_t>(workers_.size(), 1);
   merge_arguments(arguments);
   const WorkerArguments worker_arguments = add_resource_shares(arguments_, worker_count);
-  register_credentials(CredentialsOption(arguments_["--credentials"]), arguments_["--store"],
-                       has_started_ ? StoreCreation::kNever : StoreCreation::kUnlessUnmounted);
-  stop_workers(has_relocated_paths_ ? 0 : worker_count);
+  const std::string cluster_id =
+      register_credentials(CredentialsOption(arguments_["--credentials"]), arguments_["--store"],
+                           has_started_ ? StoreCreation::kNever : StoreCreation::kUnlessUnmounted);
+  const bool has_new_credentials = !cluster_id_.empty() && cluster_id_ != cluster_id;
+  stop_workers(has_relocated_paths_ || has_new_credentials ? 0 : worker_count);
+  cluster_id_ = cluster_id;
   workers_.resize(worker_count);
   try {
     start_stopped_workers(worker_arguments);

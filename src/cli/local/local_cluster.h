@@ -51,6 +51,7 @@ class LocalCluster {
   std::unique_ptr<FILE, int (*)(FILE*)> lock_file_{nullptr, std::fclose};
   WorkerArguments arguments_;
   std::vector<Worker> workers_;
+  std::string cluster_id_;            // Of the workers' credentials. Empty if it is unknown.
   bool has_started_ = false;          // Whether a worker has been ready, so that the store must exist.
   bool has_relocated_paths_ = false;  // Whether running workers have the paths of another directory.
   bool is_store_ambiguous_ = false;

@@ -24,7 +24,10 @@ TemporaryCluster::TemporaryCluster(const WorkerArguments& arguments, uint32_t wo
                      {"--log-level", "error"}});
 }
 
-TemporaryCluster::~TemporaryCluster() { stop_processes(processes_, kStopGracePeriod); }
+// A command that ends with an error may leave a job, which no later worker would run.
+TemporaryCluster::~TemporaryCluster() {
+  stop_processes(processes_, kStopGracePeriod, std::uncaught_exceptions() > 0 ? kCancelSignal : SIGTERM);
+}
 
 const std::vector<std::string>& TemporaryCluster::ensure_running() {
   while (std::ranges::none_of(processes_, &ProcessIdentity::is_running)) {

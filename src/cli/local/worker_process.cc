@@ -72,6 +72,12 @@ int spawn_program(std::vector<std::string> arguments, int output_descriptor, con
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   if (!log_path.empty()) {
     posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+    // The worker outlives this command, so it must not keep the caller's locks and pipes.
+    std::error_code error;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+      const int descriptor = std::stoi(entry.path().filename());
+      if (descriptor > STDERR_FILENO) posix_spawn_file_actions_addclose(&actions, descriptor);
+    }
   }
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
@@ -93,8 +99,9 @@ std::filesystem::path ProcessIdentity::find_log_path() const {
   return is_running() ? std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", pid, STDERR_FILENO), error) : "";
 }
 
-void stop_processes(std::span<const ProcessIdentity> processes, std::chrono::milliseconds grace_period) {
-  send_signal(processes, SIGTERM);
+void stop_processes(std::span<const ProcessIdentity> processes, std::chrono::milliseconds grace_period,
+                    int signal_number) {
+  send_signal(processes, signal_number);
   send_signal(processes, SIGCONT);
   wait_for_exit(processes, grace_period);
   send_signal(processes, SIGKILL);

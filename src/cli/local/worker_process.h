@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <csignal>
 #include <filesystem>
 #include <map>
 #include <span>
@@ -29,9 +30,10 @@ struct ProcessIdentity {
   [[nodiscard]] std::filesystem::path find_log_path() const;
 };
 
-// Sends SIGTERM to the running `processes`, and SIGKILL to those that still run after `grace_period`. Returns when all
-// have exited. Reaps those that are children of this process.
-void stop_processes(std::span<const ProcessIdentity> processes, std::chrono::milliseconds grace_period);
+// Sends `signal_number` to the running `processes`, and SIGKILL to those that still run after `grace_period`. Returns
+// when all have exited. Reaps those that are children of this process.
+void stop_processes(std::span<const ProcessIdentity> processes, std::chrono::milliseconds grace_period,
+                    int signal_number = SIGTERM);
 
 // A child process that runs `exactsplit worker` in its own session. It outlives this object. Not thread-safe.
 class WorkerProcess {

@@ -142,12 +142,14 @@ std::unique_ptr<Worker> create_worker(const WorkerOptions& options, const sigset
   return worker.get();
 }
 
-// Returns true after one of the blocked `signals`, or false once `parent_pid` (if not 0) has exited.
+// Returns true after one of the blocked `signals`, or false after kCancelSignal or once `parent_pid` (if not 0) has
+// exited.
 bool wait_for_signal(const sigset_t& signals, pid_t parent_pid) {
-  while (sigtimedwait(&signals, nullptr, parent_pid != 0 ? &kParentCheckInterval : nullptr) < 0) {
+  while (true) {
+    const int signal_number = sigtimedwait(&signals, nullptr, parent_pid != 0 ? &kParentCheckInterval : nullptr);
+    if (signal_number > 0) return signal_number != kCancelSignal;
     if (parent_pid != 0 && getppid() != parent_pid) return false;
   }
-  return true;
 }
 
 }  // namespace
@@ -157,6 +159,7 @@ void run_worker(const WorkerOptions& options, const std::function<void(const Wor
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
+  if (options.parent_pid != 0) sigaddset(&signals, kCancelSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
 

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <csignal>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -13,6 +14,9 @@
 #include "worker/job_store/store_check.h"
 
 namespace exactsplit {
+
+// Makes a temporary worker act as if its parent had exited.
+inline constexpr int kCancelSignal = SIGUSR1;
 
 // The options of `exactsplit worker`.
 struct WorkerOptions {
