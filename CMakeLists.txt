@@ -20,7 +20,7 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(src/common/checksum_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
 endif()
 set_source_files_properties(src/common/release.cc PROPERTIES COMPILE_DEFINITIONS EXACTSPLIT_VERSION="${PROJECT_VERSION}")
-add_component(model exactsplit_common)
+add_component(model exactsplit_common utf8proc)
 add_component(encoding exactsplit_model hwy)
 target_compile_definitions(exactsplit_encoding PUBLIC HWY_COMPILE_ALL_ATTAINABLE)  # Adds the scalar target.
 if(EXACTSPLIT_BUILD_BENCHMARKS)

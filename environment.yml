@@ -34,6 +34,7 @@ dependencies:
   - fast_float=8.1
   - zlib=1.3
   - libiconv=1.18
+  - libutf8proc=2.11
   - cpp-httplib=0.43
   - prometheus-cpp=1.3
   # Tests

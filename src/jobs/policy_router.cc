@@ -76,14 +76,15 @@ class SpellingCheck {
 
   // Throws kRefused.
   void check_categories() const {
+    const bool is_version = is_version_column(partitions_.front().node->split->feature);
     std::vector<CategorySpelling> categories;
     std::multimap<std::string, size_t> indices_by_alias;  // Variants have the same alias.
     for (const NodePartition& partition : partitions_) {
-      categories.emplace_back(*partition.node->split->category);
+      categories.emplace_back(*partition.node->split->category, is_version);
       indices_by_alias.emplace(categories.back().alias, categories.size() - 1);
     }
     for (uint32_t code = 0; code < batch_.texts.size(); ++code) {
-      const CategorySpelling spelling(batch_.texts[code]);
+      const CategorySpelling spelling(batch_.texts[code], is_version);
       const auto [first, last] = indices_by_alias.equal_range(spelling.alias);
       for (const auto& [alias, index] : std::ranges::subrange(first, last)) {
         const std::string& category = *partitions_[index].node->split->category;

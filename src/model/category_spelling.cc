@@ -1,7 +1,12 @@
 #include "model/category_spelling.h"
 
+#include <utf8proc.h>
+
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <regex>
+#include <vector>
 
 #include "common/canonical_json.h"
 #include "model/cell_rules.h"
@@ -10,8 +15,66 @@
 namespace exactsplit {
 namespace {
 
-std::string fold_text(std::string text) {
+// Equals lower(upper(nfc_normalize(text))) in DuckDB, which uses the same library. Then it undoes the two expansions
+// that other tools apply in common words: "SS" for the sharp s, and a combining dot for the Turkish capital I.
+std::string fold_unicode_case(std::string_view text) {
+  constexpr auto kOptions = static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE);
+  constexpr size_t kMaxExpansion = 4;  // Code points of a canonical decomposition.
+  constexpr utf8proc_int32_t kSharpS = 0xDF;
+  constexpr utf8proc_int32_t kCombiningDotAbove = 0x307;
+  std::vector<utf8proc_int32_t> code_points(kMaxExpansion * text.size());
+  const utf8proc_ssize_t length =
+      utf8proc_decompose(reinterpret_cast<const utf8proc_uint8_t*>(text.data()), std::ssize(text), code_points.data(),
+                         std::ssize(code_points), kOptions);
+  if (length < 0) return std::string(text);  // Invalid UTF-8 is no category.
+  code_points.resize(utf8proc_normalize_utf32(code_points.data(), length, kOptions));
+  std::string folded_text;
+  for (const utf8proc_int32_t code_point : code_points) {
+    const utf8proc_int32_t folded = utf8proc_tolower(utf8proc_toupper(code_point));
+    std::array<utf8proc_uint8_t, 4> bytes{};
+    if (folded == kSharpS) {
+      folded_text += "ss";
+    } else if (folded != kCombiningDotAbove || !folded_text.ends_with('i')) {
+      folded_text.append(bytes.begin(), bytes.begin() + utf8proc_encode_char(folded, bytes.data()));
+    }
+  }
+  return folded_text;
+}
+
+// Returns a text such as "(180.0, inf]" as "(180,infinity]".
+std::optional<std::string> fold_interval(std::string_view text) {
+  const size_t comma_index = text.find(',');
+  if (comma_index == std::string_view::npos || !(text.starts_with('(') || text.starts_with('[')) ||
+      !(text.ends_with(')') || text.ends_with(']')))
+    return std::nullopt;
+  std::string folded_text(1, text.front());
+  for (const std::string_view bound :
+       {text.substr(1, comma_index - 1), text.substr(comma_index + 1, text.size() - comma_index - 2)}) {
+    const std::optional<double> number =
+        trim_text(bound).empty() ? std::nullopt : parse_spelled_number(trim_text(bound));
+    if (!number) return std::nullopt;
+    folded_text += format_number(*number + 0.0) + ',';
+  }
+  folded_text.back() = text.back();
+  return convert_to_lower_case(folded_text);
+}
+
+// Returns whether `text` is a version such as 1.10, whose final zeros a number would lose.
+bool has_significant_zeros(std::string_view text) {
+  const size_t point_index = text.find_first_not_of("0123456789");
+  return point_index > 0 && point_index < text.size() && text[point_index] == '.' && text.ends_with('0') &&
+         text.find_last_not_of("0123456789") == point_index && text.find_last_not_of('0') > point_index;
+}
+
+std::string fold_text(std::string text, bool is_version) {
   constexpr double kMinLongInteger = 1e15;
+  if (std::ranges::any_of(text, [](unsigned char byte) { return byte >= 0x80; })) {
+    text = fold_unicode_case(text);
+    std::ranges::replace(text, ' ', '+');
+    return text;
+  }
+  if (is_version && has_significant_zeros(text)) return text + '.';  // Which is no number.
+  if (auto interval = fold_interval(text)) return *std::move(interval);
   if (text == "true" || text == "yes") return "true";
   if (text == "false" || text == "no") return "false";
   const double number = parse_spelled_number(text).value_or(NAN);
@@ -35,7 +98,15 @@ std::string find_alias(const std::string& text) {
 
 }  // namespace
 
-CategorySpelling::CategorySpelling(std::string_view text)
-    : folded_text(fold_text(convert_to_lower_case(text))), alias(find_alias(folded_text)) {}
+bool is_version_column(std::string_view column_name) {
+  constexpr size_t kMaxSuffixBytes = 16;
+  static const std::regex pattern("((^|[^A-Za-z])(version|ver|release|VERSION|VER|RELEASE)|Version|Release)$");
+  const std::string_view suffix =
+      column_name.substr(column_name.size() - std::min(column_name.size(), kMaxSuffixBytes));
+  return std::regex_search(suffix.begin(), suffix.end(), pattern);
+}
+
+CategorySpelling::CategorySpelling(std::string_view text, bool is_version)
+    : folded_text(fold_text(convert_to_lower_case(text), is_version)), alias(find_alias(folded_text)) {}
 
 }  // namespace exactsplit

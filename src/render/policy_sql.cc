@@ -86,7 +86,7 @@ struct CategoryOperands {
 
 CategoryOperands format_category_constants(const PolicySplit& split) {
   const std::string category = split.category.value_or("");
-  const CategorySpelling spelling(category);
+  const CategorySpelling spelling(category, is_version_column(split.feature));
   const AmbiguousNulls nulls = find_ambiguous_nulls(split);
   return {format_sql_text(category), format_sql_text(spelling.folded_text), format_sql_text(spelling.alias),
           fmt::to_string(nulls.includes_missing_cells), fmt::to_string(nulls.includes_null_tokens)};
@@ -267,7 +267,7 @@ class QueryBuilder {
     const std::string cell_alias = quote_sql_identifier(column + " as unified type");
     const auto [null_tokens, is_new] = null_tokens_.try_emplace(column);
     if (is_new) {
-      folded_spellings_[folded_cell] = format_sql_folded_spelling(cell);
+      folded_spellings_[folded_cell] = format_sql_folded_spelling(cell, is_version_column(column));
       spelling_aliases_[cell_alias] = format_sql_spelling_alias(folded_cell);
       null_tokens->second = format_sql_texts(list_unknown_null_tokens(policy_, column));
     }

@@ -48,15 +48,22 @@ constexpr std::string_view kTimestampFormat = R"((1000 * CAST(if({0} SIMILAR TO 
 constexpr std::string_view kNormalizedTextFormat =
     R"(if(lower({0}) IN ('true', 'false'), lower({0}), regexp_replace({0}, '^(-?[0-9]+)\.0+$', '\1')))";
 
-// A failed cast and translate are slow, so most texts avoid both. A number begins with a character below ':'.
+// A failed cast and normalization are slow, so most texts avoid both. A number begins with a character below ':'.
 constexpr std::string_view kFoldedSpellingFormat = R"(replace(CASE
-      WHEN strlen({0}) > length({0}) THEN translate({0}, 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz')
+      WHEN strlen({0}) > length({0})
+        THEN regexp_replace(replace(lower(upper(nfc_normalize({0}))), chr(223), 'ss'), 'i\x{{307}}+', 'i', 'g'){2}
+      WHEN contains({0}, ',') AND lower({0}) SIMILAR TO '[(\[]{3},{3}[)\]]'
+        THEN lower(concat({0}[1], {4}, ',', {5}, {0}[-1]))
       WHEN {0} > ':' THEN CASE lower({0}) WHEN 'yes' THEN 'true' WHEN 'no' THEN 'false' ELSE lower({0}) END
       WHEN {0} != '1' AND {0} SIMILAR TO '[1-9][0-9]*' THEN {0}
       WHEN TRY_CAST({0} AS DOUBLE) IS NULL OR contains({0}, '_') THEN lower({0})
       WHEN TRY_CAST({0} AS DOUBLE) IN (0, 1) THEN if(TRY_CAST({0} AS DOUBLE) = 1, 'true', 'false')
       WHEN abs(TRY_CAST({0} AS DOUBLE)) >= 1e15 AND {0} SIMILAR TO '-?[0-9]+' THEN ltrim({0}, '0')
       ELSE {1} END, ' ', '+'))";
+
+constexpr std::string_view kVersionCaseFormat = R"(
+      WHEN {0} SIMILAR TO '\d+\.\d*[1-9]0+' THEN {0} || '.')";
+constexpr std::string_view kBoundPattern = R"([ \t]*[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)[ \t]*)";
 
 constexpr std::string_view kSpellingAliasFormat = R"(CASE
       WHEN {0} IN ('t', 'y', 'on') THEN 'true' WHEN {0} IN ('f', 'n', 'off') THEN 'false'
@@ -113,9 +120,16 @@ std::string format_sql_number(double value) { return fmt::format("DOUBLE '{}'", 
 
 std::string format_sql_texts(std::span<const std::string_view> texts) { return format_list(texts, format_sql_text); }
 
-std::string format_sql_folded_spelling(std::string_view text) {
-  return fmt::format(kFoldedSpellingFormat, text,
-                     fmt::format(kNumberTextFormat, fmt::format("TRY_CAST({} AS DOUBLE)", text)));
+std::string format_sql_folded_spelling(std::string_view text, bool is_version) {
+  const auto format_number_text = [](std::string_view number) {
+    return fmt::format(kNumberTextFormat, fmt::format("TRY_CAST({} AS DOUBLE)", number));
+  };
+  const auto format_bound = [&](int position) {
+    return format_number_text(fmt::format("split_part({}[2:-2], ',', {})", text, position));
+  };
+  return fmt::format(kFoldedSpellingFormat, text, format_number_text(text),
+                     is_version ? fmt::format(kVersionCaseFormat, text) : "", kBoundPattern, format_bound(1),
+                     format_bound(2));
 }
 
 std::string format_sql_spelling_alias(std::string_view folded_text) {

@@ -24,7 +24,7 @@ std::string format_sql_texts(std::span<const std::string_view> texts);
 std::string format_sql_conversion(std::string_view column, ColumnKind kind, const CellRules& rules);
 
 // Return expressions for the members of CategorySpelling. An alias that equals `folded_text` may be NULL.
-std::string format_sql_folded_spelling(std::string_view text);
+std::string format_sql_folded_spelling(std::string_view text, bool is_version);
 std::string format_sql_spelling_alias(std::string_view folded_text);
 
 // Returns an expression for the nanoseconds since 1970 of `value`, which is a date, a timestamp or their ISO 8601

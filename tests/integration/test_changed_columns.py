@@ -28,10 +28,10 @@ class SavedPolicy:
         self.policy_path, policy = save_policy(self.cluster, job_path)
         return policy
 
-    def write_batch(self, cells):
+    def write_batch(self, cells, name="x"):
         self.batch_count += 1
         self.batch_path = self.directory / f"batch_{self.batch_count}.parquet"
-        pq.write_table(pa.table({"x": cells, "id": np.arange(len(cells))}), self.batch_path)
+        pq.write_table(pa.table({name: cells, "id": np.arange(len(cells))}), self.batch_path)
 
     def apply_policy(self, *options, exit_code=0):
         """Returns the rows' leaves, or the error."""
@@ -78,6 +78,17 @@ def saved_policy(cluster, tmp_path):
         ("12345678901234567000", [Decimal(LONG_CODE)]),
         ("\\N", pa.array([None], pa.string())),
         ("NULL", ["NA"]),
+        ("München", ["MÜNCHEN"]),
+        ("München", ["Mu\u0308nchen"]),
+        ("Gießen", ["GIESSEN"]),
+        ("Нижний Новгород", ["НИЖНИЙ+НОВГОРОД"]),
+        ("Βόλος", ["ΒΌΛΟΣ"]),
+        ("Diyarbak\u0131r", ["DİYARBAKIR"]),
+        ("İzmir", ["İzmir".lower()]),
+        ("(180, inf]", ["(180.0, inf]"]),
+        ("(-Inf,1e+03]", ["(-inf, 1000.0]"]),
+        ("[-0.0, 0.50)", ["[0,.5)"]),
+        ("1.1", ["1.10"]),
     ],
     ids=str,
 )
@@ -95,12 +106,57 @@ def test_refuses_null_token_unless_it_is_declared_missing(saved_policy, token):
     assert saved_policy.apply_policy() == saved_policy.query_leaves() == [2]
 
 
+def test_init_apply_and_sql_fold_the_same_letters(saved_policy):
+    # Python's tables may be older than DuckDB's, but they have the letters of all living languages.
+    letters = [letter for letter in map(chr, range(0x80, 0x1F000)) if letter != letter.upper()]
+    word = "".join(letter for letter in letters if len(letter.upper()) == 1 and letter.isalpha())
+    for category in (word[index : index + 200] for index in range(0, len(word), 200)):
+        saved_policy.train_policy([category, "b", "c"], [1, 0, 0])
+        saved_policy.assert_spelling_refused([category.upper()])
+    write_job(saved_policy.directory, {}, [pa.table({"x": ["Köln", "KÖLN"] * 20, "y": [0, 0, 1, 1] * 10})])
+    arguments = ["init", saved_policy.directory / "data", "--label=y", *saved_policy.cluster.arguments]
+    assert "may be one value" in run_command(*arguments, exit_code=2).stderr
+
+
+def test_refuses_batch_whose_integer_categories_are_rounded_to_float32(saved_policy):
+    cells = [16777217, 16777221, 16777225] * 50
+    saved_policy.train_policy(cells, [1, 0, 0] * 50)
+    saved_policy.write_batch(np.array(cells, np.float32))
+    assert '"16777217"' in saved_policy.apply_policy(exit_code=2)
+    with pytest.raises(duckdb.Error, match='"16777217"'):
+        saved_policy.query_leaves()
+
+
+@pytest.mark.parametrize("name", ["version", "app_version", "osVersion", "conversion"])
+def test_versions_keep_their_final_zeros(saved_policy, name):
+    cells = ["1.1", "1.10", "1.2.3", "1.100"]
+    for positive_cell in cells[:2]:
+        table = pa.table({name: cells * 20, "y": [int(cell == positive_cell) for cell in cells] * 20})
+        write_job(saved_policy.directory, {}, [table])
+        arguments = [
+            saved_policy.directory / "data",
+            "--label=y",
+            "--categorical",
+            name,
+            *saved_policy.cluster.arguments,
+        ]
+        if name == "conversion":
+            assert "may be one value" in run_command("init", *arguments, exit_code=2).stderr
+            continue
+        job = json.loads(run_command("init", *arguments).stdout) | {"tree": {"min_leaf_rows": 1}}
+        saved_policy.policy_path, _ = save_policy(saved_policy.cluster, write_job(saved_policy.directory, job))
+        saved_policy.write_batch(cells, name)
+        expected = [2 if cell == positive_cell else 3 for cell in cells]
+        assert saved_policy.apply_policy() == saved_policy.query_leaves() == expected
+
+
 def test_refuses_spellings_in_joined_levels_of_sql(saved_policy):
     cells = [f"code {index}" for index in range(24) for _ in range(2)] + ["t", "NULL"]
     policy = saved_policy.train_policy(cells, [index % 4 // 2 for index in range(48)] + [1, 0])
     # The last categorical split is below the nested levels.
     split_node = [node for node in policy["nodes"] if node["split"]][-1]
     assert split_node["id"] > 256
+    policy["manifest"] = "0" * 64  # A store refuses an edit of its own policy.
     for category, variant in [("t", [True]), ("NULL", pa.array([None], pa.string()))]:
         for node in policy["nodes"]:
             if node["split"]:
@@ -116,6 +172,8 @@ def test_refuses_spellings_in_joined_levels_of_sql(saved_policy):
         ["T", "ON", "Y"],
         ["16777217", "16777216", "1234567.01", "1234567.02"],
         [LONG_CODE, "12345678901234567892"],
+        ["Münster", "Munster", "Mönster"],
+        ["(0, 5]", "[0, 5)", "(0, 50]", "(0, x]", "(,5]"],
     ],
     ids=str,
 )
@@ -247,7 +305,7 @@ NOON = pa.array(["2024-01-01", "2024-01-01 12:00:00"]).cast(pa.timestamp("ms"))
         ("600", [600, 650], {}),
         ("600", [600, None], {}),
         ("__HIVE_DEFAULT_PARTITION__", [None, 1.0], {}),
-        ("0.7", pa.array([0.7, 0.7], pa.float32()), {}),
+        ("300000.1", pa.array([300000.1] * 2, pa.float32()), {}),
         ("north", ["north", "North"], {"categorical": ["x"]}),
         ("2024-01-01", NOON, {"features": ["id"], "input": DAY_FILTER}),
     ],

@@ -13,13 +13,13 @@
 namespace exactsplit {
 
 void check_distinct_spellings(std::span<const std::string> values, std::string_view column_description,
-                              std::string_view alternative) {
+                              std::string_view alternative, bool is_version) {
   std::multimap<std::string, std::string_view> values_by_alias;  // Variants have the same alias.
   for (const std::string& value : values) {
-    const CategorySpelling spelling(value);
+    const CategorySpelling spelling(value, is_version);
     const auto [first, last] = values_by_alias.equal_range(spelling.alias);
     for (const auto& [alias, other_value] : std::ranges::subrange(first, last)) {
-      if (!spelling.is_variant_of(CategorySpelling(other_value))) continue;
+      if (!spelling.is_variant_of(CategorySpelling(other_value, is_version))) continue;
       throw_refused("{} has both {:?} and {:?}, which may be one value; correct the rows, or {} if they differ",
                     column_description, other_value, value, alternative);
     }
@@ -45,7 +45,8 @@ NullTokensByColumn check_categories(ClusterClient& client, nlohmann::json job, b
         if (std::erase(column.categories, token) > 0) null_tokens[column.name].emplace_back(token);
       }
     }
-    check_distinct_spellings(column.categories, "column " + quote_text(column.name), "pass --distinct-spellings");
+    check_distinct_spellings(column.categories, "column " + quote_text(column.name), "pass --distinct-spellings",
+                             is_version_column(column.name));
   }
   return null_tokens;
 }

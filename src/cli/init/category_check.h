@@ -15,7 +15,7 @@ using NullTokensByColumn = std::map<std::string, std::vector<std::string>>;
 
 // Throws kRefused, with `alternative` as a remedy, if two of `values` may be spellings of one value.
 void check_distinct_spellings(std::span<const std::string> values, std::string_view column_description,
-                              std::string_view alternative);
+                              std::string_view alternative, bool is_version = false);
 
 // Reads the strata and the categorical features of `job` as `run` would. Throws kRefused if `run` would refuse them,
 // or, if `checks_spellings`, for two spellings of a category, at which `evaluate` and `apply` would stop. They
