@@ -1,6 +1,7 @@
 """Lists the files of a snapshot of an Iceberg table that PyIceberg has loaded."""
 
 from collections import defaultdict
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING
 
@@ -19,11 +20,16 @@ FIELD_ID_KEY = b"PARQUET:field_id"
 MAX_REQUEST_COUNT = 32
 
 
-def list_iceberg_files(table: "Table", *, snapshot_id: int | None = None) -> list[str]:
+def list_iceberg_files(
+    table: "Table", *, snapshot_id: int | None = None, columns: Collection[str] | None = None
+) -> list[str]:
     """Returns the files of one snapshot of `table`, by default the current one, for a job's `input.paths`.
 
     Raises RefusedError if the files differ from the table: with row-level deletes, a file format other than Parquet, a
     column name that has identified another column, or a directory that supplies another value. Reads each footer.
+
+    Files keep a dropped column, and the old name of a renamed one, which a job could read. Such files are refused
+    unless `columns` lists the columns that the job uses, all of which the table must have.
     """
     if not hasattr(table, "scan"):
         raise RefusedError(f"invalid table of type {type(table).__name__}: expected a pyiceberg.table.Table")
@@ -32,7 +38,7 @@ def list_iceberg_files(table: "Table", *, snapshot_id: int | None = None) -> lis
         scan = table.scan(snapshot_id=snapshot_id)
         tasks = list(scan.plan_files())
         paths = sorted(map(_get_parquet_path, tasks))
-        _check_files(table, scan.projection().as_arrow(), [task.file for task in tasks])
+        _check_files(table, scan.projection().as_arrow(), [task.file for task in tasks], columns)
         return paths
     except ValueError as error:  # PyIceberg also raises it for equality deletes and for an unknown snapshot_id.
         raise RefusedError(f"{operation}: {error}") from error
@@ -40,9 +46,11 @@ def list_iceberg_files(table: "Table", *, snapshot_id: int | None = None) -> lis
         raise UnavailableError(f"{operation}: {error}") from error
 
 
-def _check_files(table: "Table", schema: pa.Schema, files: list["DataFile"]) -> None:
+def _check_files(table: "Table", schema: pa.Schema, files: list["DataFile"], columns: Collection[str] | None) -> None:
     """Iceberg identifies a column by its field id, and a job by its name."""
     fields = {field.name: field for field in schema}
+    if absent_names := sorted(set(columns or ()) - fields.keys()):
+        raise ValueError(f"it has no column {absent_names[0]!r}")
     mapped_ids = {name: field.field_id for field in table.name_mapping() or [] for name in field.names}
 
     def check_file(file: "DataFile") -> dict[str, object]:
@@ -58,6 +66,11 @@ def _check_files(table: "Table", schema: pa.Schema, files: list["DataFile"]) -> 
                     f"in {file.file_path!r}, the name {name!r} identifies another column: field_id={field_id}, "
                     f"expected {_get_field_id(fields[name])}; rewrite its data files, or export it to plain Parquet"
                 )
+        if columns is None and (absent_names := sorted(stored_ids.keys() - fields.keys())):
+            raise ValueError(
+                f"{file.file_path!r} has the column {absent_names[0]!r}, which the table has dropped or renamed; list "
+                "the job's columns in the argument `columns`, or rewrite the data files"
+            )
         values = {}
         for name, text in parse_directories(file.file_path):
             if name in fields and name not in stored_ids:

@@ -127,11 +127,15 @@ class Evaluation:
 
     @cached_property
     def leaves(self) -> pd.DataFrame:
-        """As Policy.leaves, with the 95% interval of each uplift."""
+        """As Policy.leaves, and the difference of the mean payoffs as `payoff_uplift`. Both have 95% intervals."""
         leaves = self.document["leaves"]
-        uplifts = _create_table((interval or {} for leaf in leaves for interval in leaf["uplift"]), INTERVAL_TYPES)
-        uplifts.columns = ["uplift", "uplift_lower", "uplift_upper"]
-        return _create_leaf_table(leaves, self.document["treatments"]).join(uplifts)
+        table = _create_leaf_table(leaves, self.document["treatments"])
+        for name, key in (("uplift", "rate_uplift"), ("payoff_uplift", "uplift")):
+            intervals = (interval or {} for leaf in leaves for interval in leaf.get(key, leaf["uplift"]))
+            uplifts = _create_table(intervals, INTERVAL_TYPES)
+            uplifts.columns = [name, f"{name}_lower", f"{name}_upper"]
+            table = table.join(uplifts)
+        return table
 
     @cached_property
     def cutoffs(self) -> pd.DataFrame:

@@ -51,6 +51,17 @@ def test_accepts_directory_of_null_partition():
     assert list_iceberg_files(create_mock_table(create_file("/p=null/0.parquet", [None]))) == ["/p=null/0.parquet"]
 
 
+@pytest.mark.parametrize("fields", [[], [create_field("renamed", 1)]], ids=["dropped", "renamed"])
+def test_job_cannot_read_column_that_only_the_files_have(fields):
+    table = create_mock_table()
+    table.scan().projection().as_arrow.return_value = [*fields, create_field("p", 2)]
+    with pytest.raises(RefusedError, match="'x', which the table has dropped or renamed"):
+        list_iceberg_files(table)
+    with pytest.raises(RefusedError, match="it has no column 'x'"):
+        list_iceberg_files(table, columns=["p", "x"])
+    assert list_iceberg_files(table, columns=["p"]) == ["/data/0.parquet"]
+
+
 @pytest.mark.parametrize(
     ("table", "message"),
     [

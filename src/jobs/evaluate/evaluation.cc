@@ -122,11 +122,19 @@ Json describe_leaf(const Settings& settings, const PolicyNode& node, CountSpan c
                {"row_count", count_rows(counts)},
                {"positive_count", count_positives(counts)},
                {"counts", convert_to_pairs(counts)}};
-  for (uint32_t treatment = 0; treatment < settings.get_treatment_count(); ++treatment) {
-    IntervalEstimate uplift(settings);
-    uplift.add_difference(1, counts, treatment, 0);
-    leaf["uplift"].push_back(uplift.convert_to_json());
-  }
+  const auto list_uplifts = [&](const Settings& payoff_settings) {
+    Json uplifts;
+    for (uint32_t treatment = 0; treatment < settings.get_treatment_count(); ++treatment) {
+      IntervalEstimate uplift(payoff_settings);
+      uplift.add_difference(1, counts, treatment, 0);
+      uplifts.push_back(uplift.convert_to_json());
+    }
+    return uplifts;
+  };
+  leaf["uplift"] = list_uplifts(settings);
+  Settings rate_settings;
+  rate_settings.payoffs.assign(settings.get_treatment_count(), {0, 1});
+  if (settings.payoffs != rate_settings.payoffs) leaf["rate_uplift"] = list_uplifts(rate_settings);
   if (node.stratum) leaf["stratum"] = *node.stratum;
   return leaf;
 }
