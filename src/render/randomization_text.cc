@@ -30,8 +30,9 @@ std::string describe_randomization(const nlohmann::json& result, const Settings&
   // A reader expects the features to be checked, so the other columns are named first.
   std::ranges::stable_partition(
       names, [&](const std::string& name) { return !std::ranges::binary_search(settings.features, name); });
-  return fmt::format("{} No confounding was found in {}{}. Other columns were not checked.", text,
-                     format_columns(names), names.size() > 1 ? ", singly or together" : "");
+  return fmt::format(
+      "{} No confounding was found in {}{}. Other columns were checked only for repeated customers and ramp-ups.", text,
+      format_columns(names), names.size() > 1 ? ", singly or together" : "");
 }
 
 std::optional<std::string> describe_omitted_checks(const nlohmann::json& result) {

@@ -74,7 +74,6 @@ OTHER_VALUES = {
     "date": pa.array([datetime.date(2023, 7, 1)], pa.date64()),
     "time": pa.array([datetime.time(1)], pa.time32("s")),
     "timestamp": pa.array([1], pa.timestamp("s")),
-    "uuid": pa.ExtensionArray.from_storage(pa.uuid(), pa.array([b"0123456789abcdef"], pa.binary(16))),
     "list": pa.array([[1]]),
     "map": pa.array([[("a", 1)]], pa.map_(pa.string(), pa.int8())),
     "interval": pa.array(pd.arrays.IntervalArray.from_breaks([0, 1])),

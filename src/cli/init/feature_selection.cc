@@ -6,11 +6,11 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
-#include "cli/init/column_statistics.h"
-#include "cli/init/repeated_rows.h"
 #include "common/canonical_json.h"
 #include "common/error.h"
 #include "input/csv/formatted_number.h"
+#include "jobs/inspect/column_statistics.h"
+#include "jobs/inspect/repeated_rows.h"
 #include "render/rule_text.h"
 
 namespace exactsplit {
@@ -95,7 +95,9 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
   std::vector<ColumnStatistics> unreadable_columns;
   std::vector<ColumnStatistics> possible_identifiers;
   double stratum_agreement = 0;
-  for (ColumnStatistics& column : parse_column_statistics(profile)) {
+  std::vector<ColumnStatistics> columns = parse_column_statistics(profile);
+  const bool has_height = std::ranges::any_of(columns, &ColumnStatistics::has_height_name);
+  for (ColumnStatistics& column : columns) {
     column.has_leading_zeros |= zero_padded_columns_.contains(column.name);
     column.has_date_type = date_typed_columns_.contains(column.name);
     column.remove_missing_values(options_.missing_values);
@@ -119,7 +121,7 @@ void FeatureSelection::add_features(const nlohmann::json& profile, nlohmann::ord
                     R"(--csv '{{"encoding":NAME}}' with a name such as "windows-1252")",
                     quote_text(column.name));
     }
-    if (column.resembles_row_weight() && !contains_name(options_.included_columns, column.name) &&
+    if (column.resembles_row_weight(has_height) && !contains_name(options_.included_columns, column.name) &&
         !contains_name(options_.categorical_columns, column.name)) {
       throw_refused(
           "cannot draft a job: column {} resembles a sampling weight, but a job counts every row once, so its rates "

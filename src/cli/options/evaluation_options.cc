@@ -27,9 +27,16 @@ bool contains_training_rows(ClusterClient& client, const RoutingOptions& options
 void BalanceCheckOption::add_option(CommandLine command) {
   command.add_flag("--no-balance-check", omits_check,
                    "Accept rows whose treatment depends on a column. Their uplift estimates are biased");
+  command.add_flag("--independent-rows", has_independent_rows,
+                   "Accept several rows for each identifier. If they are correlated, the intervals are too narrow");
+  command.add_repeated_option("--exclude", excluded_columns,
+                              "Column that the policy does not name and the checks must ignore. Repeatable");
 }
 
 void BalanceCheckOption::update_request(const Policy& policy, JobRequest& request) const {
+  if (has_independent_rows) request.parameters["independent_rows"] = true;
+  if (!excluded_columns.empty())
+    request.parameters["excluded_columns"] = std::set(excluded_columns.begin(), excluded_columns.end());
   if (omits_check) {
     request.parameters["check_balance"] = false;
   } else if (policy.settings.treatment.column) {

@@ -4,12 +4,14 @@
 
 namespace exactsplit {
 
-// The flag --no-balance-check.
+// The options --no-balance-check, --independent-rows and --exclude.
 struct BalanceCheckOption {
   bool omits_check = false;
+  bool has_independent_rows = false;
+  std::vector<std::string> excluded_columns;
 
   void add_option(CommandLine command);
-  // Adds the flag's parameter, or else the columns that the check of `policy` reads.
+  // Adds their parameters, and the columns that the check of `policy` reads.
   void update_request(const Policy& policy, JobRequest& request) const;
 };
 

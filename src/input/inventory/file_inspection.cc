@@ -69,6 +69,7 @@ ValueType get_value_type(const ParquetColumnType& type) {
     case ParquetKind::kDecimal:
       return type.decimal_scale == 0 ? ValueType::kWholeDecimal : ValueType::kDecimal;
     case ParquetKind::kText:
+    case ParquetKind::kUuid:
       return ValueType::kText;
     case ParquetKind::kTemporal:
       return type.temporal_type;

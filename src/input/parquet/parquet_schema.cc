@@ -35,6 +35,7 @@ ParquetKind classify_column(const parquet::ColumnDescriptor& column) {
   const parquet::LogicalType& logical = *column.logical_type();
   if (logical.is_decimal()) return ParquetKind::kDecimal;
   if (logical.is_float16()) return ParquetKind::kFloat16;
+  if (logical.is_UUID()) return ParquetKind::kUuid;
   if (logical.is_string() || logical.is_enum() || logical.is_JSON()) return ParquetKind::kText;
   if (logical.is_int())
     return logical.sort_order() == parquet::SortOrder::SIGNED ? ParquetKind::kSigned : ParquetKind::kUnsigned;

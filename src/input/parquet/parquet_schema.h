@@ -18,6 +18,7 @@ enum class ParquetKind : uint8_t {
   kFloat16,
   kDecimal,
   kText,
+  kUuid,
   kTemporal,
   kUnsupported
 };

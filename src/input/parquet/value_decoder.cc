@@ -9,6 +9,7 @@
 #include <limits>
 #include <numeric>
 
+#include "common/hash.h"
 #include "input/parquet/decimal.h"
 #include "input/parquet/hybrid_runs.h"
 #include "input/parquet/validity.h"
@@ -21,6 +22,13 @@ using BatchArray = std::array<Value, kMaxBatchRows + kExpansionPadding>;
 
 template <typename Value>
 concept BinaryValue = requires(Value value) { value.ptr; };
+
+// libparquet accepts the UUID type only for 16 bytes.
+std::string format_uuid(std::string_view bytes) {
+  std::string text = encode_hex(bytes);
+  for (const size_t index : {8, 13, 18, 23}) text.insert(index, 1, '-');
+  return text;
+}
 
 // Converts the non-null physical values of a batch, inserts the nulls, and appends the requested rows to a sink.
 class BatchConverter {
@@ -86,6 +94,8 @@ class BatchConverter {
       append_converted<double>(values, batch, [this](const Binary& value) {
         return convert_decimal(get_bytes(value), type_.decimal_scale);
       });
+    } else if (type_.kind == ParquetKind::kUuid) {
+      append_as_digits(values, batch, [this](const Binary& value) { return format_uuid(this->get_bytes(value)); });
     } else if (type_.kind == ParquetKind::kFloat16) {
       append_converted<float>(values, batch, [](const Binary& value) {
         return arrow::util::Float16::FromLittleEndian(value.ptr).ToFloat();

@@ -58,7 +58,8 @@ struct DiffParameters {
 
 DiffParameters parse_parameters(const Json& document) {
   const JsonField field(document, "parameters");
-  field.check_keys({"old_policy", "policy", "distinct_spellings", "value", "check_balance"});
+  field.check_keys(
+      {"old_policy", "policy", "distinct_spellings", "value", "check_balance", "independent_rows", "excluded_columns"});
   DiffParameters parameters{parse_policy(field.get_member("old_policy").get_json().dump()),
                             parse_policy(field.get_member("policy").get_json().dump()), parse_spelling_variants(field)};
   if (const auto member = field.find_member("value")) parameters.has_value = member->get_boolean();

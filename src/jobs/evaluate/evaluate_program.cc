@@ -31,7 +31,8 @@ struct EvaluateParameters {
 
 EvaluateParameters parse_parameters(const nlohmann::json& parameters) {
   const JsonField field(parameters, "parameters");
-  field.check_keys({"policy", "curves", "check_balance", "distinct_spellings", "groups"});
+  field.check_keys(
+      {"policy", "curves", "check_balance", "independent_rows", "excluded_columns", "distinct_spellings", "groups"});
   const std::optional<JsonField> groups = field.find_member("groups");
   const std::optional<JsonField> curves = field.find_member("curves");
   return {parse_policy(field.get_member("policy").get_json().dump()), curves && curves->get_boolean(),

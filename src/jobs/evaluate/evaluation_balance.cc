@@ -2,7 +2,6 @@
 
 #include "common/canonical_json.h"
 #include "input/dataset.h"
-#include "jobs/inspect/schema_step.h"
 #include "jobs/row_chunks.h"
 #include "model/job.h"
 #include "scoring/randomization/confounding.h"
@@ -65,12 +64,12 @@ void EvaluationBalance::apply_schema_decision(const ResultEntries& decision) {
   names.erase(settings.label.column);
   names.erase(settings.treatment.column.value());
 
-  const InputSchema schema = read_schema_decision(decision);
+  schema_ = read_schema_decision(decision);
   const size_t file_count = context_.dataset->list_file_rows().size();
   for (const std::string& name : names) {
-    const auto column = schema.find(name);
+    const auto column = schema_.find(name);
     const bool is_readable =
-        column != schema.end() && column->second.file_count == file_count && column->second.has_cell_keys();
+        column != schema_.end() && column->second.file_count == file_count && column->second.has_cell_keys();
     (is_readable ? check_.column_names : unchecked_columns_).push_back(name);
   }
 }

@@ -5,6 +5,7 @@
 
 #include "jobs/decision_counts.h"
 #include "jobs/evaluate/joint_scorer.h"
+#include "jobs/inspect/schema_step.h"
 
 namespace exactsplit {
 
@@ -35,6 +36,8 @@ class EvaluationBalance {
   [[nodiscard]] std::unique_ptr<Step> create_joint_step(ProgressRange progress) const;
   void apply_joint_decision(const ResultEntries& decision);
 
+  [[nodiscard]] const InputSchema& get_schema() const { return schema_; }
+  [[nodiscard]] const ColumnCheck& get_column_check() const { return check_; }
   // Both are in byte order.
   [[nodiscard]] const std::vector<std::string>& get_checked_columns() const { return check_.column_names; }
   [[nodiscard]] const std::vector<std::string>& get_unchecked_columns() const { return unchecked_columns_; }
@@ -43,6 +46,7 @@ class EvaluationBalance {
   const JobContext& context_;
   const Policy& policy_;
   Counters totals_;
+  InputSchema schema_;
   ColumnCheck check_;
   std::vector<std::string> unchecked_columns_;
   std::optional<JointScorer> scorer_;

@@ -10,6 +10,7 @@
 namespace exactsplit {
 
 bool parse_check_balance(const JsonField& parameters) {
+  InferredChecks::validate_parameters(parameters.get_json());
   const std::optional<JsonField> member = parameters.find_member("check_balance");
   return !member || member->get_boolean();
 }
@@ -25,6 +26,7 @@ void LabeledProgram::adopt_policy_settings(const Policy& policy, const std::set<
 void LabeledProgram::add_validation_stage(const Policy& policy) {
   adopt_policy_settings(policy, {}, context_.job->max_bins);
   EvaluationBalance* balance = &balance_.emplace(context_, policy);
+  inferred_checks_.emplace(context_, policy);
   add_stage([this] { return create_validation_step(context_, kValidationProgress); },
             [this, balance](const ResultEntries& decision) {
               totals_ = read_validation_decision(context_, decision);
@@ -33,7 +35,9 @@ void LabeledProgram::add_validation_stage(const Policy& policy) {
 }
 
 void LabeledProgram::add_balance_stages(SpellingVariants spelling_variants) {
-  constexpr double kColumnCheckProgress = 0.5;
+  constexpr double kColumnCheckProgress = 0.3;
+  constexpr double kJointCheckProgress = 0.5;
+  constexpr ProgressRange kFinalProgress = {kBalanceProgress, kBalanceProgress};
   EvaluationBalance* balance = &balance_.value();
   add_stage([=] { return balance->create_stratum_step(spelling_variants, {kValidationProgress, kValidationProgress}); },
             [=](const ResultEntries& decision) { balance->set_totals(CounterStep::read_decision(decision)); });
@@ -41,8 +45,21 @@ void LabeledProgram::add_balance_stages(SpellingVariants spelling_variants) {
             std::bind_front(&EvaluationBalance::apply_schema_decision, balance));
   add_stage([=] { return balance->create_column_step({kValidationProgress, kColumnCheckProgress}); },
             std::bind_front(&EvaluationBalance::apply_column_decision, balance));
-  add_stage([=] { return balance->create_joint_step({kColumnCheckProgress, kBalanceProgress}); },
+  add_stage([=] { return balance->create_joint_step({kColumnCheckProgress, kJointCheckProgress}); },
             std::bind_front(&EvaluationBalance::apply_joint_decision, balance));
+  InferredChecks* checks = &inferred_checks_.value();
+  add_stage(
+      [=] {
+        return checks->create_profile_step(balance->get_schema(), balance->get_column_check(),
+                                           {kJointCheckProgress, kBalanceProgress});
+      },
+      std::bind_front(&InferredChecks::apply_profile_decision, checks));
+  add_stage([=] { return checks->create_allocation_step(kFinalProgress); },
+            std::bind_front(&InferredChecks::apply_allocation_decision, checks));
+  add_stage([=] { return checks->create_training_count_step(kFinalProgress); },
+            std::bind_front(&InferredChecks::apply_training_count_decision, checks));
+  add_stage([=] { return checks->create_holdout_step(kFinalProgress); },
+            std::bind_front(&InferredChecks::apply_holdout_decision, checks));
 }
 
 const char* LabeledProgram::classify_training_overlap(const Policy& policy, const PolicyRouter& router,

@@ -5,12 +5,14 @@
 #include <set>
 
 #include "jobs/evaluate/evaluation_balance.h"
+#include "jobs/evaluate/inferred_checks.h"
 #include "jobs/validation/validation_step.h"
 #include "step/staged_program.h"
 
 namespace exactsplit {
 
-// Reads the optional member "check_balance" of a job's parameters. Throws kRefused.
+// Reads the optional member "check_balance" of a job's parameters, and validates those of InferredChecks. Throws
+// kRefused.
 bool parse_check_balance(const JsonField& parameters);
 
 // The stages that check labeled rows before a program estimates a policy's value on them.
@@ -26,7 +28,7 @@ class LabeledProgram : public StagedProgram {
 
   // Adopts the settings of `policy`, which must outlive the program. The stage refuses unknown labels and treatments.
   void add_validation_stage(const Policy& policy);
-  // These stages refuse confounded columns. They follow the validation stage.
+  // These stages refuse confounded columns and dependent rows. They follow the validation stage.
   void add_balance_stages(SpellingVariants spelling_variants);
 
   // Returns the "training_overlap" of a policy that has these `counts` on the job's rows. Throws kInternal unless they
@@ -41,6 +43,7 @@ class LabeledProgram : public StagedProgram {
 
  private:
   std::optional<EvaluationBalance> balance_;
+  std::optional<InferredChecks> inferred_checks_;
 };
 
 }  // namespace exactsplit

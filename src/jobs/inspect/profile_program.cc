@@ -17,19 +17,21 @@ ColumnProfile merge_profiles(std::span<const ByteView> partials) {
   return profile;
 }
 
-// One tile for each of the job's columns. A decision entry is the JSON of that column's statistics.
+// One tile for each column. A decision entry is the JSON of that column's statistics.
 class ProfileStep final : public Step {
  public:
-  explicit ProfileStep(const JobContext& context) : context_(context) {
-    std::vector<std::string> names(context.job->columns.size());
-    std::ranges::transform(context.job->columns, names.begin(), &JobColumn::name);
-    column_indices_ = context.dataset->sort_by_storage_order(names);
-  }
+  ProfileStep(const JobContext& context, std::vector<std::string> column_names, ProgressRange progress,
+              RowClassSource get_classes)
+      : context_(context),
+        column_names_(std::move(column_names)),
+        progress_(progress),
+        get_classes_(std::move(get_classes)),
+        column_indices_(context.dataset->sort_by_storage_order(column_names_)) {}
 
   [[nodiscard]] StepLayout get_layout() const override {
     constexpr uint64_t kEntryCount = ColumnProfile::kDistinctSampleCapacity + RepetitionSample::kCapacity;
-    StepLayout layout{.phase = "profile", .progress_end = 1};
-    for (uint32_t index = 0; index < context_.job->columns.size(); ++index) {
+    StepLayout layout{.phase = "profile", .progress_begin = progress_.begin, .progress_end = progress_.end};
+    for (uint32_t index = 0; index < column_names_.size(); ++index) {
       layout.tiles.push_back(
           {.group_index = index,
            .partial_bytes = DistinctSample::kTypicalEntryBytes * kEntryCount + LabelSample::kMaxEncodedBytes});
@@ -39,9 +41,7 @@ class ProfileStep final : public Step {
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
     const auto sampled_rows = get_sampled_rows(shard);
-    const Settings& settings = context_.job->settings;
-    const auto row_classes = settings.treatment.column || !settings.filter.empty() ? get_row_classes(context_, shard)
-                                                                                   : std::make_shared<RowClasses>();
+    const auto row_classes = get_classes_(shard);
     ColumnProfile profile(*sampled_rows, *row_classes);
     context_.dataset->read_cells(get_column_name(task), shard, profile);
     return profile.encode_profile();
@@ -76,20 +76,21 @@ class ProfileStep final : public Step {
   }
 
   [[nodiscard]] const std::string& get_column_name(const TileTask& task) const {
-    return context_.job->columns[column_indices_[task.tile_index]].name;
+    return column_names_[column_indices_[task.tile_index]];
   }
 
   const JobContext& context_;
+  std::vector<std::string> column_names_;
+  ProgressRange progress_;
+  RowClassSource get_classes_;
   std::vector<uint32_t> column_indices_;  // By tile.
 };
 
 class ProfileProgram final : public StagedProgram {
  public:
   explicit ProfileProgram(JobContext context) : context_(std::move(context)) {
-    add_stage([this] { return std::make_unique<ProfileStep>(context_); },
-              [this](const ResultEntries& decision) {
-                for (const auto& [index, entry] : decision) columns_.push_back(nlohmann::json::parse(entry));
-              });
+    add_stage([this] { return create_job_profile_step(); },
+              [this](const ResultEntries& decision) { columns_ = read_profile_decision(decision); });
   }
 
   JobOutput build_output() override {
@@ -99,11 +100,33 @@ class ProfileProgram final : public StagedProgram {
   }
 
  private:
+  std::unique_ptr<Step> create_job_profile_step() {
+    std::vector<std::string> names(context_.job->columns.size());
+    std::ranges::transform(context_.job->columns, names.begin(), &JobColumn::name);
+    return create_profile_step(context_, std::move(names), {0, 1}, [this](RowRange shard) {
+      const Settings& settings = context_.job->settings;
+      return settings.treatment.column || !settings.filter.empty() ? get_row_classes(context_, shard)
+                                                                   : std::make_shared<RowClasses>();
+    });
+  }
+
   JobContext context_;
   std::vector<nlohmann::json> columns_;
 };
 
 }  // namespace
+
+std::unique_ptr<Step> create_profile_step(const JobContext& context, std::vector<std::string> column_names,
+                                          ProgressRange progress, RowClassSource get_classes) {
+  if (column_names.empty()) return nullptr;
+  return std::make_unique<ProfileStep>(context, std::move(column_names), progress, std::move(get_classes));
+}
+
+std::vector<nlohmann::json> read_profile_decision(const ResultEntries& decision) {
+  std::vector<nlohmann::json> columns;
+  for (const auto& [index, entry] : decision) columns.push_back(nlohmann::json::parse(entry));
+  return columns;
+}
 
 void validate_profile_request(const nlohmann::json& parameters, const Job& job) {
   JsonField(parameters, "parameters").check_keys({});

@@ -17,19 +17,26 @@ struct RepetitionStatistics {
   double treatment_agreement = 0;
   // The same probability if the treatments were independent of the values.
   double expected_agreement = 0;
+  uint64_t control_value_count = 0;  // Repeated values with rows of the control.
+  // The evidence that rows of one value and treatment have correlated labels.
+  double label_z_score = 0;
+  double design_effect = 1;  // The factor by which that correlation multiplies the variance of a positive rate.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepetitionStatistics, value_count, row_count, repeated_value_count,
-                                   treatment_agreement, expected_agreement)
+                                   treatment_agreement, expected_agreement, control_value_count, label_z_score,
+                                   design_effect)
 
-// A uniform sample of one column's values, each with its exact row count for each treatment. Not thread-safe.
+// A uniform sample of one column's values, each with its exact row count for each class. Not thread-safe.
 class RepetitionSample {
  public:
-  static constexpr size_t kCapacity = 1024;  // Pairs of a value and a treatment.
+  static constexpr size_t kCapacity = 2048;  // Pairs of a value and a class.
+  // Added to the class of a row that counts only if its value also has rows without this offset.
+  static constexpr uint8_t kLinkedRowOffset = 2 * kMaxTreatmentCount;
 
   // `row_class` is an element of RowClasses.
   void add_row(uint64_t value_hash, uint8_t row_class) {
-    const uint64_t hash = value_hash * kMaxTreatmentCount + row_class / 2;
+    const uint64_t hash = value_hash * kRowClassCount + row_class;
     // The hash is tested first, because that branch is predictable and the filter's is not.
     if (pairs_.accepts_hash(hash) && row_class != kFilteredRowClass) pairs_.add_hash(hash, 1);
   }
@@ -40,8 +47,9 @@ class RepetitionSample {
   [[nodiscard]] RepetitionStatistics compute_statistics() const;
 
  private:
-  // The low bits of a hash are the treatment, so the pairs of one value are adjacent.
-  static_assert(std::has_single_bit(size_t{kMaxTreatmentCount}));
+  // The low bits of a hash are the class, so the pairs of one value are adjacent.
+  static constexpr uint64_t kRowClassCount = 2 * uint64_t{kLinkedRowOffset};
+  static_assert(std::has_single_bit(kRowClassCount));
   DistinctSample pairs_{kCapacity};
 };
 

@@ -57,10 +57,14 @@ CellKey convert_text(std::string_view text, char decimal_separator) {
   return create_key(CellKind::kText, compute_crc32(text.substr(0, kDateBytes)) >> 2 << 32 | compute_crc32(text));
 }
 
+CellKey convert_serial_text(std::string_view text) {
+  return convert_text(text.substr(text.find_last_not_of("0123456789") + 1), '.');
+}
+
 class CellKeySink final : public ColumnSink {
  public:
-  CellKeySink(const CellKeyConsumer& consume, const NumericConsumer& consume_numbers)
-      : consume_(consume), consume_numbers_(consume_numbers) {}
+  CellKeySink(const CellKeyConsumer& consume, const NumericConsumer& consume_numbers, bool has_text_serials = false)
+      : consume_(consume), consume_numbers_(consume_numbers), has_text_serials_(has_text_serials) {}
 
   [[nodiscard]] bool is_numeric() const override { return true; }
   [[nodiscard]] bool accepts_timestamps() const override { return true; }
@@ -90,7 +94,10 @@ class CellKeySink final : public ColumnSink {
   void append_indices(std::span<const uint32_t> indices) override {
     append_cells(indices, [this](uint32_t index) {
       std::optional<CellKey>& key = dictionary_keys_[index];
-      if (!key) key = convert_text(trim_text(dictionary_[index]), decimal_separator_);
+      if (!key) {
+        const std::string_view text = trim_text(dictionary_[index]);
+        key = has_text_serials_ ? convert_serial_text(text) : convert_text(text, decimal_separator_);
+      }
       return *key;
     });
   }
@@ -109,6 +116,7 @@ class CellKeySink final : public ColumnSink {
 
   const CellKeyConsumer& consume_;
   const NumericConsumer& consume_numbers_;
+  bool has_text_serials_;
   uint64_t row_offset_ = 0;
   std::array<CellKey, kMaxCellKeyBatchRows> keys_{};
   std::span<const std::string_view> dictionary_;
@@ -135,6 +143,13 @@ std::string format_cell_key(CellKey key) {
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                     const CellKeyConsumer& consume, const NumericConsumer& consume_numbers) {
   CellKeySink sink(consume, consume_numbers);
+  dataset.read_cells(column_name, rows, sink);
+}
+
+void read_serial_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
+                      const CellKeyConsumer& consume) {
+  const NumericConsumer consume_numbers;
+  CellKeySink sink(consume, consume_numbers, /*has_text_serials=*/true);
   dataset.read_cells(column_name, rows, sink);
 }
 

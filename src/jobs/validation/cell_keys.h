@@ -41,4 +41,8 @@ using CellKeyConsumer = std::function<void(uint64_t offset, std::span<const Cell
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                     const CellKeyConsumer& consume, const NumericConsumer& consume_numbers = {});
 
+// The same, but a text has the key of the number that it ends with.
+void read_serial_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
+                      const CellKeyConsumer& consume);
+
 }  // namespace exactsplit

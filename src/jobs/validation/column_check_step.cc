@@ -32,6 +32,24 @@ std::optional<Bytes> check_column(const std::string& column_name, const std::vec
   return std::nullopt;
 }
 
+std::optional<Bytes> check_inferred_column(const std::string& column_name, const InferredColumn& column,
+                                           std::vector<KeyBin> bins) {
+  // A cell that the treatment or the outcome creates is missing in the other rows.
+  constexpr uint64_t kMinRowsPerMissingCell = 100;
+  if (bins.empty()) return std::nullopt;
+  if (get_cell_kind(bins.front().first_key) == CellKind::kMissing) {
+    if (kMinRowsPerMissingCell * count_rows(bins.front().counters) > count_rows(sum_bins(bins))) return std::nullopt;
+    bins.erase(bins.begin());
+  }
+  if (column.may_record_treatment && !has_randomized_ranges(bins, kRangeCount)) return std::nullopt;
+  std::vector<ClassCounts> groups;
+  for (KeyBin& range : merge_into_ranges(bins, kRangeCount)) groups.push_back(std::move(range.counters));
+  if (!compute_confounding_excess(groups)) return std::nullopt;
+  // No filter can select a range of the numbers within texts.
+  return create_confounding_entry(
+      column_name, groups, column.has_text_serials ? RangeAdvice() : find_constant_allocation(column_name, bins));
+}
+
 // One tile for each column. Its partial sums are CellKeyHistograms with a counter for each stratum and class.
 class ColumnCheckStep final : public Step {
  public:
@@ -84,7 +102,11 @@ class ColumnCheckStep final : public Step {
         const CountSpan counts = std::span(bin.counters).subspan(index * class_count_, class_count_);
         if (count_rows(counts) > 0) stratum_bins.push_back({bin.first_key, {counts.begin(), counts.end()}});
       }
-      if (auto entry = check_column(get_column_name(task.tile_index), stratum_bins)) {
+      const std::string& name = get_column_name(task.tile_index);
+      const auto inferred = check_.inferred_columns.find(name);
+      if (auto entry = inferred == check_.inferred_columns.end()
+                           ? check_column(name, stratum_bins)
+                           : check_inferred_column(name, inferred->second, std::move(stratum_bins))) {
         result.entries[kFirstStratumKey + index] = *std::move(entry);
         break;  // Only the first refused stratum is reported.
       }
@@ -102,16 +124,21 @@ class ColumnCheckStep final : public Step {
     return check_.column_names[column_indices_[tile_index]];
   }
 
+  [[nodiscard]] bool has_text_serials(const std::string& column_name) const {
+    const auto column = check_.inferred_columns.find(column_name);
+    return column != check_.inferred_columns.end() && column->second.has_text_serials;
+  }
+
   [[nodiscard]] CacheKey get_cache_key(uint32_t tile_index, RowRange shard) const {
-    return {fmt::format("{}/{}/{}", cache_prefix_, context_.dataset->identify_rows(shard)->digest,
-                        get_column_name(tile_index))};
+    return {fmt::format("{}/{}/{}/{}", cache_prefix_, has_text_serials(get_column_name(tile_index)),
+                        context_.dataset->identify_rows(shard)->digest, get_column_name(tile_index))};
   }
 
   [[nodiscard]] Bytes count_shard(const std::string& column_name, RowRange shard) const {
     const auto classes = get_row_classes(context_, shard);
     const std::vector<uint8_t> stratum_indices = check_.list_stratum_indices(context_, shard);
     CellKeyHistogram histogram(counter_count_, max_bin_count_);
-    read_cell_keys(*context_.dataset, column_name, shard, [&](uint64_t offset, std::span<const CellKey> keys) {
+    const CellKeyConsumer count_keys = [&](uint64_t offset, std::span<const CellKey> keys) {
       const uint8_t* row_classes = classes->data() + offset;
       const uint8_t* row_strata = stratum_indices.empty() ? nullptr : stratum_indices.data() + offset;
       const size_t class_count = class_count_;
@@ -126,7 +153,12 @@ class ColumnCheckStep final : public Step {
         ++histogram.get_counters(
             keys[row])[(row_strata == nullptr ? 0 : row_strata[row] * class_count) + row_classes[row]];
       }
-    });
+    };
+    if (has_text_serials(column_name)) {
+      read_serial_keys(*context_.dataset, column_name, shard, count_keys);
+    } else {
+      read_cell_keys(*context_.dataset, column_name, shard, count_keys);
+    }
     return histogram.encode_histogram();
   }
 

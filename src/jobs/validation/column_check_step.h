@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,10 +13,17 @@
 
 namespace exactsplit {
 
+// A column that is checked although the user did not name it, so only a finding without another explanation counts.
+struct InferredColumn {
+  bool may_record_treatment = true;  // As row numbers do that were given after sorting by the treatment or the label.
+  bool has_text_serials = false;     // Its cells are read by read_serial_keys.
+};
+
 // The confounding check of columns that have no manifest, and whose cells may have any type.
 struct ColumnCheck {
   std::vector<std::string> column_names;
   std::vector<std::optional<std::string>> strata;  // Of all rows, in byte order. One nullopt without treatment.strata.
+  std::map<std::string, InferredColumn> inferred_columns;  // Some of column_names.
   // Optional. Reduces the bins of a column, whose counters are by stratum and class, to an entry of the decision.
   std::function<Bytes(std::span<const KeyBin>)> summarize_column;
 

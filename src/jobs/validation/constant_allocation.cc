@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 #include "scoring/randomization/balance.h"
 
@@ -10,12 +12,6 @@ namespace exactsplit {
 namespace {
 
 using BinSpan = std::span<const KeyBin>;
-
-ClassCounts sum_bins(BinSpan bins) {
-  ClassCounts totals(bins.front().counters.size());
-  for (const KeyBin& bin : bins) totals = add_counts(std::move(totals), bin.counters);
-  return totals;
-}
 
 // Binary segmentation: cuts `bins` where the treatment shares differ most, until no difference is significant. Only
 // keys that differ above their lowest `shift` bits are separated.
@@ -48,7 +44,47 @@ BinSpan select_bins(BinSpan bins, CellKind kind) {
   return std::ranges::equal_range(bins, kind, {}, [](const KeyBin& bin) { return get_cell_kind(bin.first_key); });
 }
 
+// Returns whether the control and other treatments, and both labels, are mixed evenly over the `bins` of one range.
+bool is_randomized_range(BinSpan bins) {
+  // The share of a variance that the bins may explain beyond their noise. Sorted blocks of rows explain far more.
+  constexpr double kMaxExplainedVariance = 0.02;
+  constexpr double kNoiseMargin = 10;
+  const ClassCounts totals = sum_bins(bins);
+  const auto row_count = static_cast<double>(count_rows(totals));
+  const auto is_mixed = [&](uint64_t (*count_matches)(CountSpan)) {
+    const double share = static_cast<double>(count_matches(totals)) / row_count;
+    if (share == 0 || share == 1) return false;
+    double chi_square = 0;
+    for (const KeyBin& bin : bins) {
+      const double expected = share * static_cast<double>(count_rows(bin.counters));
+      const double deviation = static_cast<double>(count_matches(bin.counters)) - expected;
+      chi_square += deviation * deviation / (expected * (1 - share));
+    }
+    return chi_square <= 2.0 * bins.size() + kNoiseMargin + kMaxExplainedVariance * row_count;
+  };
+  return is_mixed([](CountSpan counts) { return count_treatment_rows(counts, 0); }) && is_mixed(count_positives);
+}
+
 }  // namespace
+
+ClassCounts sum_bins(std::span<const KeyBin> bins) {
+  ClassCounts totals(bins.front().counters.size());
+  for (const KeyBin& bin : bins) totals = add_counts(std::move(totals), bin.counters);
+  return totals;
+}
+
+bool has_randomized_ranges(std::span<const KeyBin> bins, uint64_t range_count) {
+  constexpr uint64_t kBinsPerRange = 8;
+  const std::vector<KeyBin> merged_bins = merge_into_ranges(bins, kBinsPerRange * range_count);
+  const std::vector<KeyBin> ranges = merge_into_ranges(merged_bins, range_count);
+  uint64_t randomized_row_count = 0;
+  auto end = merged_bins.end();
+  for (const KeyBin& range : ranges | std::views::reverse) {
+    const auto begin = std::ranges::lower_bound(merged_bins, range.first_key, {}, &KeyBin::first_key);
+    if (is_randomized_range({begin, std::exchange(end, begin)})) randomized_row_count += count_rows(range.counters);
+  }
+  return 4 * randomized_row_count >= count_rows(sum_bins(bins));
+}
 
 RangeAdvice find_constant_allocation(std::string_view column_name, std::span<const KeyBin> bins) {
   RangeAdvice advice{.has_times = !select_bins(bins, CellKind::kTime).empty()};

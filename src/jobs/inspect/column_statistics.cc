@@ -1,4 +1,4 @@
-#include "cli/init/column_statistics.h"
+#include "jobs/inspect/column_statistics.h"
 
 #include <algorithm>
 #include <array>
@@ -203,14 +203,69 @@ bool ColumnStatistics::has_day_numbers() const {
   return !has_quantity_name(name) && (last_day - first_day <= kMaxUnnamedDayRange || event_pattern.matches_name(name));
 }
 
-bool ColumnStatistics::resembles_row_weight() const {
-  return has_weight_name(name) && !is_categorical() && parse_formatted_number(minimum) >= 0;
+bool ColumnStatistics::resembles_row_weight(bool has_height) const {
+  if (!has_weight_name(name) || is_categorical() || parse_formatted_number(minimum) < 0) return false;
+  // Adults in kilograms or pounds. Sampling weights have few values, or lie near 1, or span a wider range.
+  constexpr double kMinBodyWeight = 25;
+  constexpr double kMaxBodyWeight = 700;
+  constexpr uint64_t kMinBodyWeightCount = 16;
+  static const NamePattern unqualified_pattern("^ (weight|wt) $");
+  const bool has_body_range =
+      parse_formatted_number(minimum) >= kMinBodyWeight && parse_formatted_number(maximum) <= kMaxBodyWeight;
+  const bool is_body_weight =
+      unqualified_pattern.matches_name(name) && distinct_count >= kMinBodyWeightCount && (has_body_range || has_height);
+  return !is_body_weight;
+}
+
+bool ColumnStatistics::has_height_name() const {
+  static const NamePattern pattern("^ (height|ht|bmi) ");
+  return pattern.matches_name(name);
 }
 
 bool ColumnStatistics::is_named_unit_identifier() const {
   // The profile reads numbers as float64, which may round distinct integers beyond this limit to one value.
   const bool may_be_rounded = number_count > text_count && parse_formatted_number(maximum) > kMaxJsonInteger;
   return has_unit_identifier_name(name) && !may_be_rounded;
+}
+
+bool ColumnStatistics::may_identify_units() const {
+  constexpr uint64_t kMinUnitCount = 16;
+  return distinct_count >= kMinUnitCount && (is_named_unit_identifier() || !has_dates());
+}
+
+bool ColumnStatistics::has_row_identifiers() const {
+  constexpr double kMaxRowsPerValue = 1.1;
+  const bool is_unique = repetition.row_count <= kMaxRowsPerValue * repetition.value_count;
+  return has_unit_identifier_name(name) || (is_unique && !has_dates());
+}
+
+bool ColumnStatistics::has_serial_numbers() const {
+  if (fraction_count > 0 || text_count >= number_count || !has_row_identifiers()) return false;
+  return has_unit_identifier_name(name) || has_index_name(name) || is_integer_identifier();
+}
+
+bool ColumnStatistics::has_text_serial_numbers() const {
+  static const std::regex serial_pattern(R"(.*\d{3})");
+  const auto is_serial = [](const std::string& text) { return std::regex_match(text, serial_pattern); };
+  return text_count > number_count && has_row_identifiers() && std::ranges::all_of(text_examples, is_serial);
+}
+
+bool ColumnStatistics::precedes_treatment() const {
+  static const NamePattern time_pattern(
+      "^ ((assign(ed|ment)?|randomi[sz](ed|ation)|enroll?(ed|ment)|exposure|experiment|test|campaign|offer(ed)?|sen[dt]"
+      "|mail(ed|ing)?|contact(ed)?|application|sign ?up|creat(ed|ion)|birth) ?)?"
+      "(date|date ?time|timestamp|ts|dt|ds|at|on|day|week|month|year "
+      "?month|quarter|year|period|wave|phase|batch|cohort)"
+      "( (id|no|number|utc))? $");
+  static const NamePattern attribute_pattern("^ (age|sex|gender|race|ethnicity|dob) $");
+  return time_pattern.matches_name(name) || attribute_pattern.matches_name(name) || has_assignment_dates();
+}
+
+bool ColumnStatistics::has_assignment_dates() const {
+  static const NamePattern pattern(
+      "^ ((assign(ed|ment)?|randomi[sz](ed|ation)|enroll?(ed|ment)|application|sign ?up|creat(ed|ion)) ?)?"
+      "(date|date ?time|time|timestamp|ts|dt|ds|at|on|day|week|month)( utc)? $");
+  return has_dates() && pattern.matches_name(name);
 }
 
 bool ColumnStatistics::may_confound() const {

@@ -42,12 +42,25 @@ struct ColumnStatistics {
   [[nodiscard]] bool has_dates() const;
   // Returns whether fractions or the name rule out an identifier.
   [[nodiscard]] bool is_quantity() const;
-  [[nodiscard]] bool resembles_row_weight() const;
+  // `has_height` tells whether another column has_height_name.
+  [[nodiscard]] bool resembles_row_weight(bool has_height) const;
+  [[nodiscard]] bool has_height_name() const;
   // Returns whether the name is that of a person's or an account's identifier, and the profile tells its values apart.
   [[nodiscard]] bool is_named_unit_identifier() const;
 
   // Returns whether the column holds dates or a protected attribute, and does not resemble a record of the outcome.
   [[nodiscard]] bool may_confound() const;
+
+  // Returns whether the column has enough values for units of randomization, and holds no dates.
+  [[nodiscard]] bool may_identify_units() const;
+  // Return whether the rows that pass the filter have identifiers that may follow the order of assignment: integers, or
+  // texts such as "L-0042".
+  [[nodiscard]] bool has_serial_numbers() const;
+  [[nodiscard]] bool has_text_serial_numbers() const;
+  // Returns whether the name rules out an effect of the treatment: a time of assignment, or an attribute such as age.
+  [[nodiscard]] bool precedes_treatment() const;
+  // Returns whether the column holds dates, and its name also rules out that only some treatments have a real one.
+  [[nodiscard]] bool has_assignment_dates() const;
 
   // Returns why the column cannot be a feature, or the empty string.
   [[nodiscard]] std::string find_defect(uint64_t row_count) const;
@@ -55,6 +68,7 @@ struct ColumnStatistics {
   [[nodiscard]] std::string find_exclusion_reason(uint64_t row_count) const;
 
  private:
+  [[nodiscard]] bool has_row_identifiers() const;
   [[nodiscard]] bool is_integer_identifier() const;
   [[nodiscard]] bool has_day_numbers() const;
   [[nodiscard]] bool has_unix_times() const;

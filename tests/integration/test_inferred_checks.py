@@ -1,0 +1,164 @@
+"""`evaluate`, `report` and `diff` refuse repeated customers and ramp-ups in columns that the job does not name."""
+
+import json
+import os
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+from support.jobs import write_job
+from support.program import run_command
+
+ROW_COUNT = 12_000
+SEED_COUNT = int(os.environ.get("EXACTSPLIT_SEED_COUNT", 2))
+JOB = {
+    "label": {"column": "accepted"},
+    "treatment": {"column": "offer", "values": ["0", "1"]},
+    "features": ["income"],
+    "tree": {"max_depth": 2},
+    "input": {"filter": [{"column": "holdout", "op": "==", "value": 0}]},
+}
+
+
+@pytest.fixture
+def evaluate_rows(cluster, tmp_path):
+    """Trains a job that names only `income`, and runs a command on the holdout."""
+
+    def run_on_rows(rows, *options, exit_code=0, command="evaluate", file_argument="tables"):
+        table = pa.Table.from_pandas(rows, preserve_index=False) if isinstance(rows, pd.DataFrame) else rows
+        job_path = write_job(tmp_path, JOB, **{file_argument: [table[:1000], table[1000:]]})
+        policy_path = tmp_path / "policy.json"
+        policy_path.write_text(cluster.compute_policy(job_path))
+        arguments = ["diff", "--value", policy_path] if command == "diff" else [command]
+        arguments += [policy_path, tmp_path / "data", "--filter=holdout == 1", *options, *cluster.arguments]
+        return run_command(*arguments, exit_code=exit_code).stderr
+
+    return run_on_rows
+
+
+def create_rows(treated_share=0.5, base_rate=0.3, uplift=0, seed=0, row_count=ROW_COUNT):
+    random = np.random.default_rng(seed)
+    offers = random.binomial(1, treated_share, row_count)
+    return pd.DataFrame(
+        {
+            "income": random.integers(20, 30, row_count),
+            "offer": offers,
+            "accepted": random.binomial(1, base_rate + uplift * offers),
+            "holdout": random.integers(0, 2, row_count),
+        }
+    )
+
+
+def create_panel(month_count, name="customer_id"):
+    customers = create_rows(row_count=ROW_COUNT // month_count)
+    rows = pd.concat([customers.assign(month=month) for month in range(month_count)])
+    return rows.assign(**{name: rows.index}).reset_index(drop=True)
+
+
+def convert_to_uuids(numbers):
+    return pa.array([int(number).to_bytes(16, "big") for number in numbers], pa.uuid())
+
+
+@pytest.mark.parametrize("command", ["evaluate", "report", "diff"])
+@pytest.mark.parametrize("file_argument", ["tables", "csv_tables"])
+@pytest.mark.parametrize("name", ["customer_id", "kunde"])
+def test_refuses_repeated_customers(evaluate_rows, command, file_argument, name):
+    rows = create_panel(6, name)
+    settings = {"command": command, "file_argument": file_argument}
+    assert f'"{name}" has about 6.0 rows for each value' in evaluate_rows(rows, exit_code=2, **settings)
+    for option in ("--independent-rows", "--filter=month == 1"):
+        evaluate_rows(rows, option, **settings)
+
+
+def test_refuses_repeated_uuids(evaluate_rows, cluster, tmp_path):
+    rows = create_panel(6)
+    table = pa.table(rows.drop(columns="customer_id")).append_column("customer_id", convert_to_uuids(rows.customer_id))
+    assert '"customer_id" has about 6.0' in evaluate_rows(table, exit_code=2)
+    options = ["--label=accepted", "--treatment=offer", "--control=0", *cluster.arguments]
+    assert '"customer_id" has about 6.0' in run_command("init", tmp_path / "data", *options, exit_code=2).stderr
+
+
+def test_refuses_customers_on_both_sides_of_the_holdout(evaluate_rows):
+    rows = create_panel(2)
+    rows["holdout"] = rows.month
+    assert "both evaluated rows and training rows" in evaluate_rows(rows, exit_code=2)
+    evaluate_rows(rows.assign(offer=np.random.default_rng(1).permutation(rows.offer)))
+
+
+@pytest.mark.parametrize("column", ["offer", "accepted"])
+def test_accepts_repeated_customers_whose_intervals_are_right(evaluate_rows, column):
+    rows = create_panel(6)
+    evaluate_rows(rows.assign(**{column: np.random.default_rng(1).permutation(rows[column])}))
+
+
+ROW_INDICES = np.arange(ROW_COUNT)
+ORDER_COLUMNS = {
+    "loan_id": 5_000_000 + 3 * ROW_INDICES,
+    "nummer": ROW_INDICES,
+    "Unnamed: 0": ROW_INDICES,
+    "reference": [f"L-{index:06}" for index in ROW_INDICES],
+    "date": pd.Timestamp("2026-01-01") + pd.to_timedelta(ROW_INDICES // 100, "D"),
+    "sent_at": pd.Timestamp("2026-01-01") + pd.to_timedelta(ROW_INDICES, "min"),
+    "wave": ROW_INDICES // 3000,
+}
+
+
+@pytest.mark.parametrize("shares", [(0.2, 0.8), (0, 0.5), (0.5, 0.3)])
+@pytest.mark.parametrize("name", ORDER_COLUMNS)
+def test_refuses_ramp_up(evaluate_rows, name, shares):
+    is_late = ROW_INDICES >= ROW_COUNT // 2
+    rows = create_rows(np.where(is_late, shares[1], shares[0]), np.where(is_late, 0.5, 0.2))
+    rows = rows.assign(**{name: ORDER_COLUMNS[name]}).sample(frac=1, random_state=0)
+    file_argument = "csv_tables" if shares[0] == 0 else "tables"
+    assert f'depends on column "{name}"' in evaluate_rows(rows, exit_code=2, file_argument=file_argument)
+    evaluate_rows(rows, "--exclude", name, file_argument=file_argument)
+
+
+SORT_KEYS = [[], ["offer"], ["accepted"], ["offer", "accepted"], ["accepted", "offer"], ["amount"]]
+SORT_KEYS += [[f"segment{count}", key] for count in (3, 12, 50, 400) for key in ("offer", "accepted")]
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.parametrize("sort_keys", SORT_KEYS, ids=str)
+def test_accepts_randomized_rows_in_any_order_with_outcome_columns(evaluate_rows, sort_keys, seed):
+    random = np.random.default_rng([seed, 1])
+    row_count = [12_000, 60_000, 1500][seed % 3]
+    segments = random.integers(0, 1200, row_count)
+    rows = create_rows([0.5, 0.9][seed % 2], 0.1 + segments / 4000, 0.3, seed, row_count)
+    rows = rows.assign(**{f"segment{count}": segments * count // 1200 for count in (3, 12, 50, 400)})
+    dates = pd.Timestamp("2026-01-01") + pd.to_timedelta(random.integers(0, 90, row_count), "D")
+    creatives = rows.offer * random.integers(1, 60, row_count)
+    rows = rows.assign(
+        date=dates,
+        amount=rows.accepted * random.integers(100, 5000, row_count),
+        branch_id=segments,
+        creative_id=creatives,
+        cohort=rows.offer,
+        send_date=dates.where(rows.offer == 1, pd.Timestamp("1900-01-01")),
+        application_date=(dates - pd.to_timedelta(30 * rows.offer.to_numpy(), "D")).where(rows.accepted == 1),
+        last_login_date=dates + pd.to_timedelta(30 * (rows.accepted + rows.offer).to_numpy(), "D"),
+    )
+    rows = rows.sort_values(sort_keys, kind="stable")
+    evaluate_rows(rows.assign(loan_id=range(row_count), reference=[f"L{index:06}" for index in range(row_count)]))
+
+
+@pytest.mark.parametrize(
+    ("name", "minimum", "maximum", "other_name", "is_feature"),
+    [
+        ("weight", 45, 140, "income2", True),
+        ("Weight", 3, 30, "height_cm", True),
+        ("weight", 0.2, 5, "income2", False),
+        ("weight", 100, 90_000, "income2", False),
+        ("sample_weight", 45, 140, "height", False),
+    ],
+)
+def test_init_tells_body_weights_from_sampling_weights(
+    cluster, tmp_path, name, minimum, maximum, other_name, is_feature
+):
+    rows = create_rows(row_count=2000)
+    rows = rows.assign(**{name: np.random.default_rng(1).uniform(minimum, maximum, 2000), other_name: rows.income})
+    write_job(tmp_path, {}, [pa.table(rows)])
+    arguments = ["init", tmp_path / "data", "--label=accepted", *cluster.arguments]
+    process = run_command(*arguments, exit_code=0 if is_feature else 2)
+    assert name in json.loads(process.stdout)["features"] if is_feature else "sampling weight" in process.stderr
