@@ -107,6 +107,18 @@ class Dataset::Implementation {
     return slices;
   }
 
+  [[nodiscard]] RangeSet select_rows(const RangeSet& rows, bool (PinnedFiles::*is_selected)(size_t) const) const {
+    RangeSet selected_rows;
+    for (const RowRange range : rows.get_ranges()) {
+      for (const auto& [file_index, file_rows] : split_rows(range)) {
+        if ((files_.*is_selected)(file_index))
+          selected_rows.insert(
+              Range{first_rows_[file_index] + file_rows.begin, first_rows_[file_index] + file_rows.end});
+      }
+    }
+    return selected_rows;
+  }
+
   [[nodiscard]] RowLocation locate_row(uint64_t row) const {
     const FileSlice slice = split_rows({row, row + 1}).front();
     return {inventory_->files[slice.file_index].uri, slice.rows.begin};
@@ -285,6 +297,14 @@ RangeSet Dataset::find_readable_rows() const {
     }
   });
   return RangeSet({0, get_row_count()}).compute_difference(unreadable_rows);
+}
+
+RangeSet Dataset::find_changed_rows(const RangeSet& rows) const {
+  return implementation_->select_rows(rows, &PinnedFiles::has_changed_copy);
+}
+
+RangeSet Dataset::find_failed_rows(RowRange rows) const {
+  return implementation_->select_rows(RangeSet(rows), &PinnedFiles::has_recent_failure);
 }
 
 std::shared_ptr<const RowIdentity> Dataset::identify_rows(RowRange rows) const {

@@ -75,6 +75,10 @@ class Dataset {
   // Returns all rows except those of local:// files of which this worker has no replica. The first call for a new
   // version of a file hashes it, which can take seconds. Later calls cost one stat for each file.
   [[nodiscard]] RangeSet find_readable_rows() const;
+  // Returns those of `rows` whose local:// file has changed on this worker, which held its only copy.
+  [[nodiscard]] RangeSet find_changed_rows(const RangeSet& rows) const;
+  // Returns those of `rows` in local:// files whose read has just failed. Does not block.
+  [[nodiscard]] RangeSet find_failed_rows(RowRange rows) const;
 
   // The first call for `rows` takes time in proportion to their files.
   [[nodiscard]] std::shared_ptr<const RowIdentity> identify_rows(RowRange rows) const;

@@ -1,6 +1,7 @@
 #include "protocol/membership/epoch_pricing.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace exactsplit {
 namespace {
@@ -22,14 +23,17 @@ void EpochPricing::begin_step(const StepLayout& layout, double step_fraction, Se
   progress_end_ = layout.progress_end;
   initial_step_fraction_ = step_fraction;
   start_time_ = now;
+  step_fraction_ = step_fraction;
+  progress_time_ = now;
 }
 
 void EpochPricing::record_progress(double step_fraction, Seconds now) {
   const double gain = (step_fraction - initial_step_fraction_) * (progress_end_ - progress_begin_);
   const double remainder = 1 - std::lerp(progress_begin_, progress_end_, step_fraction);
   if (gain > 0) seconds_per_progress_ = (now - start_time_) / gain;
-  // A step that shows no progress is expected to take as long again.
-  remaining_seconds_ = (remainder > 0 ? remainder * seconds_per_progress_ : 0) + (gain > 0 ? 0 : now - start_time_);
+  if (std::exchange(step_fraction_, step_fraction) != step_fraction) progress_time_ = now;
+  // A step that shows no progress is expected to take as long again, also once this member has sent all of its tiles.
+  remaining_seconds_ = (remainder > 0 ? remainder * seconds_per_progress_ : 0) + now - progress_time_;
 }
 
 Seconds EpochPricing::get_epoch_cost(const Timeouts& timeouts, size_t member_count) const {

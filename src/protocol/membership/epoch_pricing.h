@@ -43,6 +43,8 @@ class EpochPricing {
   double progress_end_ = 0;
   double initial_step_fraction_ = 0;
   Seconds start_time_ = 0;
+  double step_fraction_ = 0;
+  Seconds progress_time_ = 0;                // When step_fraction_ last changed.
   Seconds seconds_per_progress_ = INFINITY;  // In the latest step that has made any.
   Seconds remaining_seconds_ = INFINITY;
 };

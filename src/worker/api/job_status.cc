@@ -22,7 +22,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using std::chrono::milliseconds;
 
-const std::string kProgressRoutePrefix = "/internal/progress/";
 // The store is read at least this often, because the watched worker may be cut off from the one that saves.
 constexpr milliseconds kOutcomeCheckInterval{1000};
 // Bounds of the exponential backoff while no worker reports progress.

@@ -1,5 +1,7 @@
 #include "worker/engine/error_policy.h"
 
+#include <algorithm>
+
 #include "worker/process/log.h"
 
 namespace exactsplit {
@@ -8,6 +10,9 @@ namespace {
 constexpr uint32_t kMaxInternalErrorCount = 3;
 // Rows that this worker failed to read are offered again after this time.
 constexpr double kReadRetrySeconds = 5;
+// A read may fail only after timeouts, so the rows are avoided until this many other workers could have failed alike.
+constexpr double kAvoidedAttemptCount = 16;
+constexpr double kMaxAvoidanceSeconds = 1800;
 
 }  // namespace
 
@@ -20,9 +25,24 @@ bool ErrorPolicy::record_error(const Error& error) {
 
 bool ErrorPolicy::record_failed_epoch(uint64_t epoch) { return std::exchange(failed_epoch_, epoch) != epoch; }
 
-void ErrorPolicy::record_unreadable_rows(RowRange rows) {
-  unreadable_rows_.insert(rows);
-  since_read_failure_.restart();
+void ErrorPolicy::begin_epoch(const std::vector<RowRange>& shards) {
+  since_epoch_start_.restart();
+  if (avoided_rows_.empty()) return;
+  RangeSet rows;
+  for (const RowRange shard : shards) rows.insert(shard);
+  avoided_rows_ = avoided_rows_.compute_difference(rows);
+}
+
+void ErrorPolicy::record_read_failure(RowRange shard, const RangeSet& failed_rows) {
+  unreadable_rows_.insert(failed_rows);
+  avoided_rows_.insert(shard);
+  const double seconds = std::min(kAvoidedAttemptCount * since_epoch_start_.get_seconds(), kMaxAvoidanceSeconds);
+  avoidance_seconds_ = std::max({kReadRetrySeconds, seconds, avoidance_seconds_ - since_read_failure_.restart()});
+}
+
+const RangeSet& ErrorPolicy::get_avoided_rows() {
+  if (since_read_failure_.get_seconds() > avoidance_seconds_) avoided_rows_ = {};
+  return avoided_rows_;
 }
 
 const RangeSet& ErrorPolicy::get_unreadable_rows() {

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/error.h"
 #include "common/range_set.h"
@@ -27,15 +28,23 @@ class ErrorPolicy {
   bool record_error(const Error& error);
   // Returns whether this is the first failure in `epoch`. All of an epoch's tasks may fail for one cause.
   bool record_failed_epoch(uint64_t epoch);
-  void record_unreadable_rows(RowRange rows);
+  // Notes that the worker has been given `shards`, which it then offers to keep.
+  void begin_epoch(const std::vector<RowRange>& shards);
+  // `failed_rows` are those of `shard` that caused its task's failure.
+  void record_read_failure(RowRange shard, const RangeSet& failed_rows);
 
   // Returns the rows that this worker failed to read, unless the last failure is several seconds old.
   const RangeSet& get_unreadable_rows();
+  // Returns the rows that other workers should try first. They include the unreadable ones, and last longer.
+  const RangeSet& get_avoided_rows();
   [[nodiscard]] const std::optional<Error>& get_last_error() const { return last_error_; }
 
  private:
   std::string job_id_;
   RangeSet unreadable_rows_;
+  RangeSet avoided_rows_;
+  double avoidance_seconds_ = 0;
+  Stopwatch since_epoch_start_;
   Stopwatch since_read_failure_;
   uint32_t internal_error_count_ = 0;
   uint64_t failed_epoch_ = 0;

@@ -6,6 +6,7 @@
 #include "net/peer/transport.h"
 #include "protocol/membership/plan_builder.h"
 #include "shard/shard_history.h"
+#include "worker/api/file_inspector.h"
 #include "worker/engine/outcome_writer.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -34,6 +35,17 @@ int64_t get_queue_time(const Participant& participant, const JobRecord& record) 
   if (participant.get_state().is_member()) return kRunningJobQueueTime;
   const bool is_queued = participant.get_proposer().get_blocker().kind == PlanBlocker::Kind::kWorkersBusy;
   return is_queued ? record.submission_time_ms : kNewJobQueueTime;
+}
+
+// Another worker may have a path that the reachable ones lack: an unreachable one, or the acceptor once it restarts.
+// So may this one, if it has started before its mounts.
+StoreSnapshot load_snapshot(JobLoader& loader, const LoadStoreSnapshot& request, Incarnation worker, bool may_wait) {
+  try {
+    return loader.load_snapshot(request);
+  } catch (const AbsentPathError& error) {
+    if (!may_wait || (!error.has_unreachable_worker && loader.load_record()->acceptor == worker)) throw;
+    throw_unavailable("{}; waiting for a worker that has the path", error.what());
+  }
 }
 
 }  // namespace
@@ -69,6 +81,7 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
   const std::shared_ptr<JobHost> self = shared_from_this();
   try {
     event(participant_);
+    check_changed_rows();
   } catch (const std::exception& exception) {
     if (const Error error = convert_to_error(exception); record_error(error)) participant_.restart_epoch(error);
   }
@@ -93,7 +106,25 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
 void JobHost::handle_tick(Seconds elapsed) {
   // The tick after a pause must not expire a poll that has just arrived.
   admission_.advance_time(std::min(elapsed, participant_.get_state().options.timeouts.get_heartbeat_interval()));
+  if (scheduled_save_ && participant_.get_state().now >= save_retry_time_)
+    perform_action(*std::exchange(scheduled_save_, std::nullopt));
   update_participant([elapsed](Participant& participant) { participant.handle_tick(elapsed); });
+}
+
+std::optional<JobProgress> JobHost::get_progress() const {
+  std::optional<JobProgress> progress = progress_.get_progress(error_policy_.get_last_error());
+  if (!progress || !save_error_) return progress;
+  progress->state = "waiting";
+  progress->detail = save_error_->what();
+  progress->cause = save_error_->get_cause();
+  return progress;
+}
+
+void JobHost::check_changed_rows() {
+  const RangeSet& rows = participant_.get_proposer().get_blocker().changed_rows;
+  if (rows.empty() || std::exchange(has_changed_rows_, true)) return;
+  throw_refused("cannot read {}: the only copy changed after it was pinned; run `exactsplit inventory` again",
+                loader_->describe_rows(rows));
 }
 
 bool JobHost::check_plan_lineage() {
@@ -163,6 +194,7 @@ void JobHost::perform_action(SendMessage action) {
 
 void JobHost::perform_action(const BeginEpoch& action) {
   progress_.begin_epoch(action);
+  error_policy_.begin_epoch(action.shards);
   admission_.force_admission(action.plan->get_content().job());
   uint64_t shard_rows = 0;
   for (const RowRange& shard : action.shards) shard_rows = std::max(shard_rows, shard.size());
@@ -181,12 +213,15 @@ void JobHost::perform_action(const RequestAdmission& action) {
 }
 
 void JobHost::answer_poll() {
-  const auto create_reply = [this](const RangeSet& readable_rows, const RangeSet& cached_rows) -> Reply {
+  const auto create_reply = [this](const RangeSet& present_rows, const RangeSet& cached_rows,
+                                   const RangeSet& changed_rows = {}) -> Reply {
     return [=, this](Participant& participant) {
       const std::optional<wire::Capacity> capacity = admission_.get_capacity();
       if (!capacity) return participant.handle_admission(std::nullopt);
-      participant.handle_admission(
-          Admission{*capacity, readable_rows.compute_difference(error_policy_.get_unreadable_rows()), cached_rows});
+      const RangeSet rows = present_rows.compute_difference(error_policy_.get_unreadable_rows());
+      const RangeSet& avoided_rows = error_policy_.get_avoided_rows();
+      participant.handle_admission(Admission{*capacity, rows.compute_difference(avoided_rows), cached_rows,
+                                             rows.compute_intersection(avoided_rows), changed_rows});
     };
   };
   const RangeSet all_rows({0, polled_job_.row_count()});
@@ -205,8 +240,9 @@ void JobHost::answer_poll() {
   call_store(
       [=, digest = polled_job_.inventory_digest()](JobLoader& loader) {
         const Dataset& dataset = loader.load_dataset(digest);
-        return create_reply(dataset.find_readable_rows(),
-                            searches_history ? history->find_assigned_rows(dataset) : cached_rows);
+        const RangeSet rows = dataset.find_readable_rows();
+        return create_reply(rows, searches_history ? history->find_assigned_rows(dataset) : cached_rows,
+                            dataset.find_changed_rows(all_rows.compute_difference(rows)));
       },
       [=, this](const Error& error) {
         if (is_local) record_error(error);
@@ -217,9 +253,11 @@ void JobHost::answer_poll() {
 void JobHost::perform_action(const ReleaseAdmission& /*action*/) { admission_.release_admission(); }
 
 void JobHost::perform_action(const LoadStoreSnapshot& action) {
+  const ParticipantState& state = participant_.get_state();
   call_store(
-      [action, this](JobLoader& loader) -> Reply {
-        StoreSnapshot snapshot = loader.load_snapshot(action);
+      [action, this, worker = state.options.identity.incarnation,
+       may_wait = state.now < state.get_timeouts().get_stall_timeout()](JobLoader& loader) -> Reply {
+        StoreSnapshot snapshot = load_snapshot(loader, action, worker, may_wait);
         if (snapshot.has_outcome) return &Participant::finish_job;
         return [this, snapshot = std::move(snapshot), record = loader.load_record()](Participant& participant) mutable {
           snapshot.job.set_queue_time_ms(get_queue_time(participant, *record));
@@ -281,7 +319,14 @@ void JobHost::perform_action(const StoreOutcome& action) {
         return &Participant::finish_job;
       },
       [action, this](const Error& error) {
-        if (record_error(error) || action.error) perform_action(action);
+        if (!record_error(error) && !action.error) return;
+        // Each attempt with an outcome that is too large fills the store for a moment.
+        const ParticipantState& state = participant_.get_state();
+        save_error_ = error;
+        scheduled_save_ = action;
+        save_retry_time_ = state.now + save_retry_delay_;
+        const Timeouts timeouts = state.get_timeouts();
+        save_retry_delay_ = std::clamp(2 * save_retry_delay_, timeouts.failure / 16, timeouts.failure);
       });
 }
 
@@ -300,8 +345,12 @@ void JobHost::handle_prepared_step(StepToken token, PreparedStep step) {
 void JobHost::handle_task_error(StepToken token, const Error& error, RowRange shard) {
   if (is_unavailability(error)) {
     // A worker that cannot load the job cannot read any of its rows.
-    error_policy_.record_unreadable_rows(
-        shard.empty() ? RowRange{0, participant_.get_state().plan->get_content().job().row_count()} : shard);
+    const RowRange rows =
+        shard.empty() ? RowRange{0, participant_.get_state().plan->get_content().job().row_count()} : shard;
+    // The worker may hold the only copy of the shard's other files.
+    const Dataset* dataset = loader_->find_dataset();
+    const RangeSet failed_rows = dataset != nullptr ? dataset->find_failed_rows(rows) : RangeSet();
+    error_policy_.record_read_failure(rows, failed_rows.empty() ? RangeSet(rows) : failed_rows);
   }
   const bool is_first_error = is_current(token) && error_policy_.record_failed_epoch(token.epoch);
   if ((is_first_error || is_job_refusal(error)) && record_error(error)) participant_.restart_epoch(error);

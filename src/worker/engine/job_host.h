@@ -35,9 +35,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
     return is_obsolete_ ? Participant::Status::kDetached : participant_.get_status();
   }
   // Returns nothing if this worker neither plans the job nor is a member.
-  [[nodiscard]] std::optional<JobProgress> get_progress() const {
-    return progress_.get_progress(error_policy_.get_last_error());
-  }
+  [[nodiscard]] std::optional<JobProgress> get_progress() const;
 
  private:
   using Reply = std::function<void(Participant&)>;
@@ -65,6 +63,8 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   void perform_action(const StoreOutcome& action);
 
   void answer_poll();
+  // Refuses the job if a plan has failed for rows whose only copy has changed.
+  void check_changed_rows();
   void handle_prepared_step(StepToken token, PreparedStep step);
   void handle_task_error(StepToken token, const Error& error, RowRange shard);
   // Fails the job unless the error policy retries `error`. Returns whether a retry follows.
@@ -83,6 +83,11 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
 
   wire::JobSummary polled_job_;
   PlanPointer checked_plan_;
+  std::optional<Error> save_error_;
+  std::optional<StoreOutcome> scheduled_save_;
+  Seconds save_retry_delay_ = 0;
+  Seconds save_retry_time_ = 0;
+  bool has_changed_rows_ = false;
   bool is_obsolete_ = false;
   uint64_t bytes_sent_ = 0;
   uint64_t messages_sent_ = 0;

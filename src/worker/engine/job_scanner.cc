@@ -6,6 +6,7 @@
 
 #include "model/job.h"
 #include "step/job_context.h"
+#include "worker/api/job_status.h"
 #include "worker/engine/memory_budget.h"
 #include "worker/engine/recovery_store.h"
 #include "worker/job_store/job_store.h"
@@ -93,7 +94,7 @@ bool JobScanner::is_running_epoch(const WorkerIdentity& member, const std::strin
   if (unreachable_members_.contains(member.incarnation)) return false;
   try {
     const auto progress =
-        nlohmann::json::parse(services_.peer_client.send_request(member, {.path = "/internal/progress/" + job_id}));
+        nlohmann::json::parse(services_.peer_client.send_request(member, {.path = kProgressRoutePrefix + job_id}));
     return !progress.is_null() && progress.at("epoch").get<uint64_t>() >= epoch;
   } catch (const Error& error) {
     log_debug(job_id, "cannot get progress from member {}: {}", member.api_address, error.what());

@@ -1,0 +1,180 @@
+"""One worker's view of the input differs from the others'. It must neither stop a job nor decide its outcome."""
+
+import json
+import os
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+from deployment import Deployment, replace_input
+from file_faults import FileFaults
+from support.program import wait_until
+
+# Each worker resolves this path in its own working directory, which stands for its machine's mounts.
+MOUNT_PATH = "/proc/self/cwd/mount"
+FAST_TIMEOUTS = ("--failure-timeout", "0.5s")
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        yield deployment
+
+
+@pytest.fixture
+def job(deployment):
+    return deployment.generate_job("--files", 4, row_count=40_000)
+
+
+def list_files(job):
+    return sorted(Path(job["input"]["paths"][0]).iterdir())
+
+
+def start_machine(deployment, paths, *options, launcher=()):
+    """Returns a worker that has copies of `paths` under local://mount and MOUNT_PATH, and that directory."""
+    directory = deployment.directory / f"machine{deployment.worker_count}/mount"
+    directory.mkdir(parents=True)
+    for path in paths:
+        shutil.copy(path, directory)
+    return start_on_machine(deployment, directory, *options, launcher=launcher), directory
+
+
+def start_on_machine(deployment, directory, *options, launcher=()):
+    launcher = ["env", f"--chdir={directory.parent}", *launcher]
+    return deployment.start_worker("--data-directory", directory.parent, *options, launcher=launcher)
+
+
+def pin_local_files(worker, job):
+    job = replace_input(job, paths=["local://mount"], expected_row_count=40_000)
+    return replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+
+
+def wait_for_detail(worker, job_path, text):
+    wait_until(lambda: text in worker.request_document(job_path)["progress"]["detail"])
+
+
+@pytest.mark.parametrize("suffix", ["", "/*.parquet"])
+def test_acceptor_without_mount_lets_another_worker_pin_the_files(deployment, job, suffix):
+    worker, _ = start_machine(deployment, [])
+    start_machine(deployment, list_files(job))
+    assert worker.run_job(replace_input(job, paths=[MOUNT_PATH + suffix])) == worker.run_job(job)
+
+
+def test_path_that_no_worker_has_is_refused_by_the_acceptor(deployment, job):
+    # An adopter would wait for 20 failure timeouts, which exceeds the test's timeout.
+    worker, _ = start_machine(deployment, [], "--failure-timeout", "60s")
+    start_machine(deployment, [])
+    status = worker.wait_for_outcome(worker.submit_job(replace_input(job, paths=[MOUNT_PATH])))
+    assert status["state"] == "refused" and MOUNT_PATH in status["error"]
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_adopter_without_mount_waits_for_a_worker_that_has_it(deployment, job, file_faults, returns):
+    acceptor, directory = start_machine(deployment, list_files(job), launcher=file_faults.launcher)
+    with file_faults.enable_fault("blocked_read", "*.parquet"):
+        job_path = acceptor.submit_job(replace_input(job, paths=[MOUNT_PATH]))
+        file_faults.wait_for_injection("blocked_read")
+        acceptor.process.kill()
+        acceptor.process.wait()
+    adopter, _ = start_machine(deployment, [], *(() if returns else FAST_TIMEOUTS))
+    wait_until(lambda: "no files to read" in adopter.log_path.read_text())
+    if returns:
+        start_on_machine(deployment, directory)
+        assert adopter.wait_for_result(job_path) == adopter.run_job(job)
+    else:
+        assert adopter.wait_for_outcome(job_path)["state"] == "refused"
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "csv"])
+def test_replica_that_is_corrupt_without_a_new_status_is_not_read(tmp_path, deployment, file_faults, file_format):
+    job = deployment.generate_job("--files", 4, "--format", file_format, row_count=40_000)
+    faulty, _ = start_machine(deployment, list_files(job), launcher=file_faults.launcher)
+    healthy, directory = start_machine(deployment, list_files(job))
+    local_job = pin_local_files(healthy, job)
+    assert healthy.stop_process() == 0
+    with file_faults.enable_fault("flipped_bit", "*/mount/*"):
+        job_path = faulty.submit_job(local_job)
+        wait_for_detail(faulty, job_path, "replica is corrupt")
+        healthy = start_on_machine(deployment, directory)
+        assert healthy.wait_for_result(job_path) == healthy.run_job(job)
+
+
+def test_unreadable_replica_does_not_block_the_other_files_of_its_shard(deployment, job, file_faults):
+    paths = list_files(job)
+    start_machine(deployment, paths[:2], launcher=file_faults.launcher)
+    worker, _ = start_machine(deployment, paths[1:])
+    local_job = pin_local_files(worker, job)
+    worker.run_job(local_job | {"max_bins": 64})  # The next plan joins each worker's rows of this job.
+    with file_faults.enable_fault("read_error", f"*/mount/{paths[1].name}"):
+        assert worker.run_job(local_job) == worker.run_job(job)
+
+
+def restore_file(path):
+    shutil.copy2(path, path.with_name("restored")).rename(path)
+
+
+@pytest.mark.parametrize("change_file", [Path.touch, restore_file, lambda path: os.truncate(path, 100)])
+def test_job_is_refused_once_the_only_copy_of_a_local_file_has_changed(deployment, job, change_file):
+    paths = list_files(job)
+    worker, _ = start_machine(deployment, paths[:2])
+    _, directory = start_machine(deployment, paths[2:])
+    local_job = pin_local_files(worker, job)
+    change_file(directory / paths[3].name)
+    status = worker.wait_for_outcome(worker.submit_job(local_job))
+    assert status["state"] == "refused"
+    assert re.findall(r"local://mount/([\w.-]+)", status["error"]) == [paths[3].name]
+
+
+def test_small_job_reaches_a_third_worker_after_two_slow_failures(tmp_path, deployment, job, file_fault_library):
+    all_faults = {}
+    for index in range(3):
+        faults = FileFaults(file_fault_library, tmp_path / f"faults{index}")
+        worker = deployment.start_worker(launcher=faults.launcher)
+        all_faults[worker.address] = faults
+    pinned_job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+    for faults in all_faults.values():
+        (faults.directory / "slow_read_error").symlink_to("*.parquet")
+    job_path = worker.submit_job(pinned_job, worker_count=1)
+
+    def list_untried_faults():
+        return [faults for faults in all_faults.values() if not faults.get_marker("slow_read_error").is_symlink()]
+
+    wait_until(lambda: len(list_untried_faults()) == 1)
+    (list_untried_faults()[0].directory / "slow_read_error").unlink()
+    assert worker.wait_for_outcome(job_path)["state"] == "succeeded"
+
+
+def test_outcome_that_the_store_rejects_costs_no_lease(deployment, job, file_faults):
+    worker = deployment.start_worker(*FAST_TIMEOUTS, launcher=file_faults.launcher)
+    with file_faults.enable_fault("full_disk", "*/outcomes/*"):
+        job_path = worker.submit_job(job)
+        wait_for_detail(worker, job_path, "No space left")
+        assert worker.request_document(job_path)["state"] == "waiting"
+        # At least 0.5 s pass between later attempts, and a suspended lease makes the worker unhealthy after 10 s.
+        wait_until(lambda: sum("No space left" in record["message"] for record in worker.read_log_records()) > 30)
+        assert worker.send_request("GET", "/healthz").status == 200
+    assert json.loads(worker.wait_for_result(job_path))["row_count"] == 40_000
+
+
+def crash_worker_on_job(deployment, file_faults, host):
+    worker = deployment.start_worker("--listen", f"{host}:0", launcher=file_faults.launcher)
+    wait_until(lambda: worker.process.poll() is not None)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "state"),
+    [(["127.0.0.2"], "succeeded"), (["127.0.0.3"], "refused"), (["127.0.0.2", "127.0.0.2"], "refused")],
+    ids=["one_machine_twice", "two_machines", "one_machine_three_times"],
+)
+def test_crashes_of_one_restarted_worker_leave_the_job_to_others(deployment, job, file_faults, hosts, state):
+    worker = deployment.start_worker("--listen", "127.0.0.2:0", launcher=file_faults.launcher)
+    pinned_job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+    with file_faults.enable_fault("crash_on_read", "*.parquet"):
+        with file_faults.enable_fault("blocked_read", "*.parquet"):
+            job_path = worker.submit_job(pinned_job)
+            file_faults.wait_for_injection("blocked_read")
+        wait_until(lambda: worker.process.poll() is not None)
+        for host in hosts:
+            crash_worker_on_job(deployment, file_faults, host)
+    assert deployment.start_worker().wait_for_outcome(job_path)["state"] == state
