@@ -1,0 +1,135 @@
+"""Live backups of a loaded cluster are restored while its workers and clients keep running."""
+
+import contextlib
+import json
+import random
+import re
+import time
+from pathlib import Path
+
+import pytest
+from fault_cluster import FaultCluster
+from promise_check.client import Job
+from promise_check.history import FINAL_STATES, HistoryWriter, read_events
+from promise_check.load import LoadGenerator
+from promise_check.workload import load_cases
+from pyarrow import fs
+from s3_servers import ACCESS_KEY, BUCKET, run_minio
+from store_backup import export_bundle, restore_store
+from support.program import wait_until
+
+ROUND_COUNT = 2
+
+
+def list_entries(file_system, directory, recursive=False):
+    entries = file_system.get_file_info(fs.FileSelector(directory, recursive=recursive, allow_not_found=True))
+    return sorted((entry for entry in entries if "/." not in entry.path[len(directory) :]), key=lambda e: e.path)
+
+
+def read_objects(file_system, directory):
+    """Yields the path and content of each object below `directory`. Like cp -r, lists a directory when it enters it."""
+    for entry in list_entries(file_system, directory):
+        if entry.is_file:
+            try:
+                with file_system.open_input_file(entry.path) as file:
+                    yield entry.path, file.read()
+            except OSError as error:  # A worker may remove the object before it is opened or read.
+                if not isinstance(error, FileNotFoundError) and not re.search("NOT_FOUND|NO_SUCH_KEY", str(error)):
+                    raise
+        else:
+            yield from read_objects(file_system, entry.path)
+
+
+def restore_directory(cluster, objects):
+    backup_directory = cluster.directory / "backup"
+    for path, content in objects.items():
+        backup_path = backup_directory / Path(path).relative_to(cluster.store)
+        backup_path.parent.mkdir(parents=True, exist_ok=True)
+        backup_path.write_bytes(content)
+    restore_store(cluster, backup_directory)
+    (cluster.directory / "lost").rename(cluster.directory / f"lost-{time.time_ns()}")
+
+
+def restore_in_place(file_system, root, objects):
+    """Removes clusters/ first, and writes it last."""
+    marker_paths = [path for path in objects if path.startswith(f"{root}/clusters/")]
+    for path in marker_paths:
+        file_system.delete_file(path)
+    stored_paths = {entry.path for entry in list_entries(file_system, root, recursive=True) if entry.is_file}
+    for path in stored_paths - objects.keys():
+        with contextlib.suppress(FileNotFoundError):
+            file_system.delete_file(path)
+    for path in sorted(objects.keys() - stored_paths, key=marker_paths.__contains__):
+        with file_system.open_output_stream(path, compression=None) as stream:
+            stream.write(objects[path])
+
+
+def wait_for_more_outcomes(cluster):
+    outcome_count = len(cluster.load.final_responses)
+    wait_until(lambda: len(cluster.load.final_responses) >= outcome_count + 2)
+
+
+def forget_responses(cluster, backup_time):
+    """A restore keeps only the promises that were made before its backup began. Later requests may have an effect."""
+    events = read_events(cluster.history_path)
+    events = [event for event in events if event["type"] != "response" or event["time"] < backup_time]
+    cluster.history_path.write_text("".join(json.dumps(event) + "\n" for event in events))
+    cluster.client.history = HistoryWriter(cluster.history_path)
+    return events
+
+
+def wait_for_listed_jobs(worker):
+    """Returns the statuses of all jobs once they are final. A listing does not resume a job."""
+
+    def list_final_jobs():
+        jobs = worker.request_document("/v1/jobs?limit=10000")["jobs"]
+        return all(job["state"] in FINAL_STATES for job in jobs) and jobs
+
+    return wait_until(list_final_jobs)
+
+
+@pytest.mark.parametrize(("seed", "store"), [(0, "directory"), (1, "directory"), (2, "s3")])
+def test_promises_hold_when_live_backups_are_restored(tmp_path, workload_directory, seed, store):
+    generator = random.Random(seed)
+    cases = load_cases(workload_directory).values()
+    with contextlib.ExitStack() as stack:
+        if store == "s3":
+            variables = stack.enter_context(run_minio(tmp_path / "minio"))
+            root = f"{BUCKET}/store"
+            file_system = fs.S3FileSystem(
+                access_key=ACCESS_KEY,
+                secret_key=ACCESS_KEY,
+                region=variables["AWS_REGION"],
+                endpoint_override=variables["AWS_ENDPOINT_URL"],
+            )
+            cluster = stack.enter_context(FaultCluster(tmp_path, store=f"s3://{root}", variables=variables))
+        else:
+            cluster = stack.enter_context(FaultCluster(tmp_path))
+            root, file_system = str(cluster.store), fs.LocalFileSystem()
+        nodes = cluster.add_nodes(3)
+        for _ in range(ROUND_COUNT):
+            cluster.load.random.seed(generator.random())
+            cluster.load.start_submitters(4, cases, len(nodes))
+            wait_for_more_outcomes(cluster)
+            backup_time, objects = time.time(), {}
+            directories = [entry.path for entry in list_entries(file_system, root) if entry.base_name != "leases"]
+            for directory in generator.sample(directories, len(directories)):
+                objects.update(read_objects(file_system, directory))
+                wait_for_more_outcomes(cluster)
+            if store == "s3":
+                restore_in_place(file_system, root, objects)
+            else:
+                restore_directory(cluster, objects)
+            cluster.load.stop_threads()
+            events = forget_responses(cluster, backup_time)
+            cluster.load = LoadGenerator(cluster.client)
+            wait_for_listed_jobs(nodes[0].worker)
+            # Every request is either known or free again, and the audit then checks its outcome.
+            for event in events:
+                if event["type"] == "job":
+                    cluster.client.submit_job(Job(event["request_id"], submission=event["submission"]))
+            statuses = wait_for_listed_jobs(nodes[0].worker)
+            nodes[0].restart_process()  # Empties its caches.
+            for status in statuses:
+                if status["state"] == "succeeded":
+                    assert export_bundle(cluster, nodes[0].worker, status["id"])
