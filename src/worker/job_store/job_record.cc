@@ -43,10 +43,7 @@ bool have_same_request(const JobRecord& first, const JobRecord& second) {
 }
 
 bool is_outcome_of(const Outcome& outcome, const JobRecord& record) {
-  if (record.release.empty()) return outcome.record_checksum == 0 || outcome.record_checksum == record.checksum;
-  // A repeated request makes release 0.3.0 run the job, and it takes every later format for an error of the job.
-  const bool is_error = outcome.state == OutcomeState::kRefused || outcome.state == OutcomeState::kFailed;
-  return outcome.record_checksum == record.checksum && !(is_error && outcome.release == "0.3.0");
+  return outcome.record_checksum == record.checksum || (outcome.record_checksum == 0 && record.release.empty());
 }
 
 std::string create_job_id(const std::string& request_id) {

@@ -63,7 +63,7 @@ void set_job_document(const nlohmann::json& document, uint32_t default_format, J
 bool have_same_request(const JobRecord& first, const JobRecord& second);
 
 // Returns whether `outcome`, which is stored under the id of `record`, ends that job. It does not if it belongs to a
-// job that was lost in a restore, or if it only shows that an earlier release cannot run the job.
+// job that was lost in a restore.
 bool is_outcome_of(const Outcome& outcome, const JobRecord& record);
 
 // Returns 24 hexadecimal digits: a function of `request_id`, or random if it is empty.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 #include <ranges>
+#include <thread>
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
@@ -14,6 +15,7 @@
 #include "store/content_object.h"
 #include "store/unreadable_object.h"
 #include "worker/job_store/job_index.h"
+#include "worker/job_store/job_reservation.h"
 #include "worker/job_store/store_check.h"
 #include "worker/job_store/submission_order.h"
 #include "worker/process/log.h"
@@ -31,6 +33,8 @@ const std::string kOutcomePrefix = "outcomes/";
 constexpr int64_t kScansUntilFirstRebuild = 3;
 constexpr int64_t kMinScansPerRebuild = 15;
 constexpr int64_t kRebuiltRecordsPerScan = 50;
+constexpr int kMaxReservationAttemptCount = 6;
+constexpr std::chrono::milliseconds kReservationRetryDelay{100};
 // Releases up to 0.4.1 put a record and its index entry in parallel.
 constexpr int64_t kMaxEntryDelayMs = 10'000;
 
@@ -92,15 +96,29 @@ void JobStore::check_outcome_is_readable(const JobRecord& record) {
   }
 }
 
+std::unique_ptr<JobReservation> JobStore::reserve_job(const std::string& job_id) {
+  for (int attempt = 1;; ++attempt) {
+    auto reservation = std::make_unique<JobReservation>(store_, pool_id_, job_id);
+    std::set<std::string> job_ids = reservation->list_other_jobs();
+    std::set<std::string> unfinished_ids;
+    for (IndexEntry& entry : list_index_entries(store_, pool_id_)) unfinished_ids.insert(std::move(entry.job_id));
+    job_ids.insert(unfinished_ids.begin(), unfinished_ids.end());
+    job_ids.erase(job_id);
+    if (job_ids.size() < kMaxUnfinishedJobCount || store_.contains(kRecordPrefix + job_id)) return reservation;
+    if (unfinished_ids.size() >= kMaxUnfinishedJobCount || attempt == kMaxReservationAttemptCount) {
+      throw_unavailable("cannot submit the job: unfinished_job_count={}, limit={}; retry later or cancel jobs",
+                        job_ids.size(), kMaxUnfinishedJobCount);
+    }
+    // Concurrent submissions compete for the remaining capacity, and all of them may have counted each other.
+    reservation.reset();
+    std::this_thread::sleep_for(draw_delay({}, attempt * kReservationRetryDelay));
+  }
+}
+
 bool JobStore::submit_job(const JobRecord& record) {
   auto outcome_check = std::async(std::launch::async, [&] { check_outcome_is_readable(record); });
-  std::set<std::string> unfinished_ids;
-  for (IndexEntry& entry : list_index_entries(store_, pool_id_)) unfinished_ids.insert(std::move(entry.job_id));
+  const std::unique_ptr<JobReservation> reservation = reserve_job(record.id);
   outcome_check.get();
-  if (unfinished_ids.size() >= kMaxUnfinishedJobCount && !load_record(record.id)) {
-    throw_unavailable("cannot submit the job: unfinished_job_count={}, limit={}; retry later or cancel jobs",
-                      unfinished_ids.size(), kMaxUnfinishedJobCount);
-  }
   // The record decides whose job the id names, so it comes first. The entry's put makes both durable.
   const std::string key = kRecordPrefix + record.id;
   const Bytes bytes = encode_job_record(record);

@@ -16,11 +16,11 @@
 
 namespace exactsplit {
 
+class JobReservation;
 class ObjectRelay;
 class Store;
 struct IndexEntry;
 
-// Concurrent submissions can exceed this limit by their own number.
 inline constexpr size_t kMaxUnfinishedJobCount = 256;
 
 // Returns "jobs/<job_id>/", under which a job keeps its inventory pin, plans/, steps/ and crashes/.
@@ -95,6 +95,8 @@ class JobStore {
   bool is_entry_of(const IndexEntry& entry, const JobRecord& record);
   // Copies the stored record to `pool_id`'s index, unless another record has replaced it.
   void put_index_entry(const std::string& pool_id, const JobRecord& record);
+  // Throws kUnavailable if the job is new and the pool is full.
+  std::unique_ptr<JobReservation> reserve_job(const std::string& job_id);
   void check_outcome_is_readable(const JobRecord& record);
   std::shared_ptr<const Outcome> read_outcome(const std::string& key);
   // Returns the job's outcome, or null. Sets `key` to its key, or else to the key that the outcome must get.

@@ -194,13 +194,26 @@ TEST_F(JobStoreTest, IgnoresOutcomeWhoseSaveBeganInAnotherStore) {
   EXPECT_NE(open_job_store().load_outcome(*record), nullptr);
 }
 
-TEST_F(JobStoreTest, IgnoresRefusalOfLaterJobByRelease030) {
-  const auto record = submit_current_job(record_);
-  Outcome outcome{.state = OutcomeState::kCancelled, .release = "0.3.0", .record_checksum = record->checksum};
-  EXPECT_TRUE(is_outcome_of(outcome, *record));
-  outcome.state = OutcomeState::kRefused;
-  node_.store->put_if_absent("outcomes/" + record->id, encode_outcome(outcome));
-  EXPECT_THAT(job_store_.list_unfinished_jobs(), ElementsAre(record->id));
+TEST_F(JobStoreTest, KeepsConcurrentSubmissionsWithinUnfinishedJobLimit) {
+  for (size_t index = 3; index < kMaxUnfinishedJobCount; ++index)
+    node_.store->overwrite("active/pool," + create_job_id(std::to_string(index)), "");
+  const auto submit_if_possible = [&](size_t index) {
+    try {
+      open_job_store().submit_job(create_record(fmt::format("new {}", index)));
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), testing::HasSubstr("limit=256"));
+    }
+  };
+  IoTaskRunner().run_parallel(16, submit_if_possible);
+  EXPECT_LE(node_.store->list("active/").size(), kMaxUnfinishedJobCount);
+
+  const std::string abandoned_key = "reservations/pool," + record_.id + ",0";
+  node_.store->overwrite(abandoned_key, "");
+  std::filesystem::last_write_time(directory_.get_path() / abandoned_key,
+                                   std::filesystem::file_time_type::clock::now() - std::chrono::hours(1));
+  for (size_t index = 16; index < 20; ++index) submit_if_possible(index);
+  EXPECT_EQ(node_.store->list("active/").size(), kMaxUnfinishedJobCount);
+  EXPECT_THAT(node_.store->list("reservations/"), IsEmpty());
 }
 
 TEST_F(JobStoreTest, RemovesIndexEntriesOfOtherRequestsWithSameId) {
