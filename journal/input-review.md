@@ -33,10 +33,9 @@ A policy does not say whether `1234567890123456800` is exact or a rounded float6
 
 | Input | Result | Why it stays |
 |---|---|---|
-| A ramp-up that only a serial identifier or an excluded column reveals | Certified, with the list of checked columns | Files that are sorted by treatment would be refused |
-| Diffuse confounding in 450 evaluated rows, or in the tails of sparse columns | Certified | Too little evidence; 8 ranges merge the nonzero values |
+| A ramp-up that only an unnamed column of unknown meaning reveals, or diffuse confounding in 450 evaluated rows | Certified, with the list of checked columns | [Valid input has the same rows](inferred-checks.md#what-cannot-be-told) |
 | A repeated `device_id`, or an identifier above 2^53, whose treatment changes from row to row | Accepted | Neither rule of [repeated rows](repeated-rows.md) applies |
-| A send time that the control lacks, a body `weight`, 60 creatives of 3 offers, versions `1.1` and `1.10` | Refused, with the column and the remedy | The rows equal those of a real defect |
+| A send time that the control lacks, 60 creatives of 3 offers in `init` | Refused, with the column and the remedy | The rows equal those of a real defect |
 | A hand-written job with `North` and `NORTH`, or with `NA` and nulls | `run` accepts it, and `evaluate` needs `--distinct-spellings` | A job keeps its bytes. Accepting a column that has both would misroute inputs from two writers |
 | A DataFrame with some of the training rows | `training_overlap` is `unknown`, without a warning | Every separate holdout would warn too |
 | Integer codes, `Y` for `t`, translated booleans or a no-break space, in exported SQL | Other decisions, while `apply` refuses | Only the drift of a batch reveals them, and the query decides each row alone |

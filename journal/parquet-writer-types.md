@@ -11,9 +11,9 @@ A duration has no unit that a threshold could assume, which is also why the Pyth
 
 | Type | Result |
 |---|---|
-| Booleans, integers, floats, decimals, strings, enums, JSON, UTF-8 binary, null, and dictionaries of them | Read |
+| Booleans, integers, floats, decimals, strings, enums, JSON, UUIDs, UTF-8 binary, null, and dictionaries of them | Read |
 | Dates, timestamps | Filters and keys. Times: keys |
-| UUID, INTERVAL, BSON, geometry, variant, lists, maps, structs (pandas intervals, tensors) | Refused, as before |
+| INTERVAL, BSON, geometry, variant, lists, maps, structs (pandas intervals, tensors) | Refused, as before |
 | Arrow's durations, Spark's intervals | Refused |
 | Extension types over integers or bytes, such as `pandas.period` and `arrow.bool8` | Refused, except R's and BigQuery's |
 | Fixed-length bytes, if the Arrow schema cannot be decoded. Meant for Polars' `Int128`, and not tested with Polars | Refused |

@@ -10,7 +10,7 @@ namespace {
 const std::string kSearchMarkerName = "searched";
 
 std::string get_policy_prefix(const std::string& counts_digest) {
-  return fmt::format("{}policies/{}/", kRetainedPrefix, counts_digest);
+  return fmt::format("{}policies/sha256={}/", kRetainedPrefix, counts_digest);
 }
 
 }  // namespace

@@ -70,6 +70,18 @@ def draw_small_control(random):
     return features, random.permutation(np.arange(3000) >= 30).astype(int), labels
 
 
+def draw_sparse_features(random, row_count):
+    """Returns features that are 0 in 90% of the rows, and a risk that depends only on the size of the other values."""
+    is_present = random.random((FEATURE_COUNT, row_count)) < 0.1
+    sizes = random.uniform(-1, 1, is_present.shape)
+    return (is_present * (2 + sizes)).astype(np.float32), compute_risk(is_present * sizes)
+
+
+def draw_sparse(random):
+    (features, risk), treatments = draw_sparse_features(random, 3000), random.binomial(1, 0.2, 3000)
+    return features, treatments, random.binomial(1, compute_sigmoid(2 * risk + treatments - 2))
+
+
 def draw_stratified(random):
     """The features, the treated share and the base rate all differ between the strata."""
     features = draw_features(random, 3000, 0.5)
@@ -80,7 +92,15 @@ def draw_stratified(random):
 
 @pytest.mark.parametrize(
     "draw_rows",
-    [draw_independent, draw_correlated, draw_heterogeneous, draw_small_treatments, draw_small_control, draw_stratified],
+    [
+        draw_independent,
+        draw_correlated,
+        draw_heterogeneous,
+        draw_small_treatments,
+        draw_small_control,
+        draw_sparse,
+        draw_stratified,
+    ],
 )
 def test_refuses_under_1_in_500_randomized_inputs(cluster, tmp_path, draw_rows):
     features, *other_columns = draw_rows(np.random.default_rng(0))
@@ -120,6 +140,15 @@ def test_refuses_confounding_that_is_spread_over_features(cluster, tmp_path, has
         strata[order] if has_strata else None,
     )
     assert message.splitlines()[-1] in run_command("report", *arguments, "--workers", 3, exit_code=2).stderr
+
+
+def test_refuses_confounding_in_the_tails_of_sparse_features(cluster, tmp_path):
+    random = np.random.default_rng(3)
+    features, risk = draw_sparse_features(random, 10_000)
+    treatments, labels = random.binomial(1, [compute_sigmoid(0.7 * risk), compute_sigmoid(risk - 2)])
+    policy_path, _ = save_policy(cluster, write_rows(tmp_path, features, treatments, labels))
+    arguments = ["evaluate", policy_path, tmp_path / "data", *cluster.arguments]
+    assert "columns together" in run_command(*arguments, exit_code=2).stderr
 
 
 @pytest.mark.parametrize(("label_slope", "exit_code"), [(0.8, 2), (0, 0)])

@@ -25,13 +25,25 @@ size_t find_group(std::span<const CellKey> first_keys, CellKey key) {
   return index;
 }
 
+// A value that most rows have would merge all greater values into one range, so the others get their own ranges.
+std::vector<KeyBin> merge_into_effect_ranges(std::span<const KeyBin> bins, uint64_t row_count) {
+  const auto mode =
+      std::ranges::find_if(bins, [&](const KeyBin& bin) { return 2 * count_rows(bin.counters) > row_count; });
+  if (mode == bins.end() || get_cell_kind(mode->first_key) != CellKind::kNumber)
+    return merge_into_ranges(bins, kEffectRangeCount);
+  std::vector<KeyBin> ranges = merge_into_ranges({bins.begin(), mode}, kEffectRangeCount / 2);
+  ranges.push_back(*mode);
+  std::ranges::move(merge_into_ranges({mode + 1, bins.end()}, kEffectRangeCount / 2), std::back_inserter(ranges));
+  return ranges;
+}
+
 }  // namespace
 
 Bytes summarize_column_effects(CountSpan totals, size_t class_count, std::span<const KeyBin> bins) {
   const std::vector<Residuals> residuals = compute_residuals(totals, class_count);
   const uint64_t row_count = count_rows(totals);
   ByteWriter writer;
-  for (const KeyBin& range : merge_into_ranges(bins, kEffectRangeCount)) {
+  for (const KeyBin& range : merge_into_effect_ranges(bins, row_count)) {
     const GroupEffect group = compute_group_effect(range.counters, residuals, row_count);
     writer.write_fixed(range.first_key);
     for (const float value : {group.outcome, group.propensity, group.own_weight}) writer.write_fixed(value);
