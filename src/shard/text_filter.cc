@@ -39,12 +39,18 @@ TextMatch convert_result(bool is_accepted) { return is_accepted ? TextMatch::kAc
 
 class TextFilter {
  public:
-  TextFilter(const Dataset& dataset, FilterCondition condition, RowRange rows, FilterPass& pass)
-      : dataset_(dataset), condition_(std::move(condition)), rows_(rows), pass_(pass) {}
+  TextFilter(const Dataset& dataset, const FilterCondition& condition, RowRange rows, FilterPass& pass)
+      : dataset_(dataset),
+        rules_(dataset.get_cell_rules(condition.column)),
+        condition_(normalize_condition(condition)),
+        rows_(rows),
+        pass_(pass) {}
 
+  // The texts of `batch` are not yet normalized.
   void filter_batch(uint64_t offset, const TextColumn& batch) {
     std::vector<TextMatch> matches(batch.texts.size());
-    std::ranges::transform(batch.texts, matches.begin(), [this](const std::string& text) { return match_text(text); });
+    std::ranges::transform(batch.texts, matches.begin(),
+                           [this](const std::string& text) { return match_text(normalize_text(text)); });
     for (const uint32_t code : batch.codes) {
       TextMatch match = matches[code];
       if (match == TextMatch::kOtherNumberSpelling) match = match_by_stored_type(rows_.begin + offset);
@@ -58,6 +64,19 @@ class TextFilter {
   }
 
  private:
+  // Normalizing would turn "99.000" into "99", also where it is 99000.
+  [[nodiscard]] std::string normalize_text(const std::string& text) const {
+    const NumberFormat& format = dataset_.get_number_format();
+    const bool is_grouped = dataset_.get_reader_version() >= 4 && format.thousands_separator == '.' &&
+                            remove_number_formatting(text, format);
+    return is_grouped ? text : rules_.normalize_category(text);
+  }
+
+  [[nodiscard]] FilterCondition normalize_condition(FilterCondition condition) const {
+    condition.text = normalize_text(condition.text);
+    return condition;
+  }
+
   // Codes such as 12E3 are not the spelling of a number.
   [[nodiscard]] std::optional<Rational> parse_spelling(std::string_view text) const {
     const size_t exponent_index = text.find_first_of("eE");
@@ -131,13 +150,14 @@ class TextFilter {
   }
 
   const Dataset& dataset_;
+  CellRules rules_;
   FilterCondition condition_;
   RowRange rows_;
   FilterPass& pass_;
   TextOrderCheck order_check_{condition_.text};
   // Format 1 tells 4 from 4.0, and so all other spellings.
   std::optional<Rational> operand_number_ =
-      dataset_.get_cell_rules(condition_.column).normalizes_categories ? parse_spelling(condition_.text) : std::nullopt;
+      rules_.normalizes_categories ? parse_spelling(condition_.text) : std::nullopt;
   double rounded_operand_ = round_to_double(operand_number_.value_or(0));
   TextMatch file_match_ = TextMatch::kOtherNumberSpelling;  // The result of match_by_stored_type before file_end_row_.
   uint64_t file_end_row_ = 0;
@@ -146,11 +166,11 @@ class TextFilter {
 }  // namespace
 
 void apply_text_condition(const Dataset& dataset, const FilterCondition& condition, RowRange rows, FilterPass& pass) {
-  FilterCondition normalized = condition;
-  normalized.text = dataset.get_cell_rules(condition.column).normalize_category(condition.text);
-  TextFilter filter(dataset, std::move(normalized), rows, pass);
-  read_text_batches(dataset, condition.column, rows, std::bind_front(&TextFilter::filter_batch, &filter),
-                    pass.create_deferral());
+  TextFilter filter(dataset, condition, rows, pass);
+  CellRules rules = dataset.get_cell_rules(condition.column);
+  rules.normalizes_categories = false;
+  read_text_batches(dataset, condition.column, rows, std::move(rules),
+                    std::bind_front(&TextFilter::filter_batch, &filter), pass.create_deferral());
 }
 
 }  // namespace exactsplit

@@ -168,6 +168,24 @@ def test_compares_large_numbers_by_their_digits(cluster, tmp_path, cells, option
         assert cluster.compute_policy(job_path) == run_reference(job_path)
 
 
+THOUSANDS_POINTS = {"decimal_separator": ",", "thousands_separator": "."}
+
+
+def test_string_tells_thousands_from_units(cluster, tmp_path):
+    def write_amount_job(value):
+        return write_cell_job(tmp_path, ["99", "99.000"], "==", value, is_csv=True, csv=THOUSANDS_POINTS)
+
+    assert list_kept_cells(cluster, write_amount_job("99")) == [0]
+    assert list_kept_cells(cluster, write_amount_job("99.000")) == [1]
+    assert "two spellings of one number" in cluster.read_refusal(write_amount_job("99000"))
+
+
+@pytest.mark.xfail(strict=True, reason="categories and missing_values are normalized without input.csv")
+def test_missing_category_does_not_match_its_thousands(cluster, tmp_path):
+    job_path = write_cell_job(tmp_path, ["5", "99.000"], "!=", "a", True, [99], csv=THOUSANDS_POINTS)
+    assert list_kept_cells(cluster, job_path) == [0, 1]
+
+
 def test_reader_version_3_keeps_its_rows(cluster, tmp_path):
     for index, (cells, operator, value) in enumerate(
         [
