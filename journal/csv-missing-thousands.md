@@ -1,17 +1,19 @@
 # The missing value 99 matched the amount 99.000
 
 **Found by** an independent tester of exactness. With `thousands_separator` `"."` and the missing values `[99, "k.A."]`,
-every cell `99.000` was missing. Conversely, `"9.999"` matched the cell `9.999` only beside a non-numeric entry.
+every cell `99.000` was missing. Conversely, `"9.999"` matched the cell `9.999` only beside a non-numeric entry. More
+seeds of `test_filter_differential.py` then showed that `1234.5` did not match `1.234,50` under a string filter.
 
-**Cause.** A non-numeric entry made the reader compare all cells as normalized text, which cuts `.000`.
+**Cause.** A non-numeric entry made the reader compare all cells as normalized text, which cuts `.000`. Categories were
+compared only in that way.
 
-**Fix.** From reader version 4, a grouped number is compared as spelled and by value. An entry such as `9.999` is 9,999
-in such a file and a fraction in Parquet, so it is refused with both spellings that work. A filter's string no longer
-takes `99.000` for `99` either.
+**Fix.** From reader version 4, a formatted number is compared as spelled and by value, as a number and as a category.
+An entry such as `9.999` or `"99.000"` is an integer in such a file and not in Parquet, so it is refused. A filter's
+string no longer takes `99.000` for `99` either.
 
-**Limit.** The entry `"99.000"` is 99 in any job, and so is the category `99.000`: text is normalized without `input.csv`.
-Keeping the zeros would change the categories of stored policies.
+**Limit.** In a categorical feature or a strata column, `99.000` is still the category `99`. Keeping the zeros would
+change the categories of stored policies.
 
 **Test.** `test_csv_structure.py` and `test_filter_values.py`, which marks the limit as expected to fail.
 
-**Cost.** None.
+**Cost.** With `missing_values`, each distinct category is parsed as a number.

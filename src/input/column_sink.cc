@@ -35,6 +35,13 @@ std::string suggest_remedy(const std::string& text) {
 // Returns whether `text` is "true", "false" or a number with a decimal comma.
 bool is_convertible_to_number(std::string_view text) { return !std::isnan(parse_number(text, ',').value_or(NAN)); }
 
+// Returns the value of a number such as "$5" or "99.000" that only the job's number format gives it.
+std::optional<double> parse_formatted_category(std::string_view text, const CellRules& rules) {
+  if (rules.number_format == nullptr || rules.missing_texts.empty()) return std::nullopt;
+  const std::optional<double> number = parse_formatted_number(text, *rules.number_format);
+  return number && !std::isnan(*number) && number != parse_number(text) ? number : std::nullopt;
+}
+
 template <typename Value>
 void consume_masked(const NumericConsumer& consume, uint64_t offset, std::span<const Value> values,
                     std::span<const double> missing_numbers) {
@@ -157,9 +164,13 @@ uint32_t TextSink::handle_invalid_text(std::string_view text, size_t index) {
 }
 
 uint32_t TextSink::intern_text(std::string_view text) {
-  if (!is_valid_utf8(text) || (rules_.checks_missing_spellings && rules_.is_respelled_missing_number(text)))
+  const std::optional<double> number = parse_formatted_category(text, rules_);
+  if (!is_valid_utf8(text) || (!number && rules_.checks_missing_spellings && rules_.is_respelled_missing_number(text)))
     return kNoCode;
-  std::string category = rules_.is_missing_text(text) ? "" : rules_.normalize_category(text);
+  const bool is_missing = number ? std::ranges::binary_search(rules_.missing_numbers, *number) ||
+                                       std::ranges::binary_search(rules_.missing_texts, text)
+                                 : rules_.is_missing_text(text);
+  std::string category = is_missing ? "" : rules_.normalize_category(text);
   const auto [entry, is_new] = codes_by_text_.try_emplace(std::move(category), codes_by_text_.size());
   if (is_new) text_bytes_ += kHashTableEntryBytes + entry->first.size();
   return entry->second;

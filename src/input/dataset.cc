@@ -275,6 +275,7 @@ CellRules Dataset::get_cell_rules(const std::string& column_name) const {
   CellRules rules = create_cell_rules(*settings_, column_name);
   rules.keeps_decimal_digits = get_reader_version() >= 3;
   rules.checks_missing_spellings = get_reader_version() >= 4;
+  if (get_reader_version() >= 4) rules.number_format = &get_number_format();
   return rules;
 }
 

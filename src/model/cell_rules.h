@@ -9,6 +9,7 @@
 
 namespace exactsplit {
 
+struct NumberFormat;
 struct Settings;
 
 // The lower-case texts that are missing in any numeric column, besides SAS's and Stata's ".a" to ".z".
@@ -19,9 +20,10 @@ inline constexpr auto kMissingNumberTexts =
 // How the result format and missing_values affect the cells of one column. The defaults are the rules of format 1.
 struct CellRules {
   bool normalizes_categories = false;
-  bool keeps_decimal_digits = false;           // Whether a Parquet decimal becomes text as in format_decimal_text.
-  bool checks_missing_spellings = false;       // Whether is_respelled_missing_number refuses a category.
-  std::span<const std::string> missing_texts;  // Normalized, in byte order.
+  bool keeps_decimal_digits = false;            // Whether a Parquet decimal becomes text as in format_decimal_text.
+  bool checks_missing_spellings = false;        // Whether is_respelled_missing_number refuses a category.
+  const NumberFormat* number_format = nullptr;  // If set, a category in this format is missing by its value.
+  std::span<const std::string> missing_texts;   // Normalized, in byte order.
   // The float64 of each of missing_texts that spells a number, and its nearest float32 if finite. Strictly ascending.
   std::vector<double> missing_numbers;
   std::vector<std::string_view> non_numeric_missing_texts;  // The other missing_texts.

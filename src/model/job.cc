@@ -9,6 +9,7 @@
 #include "model/json_field.h"
 #include "model/settings_fields.h"
 #include "model/settings_json.h"
+#include "model/text.h"
 
 namespace exactsplit {
 namespace {
@@ -88,6 +89,18 @@ std::vector<JobColumn> parse_columns(const JsonField& job, const Settings& setti
   return columns;
 }
 
+// The settings keep "99.000" as 99, which would not match the cells that are spelled like it.
+void check_grouped_missing_values(const JsonField& missing_values) {
+  for (const std::string& column : missing_values.list_keys()) {
+    for (const JsonField& element : missing_values.get_member(column).list_elements()) {
+      if (!element.get_json().is_string()) continue;
+      const std::string_view text = trim_text(element.get_json().get_ref<const std::string&>());
+      if (text.ends_with(".000") && normalize_class_text(text) != text)
+        element.throw_unexpected(R"(an integer without ".000", because input.csv.thousands_separator is ".")");
+    }
+  }
+}
+
 }  // namespace
 
 nlohmann::json parse_job_document(std::string_view text) {
@@ -102,6 +115,9 @@ Job parse_job(const nlohmann::json& document) {
   Job job{.input = parse_input(root.get_member("input")), .settings = parse_job_settings(root)};
   if (job.input.reader_version < 3) {
     for (FilterCondition& condition : job.settings.filter) condition.integer.reset();
+  }
+  if (job.input.reader_version >= 4 && job.input.csv.syntax.number_format.thousands_separator == '.') {
+    if (const auto missing_values = root.find_member("missing_values")) check_grouped_missing_values(*missing_values);
   }
   job.columns = parse_columns(root, job.settings);
   if (const auto max_bins = root.find_member("max_bins")) {

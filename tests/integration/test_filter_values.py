@@ -180,10 +180,26 @@ def test_string_tells_thousands_from_units(cluster, tmp_path):
     assert "two spellings of one number" in cluster.read_refusal(write_amount_job("99000"))
 
 
-@pytest.mark.xfail(strict=True, reason="categories and missing_values are normalized without input.csv")
-def test_missing_category_does_not_match_its_thousands(cluster, tmp_path):
-    job_path = write_cell_job(tmp_path, ["5", "99.000"], "!=", "a", True, [99], csv=THOUSANDS_POINTS)
-    assert list_kept_cells(cluster, job_path) == [0, 1]
+@pytest.mark.parametrize(
+    ("missing_value", "expected"), [(99, [1, 2]), (99000, [0, 2]), (1234.5, [0, 1]), ("1.234,50", [0, 1])]
+)
+def test_formatted_category_is_missing_by_its_value(cluster, tmp_path, missing_value, expected):
+    cells = ["99", "99.000", "1.234,50"]
+    job_path = write_cell_job(tmp_path, cells, "!=", "a", True, [missing_value], csv=THOUSANDS_POINTS)
+    assert list_kept_cells(cluster, job_path) == expected
+
+
+def test_refuses_missing_value_that_would_lose_its_thousands(cluster, tmp_path):
+    job_path = write_cell_job(tmp_path, ["99.000"], "!=", 0, True, ["99.000"], csv=THOUSANDS_POINTS)
+    assert 'an integer without ".000"' in cluster.read_refusal(job_path)
+
+
+@pytest.mark.xfail(strict=True, reason="categories are normalized without input.csv")
+def test_categories_tell_thousands_from_units(cluster, tmp_path):
+    table = pa.table({"amount": ["99", "99.000"] * 200, "accepted": [0, 1] * 200})
+    job = {"input": {"csv": THOUSANDS_POINTS}, "label": {"column": "accepted"}, "tree": {"max_depth": 1}}
+    job_path = write_job(tmp_path, job | {"features": ["amount"], "categorical": ["amount"]}, csv_tables=[table])
+    assert json.loads(cluster.compute_policy(job_path))["nodes"][0]["split"]
 
 
 def test_reader_version_3_keeps_its_rows(cluster, tmp_path):
