@@ -27,27 +27,62 @@ std::optional<Timestamp> parse_timestamp(std::string_view text) {
   return std::nullopt;
 }
 
+std::string get_date_pattern() {
+  return fmt::format(
+      R"('?{weekday}(?:{year}{gap}{month}{gap}{day}|{day}{gap}{day}{gap}(?:{year}|\d\d))"
+      R"(|{year}[-/]{month}|{month}[-/]{year}|(?:0[1-9]|1[0-2])/\d\d|{year}[- ]?q[1-4]|q[1-4][-/ ]?{year})"
+      R"(|(?:{day}{ordinal}[-/ ]?)?{name}[.,]?[-/ ]?(?:{day}{ordinal},? +)?(?:{year}|\d\d))"
+      R"(|{year}[-/ ]{name}(?:[-/ ]{day})?){time}'?)",
+      fmt::arg("weekday", "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,]* )?"), fmt::arg("gap", "(?:[-/.] ?| )"),
+      fmt::arg("ordinal", R"((?:\.|st|nd|rd|th)?)"), fmt::arg("year", R"((?:(?:19|20)\d\d|9999))"),
+      fmt::arg("month", "(?:0?[1-9]|1[0-2])"), fmt::arg("day", R"((?:0?[1-9]|[12]\d|3[01]))"),
+      fmt::arg("name",
+               "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
+               "|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)"),
+      fmt::arg("time", kTimePattern));
+}
+
+std::string get_sortable_date_pattern() {
+  const auto format_date = [](char separator) {
+    return fmt::format(R"([{0}]\d\d(?:[{0}]\d\d(?:[T ]\d\d:[\d:.]+(?: UTC)?)?)?)", separator);
+  };
+  return fmt::format(R"(\d{{4}}(?:[- ]?[Qq][1-4]|{}|{}|{}))", format_date('-'), format_date('/'), format_date('.'));
+}
+
 bool resembles_date(std::string_view text) {
-  static const std::regex pattern(
-      fmt::format(R"('?{weekday}(?:{year}{gap}{month}{gap}{day}|{day}{gap}{day}{gap}(?:{year}|\d\d))"
-                  R"(|{year}[-/]{month}|{month}[-/]{year}|(?:0[1-9]|1[0-2])/\d\d|{year}[- ]?q[1-4]|q[1-4][-/ ]?{year})"
-                  R"(|(?:{day}{ordinal}[-/ ]?)?{name}[.,]?[-/ ]?(?:{day}{ordinal},? +)?(?:{year}|\d\d))"
-                  R"(|{year}[-/ ]{name}(?:[-/ ]{day})?){time}'?)",
-                  fmt::arg("weekday", "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,]* )?"),
-                  fmt::arg("gap", "(?:[-/.] ?| )"), fmt::arg("ordinal", R"((?:\.|st|nd|rd|th)?)"),
-                  fmt::arg("year", R"((?:(?:19|20)\d\d|9999))"), fmt::arg("month", "(?:0?[1-9]|1[0-2])"),
-                  fmt::arg("day", R"((?:0?[1-9]|[12]\d|3[01]))"),
-                  fmt::arg("name",
-                           "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
-                           "|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)"),
-                  fmt::arg("time", kTimePattern)),
-      std::regex::icase);
+  static const std::regex pattern(get_date_pattern(), std::regex::icase);
   return matches_pattern(text, pattern);
 }
 
 bool is_sortable_date(std::string_view text) {
-  static const std::regex pattern(R"(\d{4}(?:[- ]?[Qq][1-4]|([-/.])\d\d(?:\1\d\d(?:[T ]\d\d:[\d:.]+(?: UTC)?)?)?))");
+  static const std::regex pattern(get_sortable_date_pattern());
   return matches_pattern(text, pattern);
+}
+
+std::string_view get_year_separator(std::string_view sortable_date) {
+  const std::string_view rest = sortable_date.substr(std::string_view("YYYY").size());
+  return rest.substr(0, rest.find_first_of("0123456789"));
+}
+
+std::optional<Timestamp> parse_sortable_timestamp(std::string_view text) {
+  if (const std::optional<Timestamp> value = parse_timestamp(text)) return value;
+  constexpr size_t kMonthIndex = 5;
+  constexpr size_t kDayIndex = 8;
+  if (text.size() <= kDayIndex || !is_sortable_date(text)) return std::nullopt;
+  std::string iso_text(text.substr(0, text.find(" UTC")));
+  iso_text[kMonthIndex - 1] = iso_text[kDayIndex - 1] = '-';
+  return parse_timestamp(iso_text);
+}
+
+bool is_compact_date(std::string_view text) {
+  return text.size() == std::string_view("YYYYMMDD").size() &&
+         parse_timestamp(fmt::format("{}-{}-{}", text.substr(0, 4), text.substr(4, 2), text.substr(6)));
+}
+
+bool resembles_compact_date(std::string_view text) {
+  return text.find_first_not_of("0123456789") == std::string_view::npos &&
+         (text.size() == 4 || text.size() == 6 || text.size() == 8) &&
+         (text.starts_with("19") || text.starts_with("20"));
 }
 
 }  // namespace exactsplit

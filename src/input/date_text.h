@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "input/column_values.h"
@@ -16,5 +17,21 @@ bool resembles_date(std::string_view text);
 // Returns whether `text` is a month or a date that begins with the year and is padded with zeros, such as 2023/07/01.
 // Byte order is chronological among those with one separator.
 bool is_sortable_date(std::string_view text);
+
+// The regular expressions of resembles_date, which ignores case, and of is_sortable_date. RE2 accepts them too.
+std::string get_date_pattern();
+std::string get_sortable_date_pattern();
+
+// Returns "/" for "2023/07/01", and "-Q" for "2023-Q3".
+std::string_view get_year_separator(std::string_view sortable_date);
+
+// As parse_timestamp, but also for "2023/07/01" and BigQuery's "2023-07-01 14:30:00 UTC".
+std::optional<Timestamp> parse_sortable_timestamp(std::string_view text);
+
+// Returns whether `text` is a valid YYYYMMDD.
+bool is_compact_date(std::string_view text);
+
+// Matches YYYY, YYYYMM and YYYYMMDD.
+bool resembles_compact_date(std::string_view text);
 
 }  // namespace exactsplit

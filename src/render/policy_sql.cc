@@ -7,13 +7,13 @@
 #include <functional>
 #include <map>
 #include <ranges>
-#include <regex>
 
 #include "common/canonical_json.h"
 #include "model/category_spelling.h"
 #include "model/null_tokens.h"
 #include "render/output_columns.h"
 #include "render/sql_category_check.h"
+#include "render/sql_filter.h"
 #include "render/sql_values.h"
 
 namespace exactsplit {
@@ -92,36 +92,6 @@ CategoryOperands format_category_constants(const PolicySplit& split) {
           fmt::to_string(nulls.includes_missing_cells), fmt::to_string(nulls.includes_null_tokens)};
 }
 
-// A date that begins with its year can be compared only with a text of the same notation. A text that is no date
-// differs from it in any notation.
-constexpr std::string_view kDateCheckFormat =
-    R"(CASE WHEN {cell} NOT SIMILAR TO '\d{{4}}[{separator}]\d\d([{separator}]\d\d([T ].*)?)?'
-      AND {cell} SIMILAR TO '{refused_pattern}'
-    THEN error(concat('column ', {name}, ' has the value "', {cell}, '", which cannot be compared with the date ', {date}))
-    ELSE {comparison} END)";
-constexpr size_t kDateSeparatorIndex = 4;
-
-// DuckDB truncates a timestamp with a time zone to microseconds, toward 1970, and a query cannot see the stored unit.
-// The stored value is between {earliest} and {latest}, and the comparison must have one result for all of those.
-constexpr std::string_view kTimeComparisonFormat =
-    R"(CASE WHEN {has_time_zone} AND {operand} BETWEEN {earliest} AND {latest}
-        AND NOT (({earliest} {comparison} {operand}) = (0 {comparison} 0) AND ({latest} {comparison} {operand}) = (0 {comparison} 0))
-      THEN error(concat('column ', {name}, ' has a timestamp with a time zone within a microsecond of ', {text},
-        ', whose nanoseconds DuckDB discards; convert the column to a TIMESTAMP or TIMESTAMP_NS in UTC'))
-      ELSE coalesce({time} {comparison} {operand}, {text_comparison}) END)";
-
-// The sign of the difference between a cell and an operand that shares its float64 with other integers.
-constexpr std::string_view kIntegerOrderFormat =
-    R"(CASE WHEN {value} IS NULL THEN NULL WHEN {value} < {number} THEN -1 WHEN {value} > {number} THEN 1
-      WHEN {is_integer_cell} AND ({is_exact} OR {difference} = 0) THEN sign({difference})
-      WHEN NOT {is_integer_cell} AND {is_shortest_decimal} THEN 0
-      ELSE error(concat('column ', {name}, ' has the value ', {cell}, ', which cannot be compared with {integer}')) END)";
-
-bool has_date_operand(const FilterCondition& condition) {
-  static const std::regex month_prefix(R"(^(19\d\d|20\d\d|9999)([-/](0[1-9]|1[0-2])($|[-/]\d\d)|\.\d\d\.\d\d))");
-  return std::regex_search(condition.text, month_prefix);
-}
-
 // SQL matches names without regard to ASCII case, so it could read the wrong one of "Age" and "age".
 void check_name_is_distinct(const std::string& name, const Settings& settings) {
   const auto check_other_name = [&name](const std::string& other_name) {
@@ -151,9 +121,8 @@ class QueryBuilder {
     add_decision("CAST(l.id AS BIGINT)", kLeafColumn);
     add_decision("l.treatment", kTreatmentColumn);
     for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) add_cutoff(index);
-    std::vector<FilterCondition> filter = policy.settings.filter;
-    std::ranges::stable_partition(filter, std::not_fn(has_date_operand));
-    for (const FilterCondition& condition : filter) add_filter_condition(condition);
+    filter_ = format_sql_filter(policy.settings, {std::bind_front(&QueryBuilder::add_conversion, this),
+                                                  std::bind_front(&QueryBuilder::add_expression, this)});
     if (!checks.checks_matches) return;
     category_check_ = format_sql_category_check(
         policy, "exactsplit_routed_rows", has_strata() ? fmt::format("coalesce({}, '')", stratum_alias_) : "''",
@@ -181,7 +150,7 @@ class QueryBuilder {
         kQueryFormat, fmt::arg("conversions", conversions), fmt::arg("folded_spellings", folded_spellings),
         fmt::arg("spelling_aliases", spelling_aliases), fmt::arg("table", fmt::join(table_parts, ".")),
         fmt::arg("tree", tree_), fmt::arg("joined_levels", fmt::join(joined_levels_, "")),
-        fmt::arg("joined_level_count", joined_levels_.size()), fmt::arg("filter", filter_.empty() ? "true" : filter_),
+        fmt::arg("joined_level_count", joined_levels_.size()), fmt::arg("filter", filter_),
         fmt::arg("leaf_columns", get_key_columns() + leaf_columns_),
         fmt::arg("stratum_match", format_stratum_match("l")),
         fmt::arg("leaf_rows", fmt::format("({})", fmt::join(std::views::values(leaf_rows_), "),\n    ("))),
@@ -213,50 +182,12 @@ class QueryBuilder {
     return alias;
   }
 
+  std::string add_expression(const std::string& name, const std::string& expression) {
+    return conversions_.emplace(quote_sql_identifier(name), expression).first->first;
+  }
+
   std::string format_number_comparison(const std::string& column, std::string_view comparison, double number) {
     return fmt::format("{} {} {}", add_conversion(column, ColumnKind::kNumeric), comparison, format_sql_number(number));
-  }
-
-  std::string format_numeric_condition(const FilterCondition& condition, std::string_view comparison) {
-    if (std::abs(condition.number) < kMinRoundedInteger)
-      return format_number_comparison(condition.column, comparison, condition.number);
-    const std::string cell = "source." + quote_sql_identifier(condition.column);
-    const std::string text = fmt::format("trim(CAST({} AS VARCHAR))", cell);
-    const std::string integer = condition.format_operand();
-    const std::string alias = quote_sql_identifier(condition.column + " compared with " + integer);
-    conversions_[alias] = fmt::format(
-        kIntegerOrderFormat, fmt::arg("value", conversions_.at(add_conversion(condition.column, ColumnKind::kNumeric))),
-        fmt::arg("number", format_sql_number(condition.number)), fmt::arg("integer", integer), fmt::arg("cell", cell),
-        fmt::arg("is_exact", condition.integer.has_value()),
-        fmt::arg("is_integer_cell", fmt::format(R"(({} SIMILAR TO '[+-]?\d+(\.0+)?'))", text)),
-        fmt::arg("difference", fmt::format("TRY_CAST(split_part({}, '.', 1) AS HUGEINT) - {}", text, integer)),
-        fmt::arg("is_shortest_decimal", integer == format_number(condition.number)),
-        fmt::arg("name", format_sql_text(condition.column)));
-    return fmt::format("{} {} 0", alias, comparison);
-  }
-
-  std::string format_text_comparison(const std::string& column, std::string_view comparison, std::string_view text) {
-    return fmt::format("{} {} {}", add_conversion(column, ColumnKind::kCategorical), comparison, format_sql_text(text));
-  }
-
-  std::string format_text_or_time_comparison(const std::string& column, std::string_view comparison,
-                                             const std::string& text) {
-    static const std::regex date_prefix(R"(^\d{4}-\d\d-\d\d)");
-    std::string text_comparison = format_text_comparison(column, comparison, text);
-    if (!std::regex_search(text, date_prefix)) return text_comparison;
-    const std::string alias = quote_sql_identifier(column + " as time");
-    const std::string cell = "source." + quote_sql_identifier(column);
-    conversions_[alias] =
-        fmt::format("if({} IS NULL, NULL, {})", conversions_.at(add_conversion(column, ColumnKind::kCategorical)),
-                    format_sql_timestamp(cell));
-    const std::string type_alias = quote_sql_identifier(column + " has time zone");
-    conversions_[type_alias] = fmt::format("typeof({}) = 'TIMESTAMP WITH TIME ZONE'", cell);
-    return fmt::format(
-        kTimeComparisonFormat, fmt::arg("has_time_zone", type_alias), fmt::arg("time", alias),
-        fmt::arg("earliest", fmt::format("({0} - if({0} > 0, 0, 999))", alias)),
-        fmt::arg("latest", fmt::format("({0} + if({0} < 0, 0, 999))", alias)), fmt::arg("comparison", comparison),
-        fmt::arg("operand", format_sql_timestamp(format_sql_text(text))), fmt::arg("name", format_sql_text(column)),
-        fmt::arg("text", format_sql_text(text)), fmt::arg("text_comparison", text_comparison));
   }
 
   // Returns the text of `column`, to be compared with operands.category.
@@ -382,25 +313,6 @@ class QueryBuilder {
     for (auto& [node, row] : leaf_rows_) {
       if (!cutoff.stratum || cutoff.stratum == node->stratum) row += values;
     }
-  }
-
-  void add_filter_condition(const FilterCondition& condition) {
-    const std::string_view comparison =
-        condition.comparison == Comparison::kEqual ? "=" : get_name(condition.comparison);
-    const std::string text = create_cell_rules(policy_.settings, condition.column).normalize_category(condition.text);
-    std::string test = condition.is_numeric ? format_numeric_condition(condition, comparison)
-                                            : format_text_or_time_comparison(condition.column, comparison, text);
-    if (!has_date_operand(condition)) {
-      filter_ += (filter_.empty() ? "" : " AND ") + test;
-      return;
-    }
-    const bool uses_order = comparison != "=" && comparison != "!=";
-    test = fmt::format(kDateCheckFormat, fmt::arg("cell", add_conversion(condition.column, ColumnKind::kCategorical)),
-                       fmt::arg("separator", text[kDateSeparatorIndex]), fmt::arg("date", format_sql_text(text)),
-                       fmt::arg("refused_pattern", uses_order ? "(?s).*" : R"(\d+[-/.]\w+[-/.]\d+.*)"),
-                       fmt::arg("name", format_sql_text(condition.column)), fmt::arg("comparison", test));
-    // AND has no order of evaluation, and a row that an earlier condition removes must raise no error.
-    filter_ = filter_.empty() ? test : fmt::format("CASE WHEN {} THEN {} END", filter_, test);
   }
 
   const Policy& policy_;

@@ -36,14 +36,15 @@ constexpr std::string_view kCategoryFormat = R"((CASE
 constexpr std::string_view kDecimalDigitsFormat =
     R"(regexp_replace(CAST({} AS VARCHAR), '\.0+$|(\.\d*[1-9])0+$', '\1'))";
 
+// As CellRules::is_respelled_missing_number.
+constexpr std::string_view kRespelledMissingFormat = R"(CASE WHEN {category} IN ({missing_texts}) THEN NULL
+      WHEN contains({category}, '.') AND TRY_CAST({category} AS DOUBLE) IN ({missing_numbers})
+      THEN error(concat('column ', {name}, ' has the value "', {category}, '", which missing_values spells differently'))
+      ELSE {category} END)";
+
 // The explicit collation overrides those of the column and of the session.
 constexpr std::string_view kTextFormat =
     R"(trim(if(typeof({0}) = 'BLOB', decode(TRY_CAST({0} AS BLOB)), CAST({0} AS VARCHAR) COLLATE "binary"), ' ' || chr(9)))";
-
-// DuckDB casts text to microseconds by truncation, so the remaining digits are added.
-constexpr std::string_view kTimestampFormat = R"((1000 * CAST(if({0} SIMILAR TO '.*[T ].*(Z|[-+][0-9:]+)',
-        epoch_us(TRY_CAST({0} AS TIMESTAMPTZ)), epoch_us(TRY_CAST({0} AS TIMESTAMP))) AS HUGEINT)
-      + CAST(rpad(regexp_extract({0}, ':\d\d\.\d{{6}}(\d{{1,3}})', 1), 3, '0') AS INTEGER)))";
 
 constexpr std::string_view kNormalizedTextFormat =
     R"(if(lower({0}) IN ('true', 'false'), lower({0}), regexp_replace({0}, '^(-?[0-9]+)\.0+$', '\1')))";
@@ -138,10 +139,6 @@ std::string format_sql_spelling_alias(std::string_view folded_text) {
   return fmt::format(kSpellingAliasFormat, folded_text, fmt::format(kNumberTextFormat, number));
 }
 
-std::string format_sql_timestamp(std::string_view value) {
-  return fmt::format(kTimestampFormat, fmt::format("CAST({} AS VARCHAR)", value));
-}
-
 std::string format_sql_conversion(std::string_view column, ColumnKind kind, const CellRules& rules) {
   const std::string cell = "source." + quote_sql_identifier(column);
   const std::string text = fmt::format(kTextFormat, cell);
@@ -151,7 +148,15 @@ std::string format_sql_conversion(std::string_view column, ColumnKind kind, cons
       fmt::arg("text", rules.normalizes_categories ? fmt::format(kNormalizedTextFormat, text) : text),
       fmt::arg("digits", fmt::format(kDecimalDigitsFormat, cell)),
       fmt::arg("number_text", fmt::format(kNumberTextFormat, format_number_conversion(column, cell, text, {}))));
-  return mask_values(category, format_list(rules.missing_texts, format_sql_text));
+  std::vector<double> missing_numbers;
+  for (const std::string& entry : rules.missing_texts) {
+    if (const std::optional<double> number = parse_spelled_number(entry)) missing_numbers.push_back(*number);
+  }
+  const std::string missing_list = format_list(rules.missing_texts, format_sql_text);
+  if (missing_numbers.empty()) return mask_values(category, missing_list);
+  return fmt::format(kRespelledMissingFormat, fmt::arg("category", category), fmt::arg("missing_texts", missing_list),
+                     fmt::arg("missing_numbers", format_list(missing_numbers, format_sql_number)),
+                     fmt::arg("name", format_sql_text(column)));
 }
 
 }  // namespace exactsplit

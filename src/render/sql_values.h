@@ -27,8 +27,4 @@ std::string format_sql_conversion(std::string_view column, ColumnKind kind, cons
 std::string format_sql_folded_spelling(std::string_view text, bool is_version);
 std::string format_sql_spelling_alias(std::string_view folded_text);
 
-// Returns an expression for the nanoseconds since 1970 of `value`, which is a date, a timestamp or their ISO 8601
-// text. A value without a time zone is in UTC, whatever the session's time zone is.
-std::string format_sql_timestamp(std::string_view value);
-
 }  // namespace exactsplit

@@ -35,23 +35,6 @@ DateSpelling analyze_spelling(std::string_view text) {
   return spelling;
 }
 
-// Returns "/" for "2023/07/01", and "-Q" for "2023-Q3".
-std::string_view get_year_separator(std::string_view sortable_date) {
-  const std::string_view rest = sortable_date.substr(std::string_view("YYYY").size());
-  return rest.substr(0, rest.find_first_of("0123456789"));
-}
-
-// As parse_timestamp, but also for "2023/07/01" and BigQuery's "2023-07-01 14:30:00 UTC".
-std::optional<Timestamp> parse_sortable_timestamp(std::string_view text) {
-  if (const std::optional<Timestamp> value = parse_timestamp(text)) return value;
-  constexpr size_t kMonthIndex = 5;
-  constexpr size_t kDayIndex = 8;
-  if (text.size() <= kDayIndex || !is_sortable_date(text)) return std::nullopt;
-  std::string iso_text(text.substr(0, text.find(" UTC")));
-  iso_text[kMonthIndex - 1] = iso_text[kDayIndex - 1] = '-';
-  return parse_timestamp(iso_text);
-}
-
 // Returns whether `text` holds a year, or enough digits for a date such as 20230701 or a count of days or seconds.
 bool has_date_digits(std::string_view text) {
   for (size_t begin = 0; begin < text.size(); ++begin) {
@@ -67,11 +50,6 @@ bool has_date_digits(std::string_view text) {
 bool is_not_a_time(Timestamp value) {
   constexpr Timestamp kMin = INT64_MIN;
   return value == kMin || value == kMin * 1'000 || value == kMin * 1'000'000;
-}
-
-bool is_compact_date(std::string_view text) {
-  return text.size() == std::string_view("YYYYMMDD").size() &&
-         parse_timestamp(fmt::format("{}-{}-{}", text.substr(0, 4), text.substr(4, 2), text.substr(6)));
 }
 
 }  // namespace

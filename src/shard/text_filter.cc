@@ -29,12 +29,6 @@ std::string_view remove_leading_zeros(std::string_view text) {
   return text.substr(std::min(text.find_first_not_of('0'), text.size() - 1));
 }
 
-// Matches YYYY, YYYYMM and YYYYMMDD.
-bool resembles_compact_date(std::string_view text) {
-  return has_only_digits(text) && (text.size() == 4 || text.size() == 6 || text.size() == 8) &&
-         (text.starts_with("19") || text.starts_with("20"));
-}
-
 TextMatch convert_result(bool is_accepted) { return is_accepted ? TextMatch::kAccepted : TextMatch::kRejected; }
 
 class TextFilter {

@@ -12,6 +12,7 @@ class TextOrderCheck {
   // Returns true if the operand is a formatted number such as "9%" or "1,000", or if both texts differ only in
   // integers whose numeric order is not their byte order, such as "9 months" and "10 months".
   [[nodiscard]] bool is_misleading(const std::string& cell) const;
+  [[nodiscard]] bool is_formatted_number() const { return is_formatted_number_; }
 
  private:
   std::string operand_;

@@ -1,0 +1,240 @@
+#include "render/sql_filter.h"
+
+#include <fmt/ranges.h>
+
+#include <cmath>
+#include <regex>
+
+#include "common/canonical_json.h"
+#include "input/csv/formatted_number.h"
+#include "input/date_text.h"
+#include "render/sql_values.h"
+#include "shard/date_filter.h"
+#include "shard/text_order.h"
+
+// Each test follows the filter of its kind in src/shard. It is NULL for a cell that cannot be compared.
+namespace exactsplit {
+namespace {
+
+// The sign of the difference between a cell and an operand that shares its float64 with other integers.
+constexpr std::string_view kIntegerOrderFormat =
+    R"(CASE WHEN {value} < {number} THEN -1 WHEN {value} > {number} THEN 1
+      WHEN {is_integer_cell} AND ({is_exact} OR {difference} = 0) THEN sign({difference})
+      WHEN NOT {is_integer_cell} AND if({type} IN ('FLOAT', 'DOUBLE'), {is_shortest_decimal}, {has_same_digits}) THEN 0 END)";
+
+// The nanoseconds since 1970 of a date, a timestamp or their text. DuckDB's cast needs hyphens and seconds, truncates
+// to microseconds, and prints the offset of a zone without its seconds.
+constexpr std::string_view kTimeFormat = R"(CASE
+      WHEN typeof({cell}) = 'TIMESTAMP WITH TIME ZONE' THEN 1000 * CAST(epoch_us(TRY_CAST({cell} AS TIMESTAMPTZ)) AS HUGEINT)
+      WHEN {text} SIMILAR TO '\d{{4}}(-\d\d-|/\d\d/|\.\d\d\.)\d\d([T ]\d\d(:\d\d(:\d\d(\.\d{{1,9}})?)?)?(Z|[-+]\d\d(:?\d\d)?| UTC)?)?'
+      THEN 1000 * CAST(epoch_us(TRY_CAST(concat({text}[:4], '-', {text}[6:7], '-', {text}[9:10], ' ',
+          rpad(regexp_extract({text}[12:], '^[\d:]*'), 8, if(length({text}) > 10, ':00', '00:')),
+          regexp_extract({text}[12:], '\.\d+'),
+          coalesce(nullif(regexp_extract({text}[12:], '[-+].*'), ''), 'Z')) AS TIMESTAMPTZ)) AS HUGEINT)
+        + CAST(rpad(regexp_extract({text}[12:], '\.\d{{6}}(\d+)', 1), 3, '0') AS INTEGER) END)";
+
+// DuckDB truncates a timestamp with a time zone to microseconds, toward 1970, and a query cannot see the stored unit.
+// The stored value is between {earliest} and {latest}, and the comparison must have one result for all of those.
+constexpr std::string_view kLostNanosecondsFormat =
+    R"(({type} = 'TIMESTAMP WITH TIME ZONE' AND {operand} BETWEEN {earliest} AND {latest}
+        AND NOT (({earliest} {comparison} {operand}) = (0 {comparison} 0) AND ({latest} {comparison} {operand}) = (0 {comparison} 0))))";
+
+// These give the members of DateSpelling, with '@' for a year and '#' for another number.
+constexpr std::string_view kDateNotationFormat =
+    R"(regexp_replace(regexp_replace(regexp_replace(regexp_replace({}, '\d{{5,}}', '#', 'g'), '\d{{4}}', '@', 'g'), '\d+', '#', 'g'), '[A-Za-z]', '', 'g'))";
+constexpr std::string_view kDateContentFormat = R"(regexp_replace(lower({}), '(^|\D)0', '\1', 'g'))";
+
+// A list that orders as the integers in a text do. The digits of a fraction are in byte order.
+constexpr std::string_view kIntegerListFormat =
+    R"(list_transform(regexp_extract_all({}, '\.?\d+'), lambda digits: if(digits[1] = '.', digits, repeat('0', 400 - length(digits)) || digits)))";
+
+// Two numbers with one float64 are equal if these are.
+std::string format_significant_digits(std::string_view text) {
+  return fmt::format(R"(trim(regexp_replace({}, '[eE].*|\D', '', 'g'), '0'))", text);
+}
+
+std::string format_date_match(std::string_view text) {
+  return fmt::format("regexp_full_match({}, {}, 'i')", text, format_sql_text(get_date_pattern()));
+}
+
+std::string format_time(Timestamp time) { return fmt::format("HUGEINT '{}'", time); }
+
+class ConditionBuilder {
+ public:
+  ConditionBuilder(const Settings& settings, const FilterCondition& condition, const SqlColumnAdders& columns)
+      : condition_(condition), columns_(columns), rules_(create_cell_rules(settings, condition.column)) {
+    value_ = columns.add_conversion(condition.column,
+                                    condition.is_numeric ? ColumnKind::kNumeric : ColumnKind::kCategorical);
+    add_case(value_ + " IS NULL", "false");
+    if (condition.is_numeric) {
+      add_numeric_cases();
+    } else if (is_date_condition(condition)) {
+      add_date_cases();
+    } else {
+      is_ordering() ? add_order_cases() : add_equality_cases();
+    }
+  }
+
+  [[nodiscard]] std::string format_test() const { return fmt::format("CASE{} END", cases_); }
+
+  [[nodiscard]] std::string format_error() const {
+    const std::string operand = condition_.is_numeric           ? condition_.format_operand()
+                                : is_date_condition(condition_) ? "the date " + text_
+                                                                : quote_text(text_);
+    const std::string name = format_sql_text(condition_.column);
+    const std::string message = fmt::format(
+        R"(concat('column ', {}, ' has the value "', {}, '", which cannot be compared with ', {}, '; spell both alike'))",
+        name, value_, format_sql_text(operand));
+    if (lost_nanoseconds_.empty()) return fmt::format("error({})", message);
+    return fmt::format(
+        R"(error(if({}, concat('column ', {}, ' has a timestamp with a time zone within a microsecond of ', {},
+        ', whose nanoseconds DuckDB discards; convert the column to a TIMESTAMP or TIMESTAMP_NS in UTC'), {})))",
+        lost_nanoseconds_, name, operand_, message);
+  }
+
+ private:
+  [[nodiscard]] bool is_ordering() const { return comparison_ != "=" && comparison_ != "!="; }
+  [[nodiscard]] std::string format_byte_comparison() const {
+    return fmt::format("{} {} {}", value_, comparison_, operand_);
+  }
+
+  void add_case(std::string_view test, std::string_view result) {
+    cases_ += fmt::format("\n      WHEN {} THEN {}", test, result);
+  }
+  void add_final_case(std::string_view result) { cases_ += fmt::format("\n      ELSE {}", result); }
+
+  [[nodiscard]] std::string add_column(std::string_view suffix, const std::string& expression) const {
+    return columns_.add_expression(fmt::format("{} {}", condition_.column, suffix), expression);
+  }
+  [[nodiscard]] std::string add_type_column() const { return add_column("as type", fmt::format("typeof({})", cell_)); }
+
+  void add_numeric_cases() {
+    const std::string number = format_sql_number(condition_.number);
+    if (std::abs(condition_.number) < kMinRoundedInteger || std::isinf(condition_.number))
+      return add_final_case(fmt::format("{} {} {}", value_, comparison_, number));
+    const std::string text = add_column("as digits", fmt::format("trim(CAST({} AS VARCHAR))", cell_));
+    const std::string integer = condition_.format_operand();
+    const std::string order = fmt::format(
+        kIntegerOrderFormat, fmt::arg("value", value_), fmt::arg("number", number), fmt::arg("type", add_type_column()),
+        fmt::arg("is_exact", condition_.integer.has_value()),
+        fmt::arg("is_integer_cell", fmt::format(R"(({} SIMILAR TO '[+-]?\d+(\.0+)?'))", text)),
+        fmt::arg("difference", fmt::format("TRY_CAST(split_part({}, '.', 1) AS HUGEINT) - {}", text, integer)),
+        fmt::arg("is_shortest_decimal", integer == format_number(condition_.number)),
+        fmt::arg("has_same_digits", fmt::format("{} = {}", format_significant_digits(text),
+                                                format_significant_digits(format_sql_text(integer)))));
+    add_final_case(fmt::format("{} {} 0", order, comparison_));
+  }
+
+  void add_order_cases() {
+    if (TextOrderCheck(text_).is_formatted_number()) return;
+    const auto mask_integers = [](std::string_view text) {
+      return fmt::format(R"(regexp_replace({}, '\d+', '0', 'g'))", text);
+    };
+    add_case(fmt::format("{} = {} AND ({} < {}) != ({} < {})", mask_integers(value_), mask_integers(operand_), value_,
+                         operand_, fmt::format(kIntegerListFormat, value_), fmt::format(kIntegerListFormat, operand_)),
+             "NULL");
+    add_final_case(format_byte_comparison());
+  }
+
+  void add_equality_cases() {
+    static const std::regex code_pattern(R"(\d+[eE]\d+)");
+    add_case(fmt::format("{} = {}", value_, operand_), fmt::to_string(comparison_ == "="));
+    if (text_.find_first_not_of("0123456789") == std::string::npos)
+      add_case(fmt::format("ltrim({}, '0') = ltrim({}, '0')", value_, operand_), "NULL");
+    if (resembles_compact_date(text_))
+      add_case(fmt::format("contains({}, {}[:4]) AND {}", value_, operand_, format_date_match(value_)), "NULL");
+    // A query cannot tell CSV, where a job refuses another spelling, from a Parquet string, where it is another code.
+    const std::optional<Rational> number = parse_exact_number(text_, {});
+    if (rules_.normalizes_categories && number && !std::regex_match(text_, code_pattern)) {
+      const auto replace_booleans = [](std::string_view text) {
+        return fmt::format("(CASE {0} WHEN 'true' THEN '1' WHEN 'false' THEN '0' ELSE {0} END)", text);
+      };
+      const std::string digits = replace_booleans(value_);
+      add_case(fmt::format(R"(TRY_CAST({} AS DOUBLE) = {} AND {} = {} AND {} NOT SIMILAR TO '\d+[eE]\d+')", digits,
+                           format_sql_number(round_to_double(*number)), format_significant_digits(digits),
+                           format_significant_digits(replace_booleans(operand_)), value_),
+               fmt::format("if({} IN ('VARCHAR', 'BLOB'), NULL, {})", add_type_column(), comparison_ == "="));
+    }
+    add_final_case(fmt::to_string(comparison_ == "!="));
+  }
+
+  void add_date_cases() {
+    const std::string type = add_type_column();
+    const std::string is_temporal = fmt::format("({0} = 'DATE' OR {0} LIKE 'TIME%')", type);
+    const std::string text = format_sql_conversion(condition_.column, ColumnKind::kCategorical, {});
+    const std::string time =
+        add_column("as time", fmt::format(kTimeFormat, fmt::arg("cell", cell_), fmt::arg("text", text)));
+    for (const std::string& entry : rules_.missing_texts) {
+      if (const std::optional<Timestamp> missing_time = parse_sortable_timestamp(entry)) {
+        add_case(fmt::format("{} = {}", time, format_time(*missing_time)), "false");
+      } else if (resembles_date(entry) || is_compact_date(entry)) {
+        add_case(is_temporal, "NULL");
+      }
+    }
+    if (!parse_timestamp(text_)) add_case(is_temporal, "NULL");
+    if (const std::optional<Timestamp> operand_time = parse_sortable_timestamp(text_)) {
+      lost_nanoseconds_ =
+          fmt::format(kLostNanosecondsFormat, fmt::arg("type", type), fmt::arg("comparison", comparison_),
+                      fmt::arg("operand", format_time(*operand_time)),
+                      fmt::arg("earliest", fmt::format("({0} - if({0} > 0, 0, 999))", time)),
+                      fmt::arg("latest", fmt::format("({0} + if({0} < 0, 0, 999))", time)));
+      add_case(lost_nanoseconds_, "NULL");
+      add_case(fmt::format("{} OR ({} IS NOT NULL AND {}[5] = {}[5])", is_temporal, time, value_, operand_),
+               fmt::format("{} {} {}", time, comparison_, format_time(*operand_time)));
+    }
+    if (is_sortable_date(text_)) add_sortable_date_case();
+    if (!is_ordering()) add_date_equality_cases();
+  }
+
+  void add_sortable_date_case() {
+    const bool accepts_longer_date = comparison_ == "<" || comparison_ == ">=";
+    add_case(fmt::format("regexp_full_match({}, {})", value_, format_sql_text(get_sortable_date_pattern())),
+             fmt::format(R"(CASE WHEN regexp_extract({0}[5:], '^\D*') = {2} AND ({0} = {1}
+        OR if(starts_with({0}, {1}), {3}, NOT starts_with({1}, {0}))) THEN {4} END)",
+                         value_, operand_, format_sql_text(get_year_separator(text_)), accepts_longer_date,
+                         format_byte_comparison()));
+  }
+
+  void add_date_equality_cases() {
+    const std::string other_result = fmt::to_string(comparison_ == "!=");
+    add_case(fmt::format("{} = {}", value_, operand_), fmt::to_string(comparison_ == "="));
+    add_case(
+        format_date_match(value_),
+        fmt::format("CASE WHEN {} = {}\n        AND {} != {} THEN {} END", fmt::format(kDateNotationFormat, value_),
+                    fmt::format(kDateNotationFormat, operand_), fmt::format(kDateContentFormat, value_),
+                    fmt::format(kDateContentFormat, operand_), other_result));
+    add_case(fmt::format(R"(regexp_matches({}, '\d{{5}}|(^|\D)(19|20)\d\d'))", value_), "NULL");
+    if (parse_timestamp(text_) || is_sortable_date(text_))
+      add_case(fmt::format("isfinite(TRY_CAST({0} AS DOUBLE)) OR lower({0}) IN ('true', 'false')", value_), "NULL");
+    add_final_case(other_result);
+  }
+
+  const FilterCondition& condition_;
+  const SqlColumnAdders& columns_;
+  const CellRules rules_;
+  const std::string_view comparison_ =
+      condition_.comparison == Comparison::kEqual ? "=" : get_name(condition_.comparison);
+  const std::string cell_ = "source." + quote_sql_identifier(condition_.column);
+  const std::string text_ = rules_.normalize_category(condition_.text);
+  const std::string operand_ = fmt::format(R"(({} COLLATE "binary"))", "(" + format_sql_text(text_) + ")");
+  std::string value_;
+  std::string cases_;
+  std::string lost_nanoseconds_;
+};
+
+}  // namespace
+
+std::string format_sql_filter(const Settings& settings, const SqlColumnAdders& columns) {
+  if (settings.filter.empty()) return "true";
+  std::vector<std::string> tests;
+  std::string errors;
+  for (const FilterCondition& condition : settings.filter) {
+    const ConditionBuilder builder(settings, condition, columns);
+    tests.push_back(builder.format_test());
+    errors += fmt::format("\n    WHEN {} IS NULL THEN {}", tests.back(), builder.format_error());
+  }
+  // The conjunction is NULL only if no test is false.
+  return fmt::format("coalesce({}, CASE{} END)", fmt::join(tests, "\n    AND "), errors);
+}
+
+}  // namespace exactsplit
