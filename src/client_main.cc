@@ -1,7 +1,6 @@
 // bin/exactsplit: runs the client commands without loading Arrow and the AWS SDK, and replaces itself with the complete
 // program for all others (journal/process-start.md).
 
-#include <fmt/format.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -9,8 +8,11 @@
 
 #include "cli/commands/commands.h"
 #include "cli/local/worker_process.h"
+#include "common/error.h"
+#include "common/processor.h"
 
 std::filesystem::path exactsplit::get_complete_program_path() {
+  check_processor_features(read_processor_features());
   return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() / "libexec/exactsplit";
 }
 
@@ -19,9 +21,12 @@ int main(int argument_count, char** arguments) {
   if (argument_count > 1 && declares_command(add_client_commands, arguments[1])) {
     return run_command_line(argument_count, arguments, add_client_commands);
   }
-  const std::filesystem::path path = get_complete_program_path();
-  execv(path.c_str(), arguments);
-  fmt::println(stderr, "error: cannot execute {}: {}; link to bin/exactsplit instead of copying it", path.string(),
-               std::strerror(errno));
-  return 1;
+  try {
+    const std::filesystem::path path = get_complete_program_path();
+    execv(path.c_str(), arguments);
+    throw_internal("cannot execute {}: {}; link to bin/exactsplit instead of copying it", path.string(),
+                   std::strerror(errno));
+  } catch (const std::exception& exception) {
+    return report_error(exception);
+  }
 }

@@ -154,10 +154,14 @@ int run_command_line(int argument_count, const char* const* arguments, void (*ad
       std::cerr << fmt::format("Unknown argument {:?}\n", app.remaining(true).front());
     return app.exit(error) == 0 ? 0 : get_exit_code(ErrorKind::kRefused);
   } catch (const std::exception& exception) {
-    std::cerr << fmt::format("error: {}\n", escape_control_characters(exception.what()));
-    const auto* error = dynamic_cast<const Error*>(&exception);
-    return get_exit_code(error != nullptr ? error->get_kind() : ErrorKind::kInternal);
+    return report_error(exception);
   }
+}
+
+int report_error(const std::exception& exception) {
+  std::cerr << fmt::format("error: {}\n", escape_control_characters(exception.what()));
+  const auto* error = dynamic_cast<const Error*>(&exception);
+  return get_exit_code(error != nullptr ? error->get_kind() : ErrorKind::kInternal);
 }
 
 }  // namespace exactsplit

@@ -63,4 +63,7 @@ bool declares_command(void (*add_commands)(CommandLine), const std::string& name
 // and returns the exit code.
 int run_command_line(int argument_count, const char* const* arguments, void (*add_commands)(CommandLine));
 
+// Prints `exception` to standard error, and returns its exit code.
+int report_error(const std::exception& exception);
+
 }  // namespace exactsplit
