@@ -11,8 +11,7 @@
 
 The suspicion that `endpoint_url` is ignored was refuted: 0.4.1 reached that server.
 
-**Test.** `test_s3_configuration.py`. Its test of endpoints runs in a network namespace without a route, and is skipped where
-none can be created.
+**Test.** `test_s3_configuration.py`. Its test of endpoints runs in a network namespace without a route.
 
 **Cost.** A profile with a `credential_process` no longer falls back to instance credentials. The record of a store
 now names the profile's endpoint, so such a store counts once more as used for the first time.

@@ -10,7 +10,7 @@ import subprocess
 import pytest
 from s3_servers import BUCKET, run_minio
 from support.jobs import create_job, create_table, write_job
-from support.program import PROGRAM, Cluster, read_json, read_line, run_command
+from support.program import PROGRAM, UNSHARE, Cluster, read_json, read_line, run_command
 
 
 @pytest.fixture
@@ -195,14 +195,11 @@ def test_workers_keep_no_descriptor_of_the_caller(create_cluster, tmp_path):
 
 
 def test_store_is_not_created_again_under_absent_bind_mount(job_path, tmp_path):
-    unshare = ["unshare", "--map-root-user", "--mount"]
-    if not shutil.which("unshare") or subprocess.run([*unshare, "true"]).returncode != 0:
-        pytest.skip("needs a mount namespace")
     for name in ["source", "mount"]:
         (tmp_path / name).mkdir()
     arguments = ["run", job_path, "--threads", "1", "--store", tmp_path / "mount/store"]
     script = 'mount --bind source mount && exec "$@"'
-    subprocess.run([*unshare, "sh", "-c", script, "sh", PROGRAM, *arguments], cwd=tmp_path, check=True)
+    subprocess.run([*UNSHARE, "--mount", "sh", "-c", script, "sh", PROGRAM, *arguments], cwd=tmp_path, check=True)
     assert "mount its volume" in run_command(*arguments, exit_code=2).stderr
 
 

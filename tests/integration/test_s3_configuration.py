@@ -3,7 +3,6 @@
 import json
 import os
 import shlex
-import shutil
 import subprocess
 import sys
 
@@ -12,7 +11,7 @@ from deployment import Deployment
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import ACCESS_KEY, BUCKET
 from support.jobs import create_job, create_table
-from support.program import PROGRAM, wait_until
+from support.program import PROGRAM, UNSHARE, wait_until
 
 JOB = create_job(input={"paths": [f"s3://{BUCKET}/input/"]})
 
@@ -57,7 +56,6 @@ def test_job_outlives_credential_process_that_hangs_once(tmp_path, proxy):
         assert "did not finish within 30 s" in worker.log_path.read_text()
 
 
-UNSHARE = ["unshare", "--map-root-user", "--net"]
 SERVER_SCRIPT = """
 import fcntl, http.server, socket, struct, subprocess, sys, threading
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -81,13 +79,11 @@ subprocess.run(sys.argv[1:])
 )
 def test_uses_endpoint_of_profile(tmp_path, setting, expected_path):
     """Runs in a network namespace without a route, where a request to the default endpoint cannot leave."""
-    if not shutil.which("unshare") or subprocess.run([*UNSHARE, "true"]).returncode != 0:
-        pytest.skip("cannot create a network namespace")
     (tmp_path / "config").write_text(f"[default]\nregion = us-east-1\n{setting}\n")
     environment = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
     environment |= {"AWS_CONFIG_FILE": str(tmp_path / "config"), "AWS_EC2_METADATA_DISABLED": "true"}
     environment["AWS_SHARED_CREDENTIALS_FILE"] = str(tmp_path / "keys")
     command = [PROGRAM, "cluster", "credentials", "--store", f"s3://{BUCKET}/store"]
-    launcher = [*UNSHARE, sys.executable, "-c", SERVER_SCRIPT]
+    launcher = [*UNSHARE, "--net", sys.executable, "-c", SERVER_SCRIPT]
     messages = subprocess.run([*launcher, *command], env=environment, capture_output=True, text=True).stderr
     assert f" {expected_path}" in messages

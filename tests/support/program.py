@@ -11,6 +11,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("EXACTSPLIT_PROGRAM", REPOSITORY / "build/release/bin/exactsplit")).resolve()
+UNSHARE = ["unshare"] if os.geteuid() == 0 else ["unshare", "--map-root-user"]
 
 
 def wait_until(condition, timeout=120):
