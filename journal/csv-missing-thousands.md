@@ -11,9 +11,9 @@ compared only in that way.
 An entry such as `9.999` or `"99.000"` is an integer in such a file and not in Parquet, so it is refused. A filter's
 string no longer takes `99.000` for `99` either.
 
-**Limit.** In a categorical feature or a strata column, `99.000` is still the category `99`. Keeping the zeros would
-change the categories of stored policies.
+In a categorical feature or a strata column, `99.000` was the category `99`, and is now `99000`, as in Parquet. An earlier policy
+with such a category must be trained again, or applied with `input.reader_version` 3.
 
-**Test.** `test_csv_structure.py` and `test_filter_values.py`, which marks the limit as expected to fail.
+**Test.** `test_csv_structure.py` and `test_filter_values.py`.
 
 **Cost.** With `missing_values`, each distinct category is parsed as a number.

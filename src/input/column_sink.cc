@@ -42,6 +42,14 @@ std::optional<double> parse_formatted_category(std::string_view text, const Cell
   return number && !std::isnan(*number) && number != parse_number(text) ? number : std::nullopt;
 }
 
+// With thousands points, "99.000" is the category "99000". Normalizing it as spelled would give "99".
+std::string normalize_formatted_category(std::string_view text, const CellRules& rules) {
+  std::string category = rules.normalize_category(text);
+  if (rules.number_format == nullptr || rules.number_format->thousands_separator != '.' || category == text)
+    return category;
+  return remove_number_formatting(text, *rules.number_format).value_or(category);
+}
+
 template <typename Value>
 void consume_masked(const NumericConsumer& consume, uint64_t offset, std::span<const Value> values,
                     std::span<const double> missing_numbers) {
@@ -170,7 +178,7 @@ uint32_t TextSink::intern_text(std::string_view text) {
   const bool is_missing = number ? std::ranges::binary_search(rules_.missing_numbers, *number) ||
                                        std::ranges::binary_search(rules_.missing_texts, text)
                                  : rules_.is_missing_text(text);
-  std::string category = is_missing ? "" : rules_.normalize_category(text);
+  std::string category = is_missing ? "" : normalize_formatted_category(text, rules_);
   const auto [entry, is_new] = codes_by_text_.try_emplace(std::move(category), codes_by_text_.size());
   if (is_new) text_bytes_ += kHashTableEntryBytes + entry->first.size();
   return entry->second;

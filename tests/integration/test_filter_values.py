@@ -194,12 +194,15 @@ def test_refuses_missing_value_that_would_lose_its_thousands(cluster, tmp_path):
     assert 'an integer without ".000"' in cluster.read_refusal(job_path)
 
 
-@pytest.mark.xfail(strict=True, reason="categories are normalized without input.csv")
-def test_categories_tell_thousands_from_units(cluster, tmp_path):
-    table = pa.table({"amount": ["99", "99.000"] * 200, "accepted": [0, 1] * 200})
-    job = {"input": {"csv": THOUSANDS_POINTS}, "label": {"column": "accepted"}, "tree": {"max_depth": 1}}
-    job_path = write_job(tmp_path, job | {"features": ["amount"], "categorical": ["amount"]}, csv_tables=[table])
-    assert json.loads(cluster.compute_policy(job_path))["nodes"][0]["split"]
+@pytest.mark.parametrize(("reader_version", "amounts"), [(4, [99, 99000, -5000, 7]), (3, [99, 99, -5, 7])])
+def test_categories_tell_thousands_from_units(cluster, tmp_path, reader_version, amounts):
+    labels = {"accepted": [0, 1, 0, 0] * 200}
+    job = {"label": {"column": "accepted"}, "features": ["amount"], "categorical": ["amount"]}
+    csv_job = job | {"input": {"csv": THOUSANDS_POINTS, "reader_version": reader_version}}
+    csv_table = pa.table(labels | {"amount": ["99", "99.000", "-5.000", "7.0"] * 200})
+    csv_job_path = write_job(tmp_path / "csv", csv_job, csv_tables=[csv_table])
+    parquet_job_path = write_job(tmp_path / "parquet", job, [pa.table(labels | {"amount": amounts * 200})])
+    assert cluster.compute_policy(csv_job_path) == cluster.compute_policy(parquet_job_path)
 
 
 def test_reader_version_3_keeps_its_rows(cluster, tmp_path):
