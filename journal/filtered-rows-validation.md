@@ -4,7 +4,7 @@
 `not scored`, and the job was refused for that text.
 
 **Cause.** Columns were converted before the filter's mask was applied. The same held for invalid UTF-8, for `apply`,
-`evaluate` and `diff`, and for the filter's own columns.
+`evaluate` and `diff`, and for the columns of `--group` and of the filter itself.
 
 **Fix.** A read takes a predicate that it asks only about invalid cells, and reads those of removed rows as missing. A
 condition defers the rows that it cannot compare, and refuses those that remain after all conditions, in any order.

@@ -245,7 +245,7 @@ def test_cells_of_removed_rows_are_not_validated(cluster, tmp_path, is_csv, orde
         policy_path.write_text(cluster.compute_policy(job_path))
         arguments = [directory / "data", "--training-filter", *cluster.arguments]
         run_command("apply", policy_path, *arguments, "--key=status", "--output", directory / "output")
-        evaluation = read_json("evaluate", policy_path, *arguments, "--json")
+        evaluation = read_json("evaluate", policy_path, *arguments, "--group=channel", "--json")
         difference = read_json(
             "diff",
             policy_path,
@@ -257,6 +257,7 @@ def test_cells_of_removed_rows_are_not_validated(cluster, tmp_path, is_csv, orde
         )
         decisions = pyarrow.parquet.read_table(directory / "output").to_pydict()
         results.append([policy_path.read_text(), decisions, evaluation["value"], difference["row_count"]])
+        results[-1].append(evaluation["groups"])
     assert results[0] == results[1]
 
 

@@ -21,7 +21,8 @@ class ColumnBinner {
   [[nodiscard]] uint16_t find_text_bin(const std::string& text) const;
 
   // Passes the bins of `rows` in batches, each with the offset of its first row. Throws as Dataset's reads do.
-  void read_bins(const Dataset& dataset, RowRange rows, const BinConsumer& consume) const;
+  void read_bins(const Dataset& dataset, RowRange rows, std::span<const uint8_t> classes,
+                 const BinConsumer& consume) const;
 
  private:
   std::string name_;

@@ -44,7 +44,8 @@ Counters GroupCounter::count_shard(const JobContext& context, RowRange shard) co
     const std::vector<uint32_t> offsets = list_unfiltered_offsets(classes);
     const std::vector<uint32_t> leaves = router_.route_rows(dataset, rows, classes);
     std::vector<uint16_t> bins(rows.size());
-    binner_.read_bins(dataset, rows, [&](uint64_t offset, auto batch) { std::ranges::copy(batch, &bins[offset]); });
+    binner_.read_bins(dataset, rows, classes,
+                      [&](uint64_t offset, auto batch) { std::ranges::copy(batch, &bins[offset]); });
     for (const uint32_t offset : offsets)
       ++counters[policy_.nodes[leaves[offset]].treatment * bin_count + bins[offset]];
     for (size_t index = 0; index < cutoff_count; ++index) {

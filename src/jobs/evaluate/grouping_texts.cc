@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "input/dataset.h"
+#include "shard/row_classes.h"
 
 namespace exactsplit {
 namespace {
@@ -48,10 +49,10 @@ class GroupingTextSink final : public ColumnSink {
 }  // namespace
 
 void read_grouping_texts(const Dataset& dataset, const std::string& column_name, RowRange rows,
-                         const TextConsumer& consume) {
+                         std::span<const uint8_t> classes, const TextConsumer& consume) {
   CellRules rules = dataset.get_cell_rules(column_name);
   rules.checks_missing_spellings = false;  // The column may be a numeric feature.
-  TextBatchSink text_sink(rows.size(), std::move(rules), consume);
+  TextBatchSink text_sink(rows.size(), std::move(rules), consume, ignore_filtered_rows(classes));
   GroupingTextSink sink(text_sink);
   dataset.read_cells(column_name, rows, sink);
   text_sink.flush_batch();

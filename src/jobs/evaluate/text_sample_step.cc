@@ -79,7 +79,7 @@ class TextSampleStep final : public SummaryStep {
   [[nodiscard]] Bytes sample_chunk(RowRange rows, std::span<const uint8_t> classes) const {
     TextSampler sampler;
     for (const std::string& name : columns_) {
-      read_grouping_texts(*context_.dataset, name, rows, [&](uint64_t offset, const TextColumn& batch) {
+      read_grouping_texts(*context_.dataset, name, rows, classes, [&](uint64_t offset, const TextColumn& batch) {
         std::vector<uint8_t> is_used(batch.texts.size());
         for (const uint32_t code : batch.codes) {
           if (classes[offset++] != kFilteredRowClass) is_used[code] = 1;
