@@ -9,7 +9,8 @@ intact `.csv.gz` object were refused.
 refuses for its content changes those of all its objects. The inventory fetches a refused object again before it gives up.
 
 **Limit.** A corrupt response that a task detects still refuses that one job, and one that leaves valid data goes unnoticed.
-TLS prevents both.
+TLS prevents both. The refusal can come from sums that other members have merged and cached, so a repeat would have to restart the whole
+job. That is not built, and `test_job_survives_one_corrupt_response` is expected to fail.
 
 **Test.** `test_corrupt_response_does_not_affect_later_job` and `test_inventory_repeats_corrupt_response`.
 

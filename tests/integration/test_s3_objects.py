@@ -153,6 +153,21 @@ def test_corrupt_response_does_not_affect_later_job(proxy, worker, name, old_byt
     assert count_rows(worker) == 1200
 
 
+@pytest.mark.xfail(strict=True, reason="only the inventory fetches a refused object again")
+def test_job_survives_one_corrupt_response(proxy, worker):
+    corruptions = iter([True])
+
+    def corrupt_first_treatment(handler):
+        response = handler.fetch_response()
+        if b'"control"' in response and next(corruptions, False):
+            response = response.replace(b'"control"', b'"contrOl"', 1)
+        handler.wfile.write(response)
+
+    proxy.put_table("table/input/a.csv", create_table())
+    proxy.serve_request = corrupt_first_treatment
+    assert worker.wait_for_outcome(worker.submit_job(JOB))["state"] == "succeeded"
+
+
 def test_inventory_repeats_corrupt_response(proxy, worker):
     corruptions = iter([True])
 
