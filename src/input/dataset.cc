@@ -356,7 +356,14 @@ std::vector<RowRange> Dataset::list_file_rows() const {
 }
 
 std::vector<ColumnDescription> Dataset::describe_file(uint64_t row) const {
-  return describe_columns(locate_row(row).uri, implementation_->csv_options_, implementation_->data_directory_);
+  const size_t file_index = implementation_->split_rows({row, row + 1}).front().file_index;
+  const std::string& uri = implementation_->inventory_->files[file_index].uri;
+  if (uri.starts_with(kSyntheticScheme)) return describe_columns(uri, implementation_->csv_options_, nullptr);
+  std::vector<ColumnDescription> columns;
+  implementation_->files_.read_file(file_index, [&](const FileReader& reader) {
+    columns = describe_columns(uri, implementation_->csv_options_, &reader);
+  });
+  return columns;
 }
 
 StoredType Dataset::find_stored_type(const std::string& column_name, uint64_t row) const {

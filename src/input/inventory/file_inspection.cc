@@ -79,10 +79,9 @@ ValueType get_value_type(const ParquetColumnType& type) {
 }
 
 std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, const CsvOptions& csv_options,
-                                                       const std::filesystem::path& data_directory) {
+                                                       const FileReader* reader) {
   std::vector<ColumnDescription> columns;
-  if (uri.starts_with(kSyntheticScheme)) return create_synthetic_table(parse_synthetic_uri(uri))->describe_columns();
-  const std::unique_ptr<FileReader> reader = open_file(uri, fetch_file_status(uri, data_directory), data_directory);
+  if (reader == nullptr) return create_synthetic_table(parse_synthetic_uri(uri))->describe_columns();
   if (is_csv_file(*reader)) return describe_csv_columns(*reader, csv_options);
   const ParquetFooter footer = read_parquet_footer(*reader);
   columns.reserve(footer.schema->types.size());
@@ -152,8 +151,8 @@ Inventory build_inventory(const JobInput& input, const std::filesystem::path& da
 }
 
 std::vector<ColumnDescription> describe_columns(const std::string& uri, const CsvOptions& csv_options,
-                                                const std::filesystem::path& data_directory) {
-  std::vector<ColumnDescription> columns = describe_stored_columns(uri, csv_options, data_directory);
+                                                const FileReader* reader) {
+  std::vector<ColumnDescription> columns = describe_stored_columns(uri, csv_options, reader);
   for (const PartitionColumn& partition : parse_partition_columns(uri)) {
     if (std::ranges::find(columns, partition.name, &ColumnDescription::name) != columns.end()) continue;
     columns.push_back({partition.name, parse_number(partition.text) ? ValueType::kNumericText : ValueType::kText});

@@ -43,8 +43,8 @@ std::vector<InputFile> inspect_files(const std::vector<std::string>& uris, const
 // Lists, inspects and assembles input.paths in this process alone.
 Inventory build_inventory(const JobInput& input, const std::filesystem::path& data_directory, TaskRunner& task_runner);
 
-// Returns the file's columns in order, then its partition columns.
+// Returns the file's columns in order, then its partition columns. `reader` is null for a synthetic:// URI.
 std::vector<ColumnDescription> describe_columns(const std::string& uri, const CsvOptions& csv_options,
-                                                const std::filesystem::path& data_directory);
+                                                const FileReader* reader);
 
 }  // namespace exactsplit

@@ -199,7 +199,8 @@ TEST_F(CsvTest, SuppliesPartitionColumnsThatTheFileLacks) {
   EXPECT_EQ(read_texts(open_dataset(), "y"), (Texts{"New York", "New York", ""}));
   const std::vector<ColumnDescription> expected = {
       {"z", ValueType::kNumericText}, {"w", ValueType::kText}, {"x", ValueType::kNumericText}, {"y", ValueType::kText}};
-  EXPECT_EQ(describe_columns(pin_input().files[0].uri, {}, {}), expected);
+  const std::string uri = pin_input().files[0].uri;
+  EXPECT_EQ(describe_columns(uri, {}, open_file(uri, fetch_file_status(uri, {}), {}).get()), expected);
 }
 
 }  // namespace

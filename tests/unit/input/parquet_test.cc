@@ -289,7 +289,8 @@ TEST_F(ParquetTest, RefusesOnlyUsedColumnsThatAreDuplicateOrUnsupported) {
                                                    {"y", ValueType::kSigned},
                                                    {"x", ValueType::kSigned},
                                                    {"y", ValueType::kText}};
-  EXPECT_EQ(describe_columns(get_path("a.parquet"), {}, {}), expected);
+  const std::string path = get_path("a.parquet");
+  EXPECT_EQ(describe_columns(path, {}, open_file(path, fetch_file_status(path, {}), {}).get()), expected);
 }
 
 TEST_F(ParquetTest, NamesFileRowAndValueOfTextInNumericColumn) {
