@@ -7,7 +7,7 @@
 **Cause.** `_JOB` held a digest of a cache key, which differs between releases.
 
 **Fix.** `_JOB` names the job's id, its record's checksum and its inventory. An earlier release's file is accepted by the id. Each
-existing part is then compared byte for byte, and none is added beside `_SUCCESS`.
+existing part is then compared with its replacement, and none is added beside `_SUCCESS`.
 
 **Test.** `tests/fault/test_apply_commit.py` and `OutputDirectoryTest`.
 

@@ -159,6 +159,18 @@ def test_resumes_directory_that_an_earlier_release_claimed(scenario, has_same_id
     scenario.assert_state(scenario.start_worker().wait_for_outcome(job_path), expected_state)
 
 
+@pytest.mark.parametrize(
+    ("change", "expected_state"), [("none", "succeeded"), ("order", "refused"), ("end", "refused")]
+)
+def test_compares_existing_part_by_its_rows(scenario, change, expected_state):
+    job_path = scenario.submit_and_stop("stop_after_link", "*/output/part-00000000.parquet")
+    scenario.kill_writer()
+    table = pyarrow.parquet.read_table(path := scenario.output / "part-00000000.parquet")
+    table = {"none": table, "order": table.sort_by("risk_score"), "end": table[:-1024]}[change]
+    pyarrow.parquet.write_table(table, path, compression="zstd", store_schema=False)  # As another library would.
+    scenario.assert_state(scenario.start_worker().wait_for_outcome(job_path), expected_state)
+
+
 @pytest.mark.parametrize("name", ["part-00000001.parquet", "_SUCCESS"])
 def test_paused_writer_adds_nothing_to_reused_directory(scenario, file_fault_library, name):
     scenario.submit_and_stop("stop_before_link", f"*/output/{name}")

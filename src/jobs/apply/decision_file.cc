@@ -4,6 +4,8 @@
 #include <arrow/io/memory.h>
 #include <parquet/arrow/writer.h>
 
+#include <unordered_map>
+
 #include "render/output_columns.h"
 #include "render/rule_text.h"
 #include "shard/row_classes.h"
@@ -57,11 +59,14 @@ class DecisionTable {
   void add_text_column(std::string_view name, size_t code_count, CodeFunction get_code, TextFunction get_text) {
     arrow::StringBuilder texts;
     std::vector<int32_t> indices_by_code(code_count, -1);
+    // For a dictionary with a repeated text, Arrow writes a dictionary page that ends in uninitialized bytes.
+    std::unordered_map<std::string, int32_t> indices_by_text;
     const auto indices = build_array<arrow::Int32Builder>([&](size_t offset) {
       const size_t code = get_code(offset);
       if (indices_by_code[code] < 0) {
-        indices_by_code[code] = static_cast<int32_t>(texts.length());
-        PARQUET_THROW_NOT_OK(texts.Append(get_text(code)));
+        const auto [entry, is_new] = indices_by_text.try_emplace(get_text(code), static_cast<int32_t>(texts.length()));
+        if (is_new) PARQUET_THROW_NOT_OK(texts.Append(entry->first));
+        indices_by_code[code] = entry->second;
       }
       return indices_by_code[code];
     });

@@ -12,6 +12,7 @@
 #include "common/mount.h"
 #include "input/io/file_uri.h"
 #include "jobs/apply/output_timeout.h"
+#include "jobs/apply/part_comparison.h"
 #include "store/s3_client.h"
 
 namespace exactsplit {
@@ -212,7 +213,9 @@ void OutputDirectory::write_file(const std::string& name, ByteView bytes) const 
   check_identity();
   const bool is_created = is_s3() ? create_s3_object(name, bytes)
                                   : create_file_if_absent(prefix_ + name, bytes, {}, [&] { check_writable(name); });
-  if (!is_created && read_object(name) != bytes) {
+  if (is_created) return;
+  if (const std::optional<Bytes> stored = read_object(name);
+      !stored || (*stored != bytes && !have_equal_rows(*stored, bytes))) {
     throw_refused("cannot write {}: it exists with other content", quote_text(prefix_ + name));
   }
 }

@@ -42,7 +42,7 @@ class OutputDirectory {
   // the first claim. Throws kRefused if the file system or server cannot create files atomically.
   [[nodiscard]] uint64_t claim_directory() const;
 
-  // Creates a part durably, unless it exists with the same content.
+  // Creates a part durably, unless it exists with the same rows.
   void write_part(size_t part_index, Bytes bytes) const;
 
   // Checks that the directory is this job's, and that its data files are exactly the first `part_count` parts.
