@@ -25,6 +25,8 @@ struct HttpRequest {
   // Set by the server: the route "/v1/jobs/:job_id" yields the entry "job_id".
   std::map<std::string, std::string> path_parameters;
   bool is_trusted = false;  // Set by the server: the client has a certificate of the cluster, or is on loopback.
+  // Set by the server: returns whether the client has closed its side of the connection. Does not block.
+  std::function<bool()> is_client_closed = [] { return false; };
 };
 
 struct HttpResponse {

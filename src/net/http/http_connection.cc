@@ -168,6 +168,7 @@ class Exchange {
 
   asio::awaitable<void> run_handler() {
     check_active_request_count();
+    header_.request.is_client_closed = stream_.create_close_detector();
     const std::function call_handler = [this] { response_ = route_->handler(header_.request); };
     co_await state_.handler_pool.run_function(call_handler);
   }

@@ -1,5 +1,7 @@
 #include "net/http/http_stream.h"
 
+#include <poll.h>
+
 #include <asio/cancel_after.hpp>
 
 namespace exactsplit {
@@ -61,7 +63,15 @@ asio::awaitable<void> HttpStream::shut_down() {
   for (Bytes input; Clock::now() < deadline; input.clear()) co_await append_input(input, kDiscardSize, deadline);
 }
 
+std::function<bool()> HttpStream::create_close_detector() {
+  return [this, descriptor = socket_.native_handle()] {
+    pollfd entry{.fd = descriptor, .events = POLLRDHUP};
+    return is_closed_ || ::poll(&entry, 1, 0) > 0;
+  };
+}
+
 void HttpStream::close() {
+  is_closed_ = true;
   std::error_code ignored_error;
   std::ignore = socket_.close(ignored_error);
 }

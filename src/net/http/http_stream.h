@@ -3,6 +3,8 @@
 #include <asio/awaitable.hpp>
 #include <asio/ssl/stream.hpp>
 #include <asio/steady_timer.hpp>
+#include <atomic>
+#include <functional>
 #include <optional>
 
 #include "common/bytes.h"
@@ -36,6 +38,10 @@ class HttpStream {
   void close();
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
 
+  // Returns a function that tells whether the client has ended its output or reset the connection. Any thread may call
+  // it until the stream is destroyed.
+  [[nodiscard]] std::function<bool()> create_close_detector();
+
   // Returns when the pending operation began to wait for the client, or the greatest time if none is pending.
   [[nodiscard]] Clock::time_point get_wait_start_time() const { return wait_start_time_; }
 
@@ -45,6 +51,7 @@ class HttpStream {
   asio::awaitable<Result> run_operation(Operation operation, Clock::duration timeout);
 
   TcpSocket socket_;
+  std::atomic<bool> is_closed_ = false;
   asio::steady_timer timeout_timer_{socket_.get_executor()};
   std::optional<asio::ssl::stream<TcpSocket&>> tls_stream_;
   Clock::time_point wait_start_time_ = Clock::now();

@@ -127,7 +127,8 @@ HttpResponse list_jobs(ApiContext& context, const HttpRequest& request) {
 HttpResponse get_status(ApiContext& context, const HttpRequest& request) {
   const std::chrono::milliseconds timeout(get_query_integer(request, kWaitParameter));
   try {
-    return create_json_response(wait_for_status(context, *find_record(context, get_job_id(request)), timeout));
+    return create_json_response(
+        wait_for_status(context, *find_record(context, get_job_id(request)), timeout, request.is_client_closed));
   } catch (const Error& error) {
     const std::optional<JobProgress> progress = context.engine.get_progress(get_job_id(request));
     if (error.get_kind() != ErrorKind::kUnavailable || !progress) throw;

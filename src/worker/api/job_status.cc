@@ -134,7 +134,8 @@ nlohmann::json describe_job(const JobRecord& record, const Outcome* outcome) {
   return status;
 }
 
-nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, milliseconds timeout) {
+nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, milliseconds timeout,
+                               const std::function<bool()>& is_client_closed) {
   const Clock::time_point deadline = Clock::now() + timeout;
   const auto limit_delay = [deadline](milliseconds delay) {
     return std::clamp(std::chrono::ceil<milliseconds>(deadline - Clock::now()), milliseconds(0), delay);
@@ -144,7 +145,7 @@ nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, mil
     const std::optional<JobProgress> progress = watcher.watch_job(limit_delay(kOutcomeCheckInterval));
     if (const auto outcome = context.services.job_store.load_outcome(record))
       return describe_job(record, outcome.get());
-    if (Clock::now() >= deadline || context.state == WorkerState::kStopping) {
+    if (Clock::now() >= deadline || context.state == WorkerState::kStopping || is_client_closed()) {
       if (!progress) restore_index_entry(context, record);
       return describe_unfinished_job(record, progress);
     }

@@ -15,8 +15,9 @@ inline const std::string kProgressRoutePrefix = "/internal/progress/";
 nlohmann::json describe_job(const JobRecord& record, const Outcome* outcome);
 
 // Returns the status document as soon as the job's outcome is durable, or with the job's progress after `timeout`.
-// A worker that does not run the job asks one that does.
-nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, std::chrono::milliseconds timeout);
+// The timeout ends within a second of `is_client_closed`. A worker that does not run the job asks one that does.
+nlohmann::json wait_for_status(ApiContext& context, const JobRecord& record, std::chrono::milliseconds timeout,
+                               const std::function<bool()>& is_client_closed);
 
 // Adds the internal route on which wait_for_status asks another worker.
 void add_progress_route(HttpServer& server, ApiContext& context);
