@@ -2,7 +2,15 @@
 
 import json
 
+import pytest
 from deployment import Deployment, replace_input
+from support.program import wait_until
+
+
+def wait_for_task(worker, job_path):
+    """Waits until the job completes a further task."""
+    initial_count = worker.request_document(job_path)["progress"]["activity_count"]
+    wait_until(lambda: worker.request_document(job_path)["progress"]["activity_count"] > initial_count + 1)
 
 
 def test_small_job_finishes_while_tasks_of_large_job_block_every_thread(tmp_path, file_faults):
@@ -26,3 +34,26 @@ def test_small_job_with_large_shard_passes_large_job_on_worker_with_little_memor
         worker.wait_for_worker_count(worker.submit_job(deployment.generate_long_job()), 1)
         small_job = deployment.generate_job("--job-only", row_count=2_500_000)
         assert json.loads(worker.run_job(small_job))["row_count"] == 2_500_000
+
+
+@pytest.mark.parametrize(
+    ("memory_limit", "max_depth", "large_job_count"), [("128MiB", 3, 2), ("512MiB", 20, 1), ("1GiB", 20, 1)]
+)
+def test_small_job_without_own_thread_passes_tiles_that_take_hours(tmp_path, memory_limit, max_depth, large_job_count):
+    with Deployment(tmp_path) as deployment:
+        deployment.memory_limit = memory_limit
+        worker = deployment.start_worker()
+        large_job = deployment.generate_long_job()
+        large_job["tree"]["max_depth"] = max_depth
+        for _ in range(large_job_count):
+            wait_for_task(worker, worker.submit_job(large_job))
+        small_job = deployment.generate_job("--job-only", row_count=2_500_000)
+        assert json.loads(worker.run_job(small_job))["row_count"] == 2_500_000
+
+
+def test_jobs_of_equal_size_share_a_thread_within_a_tile(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        job_paths = [worker.submit_job(deployment.generate_long_job()) for _ in range(2)]
+        for job_path in job_paths * 2:
+            wait_for_task(worker, job_path)

@@ -225,43 +225,51 @@ std::vector<uint64_t> StepExecutor::select_planned_tasks(const ComputeTile& acti
 }
 
 // One thread sums all shards of a tile, unless others have nothing else to do.
-void StepExecutor::submit_shard_loop(const std::shared_ptr<TileAccumulator>& accumulator, TaskRank rank) {
+void StepExecutor::submit_shard_loop(const std::shared_ptr<TileAccumulator>& accumulator, TaskRank rank,
+                                     bool is_continuation) {
   const ComputeTile& action = accumulator->action;
   const auto run_loop = [=, this] {
     const size_t shard_index = accumulator->next_shard_index++;
     const size_t shard_count = accumulator->action.shards.size();
     // The task that submitted this one may have been outdated already.
     if (shard_index >= shard_count || accumulator->generation != generation_) return;
-    if (shard_index + 1 < shard_count) submit_shard_loop(accumulator, TaskRank::kIdleThread);
-    sum_shards(shard_index, *accumulator);
+    if (shard_index + 1 < shard_count && !is_continuation) submit_shard_loop(accumulator, TaskRank::kIdleThread);
+    if (!sum_shards(shard_index, *accumulator)) submit_shard_loop(accumulator, rank, /*is_continuation=*/true);
   };
   submit_task(action.is_stolen ? Activity::kStolen : Activity::kCount, action.token, action.task, {}, run_loop, rank);
 }
 
-void StepExecutor::sum_shards(size_t first_shard_index, TileAccumulator& accumulator) {
+bool StepExecutor::sum_shards(size_t first_shard_index, TileAccumulator& accumulator) {
   const ComputeTile& action = accumulator.action;
   const Stopwatch stopwatch;
   const std::unique_ptr<PartialBuilder> builder = step_->create_builder(action.task);
   size_t shard_count = 0;
+  bool is_preempted = false;
   for (size_t index = first_shard_index; index < action.shards.size(); index = accumulator.next_shard_index++) {
-    if (accumulator.generation != generation_) return;
+    if (accumulator.generation != generation_) return true;
     try {
-      add_partial(add_shard(index, accumulator, *builder), accumulator);
+      add_partial(add_shard(index, accumulator, *builder), accumulator, kLocalMergeCount);
     } catch (const std::exception& exception) {
-      return callbacks_.post_error(action.token, convert_to_error(exception), action.shards[index]);
+      callbacks_.post_error(action.token, convert_to_error(exception), action.shards[index]);
+      return true;
     }
     ++shard_count;
     // One tile may take hours, so each shard counts as progress.
     record_task_times();
+    is_preempted = accumulator.next_shard_index < action.shards.size() &&
+                   loader_->get_task_queue().should_release_thread(stopwatch.get_seconds());
+    if (is_preempted) break;
   }
-  add_partial(builder->flush(), accumulator);
+  // A tile that waits for a thread holds one partial sum.
+  add_partial(builder->flush(), accumulator, is_preempted ? 2 : kLocalMergeCount);
 
   const uint32_t thread_count = resources_.memory_budget.get_thread_count();
   const std::lock_guard lock(accumulator.mutex);
   if (action.is_stolen) stolen_task_seconds_ += stopwatch.get_seconds() / thread_count;
   accumulator.finished_shard_count += shard_count;
-  if (accumulator.finished_shard_count != action.shards.size()) return;
+  if (accumulator.finished_shard_count != action.shards.size()) return !is_preempted;
   post_result(action.token, TileComputed{action.task.tile_index, action.shards, std::move(accumulator.partials)});
+  return true;
 }
 
 std::optional<Bytes> StepExecutor::add_shard(size_t shard_index, const TileAccumulator& accumulator,
@@ -283,14 +291,14 @@ std::optional<Bytes> StepExecutor::add_shard(size_t shard_index, const TileAccum
   return partial;
 }
 
-void StepExecutor::add_partial(std::optional<Bytes> partial, TileAccumulator& accumulator) {
+void StepExecutor::add_partial(std::optional<Bytes> partial, TileAccumulator& accumulator, size_t merge_count) {
   if (!partial) return;
   std::unique_lock lock(accumulator.mutex);
   accumulator.partials.push_back(std::move(*partial));
-  if (accumulator.partials.size() < kLocalMergeCount) return;
+  if (accumulator.partials.size() < merge_count) return;
   const std::vector<Bytes> partials = std::exchange(accumulator.partials, {});
   lock.unlock();
-  add_partial(step_->merge_partials(accumulator.action.task, list_views(partials)), accumulator);
+  add_partial(step_->merge_partials(accumulator.action.task, list_views(partials)), accumulator, kLocalMergeCount);
 }
 
 // Another member waits for shard state, so it has the priority of the first tile.

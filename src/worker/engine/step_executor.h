@@ -68,10 +68,12 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   void post_result(StepToken token, TaskResult result) const;
   // Returns the ReadPlan's task index for each shard of `action`, and skips the announced tasks that it omits.
   std::vector<uint64_t> select_planned_tasks(const ComputeTile& action, ReadPlan& read_plan);
-  void submit_shard_loop(const std::shared_ptr<TileAccumulator>& accumulator, TaskRank rank);
-  void sum_shards(size_t first_shard_index, TileAccumulator& accumulator);
+  void submit_shard_loop(const std::shared_ptr<TileAccumulator>& accumulator, TaskRank rank,
+                         bool is_continuation = false);
+  // Returns false if it has left shards of the tile, so that another job gets the thread.
+  bool sum_shards(size_t first_shard_index, TileAccumulator& accumulator);
   std::optional<Bytes> add_shard(size_t shard_index, const TileAccumulator& accumulator, PartialBuilder& builder);
-  void add_partial(std::optional<Bytes> partial, TileAccumulator& accumulator);
+  void add_partial(std::optional<Bytes> partial, TileAccumulator& accumulator, size_t merge_count);
   void begin_epoch(const BeginEpoch& epoch);
   PreparedStep prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions);
   void replace_read_plan(std::shared_ptr<ReadPlan> plan);

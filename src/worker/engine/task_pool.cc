@@ -19,8 +19,11 @@ constexpr double kMaxDebtSeconds = 0.05;
 // With equal shares, all small jobs of a burst would end as late as the last. So the smallest and oldest goes first,
 // until it has had all threads for this much longer than another.
 constexpr double kMaxLeadSeconds = 1;
+// A task keeps its thread for this long while a job of its own group waits. Ending it costs an encoding and a merge.
+constexpr double kTimeSliceSeconds = 1;
 
 thread_local TaskLabel current_label;
+thread_local bool is_on_small_job_thread = false;
 
 // The shared state of one run_parallel call. Its helper tasks may start after the call has returned.
 class ParallelLoop {
@@ -142,8 +145,7 @@ std::shared_ptr<TaskPool::QueueState> TaskPool::select_queue(bool is_small_job_t
   };
   std::shared_ptr<QueueState> selected;
   for (const std::shared_ptr<QueueState>& queue : ready_queues_) {
-    const bool needs_small_job_thread = queue->is_small && small_job_memory_;
-    if (needs_small_job_thread != is_small_job_thread || queue->running_count >= thread_count_) continue;
+    if (needs_small_job_thread(*queue) != is_small_job_thread || queue->running_count >= thread_count_) continue;
     if (!selected || get_order(*queue) < get_order(*selected)) selected = queue;
   }
   return selected;
@@ -151,6 +153,7 @@ std::shared_ptr<TaskPool::QueueState> TaskPool::select_queue(bool is_small_job_t
 
 void TaskPool::run_tasks(const std::shared_ptr<void>& scratch_memory) {
   const bool is_small_job_thread = scratch_memory != nullptr;
+  is_on_small_job_thread = is_small_job_thread;
   std::unique_lock lock(mutex_);
   while (!is_small_job_thread || scratch_memory == small_job_memory_) {
     const std::shared_ptr<QueueState> queue = select_queue(is_small_job_thread);
@@ -227,7 +230,7 @@ void TaskQueue::submit_task(uint64_t priority, std::function<void()> task, TaskL
         std::max(state_->virtual_seconds, pool_.get_group(*state_).virtual_seconds - kMaxCreditSeconds);
   }
   state_->tasks.emplace(priority, TaskPool::Task{std::move(task), label});
-  TaskPool::Group& group = state_->is_small && pool_.small_job_memory_ ? pool_.small_ : pool_.regular_;
+  TaskPool::Group& group = pool_.needs_small_job_thread(*state_) ? pool_.small_ : pool_.regular_;
   lock.unlock();
   group.task_available.notify_one();
 }
@@ -238,6 +241,18 @@ void TaskQueue::set_size(double cell_count, bool is_small) {
   if (state_->is_small.exchange(is_small) == is_small) return;
   state_->virtual_seconds = pool_.get_group(*state_).virtual_seconds;
   if (!state_->tasks.empty()) pool_.notify_all_threads();
+}
+
+bool TaskQueue::should_release_thread(double task_seconds) const {
+  const std::lock_guard lock(pool_.mutex_);
+  // The job has become small, or is no longer small, since the task started.
+  if (pool_.needs_small_job_thread(*state_) != is_on_small_job_thread) return true;
+  pool_.update_small_job_credit();
+  return std::ranges::any_of(pool_.ready_queues_, [&](const auto& queue) {
+    if (queue == state_ || pool_.needs_small_job_thread(*queue) != is_on_small_job_thread) return false;
+    return task_seconds >= kTimeSliceSeconds ||
+           (queue->is_small && !state_->is_small && pool_.small_job_credit_seconds_ > 0);
+  });
 }
 
 void TaskQueue::run_parallel(size_t count, const std::function<void(size_t)>& function) {

@@ -21,6 +21,7 @@ class TaskQueue;
 //
 // Queues that are marked as small go first, but get at most half of the time while another has tasks. If they have
 // threads of their own, the other threads' tasks are suspended in yield_to_small_jobs, instead of being waited for.
+// Otherwise, and for all other queues, a long task must call TaskQueue::should_release_thread.
 // Thread-safe. Must outlive its queues.
 class TaskPool final : private Preemptor {
  public:
@@ -67,6 +68,9 @@ class TaskPool final : private Preemptor {
   // The remaining methods require mutex_.
   // Returns null if the thread has nothing to do.
   std::shared_ptr<QueueState> select_queue(bool is_small_job_thread);
+  [[nodiscard]] bool needs_small_job_thread(const QueueState& queue) const {
+    return queue.is_small && small_job_memory_;
+  }
   Group& get_group(const QueueState& queue) { return queue.is_small ? small_ : regular_; }
   void update_small_job_credit();
   void change_running_count(Group& group, int change);
@@ -99,6 +103,10 @@ class TaskQueue : public TaskRunner {
 
   void set_size(double cell_count, bool is_small);
   [[nodiscard]] bool is_small() const { return state_->is_small; }
+
+  // Returns whether the calling task, which has run for `task_seconds`, should end and submit its remaining work as a
+  // new task, because another job waits for its thread.
+  [[nodiscard]] bool should_release_thread(double task_seconds) const;
 
   // Makes current and later calls of run_parallel throw kUnavailable.
   void cancel_loops() { is_cancelled_ = true; }
