@@ -25,7 +25,8 @@ std::vector<ColumnStatistics> read_statistics(const ResultEntries& decision,
 [[noreturn]] void throw_dependent_rows(std::string_view finding, std::string_view remedy) {
   throw_refused(
       "cannot estimate uplift: {}, which share their treatment and have correlated labels, but every interval assumes "
-      "independent rows\n{}\nif the rows are independent nevertheless, pass --independent-rows",
+      "independent rows\n{}\nif the column records the offer, pass --exclude COLUMN; if the rows are independent "
+      "nevertheless, pass --independent-rows",
       finding, remedy);
 }
 
@@ -80,8 +81,7 @@ void InferredChecks::apply_profile_decision(const ResultEntries& decision) {
       allocation_check_.inferred_columns[column.name] = {.may_record_treatment = !column.has_assignment_dates(),
                                                          .has_text_serials = has_text_serials};
     }
-    // A quantity that is no feature may record the treatment.
-    if (!options_.has_independent_rows && (is_named || !column.is_quantity()) && column.may_identify_units())
+    if (!options_.has_independent_rows && (is_named || !column.may_record_offer()) && column.may_identify_units())
       possible_identifiers.push_back(std::move(column));
   }
   if (const ColumnStatistics* column = find_correlated_units(possible_identifiers, stratum_agreement_)) {

@@ -195,6 +195,14 @@ bool ColumnStatistics::has_unix_times() const {
 
 bool ColumnStatistics::is_quantity() const { return fraction_count > 0 || has_quantity_name(name); }
 
+bool ColumnStatistics::may_record_offer() const {
+  static const NamePattern pattern(
+      " (offer|offered|treatment|variant|arm|creative|promo|promotion|coupon|voucher|product|plan|tier|terms?|rate|apr"
+      "|apy|bps|pct|percent|interest|instal+ment|fee|discount|premium|price|bonus|cashback) ");
+  if (is_quantity()) return true;
+  return !has_unit_identifier_name(name) && (pattern.matches_name(name) || !list_formatted_numbers().empty());
+}
+
 bool ColumnStatistics::has_day_numbers() const {
   static const NamePattern event_pattern(" (date|day|dt|time|start|end|at|on|[a-z]{3,}ed) $|^ (date|dt) ");
   const double first_day = parse_formatted_number(minimum);

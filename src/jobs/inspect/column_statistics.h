@@ -42,6 +42,8 @@ struct ColumnStatistics {
   [[nodiscard]] bool has_dates() const;
   // Returns whether fractions or the name rule out an identifier.
   [[nodiscard]] bool is_quantity() const;
+  // Returns whether the column may hold the terms of the offer, whose values share their treatment by design.
+  [[nodiscard]] bool may_record_offer() const;
   // `has_height` tells whether another column has_height_name.
   [[nodiscard]] bool resembles_row_weight(bool has_height) const;
   [[nodiscard]] bool has_height_name() const;
