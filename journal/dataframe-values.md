@@ -10,6 +10,10 @@ Found by independent testers of values, of reports and of the clients.
 | `python_mixed_dates_truncated` | A filter saw midnight instead of 15:00 | Arrow takes a column's type from its first object | Dates mixed with datetimes are refused, in either order |
 | `python_output_option_empty_policy` | With `--output` among the options, the policy was empty | It was read from standard output | It is read from that file |
 
+A later tester found that the first fix of intervals missed `options`, `missing_values` and strata, so a filter of an earlier script removed
+nothing. `python/exactsplit/intervals.py` now covers them. Two policies that spell one interval differently cannot read one column, so
+`compare_policies` refuses them by name. Routing both spellings alike would be wrong for a policy whose training rows had both as two categories.
+
 **Tests.** `tests/integration/test_python_frames.py`.
 
 **Cost.** Training on intervals with whole float bounds gives other category texts than before: those of the CSV file.

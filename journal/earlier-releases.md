@@ -11,7 +11,7 @@ version 2, for which they wait. A new record format would also have stopped them
 and `cancel` during an upgrade.
 
 **Tests.** `tests/integration/test_old_stores.py` opens stores of 0.2.0 to 0.4.1 with unfinished jobs. The earlier programs cannot run in CI. By hand,
-`test_upgrade.py` passed its upgrades from 0.4.0. After a repeated submission 0.3.0, 0.4.0 and 0.4.1 waited, 0.2.0 refused only the request, and the
+`test_upgrade.py` passed its upgrades from 0.4.0 and 0.4.1. Its rollbacks with unfinished jobs time out there, as the cost below implies. After a repeated submission 0.3.0, 0.4.0 and 0.4.1 waited, 0.2.0 refused only the request, and the
 job then succeeded on a current worker.
 
 **Cost.** After a rollback, later jobs wait or must be cancelled. During an upgrade, a worker of 0.4 cannot export the bundle of a later release's job.

@@ -2,38 +2,35 @@
 
 import contextlib
 import numbers
-import re
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from decimal import Decimal
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
-import pyarrow.compute
 import pyarrow.parquet
 
 from .errors import RefusedError
-
-Column: TypeAlias = pa.Array | pa.ChunkedArray
+from .intervals import Column, has_intervals, match_document_spellings
+from .jobs import get_settings
 
 FILE_ROW_COUNT = 250_000
-WHOLE_BOUND_PATTERN = r"\.0([,)\]])"
 
 
 def convert_frame(
-    data: pd.DataFrame, column_names: Collection[str], settings: Mapping[str, Any], splits: Collection[Any] = ()
+    data: pd.DataFrame, column_names: Collection[str], documents: Sequence[Mapping[str, Any]]
 ) -> dict[str, Column]:
     """Returns the columns whose names, as text, are in `column_names`.
 
-    `settings` is a job or a policy's settings, and `splits` are those of the policies that will read the columns.
+    `documents` are the jobs and policies that will read the columns. The last declares the label and the treatment.
     """
     if not isinstance(data, pd.DataFrame):
         raise RefusedError(f"invalid data: expected a pandas DataFrame, found {type(data)}")
-    indicator_names = _list_indicator_columns(settings)
+    indicator_names = _list_indicator_columns(get_settings(documents[-1]))
     columns = {}
     for index, name in enumerate(map(str, data.columns)):
         if name not in column_names:
@@ -44,10 +41,20 @@ def convert_frame(
             values = _convert_column(data.iloc[:, index])
         except (pa.ArrowException, TypeError, ValueError) as error:
             raise RefusedError(f"cannot convert column {name!r} of the DataFrame: {error}") from error
-        if _has_intervals(data.iloc[:, index]):
-            values = _match_interval_spellings(values, set(_iterate_compared_texts([settings, *splits], name)))
+        if has_intervals(data.iloc[:, index]):
+            values = match_document_spellings(values, name, documents)
         columns[name] = values.cast(pa.int8()) if name in indicator_names and values.type == pa.bool_() else values
     return columns
+
+
+def convert_other_columns(data: pd.DataFrame, column_names: Collection[str]) -> dict[str, Column]:
+    """Returns the columns that are not in `column_names`, except those that the program could not read."""
+    columns = {}
+    for index, name in enumerate(map(str, data.columns)):
+        if name not in column_names:
+            with contextlib.suppress(pa.ArrowException, TypeError, ValueError):
+                columns[name] = _convert_column(data.iloc[:, index])
+    return {name: values for name, values in columns.items() if _is_profiled_type(values.type)}
 
 
 def write_columns(columns: dict[str, Column], directory: Path) -> None:
@@ -81,29 +88,10 @@ def _list_indicator_columns(settings: Mapping[str, Any]) -> list[str]:
     return [name for name, values in declarations if {str(value).removesuffix(".0") for value in values} == {"0", "1"}]
 
 
-def _has_intervals(column: pd.Series) -> bool:
-    values = column.cat.categories if isinstance(column.dtype, pd.CategoricalDtype) else column
-    return bool(pd.api.types.infer_dtype(values.dropna() if values.dtype == object else values) == "interval")
-
-
-def _iterate_compared_texts(value: Any, column_name: str) -> Iterator[str]:
-    """Yields the categories and filter values for one column in `value`, a part of a job or a policy."""
-    if isinstance(value, dict):
-        if column_name in (value.get("feature"), value.get("column")):
-            yield from (value[key] for key in ("category", "value", "text") if isinstance(value.get(key), str))
-        value = list(value.values())
-    if isinstance(value, list):
-        for element in value:
-            yield from _iterate_compared_texts(element, column_name)
-
-
-def _match_interval_spellings(values: Column, texts: Collection[str]) -> Column:
-    """Spells an interval as in `texts`, because one missing value makes pandas convert integer bounds to floats."""
-    short_values = pyarrow.compute.replace_substring_regex(values, WHOLE_BOUND_PATTERN, r"\1")
-    for text in sorted(texts):
-        is_match = pyarrow.compute.equal(short_values, re.sub(WHOLE_BOUND_PATTERN, r"\1", text))
-        values = pyarrow.compute.if_else(is_match, pa.scalar(text, values.type), values)
-    return values
+def _is_profiled_type(data_type: pa.DataType) -> bool:
+    checks = [pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean, pa.types.is_date]
+    checks += [pa.types.is_timestamp, pa.types.is_string, pa.types.is_large_string]
+    return any(check(data_type) for check in checks) or data_type == pa.uuid()
 
 
 def _convert_column(column: pd.Series) -> Column:

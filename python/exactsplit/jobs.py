@@ -43,6 +43,12 @@ def load_job(job: JobArgument) -> dict[str, Any]:
     return document
 
 
+def get_settings(document: Mapping[str, Any]) -> Mapping[str, Any]:
+    """Returns a policy's settings, or the job itself."""
+    settings = document.get("settings")
+    return settings if isinstance(settings, dict) else document
+
+
 def iterate_column_names(value: Any, key: str | None = None) -> Iterator[str]:
     """Yields the column names in `value`, a part of a job or a policy."""
     if isinstance(value, dict):

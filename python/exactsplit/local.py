@@ -1,5 +1,6 @@
 """Runs jobs on this machine, through the `exactsplit` program."""
 
+import itertools
 import json
 import os
 import re
@@ -15,7 +16,8 @@ import pyarrow as pa
 import pyarrow.parquet
 
 from .errors import RefusedError
-from .frames import convert_frame, write_columns
+from .frames import convert_frame, convert_other_columns, write_columns
+from .intervals import has_intervals, match_cell_spellings
 from .jobs import JobArgument, PathArgument, iterate_column_names, load_job
 from .outputs import check_output_path, list_input_paths, parse_output_options
 from .program import run_program
@@ -57,7 +59,7 @@ def run_local_job(
                 raise RefusedError("invalid job at $.input: expected an object")
             job_input["paths"] = [str(data_path)]
             job_input.pop("inventory", None)
-            write_columns(convert_frame(data, set(iterate_column_names(document)), document), data_path)
+            write_columns(convert_frame(data, set(iterate_column_names(document)), [document]), data_path)
         job_path.write_text(json.dumps(document))
         arguments = ["run", str(job_path), f"--report={report_path}", *_format_options(worker_count, store)]
         process = run_program(program, [*arguments, *options])
@@ -81,8 +83,8 @@ def evaluate_policy(
     `options` are further arguments of `exactsplit evaluate`. The other arguments are those of run_local_job.
     """
     with _create_directory() as directory:
-        arguments = ["evaluate", *_write_inputs([policy], data, options, directory, has_all_features=True), "--json"]
-        process = run_program(program, [*arguments, *_format_options(worker_count, store), *options])
+        arguments = _write_inputs([policy], data, options, directory, has_all_columns=True)
+        process = run_program(program, ["evaluate", "--json", *_format_options(worker_count, store), *arguments])
     evaluation = Evaluation(json.loads(process.stdout))
     if message := WARNINGS_BY_TRAINING_OVERLAP.get(evaluation.training_overlap):
         warnings.warn(message, stacklevel=2)
@@ -108,8 +110,8 @@ def compare_policies(
     options = [*options, *(["--value"] if value else [])]
     has_value = not {"--value", "--require-improvement"}.isdisjoint(options)
     with _create_directory() as directory:
-        paths = _write_inputs([old_policy, new_policy], data, options, directory, has_all_features=has_value)
-        process = run_program(program, ["diff", *paths, "--json", *_format_options(worker_count, store), *options])
+        arguments = _write_inputs([old_policy, new_policy], data, options, directory, has_all_columns=has_value)
+        process = run_program(program, ["diff", "--json", *_format_options(worker_count, store), *arguments])
     document = json.loads(process.stdout)
     if message := WARNINGS_BY_TRAINING_OVERLAP.get(document.get("training_overlap")):
         warnings.warn(message, stacklevel=2)
@@ -131,13 +133,9 @@ def apply_policy(
     """
     with _create_directory() as directory:
         output_directory = directory / "decisions"
-        arguments = [
-            "apply",
-            *_write_inputs([policy], data, options, directory, has_all_features=False),
-            f"--key={ROW_INDEX_COLUMN}",
-        ]
-        arguments += [f"--output={output_directory}", *_format_options(worker_count, store)]
-        run_program(program, [*arguments, *options])
+        arguments = _write_inputs([policy], data, options, directory, has_all_columns=False)
+        arguments += [f"--key={ROW_INDEX_COLUMN}", f"--output={output_directory}"]
+        run_program(program, ["apply", *_format_options(worker_count, store), *arguments])
         decisions = _read_decisions(output_directory)
     row_indices = decisions.pop(ROW_INDEX_COLUMN).to_numpy()
     return decisions.set_axis(data.index.take(row_indices))
@@ -170,28 +168,47 @@ def _write_inputs(
     options: Sequence[str],
     directory: Path,
     *,
-    has_all_features: bool,
+    has_all_columns: bool,
 ) -> list[str]:
-    """Writes the policies, and the columns that they use or that `options` name. Returns all paths, the data's last.
+    """Writes the policies, and the columns that they use or that `options` name. Returns their paths, and `options`.
 
-    `has_all_features` adds the features without a split, which the confounding check reads.
+    `has_all_columns` adds the columns that only the checks for confounding and repeated customers read.
     """
     policy_paths = [directory / f"policy-{index}.json" for index in range(len(policies))]
-    column_names: set[str] = set()
-    splits = []
+    documents = [{"input": load_job(path).get("input")} for path in _list_job_paths(options)]
+    column_names = set(iterate_column_names(documents))
     for argument, path in zip(policies, policy_paths, strict=True):
         try:
             policy = argument if isinstance(argument, Policy) else load_policy(argument)
             settings = policy.document["settings"]
-            checked_settings = settings if has_all_features else settings | {"features": []}
-            splits += [node["split"] for node in policy.document["nodes"]]
+            checked_settings = settings if has_all_columns else settings | {"features": []}
+            splits = [node["split"] for node in policy.document["nodes"]]
             column_names.update(iterate_column_names([splits, checked_settings]))
         except (KeyError, OSError, TypeError, ValueError) as error:
             raise RefusedError(f"cannot load the policy: {type(error).__name__}: {error}") from error
+        documents.append(policy.document)
         policy.write_file(path)
-    for name in map(str, getattr(data, "columns", [])):
-        if any(name in option and re.search(rf"(?<![\w-]){re.escape(name)}(?![\w-])", option) for option in options):
-            column_names.add(name)
-    columns = convert_frame(data, column_names, settings, splits) | {ROW_INDEX_COLUMN: pa.array(np.arange(len(data)))}
+    names = list(map(str, getattr(data, "columns", [])))
+    column_names.update(name for name in names if any(_has_column_name(option, name) for option in options))
+    columns = convert_frame(data, column_names, documents)
+    for index, name in enumerate(names):
+        if name in columns and has_intervals(data.iloc[:, index]):
+            options = [
+                match_cell_spellings(option, columns[name]) if _has_column_name(option, name) else option
+                for option in options
+            ]
+    if has_all_columns:
+        columns |= convert_other_columns(data, columns)
+    else:  # An evaluation would check the row index as a serial number.
+        columns[ROW_INDEX_COLUMN] = pa.array(np.arange(len(data)))
     write_columns(columns, directory / "data")
-    return [str(path) for path in [*policy_paths, directory / "data"]]
+    return [*map(str, [*policy_paths, directory / "data"]), *options]
+
+
+def _has_column_name(option: str, name: str) -> bool:
+    return name in option and re.search(rf"(?<![\w-]){re.escape(name)}(?![\w-])", option) is not None
+
+
+def _list_job_paths(options: Sequence[str]) -> list[str]:
+    paths = [option.removeprefix("--job=") for option in options if option.startswith("--job=")]
+    return paths + [path for option, path in itertools.pairwise(options) if option == "--job"]

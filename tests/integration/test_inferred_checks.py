@@ -7,8 +7,9 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
+from exactsplit import RefusedError, compare_policies, evaluate_policy, run_local_job
 from support.jobs import write_job
-from support.program import run_command
+from support.program import PROGRAM, run_command
 
 ROW_COUNT = 12_000
 SEED_COUNT = int(os.environ.get("EXACTSPLIT_SEED_COUNT", 2))
@@ -69,6 +70,32 @@ def test_refuses_repeated_customers(evaluate_rows, command, file_argument, name)
     assert f'"{name}" has about 6.0 rows for each value' in evaluate_rows(rows, exit_code=2, **settings)
     for option in ("--independent-rows", "--filter=month == 1"):
         evaluate_rows(rows, option, **settings)
+
+
+@pytest.mark.parametrize("function", ["evaluate", "compare"])
+def test_python_client_checks_all_columns_in_any_row_order(function):
+    options = {"program": PROGRAM, "options": ["--threads=2"]}
+    policy = run_local_job(JOB, create_rows(seed=1), **options).policy
+    options["options"] += ["--filter=holdout == 1"]
+
+    def count_rows(rows):
+        rows = rows.assign(tags=[[1]] * len(rows), delay=pd.Timedelta(days=1), phase=1j)
+        if function == "evaluate":
+            return evaluate_policy(policy, rows, **options).document["row_count"]
+        return compare_policies(policy, policy, rows, value=True, **options).document["row_count"]
+
+    with pytest.raises(RefusedError, match='"customer_id" has about 6.0 rows for each value'):
+        count_rows(create_panel(6))
+    rows = create_rows(uplift=0.2)
+    spend = np.random.default_rng(2).normal(size=ROW_COUNT) + rows.accepted + rows.offer
+    assert count_rows(rows.assign(spend=spend).sort_values("spend")) == rows.holdout.sum()
+
+
+@pytest.mark.parametrize(("name", "text"), [("zins", "{:.2f}%"), ("apr_bps", "{:.0f}"), ("offer_code", "low-{:.0f}")])
+def test_accepts_column_that_records_the_offer(evaluate_rows, name, text):
+    risk = np.random.default_rng(3).integers(0, 100, ROW_COUNT)
+    rows = create_rows(base_rate=0.1 + 0.007 * risk)
+    evaluate_rows(rows.assign(**{name: (1500 + 10 * risk - 305 * rows.offer).map(text.format)}))
 
 
 def test_refuses_repeated_uuids(evaluate_rows, cluster, tmp_path):

@@ -1,12 +1,13 @@
 """Training, evaluation and decisions on DataFrames."""
 
+import json
 from datetime import date, datetime
 from decimal import Decimal
 
 import numpy as np
 import pandas as pd
 import pytest
-from exactsplit import RefusedError, apply_policy, evaluate_policy, run_local_job
+from exactsplit import RefusedError, apply_policy, compare_policies, evaluate_policy, run_local_job
 from support.jobs import create_job, create_table, write_job
 from support.program import PROGRAM, read_json
 
@@ -80,6 +81,50 @@ def test_intervals_match_whether_or_not_their_bounds_became_floats(data, trains_
     condition = {"column": "channel", "op": "==", "value": "(0, 9]"}
     policy = train_policy(frames[trains_on_floats], input={"filter": [condition]})
     assert policy.document["row_count"] == (rows.x > 0).sum()
+
+
+@pytest.fixture(scope="module")
+def interval_frames(data):
+    """The same intervals, with integer and with float bounds."""
+    rows = data.dropna()
+    return [rows.assign(channel=pd.cut(rows.x, np.array([-9, 0, 9], dtype))) for dtype in (int, float)]
+
+
+@pytest.mark.parametrize("text", ["(0, 9]", "(0.0, 9.0]"])
+@pytest.mark.parametrize("frame_index", [0, 1])
+def test_intervals_match_options_and_missing_values(interval_frames, tmp_path, frame_index, text):
+    rows = interval_frames[frame_index]
+    policy = train_policy(rows, features=["channel"])
+    decisions = compute_decisions(policy, rows, "--allow-drift", "--filter", f'channel != "{text}"')
+    assert list(decisions.index) == list(rows.index[rows.x <= 0])
+    job_path = tmp_path / "job.json"
+    job_path.write_text(json.dumps({"input": {"filter": [{"column": "channel", "op": "!=", "value": text}]}}))
+    assert compute_decisions(
+        train_policy(rows, features=["x"], categorical=[]), rows, "--allow-drift", f"--job={job_path}"
+    ).index.equals(decisions.index)
+    masked_policy = train_policy(rows.assign(channel=rows.channel.mask(rows.x > 0)), features=["channel"])
+    policy = train_policy(rows, features=["channel"], missing_values={"channel": [text]})
+    pd.testing.assert_frame_equal(policy.nodes, masked_policy.nodes)
+
+
+def test_intervals_match_strata_of_a_policy(interval_frames):
+    policy = train_policy(
+        interval_frames[0], features=["x"], categorical=[], treatment=create_job()["treatment"] | {"strata": "channel"}
+    )
+    pd.testing.assert_frame_equal(*(compute_decisions(policy, rows) for rows in interval_frames))
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="both policies read one column, and compare its bytes")
+def test_compares_policies_with_two_spellings_of_an_interval(interval_frames):
+    policies = [train_policy(rows, features=["channel"]) for rows in interval_frames]
+    comparison = compare_policies(*policies, interval_frames[0], program=PROGRAM, options=OPTIONS)
+    assert comparison.document["changed_row_count"] == 0
+
+
+def test_refuses_to_compare_policies_with_two_spellings_of_an_interval(interval_frames):
+    policies = [train_policy(rows, features=["channel"]) for rows in interval_frames]
+    with pytest.raises(RefusedError, match="one interval of column 'channel' is spelled both"):
+        compare_policies(*policies, interval_frames[0], program=PROGRAM, options=[*OPTIONS, "--distinct-spellings"])
 
 
 @pytest.mark.parametrize(
