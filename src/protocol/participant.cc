@@ -52,6 +52,19 @@ void Participant::restart_epoch(const Error& error) {
   if (monitor_) monitor_->record_failure(error.what());
 }
 
+bool Participant::try_withdraw(const Error& error) {
+  const auto is_other_faulty_worker = [this](const wire::Eviction& eviction) {
+    return eviction.is_faulty() && eviction.api_address() != state_.options.identity.api_address;
+  };
+  if (state_.is_faulty) return true;
+  if (!links_ || std::ranges::any_of(state_.plan->get_content().evictions(), is_other_faulty_worker)) return false;
+  state_.is_faulty = true;
+  withdrawal_error_ = error;
+  withdrawal_deadline_ = state_.now + 3 * state_.get_timeouts().get_poll_timeout(state_.plan->get_member_count());
+  restart_epoch(error);
+  return true;
+}
+
 void Participant::drain_worker() {
   state_.is_draining = true;
   if (links_) {
@@ -74,6 +87,7 @@ void Participant::handle_tick(Seconds elapsed) {
                          state_.now - poll_responder_.get_last_poll_time() > timeouts.get_standby_timeout();
   if (has_no_successor || is_unused) status_ = Status::kDetached;
   if (!links_) return;
+  if (withdrawal_error_ && state_.now >= withdrawal_deadline_) fail_job(*withdrawal_error_);
   if (state_.is_root() && !sequencer_->is_complete()) proposer_->look_for_workers();
   sequencer_->advance_time(elapsed);
   const bool is_heartbeat_due = state_.now - heartbeat_time_ >= timeouts.get_heartbeat_interval();

@@ -39,6 +39,9 @@ class Participant {
   void fail_job(const Error& error) { saver_.schedule_error(error); }
   // Abandons the epoch's partial sums after a failed task, and asks for a new plan.
   void restart_epoch(const Error& error);
+  // Asks for a plan without this member, whose machine may be the cause of `error`, and calls fail_job if none comes.
+  // Returns false, and does nothing, if this worker is no member or another one has withdrawn before.
+  bool try_withdraw(const Error& error);
   // Asks for a plan without this worker, hands its shard state over, and declines later polls.
   void drain_worker();
 
@@ -92,6 +95,8 @@ class Participant {
   StateHandover handover_{state_};
   std::vector<ReceivedMessage> early_messages_;  // Of an epoch whose plan has not arrived.
   Seconds next_plan_request_time_ = 0;
+  std::optional<Error> withdrawal_error_;
+  Seconds withdrawal_deadline_ = 0;
 
   // Set while this worker is a member of the latest known plan.
   std::unique_ptr<PeerLinks> links_;

@@ -31,6 +31,7 @@ struct ParticipantState {
   // Those that refused a connection, and when. A firewall can do that too, so a later lease removes the entry.
   std::map<Incarnation, Seconds> terminated_workers;
   bool is_draining = false;
+  bool is_faulty = false;
   ActionQueue actions;
 
   [[nodiscard]] uint64_t get_epoch() const { return plan ? plan->get_epoch() : 0; }

@@ -157,6 +157,40 @@ def test_outcome_that_the_store_rejects_costs_no_lease(deployment, job, file_fau
     assert json.loads(worker.wait_for_result(job_path))["row_count"] == 40_000
 
 
+def start_worker_with_corrupt_manifests(deployment):
+    """Only this worker's view of the store has the corrupt objects, as if its memory or its mount were faulty."""
+    store, view = deployment.store, deployment.directory / f"view{deployment.worker_count}"
+    view.mkdir()
+    for path in store.iterdir():
+        if path.name != "manifests":
+            (view / path.name).symlink_to(path)
+    shutil.copytree(store / "manifests", view / "manifests")
+    for path in filter(Path.is_file, (view / "manifests").rglob("*")):
+        path.write_bytes(path.read_bytes()[:-1])
+    deployment.store = view
+    worker = deployment.start_worker()
+    deployment.store = store
+    return worker
+
+
+@pytest.mark.parametrize(("faulty_count", "state"), [(1, "succeeded"), (2, "failed")])
+def test_internal_errors_fail_a_job_only_on_a_second_worker(deployment, faulty_count, state):
+    job = deployment.generate_job("--job-only")
+    acceptor = deployment.start_worker()
+    job["manifest"] = acceptor.wait_for_outcome(acceptor.submit_job(job))["details"]["manifest"]
+    workers = [start_worker_with_corrupt_manifests(deployment) for _ in range(faulty_count)]
+    # The input's location decides which workers a small job prefers.
+    for seed in range(200):
+        shutil.rmtree(deployment.store / "outcomes/objects/manifests")  # Each save retains an intact copy.
+        path = re.sub(r"seed=\d+", f"seed={seed}", job["input"]["paths"][0])
+        status = acceptor.wait_for_outcome(acceptor.submit_job(replace_input(job, paths=[path])))
+        if all(re.search(f"{status['id']}.*manifests/", worker.log_path.read_text()) for worker in workers):
+            assert status["state"] == state, status
+            return
+        assert status["state"] == "succeeded", status
+    pytest.fail("no job has reached the faulty workers")
+
+
 def crash_worker_on_job(deployment, file_faults, host):
     worker = deployment.start_worker("--listen", f"{host}:0", launcher=file_faults.launcher)
     wait_until(lambda: worker.process.poll() is not None)

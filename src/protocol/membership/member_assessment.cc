@@ -104,6 +104,7 @@ void assess_straggling_majority(const Members& members, MemberAssessment& assess
 // A member that has lost its rows still prepares steps and merges. If that fails too, it would end every epoch.
 void assess_own_failures(const Plan& previous, const Members& members, MemberAssessment& assessment) {
   for (const auto& [member, reply] : members) {
+    if (reply->is_faulty()) assessment.stragglers.emplace(member, "has internal errors");
     if (previous.count_rows(*previous.find_slot(member)) == 0 && reply->readable_rows().ranges().empty() &&
         std::ranges::count(reply->failures(), Incarnation{0}, &wire::Failure::peer) != 0) {
       assessment.stragglers.emplace(member, "cannot run the job");

@@ -225,10 +225,13 @@ class PlanBuilder {
     eviction.set_api_address(worker.api_address);
     eviction.set_incarnation(worker.incarnation);
     eviction.set_is_straggler(assessment_.stragglers.contains(worker.incarnation));
+    const auto candidate = std::ranges::find(request_.candidates, worker, &PlanCandidate::identity);
+    eviction.set_is_faulty(candidate != request_.candidates.end() && candidate->reply.is_faulty());
     // A live process with a fault probably keeps it, and finding that again costs about 16 times as much as an epoch.
     const bool is_alive = eviction.is_straggler() || assessment_.disconnected.contains(worker.incarnation);
     uint32_t min_exponent = is_alive ? 4 : 1;
-    if (assessment_.stalled_members.contains(worker.incarnation)) min_exponent = kStallBackoffExponent;
+    if (assessment_.stalled_members.contains(worker.incarnation) || eviction.is_faulty())
+      min_exponent = kStallBackoffExponent;
     eviction.set_backoff_exponent(std::clamp(eviction.backoff_exponent() + 1, min_exponent, kMaxBackoffExponent));
   }
 

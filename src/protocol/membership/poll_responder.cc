@@ -11,6 +11,9 @@ void PollResponder::handle_poll(const WorkerIdentity& proposer, const wire::Poll
 void PollResponder::send_replies(const std::optional<Admission>& admission, wire::PollReply reply) {
   if (state_.is_draining || !admission) {
     reply.set_status(state_.is_draining ? wire::PollReply::DRAINING : wire::PollReply::BUSY);
+  } else if (state_.is_faulty) {
+    reply.set_is_faulty(true);
+    *reply.mutable_capacity() = admission->capacity;
   } else {
     readable_rows_ = admission->readable_rows;
     *reply.mutable_capacity() = admission->capacity;

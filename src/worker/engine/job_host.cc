@@ -361,7 +361,9 @@ bool JobHost::record_error(const Error& error) {
       dataset != nullptr && error.get_cause() == ErrorCause::kInputContent)
     dataset->invalidate_cached_objects();
   if (error_policy_.record_error(error)) return true;
-  participant_.fail_job(error);
+  const bool may_be_local =
+      error.get_kind() == ErrorKind::kInternal && resources_.services.worker_directory.get_worker_count() > 1;
+  if (!may_be_local || !participant_.try_withdraw(error)) participant_.fail_job(error);
   return false;
 }
 

@@ -67,7 +67,8 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   void check_changed_rows();
   void handle_prepared_step(StepToken token, PreparedStep step);
   void handle_task_error(StepToken token, const Error& error, RowRange shard);
-  // Fails the job unless the error policy retries `error`. Returns whether a retry follows.
+  // Fails the job, or leaves it to other workers, unless the error policy retries `error`. Returns whether a retry
+  // follows.
   bool record_error(const Error& error);
   [[nodiscard]] bool is_current(StepToken token) const;
   [[nodiscard]] wire::MemberStatistics collect_statistics() const;
