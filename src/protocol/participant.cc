@@ -33,6 +33,10 @@ void Participant::observe_reducer() {
     state_.pricing.begin_step(layout, step_fraction, state_.now);
   }
   state_.pricing.record_progress(step_fraction, state_.now);
+  if (const double progress = *running_step_index_ + step_fraction; progress > max_progress_) {
+    max_progress_ = progress;
+    state_.input_outage.reset();
+  }
 }
 
 void Participant::adopt_job() {
@@ -63,6 +67,14 @@ bool Participant::try_withdraw(const Error& error) {
   withdrawal_deadline_ = state_.now + 3 * state_.get_timeouts().get_poll_timeout(state_.plan->get_member_count());
   restart_epoch(error);
   return true;
+}
+
+std::string Participant::find_stalled_member() const {
+  if (!monitor_) return {};
+  if (monitor_->is_stalled()) return state_.options.identity.api_address;
+  const Seconds poll_time = poll_responder_.get_last_poll_time();
+  const bool is_current = poll_time > epoch_start_time_ && state_.is_recent_poll(poll_time);
+  return is_current ? poll_responder_.get_stalled_address() : "";
 }
 
 void Participant::drain_worker() {
@@ -135,6 +147,11 @@ void Participant::learn_plan(const PlanPointer& plan) {
   } else {
     if (previous_links) state_.actions.emplace_back(CancelTasks{});
     handover_.begin_epoch({});
+  }
+  // A former member detaches first, because only a new participant has none of the job's memory.
+  if (state_.must_resume_job() && !previous_links) {
+    is_leaving_ = false;
+    adopt_job();
   }
   for (ReceivedMessage& received : std::exchange(early_messages_, {})) handle_epoch_message(std::move(received));
 }

@@ -69,8 +69,8 @@ class Participant {
   [[nodiscard]] const Proposer& get_proposer() const { return *proposer_; }
   // Returns null unless this worker is reducing a step's tiles.
   [[nodiscard]] const TileReducer* get_reducer() const { return sequencer_ ? sequencer_->get_reducer() : nullptr; }
-  // Returns whether this member has pending tasks, and has completed none within the stall timeout.
-  [[nodiscard]] bool is_stalled() const { return monitor_ && monitor_->is_stalled(); }
+  // Returns the address of a member that has pending tasks and has completed none within the stall timeout, or "".
+  [[nodiscard]] std::string find_stalled_member() const;
   // Returns a count that starts at 0 in each epoch, and grows while any member completes tasks.
   [[nodiscard]] uint64_t get_activity_count() const { return links_ ? links_->get_activity_count() : 0; }
 
@@ -103,6 +103,7 @@ class Participant {
   std::optional<EpochMonitor> monitor_;
   std::unique_ptr<StepSequencer> sequencer_;
   std::optional<uint32_t> running_step_index_;  // Of the last reduction in this epoch.
+  double max_progress_ = 0;  // A step index plus the fraction of that step's tiles that are finished.
   Seconds epoch_start_time_ = 0;
   Seconds heartbeat_time_ = 0;
 };

@@ -21,6 +21,12 @@ struct ParticipantOptions {
   std::function<wire::Speed()> get_speed = [] { return wire::Speed(); };
 };
 
+// The first and the last of consecutive attempts at a plan that have found no reader for some rows.
+struct InputOutage {
+  Seconds start_time = 0;
+  Seconds last_time = 0;
+};
+
 // The state that a Participant shares with its parts.
 struct ParticipantState {
   ParticipantOptions options;
@@ -32,16 +38,25 @@ struct ParticipantState {
   std::map<Incarnation, Seconds> terminated_workers;
   bool is_draining = false;
   bool is_faulty = false;
+  std::optional<InputOutage> input_outage;  // Outlasts the epochs that retry the rows, until a tile is finished.
   ActionQueue actions;
 
   [[nodiscard]] uint64_t get_epoch() const { return plan ? plan->get_epoch() : 0; }
   [[nodiscard]] std::optional<Slot> find_own_slot() const {
-    return plan ? plan->find_slot(options.identity.incarnation) : std::nullopt;
+    return plan && !plan->is_suspended() ? plan->find_slot(options.identity.incarnation) : std::nullopt;
   }
   [[nodiscard]] bool is_member() const { return find_own_slot().has_value(); }
+  // Returns whether the plan is suspended, and this worker must write the next one.
+  [[nodiscard]] bool must_resume_job() const {
+    return plan && plan->is_suspended() && plan->find_slot(options.identity.incarnation);
+  }
   [[nodiscard]] bool is_root() const { return plan && find_own_slot() == plan->get_topology().get_members().front(); }
   [[nodiscard]] Timeouts get_timeouts() const {
     return options.timeouts.scale_for_host(plan ? plan->get_colocated_count() : 1);
+  }
+  // Returns whether a poll at `time` still describes the members. A stalled one requests polls more often.
+  [[nodiscard]] bool is_recent_poll(Seconds time) const {
+    return plan && now - time < 2 * get_timeouts().get_poll_timeout(plan->get_member_count());
   }
   // Requires a plan.
   [[nodiscard]] bool is_worth_epoch(EpochPricing::Change change) const {

@@ -1,8 +1,9 @@
-// An LD_PRELOAD library that injects faults into a worker's file operations.
+// An LD_PRELOAD library that injects faults into a worker's operations on files and sockets.
 //
 // The symbolic link $FAULT_DIRECTORY/FAULT enables FAULT for the paths that match its target, a shell pattern. The
 // first injection creates the link FAULT.injected, whose target is the process id.
 #define _GNU_SOURCE
+#include <arpa/inet.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <fnmatch.h>
@@ -13,6 +14,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -51,11 +53,30 @@ static int return_error(int error_number) {
   return -1;
 }
 
+// Gives each write that matches "numbered_write" the next index among all processes, as the link write.INDEX. The
+// pattern of "kill_after_write" applies to that index.
+static void record_write(const char* path) {
+  if (match_path("numbered_write", path) == kNone) return;
+  char link_path[PATH_MAX];
+  int index = 0;
+  do {
+    snprintf(link_path, PATH_MAX, "%s/write.%d", getenv("FAULT_DIRECTORY"), index++);
+  } while (symlink(path, link_path) != 0 && errno == EEXIST);
+  if (match_path("kill_after_write", strrchr(link_path, '.') + 1) == kFirst) raise(SIGKILL);
+}
+
+int rename(const char* source, const char* destination) {
+  if (renameat(AT_FDCWD, source, AT_FDCWD, destination) != 0) return -1;
+  record_write(destination);
+  return 0;
+}
+
 int link(const char* source, const char* destination) {
   if (match_path("unsupported_link", destination) != kNone) return return_error(EPERM);
   if (match_path("stop_before_link", destination) == kFirst) raise(SIGSTOP);
   if (linkat(AT_FDCWD, source, AT_FDCWD, destination, 0) != 0) return -1;
   if (match_path("stop_after_link", destination) == kFirst) raise(SIGSTOP);
+  record_write(destination);
   return 0;
 }
 
@@ -105,4 +126,30 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   const ssize_t read_size = syscall(SYS_pread64, descriptor, buffer, size, offset);
   if (read_size > 0 && match_descriptor("flipped_bit", descriptor)) ((char*)buffer)[read_size / 2] ^= 4;
   return read_size;
+}
+
+// "rejected_port" imitates a firewall's REJECT rule. Its pattern applies to the destination's port number.
+static bool is_rejected(const struct sockaddr* address) {
+  if (address->sa_family != AF_INET) return false;
+  char port[8];
+  snprintf(port, sizeof(port), "%d", ntohs(((const struct sockaddr_in*)address)->sin_port));
+  return match_path("rejected_port", port) != kNone;
+}
+
+static bool is_peer_rejected(int descriptor) {
+  struct sockaddr_storage address;
+  socklen_t size = sizeof(address);
+  return getpeername(descriptor, (struct sockaddr*)&address, &size) == 0 && is_rejected((struct sockaddr*)&address);
+}
+
+int connect(int descriptor, const struct sockaddr* address, socklen_t size) {
+  return is_rejected(address) ? return_error(ECONNREFUSED) : syscall(SYS_connect, descriptor, address, size);
+}
+
+ssize_t send(int descriptor, const void* buffer, size_t size, int flags) {
+  return is_peer_rejected(descriptor) ? return_error(ECONNRESET) : sendto(descriptor, buffer, size, flags, NULL, 0);
+}
+
+ssize_t sendmsg(int descriptor, const struct msghdr* message, int flags) {
+  return is_peer_rejected(descriptor) ? return_error(ECONNRESET) : syscall(SYS_sendmsg, descriptor, message, flags);
 }

@@ -19,6 +19,11 @@ class FileFaults:
         (self.directory / fault).unlink()
         assert self.get_marker(fault).is_symlink(), f"fault={fault} was not injected for path_pattern={path_pattern}"
 
+    def reset_faults(self):
+        """Disables all faults, and removes the markers and the numbered writes."""
+        for path in self.directory.iterdir():
+            path.unlink()
+
     def get_marker(self, fault):
         return self.directory / f"{fault}.injected"
 

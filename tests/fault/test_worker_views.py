@@ -110,6 +110,63 @@ def test_unreadable_replica_does_not_block_the_other_files_of_its_shard(deployme
         assert worker.run_job(local_job) == worker.run_job(job)
 
 
+def submit_jobs_until_queued(worker, job):
+    """Returns the jobs' paths. The earlier jobs leave no memory for the last one."""
+    job_paths = []
+
+    def is_planned_or_queued():
+        progress = worker.request_document(job_paths[-1])["progress"]
+        return progress["epoch"] > 0 or "memory" in progress["detail"]
+
+    while not job_paths or worker.request_document(job_paths[-1])["progress"]["epoch"] > 0:
+        job_paths.append(worker.submit_job(job))
+        wait_until(is_planned_or_queued)
+    return job_paths
+
+
+def test_jobs_that_wait_for_a_missing_holder_release_their_memory(deployment, job, file_faults):
+    deployment.memory_limit = "128MiB"
+    paths = list_files(job)
+    worker, _ = start_machine(deployment, paths[:2], *FAST_TIMEOUTS)
+    holder, directory = start_machine(deployment, paths[2:], *FAST_TIMEOUTS, launcher=file_faults.launcher)
+    local_job = pin_local_files(worker, job)
+    with file_faults.enable_fault("blocked_read", "*.parquet"):
+        job_paths = submit_jobs_until_queued(worker, local_job)
+        file_faults.wait_for_injection("blocked_read")
+        holder.process.kill()
+        holder.process.wait()
+    policy = worker.run_job(job)
+    for job_path in job_paths:
+        wait_for_detail(worker, job_path, paths[3].name)
+    start_on_machine(deployment, directory, *FAST_TIMEOUTS)
+    assert {worker.wait_for_result(job_path) for job_path in job_paths} == {policy}
+
+
+def test_jobs_that_retry_unreadable_input_let_other_jobs_run(deployment, job, file_faults):
+    deployment.memory_limit = "128MiB"
+    worker, directory = start_machine(deployment, list_files(job), *FAST_TIMEOUTS, launcher=file_faults.launcher)
+    copy_job = replace_input(job, paths=[str(directory)])
+    copy_job = replace_input(
+        copy_job, inventory=worker.request_document("/v1/inventories", {"job": copy_job})["digest"]
+    )
+    with file_faults.enable_fault("read_error", "*/mount/*"):
+        job_paths = submit_jobs_until_queued(worker, copy_job)
+        policy = worker.run_job(job)
+    assert {worker.wait_for_result(job_path) for job_path in job_paths} == {policy}
+
+
+def test_every_member_names_the_stalled_holder_of_a_local_file(deployment, job, file_faults):
+    paths = list_files(job)
+    workers = [start_machine(deployment, [path], *FAST_TIMEOUTS)[0] for path in paths[:2]]
+    holder, _ = start_machine(deployment, paths[2:], *FAST_TIMEOUTS, launcher=file_faults.launcher)
+    local_job = pin_local_files(holder, job)
+    with file_faults.enable_fault("blocked_read", "*.parquet"):
+        job_path = workers[0].submit_job(local_job)
+        for worker in workers:
+            wait_for_detail(worker, job_path, f"worker {holder.address} has completed no task")
+    assert holder.wait_for_result(job_path) == holder.run_job(job)
+
+
 def restore_file(path):
     shutil.copy2(path, path.with_name("restored")).rename(path)
 

@@ -129,6 +129,96 @@ TEST(LivenessTest, EvictsEndOfFailedLinkThatJobCanDoWithout) {
   }
 }
 
+size_t count_members(const SimulatedCluster& cluster) {
+  return std::ranges::count_if(cluster.workers, [](const auto& worker) {
+    return worker && worker->get_participant() != nullptr && worker->get_participant()->get_state().is_member();
+  });
+}
+
+TEST(MissingHolderTest, EndsAllMembershipsAndResumesFromCheckpoint) {
+  for (uint64_t seed = 0; seed < 48; ++seed) {
+    SimulationOptions options = create_options(2 + seed % 3, 0, seed);
+    options.replica_count = 1;
+    SimulatedCluster cluster(options);
+    run_first_steps(cluster);
+    const size_t holder = cluster.draw_index(options.machine_count);
+    cluster.crash_machine(holder, /*is_silent=*/seed % 2 == 0);
+    ASSERT_TRUE(cluster.run_until([&] { return count_members(cluster) == 0; }, 2 * kRecoveryTimeout))
+        << "seed=" << seed;
+    ASSERT_FALSE(cluster.run_until_outcome(100));
+    EXPECT_EQ(cluster.store.plans.size(), 2) << "seed=" << seed;
+    if (seed % 4 < 2) {
+      const size_t proposer = std::stoul(cluster.get_latest_plan()->get_member(0).api_address().substr(1));
+      cluster.crash_machine(proposer, /*is_silent=*/false);
+      cluster.start_machine(proposer);
+    }
+    const size_t remaining_step_count = options.job.step_count - cluster.store.checkpoints.size();
+    cluster.finalized_tile_count = 0;
+    cluster.start_machine(holder);
+    EXPECT_TRUE(cluster.run_until_outcome(kRecoveryTimeout)) << "seed=" << seed;
+    EXPECT_EQ(cluster.finalized_tile_count, remaining_step_count * 20) << "seed=" << seed;
+  }
+}
+
+TEST(BlockedReadTest, AllMembersNameStalledHolderOfOnlyCopy) {
+  SimulationOptions options = create_options(4);
+  options.replica_count = 1;
+  options.job.step_count = 30;
+  SimulatedCluster cluster(options);
+  run_first_steps(cluster);
+  const auto do_all_members_name = [&](const std::string& address) {
+    return std::ranges::all_of(cluster.workers, [&](const auto& worker) {
+      return worker->get_participant()->find_stalled_member() == address;
+    });
+  };
+  SimulatedWorker& holder = *cluster.workers[2];
+  holder.blocking_end_time = kForever;
+  EXPECT_TRUE(
+      cluster.run_until([&] { return do_all_members_name(holder.identity.api_address); }, 22 * kTimeouts.failure));
+  holder.blocking_end_time = 0;
+  EXPECT_TRUE(cluster.run_until([&] { return do_all_members_name(""); }, 3 * kTimeouts.failure));
+  EXPECT_TRUE(cluster.run_until_outcome(kRecoveryTimeout));
+}
+
+// Crashes the writer of each of the next `write_count` store writes before its reply, and then restarts its machine.
+void crash_next_writers(SimulatedCluster& cluster, size_t skipped_count, size_t write_count, bool is_silent) {
+  cluster.store.handle_write = [=, &cluster, index = size_t{0}](size_t machine) mutable {
+    if (++index <= skipped_count || index > skipped_count + write_count) return;
+    cluster.crash_machine(machine, is_silent);
+    cluster.schedule_event(cluster.draw_number(5), [&cluster, machine] { cluster.start_machine(machine); });
+  };
+}
+
+TEST(LivenessTest, EndsWithinBoundAfterCrashAtEachStoreWrite) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    size_t crash_count = 0;
+    for (bool has_crashed = true; has_crashed; crash_count += has_crashed ? 1 : 0) {
+      SimulationOptions options = create_options(4, seed % 3, seed);
+      options.replica_count = options.member_count == 0 ? seed / 3 % 2 : 0;
+      SimulatedCluster cluster(options);
+      crash_next_writers(cluster, crash_count, 1, /*is_silent=*/seed >= 6);
+      has_crashed = cluster.run_until([&] { return std::ranges::count(cluster.workers, nullptr) != 0; }, 40);
+      EXPECT_TRUE(cluster.run_until_outcome(8 * 4 + kRecoveryTimeout)) << "seed=" << seed << ", write=" << crash_count;
+    }
+    EXPECT_GE(crash_count, 4) << "seed=" << seed;
+  }
+}
+
+TEST(LivenessTest, EndsWithinBoundOnceAnnouncementsAndWritersAreNoLongerLost) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SimulationOptions options = create_options(2 + seed % 5, seed % 3, seed);
+    options.replica_count = options.member_count == 0 ? seed / 3 % 3 : 0;
+    SimulatedCluster cluster(options);
+    cluster.network.loses_announcements = seed % 4 != 0;
+    crash_next_writers(cluster, cluster.draw_index(3), cluster.draw_index(6), /*is_silent=*/seed % 2 == 0);
+    cluster.run_until_outcome(cluster.draw_number(100));
+    cluster.network = {};
+    cluster.store.handle_write = nullptr;
+    const Seconds job_time = 8 * static_cast<double>(options.machine_count);
+    EXPECT_TRUE(cluster.run_until_outcome(job_time + kRecoveryTimeout)) << "seed=" << seed;
+  }
+}
+
 TEST(LivenessTest, EndsWithinBoundOnceRandomFaultsStop) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     SimulationOptions options = create_options(2 + seed % 5, seed % 3, seed);

@@ -39,6 +39,7 @@ struct NetworkConditions {
   double loss_probability = 0;   // Most losses are reported to the sender as a reset.
   std::function<bool(size_t from, size_t to)> is_blocked;
   bool refuses_blocked_messages = false;  // As a firewall's REJECT rule does, instead of dropping them.
+  bool loses_announcements = false;       // Drops every plan announcement to another worker.
   Seconds max_connect_time = 0;
 };
 
@@ -49,6 +50,8 @@ struct SimulatedStore {
   bool has_outcome = false;
   Seconds stall_end_time = 0;
   size_t request_count = 0;
+  std::function<void(size_t machine)>
+      handle_write;  // Called after a write of a plan or of checkpoints, before its reply.
 };
 
 // Runs one job on production Participants in one thread. A run is a pure function of the options and scheduled events.

@@ -388,15 +388,17 @@ void SimulatedWorker::perform_action(const LoadStoreSnapshot& action) {
 }
 
 void SimulatedWorker::perform_action(const StorePlan& action) {
-  schedule_store_request([action, &store = cluster_.store](bool is_answered) -> Event {
+  schedule_store_request([action, machine = machine_, &store = cluster_.store](bool is_answered) -> Event {
     const PlanPointer winner = store.plans.try_emplace(action.plan->get_epoch(), action.plan).first->second;
+    if (store.handle_write) store.handle_write(machine);
     return [=](Participant& participant) { participant.handle_plan_stored(is_answered ? winner : nullptr); };
   });
 }
 
 void SimulatedWorker::perform_action(const StoreCheckpoints& action) {
-  schedule_store_request([action, &store = cluster_.store](bool is_answered) -> Event {
+  schedule_store_request([action, machine = machine_, &store = cluster_.store](bool is_answered) -> Event {
     if (is_answered && action.decisions.size() > store.checkpoints.size()) store.checkpoints = action.decisions;
+    if (store.handle_write) store.handle_write(machine);
     return [](Participant&) {};
   });
 }

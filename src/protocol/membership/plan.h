@@ -21,6 +21,7 @@ class Plan {
   [[nodiscard]] const Bytes& get_bytes() const { return bytes_; }
   [[nodiscard]] const wire::Plan& get_content() const { return content_; }
   [[nodiscard]] uint64_t get_epoch() const { return content_.epoch(); }
+  [[nodiscard]] bool is_suspended() const { return content_.is_suspended(); }
   [[nodiscard]] uint64_t get_digest() const { return digest_; }
   [[nodiscard]] const Topology& get_topology() const { return topology_; }
   [[nodiscard]] size_t get_member_count() const { return slots_.size(); }

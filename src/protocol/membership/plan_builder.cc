@@ -97,6 +97,8 @@ class PlanBuilder {
     plan_.mutable_failed_link_ends()->Assign(assessment_.failed_link_ends.begin(), assessment_.failed_link_ends.end());
     write_slots(holders);
     plan_.clear_lost_rows();
+    plan_.clear_is_suspended();
+    if (previous_ != nullptr && previous_->is_suspended()) reasons_.emplace_back("all rows are readable again");
     if (previous_ != nullptr) record_departures();
     std::ranges::copy(assessment_.failures, std::back_inserter(reasons_));
     if (joined_count_ > 0) reasons_.push_back(fmt::format("{} joined", joined_count_));
@@ -276,6 +278,21 @@ PlanProposal build_plan(const PlanRequest& request) {
            decode_range_set(candidate->reply.readable_rows()).compute_intersection(proposal.unreachable_rows).empty();
   });
   return PlanBuilder(request, assessment, all_candidates).build_proposal();
+}
+
+PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& proposer) {
+  const RowRange all_rows{0, previous.get_content().job().row_count()};
+  wire::Plan plan = previous.get_content();
+  plan.set_epoch(plan.epoch() + 1);
+  plan.set_is_suspended(true);
+  plan.set_reason("no worker can read some rows");
+  plan.clear_failed_link_ends();
+  plan.clear_slots();
+  wire::Member& member = *plan.add_slots() = encode_identity(proposer);
+  member.set_weight(1);
+  *member.add_rows() = encode_range(all_rows);
+  *plan.mutable_lost_rows() = encode_range_set(RangeSet(all_rows));
+  return std::make_shared<const Plan>(plan.SerializeAsString());
 }
 
 }  // namespace exactsplit

@@ -41,4 +41,7 @@ size_t compute_useful_worker_count(const wire::JobSummary& job);
 // MemberAssessment), except those that can read rows that no other candidate can.
 PlanProposal build_plan(const PlanRequest& request);
 
+// Builds the plan that follows `previous` and ends all memberships. `proposer` keeps polling for the next one.
+PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& proposer);
+
 }  // namespace exactsplit

@@ -4,6 +4,7 @@ namespace exactsplit {
 
 void PollResponder::handle_poll(const WorkerIdentity& proposer, const wire::Poll& poll) {
   last_poll_time_ = state_.now;
+  stalled_address_ = poll.stalled_address();
   if (pending_polls_.empty()) state_.actions.emplace_back(RequestAdmission{poll.job()});
   pending_polls_.emplace_back(proposer, poll.poll_id());
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "protocol/participant_state.h"
@@ -18,6 +19,8 @@ class PollResponder {
   void send_replies(const std::optional<Admission>& admission, wire::PollReply reply);
 
   [[nodiscard]] Seconds get_last_poll_time() const { return last_poll_time_; }
+  // As of the last poll.
+  [[nodiscard]] const std::string& get_stalled_address() const { return stalled_address_; }
   // As of the last reply.
   [[nodiscard]] const RangeSet& get_readable_rows() const { return readable_rows_; }
 
@@ -25,6 +28,7 @@ class PollResponder {
   ParticipantState& state_;
   std::vector<std::pair<WorkerIdentity, uint64_t>> pending_polls_;  // With the poll_id.
   RangeSet readable_rows_;
+  std::string stalled_address_;
   Seconds last_poll_time_ = 0;
 };
 

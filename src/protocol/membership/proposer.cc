@@ -59,7 +59,7 @@ void Proposer::advance_time() {
 }
 
 std::vector<WorkerIdentity> Proposer::list_leased_members(const StoreSnapshot& snapshot) const {
-  if (!state_.plan) return {};
+  if (!state_.plan || state_.must_resume_job()) return {};
   std::set<Incarnation> leased;
   for (const WorkerIdentity& worker : snapshot.leased_workers) leased.insert(worker.incarnation);
   leased.insert(state_.options.identity.incarnation);
@@ -75,7 +75,7 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
   const bool is_optional = state_.is_member() && !needs_other_workers();
   std::vector<WorkerIdentity> workers = snapshot_.leased_workers;
   std::erase_if(workers, [&](const WorkerIdentity& worker) {
-    return (state_.plan && state_.plan->find_slot(worker.incarnation)) ||
+    return (state_.plan && !state_.must_resume_job() && state_.plan->find_slot(worker.incarnation)) ||
            state_.terminated_workers.contains(worker.incarnation) || (is_optional && !join_policy_.may_join(worker));
   });
   const uint64_t seed = snapshot_.job.location_checksum();
@@ -122,6 +122,7 @@ void Proposer::start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnat
   request.set_poll_id(mix_bits(std::bit_cast<uint64_t>(state_.now) + mix_bits(state_.options.identity.incarnation)) +
                       state_.get_epoch());
   *request.mutable_job() = snapshot_.job;
+  if (state_.is_recent_poll(poll_end_time_)) request.set_stalled_address(stalled_address_);
   poll_.emplace(std::move(request),
                 group_poll_targets(std::move(targets), state_.plan.get(), state_.options.identity.incarnation,
                                    state_.options.radix),
@@ -202,7 +203,10 @@ void Proposer::finish_poll() {
   has_blocked_member_ =
       std::ranges::any_of(poll_->get_replies(), [](const auto& entry) { return entry.second.reply.is_blocked(); });
   for (const auto& [incarnation, worker] : poll_->get_pending_targets()) unavailable_workers_.insert(incarnation);
+  poll_end_time_ = state_.now;
+  stalled_address_.clear();
   for (const auto& [incarnation, candidate] : poll_->get_replies()) {
+    if (candidate.reply.is_stalled()) stalled_address_ = candidate.identity.api_address;
     if (candidate.reply.status() == wire::PollReply::READY)
       request.candidates.push_back(select_readable_rows(candidate));
     changed_rows.insert(decode_range_set(candidate.reply.changed_rows()));
@@ -226,8 +230,8 @@ void Proposer::finish_poll() {
   if (!check_majority()) return fail_attempt({PlanBlocker::Kind::kNoMajority});
   PlanProposal proposal = build_plan(request);
   if (!proposal.plan) {
-    return fail_attempt({PlanBlocker::Kind::kRowsUnreachable, proposal.unreachable_rows,
-                         proposal.unreachable_rows.compute_intersection(changed_rows)});
+    return handle_unreachable_rows(proposal.unreachable_rows,
+                                   proposal.unreachable_rows.compute_intersection(changed_rows));
   }
   if (proposal.is_needed) {
     phase_ = Phase::kStoring;
@@ -246,11 +250,30 @@ void Proposer::finish_poll() {
   }
 }
 
-void Proposer::restart_exhausted_selection() {
-  if (std::ranges::all_of(snapshot_.leased_workers,
-                          [this](const auto& worker) { return unavailable_workers_.contains(worker.incarnation); })) {
-    unavailable_workers_.clear();
+void Proposer::handle_unreachable_rows(const RangeSet& rows, const RangeSet& changed_rows) {
+  // The members forget which rows they have failed to read, so the search for another reader must be complete.
+  const bool has_polled_all_workers = snapshot_.job.has_local_input() || is_selection_exhausted();
+  if (is_required() && state_.is_member() && changed_rows.empty() && has_polled_all_workers) {
+    const Seconds timeout = state_.get_timeouts().get_stall_timeout();
+    std::optional<InputOutage>& outage = state_.input_outage;
+    if (!outage || state_.now - outage->last_time > timeout) outage = {.start_time = state_.now};
+    outage->last_time = state_.now;
+    if (state_.now - outage->start_time > timeout) {
+      phase_ = Phase::kStoring;
+      state_.actions.emplace_back(StorePlan{build_suspended_plan(*state_.plan, state_.options.identity)});
+      return;
+    }
   }
+  fail_attempt({PlanBlocker::Kind::kRowsUnreachable, rows, changed_rows});
+}
+
+bool Proposer::is_selection_exhausted() const {
+  return std::ranges::all_of(snapshot_.leased_workers,
+                             [this](const auto& worker) { return unavailable_workers_.contains(worker.incarnation); });
+}
+
+void Proposer::restart_exhausted_selection() {
+  if (is_selection_exhausted()) unavailable_workers_.clear();
 }
 
 void Proposer::fail_attempt(PlanBlocker blocker) {

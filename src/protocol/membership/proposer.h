@@ -74,7 +74,10 @@ class Proposer {
   // Returns `candidate` with the readable rows that this attempt may give it.
   [[nodiscard]] PlanCandidate select_readable_rows(PlanCandidate candidate) const;
   void finish_poll();
+  // Suspends the job once `rows` have been unreachable for the stall timeout, so that its members release their memory.
+  void handle_unreachable_rows(const RangeSet& rows, const RangeSet& changed_rows);
   bool check_majority();
+  [[nodiscard]] bool is_selection_exhausted() const;
   // Starts the order of preference again if every worker has failed a poll.
   void restart_exhausted_selection();
   void fail_attempt(PlanBlocker blocker);
@@ -89,6 +92,8 @@ class Proposer {
   Seconds start_time_ = 0;
   uint32_t failure_count_ = 0;
   std::optional<Seconds> first_minority_time_;
+  Seconds poll_end_time_ = 0;
+  std::string stalled_address_;                // Of a member that was stalled in the last poll.
   std::set<Incarnation> unavailable_workers_;  // Were stalled, or did not offer to read all rows, in an earlier poll.
   bool has_blocked_member_ = false;            // In the last poll.
   PlanBlocker blocker_;

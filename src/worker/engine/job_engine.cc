@@ -190,6 +190,8 @@ class JobEngine::Implementation {
     const bool is_active = host.get_status() == Participant::Status::kActive;
     publish_progress(host.get_job_id(), is_active ? host.get_progress() : std::nullopt);
     if (!is_active) resources.event_loop.post_event([this] { admit_queued_jobs(); });
+    if (host.get_status() == Participant::Status::kDetached && host.needs_adoption())
+      adopt_job(host.get_job_id(), /*record_checksum=*/0, /*is_new=*/false);
     if (is_active || hosts_.erase(host.get_job_id()) == 0 || host.get_status() != Participant::Status::kFinished)
       return;
     finished_job_ids_.push_front(host.get_job_id());

@@ -31,10 +31,12 @@ bool is_first_round(const wire::Message& message) {
          (message.has_start() && !message.start().has_summary());
 }
 
-int64_t get_queue_time(const Participant& participant, const JobRecord& record) {
+// A suspended job enters the queue at `adoption_time_ms`, so that jobs without input do not take turns ahead of others.
+int64_t get_queue_time(const Participant& participant, const JobRecord& record, int64_t adoption_time_ms) {
   if (participant.get_state().is_member()) return kRunningJobQueueTime;
   const bool is_queued = participant.get_proposer().get_blocker().kind == PlanBlocker::Kind::kWorkersBusy;
-  return is_queued ? record.submission_time_ms : kNewJobQueueTime;
+  if (!is_queued) return kNewJobQueueTime;
+  return participant.get_state().must_resume_job() ? adoption_time_ms : record.submission_time_ms;
 }
 
 // Another worker may have a path that the reachable ones lack: an unreachable one, or the acceptor once it restarts.
@@ -260,7 +262,7 @@ void JobHost::perform_action(const LoadStoreSnapshot& action) {
         StoreSnapshot snapshot = load_snapshot(loader, action, worker, may_wait);
         if (snapshot.has_outcome) return &Participant::finish_job;
         return [this, snapshot = std::move(snapshot), record = loader.load_record()](Participant& participant) mutable {
-          snapshot.job.set_queue_time_ms(get_queue_time(participant, *record));
+          snapshot.job.set_queue_time_ms(get_queue_time(participant, *record, start_time_ms_));
           progress_.begin_planning();
           participant.handle_snapshot(snapshot);
         };

@@ -9,6 +9,7 @@
 #include "worker/engine/error_policy.h"
 #include "worker/engine/progress_tracker.h"
 #include "worker/engine/step_executor.h"
+#include "worker/job_store/job_record.h"
 
 namespace exactsplit {
 
@@ -33,6 +34,10 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   [[nodiscard]] const std::string& get_job_id() const { return loader_->get_job_id(); }
   [[nodiscard]] Participant::Status get_status() const {
     return is_obsolete_ ? Participant::Status::kDetached : participant_.get_status();
+  }
+  // Returns whether this worker must adopt the job again after it has discarded this host.
+  [[nodiscard]] bool needs_adoption() const {
+    return participant_.is_leaving() && participant_.get_state().must_resume_job();
   }
   // Returns nothing if this worker neither plans the job nor is a member.
   [[nodiscard]] std::optional<JobProgress> get_progress() const;
@@ -92,6 +97,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   bool is_obsolete_ = false;
   uint64_t bytes_sent_ = 0;
   uint64_t messages_sent_ = 0;
+  int64_t start_time_ms_ = get_unix_time_ms();
   double initial_cpu_seconds_ = measure_process().process_cpu_seconds();
 };
 

@@ -259,7 +259,7 @@ StoreSnapshot JobLoader::load_snapshot(const LoadStoreSnapshot& request) {
       std::ranges::any_of(snapshot.leased_workers, [&snapshot](const WorkerIdentity& worker) {
         return snapshot.latest_plan->find_slot(worker.incarnation).has_value();
       });
-  if (request.needs_checkpoints && !has_leased_member) {
+  if (request.needs_checkpoints && (!has_leased_member || snapshot.latest_plan->is_suspended())) {
     snapshot.checkpoints = get_recovery_store().load_checkpoints(*snapshot.latest_plan);
   }
   return snapshot;

@@ -75,9 +75,9 @@ std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Err
   const PlanBlocker& blocker = participant_.get_proposer().get_blocker();
   switch (blocker.kind) {
     case PlanBlocker::Kind::kNone:
-      if (participant_.is_stalled()) {
-        progress.detail = fmt::format("worker {} has completed no task for over {:g} s",
-                                      state.options.identity.api_address, state.get_timeouts().get_stall_timeout());
+      if (const std::string address = participant_.find_stalled_member(); !address.empty()) {
+        progress.detail = fmt::format("worker {} has completed no task for over {:g} s", address,
+                                      state.get_timeouts().get_stall_timeout());
       }
       return progress;
     case PlanBlocker::Kind::kWorkersBusy:

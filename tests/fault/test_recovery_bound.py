@@ -1,0 +1,122 @@
+"""Once a fault stops, every job ends within the recovery bound of docs/guarantees.md. No restart precedes that."""
+
+import contextlib
+import itertools
+import math
+import os
+import random
+import shutil
+import signal
+import time
+
+import pytest
+from fault_cluster import FAILURE_TIMEOUT, FaultCluster
+from faults import pause_node
+
+WORKER_COUNT = int(os.environ.get("EXACTSPLIT_FAULT_WORKER_COUNT", 6))
+# For the jobs' own work, which takes about a second on an idle machine.
+WORK_SECONDS = 30
+STORE_WRITE_PATTERN = "*/store/[!l]*"  # All objects but the leases.
+
+
+def compute_recovery_bound(worker_count):
+    """Returns the bound in seconds, for workers that share one host."""
+    failure_timeout = FAILURE_TIMEOUT * (1 + (worker_count - 1) / 100)
+    lease_expiry_age = max(8, 4 * 2 ** math.ceil(math.log2(0.015 * worker_count)))
+    return (20 + worker_count / 50) * failure_timeout + lease_expiry_age
+
+
+def assert_jobs_end_within_bound(cluster, fault_name):
+    start_time = time.monotonic()
+    cluster.wait_for_submitted_jobs()
+    seconds = time.monotonic() - start_time
+    print(f"fault={fault_name}, seconds={seconds:.1f}")
+    assert seconds < compute_recovery_bound(len(cluster.nodes)) + WORK_SECONDS, fault_name
+
+
+def submit_job(cluster, case, worker_count):
+    job = cluster.client.create_job(case, worker_count)
+    cluster.client.submit_job(job)
+    cluster.load.jobs.append(job)
+    return job
+
+
+def restart_killed_node(cluster, file_faults):
+    if not file_faults.get_marker("kill_after_write").is_symlink():
+        return
+    pid = file_faults.wait_for_injection("kill_after_write")
+    (node,) = (node for node in cluster.nodes.values() if node.worker.process.pid == pid)
+    assert node.worker.process.wait() == -signal.SIGKILL
+    node.start_process()
+
+
+@pytest.mark.parametrize("member_count", [1, 3])
+def test_job_ends_after_a_kill_at_each_store_write(tmp_path, near_tie_case, file_faults, member_count):
+    prefixes = set()
+    for write_index in itertools.count():
+        directory = tmp_path / f"write{write_index}"
+        directory.mkdir()
+        with FaultCluster(directory) as cluster:
+            cluster.add_nodes(3, launcher=file_faults.launcher)
+            (file_faults.directory / "kill_after_write").symlink_to(str(write_index))
+            with file_faults.enable_fault("numbered_write", STORE_WRITE_PATTERN):
+                job = submit_job(cluster, near_tie_case, member_count)
+                assert_jobs_end_within_bound(cluster, f"kill_after_write_{write_index}")
+            assert cluster.wait_for_outcome(job)["state"] == "succeeded"
+            for node in cluster.nodes.values():
+                assert node.worker.process.poll() in (None, -signal.SIGKILL), node.worker.log_path
+                node.is_started = False  # A write after the outcome may still kill it.
+        if not file_faults.get_marker("kill_after_write").is_symlink():
+            break
+        prefixes |= set((file_faults.directory / f"write.{write_index}").readlink().relative_to(cluster.store).parts)
+        file_faults.reset_faults()
+    assert prefixes >= {"active", "records", "inventories", "plans", "outcomes"}
+
+
+def create_faults(cluster, file_faults, generator):
+    """Returns each fault's duration in failure timeouts, and a function that returns its context manager."""
+
+    @contextlib.contextmanager
+    def kill_writer(path_pattern, write_index):
+        with (
+            file_faults.enable_fault("kill_after_write", str(write_index)),
+            file_faults.enable_fault("numbered_write", path_pattern),
+        ):
+            yield
+            file_faults.wait_for_injection("kill_after_write")
+
+    @contextlib.contextmanager
+    def inject_file_fault(fault, pattern):
+        with file_faults.enable_fault(fault, pattern):
+            yield
+            file_faults.wait_for_injection(fault)
+
+    return {
+        "rejecting_partition": (5, lambda: inject_file_fault("rejected_port", "2???[0-3]")),
+        "all_connections_rejected": (5, lambda: inject_file_fault("rejected_port", "2????")),
+        "blocked_reads": (25, lambda: inject_file_fault("blocked_read", "*/part0.parquet")),
+        "lost_announcement": (0, lambda: kill_writer("*/plans/*", 0)),
+        "kill_after_store_write": (0, lambda: kill_writer(STORE_WRITE_PATTERN, generator.randrange(30))),
+        "pause": (5, lambda: pause_node(generator.choice(list(cluster.nodes.values())))),
+    }
+
+
+def test_jobs_end_within_bound_after_each_fault(tmp_path, near_tie_case, file_faults):
+    generator = random.Random(int(os.environ.get("EXACTSPLIT_FAULT_SEED", 0)))
+    with FaultCluster(tmp_path) as cluster:
+        cluster.memory_limit = "128MiB"
+        cluster.add_nodes(WORKER_COUNT, launcher=file_faults.launcher)
+        for max_worker_count in 1, WORKER_COUNT:
+            cluster.load.start_submitters(1, [near_tie_case], max_worker_count)
+        for name, (duration, create_fault) in create_faults(cluster, file_faults, generator).items():
+            # No worker has cached the bins of a new copy.
+            directory = shutil.copytree(near_tie_case.job["input"]["paths"][0], tmp_path / name)
+            case = cluster.client.pin_inventory(near_tie_case.replace_input(paths=[str(directory)]))
+            with create_fault():
+                cluster.client.history.append_event("fault", name=name)
+                for worker_count in 1, 2, WORKER_COUNT:
+                    submit_job(cluster, case, worker_count)
+                time.sleep(duration * FAILURE_TIMEOUT)
+            assert_jobs_end_within_bound(cluster, name)
+            restart_killed_node(cluster, file_faults)
+            file_faults.reset_faults()
