@@ -26,9 +26,10 @@ namespace hn = hwy::HWY_NAMESPACE;
 constexpr hn::CappedTag<uint32_t, 16> kWordTag;
 
 // Increments counters[table_indices[i] * stride + bins[i]] unless bins[i] is `skipped_bin`, and returns the end of the
-// logged `overflows`. Loads and stores limit it, so one load fetches two indices (journal/counting.md).
+// logged `overflows`. Adds to `increment_count`. Loads and stores limit it, so one load fetches two indices
+// (journal/counting.md).
 uint32_t* increment_counters(std::span<const uint16_t> bins, const uint16_t* table_indices, uint32_t stride,
-                             uint32_t skipped_bin, uint8_t* counters, uint32_t* overflows) {
+                             uint32_t skipped_bin, uint8_t* counters, uint32_t* overflows, uint64_t& increment_count) {
   constexpr size_t kBatchSize = 1024;
   constexpr size_t kGroupSize = 16;
   const hn::Rebind<uint16_t, decltype(kWordTag)> short_tag;
@@ -74,6 +75,7 @@ uint32_t* increment_counters(std::span<const uint16_t> bins, const uint16_t* tab
     for (; row < end_row; ++row) {
       if (bins[row] != skipped_bin) *end++ = table_indices[row] * stride + bins[row];
     }
+    increment_count += end - indices.data();
     for (; next + kGroupSize <= end; next += kGroupSize) increment_group(next);
     for (; next < end; ++next) increment_counter(*next);
   }
@@ -215,9 +217,9 @@ void TileCounter::count_column(const RowSegments& segments, size_t column_index,
     if (has_counted_rows) {
       if (first_position < kChunkRowCount && column.skipped_bin == kNoFrequentBin)
         column.skipped_bin = find_frequent_bin(bins);
-      overflow_end =
-          HWY_DYNAMIC_DISPATCH(increment_counters)(bins, segments.get_table_indices() + first_position, column.stride,
-                                                   column.skipped_bin, column.counters.data(), overflow_end);
+      overflow_end = HWY_DYNAMIC_DISPATCH(increment_counters)(bins, segments.get_table_indices() + first_position,
+                                                              column.stride, column.skipped_bin, column.counters.data(),
+                                                              overflow_end, column.increment_count);
     }
     auto row = listed_rows.begin();
     for (; row != listed_rows.end() && row->position < position; ++row) {
@@ -251,6 +253,12 @@ void TileCounter::append_listed_segment(Column& column, size_t segment_index, Co
   append_segment<uint32_t>(counts, row_count, scratch_.output, code);
 }
 
+std::span<uint32_t> TileCounter::widen_table(const Column& column, size_t table_index) {
+  const std::span<uint32_t> counts = scratch_.counts.get_span(column.stride);
+  HWY_DYNAMIC_DISPATCH(widen_counters)(&column.counters[table_index * column.stride], counts);
+  return counts;
+}
+
 void TileCounter::append_histograms(Column& column) {
   // One linked list of overflows for each table.
   const std::vector<uint32_t> overflows = std::exchange(column.overflows, {});
@@ -262,23 +270,32 @@ void TileCounter::append_histograms(Column& column) {
   }
 
   const CountCode code = shard_segments_.size() > 1 ? code_ : CountCode::kPacked;
+  // The skipped bin's count conserves the rows whatever the other counters hold, so their sum needs its own check.
+  const bool has_skipped_bin = column.skipped_bin != kNoFrequentBin;
+  uint64_t counter_sum = has_skipped_bin ? sum_counts(widen_table(column, 0)) : 0;
+  for (uint32_t index = first_overflows[0]; index != kNoOverflow; index = links[index]) counter_sum += kRowsPerOverflow;
   size_t next_segment_index = 0;
   const auto append_next_segment = [&](uint32_t /*class_index*/) {
     const size_t segment_index = next_segment_index++;
     const auto [row_count, table_index] = segments_[segment_index];
     if (row_count == 0) return append_varint(0, scratch_.output);
     if (table_index == 0) return append_listed_segment(column, segment_index, code);
-    const std::span<uint32_t> counts = scratch_.counts.get_span(column.stride);
+    const std::span<uint32_t> counts = widen_table(column, table_index);
     const size_t first_counter = size_t{table_index} * column.stride;
-    HWY_DYNAMIC_DISPATCH(widen_counters)(&column.counters[first_counter], counts);
     for (uint32_t index = first_overflows[table_index]; index != kNoOverflow; index = links[index]) {
       counts[overflows[index] - first_counter] += kRowsPerOverflow;
     }
-    if (column.skipped_bin != kNoFrequentBin) counts[column.skipped_bin] += row_count - sum_counts(counts);
+    if (has_skipped_bin) {
+      const uint64_t table_sum = sum_counts(counts);
+      counts[column.skipped_bin] += row_count - table_sum;
+      counter_sum += table_sum;
+    }
     append_segment<uint32_t>(counts, row_count, scratch_.output, code);
   };
   while (next_segment_index < segments_.size()) append_histogram(class_count_, scratch_.output, append_next_segment);
   column.list_offsets.clear();
+  if (const uint64_t count = std::exchange(column.increment_count, 0); has_skipped_bin && counter_sum != count)
+    throw_internal("cannot count column: its counters sum to {}, expected increment_count={}", counter_sum, count);
 }
 
 std::optional<Bytes> TileCounter::flush() {

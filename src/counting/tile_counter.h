@@ -31,13 +31,14 @@ class TileCounter {
   std::optional<Bytes> add_shard(const RowSegments& segments, bool is_last, const ColumnReader& read_column);
 
   // Removes and returns the counts of the added shards, if there are any: one encoded histogram (histogram_encoding.h)
-  // for each column and, within it, each node.
+  // for each column and, within it, each node. Throws kInternal if the counters have lost or gained an increment.
   std::optional<Bytes> flush();
 
  private:
   struct Column {
     uint32_t stride = 0;
     uint32_t skipped_bin = kNoFrequentBin;  // It has the rows that a table does not count.
+    uint64_t increment_count = 0;           // The sum that the counters and overflows must have.
     std::span<uint8_t> counters;            // By table index, then bin.
     std::vector<uint32_t> overflows;        // The counter index of each overflow.
     std::vector<size_t> list_offsets;       // For each shard, of its next bin in Scratch::listed_bins.
@@ -51,6 +52,7 @@ class TileCounter {
   std::vector<uint32_t> add_row_counts(const RowSegments& segments);
   void count_column(const RowSegments& segments, size_t column_index, const ColumnReader& read_column);
   void append_listed_segment(Column& column, size_t segment_index, CountCode code);
+  std::span<uint32_t> widen_table(const Column& column, size_t table_index);
   void append_histograms(Column& column);
   Bytes take_output();
 

@@ -4,6 +4,7 @@
 #include "counting/tile_counter.h"
 #include "encoding/histogram_encoding.h"
 #include "unit/counting/random_shard.h"
+#include "unit/error_matcher.h"
 #include "unit/simd_target_test.h"
 
 namespace exactsplit {
@@ -174,6 +175,30 @@ TEST_P(CountingTest, RejectsTooFewBins) {
   TileCounter counter(std::array{2U}, 0, CountCode::kPacked);
   const auto read_column = [](size_t /*index*/, const BinConsumer& consume) { consume(std::vector<uint16_t>(2)); };
   EXPECT_THROW(counter.add_shard(segments, /*is_last=*/true, read_column), Error);
+}
+
+// Bin 0 is frequent, so its count is derived from the others, and the histogram would conserve the rows.
+TEST_P(CountingTest, DetectsLostIncrementInColumnWithFrequentBin) {
+  constexpr size_t kRowCount = 1000;
+  const RowSegments segments =
+      build_segments({std::vector<uint8_t>(kRowCount), {}, std::array{0U}, std::array<uint16_t, 1>{1}, 1});
+  const auto count_rows = [&](TileCounter& counter, size_t row_count_of_bin_1) {
+    std::vector<uint16_t> bins(kRowCount);
+    std::fill_n(bins.rbegin(), row_count_of_bin_1, 1);
+    counter.add_shard(segments, /*is_last=*/false, [&](size_t, const BinConsumer& consume) { consume(bins); });
+  };
+  for (const size_t remaining_count : {299, 300, 301}) {
+    TileCounter counter(std::array{2U}, size_t{1} << 20, CountCode::kPacked);
+    count_rows(counter, 300);
+    // A second TileCounter on this thread overwrites the counters of the first.
+    TileCounter other_counter(std::array{2U}, size_t{1} << 20, CountCode::kPacked);
+    count_rows(other_counter, remaining_count);
+    if (remaining_count == 300) {
+      EXPECT_TRUE(counter.flush());
+    } else {
+      EXPECT_THAT([&] { counter.flush(); }, throws_error(ErrorKind::kInternal, "increment_count=300"));
+    }
+  }
 }
 
 TEST_P(CountingTest, SelectsValuesFromAnyFirstRow) {
