@@ -29,6 +29,7 @@ constexpr uint64_t kCacheBytes = uint64_t{2} << 20;
 constexpr uint64_t kMaxSmallObjectSize = uint64_t{128} << 10;
 constexpr std::chrono::hours kIdleInterval{1};
 const std::string kOutcomePrefix = "outcomes/";
+const std::string kJobPrefix = "jobs/";
 // A short-lived worker never rebuilds the index. For others, its listings cost a small part of the scans' requests.
 constexpr int64_t kScansUntilFirstRebuild = 3;
 constexpr int64_t kMinScansPerRebuild = 15;
@@ -62,7 +63,7 @@ void check_same_request(const JobRecord& record, const JobRecord& stored) {
 
 }  // namespace
 
-std::string get_job_prefix(const std::string& job_id) { return "jobs/" + job_id + "/"; }
+std::string get_job_prefix(const std::string& job_id) { return kJobPrefix + job_id + "/"; }
 
 JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& pool_id)
     : store_(store),
@@ -376,6 +377,17 @@ void JobStore::rebuild_index() {
     }
   }
   scans_until_rebuild_ = scan_count;
+  schedule_checkpoint_cleanup();
+}
+
+// A member may store a checkpoint after the job's cleanup and then crash, and a live backup may hold a job's
+// checkpoints and its outcome without its entry. The pool of a remaining entry may never have a worker again.
+void JobStore::schedule_checkpoint_cleanup() {
+  for (const StoreEntry& entry : store_.probe_prefix(kJobPrefix)) {
+    const std::string job_id =
+        entry.key.substr(kJobPrefix.size(), entry.key.find('/', kJobPrefix.size()) - kJobPrefix.size());
+    if (entry.key.starts_with(get_job_prefix(job_id) + "steps/")) schedule_cleanup(job_id);
+  }
 }
 
 void JobStore::schedule_cleanup(const std::string& job_id) {
@@ -386,10 +398,10 @@ void JobStore::schedule_cleanup(const std::string& job_id) {
 
 void JobStore::clean_up_job(const std::string& job_id) {
   const auto record = load_record(job_id, RecordContent::kWithoutDocuments);
-  if (!record || !load_outcome(*record))
-    return;  // Also the barrier: the outcome must be durable before the entry goes.
+  if (record && !load_outcome(*record)) return;  // Also the barrier: the outcome must be durable before the entry goes.
   // Unlike a lookup that finds its object, a listing fails while a restore is in progress.
   for (const StoreEntry& entry : store_.list(get_job_prefix(job_id) + "steps/")) store_.remove(entry.key);
+  if (!record) return;
   store_.remove(get_index_key_of_release_0_3_0(pool_id_, job_id));
   store_.remove(get_unversioned_index_key(pool_id_, job_id));
   store_.remove(get_index_key(pool_id_, *record));

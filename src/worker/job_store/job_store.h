@@ -72,7 +72,8 @@ class JobStore {
   // outcome. Some calls also start rebuild_index in the background.
   std::vector<std::string> list_unfinished_jobs();
 
-  // Restores the index entries of the pool's records that have no outcome. Lists all records and outcomes.
+  // Restores the index entries of the pool's records that have no outcome, and schedules the cleanup of jobs that
+  // have checkpoints. Lists all records, outcomes and objects of jobs.
   void rebuild_index();
 
   // Restores the entry of one unfinished job, in the index of the pool that accepted it, if the record names that.
@@ -81,7 +82,8 @@ class JobStore {
   // Returns record.job_document with the reading rules of the release that accepted the job.
   nlohmann::json complete_job_document(const JobRecord& record);
 
-  // Removes the steps/ objects and the index entry of a job that has an outcome, in the background. Does not block.
+  // Removes the steps/ objects and the index entry of a job that has an outcome, and the steps/ objects of one that has
+  // no record, in the background. Does not block.
   void schedule_cleanup(const std::string& job_id);
 
   // Returns the number of outcomes in `state` that this JobStore has stored.
@@ -104,6 +106,7 @@ class JobStore {
   // Retains the objects of the job's bundle, and then stores the marker of `outcome`.
   void mark_save(const JobRecord& record, Outcome& outcome);
   bool is_save_complete(const JobRecord& record, const Outcome& outcome);
+  void schedule_checkpoint_cleanup();
   void clean_up_job(const std::string& job_id);
   void clean_up_jobs();
   // Large objects are read one at a time and are not cached, so their memory does not grow with the number of callers.

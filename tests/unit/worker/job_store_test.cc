@@ -137,6 +137,21 @@ TEST_F(JobStoreTest, RemovesStepsAndIndexEntryWhenWriterOfOutcomeCrashed) {
   EXPECT_TRUE(node_.store->contains(prefix + "plans/1"));
 }
 
+TEST_F(JobStoreTest, RemovesCheckpointsOfFinishedAndLostJobsWithoutIndexEntry) {
+  const std::string unfinished_id = submit_current_job(create_record("unfinished"))->id;
+  const auto finished = submit_current_job(record_);
+  node_.store->put_if_absent("outcomes/" + finished->id, encode_outcome({.record_checksum = finished->checksum}));
+  for (const StoreEntry& entry : node_.store->list("active/")) node_.store->remove(entry.key);
+  for (const std::string& job_id : {unfinished_id, finished->id, create_job_id("lost")})
+    node_.store->put_if_absent(get_job_prefix(job_id) + "steps/0", "");
+  {
+    JobStore job_store = open_job_store("other");
+    job_store.rebuild_index();
+    ASSERT_TRUE(wait_until([&] { return node_.store->list("jobs/").size() <= 1; }));
+  }
+  EXPECT_TRUE(node_.store->contains(get_job_prefix(unfinished_id) + "steps/0"));
+}
+
 TEST_F(JobStoreTest, KeepsJobOfBackupThatIsRestoredDuringItsCleanup) {
   job_store_.submit_job(record_);
   RestoredStore store(*node_.store);
