@@ -12,9 +12,10 @@ subdirectory. `report` replaced its `--job`, `--trace ./a` replaced `--output a`
 **Fix.** `src/cli/output_check.cc` builds the list for all commands: data, job, policy and credentials. `result` and `export` take the data
 paths from the job's outcome. The check walks the inputs as a listing does, and compares device and inode with the output and its
 ancestors. Outputs are compared with each other, and with a redirected standard output. The Python client needs no program, so
-`python/exactsplit/outputs.py` applies the same rules to `Policy.write_file` and to the options of `run_local_job`.
+`python/exactsplit/outputs.py` applies the same rules to `Policy.write_file` and to the options of `run_local_job`. A worker runs the same
+check (`src/input/inventory/output_overlap.cc`) on each `apply` submission, because clients of the HTTP API bypass the command.
 
 **Test.** `tests/integration/test_output_paths.py`.
 
-**Cost.** A command with an output file lists its local input directories once more, and `result` also downloads the outcome.
+**Cost.** A command with an output file lists its local input directories once more, as does the worker that accepts an `apply` job, and `result` also downloads the outcome.
 A command can protect only what it knows: `export POLICY --sql` and `manifest export` know no data files, and `result` no job file.

@@ -17,11 +17,6 @@ std::vector<std::string> list_input_paths(const ClusterOptions& cluster,
                                           const std::vector<std::filesystem::path>& file_paths = {},
                                           const nlohmann::json& job_input = {});
 
-// Throws kRefused if `output` is one of `input_paths`, or if a listing of one would include it. Each is a path or a
-// URI. An output that `is_directory` will hold Parquet files.
-void check_output_outside_inputs(const std::string& output, const std::vector<std::string>& input_paths,
-                                 bool is_directory);
-
 // Throws kRefused if write_output cannot write to `path`, and as check_output_outside_inputs does.
 void check_output_path(const std::filesystem::path& path, const std::vector<std::string>& input_paths);
 

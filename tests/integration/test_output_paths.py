@@ -5,6 +5,7 @@ import os
 
 import exactsplit
 import pytest
+from deployment import Deployment, replace_input
 from support.jobs import create_job, create_table, write_job
 from support.program import read_line, run_command, start_command
 
@@ -77,6 +78,31 @@ def test_command_refuses_output_among_its_inputs(cluster, job_id, tmp_path, comm
 def test_command_accepts_output_that_no_listing_includes(cluster, job_id, tmp_path, command):
     run_command(*command.replace("JOB_ID", job_id).split(), *cluster.arguments, cwd=tmp_path)
     assert cluster.compute_policy(tmp_path / "pattern.json") == (tmp_path / "policy.json").read_text()
+
+
+def test_api_refuses_apply_output_among_its_inputs(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job()
+        worker = deployment.start_worker("--data-directory", tmp_path)
+        parameters = {"policy": json.loads(worker.run_job(job)), "keys": ["offer"]}
+        directory = tmp_path / "loans6000/data"
+        (tmp_path / "link").symlink_to(directory)
+        for path, output in [
+            (str(directory), f"{directory}/decisions"),
+            (f"{directory}/**/*.parquet", f"{tmp_path}/link/decisions"),
+            ("local://loans6000/data", f"{directory}/decisions"),
+            ("s3://bucket/*/*.parquet", "s3://bucket/decisions/"),
+        ]:
+            body = {
+                "job": replace_input(job, paths=[path]),
+                "kind": "apply",
+                "parameters": parameters | {"output": output},
+            }
+            response = worker.send_request("POST", "/v1/jobs", body)
+            assert response.status == 400
+            assert "inside the input" in response.document["error"]
+        assert len(worker.request_document("/v1/jobs")["jobs"]) == 1
+        worker.run_job(job, kind="apply", parameters=parameters | {"output": f"{directory}/_decisions"})
 
 
 def test_run_keeps_credentials_and_local_input(job_id, tmp_path):

@@ -3,6 +3,7 @@
 #include "cli/files.h"
 #include "cli/options/monitoring_options.h"
 #include "cli/output_check.h"
+#include "input/inventory/output_overlap.h"
 #include "model/job.h"
 #include "render/monitoring_text.h"
 

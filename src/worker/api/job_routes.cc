@@ -1,6 +1,7 @@
 #include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "common/release.h"
+#include "input/inventory/output_overlap.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "step/job_context.h"
@@ -55,6 +56,11 @@ void validate_submission(ApiContext& context, const JobRecord& record) {
       job.manifest ? load_manifest_for_request(context, *job.manifest, ManifestContent::kWithoutEdges) : nullptr;
   validate_request(record.kind, record.parameters, job, manifest.get());
   check_submitted_policies(context, record.parameters);
+  if (record.kind == "apply") {
+    check_output_outside_inputs(record.parameters.at("output"),
+                                resolve_local_paths(job.input.paths, context.options.data_directory),
+                                /*is_directory=*/true);
+  }
   context.services.inventory_service.validate_input(job);
 }
 
