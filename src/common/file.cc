@@ -69,6 +69,8 @@ int try_sync_directory(const fs::path& directory) {
   return file.is_open() && ::fsync(file.get_descriptor()) == 0 ? 0 : errno;
 }
 
+}  // namespace
+
 bool link_if_absent(const fs::path& source, const fs::path& destination) {
   if (::link(source.c_str(), destination.c_str()) == 0) return true;
   if (errno != EEXIST) throw_file_error("link", destination);
@@ -76,8 +78,6 @@ bool link_if_absent(const fs::path& source, const fs::path& destination) {
   std::error_code error;
   return fs::hard_link_count(source, error) == 2;
 }
-
-}  // namespace
 
 std::optional<Bytes> read_file(const fs::path& path) {
   const OpenFile file(path, O_RDONLY);

@@ -25,6 +25,9 @@ std::optional<Bytes> read_file(const std::filesystem::path& path);
 // Creates or replaces `path` atomically. Its directory must exist.
 void replace_file(const std::filesystem::path& path, ByteView bytes, const FileOptions& options = {});
 
+// Links `source`, which has no other name, unless `destination` exists. Returns whether it did. Syncs nothing.
+bool link_if_absent(const std::filesystem::path& source, const std::filesystem::path& destination);
+
 // Creates `path` atomically unless it exists, and returns whether it did. Its directory must exist, and is synced in
 // both cases. `check_precondition` is called once the temporary file exists, and may throw. So whoever invalidates the
 // precondition and then removes the temporary files stops every writer, however long that pauses.

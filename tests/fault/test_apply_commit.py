@@ -150,6 +150,18 @@ def test_restored_job_keeps_its_complete_output(scenario, tmp_path, is_cancelled
     assert scenario.read_files() == expected_files
 
 
+@pytest.mark.parametrize(
+    ("stop_fault", "path_pattern"), [("stop_after_link", "*/commit"), ("stop_before_link", "*/output/_SUCCESS")]
+)
+def test_paused_writer_does_not_complete_job_that_is_cancelled_after_a_restore(scenario, stop_fault, path_pattern):
+    job_path = scenario.submit_and_stop(stop_fault, path_pattern)
+    (commit_path,) = scenario.deployment.store.glob("jobs/*/*/commit")
+    commit_path.unlink()  # As a restore of an earlier backup does.
+    status = scenario.start_observer().request_document(job_path + "/cancel", {})
+    scenario.resume_writer()
+    scenario.assert_state(status, "cancelled")
+
+
 @pytest.mark.parametrize(("has_same_id", "expected_state"), [(True, "succeeded"), (False, "refused")])
 def test_resumes_directory_that_an_earlier_release_claimed(scenario, has_same_id, expected_state):
     job_path = scenario.submit_and_stop("stop_after_link", "*/output/part-00000000.parquet")

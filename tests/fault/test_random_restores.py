@@ -1,6 +1,7 @@
-"""Live backups of a loaded cluster are restored while its workers and clients keep running."""
+"""Live backups are restored while a cluster runs training and `apply` jobs, and clients cancel some of them."""
 
 import contextlib
+import hashlib
 import json
 import random
 import re
@@ -10,9 +11,9 @@ from pathlib import Path
 import pytest
 from fault_cluster import FaultCluster
 from promise_check.client import Job
-from promise_check.history import FINAL_STATES, HistoryWriter, read_events
+from promise_check.history import FINAL_STATES, HistoryWriter, get_state, is_acknowledgment, read_events
 from promise_check.load import LoadGenerator
-from promise_check.workload import load_cases
+from promise_check.workload import create_apply_cases, load_cases
 from pyarrow import fs
 from s3_servers import ACCESS_KEY, BUCKET, run_minio
 from store_backup import export_bundle, restore_store
@@ -78,6 +79,30 @@ def forget_responses(cluster, backup_time):
     return events
 
 
+def find_ambiguous_requests(events, objects):
+    """Returns the request ids whose record the backup lacks, and which a second record may refuse.
+
+    The output of a lost `apply` job is not empty, and a conflicting submission may have taken the free request id.
+    """
+    record_ids = {path.rpartition("/records/")[2] for path in objects if "/records/" in path}
+    acknowledged_ids = {event["request_id"] for event in events if is_acknowledgment(event)}
+    return {
+        event["request_id"]
+        for event in events
+        if (event.get("submission", {}).get("kind") == "apply" or event.get("operation") == "submit_conflict")
+        and event["request_id"] not in acknowledged_ids
+        and hashlib.sha256(event["request_id"].encode()).hexdigest()[:24] not in record_ids
+    }
+
+
+def wait_for_cancelled_apply_job(cluster):
+    def list_states():
+        responses = tuple(cluster.load.final_responses)
+        return {get_state(response) for response in responses if response["document"].get("kind") == "apply"}
+
+    wait_until(lambda: list_states() >= {"cancelled", "succeeded"})
+
+
 def wait_for_listed_jobs(worker):
     """Returns the statuses of all jobs once they are final. A listing does not resume a job."""
 
@@ -91,7 +116,9 @@ def wait_for_listed_jobs(worker):
 @pytest.mark.parametrize(("seed", "store"), [(0, "directory"), (1, "directory"), (2, "s3")])
 def test_promises_hold_when_live_backups_are_restored(tmp_path, workload_directory, seed, store):
     generator = random.Random(seed)
-    cases = load_cases(workload_directory).values()
+    cases = load_cases(workload_directory)
+    apply_cases = create_apply_cases(cases, tmp_path / "outputs")
+    ambiguous_ids = set()
     with contextlib.ExitStack() as stack:
         if store == "s3":
             variables = stack.enter_context(run_minio(tmp_path / "minio"))
@@ -109,8 +136,10 @@ def test_promises_hold_when_live_backups_are_restored(tmp_path, workload_directo
         nodes = cluster.add_nodes(3)
         for _ in range(ROUND_COUNT):
             cluster.load.random.seed(generator.random())
-            cluster.load.start_submitters(4, cases, len(nodes))
+            cluster.load.start_submitters(4, cases.values(), len(nodes))
+            cluster.load.start_submitters(4, apply_cases.values(), len(nodes))
             wait_for_more_outcomes(cluster)
+            wait_for_cancelled_apply_job(cluster)
             backup_time, objects = time.time(), {}
             directories = [entry.path for entry in list_entries(file_system, root) if entry.base_name != "leases"]
             for directory in generator.sample(directories, len(directories)):
@@ -124,12 +153,13 @@ def test_promises_hold_when_live_backups_are_restored(tmp_path, workload_directo
             events = forget_responses(cluster, backup_time)
             cluster.load = LoadGenerator(cluster.client)
             wait_for_listed_jobs(nodes[0].worker)
-            # Every request is either known or free again, and the audit then checks its outcome.
+            ambiguous_ids |= find_ambiguous_requests(events, objects)
+            # Every other request is either known or free again, and the audit then checks its outcome.
             for event in events:
-                if event["type"] == "job":
+                if event["type"] == "job" and event["request_id"] not in ambiguous_ids:
                     cluster.client.submit_job(Job(event["request_id"], submission=event["submission"]))
             statuses = wait_for_listed_jobs(nodes[0].worker)
             nodes[0].restart_process()  # Empties its caches.
             for status in statuses:
-                if status["state"] == "succeeded":
+                if (status["kind"], status["state"]) == ("train", "succeeded"):
                     assert export_bundle(cluster, nodes[0].worker, status["id"])

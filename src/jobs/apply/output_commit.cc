@@ -38,7 +38,15 @@ void OutputCommit::commit_output(const OutputDirectory& output, const Bytes& sum
   const Json stored = store_document(create_commit(output, output.get_identity(), summary));
   if (stored.value("summary", "") != summary)
     throw_refused("cannot complete {}: the job has ended", quote_text(output_uri_));
-  output.write_summary(summary);
+  write_summary(output, summary);
+}
+
+// A restore may remove the commit while its writer pauses. An abort then removes the writer's temporary file first.
+void OutputCommit::write_summary(const OutputDirectory& output, const Bytes& summary) const {
+  output.write_summary(summary, [&] {
+    if (const std::optional<Json> document = load_document(); !document || document->value("summary", "") != summary)
+      throw_unavailable("cannot complete {}: a restore of the store has removed {}", quote_text(output_uri_), key_);
+  });
 }
 
 OutputCommit::Decision OutputCommit::abort_output(const Json& reason) const {
@@ -89,7 +97,7 @@ void OutputCommit::complete_commit(const Json& document) const {
   const Bytes summary = document.at("summary");
   try {
     output.check_parts(get_part_count(summary));
-    output.write_summary(summary);
+    write_summary(output, summary);
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;
     if (output.find_summary()) return;

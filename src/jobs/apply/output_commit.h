@@ -39,6 +39,7 @@ class OutputCommit {
   // Returns the first document that was stored.
   [[nodiscard]] nlohmann::json store_document(const nlohmann::json& document) const;
   [[nodiscard]] std::optional<nlohmann::json> recover_commit() const;
+  void write_summary(const OutputDirectory& output, const Bytes& summary) const;
   void complete_commit(const nlohmann::json& document) const;
 
   Store& store_;

@@ -124,9 +124,15 @@ void OutputDirectory::check_parts(size_t part_count) const {
   throw_refused("cannot complete {}: file {} is not from this job", quote_text(prefix_), quote_text(*names.begin()));
 }
 
-void OutputDirectory::write_summary(Bytes summary) const {
-  run_operation(kOperationTimeout, [summary = std::move(summary)](const OutputDirectory& output) {
-    output.write_file(kSuccessName, summary);
+void OutputDirectory::write_summary(const Bytes& summary, const std::function<void()>& check_commit) const {
+  const std::string temporary_name = run_operation(kOperationTimeout, [summary](const OutputDirectory& output) {
+    output.check_identity();
+    return output.stage_file(kSuccessName, summary);
+  });
+  check_commit();
+  run_operation(kOperationTimeout, [summary, temporary_name](const OutputDirectory& output) {
+    if (output.has_s3_object(kSuccessName) || !output.publish_file(temporary_name, kSuccessName))
+      output.check_existing_file(kSuccessName, summary);
     // As in the store, a further put is the barrier that makes the previous one durable on MinIO.
     if (output.is_s3())
       get_s3_client().put_object(parse_s3_uri(output.prefix_ + create_temporary_name("barrier")), "1");
@@ -178,7 +184,12 @@ std::optional<std::pair<OutputIdentity, Bytes>> OutputDirectory::read_summary() 
     return std::nullopt;
   }
   std::optional<Bytes> summary = read_object(kSuccessName);
-  // Another job may have reused the directory between the two reads.
+  if (!summary) {
+    const std::set<std::string> names = list_names(fmt::format("{}{}-", kTemporaryFilePrefix, kSuccessName));
+    for (const std::string& name : names) try_remove_object(name);
+    summary = read_object(kSuccessName);
+  }
+  // Another job may have reused the directory between the reads.
   if (!summary || read_identity() != stored) return std::nullopt;
   return std::pair(*stored, std::move(*summary));
 }
@@ -211,42 +222,57 @@ void OutputDirectory::check_writable(const std::string& name) const {
 
 void OutputDirectory::write_file(const std::string& name, ByteView bytes) const {
   check_identity();
-  const bool is_created = is_s3() ? create_s3_object(name, bytes)
+  const bool is_created = is_s3() ? !has_s3_object(name) && publish_file(stage_file(name, bytes), name)
                                   : create_file_if_absent(prefix_ + name, bytes, {}, [&] { check_writable(name); });
-  if (is_created) return;
-  if (const std::optional<Bytes> stored = read_object(name);
-      !stored || (*stored != bytes && !have_equal_rows(*stored, bytes))) {
+  if (!is_created) check_existing_file(name, bytes);
+}
+
+void OutputDirectory::check_existing_file(const std::string& name, ByteView bytes) const {
+  const std::optional<Bytes> stored = read_object(name);
+  if (!stored || (*stored != bytes && !have_equal_rows(*stored, bytes))) {
     throw_refused("cannot write {}: it exists with other content", quote_text(prefix_ + name));
   }
 }
 
-bool OutputDirectory::create_s3_object(const std::string& name, ByteView bytes) const {
-  S3Client& client = get_s3_client();
-  const S3Location destination = parse_s3_uri(prefix_ + name);
-  if (client.head_object(destination)) return false;
-  const std::string temporary_name = create_temporary_name(name);
-  const S3Location source = parse_s3_uri(prefix_ + temporary_name);
-  client.put_object(source, bytes);
+std::string OutputDirectory::stage_file(const std::string& name, ByteView bytes) const {
+  std::string temporary_name = create_temporary_name(name);
+  if (is_s3()) {
+    get_s3_client().put_object(parse_s3_uri(prefix_ + temporary_name), bytes);
+  } else {
+    replace_file(prefix_ + temporary_name, bytes);
+  }
+  return temporary_name;
+}
+
+bool OutputDirectory::publish_file(const std::string& temporary_name, const std::string& name) const {
   try {
     check_writable(name);
   } catch (const Error& error) {
     if (error.get_kind() == ErrorKind::kRefused) try_remove_object(temporary_name);
     throw;
   }
-  if (!client.copy_object(source, destination)) {
+  bool is_created = true;
+  if (!is_s3()) {
+    is_created = link_if_absent(prefix_ + temporary_name, prefix_ + name);
+    sync_parent_directory(prefix_ + name);
+  } else if (!get_s3_client().copy_object(parse_s3_uri(prefix_ + temporary_name), parse_s3_uri(prefix_ + name))) {
     throw_unavailable("cannot write {}: the temporary object {} was removed", name, temporary_name);
   }
   try_remove_object(temporary_name);
-  return true;
+  return is_created;
+}
+
+bool OutputDirectory::has_s3_object(const std::string& name) const {
+  return is_s3() && get_s3_client().head_object(parse_s3_uri(prefix_ + name));
 }
 
 bool OutputDirectory::is_s3() const { return prefix_.starts_with(kS3Scheme); }
 
-std::set<std::string> OutputDirectory::list_names() const {
+std::set<std::string> OutputDirectory::list_names(const std::string& name_prefix) const {
   std::set<std::string> names;
   if (is_s3()) {
     const S3Location location = parse_s3_uri(prefix_);
-    for (const S3ObjectInfo& object : get_s3_client().list_objects(location)) {
+    for (const S3ObjectInfo& object : get_s3_client().list_objects(parse_s3_uri(prefix_ + name_prefix))) {
       if (object.key != location.key) names.insert(object.key.substr(location.key.size()));
     }
     return names;
@@ -256,6 +282,7 @@ std::set<std::string> OutputDirectory::list_names() const {
        entry.increment(error))
     names.insert(entry->path().filename());
   if (error) throw_unavailable("cannot list the directory: {}", error.message());
+  std::erase_if(names, [&](const std::string& name) { return !name.starts_with(name_prefix); });
   return names;
 }
 

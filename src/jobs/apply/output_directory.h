@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <set>
@@ -48,10 +49,12 @@ class OutputDirectory {
   // Checks that the directory is this job's, and that its data files are exactly the first `part_count` parts.
   void check_parts(size_t part_count) const;
 
-  // Writes `summary` to the file _SUCCESS, durably. Only OutputCommit may call it.
-  void write_summary(Bytes summary) const;
+  // Writes `summary` to the file _SUCCESS, durably. Only OutputCommit may call it. `check_commit` is called on this
+  // thread once the temporary file exists, and may throw.
+  void write_summary(const Bytes& summary, const std::function<void()>& check_commit) const;
 
-  // If a job with this job_id and record_checksum has written _SUCCESS, returns its identity and that file.
+  // If a job with this job_id and record_checksum has written _SUCCESS, returns its identity and that file. Otherwise
+  // removes that job's temporary copies of _SUCCESS, so that a writer that has passed `check_commit` fails.
   [[nodiscard]] std::optional<std::pair<OutputIdentity, Bytes>> find_summary() const;
 
   // Returns the mount point of the directory on this machine, or "" on S3.
@@ -71,9 +74,14 @@ class OutputDirectory {
   // Returns the content of _JOB.
   OutputIdentity check_identity() const;  // NOLINT(modernize-use-nodiscard)
   void write_file(const std::string& name, ByteView bytes) const;
-  [[nodiscard]] bool create_s3_object(const std::string& name, ByteView bytes) const;
+  void check_existing_file(const std::string& name, ByteView bytes) const;
+  // Returns the name of a new temporary file with `bytes`.
+  [[nodiscard]] std::string stage_file(const std::string& name, ByteView bytes) const;
+  // Returns false if `name` exists. On S3 the caller checks that, because a copy replaces its destination.
+  [[nodiscard]] bool publish_file(const std::string& temporary_name, const std::string& name) const;
+  [[nodiscard]] bool has_s3_object(const std::string& name) const;
   [[nodiscard]] bool is_s3() const;
-  [[nodiscard]] std::set<std::string> list_names() const;
+  [[nodiscard]] std::set<std::string> list_names(const std::string& name_prefix = "") const;
   [[nodiscard]] std::optional<Bytes> read_object(const std::string& name) const;
   void remove_object(const std::string& name) const;
   void try_remove_object(const std::string& name) const;

@@ -99,7 +99,7 @@ TEST(OutputDirectoryTest, AddsNoPartToCompleteOutputOfEarlierRelease) {
   const OutputDirectory output(directory.get_path(), {"job", 1, "a", 8});
   EXPECT_EQ(output.claim_directory(), 8);
   output.write_part(0, "1");
-  output.write_summary("summary");
+  output.write_summary("summary", [] {});
   output.write_part(0, "1");
   EXPECT_THAT([&] { output.write_part(1, "2"); }, throws_error(ErrorKind::kRefused, "already has _SUCCESS"));
   EXPECT_FALSE(fs::exists(directory.get_path() / "part-00000001.parquet"));
