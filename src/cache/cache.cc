@@ -23,6 +23,9 @@ constexpr uint64_t kEntryOverheadBytes = 384;
 // Each thread has one S3 request in flight.
 constexpr size_t kBackgroundThreadCount = 64;
 
+// The sum of the calling thread's results of reserve_input_memory.
+thread_local uint64_t held_input_bytes = 0;
+
 }  // namespace
 
 struct Cache::Implementation {
@@ -68,6 +71,7 @@ struct Cache::Implementation {
   EntryTable memory;
   DiskTier disk;
   ScratchLimiter scratch_limiter{memory_bytes / 4};
+  ScratchLimiter input_limiter{memory_bytes / 2};
   AdaptiveMutex creation_mutex;
   // The objects that are being created, by key. A failed creation yields null.
   std::unordered_map<std::string, std::shared_future<std::shared_ptr<void>>> creations;
@@ -197,6 +201,60 @@ void JobCache::resize_state_reservation(uint64_t size_bytes) {
   if (size_bytes <= previous_bytes) return;
   cache_.spill_evicted_buffers(job_number_);
   cache_.release_replaced_pages(size_bytes - previous_bytes);
+}
+
+void JobCache::set_state_overhead(const StateOverhead& overhead) {
+  const std::lock_guard lock(state_mutex_);
+  overhead_ = overhead;
+}
+
+void JobCache::reserve_state(uint64_t size_bytes, uint64_t max_size_bytes) {
+  std::unique_lock lock(state_mutex_);
+  const StateOverhead overhead = overhead_;
+  size_bytes += overhead.file_list_bytes;
+  max_state_bytes_ = std::max(size_bytes, max_size_bytes + overhead.file_list_bytes);
+  required_state_bytes_ = std::max(required_state_bytes_, size_bytes);
+  if (!can_hold_state(cache_.memory_bytes, size_bytes, overhead))
+    throw create_state_refusal(max_state_bytes_, overhead);
+  current_state_bytes_ = size_bytes;
+  lock.unlock();
+  resize_state_reservation(size_bytes + overhead.worker_bytes);
+}
+
+void JobCache::check_input_memory(const InputMemoryRequest& request) {
+  const std::lock_guard lock(state_mutex_);
+  const uint64_t size_bytes = current_state_bytes_ + held_input_bytes + request.size_bytes;
+  required_state_bytes_ = std::max(required_state_bytes_, size_bytes);
+  if (can_hold_state(cache_.memory_bytes, size_bytes, overhead_)) return;
+  throw create_state_refusal(max_state_bytes_ + held_input_bytes + std::max(request.size_bytes, request.max_size_bytes),
+                             overhead_, request.subject, request.remedy);
+}
+
+Reservation JobCache::reserve_input_memory(const InputMemoryRequest& request) {
+  check_input_memory(request);
+  const uint64_t size_bytes = request.size_bytes;
+  uint64_t forced_bytes = size_bytes;
+  std::shared_ptr<void> permit;
+  if (held_input_bytes == 0) {
+    permit = cache_.input_limiter.acquire_permit(size_bytes, [&] {
+      std::optional<Reservation> reservation = cache_.reserve_memory(job_number_, size_bytes);
+      if (reservation) forced_bytes = 0;
+      return reservation;
+    });
+  }
+  cache_.memory.resize_reservation(job_number_, 0, forced_bytes);
+  cache_.spill_evicted_buffers(job_number_);
+  cache_.release_replaced_pages(size_bytes);
+  held_input_bytes += size_bytes;
+  return Reservation({nullptr, [this, size_bytes, forced_bytes, permit](void*) {
+                        held_input_bytes -= size_bytes;
+                        cache_.memory.resize_reservation(job_number_, forced_bytes, 0);
+                      }});
+}
+
+uint64_t JobCache::get_required_state_bytes() const {
+  const std::lock_guard lock(state_mutex_);
+  return required_state_bytes_;
 }
 
 std::shared_ptr<void> JobCache::find_untyped(const CacheKey& key) {

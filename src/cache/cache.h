@@ -5,12 +5,14 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <type_traits>
 #include <utility>
 
 #include "cache/buffer.h"
+#include "cache/memory_limit.h"
 
 namespace exactsplit {
 
@@ -80,6 +82,14 @@ class Reservation {
 
  private:
   std::shared_ptr<void> charge_;
+};
+
+// Memory that one task allocates itself, and whose size follows the input's content, such as a Parquet page.
+struct InputMemoryRequest {
+  uint64_t size_bytes = 0;
+  uint64_t max_size_bytes = 0;  // What this or a similar task may request on a larger worker, if that is more.
+  std::string_view subject;     // See create_state_refusal.
+  std::string_view remedy;
 };
 
 // One running job's access to the Cache. Any entry may be missing at any time. Returned pointers stay valid while they
@@ -158,6 +168,23 @@ class JobCache {
   // capacity if that is not enough. The charge ends with the JobCache.
   void resize_state_reservation(uint64_t size_bytes);
 
+  // Call it before reserve_state.
+  void set_state_overhead(const StateOverhead& overhead);
+
+  // Calls resize_state_reservation for `size_bytes` and the overhead. Throws create_state_refusal instead if the cache
+  // cannot hold them. `max_size_bytes` is what the state may grow to.
+  void reserve_state(uint64_t size_bytes, uint64_t max_size_bytes);
+
+  // Throws create_state_refusal if the cache cannot hold the request beside the job's state.
+  void check_input_memory(const InputMemoryRequest& request);
+
+  // Checks the request, and blocks until it is charged beside those of other threads. A thread that already holds such
+  // a charge does not wait. Destroy the result on the same thread, and before the JobCache.
+  [[nodiscard]] Reservation reserve_input_memory(const InputMemoryRequest& request);
+
+  // Returns the most memory that the three methods above have required, without StateOverhead::worker_bytes.
+  [[nodiscard]] uint64_t get_required_state_bytes() const;
+
  private:
   std::shared_ptr<void> find_untyped(const CacheKey& key);
   std::shared_ptr<void> find_or_create_untyped(const CacheKey& key, const std::function<SizedObject<void>()>& create);
@@ -166,6 +193,12 @@ class JobCache {
   Cache::Implementation& cache_;
   uint64_t job_number_;
   std::atomic<uint64_t> state_bytes_ = 0;
+  mutable std::mutex state_mutex_;
+  StateOverhead overhead_;
+  // These three include overhead_.file_list_bytes.
+  uint64_t current_state_bytes_ = 0;
+  uint64_t max_state_bytes_ = 0;
+  uint64_t required_state_bytes_ = 0;
 };
 
 }  // namespace exactsplit

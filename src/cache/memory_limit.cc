@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "common/error.h"
-
 namespace exactsplit {
 namespace {
 
@@ -44,6 +42,42 @@ uint64_t compute_sufficient_memory_limit(uint64_t state_bytes) {
   const uint64_t cache_bytes = (state_bytes / 3 + 1) * 4;
   // The process and the threads take at most kProcessBytes and 5/16 of the limit.
   return ((cache_bytes + kProcessBytes) * 16 / 11 / kMebibyte + 1) * kMebibyte;
+}
+
+uint64_t estimate_shard_list_bytes(const MemoryDivision& division, uint64_t row_count) {
+  // The protocol lists all shards a few times, and once more for each running tile.
+  return row_count / division.shard_rows * (96 + uint64_t{176} * division.thread_count);
+}
+
+uint64_t compute_excess_shard_list_bytes(const MemoryDivision& division, uint64_t row_count) {
+  const uint64_t share_bytes = division.cache_bytes / 8;
+  return std::max(estimate_shard_list_bytes(division, row_count), share_bytes) - share_bytes;
+}
+
+uint64_t compute_shard_memory_limit(uint64_t row_count, uint32_t max_thread_count, uint64_t max_shard_rows) {
+  // A higher limit may add a thread and halve the shards, so the search goes down, and leaves room for that.
+  constexpr uint64_t kMarginFactor = 4;
+  constexpr uint64_t kMaxMemoryLimit = uint64_t{1} << 56;
+  for (uint64_t limit = kMaxMemoryLimit; limit >= kMinMemoryLimit; limit /= 2) {
+    const MemoryDivision division = divide_memory_limit(limit, max_thread_count, max_shard_rows);
+    if (compute_excess_shard_list_bytes(division, kMarginFactor * row_count) > 0) return 2 * limit;
+  }
+  return kMinMemoryLimit;
+}
+
+bool can_hold_state(uint64_t cache_bytes, uint64_t state_bytes, const StateOverhead& overhead) {
+  constexpr uint64_t kNegligibleBytes = kMebibyte;
+  return state_bytes + overhead.worker_bytes <= std::max(compute_max_state_bytes(cache_bytes), kNegligibleBytes);
+}
+
+Error create_state_refusal(uint64_t state_bytes, const StateOverhead& overhead, std::string_view subject,
+                           std::string_view remedy) {
+  const uint64_t limit = std::max(compute_sufficient_memory_limit(state_bytes), overhead.min_memory_limit);
+  return {ErrorKind::kRefused,
+          fmt::format("cannot run the job within the workers' memory: its {} may need --memory-limit {}MiB on each "
+                      "worker; raise the limit, or {}",
+                      subject, limit / kMebibyte, remedy),
+          ErrorCause::kMemoryLimit};
 }
 
 }  // namespace exactsplit

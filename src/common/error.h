@@ -23,6 +23,7 @@ enum class ErrorCause {
   kInputContent,  // kRefused: the input's files, columns or rows are invalid for the job.
   kAccessDenied,  // kUnavailable: a server rejected the credentials or their permissions.
   kNewerFormat,   // kRefused: a stored object needs a later release.
+  kMemoryLimit,   // kRefused: the work does not fit in this worker's --memory-limit. A larger worker may do it.
 };
 
 // The exception type of all expected failures. `what()` is shown to the user.
@@ -76,6 +77,12 @@ template <typename... Arguments>
 [[noreturn]] void throw_invalid_input(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   throw Error(ErrorKind::kRefused, fmt::format(format, std::forward<Arguments>(arguments)...),
               ErrorCause::kInputContent);
+}
+
+template <typename... Arguments>
+[[noreturn]] void throw_memory_refusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw Error(ErrorKind::kRefused, fmt::format(format, std::forward<Arguments>(arguments)...),
+              ErrorCause::kMemoryLimit);
 }
 
 template <typename... Arguments>

@@ -22,7 +22,9 @@ constexpr uint64_t kBytesPerSearchTarget = 512;
 constexpr uint64_t kParameterCopyCount = 5;
 // An evaluation has several estimates for each pair of counts in the policy.
 constexpr uint64_t kEvaluationCopyCount = 12;
-constexpr uint64_t kNegligibleBytes = kMebibyte;
+// A column has several names, a manifest entry, tiles and results. The process's memory covers the first columns.
+constexpr uint64_t kBytesPerColumn = 3072;
+constexpr uint64_t kUnchargedColumnCount = 4096;
 
 // What is known of a job before it has a plan.
 struct JobSize {
@@ -51,14 +53,17 @@ uint64_t estimate_freeze_bytes(const JobSize& size, const MemoryDemand& demand) 
 uint64_t estimate_state_bytes(const JobSize& size, const MemoryDemand& demand) {
   const Settings& settings = size.job.settings;
   const uint64_t copy_count = size.kind == "evaluate" ? kEvaluationCopyCount : kParameterCopyCount;
+  const uint64_t column_count = std::max<uint64_t>(size.job.columns.size(), kUnchargedColumnCount);
   return copy_count * estimate_json_memory(size.parameters.dump()) + demand.edge_count * kBytesPerEdge +
+         (column_count - kUnchargedColumnCount) * kBytesPerColumn +
+         estimate_category_memory(demand.category_count, demand.category_text_bytes) +
          std::max(estimate_histogram_bytes(size, demand), estimate_freeze_bytes(size, demand)) +
          estimate_tree_memory(settings, size.row_count, demand.node_count) +
          (demand.has_cutoffs ? estimate_cutoff_memory(settings, size.row_count, demand.node_count) : 0);
 }
 
-// Assumes that each unfrozen column gets as many edges as a numeric one can have, and that an unfinished tree gets as
-// many nodes as its settings allow.
+// Assumes that each unfrozen column gets as many edges or categories as it can have, and that an unfinished tree gets
+// as many nodes as its settings allow.
 MemoryDemand project_final_demand(const JobSize& size, MemoryDemand demand) {
   if (size.kind == "train" && !demand.has_cutoffs) {
     demand.node_count = std::max(demand.node_count, compute_max_node_count(size.job.settings, size.row_count));
@@ -68,6 +73,14 @@ MemoryDemand project_final_demand(const JobSize& size, MemoryDemand demand) {
   demand.edge_count += demand.unfrozen_column_count * size.get_max_edge_count();
   demand.max_bin_count = std::max(demand.max_bin_count, size.get_max_edge_count() + 2);
   demand.has_quantile_search = true;
+  if (demand.unfrozen_categorical_count == 0) return demand;
+  const uint32_t max_category_count = std::min<uint64_t>(kMaxEdgeCount, size.row_count);
+  const uint64_t category_count = demand.unfrozen_categorical_count * max_category_count;
+  const uint64_t mean_text_bytes = demand.category_text_bytes / std::max<uint64_t>(demand.category_count, 1) + 1;
+  demand.edge_count += category_count;
+  demand.category_count += category_count;
+  demand.category_text_bytes += category_count * std::max(mean_text_bytes, kAssumedCategoryBytes);
+  demand.max_bin_count = std::max(demand.max_bin_count, max_category_count + 2);
   return demand;
 }
 
@@ -81,10 +94,27 @@ void reserve_with_manifest(const JobContext& context, const Manifest& manifest, 
 void MemoryDemand::add_column(const ManifestColumn& column) {
   edge_count += column.get_edge_count();
   max_bin_count = std::max(max_bin_count, column.get_bin_count());
+  category_count += column.categories.size();
+  for (const std::string& category : column.categories) category_text_bytes += category.size();
+}
+
+uint64_t estimate_category_memory(uint64_t category_count, uint64_t text_bytes) {
+  // The string and its heap block, and the binner's slots.
+  constexpr uint64_t kBytesPerCategory = 64;
+  // The manifest, the decision, the encoded manifest and the store's object.
+  constexpr uint64_t kTextCopyCount = 4;
+  return category_count * kBytesPerCategory + text_bytes * kTextCopyCount;
 }
 
 MemoryDemand create_initial_demand(const std::string& kind, const Job& job) {
-  return {.unfrozen_column_count = kind == "train" || kind == "freeze" ? job.columns.size() : 0};
+  if (kind != "train" && kind != "freeze") return {};
+  const uint64_t categorical_count = std::ranges::count(job.columns, ColumnKind::kCategorical, &JobColumn::kind);
+  return {.unfrozen_column_count = job.columns.size(), .unfrozen_categorical_count = categorical_count};
+}
+
+uint64_t estimate_min_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
+                                  uint64_t row_count) {
+  return estimate_state_bytes({kind, parameters, job, row_count}, create_initial_demand(kind, job));
 }
 
 uint64_t get_bytes_per_freeze_target(const JobContext& context) {
@@ -100,17 +130,8 @@ uint64_t estimate_max_state_bytes(const std::string& kind, const nlohmann::json&
 void reserve_job_memory(const JobContext& context, const MemoryDemand& demand) {
   const JobSize size{context.kind, context.parameters, *context.job, context.dataset->get_row_count(),
                      get_bytes_per_freeze_target(context)};
-  const uint64_t state_bytes = estimate_state_bytes(size, demand);
-  // A small job is planned for a part of the cache, but other jobs must not decide whether it is refused.
-  const uint64_t cache_bytes = std::max(context.cluster.cache_bytes, context.cache->get_capacity_bytes());
-  if (state_bytes > std::max(compute_max_state_bytes(cache_bytes), kNegligibleBytes)) {
-    const uint64_t final_bytes = estimate_state_bytes(size, project_final_demand(size, demand));
-    throw_refused(
-        "cannot run the job within the workers' memory: its bin edges, histograms and policy may need --memory-limit "
-        "{}MiB on each worker; raise the limit, or use fewer features, bins, treatments, leaves or cutoffs",
-        compute_sufficient_memory_limit(final_bytes) / kMebibyte);
-  }
-  context.cache->resize_state_reservation(state_bytes);
+  context.cache->reserve_state(estimate_state_bytes(size, demand),
+                               estimate_state_bytes(size, project_final_demand(size, demand)));
 }
 
 void reserve_tree_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count) {

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
@@ -120,6 +121,17 @@ class Deployment(contextlib.ExitStack):
         token = json.loads(self.credentials_path.read_text().splitlines()[0])["token"]
         return Worker(process, address, {"Authorization": f"Bearer {token}"}, log_path)
 
+    @contextlib.contextmanager
+    def start_checked_worker(self, limit_mib):
+        """Yields a worker, and then checks its peak memory and stops it."""
+        self.memory_limit = f"{limit_mib}MiB"
+        worker = self.start_worker()
+        yield worker
+        peak_kib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{worker.process.pid}/status").read_text())[1])
+        worker.stop_process()
+        print(f"peak={peak_kib // 1024} MiB, limit={limit_mib} MiB")
+        assert peak_kib <= limit_mib * 1024
+
     def generate_job(self, *options, row_count=6000, feature_count=5):
         """Writes DIRECTORY/loans<row_count>/{job.json,data/} and returns the job with absolute paths."""
         directory = self.directory / f"loans{row_count}"
@@ -131,6 +143,10 @@ class Deployment(contextlib.ExitStack):
     def generate_long_job(self):
         """Returns a job that runs for longer than any test."""
         return self.generate_job("--job-only", row_count=10**11)
+
+
+def parse_sufficient_limit(message):
+    return int(re.search(r"need --memory-limit (\d+)MiB", message)[1])
 
 
 def replace_input(job, **members):

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import re
 import resource
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
-from deployment import Deployment, replace_input
+from deployment import Deployment, parse_sufficient_limit, replace_input
 from support.jobs import generate_job
 from support.program import wait_until
 
@@ -27,16 +26,9 @@ def deployment(tmp_path):
         yield deployment
 
 
-@contextlib.contextmanager
 def start_checked_worker(deployment, limit_mib):
-    """Yields a worker, and then checks its peak memory and stops it."""
-    deployment.memory_limit, deployment.thread_count = f"{limit_mib}MiB", 4
-    worker = deployment.start_worker()
-    yield worker
-    peak_kib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{worker.process.pid}/status").read_text())[1])
-    worker.stop_process()
-    print(f"peak={peak_kib // 1024} MiB, limit={limit_mib} MiB")
-    assert peak_kib <= limit_mib * 1024
+    deployment.thread_count = 4
+    return deployment.start_checked_worker(limit_mib)
 
 
 def create_job(deployment, row_count, feature_count, treatment_count=2, **members):
@@ -52,10 +44,6 @@ def create_deep_job(deployment, row_count, treatment_count, max_depth, cutoff_co
     job = create_job(deployment, row_count, 6, treatment_count, tree=tree, max_bins=32, min_treatment_rows=1)
     cutoff = {"score": job["cutoffs"][0]["score"], "select": "above", "objective": "volume", "scope": "leaf"}
     return job | {"cutoffs": [cutoff | {"name": f"c{index}", "min_selected_rows": 1} for index in range(cutoff_count)]}
-
-
-def parse_sufficient_limit(message):
-    return int(re.search(r"need --memory-limit (\d+)MiB", message)[1])
 
 
 def run_at_lowest_limit(deployment, job, **members):

@@ -24,6 +24,8 @@ class PooledBuffer {
     return {static_cast<Element*>(allocate_bytes(count * sizeof(Element), prefix)), count};
   }
 
+  void release_memory() { allocation_ = {}; }
+
  private:
   struct Allocation {
     std::shared_ptr<void> data;

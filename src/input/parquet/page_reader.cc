@@ -128,6 +128,16 @@ PageContent PageReader::read_content(const PageHeader& header, bool is_nullable)
   return {levels, bytes};
 }
 
+uint64_t PageReader::estimate_content_memory(const PageHeader& header) const {
+  return static_cast<uint64_t>(header.stored_size) + (chunk_.codec != 0 ? header.uncompressed_size : 0);
+}
+
+void PageReader::release_buffers() {
+  buffered_ = {};
+  stored_bytes_.release_memory();
+  uncompressed_bytes_.release_memory();
+}
+
 void PageReader::fill_buffer(uint64_t size) {
   if (buffered_.size() >= std::min(size, remaining_.size())) return;
   size = std::min(std::max<uint64_t>(size + kReadAheadBytes, reader_.get_efficient_read_size()), remaining_.size());

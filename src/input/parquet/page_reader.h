@@ -54,6 +54,11 @@ class PageReader {
 
   void skip_content(const PageHeader& header) { advance_position(header.stored_size); }
 
+  // Returns the memory that read_content allocates.
+  [[nodiscard]] uint64_t estimate_content_memory(const PageHeader& header) const;
+  // Frees the memory of earlier pages.
+  void release_buffers();
+
   // The result is valid until the next call of a method.
   PageContent read_content(const PageHeader& header, bool is_nullable);
 

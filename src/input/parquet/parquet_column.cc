@@ -12,6 +12,8 @@
 namespace exactsplit {
 namespace {
 
+constexpr uint64_t kUnchargedPageBytes = kMaxUnchargedScratchBytes;
+
 // Reads of whole chunks check the index too. So before a job ends, every page before an indexed read has been checked,
 // possibly by the job that cached its values.
 void check_page(std::span<const PagePosition> bounds, size_t page_index, Range bytes, Range rows) {
@@ -66,6 +68,7 @@ class ChunkReader {
       }
       if (header.has_dictionary_indices() && std::exchange(is_dictionary_skipped, false))
         load_first_page(chunk, prefix);
+      reserve_page(pages, header);
       read_page(header, pages.read_content(header, is_nullable_), get_relative_rows(rows, page_rows));
     }
   }
@@ -82,8 +85,30 @@ class ChunkReader {
 
   bool load_if_dictionary(PageReader& pages, const PageHeader& header) {
     if (header.type != PageType::kDictionary) return false;
+    reserve_page(pages, header);
     decoder_->load_dictionary(header.value_count, pages.read_content(header, false).values);
     return true;
+  }
+
+  // Charges the page and the chunk's dictionary, unless the thread's scratch memory has room for them.
+  void reserve_page(PageReader& pages, const PageHeader& header) {
+    // The decoder keeps a copy of the dictionary, and its converted entries.
+    constexpr uint64_t kBytesPerDictionaryEntry = 16;
+    const uint64_t value_count = header.value_count;
+    if (header.type == PageType::kDictionary)
+      dictionary_bytes_ = static_cast<uint64_t>(header.uncompressed_size) + kBytesPerDictionaryEntry * value_count;
+    uint64_t size_bytes = pages.estimate_content_memory(header) + dictionary_bytes_ + value_count / 8;
+    if (file_.cache == nullptr || size_bytes <= reserved_bytes_ + kUnchargedPageBytes) return;
+    size_bytes -= kUnchargedPageBytes;
+    // A thread must not wait while it holds memory that others wait for.
+    pages.release_buffers();
+    reservation_ = {};
+    reservation_ = file_.cache->reserve_input_memory(
+        {.size_bytes = size_bytes,
+         .max_size_bytes = std::max(size_bytes, file_.footer.max_page_bytes) + 2 * dictionary_bytes_,
+         .subject = "Parquet pages",
+         .remedy = "write the files with smaller pages"});
+    reserved_bytes_ = size_bytes;
   }
 
   // `rows` count from the page's first row.
@@ -104,6 +129,9 @@ class ChunkReader {
 
   const ParquetFile& file_;
   bool is_nullable_;
+  uint64_t dictionary_bytes_ = 0;
+  uint64_t reserved_bytes_ = 0;
+  Reservation reservation_;
   std::unique_ptr<ValueDecoder> decoder_;
   std::vector<uint8_t> validity_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cache/cache.h"
 #include "input/column_sink.h"
 #include "input/parquet/offset_index.h"
 #include "input/parquet/page_index.h"
@@ -19,11 +20,12 @@ struct ParquetFile {
   ExtentLookup find_extent;         // Optional.
   PageLookup find_pages;            // Optional.
   PageSizes* page_sizes = nullptr;  // Optional.
+  JobCache* cache = nullptr;        // Optional. Is charged for large pages.
 };
 
 // Appends the cells of `rows`, which count from the file's first row, to `sink`. Without find_pages, it reads the
 // headers from the nearest entry of page_index to `rows`. Throws kRefused for an unsupported column
-// type or a corrupt page.
+// type, a corrupt page, or one that does not fit in the cache.
 void read_parquet_column(const ParquetFile& file, size_t column_index, Range rows, ColumnSink& sink);
 
 }  // namespace exactsplit

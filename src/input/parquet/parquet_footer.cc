@@ -17,6 +17,7 @@ constexpr uint64_t kTrailerBytes = 8;
 constexpr uint64_t kMaxFooterBytes = uint64_t{256} << 20;
 
 struct LeafChunk {
+  uint64_t uncompressed_size = 0;
   int64_t value_count = 0;
   uint64_t offset = 0;
   uint64_t size = 0;
@@ -71,7 +72,7 @@ Bytes read_footer_bytes(const FileReader& reader) {
 // The constants in the next three functions are field ids of parquet.thrift.
 LeafChunk parse_chunk(ThriftReader& reader) {
   enum : uint8_t { kFilePath = 1, kMetadata = 3, kIndexOffset, kIndexSize, kCryptoMetadata = 8 };
-  enum : uint8_t { kCodec = 4, kValueCount, kStoredSize = 7, kDataOffset = 9, kDictionaryOffset = 11 };
+  enum : uint8_t { kCodec = 4, kValueCount, kUncompressedSize, kStoredSize, kDataOffset = 9, kDictionaryOffset = 11 };
   LeafChunk chunk;
   ThriftIntegers fields;
   const ThriftIntegers locations = reader.read_struct([&](ThriftField field) {
@@ -85,6 +86,7 @@ LeafChunk parse_chunk(ThriftReader& reader) {
   }
   chunk.value_count = fields.get_field(kValueCount);
   chunk.size = fields.get_field(kStoredSize);
+  if (fields.has_field(kUncompressedSize)) chunk.uncompressed_size = fields.get_field(kUncompressedSize);
   chunk.codec = std::min<int32_t>(fields.get_size(kCodec), UINT16_MAX);
   chunk.offset = fields.get_field(kDataOffset);
   if (fields.has_field(kDictionaryOffset) && fields.get_field(kDictionaryOffset) > 0) {
@@ -187,6 +189,9 @@ ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size)
       const LeafChunk& chunk = chunks[leaf_index];
       footer.chunks.back() = {locate_chunk(chunk, row_count, file_size), chunk.dictionary_size, chunk.codec,
                               is_always_compressed};
+      const uint64_t max_page_bytes = std::min<uint64_t>(footer.chunks.back().bytes.size(), INT32_MAX) +
+                                      std::min<uint64_t>(chunk.uncompressed_size, INT32_MAX);
+      footer.max_page_bytes = std::max(footer.max_page_bytes, max_page_bytes);
     }
   }
   if (std::cmp_not_equal(footer.first_rows.back(), metadata.row_count)) {

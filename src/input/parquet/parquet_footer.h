@@ -23,6 +23,7 @@ struct ParquetFooter {
   std::shared_ptr<const ParquetSchema> schema;
   bool shares_schema = false;        // Whether an earlier footer has the same object, and accounts for its memory.
   std::vector<uint64_t> first_rows;  // For each non-empty row group, and then the row count.
+  uint64_t max_page_bytes = 0;       // Bounds the stored plus the uncompressed size of any page.
   std::vector<ParquetChunk> chunks;
   std::vector<Range> offset_indices;  // For each of those row groups: the bytes of its OffsetIndex, or an empty range.
   uint64_t checksum = 0;              // Of the encoded footer.

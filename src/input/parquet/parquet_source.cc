@@ -96,7 +96,7 @@ bool ParquetSource::read_column(const FileSlice& slice, const std::string& colum
     const auto find_chunk_pages =
         std::bind_front(&ParquetSource::find_pages, this, slice.file_index, std::cref(*footer));
     read_parquet_column({reader, *footer, page_indices_[slice.file_index], std::ref(find_extent),
-                         std::ref(find_chunk_pages), &page_sizes_},
+                         std::ref(find_chunk_pages), &page_sizes_, &cache_},
                         *column_index, slice.rows, sink);
   });
   return true;

@@ -6,6 +6,7 @@
 
 #include <unordered_map>
 
+#include "jobs/row_chunks.h"
 #include "render/output_columns.h"
 #include "render/rule_text.h"
 #include "shard/row_classes.h"
@@ -102,6 +103,40 @@ std::string describe_score_result(const CutoffSettings& cutoff, const PolicyCuto
   return lacks_score ? format_name(cutoff.score) + " is missing" : describe_rejection(cutoff, rule);
 }
 
+// Adds the keys to `table`, and returns the reservation of their text. If the text exceeds that of earlier files, it is
+// measured first, and read again.
+Reservation add_key_columns(const JobContext& context, const DecisionColumns& columns, RowRange rows,
+                            std::span<const uint8_t> classes, DecisionTable& table) {
+  // The array and the output stream, which both double as they grow, and the file.
+  constexpr uint64_t kTextCopyCount = 4;
+  const uint64_t uncharged_bytes = compute_thread_scratch_bytes(context.cluster.shard_rows) / kTextCopyCount;
+  // A worker with more memory writes more rows to each file.
+  const double max_growth = static_cast<double>(std::min(kRoutingChunkRows, context.dataset->get_row_count())) /
+                            static_cast<double>(rows.size());
+  for (KeyTextSize text_size;;) {
+    const uint64_t max_bytes = std::max({uncharged_bytes, columns.max_key_text_bytes.load(), text_size.size_bytes});
+    Reservation reservation;
+    if (max_bytes > uncharged_bytes) {
+      reservation = context.cache->reserve_input_memory(
+          {.size_bytes = kTextCopyCount * (max_bytes - uncharged_bytes),
+           .max_size_bytes =
+               static_cast<uint64_t>(max_growth * static_cast<double>(kTextCopyCount * text_size.size_bytes)),
+           .subject = "text keys",
+           .remedy = "use fewer or shorter keys"});
+    }
+    text_size = {.max_bytes = max_bytes};
+    arrow::ArrayVector arrays;
+    for (const KeyColumn& key : columns.keys)
+      arrays.push_back(key.read_array(*context.dataset, rows, classes, text_size));
+    if (text_size.size_bytes <= max_bytes) {
+      for (size_t index = 0; index < arrays.size(); ++index) table.add_key_column(columns.keys[index], arrays[index]);
+      return reservation;
+    }
+    text_size.size_bytes += text_size.size_bytes / 16;  // Files differ slightly.
+    columns.max_key_text_bytes = std::max(columns.max_key_text_bytes.load(), text_size.size_bytes);
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> list_decision_columns(const Settings& settings, bool has_reasons) {
@@ -122,7 +157,7 @@ DecisionFile encode_decision_file(const JobContext& context, const Policy& polic
   RowClasses classes(rows.size());
   mark_filtered_rows(context, rows, classes);
   DecisionTable table(policy.settings, classes);
-  for (const KeyColumn& key : columns.keys) table.add_key_column(key, key.read_array(dataset, rows, classes));
+  Reservation reservation = add_key_columns(context, columns, rows, classes, table);
 
   std::vector<uint64_t> category_match_counts(policy.nodes.size());
   const std::vector<uint32_t> leaves = router.route_rows(dataset, rows, classes, category_match_counts);
@@ -167,7 +202,7 @@ DecisionFile encode_decision_file(const JobContext& context, const Policy& polic
                                        static_cast<ScoreResult>(code % kScoreResultCount));
         });
   }
-  return {table.encode_file(), std::move(row_counts), std::move(category_match_counts)};
+  return {table.encode_file(), std::move(row_counts), std::move(category_match_counts), std::move(reservation)};
 }
 
 }  // namespace exactsplit

@@ -63,7 +63,7 @@ std::shared_ptr<arrow::DataType> select_output_type(const std::string& name, con
 template <typename Builder, typename Value>
 class KeySink final : public ColumnSink {
  public:
-  explicit KeySink(std::span<const uint8_t> classes) : classes_(classes) {
+  KeySink(std::span<const uint8_t> classes, KeyTextSize& text_size) : classes_(classes), text_size_(text_size) {
     PARQUET_THROW_NOT_OK(builder_.Reserve(classes.size()));
   }
 
@@ -124,11 +124,13 @@ class KeySink final : public ColumnSink {
     } else {
       if (!is_valid_utf8(text))
         throw InvalidValueError(row_count_ - 1, "key " + quote_excerpt(text) + " is not valid UTF-8");
-      return builder_.Append(text);
+      text_size_.size_bytes += text.size();
+      return text_size_.size_bytes <= text_size_.max_bytes ? builder_.Append(text) : arrow::Status::OK();
     }
   }
 
   std::span<const uint8_t> classes_;
+  KeyTextSize& text_size_;
   uint64_t row_count_ = 0;
   std::span<const std::string_view> dictionary_;
   Builder builder_;
@@ -140,7 +142,7 @@ KeyColumn::KeyColumn(const std::string& name, const SchemaColumn& stored)
     : field_(arrow::field(name, select_output_type(name, stored))) {}
 
 std::shared_ptr<arrow::Array> KeyColumn::read_array(const Dataset& dataset, RowRange rows,
-                                                    std::span<const uint8_t> classes) const {
+                                                    std::span<const uint8_t> classes, KeyTextSize& text_size) const {
   const auto read_into = [&](auto sink) {
     dataset.read_cells(field_->name(), rows, sink);
     return sink.take_array(field_->type());
@@ -148,19 +150,19 @@ std::shared_ptr<arrow::Array> KeyColumn::read_array(const Dataset& dataset, RowR
   switch (field_->type()->id()) {
     case arrow::Type::DATE32:
     case arrow::Type::TIME32:
-      return read_into(KeySink<arrow::Int32Builder, int32_t>(classes));
+      return read_into(KeySink<arrow::Int32Builder, int32_t>(classes, text_size));
     case arrow::Type::INT64:
     case arrow::Type::TIME64:
     case arrow::Type::TIMESTAMP:
-      return read_into(KeySink<arrow::Int64Builder, int64_t>(classes));
+      return read_into(KeySink<arrow::Int64Builder, int64_t>(classes, text_size));
     case arrow::Type::UINT64:
-      return read_into(KeySink<arrow::UInt64Builder, uint64_t>(classes));
+      return read_into(KeySink<arrow::UInt64Builder, uint64_t>(classes, text_size));
     case arrow::Type::DOUBLE:
-      return read_into(KeySink<arrow::DoubleBuilder, double>(classes));
+      return read_into(KeySink<arrow::DoubleBuilder, double>(classes, text_size));
     case arrow::Type::BOOL:
-      return read_into(KeySink<arrow::BooleanBuilder, bool>(classes));
+      return read_into(KeySink<arrow::BooleanBuilder, bool>(classes, text_size));
     default:
-      return read_into(KeySink<arrow::StringBuilder, std::string_view>(classes));
+      return read_into(KeySink<arrow::StringBuilder, std::string_view>(classes, text_size));
   }
 }
 

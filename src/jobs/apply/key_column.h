@@ -11,6 +11,12 @@
 
 namespace exactsplit {
 
+// The text of the keys that have been read. Text beyond max_bytes is counted, but not kept.
+struct KeyTextSize {
+  uint64_t max_bytes = UINT64_MAX;
+  uint64_t size_bytes = 0;
+};
+
 // An input column that is copied to the output with its exact values. Thread-safe.
 class KeyColumn {
  public:
@@ -19,10 +25,11 @@ class KeyColumn {
 
   [[nodiscard]] const std::shared_ptr<arrow::Field>& get_field() const { return field_; }
 
-  // Returns the values of those `rows` whose element of `classes` is not kFilteredRowClass. Throws as Dataset's reads
-  // do.
+  // Returns the values of those `rows` whose element of `classes` is not kFilteredRowClass, and adds their text to
+  // `text_size`. The result is incomplete if that exceeds its maximum. Throws as Dataset's reads do.
   [[nodiscard]] std::shared_ptr<arrow::Array> read_array(const Dataset& dataset, RowRange rows,
-                                                         std::span<const uint8_t> classes) const;
+                                                         std::span<const uint8_t> classes,
+                                                         KeyTextSize& text_size) const;
 
  private:
   std::shared_ptr<arrow::Field> field_;

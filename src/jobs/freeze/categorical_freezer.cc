@@ -1,9 +1,12 @@
 #include <algorithm>
 #include <iterator>
+#include <mutex>
 #include <vector>
 
+#include "input/dataset.h"
 #include "jobs/freeze/column_freezer.h"
 #include "jobs/freeze/shard_values.h"
+#include "jobs/memory_demand.h"
 
 namespace exactsplit {
 namespace {
@@ -25,11 +28,13 @@ Categories decode_categories(ByteView encoded) {
 // Partials and the decision list distinct categories in byte order.
 class CategoricalFreezer : public ColumnFreezer {
  public:
-  CategoricalFreezer(const JobContext& context, const std::string& column_name)
-      : context_(context), column_name_(column_name) {}
+  CategoricalFreezer(const JobContext& context, const std::string& column_name,
+                     const CategoryReserver& reserve_categories)
+      : context_(context), column_name_(column_name), reserve_categories_(reserve_categories) {}
 
   [[nodiscard]] uint64_t estimate_memory_bytes() const override {
-    return estimate_partial_bytes(estimate_worker_row_count(context_));
+    const uint64_t category_count = std::min<uint64_t>(context_.dataset->get_row_count(), kMaxEdgeCount);
+    return estimate_category_memory(category_count, category_count * kAssumedCategoryBytes);
   }
 
   [[nodiscard]] uint64_t estimate_partial_bytes(uint64_t row_count) const override {
@@ -39,7 +44,8 @@ class CategoricalFreezer : public ColumnFreezer {
   [[nodiscard]] ColumnReads list_reads(RowRange shard) const override { return {{column_name_, shard}}; }
 
   [[nodiscard]] Bytes compute_partial(RowRange shard) const override {
-    const std::vector<std::string> texts = read_shard_categories(context_, column_name_, shard);
+    const std::vector<std::string> texts = read_shard_categories(
+        context_, column_name_, shard, std::bind_front(&CategoricalFreezer::grow_reservation, this));
     check_category_count(texts.size());
     Categories categories(texts.begin(), texts.end());
     std::ranges::sort(categories);
@@ -54,6 +60,9 @@ class CategoricalFreezer : public ColumnFreezer {
       check_category_count(merged.size());
       categories = std::move(merged);
     }
+    uint64_t text_bytes = 0;
+    for (const ByteView category : categories) text_bytes += category.size();
+    grow_reservation(categories.size(), text_bytes);
     return encode_categories(categories);
   }
 
@@ -67,6 +76,17 @@ class CategoricalFreezer : public ColumnFreezer {
   }
 
  private:
+  // Reserves the largest set of categories that this worker has had.
+  void grow_reservation(uint64_t category_count, uint64_t text_bytes) const {
+    constexpr uint64_t kMinGrowthBytes = uint64_t{64} << 10;
+    const std::lock_guard lock(mutex_);
+    if (text_bytes < reserved_text_bytes_ + kMinGrowthBytes) return;
+    category_count = std::max(category_count, reserved_category_count_);
+    reserve_categories_(category_count - reserved_category_count_, text_bytes - reserved_text_bytes_);
+    reserved_category_count_ = category_count;
+    reserved_text_bytes_ = text_bytes;
+  }
+
   void check_category_count(size_t category_count) const {
     if (category_count <= kMaxEdgeCount) return;
     throw_invalid_input(
@@ -77,12 +97,17 @@ class CategoricalFreezer : public ColumnFreezer {
 
   const JobContext& context_;
   const std::string& column_name_;
+  const CategoryReserver& reserve_categories_;
+  mutable std::mutex mutex_;
+  mutable uint64_t reserved_category_count_ = 0;
+  mutable uint64_t reserved_text_bytes_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<ColumnFreezer> create_categorical_freezer(const JobContext& context, const std::string& column_name) {
-  return std::make_unique<CategoricalFreezer>(context, column_name);
+std::unique_ptr<ColumnFreezer> create_categorical_freezer(const JobContext& context, const std::string& column_name,
+                                                          const CategoryReserver& reserve_categories) {
+  return std::make_unique<CategoricalFreezer>(context, column_name, reserve_categories);
 }
 
 }  // namespace exactsplit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -40,8 +41,12 @@ class ColumnFreezer {
   virtual std::optional<ManifestColumn> apply_decision(ByteView decision) = 0;
 };
 
+// Reserves the memory of further categories, or throws kRefused. Thread-safe.
+using CategoryReserver = std::function<void(uint64_t category_count, uint64_t text_bytes)>;
+
 // All arguments must outlive the result.
-std::unique_ptr<ColumnFreezer> create_categorical_freezer(const JobContext& context, const std::string& column_name);
+std::unique_ptr<ColumnFreezer> create_categorical_freezer(const JobContext& context, const std::string& column_name,
+                                                          const CategoryReserver& reserve_categories);
 std::unique_ptr<ColumnFreezer> create_numeric_freezer(const JobContext& context, const std::string& column_name,
                                                       const FrozenColumnCallback& on_frozen_column);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <mutex>
 #include <vector>
 
 #include "input/dataset.h"
@@ -96,7 +97,20 @@ class Freezer::Implementation {
     for (const ActiveColumn& column : active_columns_)
       demand.has_quantile_search |= column.freezer->has_quantile_search();
     for (const ManifestColumn& column : frozen_columns_) demand.add_column(column);
+    demand.unfrozen_categorical_count =
+        std::ranges::count(context_.job->columns, ColumnKind::kCategorical, &JobColumn::kind) -
+        std::ranges::count(frozen_columns_, ColumnKind::kCategorical, &ManifestColumn::kind);
     if (demand.unfrozen_column_count > 0) reserve_job_memory(context_, demand);
+    demand_ = demand;
+  }
+
+  void reserve_categories(uint64_t category_count, uint64_t text_bytes) {
+    const std::lock_guard lock(demand_mutex_);
+    MemoryDemand demand = demand_;
+    demand.category_count += category_count;
+    demand.category_text_bytes += text_bytes;
+    reserve_job_memory(context_, demand);
+    demand_ = demand;
   }
 
   void start_columns() {
@@ -109,7 +123,7 @@ class Freezer::Implementation {
       const JobColumn& column = context_.job->columns[column_order_[started_column_count_]];
       auto freezer = column.kind == ColumnKind::kNumeric
                          ? create_numeric_freezer(context_, column.name, on_frozen_column_)
-                         : create_categorical_freezer(context_, column.name);
+                         : create_categorical_freezer(context_, column.name, reserve_categories_);
       memory_bytes += freezer->estimate_memory_bytes();
       if (memory_bytes > max_memory_bytes && !active_columns_.empty()) return;
       active_columns_.push_back({started_column_count_++, std::move(freezer)});
@@ -122,6 +136,9 @@ class Freezer::Implementation {
 
   const JobContext& context_;
   const FrozenColumnCallback on_frozen_column_;
+  const CategoryReserver reserve_categories_ = std::bind_front(&Implementation::reserve_categories, this);
+  std::mutex demand_mutex_;
+  MemoryDemand demand_;                       // Grows with the categories that the current step finds.
   const std::vector<uint32_t> column_order_;  // Indices into Job::columns.
   std::vector<ManifestColumn> frozen_columns_;
   std::vector<ActiveColumn> active_columns_;

@@ -71,18 +71,22 @@ NumericValueSpan view_values(const Buffer& value_buffer) {
   return value_buffer.get_span<double>();
 }
 
-std::vector<std::string> read_shard_categories(const JobContext& context, const std::string& column_name,
-                                               RowRange shard) {
+std::vector<std::string> read_shard_categories(
+    const JobContext& context, const std::string& column_name, RowRange shard,
+    const std::function<void(uint64_t count, uint64_t text_bytes)>& report_size) {
   const auto row_classes = context.job->settings.filter.empty() ? nullptr : get_row_classes(context, shard);
   std::unordered_set<std::string> categories;
+  uint64_t text_bytes = 0;
   const auto add_categories = [&](uint64_t offset, const TextColumn& batch) {
     std::vector<uint8_t> is_used(batch.texts.size(), row_classes ? 0 : 1);
     for (size_t row = 0; row_classes && row < batch.codes.size(); ++row) {
       if ((*row_classes)[offset + row] != kFilteredRowClass) is_used[batch.codes[row]] = 1;
     }
     for (size_t code = 0; code < is_used.size() && categories.size() <= kMaxEdgeCount; ++code) {
-      if (is_used[code] != 0 && !batch.texts[code].empty()) categories.insert(batch.texts[code]);
+      if (is_used[code] != 0 && !batch.texts[code].empty() && categories.insert(batch.texts[code]).second)
+        text_bytes += batch.texts[code].size();
     }
+    report_size(categories.size(), text_bytes);
   };
   read_text_batches(*context.dataset, column_name, shard, add_categories, ignore_filtered_rows(context, shard, shard));
   std::vector<std::string> texts(categories.size());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -22,7 +23,9 @@ NumericValueSpan view_values(const Buffer& value_buffer);
 
 // Returns the distinct non-empty texts of the rows that input.filter keeps, in no particular order. Of more than
 // kMaxEdgeCount, it returns only kMaxEdgeCount + 1.
-std::vector<std::string> read_shard_categories(const JobContext& context, const std::string& column_name,
-                                               RowRange shard);
+// Calls `report_size` as the set grows.
+std::vector<std::string> read_shard_categories(
+    const JobContext& context, const std::string& column_name, RowRange shard,
+    const std::function<void(uint64_t count, uint64_t text_bytes)>& report_size);
 
 }  // namespace exactsplit

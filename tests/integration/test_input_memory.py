@@ -1,0 +1,97 @@
+"""Whatever grows with a job's input is charged: the job stays within --memory-limit, or names a sufficient one."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+from deployment import Deployment, parse_sufficient_limit
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        deployment.thread_count = 2
+        yield deployment
+
+
+def check_named_limit(deployment, limit_mib, job, **members):
+    """Requires a refusal within `limit_mib`. Returns the result, which a worker computes within the named limit."""
+    for expected_state in ("refused", "succeeded"):
+        with deployment.start_checked_worker(limit_mib) as worker:
+            job_path = worker.submit_job(job, **members)
+            status = worker.wait_for_outcome(job_path)
+            assert status["state"] == expected_state, status
+            if expected_state == "succeeded":
+                return json.loads(worker.wait_for_result(job_path))
+        limit_mib = parse_sufficient_limit(status["error"])
+
+
+def create_parquet_job(deployment, columns, members=(), **write_options):
+    row_count = len(next(iter(columns.values())))
+    path = deployment.directory / "rows.parquet"
+    pq.write_table(pa.table({"y": np.arange(row_count) % 2} | columns), path, row_group_size=row_count, **write_options)
+    job = {
+        "input": {"paths": [str(path)]},
+        "label": {"column": "y"},
+        "features": list(columns),
+        "tree": {"max_depth": 1},
+    }
+    return job | dict(members)
+
+
+def create_texts(numbers, length):
+    return pc.utf8_lpad(pa.array(numbers).cast("string"), length, "x")
+
+
+@pytest.mark.parametrize(("column_count", "category_count", "length"), [(10, 60_000, 34), (2, 20_000, 1500)])
+def test_categories_are_charged(deployment, column_count, category_count, length):
+    columns = {f"c{index}": create_texts(np.arange(category_count) + index, length) for index in range(column_count)}
+    job = create_parquet_job(deployment, columns, {"categorical": list(columns)})
+    assert check_named_limit(deployment, 128, job)["row_count"] == category_count
+
+
+def test_features_are_charged(deployment):
+    job = deployment.generate_job("--job-only", row_count=200, feature_count=40_000) | {"max_bins": 4}
+    assert check_named_limit(deployment, 128, job)["row_count"] == 200
+
+
+def test_bin_edges_are_refused_before_they_exceed_the_limit(deployment):
+    job = deployment.generate_job("--job-only", row_count=5000, feature_count=2000) | {"tree": {"max_depth": 1}}
+    assert check_named_limit(deployment, 96, job | {"max_bins": 4096})["row_count"] == 5000
+
+
+@pytest.mark.parametrize("compression", ["zstd", "none"])
+@pytest.mark.parametrize("is_dictionary", [False, True])
+def test_parquet_pages_are_charged(deployment, compression, is_dictionary):
+    row_count = 100_000
+    # The filter's column has one page or one dictionary of 100 MB.
+    columns = {"x": np.arange(row_count) % 7, "note": create_texts(np.arange(row_count), 1000)}
+    options = {"data_page_size": 2**30, "dictionary_pagesize_limit": 2**30, "max_rows_per_page": row_count}
+    job = create_parquet_job(
+        deployment, columns, {"features": ["x"]}, compression=compression, use_dictionary=is_dictionary, **options
+    )
+    job["input"]["filter"] = [{"column": "note", "op": "!=", "value": "other"}]
+    assert check_named_limit(deployment, 128, job)["row_count"] == row_count
+
+
+def test_text_keys_of_apply_are_charged(deployment):
+    row_count = 200_000
+    random = np.random.default_rng(0)
+    keys = pa.array([random.bytes(200).hex() for _ in range(row_count)])
+    job = create_parquet_job(deployment, {"x": np.arange(row_count) % 7, "key": keys}, {"features": ["x"]})
+    with deployment.start_checked_worker(256) as worker:
+        policy = json.loads(worker.run_job(job))
+    parameters = {"policy": policy, "keys": ["key"]}
+    limit_mib = 128
+    for output in (deployment.directory / "refused", deployment.directory / "decisions"):
+        with deployment.start_checked_worker(limit_mib) as worker:
+            job_path = worker.submit_job(job, kind="apply", parameters=parameters | {"output": str(output)})
+            status = worker.wait_for_outcome(job_path)
+        if output.name == "refused":
+            assert "text keys" in status["error"]
+            limit_mib = parse_sufficient_limit(status["error"])
+    assert status["state"] == "succeeded", status
+    assert pq.read_table(output)["key"].combine_chunks() == keys
