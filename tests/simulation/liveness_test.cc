@@ -183,7 +183,8 @@ TEST(BlockedReadTest, AllMembersNameStalledHolderOfOnlyCopy) {
 // Crashes the writer of each of the next `write_count` store writes before its reply, and then restarts its machine.
 void crash_next_writers(SimulatedCluster& cluster, size_t skipped_count, size_t write_count, bool is_silent) {
   cluster.store.handle_write = [=, &cluster, index = size_t{0}](size_t machine) mutable {
-    if (++index <= skipped_count || index > skipped_count + write_count) return;
+    ++index;
+    if (index <= skipped_count || index > skipped_count + write_count) return;
     cluster.crash_machine(machine, is_silent);
     cluster.schedule_event(cluster.draw_number(5), [&cluster, machine] { cluster.start_machine(machine); });
   };
@@ -218,6 +219,29 @@ TEST(LivenessTest, EndsWithinBoundOnceAnnouncementsAndWritersAreNoLongerLost) {
     EXPECT_TRUE(cluster.run_until_outcome(job_time + kRecoveryTimeout)) << "seed=" << seed;
   }
 }
+
+using RecoveryOfThousandWorkerTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(RecoveryOfThousandWorkerTest, DecidesAStepWithinBoundOnceFaultsStop) {
+  SimulationOptions options = create_options(1000, GetParam() == 0 ? 1 : 0, GetParam());
+  options.job.row_count = 1'000'000'000;
+  options.replica_count = GetParam() == 2 ? 2 : 0;
+  if (options.member_count == 1) options.tile_seconds /= 1000;
+  SimulatedCluster cluster(options);
+  run_first_steps(cluster);
+  crash_next_writers(cluster, 0, 2, /*is_silent=*/true);
+  cluster.network = {.is_blocked = [](size_t from, size_t to) { return (from % 3 == 0) != (to % 3 == 0); },
+                     .refuses_blocked_messages = true,
+                     .loses_announcements = true};
+  for (const auto& worker : cluster.workers) worker->blocking_end_time = cluster.now + 10;
+  ASSERT_FALSE(cluster.run_until_outcome(10));
+  cluster.network = {};
+  cluster.store.handle_write = nullptr;
+  const size_t decision_count = cluster.decision_count;
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.decision_count > decision_count; }, 2 * kRecoveryTimeout));
+}
+
+INSTANTIATE_TEST_SUITE_P(Plans, RecoveryOfThousandWorkerTest, testing::Range<uint64_t>(0, 3));
 
 TEST(LivenessTest, EndsWithinBoundOnceRandomFaultsStop) {
   for (uint64_t seed = 0; seed < 300; ++seed) {

@@ -1,9 +1,9 @@
 #include "cli/local/cluster_registration.h"
 
-#include <sys/file.h>
 #include <unistd.h>
 
 #include "cli/files.h"
+#include "cli/local/file_lock.h"
 #include "common/file.h"
 #include "common/hash.h"
 #include "common/mount.h"
@@ -64,7 +64,8 @@ std::string register_credentials(const CredentialsOption& credentials, const std
   const fs::path history_path = history_directory / compute_sha256(cluster_id + location);
   // Without the lock, a store that another process is creating again would look like an empty mount point.
   const std::unique_ptr<FILE, int (*)(FILE*)> lock_file(std::fopen(credentials.get_path().c_str(), "re"), std::fclose);
-  if (lock_file && !is_cluster_registered(*store, cluster_id)) ::flock(fileno(lock_file.get()), LOCK_EX);
+  if (lock_file && !is_cluster_registered(*store, cluster_id))
+    acquire_file_lock(lock_file.get(), credentials.get_path(), std::chrono::seconds(30));
   const std::optional<Bytes> previous_mount_point = read_file(history_path);
   std::error_code error;
   const bool has_history = fs::exists(history_directory, error);

@@ -1,7 +1,6 @@
 #include "cli/local/local_cluster.h"
 
 #include <fmt/ranges.h>
-#include <sys/file.h>
 
 #include <cerrno>
 #include <cstring>
@@ -11,6 +10,7 @@
 
 #include "cli/files.h"
 #include "cli/local/cluster_registration.h"
+#include "cli/local/file_lock.h"
 #include "cli/options/credentials_option.h"
 #include "cli/options/worker_resources.h"
 #include "common/file.h"
@@ -24,6 +24,8 @@ namespace {
 constexpr const char* kStateFileName = "cluster.json";
 constexpr uint64_t kStateFormat = 1;
 constexpr std::chrono::seconds kStopGracePeriod{10};
+// The holder may stop workers, and then start them twice.
+constexpr std::chrono::seconds kLockTimeout = 3 * kWorkerStartTimeout;
 
 std::string read_last_line(const std::filesystem::path& path) {
   std::ifstream stream(path);
@@ -52,8 +54,9 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, bool may_crea
     throw_refused("cannot find a cluster in {}: expected the --directory of `cluster up`", directory.string());
   }
   create_private_directory(directory_);
-  lock_file_.reset(std::fopen((directory_ / "cluster.lock").c_str(), "ae"));
-  if (!lock_file_ || flock(fileno(lock_file_.get()), LOCK_EX) != 0) {
+  const std::filesystem::path lock_path = directory_ / "cluster.lock";
+  lock_file_.reset(std::fopen(lock_path.c_str(), "ae"));
+  if (!lock_file_ || !acquire_file_lock(lock_file_.get(), lock_path, kLockTimeout)) {
     throw_refused("cannot lock directory {}: {}", directory.string(), std::strerror(errno));
   }
   if (std::filesystem::exists(directory_ / kStateFileName)) load_state();
