@@ -4,8 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <optional>
 
 namespace exactsplit {
@@ -26,6 +28,12 @@ std::optional<std::pair<dev_t, std::string>> identify_mount(const fs::path& path
   return std::pair(status.st_dev, line);
 }
 
+// Returns 0 if `path` is absent.
+uint64_t find_inode(const fs::path& path) {
+  struct stat status{};
+  return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
 }  // namespace
 
 fs::path find_mount_point(const fs::path& directory) {
@@ -41,6 +49,31 @@ fs::path find_mount_point(const fs::path& directory) {
     if (!path.has_relative_path()) break;
   }
   return mount_point;
+}
+
+void to_json(nlohmann::json& document, const Volume& volume) {
+  document = {{"mount_point", volume.mount_point}, {"inode", std::to_string(volume.inode)}};
+}
+
+void from_json(const nlohmann::json& document, Volume& volume) {
+  document.at("mount_point").get_to(volume.mount_point);
+  volume.inode = std::stoull(document.at("inode").get<std::string>());
+}
+
+Volume find_volume(const fs::path& directory) {
+  const fs::path mount_point = find_mount_point(directory);
+  return {mount_point, find_inode(mount_point)};
+}
+
+bool is_mounted_below(const Volume& volume, const Volume& other) {
+  const fs::path path = volume.mount_point;
+  const fs::path other_path = other.mount_point;
+  const auto [name, other_name] = std::ranges::mismatch(path, other_path);
+  return !other_path.empty() && other_name == other_path.end() && name != path.end();
+}
+
+bool is_volume_missing(const Volume& volume, const fs::path& directory) {
+  return is_mounted_below(volume, find_volume(directory)) && find_inode(volume.mount_point) != volume.inode;
 }
 
 void revalidate_ancestors(const std::string& path, size_t offset) {

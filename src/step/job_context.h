@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "common/mount.h"
 #include "common/task_runner.h"
 #include "step/step.h"
 
@@ -31,6 +32,7 @@ struct JobContext {
   uint64_t record_checksum = 0;  // Distinguishes jobs with one id, in different stores or before a restore.
   std::string kind;              // Selects the program: "train", "freeze", ...
   nlohmann::json parameters;     // Arguments that are specific to `kind`.
+  Volume output_volume;          // Of an apply job.
   std::shared_ptr<const Job> job;
   // Returns the stored manifest that the job cites, if it does. Blocks while that is on its way, so call it late.
   std::function<std::shared_ptr<const Manifest>()> load_manifest;

@@ -42,11 +42,11 @@ class ApplyScenario:
         job = {key: (job or self.job)[key] for key in ("input", "label")}
         return (worker or self.writer).submit_job(job, kind="apply", parameters=parameters | {"allow_drift": True})
 
-    def submit_and_stop(self, stop_fault, path_pattern):
+    def submit_and_stop(self, stop_fault, path_pattern, output=None):
         """Returns the job's path once the writer has stopped."""
         with self.file_faults.enable_fault(stop_fault, path_pattern):
             with self.file_faults.enable_fault("blocked_read", "*.parquet"):  # The response must precede the stop.
-                job_path = self.submit_job()
+                job_path = self.submit_job(output=output)
                 self.file_faults.wait_for_injection("blocked_read")
             os.waitid(os.P_PID, self.file_faults.wait_for_injection(stop_fault), os.WSTOPPED)
         return job_path
@@ -169,6 +169,16 @@ def test_resumes_directory_that_an_earlier_release_claimed(scenario, has_same_id
     identity = {"format": 1, "job_id": job_path.split("/")[-1] if has_same_id else "0" * 24, "request_digest": "0" * 64}
     (scenario.output / "_JOB").write_text(json.dumps(identity))
     scenario.assert_state(scenario.start_worker().wait_for_outcome(job_path), expected_state)
+
+
+@pytest.mark.xfail(strict=True, reason="a _JOB of format 1 does not show that _SUCCESS is from this job's record")
+def test_cancellation_keeps_output_that_an_earlier_release_completed(scenario):
+    job_path = scenario.submit_and_stop("stop_after_link", "*/output/_SUCCESS")
+    scenario.kill_writer()
+    next(scenario.deployment.store.glob("jobs/*/*/commit")).unlink()
+    identity = {"format": 1, "job_id": job_path.split("/")[-1], "request_digest": "0" * 64}
+    (scenario.output / "_JOB").write_text(json.dumps(identity))
+    scenario.assert_state(scenario.start_observer().request_document(job_path + "/cancel", {}), "succeeded")
 
 
 @pytest.mark.parametrize(

@@ -83,8 +83,10 @@ class ApplyProgram final : public StagedProgram {
       : context_(context),
         parameters_(parse_parameters(context.parameters)),
         router_(parameters_.policy, parameters_.spelling_variants),
-        output_(parameters_.output, {context.job_id, context.record_checksum, context.dataset->get_inventory_digest(),
-                                     std::min(kRoutingChunkRows, context.cluster.shard_rows)}),
+        output_(parameters_.output,
+                {context.job_id, context.record_checksum, context.dataset->get_inventory_digest(),
+                 std::min(kRoutingChunkRows, context.cluster.shard_rows)},
+                context.output_volume),
         commit_(*context.store, context.job_id, context.record_checksum, parameters_.output),
         columns_{.has_reasons = parameters_.has_reasons} {
     add_stage([this] { return create_schema_step(context_); },

@@ -9,7 +9,6 @@
 #include "common/canonical_json.h"
 #include "common/file.h"
 #include "common/hash.h"
-#include "common/mount.h"
 #include "input/io/file_uri.h"
 #include "jobs/apply/output_timeout.h"
 #include "jobs/apply/part_comparison.h"
@@ -75,8 +74,8 @@ void from_json(const nlohmann::json& document, OutputIdentity& identity) {
   document.at("part_row_count").get_to(identity.part_row_count);
 }
 
-OutputDirectory::OutputDirectory(std::string uri, OutputIdentity identity)
-    : prefix_(std::move(uri)), identity_(std::move(identity)) {
+OutputDirectory::OutputDirectory(std::string uri, OutputIdentity identity, Volume volume)
+    : prefix_(std::move(uri)), identity_(std::move(identity)), volume_(std::move(volume)) {
   if (!prefix_.ends_with('/')) prefix_ += '/';
 }
 
@@ -157,7 +156,10 @@ uint64_t OutputDirectory::store_identity() const {
     if (!is_s3()) return create_file_if_absent(prefix_ + kIdentityName, bytes);
     return get_s3_client().put_object_if_absent(parse_s3_uri(prefix_ + kIdentityName), bytes);
   };
-  if (!is_s3()) create_writable_directory(prefix_);
+  if (!is_s3()) {
+    check_volume();
+    create_writable_directory(prefix_);
+  }
   if (const std::set<std::string> names = list_names(); std::ranges::all_of(names, is_temporary_name)) {
     for (const std::string& name : names) remove_object(name);
     // An earlier job's writer may have used its temporary file before the removal.
@@ -207,10 +209,16 @@ std::optional<OutputIdentity> OutputDirectory::read_identity() const {
 OutputIdentity OutputDirectory::check_identity() const {
   const std::optional<OutputIdentity> stored = read_identity();
   if (stored && (is_format_1(*stored) ? stored->job_id == identity_.job_id : stored == identity_)) return *stored;
+  check_volume();
   throw_refused(
       "cannot write to {}: a worker does not find this job's file {} there; the directory must be shared by all "
       "workers, or be an s3:// prefix, and stay in place until the job ends",
       quote_text(prefix_), kIdentityName);
+}
+
+void OutputDirectory::check_volume() const {
+  if (is_s3() || !is_volume_missing(volume_, prefix_)) return;
+  throw_unavailable("this worker has no volume mounted at {}", quote_text(volume_.mount_point));
 }
 
 // A _JOB of format 1 does not fix the size of the parts, so a complete output could gain a part with repeated rows.

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "common/mount.h"
 
 namespace exactsplit {
 
@@ -33,8 +34,8 @@ void from_json(const nlohmann::json& document, OutputIdentity& identity);
 // has content that is not this job's.
 class OutputDirectory {
  public:
-  // Performs no I/O.
-  OutputDirectory(std::string uri, OutputIdentity identity);
+  // Performs no I/O. On a machine that lacks `volume`, the directory is unavailable.
+  OutputDirectory(std::string uri, OutputIdentity identity, Volume volume = {});
 
   [[nodiscard]] const OutputIdentity& get_identity() const { return identity_; }
   void set_part_row_count(uint64_t part_row_count) { identity_.part_row_count = part_row_count; }
@@ -70,6 +71,7 @@ class OutputDirectory {
   [[nodiscard]] std::optional<std::pair<OutputIdentity, Bytes>> read_summary() const;
   // Returns nothing if _JOB is absent or malformed. That of release 0.4.1 or earlier has only a job_id.
   [[nodiscard]] std::optional<OutputIdentity> read_identity() const;
+  void check_volume() const;
   void check_writable(const std::string& name) const;
   // Returns the content of _JOB.
   OutputIdentity check_identity() const;  // NOLINT(modernize-use-nodiscard)
@@ -88,6 +90,7 @@ class OutputDirectory {
 
   std::string prefix_;  // Ends in '/'.
   OutputIdentity identity_;
+  Volume volume_;
 };
 
 // Returns whether `error` is an I/O error of an OutputDirectory. Its message names the output.

@@ -1,11 +1,11 @@
 #include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "common/release.h"
-#include "input/inventory/output_overlap.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "step/job_context.h"
 #include "store/unreadable_object.h"
+#include "worker/api/apply_submission.h"
 #include "worker/api/handler.h"
 #include "worker/api/inventory_service.h"
 #include "worker/api/job_status.h"
@@ -49,18 +49,15 @@ JobRecord parse_submission(ByteView body) {
   return record;
 }
 
-// Throws kRefused for every error that can be found without reading the input.
-void validate_submission(ApiContext& context, const JobRecord& record) {
+// Throws kRefused for every error that can be found without reading the input. Sets record.output_volume.
+void validate_submission(ApiContext& context, JobRecord& record) {
   const Job job = parse_job(record.job_document);
   const auto manifest =
       job.manifest ? load_manifest_for_request(context, *job.manifest, ManifestContent::kWithoutEdges) : nullptr;
   validate_request(record.kind, record.parameters, job, manifest.get());
   check_submitted_policies(context, record.parameters);
-  if (record.kind == "apply") {
-    check_output_outside_inputs(record.parameters.at("output"),
-                                resolve_local_paths(job.input.paths, context.options.data_directory),
-                                /*is_directory=*/true);
-  }
+  if (record.kind == "apply")
+    record.output_volume = validate_apply_output(context, job, record.parameters.at("output"));
   context.services.inventory_service.validate_input(job);
 }
 
@@ -190,6 +187,7 @@ void add_job_routes(HttpServer& server, ApiContext& context) {
   server.add_route({"POST", "/v1/jobs/:job_id/cancel", bind_handler(context, post_cancellation)});
   add_policy_route(server, context);
   add_progress_route(server, context);
+  add_volume_route(server, context);
 }
 
 }  // namespace exactsplit

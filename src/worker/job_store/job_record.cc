@@ -95,6 +95,7 @@ Bytes encode_job_record(const JobRecord& record) {
   if (!record.release.empty()) document["release"] = record.release;
   if (!record.pool_id.empty()) document["pool_id"] = record.pool_id;
   if (record.default_reader_version != 0) document["default_reader_version"] = record.default_reader_version;
+  if (!record.output_volume.mount_point.empty()) document["output_volume"] = record.output_volume;
   return document.dump();
 }
 
@@ -113,6 +114,7 @@ JobRecord decode_job_record(ByteView bytes) {
     record.release = document.value("release", "");
     record.pool_id = document.value("pool_id", "");
     record.default_reader_version = document.value("default_reader_version", 0U);
+    record.output_volume = document.value("output_volume", Volume());
     return record;
   });
 }

@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "common/error.h"
+#include "common/mount.h"
 #include "common/worker_identity.h"
 #include "model/job.h"
 
@@ -28,6 +29,7 @@ struct JobRecord {
   std::string release;
   std::string pool_id;
   uint32_t default_reader_version = kLatestReaderVersion;  // That release's, or 0 in those records.
+  Volume output_volume;                                    // Of an apply job that writes to a directory.
   // Of the stored bytes; set by decode_job_record. It distinguishes two jobs with one id, of which the first was lost
   // when the store was restored from a backup.
   uint64_t checksum = 0;

@@ -1,0 +1,82 @@
+#include "worker/api/apply_submission.h"
+
+#include <algorithm>
+#include <random>
+
+#include "common/io_task_runner.h"
+#include "input/inventory/output_overlap.h"
+#include "input/io/file_uri.h"
+#include "jobs/apply/output_timeout.h"
+#include "worker/api/handler.h"
+#include "worker/membership/worker_directory.h"
+#include "worker/process/log.h"
+#include "worker/relay/peer_client.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+const std::string kVolumeRoute = "/internal/volume";
+constexpr std::chrono::seconds kLookupTimeout{5};
+constexpr size_t kMaxAskedWorkerCount = 8;
+
+Volume find_output_volume(const std::string& output) {
+  const auto volume = std::make_shared<Volume>();
+  try {
+    run_output_operation("volume of " + output, kLookupTimeout, [volume, output] { *volume = find_volume(output); });
+  } catch (const Error& error) {
+    throw_unavailable("cannot find the volume of the output {:?}: {}", output, error.what());
+  }
+  return *volume;
+}
+
+// Returns whether the deepest existing directory of `output` is empty, as a mount point without its volume is.
+bool may_lack_volume(const std::string& output, const Volume& volume) {
+  std::error_code error;
+  fs::path path = fs::weakly_canonical(output, error);
+  while (path.has_relative_path() && !fs::exists(path, error)) path = path.parent_path();
+  return path != volume.mount_point && fs::is_empty(path, error);
+}
+
+std::vector<Volume> fetch_peer_volumes(ApiContext& context, const std::string& output) {
+  std::vector<WorkerIdentity> workers = context.services.worker_directory.list_workers(std::chrono::seconds(0));
+  std::erase(workers, context.options.identity);
+  std::ranges::shuffle(workers, std::minstd_rand(std::random_device()()));
+  std::vector<Volume> volumes(std::min(workers.size(), kMaxAskedWorkerCount));
+  IoTaskRunner().run_parallel(volumes.size(), [&](size_t index) {
+    try {
+      const HttpRequest request{.path = kVolumeRoute, .query = {{"path", output}}};
+      nlohmann::json::parse(context.peer_client.send_request(workers[index], request, kLookupTimeout))
+          .get_to(volumes[index]);
+    } catch (const std::exception& error) {
+      log_debug({}, "cannot get the output's volume from worker={}: {}", workers[index].api_address, error.what());
+    }
+  });
+  return volumes;
+}
+
+HttpResponse get_volume(ApiContext& /*context*/, const HttpRequest& request) {
+  const auto path = request.query.find("path");
+  if (path == request.query.end()) throw_refused("cannot find a volume: the query parameter path is missing");
+  return create_json_response(find_output_volume(path->second));
+}
+
+}  // namespace
+
+Volume validate_apply_output(ApiContext& context, const Job& job, const std::string& output) {
+  Volume volume = is_uri(output) ? Volume() : find_output_volume(output);
+  check_output_outside_inputs(output, resolve_local_paths(job.input.paths, context.options.data_directory),
+                              /*is_directory=*/true);
+  if (is_uri(output) || !may_lack_volume(output, volume)) return volume;
+  for (Volume& peer_volume : fetch_peer_volumes(context, output)) {
+    if (is_mounted_below(peer_volume, volume)) volume = std::move(peer_volume);
+  }
+  return volume;
+}
+
+void add_volume_route(HttpServer& server, ApiContext& context) {
+  server.add_route({"GET", kVolumeRoute, bind_handler(context, get_volume)});
+}
+
+}  // namespace exactsplit
