@@ -87,8 +87,9 @@ auto OutputDirectory::run_operation(std::chrono::milliseconds timeout, Function 
       run_output_operation(prefix_, timeout, [output = *this, operation = std::move(operation)] { operation(output); });
     } else {
       const auto result = std::make_shared<Result>();
-      run_output_operation(prefix_, timeout,
-                           [output = *this, operation, result] { *result = std::invoke(operation, output); });
+      run_output_operation(prefix_, timeout, [output = *this, operation = std::move(operation), result] {
+        *result = std::invoke(operation, output);
+      });
       return Result(std::move(*result));
     }
   } catch (const Error& error) {
