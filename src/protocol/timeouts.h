@@ -35,6 +35,8 @@ struct Timeouts {
   // The same for any of them. The sender with the least bandwidth queues a whole credit window, however small its
   // deficit.
   [[nodiscard]] Seconds get_max_queue_time() const { return 3 * failure; }
+  // A link is delayed if an announced message has been outstanding for longer: beyond the next heartbeat.
+  [[nodiscard]] Seconds get_max_uncongested_queue_time() const { return 1.5 * get_heartbeat_interval(); }
   // With less work left than this, a member finishes before a thief could help it.
   [[nodiscard]] Seconds get_min_stealable_backlog() const { return failure / 8; }
   // Applies to a message that heartbeats have announced, and to a worker that completes none of its tasks.

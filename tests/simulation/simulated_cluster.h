@@ -31,6 +31,7 @@ struct SimulationOptions {
   Seconds state_transfer_seconds = 0;  // To send the shard state of an equal share of the rows.
   Seconds table_seconds = 0;           // For each task, however few rows it has.
   size_t member_count = 0;             // That the job can use. 0 means all machines.
+  Seconds shared_link_seconds = 0;     // For each bulk message, on a congested link that all machines share.
 };
 
 struct NetworkConditions {
@@ -81,6 +82,8 @@ class SimulatedCluster {
   const SimulationOptions options;
   Seconds now = 0;
   NetworkConditions network;
+  Seconds shared_link_end_time = 0;
+  uint64_t shared_link_message_count = 0;
   SimulatedStore store;
   std::vector<std::shared_ptr<SimulatedWorker>> workers;  // By machine. Null while it is down.
   size_t decision_count = 0;

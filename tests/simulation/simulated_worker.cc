@@ -89,6 +89,13 @@ void SimulatedWorker::record_task_time(Seconds seconds, double task_slowdown) {
 
 Seconds SimulatedWorker::reserve_uplink(const SendMessage& action) {
   uplink_end_time_ = std::max(uplink_end_time_, cluster_.now) + bulk_message_seconds;
+  if (const Seconds link_seconds = cluster_.options.shared_link_seconds; link_seconds > 0) {
+    constexpr uint64_t kMessagesPerLoss = 397;
+    constexpr Seconds kBackoffSeconds = 3;
+    cluster_.shared_link_end_time = std::max(cluster_.shared_link_end_time, cluster_.now) + link_seconds;
+    const bool is_lost = ++cluster_.shared_link_message_count % kMessagesPerLoss == 0;
+    uplink_end_time_ = std::max(uplink_end_time_, cluster_.shared_link_end_time + (is_lost ? kBackoffSeconds : 0));
+  }
   const wire::Message& message = action.message;
   if (action.payload.empty() || !(message.has_handover() || message.has_shard_state())) {
     return uplink_end_time_ - cluster_.now;

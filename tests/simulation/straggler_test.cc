@@ -108,6 +108,16 @@ TEST(EvictionTest, ReadmitsAMemberThatSendsSlowlyTooRarelyToLoseMuch) {
   EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 8);
 }
 
+TEST(EvictionTest, KeepsAllMembersOfACongestedNetwork) {
+  for (const size_t machine_count : {8, 25}) {
+    SimulationOptions options = create_options(machine_count);
+    options.shared_link_seconds = 0.12 / static_cast<double>(machine_count);
+    SimulatedCluster cluster(options);
+    EXPECT_TRUE(cluster.run_until_outcome(1000));
+    EXPECT_EQ(cluster.store.plans.size(), 1) << machine_count;
+  }
+}
+
 TEST(PollTest, StartsWithAllWorkersInOneEpochWhenConnectionsOpenSlowly) {
   for (const Seconds max_connect_time : {3, 10}) {
     SimulationOptions options = create_options(196);

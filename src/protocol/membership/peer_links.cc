@@ -38,6 +38,7 @@ PeerLinks::PeerLinks(PlanPointer plan, Slot slot, Timeouts timeouts, Seconds now
     if (previous == nullptr || !previous->links_.contains(peer)) continue;
     link.has_received_message = previous->links_.at(peer).has_received_message;
     link.is_bulk_connection_open = previous->links_.at(peer).is_bulk_connection_open;
+    link.delay_time = previous->links_.at(peer).delay_time;
   }
 }
 
@@ -62,6 +63,7 @@ void PeerLinks::send_message(Slot peer, uint32_t step_index, wire::Message messa
 
 void PeerLinks::send_heartbeats(uint32_t step_index, wire::Heartbeat heartbeat, Seconds now) {
   heartbeat.set_activity_count(activity_count_);
+  heartbeat.set_has_delayed_links(has_delayed_links());
   heartbeat.mutable_contacted_slots()->assign(contacted_slots_.begin(), contacted_slots_.end());
   for (auto& [peer, link] : links_) {
     // The first tiles would otherwise wait for the handshakes.
@@ -99,6 +101,10 @@ void PeerLinks::record_message(Incarnation sender, const wire::Message& message,
   while (!link.announcements.empty() && link.announcements.front().first < link.get_lowest_missing_number()) {
     link.announcements.pop_front();
   }
+  if (!link.announcements.empty() && now - link.interruption_seconds - link.announcements.front().second >
+                                         timeouts_.get_max_uncongested_queue_time()) {
+    link.delay_time = now;
+  }
 }
 
 void PeerLinks::record_arrival(Link& link, Seconds now) {
@@ -115,6 +121,7 @@ void PeerLinks::record_heartbeat(Link& link, const wire::Heartbeat& heartbeat, S
     link.announcements.emplace_back(heartbeat.last_sequence_number(), now);
   }
   link.is_suspected_by_peer = heartbeat.suspects_receiver();
+  link.peer_has_delayed_links = heartbeat.has_delayed_links();
   activity_count_ = std::max(activity_count_, heartbeat.activity_count());
   for (size_t index = 0; index < std::min(contacted_slots_.size(), heartbeat.contacted_slots().size()); ++index) {
     add_contacted_slots(index, heartbeat.contacted_slots()[index], now);
@@ -194,7 +201,23 @@ bool PeerLinks::has_low_bandwidth(const Link& link, Seconds tolerance) const {
          end_time - link.announcements.front().second > timeouts_.get_max_queue_time();
 }
 
+size_t PeerLinks::get_congestion_link_count() const { return std::max<size_t>(2, links_.size() / 4); }
+
+// A connection that has lost packets stays in backoff after the others have drained, so recent delays count too.
+bool PeerLinks::has_delayed_links() const {
+  const size_t delayed_count = std::ranges::count_if(links_ | std::views::values, [this](const Link& link) {
+    return link.last_arrival_time - link.delay_time < timeouts_.get_max_queue_time();
+  });
+  return delayed_count >= get_congestion_link_count();
+}
+
+bool PeerLinks::do_peers_report_congestion() const {
+  const size_t report_count = std::ranges::count_if(links_ | std::views::values, &Link::peer_has_delayed_links);
+  return report_count >= get_congestion_link_count();
+}
+
 std::vector<Incarnation> PeerLinks::list_slow_peers(Seconds now, Seconds tolerance) const {
+  if (has_delayed_links() || do_peers_report_congestion()) return {};
   std::vector<Incarnation> slow_peers;
   for (const auto& [peer, link] : links_) {
     const Seconds silence = now - link.last_arrival_time + tolerance;
@@ -210,7 +233,7 @@ std::vector<Incarnation> PeerLinks::list_slow_peers(Seconds now, Seconds toleran
 bool PeerLinks::is_receiving_slowly() const {
   const size_t late_count = std::ranges::count_if(links_ | std::views::values,
                                                   [this](const Link& link) { return has_low_bandwidth(link, 0); });
-  return late_count > 1 && 2 * late_count > links_.size();
+  return late_count > 1 && 2 * late_count > links_.size() && !do_peers_report_congestion();
 }
 
 }  // namespace exactsplit

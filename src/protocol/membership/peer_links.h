@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <deque>
 #include <map>
 #include <set>
@@ -38,11 +39,12 @@ class PeerLinks {
   // Returns the peers whose link was reset, or has waited for `timeout_fraction` of its timeout, in order.
   [[nodiscard]] std::vector<Incarnation> list_suspects(Seconds now, double timeout_fraction = 1) const;
   // Returns the peers that are interrupted again and again, or whose messages arrive late. Returns none if most are,
-  // because the cause is then at this member. `tolerance` shortens the timeouts.
+  // or if several links are delayed, because the cause is then at this member or in the network. `tolerance` shortens
+  // the timeouts.
   [[nodiscard]] std::vector<Incarnation> list_slow_peers(Seconds now, Seconds tolerance = 0) const;
   // Returns the links that cannot finish this epoch, even if their peers are alive.
   [[nodiscard]] std::vector<wire::Failure> list_failures(Seconds now) const;
-  // True if the messages of most peers arrive late.
+  // True if the messages of most peers arrive late, and the peers report no congestion.
   [[nodiscard]] bool is_receiving_slowly() const;
 
   // The activity count is a logical clock. A member increments it after completing tasks, and adopts any greater count
@@ -63,6 +65,8 @@ class PeerLinks {
     Seconds last_arrival_time = 0;
     Seconds interruption_seconds = 0;  // A decaying sum of the finished interruptions.
     Seconds delivery_time = 0;         // When the lowest outstanding message last arrived, or none was outstanding.
+    Seconds delay_time = -HUGE_VAL;    // When an announced message had last been queued for long.
+    bool peer_has_delayed_links = false;
     uint64_t sent_count = 0;
     RangeSet received_sequence_numbers{{0, 1}};
     // The last sequence number and the time of each heartbeat that announced a message that is still outstanding.
@@ -77,6 +81,10 @@ class PeerLinks {
   void record_heartbeat(Link& link, const wire::Heartbeat& heartbeat, Seconds now);
   void add_contacted_slots(size_t byte_index, uint8_t bits, Seconds now);
   [[nodiscard]] bool has_low_bandwidth(const Link& link, Seconds tolerance) const;
+  // One slow member delays only one link of each peer. More delayed links than that show congestion.
+  [[nodiscard]] size_t get_congestion_link_count() const;
+  [[nodiscard]] bool has_delayed_links() const;
+  [[nodiscard]] bool do_peers_report_congestion() const;
   [[nodiscard]] bool is_silent(const Link& link, Seconds now, double timeout_fraction) const;
   // Returns for how long `link` may be silent, if that is `timeout` once a message has arrived.
   [[nodiscard]] Seconds get_silence_timeout(const Link& link, Seconds timeout) const;

@@ -39,5 +39,37 @@ TEST(PeerLinksTest, DoesNotCallAPeerSlowWhileItOwesALargeMessage) {
   EXPECT_TRUE(receiver.list_slow_peers(3, 0).empty());
 }
 
+TEST(PeerLinksTest, DoesNotBlameItselfOrAPeerForCongestion) {
+  const PlanPointer plan = create_plan_of_three_equal_shards();
+  ActionQueue actions;
+  PeerLinks receiver(plan, 0, {}, 0, nullptr, actions);
+  wire::Message message;
+  message.set_epoch(plan->get_epoch());
+  message.mutable_heartbeat()->set_last_sequence_number(1);
+  Seconds now = 0;
+  const auto deliver_heartbeats = [&](Seconds end_time) {
+    while (now < end_time) {
+      now += 0.5;
+      for (const Slot peer : {1, 2}) receiver.record_message(plan->get_identity(peer).incarnation, message, now);
+    }
+  };
+  deliver_heartbeats(4);
+  EXPECT_TRUE(receiver.is_receiving_slowly());
+  message.mutable_heartbeat()->set_has_delayed_links(true);
+  deliver_heartbeats(5);
+  EXPECT_FALSE(receiver.is_receiving_slowly());
+
+  // The congestion ends, and only the message of slot 1 is still outstanding.
+  wire::Message delayed_message;
+  delayed_message.set_epoch(plan->get_epoch());
+  delayed_message.set_sequence_number(1);
+  receiver.record_message(plan->get_identity(2).incarnation, delayed_message, now);
+  message.mutable_heartbeat()->set_has_delayed_links(false);
+  deliver_heartbeats(10);
+  EXPECT_TRUE(receiver.list_slow_peers(now).empty());
+  deliver_heartbeats(15);
+  EXPECT_EQ(receiver.list_slow_peers(now), std::vector{plan->get_identity(1).incarnation});
+}
+
 }  // namespace
 }  // namespace exactsplit
