@@ -56,3 +56,18 @@ def test_new_record_names_its_default_reader_version(tmp_path):
         deployment.start_worker().run_job(deployment.generate_job())
         (record_path,) = deployment.store.glob("records/*")
         assert json.loads(record_path.read_text().splitlines()[1])["default_reader_version"] == 4
+
+
+def test_release_0_4_cannot_pin_a_new_job_once_its_record_exists(tmp_path):
+    """That release reads the pin before it lists the input, and waits if the object has a later version."""
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        job = deployment.generate_job()
+        for _ in range(2):
+            worker.wait_for_result(worker.submit_job(job, request_id="nightly"))
+        (record_path,) = deployment.store.glob("records/*")
+        (old_pin_path,) = deployment.store.glob("jobs/*/*/inventory")
+        header, content = old_pin_path.read_text().split("\n")
+        assert (header.split()[1], content) == ("2", "")
+        assert old_pin_path.parent.name == record_path.read_text().split()[2]
+        assert old_pin_path.stat().st_mtime_ns <= record_path.stat().st_mtime_ns

@@ -65,7 +65,7 @@ void InventoryService::validate_input(const Job& job) {
 std::string InventoryService::pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner,
                                             bool is_new_job) {
   if (job.input.inventory) return *job.input.inventory;  // The record pins it, and the submission validated it.
-  const std::string key = fmt::format("{}{:016x}/inventory", get_job_prefix(record.id), record.checksum);
+  const std::string key = get_pin_key(record);
   if (std::optional<Bytes> digest = is_new_job ? std::nullopt : store_.get(key)) return *digest;
   const auto inventory = create_job_inventory(record, task_runner);
   // A job that loses its pin and its plans starts again.

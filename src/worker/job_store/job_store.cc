@@ -13,6 +13,7 @@
 #include "model/json_memory.h"
 #include "model/manifest.h"
 #include "store/content_object.h"
+#include "store/object_format.h"
 #include "store/unreadable_object.h"
 #include "worker/job_store/job_index.h"
 #include "worker/job_store/job_reservation.h"
@@ -64,6 +65,11 @@ void check_same_request(const JobRecord& record, const JobRecord& stored) {
 }  // namespace
 
 std::string get_job_prefix(const std::string& job_id) { return kJobPrefix + job_id + "/"; }
+
+std::string get_pin_key(const JobRecord& record) {
+  return fmt::format("{}{:016x}/{}", get_job_prefix(record.id), record.checksum,
+                     record.release.empty() ? "inventory" : "pin");
+}
 
 JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& pool_id)
     : store_(store),
@@ -123,8 +129,13 @@ bool JobStore::submit_job(const JobRecord& record) {
   // The record decides whose job the id names, so it comes first. The entry's put makes both durable.
   const std::string key = kRecordPrefix + record.id;
   const Bytes bytes = encode_job_record(record);
+  const uint64_t checksum = compute_checksum(bytes);
+  // A repeated submission makes a worker of release 0.4 run the job, by its own reader version. It waits instead if
+  // the key of its pin holds an object of a later version.
+  const std::string old_pin_key = get_pin_key({.id = record.id, .checksum = checksum});
+  const bool blocks_old_pin = !record.release.empty() && !store_.probe_object(key);
+  if (blocks_old_pin) store_.put_encoded_object(old_pin_key, encode_object("", 2), PutMode::kIfAbsent);
   if (store_.put_without_barrier(key, bytes)) {
-    const uint64_t checksum = compute_checksum(bytes);
     auto time_put =
         std::async(std::launch::async, [&] { put_submission_time(store_, record.id, record.submission_time_ms); });
     store_.put_if_absent(get_index_key(pool_id_, {.id = record.id, .checksum = checksum}), bytes);

@@ -26,6 +26,9 @@ inline constexpr size_t kMaxUnfinishedJobCount = 256;
 // Returns "jobs/<job_id>/", under which a job keeps its inventory pin, plans/, steps/ and crashes/.
 std::string get_job_prefix(const std::string& job_id);
 
+// Returns the key of the object that holds the digest of the job's inventory.
+std::string get_pin_key(const JobRecord& record);
+
 // A record's job_document and parameters may be large, and a status needs neither.
 enum class RecordContent { kComplete, kWithoutDocuments };
 

@@ -147,7 +147,8 @@ TEST_F(JobStoreTest, RemovesCheckpointsOfFinishedAndLostJobsWithoutIndexEntry) {
   {
     JobStore job_store = open_job_store("other");
     job_store.rebuild_index();
-    ASSERT_TRUE(wait_until([&] { return node_.store->list("jobs/").size() <= 1; }));
+    const auto is_checkpoint = [](const StoreEntry& entry) { return entry.key.ends_with("/steps/0"); };
+    ASSERT_TRUE(wait_until([&] { return std::ranges::count_if(node_.store->list("jobs/"), is_checkpoint) <= 1; }));
   }
   EXPECT_TRUE(node_.store->contains(get_job_prefix(unfinished_id) + "steps/0"));
 }
