@@ -1,10 +1,10 @@
 """Once a fault stops, every job ends within the recovery bound of docs/guarantees.md. No restart precedes that."""
 
 import contextlib
-import itertools
 import math
 import os
 import random
+import re
 import shutil
 import signal
 import time
@@ -50,27 +50,34 @@ def restart_killed_node(cluster, file_faults):
     node.start_process()
 
 
+def run_job_on_new_cluster(directory, case, member_count, file_faults, path_pattern):
+    """Returns the keys of the job's store writes that match `path_pattern`."""
+    directory.mkdir()
+    with FaultCluster(directory) as cluster:
+        cluster.add_nodes(3, launcher=file_faults.launcher)
+        (file_faults.directory / "numbered_write").symlink_to(path_pattern)
+        job = submit_job(cluster, case, member_count)
+        assert_jobs_end_within_bound(cluster, path_pattern)
+        assert cluster.wait_for_outcome(job)["state"] == "succeeded"
+        if (file_faults.directory / "kill_after_write").is_symlink():
+            file_faults.wait_for_injection("kill_after_write")
+        for node in cluster.nodes.values():
+            assert node.worker.process.poll() in (None, -signal.SIGKILL), node.worker.log_path
+            node.is_started = False  # A killed writer stays down.
+    return [str(link.readlink().relative_to(cluster.store)) for link in file_faults.directory.glob("write.*")]
+
+
 @pytest.mark.parametrize("member_count", [1, 3])
 def test_job_ends_after_a_kill_at_each_store_write(tmp_path, near_tie_case, file_faults, member_count):
-    prefixes = set()
-    for write_index in itertools.count():
-        directory = tmp_path / f"write{write_index}"
-        directory.mkdir()
-        with FaultCluster(directory) as cluster:
-            cluster.add_nodes(3, launcher=file_faults.launcher)
-            (file_faults.directory / "kill_after_write").symlink_to(str(write_index))
-            with file_faults.enable_fault("numbered_write", STORE_WRITE_PATTERN):
-                job = submit_job(cluster, near_tie_case, member_count)
-                assert_jobs_end_within_bound(cluster, f"kill_after_write_{write_index}")
-            assert cluster.wait_for_outcome(job)["state"] == "succeeded"
-            for node in cluster.nodes.values():
-                assert node.worker.process.poll() in (None, -signal.SIGKILL), node.worker.log_path
-                node.is_started = False  # A write after the outcome may still kill it.
-        if not file_faults.get_marker("kill_after_write").is_symlink():
-            break
-        prefixes |= set((file_faults.directory / f"write.{write_index}").readlink().relative_to(cluster.store).parts)
+    keys = run_job_on_new_cluster(tmp_path / "control", near_tie_case, member_count, file_faults, STORE_WRITE_PATTERN)
+    assert {key.split("/")[0] for key in keys} >= {"active", "records", "inventories", "jobs", "outcomes"}
+    # Concurrent writes have no fixed order, so patterns select them. Only a slow run stores checkpoints.
+    patterns = {re.sub("[0-9a-f]{8,}", lambda match: "?" * len(match[0]), key) for key in keys if "/steps/" not in key}
+    for index, pattern in enumerate(sorted(patterns)):
         file_faults.reset_faults()
-    assert prefixes >= {"active", "records", "inventories", "plans", "outcomes"}
+        with file_faults.enable_fault("kill_after_write", "0"):
+            directory = tmp_path / f"write{index}"
+            run_job_on_new_cluster(directory, near_tie_case, member_count, file_faults, f"*/store/{pattern}")
 
 
 def create_faults(cluster, file_faults, generator):
