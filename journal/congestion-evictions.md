@@ -17,5 +17,8 @@ peer nor calls itself slow. Both runs above then took 32 s without a further epo
 **Cost.** A heartbeat has one more field. A slow link is noticed up to three failure timeouts after congestion ends. Two members with slow
 links count as congestion for a peer with fewer than 12 links, so a small cluster keeps both.
 
-**Limit.** Small jobs share the congested link, and took up to 9 s in those runs. Marks for processor speed on 1,000 machines, slow starts
+**Limit.** With 3M x 500 at 200 Mbit/s and loopback's MTU of 65,536, the queue holds about 27 packets for all connections. The kernel then
+times some out, and members are still evicted for failed links: 9 further epochs, and unfinished after 105 s. With an MTU of 1,500 that
+run had none and took 73 s. Small jobs share the congested link, and took up to 9 s at 300 Mbit/s.
+Marks for processor speed on 1,000 machines, slow starts
 and the two timeouts on 270 machines, which K18 also lists, need many machines and were not investigated.

@@ -10,22 +10,9 @@
 #include "common/hash.h"
 #include "model/enum_names.h"
 #include "model/job.h"
+#include "model/manifest_description.h"
 
 namespace exactsplit {
-namespace {
-
-nlohmann::json describe_column(const ManifestColumn& column) {
-  return {{"name", column.name},
-          {"kind", get_name(column.kind)},
-          {"edge_count", column.get_edge_count()},
-          {"sha256", column.sha256}};
-}
-
-std::string hash_descriptions(nlohmann::json descriptions) {
-  return compute_sha256(encode_canonical_json({{"format", 1}, {"columns", std::move(descriptions)}}));
-}
-
-}  // namespace
 
 std::string_view get_name(ColumnKind kind) { return kColumnKindNames.at(static_cast<size_t>(kind)); }
 
@@ -94,15 +81,15 @@ std::vector<const ManifestColumn*> Manifest::select_columns(std::span<const JobC
 }
 
 std::string Manifest::compute_digest() const {
-  auto descriptions = nlohmann::json::array();
-  for (const ManifestColumn& column : columns) descriptions.push_back(describe_column(column));
-  return hash_descriptions(std::move(descriptions));
+  ManifestDescription description;
+  for (const ManifestColumn& column : columns) description.add_column(column);
+  return description.compute_digest();
 }
 
 std::string Manifest::compute_digest(std::span<const JobColumn> job_columns) const {
-  auto descriptions = nlohmann::json::array();
-  for (const ManifestColumn* column : select_columns(job_columns)) descriptions.push_back(describe_column(*column));
-  return hash_descriptions(std::move(descriptions));
+  ManifestDescription description;
+  for (const ManifestColumn* column : select_columns(job_columns)) description.add_column(*column);
+  return description.compute_digest();
 }
 
 Manifest create_manifest(std::vector<ManifestColumn> columns) {

@@ -16,6 +16,7 @@
 
 #include "common/hash.h"
 #include "common/io_task_runner.h"
+#include "model/manifest_description.h"
 
 namespace exactsplit {
 namespace {
@@ -132,6 +133,20 @@ void process_columns(size_t column_count, const std::function<void(size_t)>& pro
   IoTaskRunner(std::min(1 + column_count / kColumnsPerThread, core_count)).run_parallel(column_count, process_column);
 }
 
+void check_format(uint32_t format) {
+  if (format != kFormat)
+    throw_refused("cannot decode manifest: format={}, expected {}; use a newer release", format, kFormat);
+}
+
+uint64_t read_varint(const ManifestSource& read_bytes) {
+  constexpr size_t kMaxVarintSize = 10;
+  Bytes bytes = read_bytes(1);
+  while ((bytes.back() & 0x80) != 0 && bytes.size() < kMaxVarintSize) bytes += read_bytes(1);
+  return ByteReader(bytes).read_varint();
+}
+
+size_t get_varint_size(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
+
 std::vector<ByteView> split_columns(ByteView bytes) {
   const ByteView content = bytes.substr(0, bytes.size() - std::min(bytes.size(), sizeof(uint64_t)));
   if (!content.starts_with(kMagic) ||
@@ -139,9 +154,7 @@ std::vector<ByteView> split_columns(ByteView bytes) {
     throw_internal("cannot decode manifest of {} bytes: wrong signature or checksum", bytes.size());
   }
   ByteReader reader(content.substr(kMagic.size()));
-  if (const auto format = reader.read_fixed<uint32_t>(); format != kFormat) {
-    throw_refused("cannot decode manifest: format={}, expected {}; use a newer release", format, kFormat);
-  }
+  check_format(reader.read_fixed<uint32_t>());
   std::vector<ByteView> encoded_columns;
   const uint64_t column_count = reader.read_varint();
   while (encoded_columns.size() < column_count) encoded_columns.push_back(reader.read_string());
@@ -169,6 +182,21 @@ ManifestColumn decode_manifest_column(ByteView bytes, ManifestContent content) {
   check_at_end(reader);
   return column;
 }
+
+uint64_t get_encoded_edge_count(ByteView column_bytes) {
+  ByteReader reader(column_bytes);
+  reader.read_string();
+  reader.read_fixed<uint8_t>();
+  return std::min<uint64_t>(reader.read_varint(), kMaxEdgeCount);
+}
+
+uint64_t read_manifest_column_count(const ManifestSource& read_bytes) {
+  if (read_bytes(kMagic.size()) != kMagic) throw_internal("cannot decode manifest: wrong signature");
+  check_format(ByteReader(read_bytes(sizeof(kFormat))).read_fixed<uint32_t>());
+  return read_varint(read_bytes);
+}
+
+uint64_t read_manifest_column_size(const ManifestSource& read_bytes) { return read_varint(read_bytes); }
 
 Bytes encode_manifest(const Manifest& manifest) {
   std::vector<Bytes> columns(manifest.columns.size());
@@ -207,6 +235,23 @@ Manifest decode_manifest(ByteView bytes, ManifestContent decoded_content) {
     columns[index] = decode_manifest_column(encoded_columns[index], decoded_content);
   });
   return create_manifest(std::move(columns));
+}
+
+std::optional<std::string> compute_canonical_digest(ByteView bytes,
+                                                    const std::function<void(ByteView)>& prepare_column) {
+  const std::vector<ByteView> encoded_columns = split_columns(bytes);
+  size_t canonical_size = kMagic.size() + sizeof(kFormat) + get_varint_size(encoded_columns.size()) + sizeof(uint64_t);
+  ManifestDescription description;
+  std::optional<std::string> previous_name;
+  for (const ByteView encoded_column : encoded_columns) {
+    prepare_column(encoded_column);
+    const ManifestColumn column = decode_manifest_column(encoded_column);
+    if (column.name <= previous_name || encode_manifest_column(column) != encoded_column) return std::nullopt;
+    previous_name = column.name;
+    description.add_column(column);
+    canonical_size += get_varint_size(encoded_column.size()) + encoded_column.size();
+  }
+  return canonical_size == bytes.size() ? std::optional(description.compute_digest()) : std::nullopt;
 }
 
 Manifest decode_untrusted_manifest(ByteView bytes) {

@@ -38,12 +38,13 @@ ManifestColumn parse_column(const JsonField& field) {
 
 }  // namespace
 
-std::optional<std::string> export_manifest_json(const Manifest& manifest, size_t chunk_index) {
-  if (chunk_index > manifest.columns.size()) return std::nullopt;
+std::optional<std::string> export_manifest_json(size_t column_count, size_t chunk_index,
+                                                const std::function<ManifestColumn()>& read_column) {
+  if (chunk_index > column_count) return std::nullopt;
   const std::string prefix = chunk_index == 0 ? "{\"columns\":[\n" : "\n";
-  if (chunk_index == manifest.columns.size()) return prefix + "],\"format\":1}\n";
-  return prefix + encode_canonical_json(convert_column_to_json(manifest.columns[chunk_index])) +
-         (chunk_index + 1 < manifest.columns.size() ? "," : "");
+  if (chunk_index == column_count) return prefix + "],\"format\":1}\n";
+  return prefix + encode_canonical_json(convert_column_to_json(read_column())) +
+         (chunk_index + 1 < column_count ? "," : "");
 }
 
 Manifest import_manifest_json(std::string_view text) {

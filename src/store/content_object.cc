@@ -5,6 +5,18 @@
 #include "store/object_format.h"
 
 namespace exactsplit {
+namespace {
+
+auto read_object_or_copy(Store& store, const std::string& key, const auto& read_key) {
+  try {
+    if (auto object = read_key(key)) return object;
+  } catch (const Error&) {
+    if (!store.contains(kRetainedPrefix + key)) throw;
+  }
+  return read_key(kRetainedPrefix + key);
+}
+
+}  // namespace
 
 bool has_content(Store& store, const std::string& key, const std::function<bool(ByteView)>& is_expected) {
   try {
@@ -34,12 +46,12 @@ void retain_content_object(Store& store, const std::string& key) {
 }
 
 std::optional<Bytes> read_content_object(Store& store, const std::string& key) {
-  try {
-    if (std::optional<Bytes> bytes = store.get_without_barrier(key)) return bytes;
-  } catch (const Error&) {
-    if (!store.contains(kRetainedPrefix + key)) throw;
-  }
-  return store.get_without_barrier(kRetainedPrefix + key);
+  return read_object_or_copy(store, key, std::bind_front(&Store::get_without_barrier, &store));
+}
+
+std::optional<VerifiedObject> verify_content_object(Store& store, const std::string& key, size_t chunk_size) {
+  return read_object_or_copy(
+      store, key, [&](const std::string& object_key) { return verify_object(store, object_key, chunk_size); });
 }
 
 std::optional<uint64_t> get_content_object_size(Store& store, const std::string& key) {

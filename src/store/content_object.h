@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "store/object_reader.h"
 #include "store/store.h"
 
 // Content objects are those whose key ends with a digest of their content: inventories and manifests. All functions
@@ -24,8 +25,9 @@ void put_content_object(Store& store, const std::string& key, ByteView bytes, ui
 // Holds one copy of the content at a time.
 void retain_content_object(Store& store, const std::string& key);
 
-// Both use the retained copy if the object is absent, and read_content_object also if it is unreadable.
+// All use the retained copy if the object is absent, and the first two also if it is unreadable.
 std::optional<Bytes> read_content_object(Store& store, const std::string& key);
+std::optional<VerifiedObject> verify_content_object(Store& store, const std::string& key, size_t chunk_size);
 std::optional<uint64_t> get_content_object_size(Store& store, const std::string& key);
 
 }  // namespace exactsplit

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <fstream>
 #include <mutex>
 #include <set>
 
@@ -52,6 +53,16 @@ class DirectoryStore final : public Store {
     std::optional<Bytes> object = read_object(key);
     if (!object) return std::nullopt;
     return decode_object(key, std::move(*object));
+  }
+
+  std::optional<EncodedObject> open_encoded_object(const std::string& key, ReadBarrier barrier) override {
+    const std::optional<uint64_t> size = get_size(key);
+    if (!size) return std::nullopt;
+    if (barrier == ReadBarrier::kDurable) {
+      sync_parent_directory(get_path(key));
+      check_root();
+    }
+    return EncodedObject{*size, std::bind_front(&DirectoryStore::read_range, this, key)};
   }
 
   std::optional<uint64_t> get_size(const std::string& key) override {
@@ -134,6 +145,14 @@ class DirectoryStore final : public Store {
     if (object) return object;
     revalidate_directories(key);
     return read_file(get_path(key));
+  }
+
+  // Opens the file for each range, so that a slow client holds no descriptor of the store.
+  [[nodiscard]] bool read_range(const std::string& key, uint64_t offset, std::span<char> destination) const {
+    std::ifstream file(get_path(key), std::ios::binary);
+    if (file.seekg(static_cast<std::streamoff>(offset)).read(destination.data(), std::ssize(destination))) return true;
+    if (!file.eof()) check_error({errno, std::generic_category()}, "read", key);
+    return false;
   }
 
   void revalidate_directories(const std::string& key) const {

@@ -19,19 +19,24 @@ bool is_key_character(char character) {
          std::string_view("._:@=,+-").find(character) != std::string_view::npos;
 }
 
-std::string format_checksum(ByteView payload, uint32_t format_version) {
-  return fmt::format("{:016x}\n", compute_checksum(payload, format_version - 1));
+uint64_t get_checksum_seed(uint32_t format_version) { return format_version - 1; }
+
+std::string format_checksum(uint64_t checksum) { return fmt::format("{:016x}\n", checksum); }
+
+std::string format_first_line(uint64_t checksum, uint32_t format_version) {
+  return fmt::format("{}{} {}", kMagic, format_version, format_checksum(checksum));
 }
 
 std::string format_first_line(ByteView payload, uint32_t format_version) {
-  return fmt::format("{}{} {}", kMagic, format_version, format_checksum(payload, format_version));
+  return format_first_line(compute_checksum(payload, get_checksum_seed(format_version)), format_version);
 }
 
 // The checksum depends on the version, so that of a known version shows that the version field is corrupt.
-bool is_later_version(uint32_t format_version, ByteView first_line, ByteView payload) {
+bool is_later_version(uint32_t format_version, ByteView first_line, const PayloadChecksum& compute_payload_checksum) {
   return format_version > kLatestFormatVersion &&
          std::ranges::none_of(std::views::iota(1U, kLatestFormatVersion + 1), [&](uint32_t known_version) {
-           return first_line.ends_with(format_checksum(payload, known_version));
+           return first_line.ends_with(
+               format_checksum(compute_payload_checksum(first_line.size(), get_checksum_seed(known_version))));
          });
 }
 
@@ -67,25 +72,31 @@ Bytes encode_object_in_place(Bytes payload) {
   return payload;
 }
 
-Bytes decode_object(const std::string& key, Bytes object) {
-  const size_t line_size = object.find('\n') + 1;
+size_t check_object(const std::string& key, ByteView prefix, const PayloadChecksum& compute_payload_checksum) {
+  const size_t line_size = prefix.find('\n') + 1;
   uint32_t version = 0;
-  if (line_size == 0 || !object.starts_with(kMagic) ||
-      std::from_chars(object.data() + kMagic.size(), object.data() + line_size, version).ec != std::errc()) {
+  if (line_size == 0 || !prefix.starts_with(kMagic) ||
+      std::from_chars(prefix.data() + kMagic.size(), prefix.data() + line_size, version).ec != std::errc()) {
     throw_internal("cannot read store object \"{}\": its header is corrupt", key);
   }
-  const ByteView payload = ByteView(object).substr(line_size);
-  if (is_later_version(version, ByteView(object).substr(0, line_size), payload)) {
+  if (is_later_version(version, prefix.substr(0, line_size), compute_payload_checksum)) {
     throw Error(
         ErrorKind::kRefused,
         fmt::format("cannot read store object \"{}\": format_version={}, expected at most {}; upgrade exactsplit", key,
                     version, kLatestFormatVersion),
         ErrorCause::kNewerFormat);
   }
-  if (!object.starts_with(format_first_line(payload, version))) {
+  if (!prefix.starts_with(
+          format_first_line(compute_payload_checksum(line_size, get_checksum_seed(version)), version))) {
     throw_internal("cannot read store object \"{}\": its content does not match its checksum", key);
   }
-  object.erase(0, line_size);
+  return line_size;
+}
+
+Bytes decode_object(const std::string& key, Bytes object) {
+  object.erase(0, check_object(key, object, [&](size_t payload_offset, uint64_t seed) {
+                 return compute_checksum(ByteView(object).substr(payload_offset), seed);
+               }));
   return object;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "common/bytes.h"
@@ -24,5 +25,10 @@ Bytes encode_object_in_place(Bytes payload);
 
 // Returns the payload. Throws kRefused for a later version and kInternal for corruption, naming `key`.
 Bytes decode_object(const std::string& key, Bytes object);
+
+using PayloadChecksum = std::function<uint64_t(size_t payload_offset, uint64_t seed)>;
+
+// The check of decode_object, for an object that begins with `prefix`. Returns the payload's offset.
+size_t check_object(const std::string& key, ByteView prefix, const PayloadChecksum& compute_payload_checksum);
 
 }  // namespace exactsplit

@@ -43,6 +43,15 @@ class S3Store final : public Store {
     return decode_object(key, std::move(*object));
   }
 
+  std::optional<EncodedObject> open_encoded_object(const std::string& key, ReadBarrier barrier) override {
+    const std::optional<S3ObjectInfo> object = look_up_object(&S3Client::head_object, key);
+    if (!object) return std::nullopt;
+    if (barrier == ReadBarrier::kDurable) run_barrier();
+    return EncodedObject{object->size, [this, key, etag = object->etag](uint64_t offset, std::span<char> destination) {
+                           return call_client(&S3Client::read_range, get_location(key), etag, offset, destination);
+                         }};
+  }
+
   std::optional<uint64_t> get_size(const std::string& key) override {
     const std::optional<S3ObjectInfo> object = look_up_object(&S3Client::head_object, key);
     return object ? std::optional(object->size) : std::nullopt;

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,6 +20,16 @@ struct StoreEntry {
 
 // kReplace is only for the repair of an object whose key determines its content.
 enum class PutMode { kIfAbsent, kReplace };
+
+// Whether a read first makes the object durable.
+enum class ReadBarrier { kNone, kDurable };
+
+// A stored result of encode_object. Must not outlive its store.
+struct EncodedObject {
+  uint64_t size = 0;
+  // Fills `destination`. Returns false if the object is gone or too short, and may do so if it was replaced.
+  std::function<bool(uint64_t offset, std::span<char> destination)> read_range;
+};
 
 // A write-once object store. An object appears whole or not at all, and carries a format version and a checksum.
 //
@@ -44,6 +56,10 @@ class Store {
 
   // Returns the object although a power loss may still remove it. For objects whose loss is harmless.
   [[nodiscard]] virtual std::optional<Bytes> get_without_barrier(const std::string& key) = 0;
+
+  // Returns unchecked access to parts of the object, for store/object_reader.h.
+  [[nodiscard]] virtual std::optional<EncodedObject> open_encoded_object(const std::string& key,
+                                                                         ReadBarrier barrier) = 0;
 
   // Each costs one stat or HEAD request, and implies no durability. The size includes the object's header.
   [[nodiscard]] virtual std::optional<uint64_t> get_size(const std::string& key) = 0;

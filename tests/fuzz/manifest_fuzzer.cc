@@ -10,7 +10,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     writer.write_raw(content);
     writer.write_fixed(exactsplit::compute_checksum(content));
     const exactsplit::Manifest manifest = exactsplit::decode_manifest(writer.take_bytes());
-    for (size_t index = 0; index <= manifest.columns.size(); ++index) exactsplit::export_manifest_json(manifest, index);
+    for (size_t index = 0; index <= manifest.columns.size(); ++index)
+      exactsplit::export_manifest_json(manifest.columns.size(), index, [&] { return manifest.columns[index]; });
   } catch (const exactsplit::Error&) {
     return 0;
   }

@@ -1,8 +1,11 @@
+#include <fmt/ranges.h>
+
 #include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "common/release.h"
 #include "model/job.h"
 #include "model/json_field.h"
+#include "model/json_memory.h"
 #include "step/job_context.h"
 #include "store/unreadable_object.h"
 #include "worker/api/apply_submission.h"
@@ -10,6 +13,7 @@
 #include "worker/api/inventory_service.h"
 #include "worker/api/job_status.h"
 #include "worker/api/request_memory.h"
+#include "worker/api/streamed_response.h"
 #include "worker/api/submitted_policies.h"
 #include "worker/engine/apply_outcome.h"
 #include "worker/job_store/job_store.h"
@@ -21,6 +25,7 @@ namespace {
 
 constexpr size_t kMaxRequestIdSize = 256;
 constexpr uint64_t kMaxWorkerCount = 65536;
+constexpr size_t kListingBatchSize = 128;
 constexpr IntegerParameter kWaitParameter{"wait_ms", 0, 0, 60000};
 constexpr IntegerParameter kLimitParameter{"limit", 100, 1, 10000};
 
@@ -52,9 +57,10 @@ JobRecord parse_submission(ByteView body) {
 // Throws kRefused for every error that can be found without reading the input. Sets record.output_volume.
 void validate_submission(ApiContext& context, JobRecord& record) {
   const Job job = parse_job(record.job_document);
-  const auto manifest =
+  auto manifest =
       job.manifest ? load_manifest_for_request(context, *job.manifest, ManifestContent::kWithoutEdges) : nullptr;
   validate_request(record.kind, record.parameters, job, manifest.get());
+  manifest.reset();  // Releases its memory, which the policies' manifests may need.
   check_submitted_policies(context, record.parameters);
   if (record.kind == "apply")
     record.output_volume = validate_apply_output(context, job, record.parameters.at("output"));
@@ -119,12 +125,27 @@ HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
   return create_json_response(status);
 }
 
+// Returns the batch of `job_ids` that starts at `begin`, as a part of the listing's text.
+Bytes format_job_batch(ApiContext& context, const std::vector<std::string>& job_ids, size_t begin) {
+  std::vector<Bytes> statuses(std::min(kListingBatchSize, job_ids.size() - begin));
+  IoTaskRunner().run_parallel(statuses.size(), [&](size_t index) {
+    statuses[index] = create_json_response(describe_listed_job(context, job_ids[begin + index])).body;
+    statuses[index].pop_back();  // The newline.
+  });
+  return fmt::format("{}{}{}", begin == 0 ? R"({"jobs":[)" : ",", fmt::join(statuses, ","),
+                     begin + statuses.size() == job_ids.size() ? "]}\n" : "");
+}
+
 HttpResponse list_jobs(ApiContext& context, const HttpRequest& request) {
-  const auto job_ids = context.services.job_store.list_jobs(get_query_integer(request, kLimitParameter));
-  std::vector<nlohmann::json> jobs(job_ids.size());
-  IoTaskRunner().run_parallel(jobs.size(),
-                              [&](size_t index) { jobs[index] = describe_listed_job(context, job_ids[index]); });
-  return create_json_response({{"jobs", jobs}});
+  auto job_ids = context.services.job_store.list_jobs(get_query_integer(request, kLimitParameter));
+  Bytes first_batch = format_job_batch(context, job_ids, 0);
+  if (job_ids.size() <= kListingBatchSize) return {.body = std::move(first_batch)};
+  return {.read_chunk = [&context, job_ids = std::move(job_ids), first_batch = std::move(first_batch),
+                         next_index = size_t{0}]() mutable -> std::optional<Bytes> {
+    const size_t begin = std::exchange(next_index, next_index + kListingBatchSize);
+    if (begin >= job_ids.size()) return std::nullopt;
+    return begin == 0 ? std::move(first_batch) : format_job_batch(context, job_ids, begin);
+  }};
 }
 
 HttpResponse get_status(ApiContext& context, const HttpRequest& request) {
@@ -142,18 +163,34 @@ HttpResponse get_status(ApiContext& context, const HttpRequest& request) {
 
 HttpResponse get_result(ApiContext& context, const HttpRequest& request) {
   auto outcome = find_outcome(context, request);
-  std::shared_ptr<void> reservation;
-  if (const uint64_t size = outcome->result.size(); size > kMaxUnreservedRequestBytes) {
-    outcome.reset();  // A request that waits must hold no memory.
-    reservation = reserve_request_memory(context, 2 * size);
-    outcome = find_outcome(context, request);
-  }
-  if (outcome->state == OutcomeState::kSucceeded) return {.body = outcome->result, .reservation = reservation};
-  return create_error_response(outcome->state == OutcomeState::kRefused ? 400 : 500, outcome->error);
+  if (outcome->state != OutcomeState::kSucceeded)
+    return create_error_response(outcome->state == OutcomeState::kRefused ? 400 : 500, outcome->error);
+  if (!outcome->large_object) return {.body = outcome->result};
+  const VerifiedObject object = *outcome->large_object;
+  const uint64_t header_size = outcome->header_size;
+  outcome.reset();  // A request that waits must hold no memory.
+  auto memory = std::make_shared<RequestMemory>(context);
+  reserve_stream_memory(context, *memory);
+  return stream_object(context, object, header_size, std::move(memory));
 }
 
 HttpResponse get_outcome(ApiContext& context, const HttpRequest& request) {
-  return create_json_response(describe_outcome(*find_outcome(context, request)));
+  // The parsed header, the outcome and its description.
+  constexpr uint64_t kHeaderCopyCount = 3;
+  auto outcome = find_outcome(context, request);
+  if (!outcome->large_object) return create_json_response(describe_outcome(*outcome));
+  ObjectReader reader(context.services.store, *outcome->large_object, get_stream_chunk_size(context));
+  const uint64_t header_size = outcome->header_size;
+  outcome.reset();
+  const auto memory = std::make_shared<RequestMemory>(context);
+  reserve_stream_memory(context, *memory);
+  memory->add_bytes(header_size);
+  Bytes header = reader.read_bytes(header_size);
+  reader.skip_bytes(reader.get_remaining_size());  // Detects a changed object.
+  memory->add_bytes(kHeaderCopyCount * estimate_json_memory(header));
+  HttpResponse response = create_json_response(describe_outcome(decode_outcome(std::move(header))));
+  response.reservation = memory;
+  return response;
 }
 
 HttpResponse get_report(ApiContext& context, const HttpRequest& request) {
@@ -168,7 +205,7 @@ HttpResponse post_cancellation(ApiContext& context, const HttpRequest& request) 
 }  // namespace
 
 void cancel_job(ApiContext& context, const std::string& job_id, const std::string& reason) {
-  const auto record = find_record(context, job_id, RecordContent::kComplete);
+  const auto record = find_record(context, job_id, RecordContent::kWithoutPolicies);
   JobStore& job_store = context.services.job_store;
   if (!job_store.load_outcome(*record)) {
     const Outcome cancellation{.state = OutcomeState::kCancelled, .error = reason};

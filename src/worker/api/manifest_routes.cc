@@ -1,10 +1,11 @@
 #include <map>
 
-#include "model/enum_names.h"
+#include "model/manifest_description.h"
 #include "model/manifest_encoding.h"
 #include "store/content_object.h"
 #include "worker/api/handler.h"
 #include "worker/api/request_memory.h"
+#include "worker/api/streamed_response.h"
 #include "worker/relay/object_relay.h"
 
 namespace exactsplit {
@@ -14,8 +15,65 @@ namespace {
 // --memory-limit.
 constexpr uint64_t kImportSizeDivisor = 8;
 
-std::shared_ptr<const Manifest> find_manifest(ApiContext& context, const HttpRequest& request) {
-  return load_manifest_for_request(context, request.path_parameters.at("digest"));
+// Reserves the memory for the descriptions of all columns, and for processing the largest column.
+class ColumnMemory {
+ public:
+  explicit ColumnMemory(RequestMemory& memory) : memory_(memory) {}
+
+  void reserve_encoded_column(uint64_t encoded_size) { reserve_peak(kBytesPerEncodedByte * encoded_size); }
+
+  void reserve_decoded_column(ByteView column) {
+    reserve_peak(kBytesPerEncodedByte * column.size() + kBytesPerEdge * get_encoded_edge_count(column));
+    memory_.add_bytes(kDescriptionBytes);
+  }
+
+ private:
+  // A column is held decoded, as a JSON value, as text, with its framing, and as the previous chunk.
+  static constexpr uint64_t kBytesPerEncodedByte = 8;
+  static constexpr uint64_t kBytesPerEdge = 144;
+  static constexpr uint64_t kDescriptionBytes = 512;  // With the copies that are hashed and sent.
+
+  void reserve_peak(uint64_t size_bytes) {
+    if (size_bytes > peak_bytes_) memory_.add_bytes(size_bytes - std::exchange(peak_bytes_, size_bytes));
+  }
+
+  RequestMemory& memory_;
+  uint64_t peak_bytes_ = 0;
+};
+
+struct StoredManifest {
+  std::shared_ptr<RequestMemory> memory;  // Suffices for one stream and any one column.
+  VerifiedObject object;
+  ManifestDescription description;
+};
+
+void describe_stored_columns(ApiContext& context, StoredManifest& manifest) {
+  ObjectReader reader(context.services.store, manifest.object, get_stream_chunk_size(context));
+  const ManifestSource read_bytes = std::bind_front(&ObjectReader::read_bytes, &reader);
+  ColumnMemory column_memory(*manifest.memory);
+  for (uint64_t remaining_count = read_manifest_column_count(read_bytes); remaining_count != 0; --remaining_count) {
+    const uint64_t size = read_manifest_column_size(read_bytes);
+    column_memory.reserve_encoded_column(std::min(size, manifest.object.size));
+    const Bytes column = reader.read_bytes(size);
+    column_memory.reserve_decoded_column(column);
+    manifest.description.add_column(decode_manifest_column(column));
+  }
+}
+
+// Checks the digest one column at a time, so that a manifest of any size is readable beside any job.
+StoredManifest find_manifest(ApiContext& context, const HttpRequest& request) {
+  const std::string& digest = request.path_parameters.at("digest");
+  const std::string key = get_manifest_key(digest);
+  StoredManifest manifest{.memory = std::make_shared<RequestMemory>(context)};
+  reserve_stream_memory(context, *manifest.memory);
+  std::optional<VerifiedObject> object =
+      verify_content_object(context.services.store, key, get_stream_chunk_size(context));
+  if (!object) throw_manifest_not_found(digest);
+  manifest.object = std::move(*object);
+  describe_stored_columns(context, manifest);
+  if (const std::string content_digest = manifest.description.compute_digest(); content_digest != digest)
+    throw_internal("cannot load key={}: its content has digest={}", key, content_digest);
+  return manifest;
 }
 
 HttpResponse list_manifests(ApiContext& context, const HttpRequest& /*request*/) {
@@ -33,43 +91,32 @@ HttpResponse list_manifests(ApiContext& context, const HttpRequest& /*request*/)
 }
 
 HttpResponse show_manifest(ApiContext& context, const HttpRequest& request) {
-  const auto manifest = find_manifest(context, request);
-  nlohmann::json columns = nlohmann::json::array();
-  for (const ManifestColumn& column : manifest->columns) {
-    columns.push_back({{"name", column.name},
-                       {"kind", kColumnKindNames[static_cast<size_t>(column.kind)]},
-                       {"edge_count", column.get_edge_count()},
-                       {"sha256", column.sha256}});
-  }
-  return create_json_response({{"digest", manifest->compute_digest()}, {"format", 1}, {"columns", columns}});
-}
-
-uint64_t estimate_column_bytes(const ManifestColumn& column, uint64_t bytes_per_edge) {
-  uint64_t size_bytes = column.get_edge_count() * bytes_per_edge;
-  for (const std::string& category : column.categories) size_bytes += category.size();
-  return size_bytes;
+  const StoredManifest manifest = find_manifest(context, request);
+  return {.body = manifest.description.format_document() + "\n", .reservation = manifest.memory};
 }
 
 HttpResponse export_manifest(ApiContext& context, const HttpRequest& request) {
-  constexpr uint64_t kTextBytesPerEdge = 40;
-  constexpr uint64_t kChunkCopyCount = 4;  // As a JSON value, as text, with its framing, and the previous chunk.
-  const auto manifest = find_manifest(context, request);
-  uint64_t max_chunk_bytes = 0;
-  for (const ManifestColumn& column : manifest->columns)
-    max_chunk_bytes = std::max(max_chunk_bytes, estimate_column_bytes(column, kTextBytesPerEdge));
-  return {.read_chunk = [manifest, index = size_t{0}]() mutable { return export_manifest_json(*manifest, index++); },
-          .reservation = reserve_request_memory(context, kChunkCopyCount * max_chunk_bytes)};
+  const StoredManifest manifest = find_manifest(context, request);
+  const auto reader =
+      std::make_shared<ObjectReader>(context.services.store, manifest.object, get_stream_chunk_size(context));
+  const ManifestSource read_bytes = std::bind_front(&ObjectReader::read_bytes, reader);
+  const auto read_column = [read_bytes] {
+    return decode_manifest_column(read_bytes(read_manifest_column_size(read_bytes)));
+  };
+  const uint64_t column_count = read_manifest_column_count(read_bytes);
+  const auto read_chunk = [=, index = size_t{0}]() mutable {
+    // The reader detects a changed object when it reaches the end.
+    if (index == column_count) reader->skip_bytes(reader->get_remaining_size());
+    return export_manifest_json(column_count, index++, read_column);
+  };
+  return {.read_chunk = read_chunk, .reservation = manifest.memory};
 }
 
 HttpResponse export_encoded_manifest(ApiContext& context, const HttpRequest& request) {
-  const auto manifest = find_manifest(context, request);
-  uint64_t size_bytes = 0;
-  for (const ManifestColumn& column : manifest->columns) size_bytes += estimate_column_bytes(column, sizeof(double));
-  // The encoder's buffer may be copied once as it grows.
-  auto reservation = reserve_request_memory(context, 2 * size_bytes);
-  return {.body = encode_manifest(*manifest),
-          .content_type = "application/octet-stream",
-          .reservation = std::move(reservation)};
+  const StoredManifest manifest = find_manifest(context, request);
+  HttpResponse response = stream_object(context, manifest.object, 0, manifest.memory);
+  response.content_type = "application/octet-stream";
+  return response;
 }
 
 HttpResponse store_manifest(ApiContext& context, const Manifest& manifest) {
@@ -82,7 +129,28 @@ HttpResponse import_manifest(ApiContext& context, const HttpRequest& request) {
   return store_manifest(context, import_manifest_json(request.body));
 }
 
+std::optional<std::string> check_imported_manifest(ApiContext& context, ByteView bytes) {
+  RequestMemory memory(context, bytes.size());
+  ColumnMemory column_memory(memory);
+  try {
+    return compute_canonical_digest(bytes, std::bind_front(&ColumnMemory::reserve_decoded_column, &column_memory));
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kInternal) throw;
+    throw_refused("{}", error.what());
+  }
+}
+
 HttpResponse import_encoded_manifest(ApiContext& context, const HttpRequest& request) {
+  // An edge takes 1 to 8 encoded bytes, and a category at least 2 beside its std::string.
+  constexpr uint64_t kMaxDecodedBytesPerByte = 20;
+  const std::optional<std::string> digest = check_imported_manifest(context, request.body);
+  RequestMemory memory(context, request.body.size());
+  memory.add_bytes(request.body.size());  // put_content_object holds one copy at a time.
+  if (digest) {
+    put_content_object(context.services.store, get_manifest_key(*digest), request.body);
+    return create_json_response({{"digest", *digest}});
+  }
+  memory.add_bytes(kMaxDecodedBytesPerByte * request.body.size());
   return store_manifest(context, decode_untrusted_manifest(request.body));
 }
 
@@ -92,8 +160,9 @@ void add_manifest_routes(HttpServer& server, ApiContext& context) {
   server.add_route({"GET", "/v1/manifests", bind_handler(context, list_manifests)});
   server.add_route({"POST", "/v1/manifests", bind_handler(context, import_manifest, /*body_copy_count=*/1),
                     context.options.memory_limit / kImportSizeDivisor});
-  server.add_route({"POST", "/v1/manifests/encoded", bind_handler(context, import_encoded_manifest),
-                    context.options.memory_limit / kImportSizeDivisor});
+  server.add_route(
+      {"POST", "/v1/manifests/encoded", bind_handler(context, import_encoded_manifest, /*body_copy_count=*/0),
+       std::max(context.options.memory_limit / kImportSizeDivisor, compute_max_request_bytes(context) / 2)});
   server.add_route({"GET", "/v1/manifests/:digest/encoded", bind_handler(context, export_encoded_manifest)});
   server.add_route({"GET", "/v1/manifests/:digest", bind_handler(context, show_manifest)});
   server.add_route({"GET", "/v1/manifests/:digest/export", bind_handler(context, export_manifest)});

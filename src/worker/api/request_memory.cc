@@ -36,6 +36,21 @@ std::shared_ptr<void> wait_for_memory(ApiContext& context, uint64_t size_bytes,
 
 }  // namespace
 
+uint64_t compute_max_request_bytes(const ApiContext& context) {
+  return compute_max_state_bytes(compute_cache_bytes(context.options));
+}
+
+void RequestMemory::add_bytes(uint64_t size_bytes) {
+  size_bytes_ += size_bytes;
+  if (size_bytes_ - reserved_bytes_ <= kMaxUnreservedRequestBytes) return;
+  if (size_bytes_ > compute_max_request_bytes(context_)) {
+    throw_refused("cannot serve the request within the worker's memory: its {} bytes need --memory-limit {}MiB",
+                  size_bytes_, compute_sufficient_memory_limit(size_bytes_) / kMebibyte);
+  }
+  reservations_.push_back(reserve_request_memory(context_, size_bytes_ - reserved_bytes_));
+  reserved_bytes_ = size_bytes_;
+}
+
 std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_bytes) {
   return wait_for_memory(context, size_bytes, [] { return true; });
 }
@@ -49,13 +64,14 @@ std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, c
   const uint64_t stored_size =
       needs_decoding() ? get_content_object_size(context.services.store, get_manifest_key(digest)).value_or(0) : 0;
   const std::shared_ptr<void> reservation = wait_for_memory(context, kBytesPerStoredByte * stored_size, needs_decoding);
-  return relay.load_manifest(digest, std::nullopt, content);
+  const auto manifest = relay.load_manifest(digest, std::nullopt, content);
+  return {std::make_shared<std::pair<std::shared_ptr<void>, std::shared_ptr<const Manifest>>>(reservation, manifest),
+          manifest.get()};
 }
 
 std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body, uint64_t copy_count) {
   const uint64_t size_bytes = copy_count * estimate_json_memory(body);
-  const uint64_t cache_bytes = compute_cache_bytes(context.options);
-  if (size_bytes + body.size() > compute_max_state_bytes(cache_bytes)) {
+  if (size_bytes + body.size() > compute_max_request_bytes(context)) {
     throw_refused("cannot parse the request within the worker's memory: its {} bytes need --memory-limit {}MiB",
                   body.size(), compute_sufficient_memory_limit(size_bytes + body.size()) / kMebibyte);
   }

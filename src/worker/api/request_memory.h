@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "model/manifest_encoding.h"
 #include "worker/api/routes.h"
@@ -14,6 +15,26 @@ struct Manifest;
 // Part of a connection's own memory.
 inline constexpr uint64_t kMaxUnreservedRequestBytes = uint64_t{64} << 10;
 
+// Returns the most memory that one request may reserve.
+uint64_t compute_max_request_bytes(const ApiContext& context);
+
+// The memory of a request that learns its demand as it proceeds. Not thread-safe.
+class RequestMemory {
+ public:
+  // The server has reserved `body_size` bytes for the request.
+  explicit RequestMemory(ApiContext& context, uint64_t body_size = 0)
+      : context_(context), size_bytes_(body_size), reserved_bytes_(body_size) {}
+
+  // Throws kRefused, naming a sufficient --memory-limit, if the total can never fit.
+  void add_bytes(uint64_t size_bytes);
+
+ private:
+  ApiContext& context_;
+  uint64_t size_bytes_;
+  uint64_t reserved_bytes_;
+  std::vector<std::shared_ptr<void>> reservations_;
+};
+
 // Reserves the memory of `copy_count` parsed copies of `body`. Throws kRefused, naming a sufficient --memory-limit, if
 // they can never fit.
 std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body, uint64_t copy_count);
@@ -22,7 +43,7 @@ std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body
 // stay readable.
 std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_bytes);
 
-// Calls ObjectRelay::load_manifest, with a reservation for the memory of decoding.
+// Calls ObjectRelay::load_manifest, with a reservation for the memory of decoding, which the result holds.
 std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, const std::string& digest,
                                                           ManifestContent content = ManifestContent::kComplete);
 

@@ -12,6 +12,7 @@
 #include "store/unreadable_object.h"
 #include "worker/api/handler.h"
 #include "worker/api/request_memory.h"
+#include "worker/api/streamed_response.h"
 #include "worker/job_store/job_store.h"
 
 namespace exactsplit {
@@ -33,6 +34,13 @@ std::shared_ptr<const Outcome> load_unindexed_outcome(JobStore& job_store, const
   return outcome && outcome->state == OutcomeState::kSucceeded ? outcome : nullptr;
 }
 
+Policy load_policy(ApiContext& context, const Outcome& outcome) {
+  if (!outcome.large_object) return parse_policy(outcome.result);
+  ObjectReader reader(context.services.store, *outcome.large_object, get_stream_chunk_size(context));
+  reader.skip_bytes(outcome.header_size);
+  return parse_policy(reader.read_bytes(reader.get_remaining_size()));
+}
+
 // Adds the entries of earlier releases' results with the query's counts digest. Stops at the policy itself.
 void index_earlier_results(ApiContext& context, const PolicyQuery& query) {
   Store& store = context.services.store;
@@ -43,7 +51,7 @@ void index_earlier_results(ApiContext& context, const PolicyQuery& query) {
     const auto outcome = load_unindexed_outcome(context.services.job_store, job_id);
     if (!outcome || outcome->details.value("manifest", "") != query.manifest_digest) return std::nullopt;
     const std::scoped_lock lock(parsing_mutex);
-    if (compute_counts_digest(parse_policy(outcome->result)) != query.counts_digest) return std::nullopt;
+    if (compute_counts_digest(load_policy(context, *outcome)) != query.counts_digest) return std::nullopt;
     return PolicyEntry{outcome->result_digest, job_id};
   };
   std::vector<std::optional<PolicyEntry>> entries(job_ids.size());

@@ -15,11 +15,24 @@ constexpr uint64_t kFormatVersion = 1;
 constexpr size_t kJobIdSize = 24;
 constexpr auto kStateNames = std::to_array<std::string_view>({"succeeded", "refused", "cancelled", "failed"});
 
+// Omits members of the objects "job" and "parameters", without allocating their content.
+nlohmann::json parse_content(ByteView text, RecordContent content) {
+  std::string parent_key;
+  return nlohmann::json::parse(text, [&](int depth, nlohmann::json::parse_event_t event, const nlohmann::json& key) {
+    if (event != nlohmann::json::parse_event_t::key) return true;
+    if (depth == 1) key.get_to(parent_key);
+    if (depth != 2) return true;
+    if (content == RecordContent::kWithoutDocuments) return parent_key != "job" && parent_key != "parameters";
+    return parent_key != "parameters" || (key != "policy" && key != "old_policy");
+  });
+}
+
 // Calls `read_members` with the JSON object in `text`, and reports any malformed member as kInternal.
 template <typename Function>
-auto decode_document(ByteView text, std::string_view document_name, Function read_members) {
+auto decode_document(ByteView text, std::string_view document_name, RecordContent content, Function read_members) {
   try {
-    const nlohmann::json document = parse_strict_json(text, document_name);
+    const nlohmann::json document =
+        content == RecordContent::kComplete ? parse_strict_json(text, document_name) : parse_content(text, content);
     JsonField(document, document_name).check_format(kFormatVersion);
     return read_members(document);
   } catch (const std::exception& error) {
@@ -99,8 +112,8 @@ Bytes encode_job_record(const JobRecord& record) {
   return document.dump();
 }
 
-JobRecord decode_job_record(ByteView bytes) {
-  return decode_document(bytes, "job record", [bytes](const nlohmann::json& document) {
+JobRecord decode_job_record(ByteView bytes, RecordContent content) {
+  return decode_document(bytes, "job record", content, [=](const nlohmann::json& document) {
     JobRecord record{.checksum = compute_checksum(bytes)};
     document.at("id").get_to(record.id);
     document.at("request_id").get_to(record.request_id);
@@ -115,6 +128,7 @@ JobRecord decode_job_record(ByteView bytes) {
     record.pool_id = document.value("pool_id", "");
     record.default_reader_version = document.value("default_reader_version", 0U);
     record.output_volume = document.value("output_volume", Volume());
+    if (content == RecordContent::kWithoutDocuments) record.job_document = record.parameters = nullptr;
     return record;
   });
 }
@@ -127,27 +141,29 @@ Bytes encode_outcome(const Outcome& outcome) {
   return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n" + outcome.result;
 }
 
-Outcome decode_outcome(Bytes bytes) {
+Outcome decode_outcome(Bytes bytes, RecordContent content) {
   const size_t header_size = bytes.find('\n');
   if (header_size == ByteView::npos) throw_internal("cannot decode the stored outcome: it has no header line");
-  return decode_document(bytes.substr(0, header_size), "outcome", [&](const nlohmann::json& document) {
-    Outcome outcome;
-    const size_t state_index = JsonField(document, "outcome").get_member("state").get_name_index(kStateNames);
-    outcome.state = static_cast<OutcomeState>(state_index);
-    outcome.result = std::move(bytes.erase(0, header_size + 1));
-    document.at("result_digest").get_to(outcome.result_digest);
-    document.at("error").get_to(outcome.error);
-    outcome.cause = document.value("cause", ErrorCause::kUnspecified);
-    outcome.details = document.at("details");
-    outcome.job_document = document.at("job");
-    document.at("inventory").get_to(outcome.inventory_digest);
-    document.at("release").get_to(outcome.release);
-    outcome.run_report = document.at("report");
-    document.at("completion_time_ms").get_to(outcome.completion_time_ms);
-    outcome.record_checksum = std::stoull(document.value("record_checksum", "0"), nullptr, 16);
-    outcome.save_id = document.value("save_id", "");
-    return outcome;
-  });
+  return decode_document(
+      ByteView(bytes).substr(0, header_size), "outcome", content, [&](const nlohmann::json& document) {
+        Outcome outcome;
+        const size_t state_index = JsonField(document, "outcome").get_member("state").get_name_index(kStateNames);
+        outcome.state = static_cast<OutcomeState>(state_index);
+        outcome.header_size = header_size + 1;
+        if (content == RecordContent::kComplete) outcome.result = std::move(bytes.erase(0, outcome.header_size));
+        document.at("result_digest").get_to(outcome.result_digest);
+        document.at("error").get_to(outcome.error);
+        outcome.cause = document.value("cause", ErrorCause::kUnspecified);
+        outcome.details = document.at("details");
+        outcome.job_document = document.at("job");
+        document.at("inventory").get_to(outcome.inventory_digest);
+        document.at("release").get_to(outcome.release);
+        outcome.run_report = document.at("report");
+        document.at("completion_time_ms").get_to(outcome.completion_time_ms);
+        outcome.record_checksum = std::stoull(document.value("record_checksum", "0"), nullptr, 16);
+        outcome.save_id = document.value("save_id", "");
+        return outcome;
+      });
 }
 
 }  // namespace exactsplit

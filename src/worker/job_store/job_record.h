@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 
 #include "common/bytes.h"
@@ -9,10 +10,15 @@
 #include "common/mount.h"
 #include "common/worker_identity.h"
 #include "model/job.h"
+#include "store/object_reader.h"
 
 namespace exactsplit {
 
 inline const std::string kRecordPrefix = "records/";
+
+// A record's job_document and parameters may be large, and a status needs neither. A cancellation does not need the
+// policies among the parameters.
+enum class RecordContent { kComplete, kWithoutPolicies, kWithoutDocuments };
 
 // An accepted request. It never changes.
 struct JobRecord {
@@ -55,6 +61,11 @@ struct Outcome {
   uint64_t record_checksum = 0;  // 0 in outcomes of release 0.2.0 and earlier.
   // Names the marker that was stored after the objects of the job's bundle. Empty if the outcome needs no marker.
   std::string save_id;
+
+  // Set by JobStore for a large outcome, whose `result` and `job_document` then stay in the store. The result follows
+  // the header line. Not stored.
+  std::optional<VerifiedObject> large_object;
+  uint64_t header_size = 0;
 };
 
 // Sets record.job_document, with `default_format` if `document` names no result format. Throws kRefused unless
@@ -81,11 +92,12 @@ std::string get_state_name(OutcomeState state);
 // Returns all members of `outcome` except `result`, `record_checksum` and `save_id`.
 nlohmann::json describe_outcome(const Outcome& outcome);
 
-// The stored formats of docs/store.md. The decoders throw kInternal for malformed bytes.
+// The stored formats of docs/store.md. The decoders throw kInternal for malformed bytes. kWithoutDocuments also omits
+// an outcome's result.
 Bytes encode_job_record(const JobRecord& record);
-JobRecord decode_job_record(ByteView bytes);
+JobRecord decode_job_record(ByteView bytes, RecordContent content = RecordContent::kComplete);
 Bytes encode_outcome(const Outcome& outcome);
-Outcome decode_outcome(Bytes bytes);
+Outcome decode_outcome(Bytes bytes, RecordContent content = RecordContent::kComplete);
 
 // Returns the memory of the parsed documents, and as much again for the Job and the Dataset that are built from them.
 uint64_t estimate_record_memory(const JobRecord& record);

@@ -179,9 +179,7 @@ std::shared_ptr<const JobRecord> JobStore::load_record(const std::string& job_id
   const auto lock = lock_if_large(*size);
   const std::optional<Bytes> bytes = store_.get_without_barrier(key);
   if (!bytes) return nullptr;
-  auto record = std::make_shared<JobRecord>(decode_job_record(*bytes));
-  if (content == RecordContent::kWithoutDocuments) record->job_document = record->parameters = nullptr;
-  return record;
+  return std::make_shared<JobRecord>(decode_job_record(*bytes, content));
 }
 
 std::shared_ptr<const JobRecord> JobStore::fetch_record(const std::string& job_id, uint64_t checksum,
@@ -249,13 +247,29 @@ std::shared_ptr<const Outcome> JobStore::read_outcome(const std::string& key) {
   }
   const std::optional<uint64_t> size = store_.get_size(key);
   if (!size) return nullptr;
-  const auto lock = lock_if_large(*size);
-  std::optional<Bytes> bytes = store_.get(key);
+  if (const auto lock = lock_if_large(*size)) return read_large_outcome(key, *size);
+  const std::optional<Bytes> bytes = store_.get(key);
   if (!bytes) return nullptr;
-  if (lock) return std::make_shared<Outcome>(decode_outcome(std::move(*bytes)));
   record_object_size(key, *size);
   return outcomes_.insert(compute_sha256(*bytes), std::make_shared<Outcome>(decode_outcome(*bytes)),
                           estimate_outcome_memory(*bytes));
+}
+
+std::shared_ptr<const Outcome> JobStore::read_large_outcome(const std::string& key, uint64_t object_size) {
+  constexpr size_t kChunkSize = size_t{1} << 20;
+  std::optional<VerifiedObject> object;
+  std::optional<Bytes> bytes;
+  if (object_size <= kChunkSize) {  // Saves requests.
+    bytes = store_.get(key);
+    if (bytes) object = {key, bytes->size(), compute_checksum(*bytes)};
+  } else {
+    object = verify_object(store_, key, kChunkSize, ReadBarrier::kDurable);
+    if (object) bytes = ObjectReader(store_, *object, kChunkSize).read_line();
+  }
+  if (!bytes) return nullptr;
+  auto outcome = std::make_shared<Outcome>(decode_outcome(std::move(*bytes), RecordContent::kWithoutDocuments));
+  outcome->large_object = std::move(object);
+  return outcome;
 }
 
 std::shared_ptr<const Outcome> JobStore::find_outcome(const JobRecord& record, std::string& key) {

@@ -29,9 +29,6 @@ std::string get_job_prefix(const std::string& job_id);
 // Returns the key of the object that holds the digest of the job's inventory.
 std::string get_pin_key(const JobRecord& record);
 
-// A record's job_document and parameters may be large, and a status needs neither.
-enum class RecordContent { kComplete, kWithoutDocuments };
-
 // The durable state of jobs: records, outcomes and one pool's index of unfinished jobs. Every answer comes from
 // the store, which may have been restored from a backup since the last call.
 // Thread-safe. Methods block on the store and throw kUnavailable if it is unreachable; all are safe to retry.
@@ -60,7 +57,7 @@ class JobStore {
   // kUnavailable if a restore has removed them since. Calls schedule_cleanup.
   std::shared_ptr<const Outcome> save_outcome(const JobRecord& record, Outcome outcome);
 
-  // Returns the durable outcome, or null if the job has none.
+  // Returns the durable outcome, or null if the job has none. See Outcome::large_object.
   std::shared_ptr<const Outcome> load_outcome(const JobRecord& record);
 
   // Cheaper than load_outcome for an unfinished job, because it runs no marker check. Never show its answer to a
@@ -104,6 +101,8 @@ class JobStore {
   std::unique_ptr<JobReservation> reserve_job(const std::string& job_id);
   void check_outcome_is_readable(const JobRecord& record);
   std::shared_ptr<const Outcome> read_outcome(const std::string& key);
+  // Requires large_object_mutex_.
+  std::shared_ptr<const Outcome> read_large_outcome(const std::string& key, uint64_t object_size);
   // Returns the job's outcome, or null. Sets `key` to its key, or else to the key that the outcome must get.
   std::shared_ptr<const Outcome> find_outcome(const JobRecord& record, std::string& key);
   // Retains the objects of the job's bundle, and then stores the marker of `outcome`.

@@ -26,6 +26,12 @@ std::string append_checksum(const std::string& store_key, uint64_t checksum) {
   return fmt::format("{}@{:016x}", store_key, checksum);
 }
 
+void throw_manifest_not_found(const std::string& digest) {
+  throw NotFoundError(fmt::format(
+      "cannot find manifest={} in the store; create it with `exactsplit manifest freeze` or `manifest import`",
+      digest));
+}
+
 ObjectRelay::ObjectRelay(Store& store, PeerClient peer_client, uint64_t cache_bytes, uint64_t memory_limit)
     : store_(store),
       peer_client_(std::move(peer_client)),
@@ -163,11 +169,7 @@ std::shared_ptr<const Manifest> ObjectRelay::load_manifest(const std::string& di
                                                      : std::make_shared<Manifest>(decode_manifest(bytes, content));
   };
   if (is_stored) decode_object(key, upstream, decode);
-  if (!manifest) {
-    throw NotFoundError(fmt::format(
-        "cannot find manifest={} in the store; create it with `exactsplit manifest freeze` or `manifest import`",
-        digest));
-  }
+  if (!manifest) throw_manifest_not_found(digest);
   return manifest;
 }
 

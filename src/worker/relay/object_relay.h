@@ -25,6 +25,9 @@ class Store;
 // do not determine their content.
 std::string append_checksum(const std::string& store_key, uint64_t checksum);
 
+// Throws NotFoundError.
+[[noreturn]] void throw_manifest_not_found(const std::string& digest);
+
 // Distributes immutable store objects down a tree of workers, so that a cluster reads each from the store about once.
 // A worker streams an object to its downstream workers while it still receives it. Thread-safe.
 class ObjectRelay {

@@ -67,8 +67,13 @@ TEST(ManifestTest, RoundTripsRandomEdgesInBothEncodings) {
   }
   const Manifest manifest = create_manifest(columns);
   EXPECT_EQ(decode_manifest(encode_manifest(manifest)), manifest);
+  EXPECT_EQ(compute_canonical_digest(encode_manifest(manifest), [](ByteView) {}), manifest.compute_digest());
+  const Manifest unsorted{{manifest.columns.rbegin(), manifest.columns.rend()}};
+  EXPECT_EQ(compute_canonical_digest(encode_manifest(unsorted), [](ByteView) {}), std::nullopt);
   std::string text;
-  for (size_t index = 0; const auto chunk = export_manifest_json(manifest, index); ++index) text += *chunk;
+  size_t index = 0;
+  const auto read_column = [&] { return manifest.columns[index]; };
+  for (; const auto chunk = export_manifest_json(manifest.columns.size(), index, read_column); ++index) text += *chunk;
   EXPECT_EQ(import_manifest_json(text), manifest);
 }
 

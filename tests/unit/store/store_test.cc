@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "store/object_format.h"
+#include "store/object_reader.h"
 #include "unit/error_matcher.h"
 #include "unit/store/minio_server.h"
 
@@ -52,6 +54,38 @@ TEST_P(StoreTest, RoundTripsEmptyAndLargeObjects) {
     ASSERT_TRUE(store_->put_if_absent(std::to_string(size), bytes));
     EXPECT_TRUE(store_->get(std::to_string(size)) == bytes) << size;
   }
+}
+
+TEST_P(StoreTest, ReadsObjectInChunks) {
+  constexpr size_t kChunkSize = 20'000;
+  EXPECT_FALSE(verify_object(*store_, "absent", kChunkSize));
+  for (const size_t size : {0, 1, 19'999, 20'000, 100'001}) {
+    const Bytes bytes = generate_random_bytes(size);
+    const std::string key = std::to_string(size);
+    store_->put_encoded_object(key, encode_object(bytes, 1 + size % 2), PutMode::kIfAbsent);
+    const std::optional<VerifiedObject> object = verify_object(*store_, key, kChunkSize, ReadBarrier::kDurable);
+    ASSERT_TRUE(object);
+    ObjectReader reader(*store_, *object, kChunkSize);
+    Bytes content = reader.read_line();
+    EXPECT_EQ(content, bytes.substr(0, std::min(bytes.find('\n'), size) + 1));
+    content += reader.read_bytes(reader.get_remaining_size() / 2);
+    while (const auto chunk = reader.read_chunk()) content += *chunk;
+    EXPECT_TRUE(content == bytes) << size;
+  }
+}
+
+TEST_P(StoreTest, DetectsCorruptOrReplacedObjectInChunks) {
+  constexpr size_t kChunkSize = 20'000;
+  Bytes encoded_object = encode_object(Bytes(3 * kChunkSize, 'a'));
+  store_->put_encoded_object("key", encoded_object, PutMode::kIfAbsent);
+  const std::optional<VerifiedObject> object = verify_object(*store_, "key", kChunkSize);
+  ASSERT_TRUE(object);
+  encoded_object[kChunkSize / 2] = 'b';
+  store_->put_encoded_object("key", encoded_object, PutMode::kReplace);
+  EXPECT_THAT([&] { verify_object(*store_, "key", kChunkSize); }, throws_error(ErrorKind::kInternal, "checksum"));
+  ObjectReader reader(*store_, *object, kChunkSize);
+  reader.skip_bytes(2 * kChunkSize);
+  EXPECT_THAT([&] { reader.read_chunk(); }, throws_error(ErrorKind::kUnavailable, "changed"));
 }
 
 TEST_P(StoreTest, ShowsOneWinnerToAllConcurrentWriters) {

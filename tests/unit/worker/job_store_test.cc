@@ -36,6 +36,9 @@ class RestoredStore final : public Store {
   }
   std::optional<Bytes> get(const std::string& key) override { return store_.get(key); }
   std::optional<Bytes> get_without_barrier(const std::string& key) override { return store_.get(key); }
+  std::optional<EncodedObject> open_encoded_object(const std::string& key, ReadBarrier barrier) override {
+    return store_.open_encoded_object(key, barrier);
+  }
   std::optional<uint64_t> get_size(const std::string& key) override { return store_.get_size(key); }
   std::vector<StoreEntry> list(const std::string& prefix) override { return store_.list(prefix); }
   void overwrite(const std::string& key, ByteView bytes) override { store_.overwrite(key, bytes); }
