@@ -93,6 +93,84 @@ def test_copy_has_own_store_and_workers(original, create_cluster, job_path, is_r
     assert list_job_ids(original) == {job_id}
 
 
+def copy_cluster(original, copy, *ignored_names):
+    original.stop_workers()
+    shutil.copytree(original.directory, copy.directory, symlinks=True, ignore=shutil.ignore_patterns(*ignored_names))
+
+
+@pytest.mark.parametrize("has_old_state", [False, True])
+def test_copy_has_own_paths_however_they_were_spelled(create_cluster, job_path, tmp_path, has_old_state):
+    (tmp_path / "link").symlink_to(".")
+    original, copy = create_cluster("link/original"), create_cluster("copy")
+    (original.directory / "data").mkdir(parents=True)
+    original.options += ("--store", original.directory / "a/results", "--data-directory", original.directory / "data")
+    original.start_workers()
+    if has_old_state:
+        convert_to_release_0_4_1(original)
+    copy_cluster(original, copy)
+    copy.start_workers()
+    assert (copy.directory / "a/results/records" / save_result(copy, job_path)).exists()
+    arguments = json.loads((copy.directory / "cluster.json").read_text())["arguments"]
+    assert arguments["--data-directory"] == str(copy.directory / "data")
+
+
+def test_old_copy_without_its_store_needs_a_choice(original, create_cluster):
+    convert_to_release_0_4_1(original)
+    copy_cluster(original, copy := create_cluster("copy"), "store")
+    assert "pass --store" in run_command("cluster", "up", "--directory", copy.directory, exit_code=2).stderr
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_cluster_follows_its_store_to_another_disk(create_cluster, job_path, tmp_path, is_linked):
+    cluster = create_cluster("cluster")
+    link_path = cluster.directory / "store"
+    if is_linked:
+        for directory in [cluster.directory, tmp_path / "old"]:
+            directory.mkdir()
+        link_path.symlink_to(tmp_path / "old")
+    options = cluster.options
+    cluster.options += () if is_linked else ("--store", tmp_path / "old")
+    with cluster:
+        job_id = save_result(cluster, job_path)
+    if is_linked:
+        shutil.copytree(tmp_path / "old", tmp_path / "new")
+        link_path.unlink()
+        link_path.symlink_to(tmp_path / "new")
+    else:
+        (tmp_path / "old").rename(tmp_path / "new")
+        cluster.options = (*options, "--store", tmp_path / "new")
+    cluster.start_workers()
+    assert {job_id, save_result(cluster, job_path)} == {path.name for path in tmp_path.glob("new/records/*")}
+
+
+def test_copy_does_not_use_the_leases_of_the_original(original, create_cluster):
+    lease_path = next(original.directory.glob("store/leases/[!.]*"))
+    copy_cluster(original, copy := create_cluster("copy"))
+    # A live copy has the original's lease. With this renewal interval, it does not expire during the test.
+    pool_id, incarnation, _, *address = lease_path.name.split(",")
+    (copy.directory / "store/leases" / ",".join([pool_id, incarnation, "64", *address])).touch()
+    copy.start_workers()
+    workers = read_json("cluster", "status", *copy.arguments)["workers"]
+    assert [worker["address"] for worker in workers] == [copy.addresses]
+    assert not list(copy.directory.glob(f"store/leases/*,{incarnation},*"))
+
+
+@pytest.mark.parametrize("has_old_state", [False, True])
+def test_backup_that_is_renamed_into_the_path_owns_the_running_workers(original, create_cluster, has_old_state):
+    if has_old_state:
+        convert_to_release_0_4_1(original)
+    backup, replaced = create_cluster("backup"), create_cluster("replaced")
+    shutil.copytree(original.directory, backup.directory, ignore=shutil.ignore_patterns(".*", "leases"))
+    original.directory.rename(replaced.directory)
+    backup.directory.rename(original.directory)
+    (worker,) = original.list_workers()
+    assert worker["running"]
+    replaced.stop_workers()
+    assert original.list_workers() == [worker]
+    original.stop_workers()
+    assert original.list_workers() == [worker | {"running": False}]
+
+
 def test_moved_directory_keeps_external_store(create_cluster, job_path, tmp_path):
     original, moved = create_cluster("original"), create_cluster("moved")
     original.options += ("--store", tmp_path / "store")
@@ -166,6 +244,31 @@ def test_lost_credentials_strand_no_unfinished_job(create_cluster, long_job_path
     options = ["--credentials", tmp_path / "backup"]
     address = read_line(*arguments, *options)
     assert read_json("cancel", job_id, "--cluster", address, *options)["state"] == "cancelled"
+
+
+@pytest.mark.parametrize("directory_name", ["cluster", "new"])
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_registered_credentials_strand_no_unfinished_job(
+    create_cluster, long_job_path, tmp_path, directory_name, is_cancelled
+):
+    with create_cluster("cluster") as cluster:
+        job_id = read_line("submit", long_job_path, *cluster.arguments)
+    store = cluster.directory / "store"
+    options = ("--store", store, "--credentials", tmp_path / "credentials")
+    run_command("list", *options)  # Creates and registers the credentials.
+    state_path = cluster.directory / "cluster.json"
+    state = json.loads(state_path.read_text())
+    state["arguments"]["--credentials"] = str(tmp_path / "credentials")  # As if the file had been replaced.
+    state_path.write_text(json.dumps(state))
+    cluster = create_cluster(directory_name)
+    process = run_command("cluster", "up", "--directory", cluster.directory, *options, exit_code=2)
+    assert "not the credentials file that accepted them" in process.stderr
+    if is_cancelled:
+        run_command("cancel", job_id, *options)
+    else:
+        run_command("cluster", "credentials", "--store", store, "--output", tmp_path / "credentials")
+    cluster.options += options
+    cluster.start_workers()
 
 
 def test_replaced_credentials_restart_the_workers(create_cluster, tmp_path):

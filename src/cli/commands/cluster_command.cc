@@ -44,7 +44,8 @@ void show_cluster(const ClusterCommandOptions& options) {
 
 void create_credentials(const ClusterCommandOptions& options) {
   const CredentialsOption credentials(options.output_path);
-  register_credentials(credentials, options.store_uri, StoreCreation::kAlways);
+  abandon_stranded_jobs(options.store_uri,
+                        register_credentials(credentials, options.store_uri, StoreCreation::kAlways));
   print_line(credentials.get_path().string());
 }
 

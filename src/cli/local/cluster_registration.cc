@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <set>
+
 #include "cli/files.h"
 #include "cli/local/file_lock.h"
 #include "common/file.h"
@@ -9,6 +11,7 @@
 #include "common/mount.h"
 #include "store/s3_client.h"
 #include "store/store.h"
+#include "worker/job_store/job_index.h"
 #include "worker/job_store/store_check.h"
 
 namespace exactsplit {
@@ -40,20 +43,54 @@ std::string get_store_location(const std::string& store_uri) {
   return get_configured_endpoint() + ' ' + store_uri.substr(0, store_uri.find_last_not_of('/') + 1);
 }
 
+std::string get_abandonment_key(const std::string& cluster_id, const std::string& pool_id) {
+  return fmt::format("abandoned/{},{}", cluster_id, pool_id);
+}
+
+// Returns the default pools of other credentials that have unfinished jobs, unless `cluster_id` has abandoned them.
+std::set<std::string> list_stranded_pools(Store& store, const std::string& cluster_id) {
+  std::set<std::string> pool_ids;
+  for (const IndexEntry& entry : list_index_entries(store, "")) {
+    if (is_default_pool(entry.pool_id) && !entry.pool_id.starts_with(cluster_id + ".") &&
+        !pool_ids.contains(entry.pool_id) && !store.contains("outcomes/" + entry.job_id) &&
+        !store.contains(get_abandonment_key(cluster_id, entry.pool_id))) {
+      pool_ids.insert(entry.pool_id);
+    }
+  }
+  return pool_ids;
+}
+
 }  // namespace
+
+void check_no_job_is_stranded(const CredentialsOption& credentials, const std::string& store_uri,
+                              const std::string& previous_cluster_id) {
+  std::error_code error;
+  const bool has_file = fs::exists(credentials.get_path(), error);
+  const std::string cluster_id = has_file ? credentials.load_or_create_file().cluster_id : "";
+  if ((has_file && cluster_id == previous_cluster_id) ||
+      list_stranded_pools(*open_store(store_uri), cluster_id).empty())
+    return;
+  throw_refused(
+      "cannot resume the unfinished jobs in store {0:?}: {1:?} is not the credentials file that accepted them; "
+      "restore that file, or abandon the jobs with `exactsplit cluster credentials --store {0:?} --output {1:?}`",
+      store_uri, credentials.get_path().string());
+}
+
+void abandon_stranded_jobs(const std::string& store_uri, const std::string& cluster_id) {
+  const std::unique_ptr<Store> store = open_store(store_uri);
+  std::set<std::string> pool_ids;
+  try {
+    pool_ids = list_stranded_pools(*store, cluster_id);
+  } catch (const Error& error) {
+    // A registration needs no permission to list. check_no_job_is_stranded reports the same error.
+    if (error.get_kind() != ErrorKind::kRefused) throw;
+  }
+  for (const std::string& pool_id : pool_ids) store->put_if_absent(get_abandonment_key(cluster_id, pool_id), "");
+}
 
 std::string register_credentials(const CredentialsOption& credentials, const std::string& store_uri,
                                  StoreCreation creation) {
   const std::unique_ptr<Store> store = open_store(store_uri);
-  const auto check_no_unfinished_job = [&] {
-    if (creation != StoreCreation::kNever || store->list("active/").empty()) return;
-    throw_refused(
-        "cannot resume the unfinished jobs in store {0:?}: {1:?} is not the credentials file that accepted them; "
-        "restore "
-        "that file, or abandon the jobs with `exactsplit cluster credentials --store {0:?} --output {1:?}`",
-        store_uri, credentials.get_path().string());
-  };
-  if (std::error_code error; !fs::exists(credentials.get_path(), error)) check_no_unfinished_job();
   const std::string cluster_id = credentials.load_or_create_file().cluster_id;
   const bool is_directory = parse_store_directory(store_uri).has_value();
 
@@ -79,7 +116,6 @@ std::string register_credentials(const CredentialsOption& credentials, const std
     if (creation == StoreCreation::kNever && store->list("clusters/").empty()) {
       refuse_store("the cluster has used it before, but it is now absent or empty");
     }
-    check_no_unfinished_job();
     if (previous_mount_point) {
       if (!is_directory || !is_deleted(location, *previous_mount_point)) {
         refuse_store("it no longer has cluster_id=" + cluster_id);

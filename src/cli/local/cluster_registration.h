@@ -10,12 +10,20 @@ namespace exactsplit {
 enum class StoreCreation {
   kAlways,
   kUnlessUnmounted,  // Not where the store's volume appears to be unmounted.
-  kNever,            // Nor may new credentials strand the unfinished jobs of earlier ones.
+  kNever,
 };
 
 // Creates the credentials file if it is absent, and allows its workers to use the store. Throws kRefused if that would
 // start a store that `creation` does not allow. Returns the cluster id.
 std::string register_credentials(const CredentialsOption& credentials, const std::string& store_uri,
                                  StoreCreation creation = StoreCreation::kUnlessUnmounted);
+
+// Throws kRefused if `credentials` are not those of `previous_cluster_id`, which may be empty, and the store has
+// unfinished jobs that only workers with other credentials would resume. Creates nothing.
+void check_no_job_is_stranded(const CredentialsOption& credentials, const std::string& store_uri,
+                              const std::string& previous_cluster_id);
+
+// Makes check_no_job_is_stranded accept the credentials of `cluster_id` despite the pools that have such jobs now.
+void abandon_stranded_jobs(const std::string& store_uri, const std::string& cluster_id);
 
 }  // namespace exactsplit

@@ -46,6 +46,52 @@ bool is_other_cluster(const std::filesystem::path& directory, const std::filesys
          !std::filesystem::equivalent(directory, own_directory, error);
 }
 
+// Returns `location` relative to `directory`, which is resolved, if one of its ancestors is that directory under any
+// name. Links within the directory are kept.
+std::optional<std::filesystem::path> find_relative_path(const std::string& location,
+                                                        const std::filesystem::path& directory) {
+  const std::optional<std::string> text = parse_store_directory(location);
+  if (!text) return std::nullopt;
+  const std::filesystem::path path = std::filesystem::absolute(*text);
+  std::filesystem::path ancestor;
+  for (const std::filesystem::path& name : path) {
+    if (std::error_code error; std::filesystem::weakly_canonical(ancestor /= name, error) != directory) continue;
+    const std::filesystem::path relative_path = path.lexically_relative(ancestor);
+    if (std::count(relative_path.begin(), relative_path.end(), "..") == 0) return relative_path;
+  }
+  return std::nullopt;
+}
+
+std::string append_path(const std::filesystem::path& directory, const std::filesystem::path& relative_path) {
+  return (directory / relative_path / "").lexically_normal().parent_path();
+}
+
+// Returns null if the state of that cluster is unreadable.
+nlohmann::json read_other_state(const std::filesystem::path& directory) {
+  const nlohmann::json state = nlohmann::json::parse(std::ifstream(directory / kStateFileName), nullptr, false);
+  return state.is_object() ? state : nlohmann::json();
+}
+
+// Returns whether the cluster in `directory` was last started in `previous_directory`.
+bool was_moved_from(const std::filesystem::path& directory, const std::filesystem::path& previous_directory) {
+  const nlohmann::json state = read_other_state(directory);
+  if (state.contains("directory")) return state["directory"] == previous_directory.string();
+  const nlohmann::json::json_pointer store_pointer("/arguments/--store");
+  return state.contains(store_pointer) && find_relative_path(state[store_pointer], previous_directory);
+}
+
+bool has_worker(const nlohmann::json& state, const ProcessIdentity& process) {
+  return state.contains("workers") && std::ranges::any_of(state["workers"], [&](const nlohmann::json& worker) {
+           return worker.at("pid") == process.pid && worker.at("start_time") == process.start_time;
+         });
+}
+
+// A copy of a store in use has the leases of the original's workers. Any worker of this store renews its own.
+void remove_leases(const std::string& store_uri) {
+  const std::unique_ptr<Store> store = open_store(store_uri);
+  for (const StoreEntry& entry : store->list("leases/")) store->remove(entry.key);
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const std::filesystem::path& directory, bool may_create)
@@ -74,7 +120,10 @@ void LocalCluster::load_state() {
   has_started_ = state.value("has_started", false) ||
                  std::ranges::any_of(workers_, [](const Worker& worker) { return !worker.address.empty(); });
   for (Worker& worker : workers_) {
-    if (is_other_cluster(worker.process.find_log_path().parent_path(), directory_)) worker = {};
+    // A worker's log follows a rename, but its arguments do not: after a restore by a rename, it serves this directory.
+    const std::filesystem::path log_directory = worker.process.find_log_path().parent_path();
+    if (is_other_cluster(log_directory, directory_) && !was_moved_from(log_directory, resolve_location(directory_)))
+      worker = {};
   }
   if (!state.contains("directory")) return infer_relocation();
   relocate_state(state.at("directory").get<std::string>());
@@ -85,34 +134,39 @@ void LocalCluster::relocate_state(const std::filesystem::path& previous_director
   if (previous_directory == directory) return;
   for (const char* name : {"--store", "--credentials", "--cache-directory", "--data-directory"}) {
     if (!arguments_.contains(name)) continue;
-    const std::string& value = arguments_[name];
-    const std::filesystem::path relative_path =
-        std::filesystem::path(value.starts_with("file://") ? *parse_store_directory(value) : value)
-            .lexically_normal()
-            .lexically_relative(previous_directory);
-    if (relative_path.empty() || *relative_path.begin() == "..") continue;
-    arguments_[name] = (directory / relative_path / "").lexically_normal().parent_path();
+    const std::optional<std::filesystem::path> relative_path = find_relative_path(arguments_[name], previous_directory);
+    if (!relative_path) continue;
+    arguments_[name] = append_path(directory, *relative_path);
     has_relocated_paths_ = true;
+    has_relocated_store_ |= name == std::string_view("--store");
   }
   if (!is_other_cluster(previous_directory, directory_)) return;
   // The original's clients must not reach the copy.
+  const nlohmann::json other_state = read_other_state(previous_directory);
   for (Worker& worker : workers_) {
-    if (!worker.process.is_running()) worker = {};
+    if (!worker.process.is_running() || has_worker(other_state, worker.process)) worker = {};
   }
 }
 
-// Releases up to 0.4.1 did not record the directory, but the default store shows it.
+// Releases up to 0.4.1 did not record the directory, but a store within it shows it.
 void LocalCluster::infer_relocation() {
   const std::filesystem::path store = arguments_.at("--store");
-  std::error_code error;
-  if (is_uri(store.native()) || store.filename() != "store" ||
-      !std::filesystem::exists(directory_ / "store" / "clusters", error) ||
-      std::filesystem::equivalent(store, directory_ / "store", error)) {
+  if (!store.is_absolute()) return;
+  for (std::filesystem::path ancestor = store; ancestor.has_relative_path();) {
+    ancestor = ancestor.parent_path();
+    const std::filesystem::path own_store = directory_ / store.lexically_relative(ancestor);
+    std::error_code error;
+    if (std::filesystem::equivalent(ancestor, directory_, error) ||
+        std::filesystem::equivalent(store, own_store, error))
+      return;
+    const bool has_own_store = std::filesystem::exists(own_store / "clusters", error);
+    const bool has_other_cluster = is_other_cluster(ancestor, directory_);
+    if (!has_own_store && !has_other_cluster) continue;
+    if (has_own_store && (has_other_cluster || !std::filesystem::exists(ancestor, error)))
+      return relocate_state(ancestor);
+    possible_previous_directory_ = ancestor;
     return;
   }
-  is_store_ambiguous_ =
-      std::filesystem::exists(store.parent_path(), error) && !is_other_cluster(store.parent_path(), directory_);
-  if (!is_store_ambiguous_) relocate_state(store.parent_path());
 }
 
 void LocalCluster::save_state() const {
@@ -128,28 +182,31 @@ void LocalCluster::save_state() const {
 }
 
 void LocalCluster::merge_arguments(const WorkerArguments& arguments) {
-  if (is_store_ambiguous_) {
-    const std::string own_store = resolve_location(directory_ / "store");
+  const std::filesystem::path directory = resolve_location(directory_);
+  if (!possible_previous_directory_.empty()) {
+    const std::string own_store = resolve_location(
+        directory / std::filesystem::path(arguments_["--store"]).lexically_relative(possible_previous_directory_));
     if (!arguments.contains("--store")) {
       throw_refused("cannot tell whether the cluster in {} was moved; pass --store {:?} or --store {:?}",
                     directory_.string(), own_store, arguments_["--store"]);
     }
-    if (resolve_location(arguments.at("--store")) == own_store) {
-      relocate_state(std::filesystem::path(arguments_["--store"]).parent_path());
-    }
+    if (resolve_location(arguments.at("--store")) == own_store) relocate_state(possible_previous_directory_);
   }
   for (auto [name, value] : arguments) {
     if (name == "--store" || name == "--credentials") {
-      value = resolve_location(value);
-      // Credentials are elsewhere on another machine.
-      if (arguments_.contains(name) && resolve_location(arguments_[name]) != value &&
-          (name == "--store" || std::filesystem::exists(arguments_[name]))) {
-        throw_refused("invalid {} {}: the cluster in {} uses {}", name, value, directory_.string(), arguments_[name]);
+      const std::optional<std::filesystem::path> relative_path = find_relative_path(value, directory);
+      value = relative_path ? append_path(directory, *relative_path) : resolve_location(value);
+      if (arguments_.contains(name) && resolve_location(arguments_[name]) != resolve_location(value)) {
+        // A store may have been moved, and credentials are elsewhere on another machine.
+        if (const auto path = parse_store_directory(arguments_[name]); !path || std::filesystem::exists(*path)) {
+          throw_refused("invalid {} {}: the cluster in {} uses {}", name, value, directory_.string(), arguments_[name]);
+        }
+        has_relocated_paths_ |= name == "--store";
       }
     }
     arguments_[name] = value;
   }
-  arguments_.emplace("--store", resolve_location(directory_ / "store"));
+  arguments_.emplace("--store", directory / "store");
   arguments_.emplace("--credentials", resolve_location(CredentialsOption().get_path()));
 }
 
@@ -157,11 +214,13 @@ void LocalCluster::start_workers(uint32_t worker_count, const WorkerArguments& a
   if (worker_count == 0) worker_count = std::max<size_t>(workers_.size(), 1);
   merge_arguments(arguments);
   const WorkerArguments worker_arguments = add_resource_shares(arguments_, worker_count);
-  const std::string cluster_id =
-      register_credentials(CredentialsOption(arguments_["--credentials"]), arguments_["--store"],
-                           has_started_ ? StoreCreation::kNever : StoreCreation::kUnlessUnmounted);
+  const CredentialsOption credentials(arguments_["--credentials"]);
+  check_no_job_is_stranded(credentials, arguments_["--store"], cluster_id_);
+  const std::string cluster_id = register_credentials(
+      credentials, arguments_["--store"], has_started_ ? StoreCreation::kNever : StoreCreation::kUnlessUnmounted);
   const bool has_new_credentials = !cluster_id_.empty() && cluster_id_ != cluster_id;
   stop_workers(has_relocated_paths_ || has_new_credentials ? 0 : worker_count);
+  if (has_relocated_store_) remove_leases(arguments_["--store"]);
   cluster_id_ = cluster_id;
   workers_.resize(worker_count);
   try {

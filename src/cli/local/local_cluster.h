@@ -54,7 +54,9 @@ class LocalCluster {
   std::string cluster_id_;            // Of the workers' credentials. Empty if it is unknown.
   bool has_started_ = false;          // Whether a worker has been ready, so that the store must exist.
   bool has_relocated_paths_ = false;  // Whether running workers have the paths of another directory.
-  bool is_store_ambiguous_ = false;
+  bool has_relocated_store_ = false;
+  // Set if the state of release 0.4.1 or earlier does not show whether this directory was moved from there.
+  std::filesystem::path possible_previous_directory_;
 };
 
 }  // namespace exactsplit
