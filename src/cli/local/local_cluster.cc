@@ -55,8 +55,9 @@ std::optional<std::filesystem::path> find_relative_path(const std::string& locat
   const std::filesystem::path path = std::filesystem::absolute(*text);
   std::filesystem::path ancestor;
   for (const std::filesystem::path& name : path) {
-    if (std::error_code error; std::filesystem::weakly_canonical(ancestor /= name, error) != directory) continue;
-    const std::filesystem::path relative_path = path.lexically_relative(ancestor);
+    ancestor /= name;
+    if (std::error_code error; std::filesystem::weakly_canonical(ancestor, error) != directory) continue;
+    std::filesystem::path relative_path = path.lexically_relative(ancestor);
     if (std::count(relative_path.begin(), relative_path.end(), "..") == 0) return relative_path;
   }
   return std::nullopt;
