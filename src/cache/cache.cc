@@ -213,7 +213,6 @@ void JobCache::reserve_state(uint64_t size_bytes, uint64_t max_size_bytes) {
   const StateOverhead overhead = overhead_;
   size_bytes += overhead.file_list_bytes;
   max_state_bytes_ = std::max(size_bytes, max_size_bytes + overhead.file_list_bytes);
-  required_state_bytes_ = std::max(required_state_bytes_, size_bytes);
   if (!can_hold_state(cache_.memory_bytes, size_bytes, overhead))
     throw create_state_refusal(max_state_bytes_, overhead);
   current_state_bytes_ = size_bytes;
@@ -224,7 +223,6 @@ void JobCache::reserve_state(uint64_t size_bytes, uint64_t max_size_bytes) {
 void JobCache::check_input_memory(const InputMemoryRequest& request) {
   const std::lock_guard lock(state_mutex_);
   const uint64_t size_bytes = current_state_bytes_ + held_input_bytes + request.size_bytes;
-  required_state_bytes_ = std::max(required_state_bytes_, size_bytes);
   if (can_hold_state(cache_.memory_bytes, size_bytes, overhead_)) return;
   throw create_state_refusal(max_state_bytes_ + held_input_bytes + std::max(request.size_bytes, request.max_size_bytes),
                              overhead_, request.subject, request.remedy);
@@ -252,9 +250,9 @@ Reservation JobCache::reserve_input_memory(const InputMemoryRequest& request) {
                       }});
 }
 
-uint64_t JobCache::get_required_state_bytes() const {
+uint64_t JobCache::get_state_bytes() const {
   const std::lock_guard lock(state_mutex_);
-  return required_state_bytes_;
+  return current_state_bytes_;
 }
 
 std::shared_ptr<void> JobCache::find_untyped(const CacheKey& key) {

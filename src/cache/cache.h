@@ -182,8 +182,8 @@ class JobCache {
   // a charge does not wait. Destroy the result on the same thread, and before the JobCache.
   [[nodiscard]] Reservation reserve_input_memory(const InputMemoryRequest& request);
 
-  // Returns the most memory that the three methods above have required, without StateOverhead::worker_bytes.
-  [[nodiscard]] uint64_t get_required_state_bytes() const;
+  // Returns what reserve_state has last charged, without StateOverhead::worker_bytes.
+  [[nodiscard]] uint64_t get_state_bytes() const;
 
  private:
   std::shared_ptr<void> find_untyped(const CacheKey& key);
@@ -195,10 +195,9 @@ class JobCache {
   std::atomic<uint64_t> state_bytes_ = 0;
   mutable std::mutex state_mutex_;
   StateOverhead overhead_;
-  // These three include overhead_.file_list_bytes.
+  // These two include overhead_.file_list_bytes.
   uint64_t current_state_bytes_ = 0;
   uint64_t max_state_bytes_ = 0;
-  uint64_t required_state_bytes_ = 0;
 };
 
 }  // namespace exactsplit

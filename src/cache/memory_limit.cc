@@ -45,8 +45,9 @@ uint64_t compute_sufficient_memory_limit(uint64_t state_bytes) {
 }
 
 uint64_t estimate_shard_list_bytes(const MemoryDivision& division, uint64_t row_count) {
-  // The protocol lists all shards a few times, and once more for each running tile.
-  return row_count / division.shard_rows * (96 + uint64_t{176} * division.thread_count);
+  // The protocol, the executor and the running tile each list all shards a few times.
+  constexpr uint64_t kBytesPerShard = 128;
+  return row_count / division.shard_rows * kBytesPerShard;
 }
 
 uint64_t compute_excess_shard_list_bytes(const MemoryDivision& division, uint64_t row_count) {

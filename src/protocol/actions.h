@@ -77,6 +77,10 @@ struct StoreSnapshot {
   // Rows that have crashed the readers of one machine repeatedly, and the workers that should not read them again.
   RangeSet crashing_rows;
   std::set<Incarnation> suspected_readers;
+  Incarnation acceptor = 0;
+  // With one of these two, only latest_plan, leased_workers and acceptor are complete.
+  bool is_busy = false;                               // Other work holds the memory for the job's file list.
+  std::optional<wire::MemoryRefusal> memory_refusal;  // This worker can never hold that list, or the checkpoints.
 };
 
 // Actions that a Participant asks its host to perform. Each comment names the method that takes the reply, or the

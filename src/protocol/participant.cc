@@ -77,6 +77,11 @@ std::string Participant::find_stalled_member() const {
   return is_current ? poll_responder_.get_stalled_address() : "";
 }
 
+void Participant::decline_job(const wire::MemoryRefusal& refusal) {
+  if (!state_.memory_refusal) state_.memory_refusal = refusal;
+  if (monitor_) monitor_->record_failure(refusal.message());
+}
+
 void Participant::drain_worker() {
   state_.is_draining = true;
   if (links_) {
@@ -196,6 +201,8 @@ void Participant::handle_message(ReceivedMessage received) {
     handle_poll_reply(received.sender.incarnation, message.poll_reply());
   } else if (message.has_poll_cancellation()) {
     if (!links_) state_.actions.emplace_back(ReleaseAdmission{});
+  } else if (message.has_adoption_request()) {
+    adopt_job();
   } else if (message.has_job_finished()) {
     finish_job();
   } else if (message.has_replan_request()) {

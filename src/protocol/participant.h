@@ -42,6 +42,8 @@ class Participant {
   // Asks for a plan without this member, whose machine may be the cause of `error`, and calls fail_job if none comes.
   // Returns false, and does nothing, if this worker is no member or another one has withdrawn before.
   bool try_withdraw(const Error& error);
+  // Asks for a plan without this worker, and declines later polls. See PlanBlocker if no worker can hold the job.
+  void decline_job(const wire::MemoryRefusal& refusal);
   // Asks for a plan without this worker, hands its shard state over, and declines later polls.
   void drain_worker();
 

@@ -6,6 +6,7 @@
 
 #include "protocol/job_history.h"
 #include "protocol/membership/epoch_pricing.h"
+#include "protocol/membership/memory_survey.h"
 #include "protocol/timeouts.h"
 
 namespace exactsplit {
@@ -19,6 +20,10 @@ struct ParticipantOptions {
   Timeouts timeouts;
   std::function<wire::MemberStatistics()> collect_statistics = [] { return wire::MemberStatistics(); };
   std::function<wire::Speed()> get_speed = [] { return wire::Speed(); };
+  uint64_t cache_bytes = 0;
+  // Returns why this worker can never hold the job, as far as the summary shows that.
+  std::function<std::optional<wire::MemoryRefusal>(const wire::JobSummary&)> find_memory_refusal =
+      [](const wire::JobSummary&) { return std::nullopt; };
 };
 
 // The first and the last of consecutive attempts at a plan that have found no reader for some rows.
@@ -36,6 +41,8 @@ struct ParticipantState {
   EpochPricing pricing;
   // Those that refused a connection, and when. A firewall can do that too, so a later lease removes the entry.
   std::map<Incarnation, Seconds> terminated_workers;
+  std::optional<wire::MemoryRefusal> memory_refusal;  // This worker's own.
+  MemorySurvey memory_survey;
   bool is_draining = false;
   bool is_faulty = false;
   std::optional<InputOutage> input_outage;  // Outlasts the epochs that retry the rows, until a tile is finished.

@@ -14,34 +14,46 @@ bool has_common_row(RowRange shard, const RangeSet& rows) {
 
 }  // namespace
 
-std::set<RowRange> StateHandover::list_neighbor_shards() const {
+std::set<RowRange> StateHandover::list_stolen_neighbor_shards() const {
   std::set<RowRange> shards;
   const std::optional<Slot> own_slot = state_.find_own_slot();
   // A slow member would delay the end of the step, so it returns its state at once.
   if (!own_slot || state_.plan->get_member(*own_slot).is_slow()) return shards;
   for (const Slot slot : state_.plan->get_topology().list_grid_row(*own_slot)) {
     if (slot == own_slot) continue;
-    std::ranges::copy(state_.plan->list_shards(slot, state_.options.shard_rows), std::inserter(shards, shards.end()));
+    for (const RowRange shard : state_.plan->list_shards(slot, state_.options.shard_rows)) {
+      if (state_.history.get_stolen_shards().contains(shard)) shards.insert(shard);
+    }
   }
   return shards;
 }
 
 void StateHandover::begin_epoch(std::vector<RowRange> shards) {
   const uint64_t previous_epoch = std::exchange(epoch_, state_.get_epoch());
-  const std::vector<RowRange> previous_shards = std::exchange(shards_, std::move(shards));
-  outgoing_shards_.insert(previous_shards.begin(), previous_shards.end());
+  std::vector<RowRange> previous_shards = std::exchange(shards_, std::move(shards));
+  std::ranges::sort(previous_shards);
   const RangeSet lost_rows = decode_range_set(state_.plan->get_content().lost_rows());
   // The reduction returns the state of the shards that a member of this grid row still has.
-  const std::set<RowRange> neighbor_shards = list_neighbor_shards();
+  const std::set<RowRange> neighbor_shards = list_stolen_neighbor_shards();
   std::erase_if(state_.history.get_stolen_shards(), [&](RowRange shard) {
     if (neighbor_shards.contains(shard) && !has_common_row(shard, lost_rows)) return false;
-    if (!outgoing_shards_.contains(shard)) foreign_shards_.insert(shard);
+    if (!outgoing_shards_.contains(shard) && !std::ranges::binary_search(previous_shards, shard))
+      foreign_shards_.insert(shard);
     return true;
   });
+  std::vector<bool> is_kept(previous_shards.size());
   for (const RowRange& shard : shards_) {
     outgoing_shards_.erase(shard);
     foreign_shards_.erase(shard);
-    if (epoch_ > 1 && std::ranges::count(previous_shards, shard) == 0) awaited_rows_.insert(shard);
+    const auto previous = std::ranges::lower_bound(previous_shards, shard);
+    if (previous != previous_shards.end() && *previous == shard) {
+      is_kept[previous - previous_shards.begin()] = true;
+    } else if (epoch_ > 1) {
+      awaited_rows_.insert(shard);
+    }
+  }
+  for (size_t index = 0; index < previous_shards.size(); ++index) {
+    if (!is_kept[index]) outgoing_shards_.insert(previous_shards[index]);
   }
   // The members rebuild the state of lost rows, so sending it would only make them subtract it again.
   const bool was_lost_earlier = !state_.is_member() && epoch_ > previous_epoch + 1;

@@ -40,7 +40,7 @@ class StateHandover {
     std::vector<std::pair<Slot, RowRange>> parts;
   };
 
-  [[nodiscard]] std::set<RowRange> list_neighbor_shards() const;
+  [[nodiscard]] std::set<RowRange> list_stolen_neighbor_shards() const;
   void start_tasks();
   void start_export(RowRange shard);
   void start_import();

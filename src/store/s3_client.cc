@@ -220,12 +220,15 @@ class S3Client::Implementation {
 
   // Returns the objects of `first_page` and the following pages, sorted by key. Stops early after `min_object_count`.
   std::vector<S3ObjectInfo> collect_pages(s3::ListObjectsV2Request request, s3::ListObjectsV2Outcome first_page,
-                                          size_t min_object_count = SIZE_MAX) {
+                                          size_t min_object_count = SIZE_MAX, const ObjectPredicate& is_omitted = {}) {
     const S3Location prefix{request.GetBucket(), request.GetPrefix()};
     std::vector<S3ObjectInfo> objects;
     for (auto outcome = std::move(first_page);; outcome = send_list(request)) {
       check_outcome(outcome, "list", prefix);
+      const auto previous_count = std::ssize(objects);
       append_objects(outcome.GetResult(), objects);
+      if (is_omitted)
+        objects.erase(std::remove_if(objects.begin() + previous_count, objects.end(), is_omitted), objects.end());
       if (!outcome.GetResult().GetIsTruncated() || objects.size() >= min_object_count) break;
       request.SetContinuationToken(outcome.GetResult().GetNextContinuationToken());
       if (request.GetContinuationToken().empty()) {
@@ -298,9 +301,9 @@ S3Client::S3Client(S3Options options) : implementation_(std::make_unique<Impleme
 
 S3Client::~S3Client() = default;
 
-std::vector<S3ObjectInfo> S3Client::list_objects(const S3Location& prefix) {
+std::vector<S3ObjectInfo> S3Client::list_objects(const S3Location& prefix, const ObjectPredicate& is_omitted) {
   const auto request = create_list_request(prefix);
-  return implementation_->collect_pages(request, implementation_->send_list(request));
+  return implementation_->collect_pages(request, implementation_->send_list(request), SIZE_MAX, is_omitted);
 }
 
 std::optional<S3ObjectInfo> S3Client::head_object(const S3Location& location) {

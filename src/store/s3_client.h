@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -59,8 +60,11 @@ class S3Client {
   explicit S3Client(S3Options options = {});
   ~S3Client();
 
-  // Returns the objects whose keys start with `prefix.key`, sorted by key.
-  [[nodiscard]] std::vector<S3ObjectInfo> list_objects(const S3Location& prefix);
+  // Returns the objects whose keys start with `prefix.key`, sorted by key. Omits those that `is_omitted` selects,
+  // which is called once for each object as its page arrives.
+  using ObjectPredicate = std::function<bool(const S3ObjectInfo&)>;
+  [[nodiscard]] std::vector<S3ObjectInfo> list_objects(const S3Location& prefix,
+                                                       const ObjectPredicate& is_omitted = {});
 
   [[nodiscard]] std::optional<S3ObjectInfo> head_object(const S3Location& location);
 

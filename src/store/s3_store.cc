@@ -71,7 +71,8 @@ class S3Store final : public Store {
   std::vector<StoreEntry> probe_prefix(const std::string& prefix) override {
     validate_key_prefix(prefix);
     std::vector<StoreEntry> entries;
-    const std::vector<S3ObjectInfo> objects = call_client(&S3Client::list_objects, append_to_root(prefix));
+    const std::vector<S3ObjectInfo> objects =
+        call_client(&S3Client::list_objects, append_to_root(prefix), S3Client::ObjectPredicate());
     for (const S3ObjectInfo& object : objects) {
       std::string key = object.key.substr(root_.key.size());
       if (is_valid_key(key) && !is_directory_placeholder(object, objects))

@@ -58,8 +58,11 @@ std::set<std::string_view> list_partition_names(std::string_view uri) {
 
 class FileLister {
  public:
-  FileLister(fs::path data_directory, uint32_t reader_version, ListedStatuses* statuses)
-      : data_directory_(std::move(data_directory)), reader_version_(reader_version), statuses_(statuses) {}
+  FileLister(fs::path data_directory, uint32_t reader_version, ListedStatuses* statuses, FileListMemory& memory)
+      : data_directory_(std::move(data_directory)),
+        reader_version_(reader_version),
+        statuses_(statuses),
+        memory_(memory) {}
 
   // Call before add_path. Requests run in parallel, because `paths` may name every file of a table.
   void probe_s3_objects(const std::vector<std::string>& paths) {
@@ -95,6 +98,7 @@ class FileLister {
     } else {
       add_file_system_path(fs::absolute(path));
     }
+    if (is_only_counting_) return;
     if (reader_version_ >= 4) remove_staged_partitions();
     path_identities_.clear();
     if (is_version_1_) return;
@@ -104,6 +108,10 @@ class FileLister {
           "cannot list input path {}: it has no files to read; check that it is mounted and written, or remove it",
           quote_text(path));
     }
+  }
+
+  void check_memory() const {
+    if (is_only_counting_) memory_.throw_shortage(std::max(file_bytes_, object_bytes_), file_bytes_ + omitted_bytes_);
   }
 
   void check_commits() const {
@@ -136,6 +144,9 @@ class FileLister {
 
   void add_file(const std::string& uri, const std::string& identity) {
     if (!is_valid_utf8(uri)) throw_refused("cannot list file {}: its name is not valid UTF-8", quote_text(uri));
+    file_bytes_ += estimate_file_memory(uri);
+    is_only_counting_ = is_only_counting_ || !memory_.try_reserve(file_bytes_);
+    if (is_only_counting_) return used_directories_.clear();
     const auto [entry, is_new] = uris_by_identity_.emplace(identity, uri);
     if (!is_new) {
       throw_refused("cannot list input.paths: one file is reached twice, as {} and as {}", quote_text(entry->second),
@@ -291,6 +302,21 @@ class FileLister {
     return reader_version_ < 3 ? merge_slashes(location) : location;
   }
 
+  // A prefix may have many objects that are not selected, and each takes a fraction of a selected file's memory.
+  std::vector<S3ObjectInfo> list_s3_objects(const S3Location& prefix) {
+    constexpr uint64_t kObjectsPerFile = 8;
+    const std::string bucket_uri = get_bucket_uri(prefix.bucket);
+    uint64_t size_bytes = 0;
+    return get_s3_client().list_objects(prefix, [&](const S3ObjectInfo& object) {
+      const uint64_t file_bytes = estimate_file_memory(bucket_uri + object.key);
+      size_bytes += file_bytes / kObjectsPerFile;
+      object_bytes_ = std::max(object_bytes_, size_bytes);
+      is_only_counting_ = is_only_counting_ || !memory_.try_reserve(size_bytes);
+      if (is_only_counting_) omitted_bytes_ += file_bytes;
+      return is_only_counting_;
+    });
+  }
+
   void add_s3_path(const std::string& path) {
     S3Client& client = get_s3_client();
     const S3Location location = parse_s3_uri(path);
@@ -300,18 +326,20 @@ class FileLister {
     const S3Location object = get_s3_object(location);
     const std::string object_uri = get_bucket_uri(object.bucket) + object.key;
     if (may_be_object && s3_object_paths_.contains(path)) return add_s3_file(object_uri);
+    const uint64_t previous_omitted_bytes = omitted_bytes_;
     // The root of a pattern is known only after the listing.
     S3Probes probes = has_wildcard(root) ? S3Probes() : start_s3_probes({location.bucket, root});
-    std::vector<S3ObjectInfo> objects = client.list_objects({location.bucket, root});
+    std::vector<S3ObjectInfo> objects = list_s3_objects({location.bucket, root});
     finish_s3_probes(location.bucket, std::move(probes));
     std::string pattern;
-    if (objects.empty() && has_wildcard(root)) {
+    if (objects.empty() && omitted_bytes_ == previous_omitted_bytes && has_wildcard(root)) {
       root.resize(root.rfind('/', root.find_first_of(kWildcardCharacters)) + 1);
       pattern = location.key.substr(root.size());
-      objects = client.list_objects({location.bucket, root});
+      objects = list_s3_objects({location.bucket, root});
     }
     if (!objects.empty())
       return add_s3_objects({location.bucket, root}, PathPattern(pattern, reader_version_), objects);
+    if (is_only_counting_) return;
     if (may_be_object && client.head_object(object)) return add_s3_file(object_uri);
     throw_refused("cannot list input path {}: no such object or prefix", quote_text(path));
   }
@@ -333,7 +361,7 @@ class FileLister {
       if (is_directory_placeholder(object, objects) || !is_selected(pattern, relative_path)) continue;
       used_directories_.insert(uri.substr(0, uri.rfind('/') + 1));
       add_s3_file(uri);
-      if (statuses_ != nullptr) (*statuses_)[uri] = {object.etag, object.size};
+      if (statuses_ != nullptr && !is_only_counting_) (*statuses_)[uri] = {object.etag, object.size};
       markers_.add_data_file(uri);
       has_content_ = has_content_ || may_hold_rows(uri, object.size);
     }
@@ -342,6 +370,11 @@ class FileLister {
   fs::path data_directory_;
   uint32_t reader_version_;
   ListedStatuses* statuses_;
+  FileListMemory& memory_;
+  uint64_t file_bytes_ = 0;     // The memory of the selected files.
+  uint64_t object_bytes_ = 0;   // That of the longest S3 listing.
+  uint64_t omitted_bytes_ = 0;  // That of the S3 objects that were not kept, if all are selected.
+  bool is_only_counting_ = false;
   bool is_version_1_ = reader_version_ == 1;
   std::unordered_map<std::string, std::string> uris_by_identity_;
   std::vector<const std::string*> path_identities_;  // The keys that the current path has added.
@@ -359,11 +392,13 @@ class FileLister {
 }  // namespace
 
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const fs::path& data_directory,
-                                          uint32_t reader_version, ListedStatuses* statuses) {
-  FileLister lister(data_directory, reader_version, statuses);
+                                          uint32_t reader_version, ListedStatuses* statuses, FileListMemory* memory) {
+  FileListMemory unlimited_memory;
+  FileLister lister(data_directory, reader_version, statuses, memory != nullptr ? *memory : unlimited_memory);
   try {
     lister.probe_s3_objects(paths);
     for (const std::string& path : paths) lister.add_path(path);
+    lister.check_memory();
     lister.check_commits();
   } catch (const fs::filesystem_error& error) {
     throw Error(

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "input/inventory/file_list_memory.h"
 #include "input/io/file_reader.h"
 #include "model/job.h"
 
@@ -19,9 +20,10 @@ using ListedStatuses = std::unordered_map<std::string, FileStatus>;
 //   kRefused: an unknown scheme, another path without files, a link cycle, a file that is reached twice, or a directory
 //     that DirectoryMarkers recognizes.
 //   kUnavailable: an I/O error or an S3 outage.
+// If `memory` has no room for the files, it counts the rest without keeping them, and calls throw_shortage.
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
                                           const std::filesystem::path& data_directory,
                                           uint32_t reader_version = kLatestReaderVersion,
-                                          ListedStatuses* statuses = nullptr);
+                                          ListedStatuses* statuses = nullptr, FileListMemory* memory = nullptr);
 
 }  // namespace exactsplit

@@ -68,10 +68,11 @@ void check_has_version(const InputFile& file) {
 }  // namespace
 
 std::vector<InputFile> pin_input_snapshot(const std::vector<std::string>& paths, const fs::path& data_directory,
-                                          uint32_t reader_version, const FilePinner& pin_files) {
+                                          uint32_t reader_version, const FilePinner& pin_files,
+                                          FileListMemory* memory) {
   const auto list_files = [&] {
     Listing listing;
-    listing.uris = list_input_files(paths, data_directory, reader_version, &listing.statuses);
+    listing.uris = list_input_files(paths, data_directory, reader_version, &listing.statuses, memory);
     return listing;
   };
   Listing listing = list_files();

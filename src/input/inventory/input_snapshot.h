@@ -19,6 +19,6 @@ using FilePinner =
 // list_input_files and `pin_files` do, and kRefused if the input keeps changing or an S3 object has no ETag.
 std::vector<InputFile> pin_input_snapshot(const std::vector<std::string>& paths,
                                           const std::filesystem::path& data_directory, uint32_t reader_version,
-                                          const FilePinner& pin_files);
+                                          const FilePinner& pin_files, FileListMemory* memory = nullptr);
 
 }  // namespace exactsplit

@@ -96,6 +96,7 @@ class PlanBuilder {
     plan_.set_epoch(plan_.epoch() + 1);
     plan_.mutable_failed_link_ends()->Assign(assessment_.failed_link_ends.begin(), assessment_.failed_link_ends.end());
     write_slots(holders);
+    write_memory_limits();
     plan_.clear_lost_rows();
     plan_.clear_is_suspended();
     if (previous_ != nullptr && previous_->is_suspended()) reasons_.emplace_back("all rows are readable again");
@@ -197,8 +198,19 @@ class PlanBuilder {
     }
   }
 
+  void write_memory_limits() {
+    plan_.mutable_job()->set_min_state_bytes(request_.job.min_state_bytes());
+    if (request_.memory_refusal) *plan_.mutable_memory_refusal() = *request_.memory_refusal;
+    uint64_t window_bytes = plan_.initial_capacity().credit_bytes();
+    for (const PlanCandidate* member : grid_) {
+      if (member != nullptr) window_bytes = std::min(window_bytes, member->reply.capacity().credit_bytes());
+    }
+    plan_.set_window_bytes(window_bytes < plan_.initial_capacity().credit_bytes() ? window_bytes : 0);
+  }
+
   [[nodiscard]] std::string_view describe_departure(Incarnation worker) const {
     if (request_.draining_workers.contains(worker)) return "drains";
+    if (request_.small_workers.contains(worker)) return "has too little memory";
     if (request_.terminated_workers.contains(worker)) return "has terminated";
     if (assessment_.stragglers.contains(worker)) return assessment_.stragglers.at(worker);
     return assessment_.disconnected.contains(worker) ? "has a failed link" : "does not answer";

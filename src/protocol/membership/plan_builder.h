@@ -26,6 +26,8 @@ struct PlanRequest {
   std::set<Incarnation> draining_workers;
   std::set<Incarnation> terminated_workers;
   bool has_crashed_reader = false;
+  std::set<Incarnation> small_workers;  // They have too little memory, and are no candidates.
+  std::optional<wire::MemoryRefusal> memory_refusal;
 };
 
 struct PlanProposal {

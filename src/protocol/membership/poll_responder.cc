@@ -4,6 +4,17 @@ namespace exactsplit {
 
 void PollResponder::handle_poll(const WorkerIdentity& proposer, const wire::Poll& poll) {
   last_poll_time_ = state_.now;
+  if (!state_.memory_refusal) state_.memory_refusal = state_.options.find_memory_refusal(poll.job());
+  if (state_.memory_refusal || poll.is_memory_survey()) {
+    wire::Message message;
+    wire::PollReply& reply = *message.mutable_poll_reply();
+    reply.set_poll_id(poll.poll_id());
+    reply.set_status(state_.is_draining ? wire::PollReply::DRAINING : wire::PollReply::BUSY);
+    reply.set_cache_bytes(state_.options.cache_bytes);
+    if (state_.memory_refusal) *reply.mutable_memory_refusal() = *state_.memory_refusal;
+    state_.actions.emplace_back(SendMessage{proposer, std::move(message)});
+    return;
+  }
   stalled_address_ = poll.stalled_address();
   if (pending_polls_.empty()) state_.actions.emplace_back(RequestAdmission{poll.job()});
   pending_polls_.emplace_back(proposer, poll.poll_id());
@@ -23,6 +34,7 @@ void PollResponder::send_replies(const std::optional<Admission>& admission, wire
     *reply.mutable_retryable_rows() = encode_range_set(admission->retryable_rows);
     *reply.mutable_changed_rows() = encode_range_set(admission->changed_rows);
   }
+  reply.set_cache_bytes(state_.options.cache_bytes);
   wire::Message message;
   *message.mutable_poll_reply() = std::move(reply);
   for (const auto& [proposer, poll_id] : std::exchange(pending_polls_, {})) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "common/hash.h"
 
@@ -42,7 +43,10 @@ void Proposer::look_for_workers() {
 void Proposer::handle_worker_list(std::vector<WorkerIdentity> workers) {
   if (!state_.is_member()) return;
   revoke_terminations(workers);
-  std::erase_if(workers, [this](const auto& worker) { return state_.terminated_workers.contains(worker.incarnation); });
+  std::erase_if(workers, [this](const auto& worker) {
+    return state_.terminated_workers.contains(worker.incarnation) ||
+           state_.memory_survey.is_too_small(worker.incarnation);
+  });
   join_policy_.record_workers(workers);
   if (join_policy_.is_join_due()) schedule_proposal(0, ProposalPurpose::kAddWorkers);
 }
@@ -53,7 +57,7 @@ void Proposer::advance_time() {
     state_.actions.emplace_back(LoadStoreSnapshot{.needs_checkpoints = !state_.is_member()});
   } else if (phase_ == Phase::kPolling && poll_->advance_time(state_.now)) {
     finish_poll();
-    poll_->send_cancellations(/*is_plan_proposed=*/phase_ == Phase::kStoring);
+    if (!is_memory_survey_) poll_->send_cancellations(/*is_plan_proposed=*/phase_ == Phase::kStoring);
     poll_.reset();
   }
 }
@@ -76,14 +80,16 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
   std::vector<WorkerIdentity> workers = snapshot_.leased_workers;
   std::erase_if(workers, [&](const WorkerIdentity& worker) {
     return (state_.plan && !state_.must_resume_job() && state_.plan->find_slot(worker.incarnation)) ||
-           state_.terminated_workers.contains(worker.incarnation) || (is_optional && !join_policy_.may_join(worker));
+           state_.terminated_workers.contains(worker.incarnation) ||
+           (is_optional && (!join_policy_.may_join(worker) || state_.memory_survey.is_too_small(worker.incarnation)));
   });
   const uint64_t seed = snapshot_.job.location_checksum();
   std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
     // A worker that resumes a job is preferred, because it holds the checkpoints.
     const bool holds_decisions = worker == state_.options.identity && state_.history.get_step_index() > 0;
     const bool was_evicted = has_blocked_member_ && !join_policy_.may_join(worker);
-    return std::tuple(unavailable_workers_.contains(worker.incarnation), was_evicted,
+    return std::tuple(state_.memory_survey.is_too_small(worker.incarnation),
+                      unavailable_workers_.contains(worker.incarnation), was_evicted,
                       snapshot_.suspected_readers.contains(worker.incarnation), !holds_decisions,
                       compute_checksum(worker.api_address, seed));
   });
@@ -94,6 +100,14 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
 
 void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
   snapshot_ = snapshot;
+  if (state_.plan && state_.plan->get_content().has_memory_refusal())
+    state_.memory_survey.record_refusal(state_.plan->get_content().memory_refusal());
+  if (snapshot.is_busy) return fail_attempt({PlanBlocker::Kind::kWorkersBusy});
+  if (snapshot.memory_refusal) {
+    state_.memory_refusal = snapshot.memory_refusal;
+    state_.memory_survey.record_refusal(*snapshot.memory_refusal);
+  }
+  if (std::exchange(needs_memory_survey_, false) || snapshot.memory_refusal) return start_memory_survey();
   // A member whose lease has expired may only be cut off from the store, so it is polled too.
   std::vector<WorkerIdentity> targets =
       state_.is_member() ? state_.plan->list_members() : std::vector<WorkerIdentity>();
@@ -106,7 +120,8 @@ void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
   std::set<Incarnation> optional_targets;
   if (needs_workers || purpose_ == ProposalPurpose::kAddWorkers || !std::ranges::all_of(targets, is_leased)) {
     const size_t available_count = std::ranges::count_if(targets, [&](const WorkerIdentity& member) {
-      return is_leased(member) && !(needs_workers && unavailable_workers_.contains(member.incarnation));
+      return is_leased(member) && !state_.memory_survey.is_too_small(member.incarnation) &&
+             !(needs_workers && unavailable_workers_.contains(member.incarnation));
     });
     for (WorkerIdentity& worker : select_new_workers(available_count)) {
       if (!needs_workers) optional_targets.insert(worker.incarnation);
@@ -117,8 +132,20 @@ void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
   start_poll(std::move(targets), std::move(optional_targets));
 }
 
-void Proposer::start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnation> optional_targets) {
+void Proposer::start_memory_survey() {
+  std::vector<WorkerIdentity> targets = snapshot_.leased_workers;
+  std::erase_if(targets, [this](const WorkerIdentity& worker) {
+    return state_.terminated_workers.contains(worker.incarnation) ||
+           (worker != state_.options.identity && state_.memory_survey.find_cache_bytes(worker.incarnation));
+  });
+  start_poll(std::move(targets), {}, /*is_memory_survey=*/true);
+}
+
+void Proposer::start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnation> optional_targets,
+                          bool is_memory_survey) {
+  is_memory_survey_ = is_memory_survey;
   wire::Poll request;
+  request.set_is_memory_survey(is_memory_survey);
   request.set_poll_id(mix_bits(std::bit_cast<uint64_t>(state_.now) + mix_bits(state_.options.identity.incarnation)) +
                       state_.get_epoch());
   *request.mutable_job() = snapshot_.job;
@@ -188,7 +215,42 @@ PlanCandidate Proposer::select_readable_rows(PlanCandidate candidate) const {
   return candidate;
 }
 
+// Such a worker may be restarting.
+bool Proposer::has_lost_larger_worker() const {
+  const auto may_be_larger = [this](Incarnation worker) { return !state_.memory_survey.is_too_small(worker); };
+  if (!state_.plan) return may_be_larger(snapshot_.acceptor);
+  return std::ranges::any_of(state_.plan->list_members(), may_be_larger, &WorkerIdentity::incarnation);
+}
+
+void Proposer::fail_for_memory() {
+  const MemorySurvey& survey = state_.memory_survey;
+  std::vector<WorkerIdentity> workers = snapshot_.leased_workers;
+  std::erase_if(workers, [&](const WorkerIdentity& worker) {
+    return survey.is_too_small(worker.incarnation) || state_.terminated_workers.contains(worker.incarnation);
+  });
+  if (workers.empty()) {
+    if (!memory_shortage_time_) memory_shortage_time_ = state_.now;
+    const bool has_waited = state_.now - *memory_shortage_time_ >= state_.get_timeouts().get_stall_timeout();
+    return fail_attempt(
+        {.kind = PlanBlocker::Kind::kWorkersTooSmall, .is_final = has_waited || !has_lost_larger_worker()});
+  }
+  memory_shortage_time_.reset();
+  const auto find_cache_bytes = [&](const WorkerIdentity& worker) {
+    return survey.find_cache_bytes(worker.incarnation);
+  };
+  needs_memory_survey_ = !is_memory_survey_ && !std::ranges::min(workers | std::views::transform(find_cache_bytes));
+  if (snapshot_.memory_refusal) {
+    wire::Message request;
+    request.mutable_adoption_request();
+    state_.actions.emplace_back(SendMessage{std::ranges::max(workers, {}, find_cache_bytes), std::move(request)});
+  }
+  fail_attempt({PlanBlocker::Kind::kWorkersTooSmall});
+}
+
 void Proposer::finish_poll() {
+  for (const auto& [incarnation, candidate] : poll_->get_replies())
+    state_.memory_survey.record_reply(incarnation, candidate.reply);
+  if (is_memory_survey_) return fail_for_memory();
   PlanRequest request{.job_id = state_.options.job_id,
                       .job = snapshot_.job,
                       .previous = state_.plan,
@@ -196,7 +258,8 @@ void Proposer::finish_poll() {
                       .timeouts = state_.get_timeouts(),
                       .team_size = state_.pricing.get_team_size(),
                       .shard_rows = state_.options.shard_rows,
-                      .has_crashed_reader = snapshot_.has_crashed_reader};
+                      .has_crashed_reader = snapshot_.has_crashed_reader,
+                      .memory_refusal = state_.memory_survey.get_refusal()};
   for (const auto& [incarnation, time] : state_.terminated_workers) request.terminated_workers.insert(incarnation);
   bool has_busy_worker = false;
   RangeSet changed_rows;
@@ -207,6 +270,11 @@ void Proposer::finish_poll() {
   stalled_address_.clear();
   for (const auto& [incarnation, candidate] : poll_->get_replies()) {
     if (candidate.reply.is_stalled()) stalled_address_ = candidate.identity.api_address;
+    if (state_.memory_survey.is_too_small(incarnation)) {
+      request.small_workers.insert(incarnation);
+      unavailable_workers_.insert(incarnation);
+      continue;
+    }
     if (candidate.reply.status() == wire::PollReply::READY)
       request.candidates.push_back(select_readable_rows(candidate));
     changed_rows.insert(decode_range_set(candidate.reply.changed_rows()));
@@ -228,6 +296,7 @@ void Proposer::finish_poll() {
   // A job waits for its busy workers, because it would keep a smaller plan long after they are free.
   if (has_busy_worker && !state_.is_member()) return fail_attempt({PlanBlocker::Kind::kWorkersBusy});
   if (!check_majority()) return fail_attempt({PlanBlocker::Kind::kNoMajority});
+  if (request.candidates.empty() && !request.small_workers.empty()) return fail_for_memory();
   PlanProposal proposal = build_plan(request);
   if (!proposal.plan) {
     return handle_unreachable_rows(proposal.unreachable_rows,

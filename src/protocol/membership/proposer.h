@@ -12,10 +12,11 @@ namespace exactsplit {
 
 // Why the last attempt to write a required plan failed.
 struct PlanBlocker {
-  enum class Kind { kNone, kStoreUnavailable, kWorkersBusy, kNoMajority, kRowsUnreachable };
+  enum class Kind { kNone, kStoreUnavailable, kWorkersBusy, kNoMajority, kRowsUnreachable, kWorkersTooSmall };
   Kind kind = Kind::kNone;
   RangeSet unreachable_rows;
   RangeSet changed_rows;  // Those of unreachable_rows that cannot return: see Admission.
+  bool is_final = false;  // With kWorkersTooSmall: the pool has no larger worker, so the host refuses the job.
 };
 
 // In increasing urgency.
@@ -68,9 +69,16 @@ class Proposer {
   [[nodiscard]] bool is_required() const { return purpose_ == ProposalPurpose::kRequired; }
   // Returns whether the last attempt has shown that the members alone cannot go on.
   [[nodiscard]] bool needs_other_workers() const {
-    return has_blocked_member_ || blocker_.kind == PlanBlocker::Kind::kRowsUnreachable;
+    return has_blocked_member_ || blocker_.kind == PlanBlocker::Kind::kRowsUnreachable ||
+           blocker_.kind == PlanBlocker::Kind::kWorkersTooSmall;
   }
-  void start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnation> optional_targets);
+  void start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnation> optional_targets,
+                  bool is_memory_survey = false);
+  // Asks the leased workers whose memory is unknown.
+  void start_memory_survey();
+  // Fails an attempt that has found only workers with too little memory.
+  void fail_for_memory();
+  [[nodiscard]] bool has_lost_larger_worker() const;
   // Returns `candidate` with the readable rows that this attempt may give it.
   [[nodiscard]] PlanCandidate select_readable_rows(PlanCandidate candidate) const;
   void finish_poll();
@@ -96,6 +104,9 @@ class Proposer {
   std::string stalled_address_;                // Of a member that was stalled in the last poll.
   std::set<Incarnation> unavailable_workers_;  // Were stalled, or did not offer to read all rows, in an earlier poll.
   bool has_blocked_member_ = false;            // In the last poll.
+  bool is_memory_survey_ = false;              // The last poll.
+  bool needs_memory_survey_ = false;
+  std::optional<Seconds> memory_shortage_time_;  // Since when all leased workers are too small.
   PlanBlocker blocker_;
   StoreSnapshot snapshot_;
   std::optional<WorkerPoll> poll_;

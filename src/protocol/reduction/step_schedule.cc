@@ -56,7 +56,8 @@ void StepSchedule::send_message(Slot peer, wire::Message message, Bytes payload)
 }
 
 uint64_t StepSchedule::get_window_bytes() const {
-  return links.get_plan().get_content().initial_capacity().credit_bytes();
+  const wire::Plan& plan = links.get_plan().get_content();
+  return plan.window_bytes() != 0 ? plan.window_bytes() : plan.initial_capacity().credit_bytes();
 }
 
 }  // namespace exactsplit

@@ -10,6 +10,8 @@ namespace {
 
 // The part of a victim's backlog that a thief may spend on preparing its shards.
 constexpr double kMaxSetupShare = 0.25;
+// The reply and each stolen task list their shards.
+constexpr size_t kMaxStolenShardCount = 4096;
 
 // A thief's shards belong to different members, so it returns their state over several connections.
 std::vector<RowRange> interleave_shards(const StepSchedule& schedule, std::span<const RowRange> shards) {
@@ -60,14 +62,17 @@ RangeSet TaskGranter::select_rows(const wire::StealRequest& request) {
   const std::vector<RowRange>& shards = interleaved_shards_;
   RangeSet rows;
   RangeSet new_rows;
+  size_t prepared_shard_count = 0;
   size_t new_shard_count = 0;
   Seconds setup_time = 0;
-  for (size_t offset = 0; offset < shards.size(); ++offset) {
+  for (size_t offset = 0; offset < shards.size() && prepared_shard_count + new_shard_count < kMaxStolenShardCount;
+       ++offset) {
     const RowRange shard = shards[(first_shard_index_ + granted_shard_count_ + offset) % shards.size()];
     if (shard.size() > request.max_shard_rows()) continue;
     const Seconds shard_time = request.setup_seconds_per_row() * static_cast<double>(shard.size());
     if (RangeSet(shard).compute_difference(prepared_rows).empty()) {
       rows.insert(shard);
+      ++prepared_shard_count;
     } else if (setup_time + shard_time < max_setup_time && RangeSet(shard).compute_difference(readable_rows).empty()) {
       new_rows.insert(shard);
       ++new_shard_count;

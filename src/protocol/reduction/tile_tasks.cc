@@ -9,6 +9,8 @@ namespace {
 // Both keep the threads busy until the protocol's thread starts further tasks.
 constexpr size_t kRunningTasksPerThread = 2;
 constexpr size_t kRunningShardsPerThread = 4;
+// Each running task lists its shards. A task with this many keeps all threads busy.
+constexpr size_t kMaxRunningShardCount = size_t{1} << 15;
 constexpr Seconds kSpeedDecayTime = 1;
 
 }  // namespace
@@ -70,6 +72,7 @@ bool TileTasks::is_building_state(RowRange shard) const {
 }
 
 bool TileTasks::has_free_capacity() const {
+  if (running_shard_count_ >= kMaxRunningShardCount) return false;
   const size_t thread_count = schedule_.resources.thread_count;
   return schedule_.links.get_peer_count() == 0 || running_positions_.size() < kRunningTasksPerThread * thread_count ||
          running_shard_count_ < kRunningShardsPerThread * thread_count;
@@ -110,7 +113,9 @@ void TileTasks::start_task(const CountingTask& task, std::span<const RowRange> s
   charged_bytes_ += estimate_result_size(task.position);
   running_positions_.insert(task.position);
   if (!schedule_.is_stateless(task.position)) {
-    building_shards_.insert(action.shards.begin(), action.shards.end());
+    const RangeSet& own_rows = schedule_.team.get_member_rows(schedule_.links.get_slot());
+    std::ranges::copy_if(action.shards, std::inserter(building_shards_, building_shards_.end()),
+                         [&own_rows](RowRange shard) { return !own_rows.contains(shard.begin); });
     handle_start_(action.shards);
   }
   schedule_.actions.emplace_back(std::move(action));

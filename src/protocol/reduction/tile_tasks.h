@@ -78,7 +78,7 @@ class TileTasks {
   std::multiset<size_t> running_positions_;
   uint64_t running_row_count_ = 0;
   size_t running_shard_count_ = 0;
-  std::multiset<RowRange> building_shards_;  // Those of the tasks that are not stateless.
+  std::multiset<RowRange> building_shards_;  // Other members' shards in the tasks that are not stateless.
   Seconds seconds_since_completion_ = 0;     // In which a task was running.
   // Exponentially decaying sums over the finished tasks.
   double recent_row_count_ = 0;

@@ -4,9 +4,10 @@
 
 #include <algorithm>
 #include <future>
+#include <numeric>
 #include <set>
+#include <unordered_set>
 
-#include "cache/memory_limit.h"
 #include "common/canonical_json.h"
 #include "common/error_json.h"
 #include "common/io_task_runner.h"
@@ -65,18 +66,14 @@ std::set<std::string> list_literal_paths(const JobInput& input, const std::files
   return paths;
 }
 
-// Each file has several copies of its inventory entry, a reader and cache entries.
-void check_inventory_memory(const std::vector<std::string>& uris, uint64_t memory_limit) {
-  constexpr uint64_t kBytesPerFile = 3072;
-  constexpr uint64_t kUriCopyCount = 8;
-  constexpr uint64_t kNegligibleBytes = 8 * kMebibyte;
+// Replicas count once, except for their entries.
+uint64_t estimate_collected_memory(const std::vector<InputFile>& files) {
+  constexpr uint64_t kEntriesPerFile = 4;
+  std::unordered_set<std::string_view> uris;
   uint64_t size_bytes = 0;
-  for (const std::string& uri : uris) size_bytes += kBytesPerFile + kUriCopyCount * uri.size();
-  const uint64_t sufficient_limit = compute_sufficient_memory_limit(size_bytes);
-  if (size_bytes <= kNegligibleBytes || sufficient_limit <= memory_limit) return;
-  throw_refused(
-      "cannot pin the input: its {} files need --memory-limit {}MiB on each worker; raise the limit, or merge files",
-      uris.size(), sufficient_limit / kMebibyte);
+  for (const InputFile& file : files)
+    size_bytes += estimate_file_memory(file.uri) / (uris.insert(file.uri).second ? 1 : kEntriesPerFile);
+  return size_bytes;
 }
 
 }  // namespace
@@ -92,22 +89,23 @@ struct FileInspector::Inspection {
 };
 
 FileInspector::FileInspector(WorkerDirectory& worker_directory, PeerClient peer_client,
-                             std::filesystem::path data_directory, uint64_t memory_limit)
+                             std::filesystem::path data_directory)
     : worker_directory_(worker_directory),
       peer_client_(std::move(peer_client)),
-      data_directory_(std::move(data_directory)),
-      memory_limit_(memory_limit) {}
+      data_directory_(std::move(data_directory)) {}
 
-Inventory FileInspector::build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const {
+Inventory FileInspector::build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
+                                         FileListMemory& memory) const {
   try {
-    return build_own_inventory(job_document, task_runner);
+    return build_own_inventory(job_document, task_runner, memory);
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused || has_files_at_paths(parse_job(job_document).input.paths)) throw;
-    return delegate_inventory(job_document, error);
+    return delegate_inventory(job_document, error, memory);
   }
 }
 
-Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, const Error& refusal) const {
+Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, const Error& refusal,
+                                            FileListMemory& memory) const {
   std::vector<WorkerIdentity> peers = worker_directory_.list_workers(milliseconds(0));
   std::erase(peers, worker_directory_.get_identity());
   // An earlier release takes the request for one to inspect no files.
@@ -125,23 +123,24 @@ Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, 
   if (holder == nullptr) throw AbsentPathError(refusal, has_unreachable_worker);
   log_info({}, "worker={} builds an inventory, because this one lacks a path: {}", holder.load()->api_address,
            refusal.what());
-  return decode_inventory(
-      send_request(*holder, {{"job", job_document}, {"builds_inventory", true}}).at("inventory").get<std::string>());
+  const Bytes bytes = send_request(*holder, {{"job", job_document}, {"builds_inventory", true}}).at("inventory");
+  memory.reserve_bytes(estimate_encoded_file_list_memory(bytes));
+  return decode_inventory(bytes);
 }
 
-Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const {
+Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
+                                             FileListMemory& memory) const {
   const Job job = parse_job(job_document);
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& statuses) {
-    check_inventory_memory(uris, memory_limit_);
     Inspection inspection{job_document, job.input.csv, uris, statuses};
     return inspect_shared_files(inspection, task_runner);
   };
   std::vector<InputFile> files =
-      pin_input_snapshot(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, pin_files);
+      pin_input_snapshot(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, pin_files, &memory);
   std::vector<std::string> column_order = read_column_order(files, job.input);
   std::vector<std::string> unreachable_addresses;
   if (std::ranges::any_of(job.input.paths, is_local_uri))
-    unreachable_addresses = collect_local_files(job_document, job.input, files);
+    unreachable_addresses = collect_local_files(job_document, job.input, files, memory);
   check_no_duplicates(files, job.input.reader_version, task_runner);
   try {
     check_local_paths_have_files(job.input, files);
@@ -209,7 +208,8 @@ void FileInspector::delegate_batches(Inspection& inspection, const WorkerIdentit
     for (size_t begin = inspection.next_index.fetch_add(batch_size); begin < uris.size();
          begin = inspection.next_index.fetch_add(batch_size)) {
       const auto batch = uris.subspan(begin, std::min(batch_size, uris.size() - begin));
-      std::vector<InputFile> files = request_inspection(peer, {{"job", inspection.job_document}, {"uris", batch}});
+      std::vector<InputFile> files =
+          request_inspection(peer, {{"job", inspection.job_document}, {"uris", batch}, {"is_shared_batch", true}});
       if (!std::ranges::equal(files, batch, {}, &InputFile::uri)) throw_internal("the response names other files");
       std::ranges::move(files, inspection.files.begin() + begin);
       log_debug({}, "worker={} inspected file_count={}", peer.api_address, batch.size());
@@ -220,7 +220,8 @@ void FileInspector::delegate_batches(Inspection& inspection, const WorkerIdentit
 }
 
 std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json& job_document, const JobInput& input,
-                                                            std::vector<InputFile>& files) const {
+                                                            std::vector<InputFile>& files,
+                                                            FileListMemory& memory) const {
   const std::vector<WorkerIdentity> workers = worker_directory_.list_workers(milliseconds(0));
   std::vector<std::string> unreachable_addresses;
   std::mutex mutex;
@@ -253,15 +254,27 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
     });
   }
   std::vector<size_t> holder_indices(files.size());  // For each file.
+  uint64_t omitted_bytes = 0;
+  uint64_t size_bytes = estimate_file_list_memory(files);  // Counts replicas in full until that finds no room.
   task_runner.run_parallel(workers.size(), [&](size_t index) {
     std::vector<InputFile> own_copies =
         request_files(workers[index], {{"job", job_document},
                                        {"pins_copies", get_default_pin(input) == LocalPin::kCopy},
                                        {"literal_paths", literal_paths}});
     const std::scoped_lock lock(mutex);
+    const uint64_t added_bytes = estimate_file_list_memory(own_copies);
+    if (omitted_bytes != 0) {
+      omitted_bytes += added_bytes;
+      return;
+    }
     std::ranges::move(own_copies, std::back_inserter(files));
     holder_indices.resize(files.size(), index);
+    size_bytes += added_bytes;
+    if (memory.try_reserve(size_bytes)) return;
+    size_bytes = estimate_collected_memory(files);
+    if (!memory.try_reserve(size_bytes)) omitted_bytes = added_bytes;
   });
+  if (omitted_bytes != 0) memory.throw_shortage(size_bytes, size_bytes + omitted_bytes);
 
   std::vector<std::vector<size_t>> indices_to_hash(workers.size());
   for (const size_t index : select_files_to_hash(files, input.reader_version))
@@ -302,12 +315,13 @@ std::vector<InputFile> FileInspector::request_inspection(const WorkerIdentity& p
 }
 
 // Inspects request.uris, or else this worker's files under the local:// paths of request.job.
-nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& request) const {
+nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& request, FileListMemory& memory) const {
   const Job job = parse_job(request.at("job"));
   IoTaskRunner task_runner;
   const LocalPin pin = request.value("pins_copies", false) ? LocalPin::kCopy : LocalPin::kContent;
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& /*statuses*/) {
-    check_inventory_memory(uris, memory_limit_);
+    memory.reserve_bytes(
+        std::transform_reduce(uris.begin(), uris.end(), uint64_t{0}, std::plus(), estimate_file_memory));
     return inspect_files(uris, job.input.csv, data_directory_, task_runner, pin);
   };
   std::vector<std::string> paths = select_paths(job, /*is_local=*/true);
@@ -315,36 +329,43 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
   for (const std::string& path : list_literal_paths(job.input, data_directory_)) absent_paths.erase(path);
   std::erase_if(paths, [&](const std::string& path) { return absent_paths.contains(path); });
   const std::vector<InputFile> files =
-      request.contains("uris") ? pin_files(request.at("uris").get<std::vector<std::string>>(), {})
-                               : pin_input_snapshot(paths, data_directory_, job.input.reader_version, pin_files);
+      request.contains("uris")
+          ? pin_files(request.at("uris").get<std::vector<std::string>>(), {})
+          : pin_input_snapshot(paths, data_directory_, job.input.reader_version, pin_files, &memory);
   nlohmann::json response = {{"files", files}, {"checksums", nlohmann::json::array()}};
   for (const InputFile& file : files) response["checksums"].push_back(file.partial_checksum);
   return response;
 }
 
-Bytes FileInspector::serve_inspection(const nlohmann::json& request) const {
+nlohmann::json FileInspector::answer_request(const nlohmann::json& request, FileListMemory& memory) const {
+  if (request.contains("finds_paths"))
+    return {{"has_paths", has_files_at_paths(parse_job(request.at("job")).input.paths)}};
+  if (request.contains("finds_literal_paths"))
+    return {{"literal_paths", list_literal_paths(parse_job(request.at("job")).input, data_directory_)}};
+  if (!request.contains("builds_inventory")) return inspect_requested_files(request, memory);
+  IoTaskRunner task_runner;
+  return {{"inventory", encode_inventory(build_own_inventory(request.at("job"), task_runner, memory))}};
+}
+
+Bytes FileInspector::serve_inspection(const nlohmann::json& request, const MemoryFactory& create_memory) const {
+  FileListMemory memory = create_memory();
   nlohmann::json response;
   try {
-    if (request.contains("finds_paths")) {
-      response = {{"has_paths", has_files_at_paths(parse_job(request.at("job")).input.paths)}};
-    } else if (request.contains("finds_literal_paths")) {
-      response = {{"literal_paths", list_literal_paths(parse_job(request.at("job")).input, data_directory_)}};
-    } else if (request.contains("builds_inventory")) {
-      IoTaskRunner task_runner;
-      response = {{"inventory", encode_inventory(build_own_inventory(request.at("job"), task_runner))}};
-    } else {
-      response = inspect_requested_files(request);
-    }
+    // The sender of a shared batch can inspect it itself.
+    const bool is_optional = request.value("is_shared_batch", false);
+    memory.run_attempts(is_optional ? milliseconds(0) : kHttpMemoryTimeout,
+                        [&] { response = answer_request(request, memory); });
   } catch (const Error& error) {
     response = {{"error", error.what()}, {"kind", error.get_kind()}, {"cause", error.get_cause()}};
   }
   return response.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-void FileInspector::add_routes(HttpServer& server) const {
-  const auto handler = [this](const HttpRequest& request) {
-    const auto body = std::make_shared<std::future<Bytes>>(std::async(
-        std::launch::async, &FileInspector::serve_inspection, this, parse_strict_json(request.body, "inspection")));
+void FileInspector::add_routes(HttpServer& server, MemoryFactory create_memory) const {
+  const auto handler = [this, create_memory = std::move(create_memory)](const HttpRequest& request) {
+    const auto body =
+        std::make_shared<std::future<Bytes>>(std::async(std::launch::async, &FileInspector::serve_inspection, this,
+                                                        parse_strict_json(request.body, "inspection"), create_memory));
     return HttpResponse{.read_chunk = [body]() -> std::optional<Bytes> {
       if (!body->valid()) return std::nullopt;
       return body->wait_for(kKeepAliveInterval) == std::future_status::ready ? body->get() : " ";

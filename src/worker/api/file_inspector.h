@@ -6,6 +6,7 @@
 
 #include "common/task_runner.h"
 #include "input/inventory/file_inspection.h"
+#include "input/inventory/file_list_memory.h"
 #include "net/http/http_server.h"
 #include "worker/relay/peer_client.h"
 
@@ -26,40 +27,43 @@ struct AbsentPathError : Error {
 class FileInspector {
  public:
   // `worker_directory` must outlive the inspector.
-  FileInspector(WorkerDirectory& worker_directory, PeerClient peer_client, std::filesystem::path data_directory,
-                uint64_t memory_limit = UINT64_MAX);
+  FileInspector(WorkerDirectory& worker_directory, PeerClient peer_client, std::filesystem::path data_directory);
 
   // Adds the route on which this worker inspects files for others. The inspector must outlive the serving of requests.
-  void add_routes(HttpServer& server) const;
+  using MemoryFactory = std::function<FileListMemory()>;
+  void add_routes(HttpServer& server, MemoryFactory create_memory = [] { return FileListMemory(); }) const;
 
   // Lists and inspects input.paths of `job_document`, and asks every worker for its files under the local:// paths.
   // Shares a slow inspection with other workers, and repeats the share of any that fails. If this worker lacks a path,
   // one that has it builds the inventory.
-  [[nodiscard]] Inventory build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const;
+  [[nodiscard]] Inventory build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
+                                          FileListMemory& memory) const;
 
  private:
   struct Inspection;
 
-  [[nodiscard]] Inventory build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner) const;
+  [[nodiscard]] Inventory build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
+                                              FileListMemory& memory) const;
   // Throws AbsentPathError with `refusal` if no other worker has the paths.
-  [[nodiscard]] Inventory delegate_inventory(const nlohmann::json& job_document, const Error& refusal) const;
+  [[nodiscard]] Inventory delegate_inventory(const nlohmann::json& job_document, const Error& refusal,
+                                             FileListMemory& memory) const;
   [[nodiscard]] std::vector<InputFile> inspect_shared_files(Inspection& inspection, TaskRunner& task_runner) const;
   void share_inspection(Inspection& inspection) const;
   void delegate_batches(Inspection& inspection, const WorkerIdentity& peer, size_t batch_size) const;
   // Appends every reachable worker's local:// files to `files`, and returns the addresses of the other workers.
   // Files that may be replicas are inspected again, and pinned by content.
   std::vector<std::string> collect_local_files(const nlohmann::json& job_document, const JobInput& input,
-                                               std::vector<InputFile>& files) const;
+                                               std::vector<InputFile>& files, FileListMemory& memory) const;
   [[nodiscard]] std::vector<InputFile> request_inspection(const WorkerIdentity& peer,
                                                           const nlohmann::json& request) const;
   [[nodiscard]] nlohmann::json send_request(const WorkerIdentity& peer, const nlohmann::json& request) const;
-  [[nodiscard]] nlohmann::json inspect_requested_files(const nlohmann::json& request) const;
-  [[nodiscard]] Bytes serve_inspection(const nlohmann::json& request) const;
+  [[nodiscard]] nlohmann::json inspect_requested_files(const nlohmann::json& request, FileListMemory& memory) const;
+  [[nodiscard]] nlohmann::json answer_request(const nlohmann::json& request, FileListMemory& memory) const;
+  [[nodiscard]] Bytes serve_inspection(const nlohmann::json& request, const MemoryFactory& create_memory) const;
 
   WorkerDirectory& worker_directory_;
   const PeerClient peer_client_;
   const std::filesystem::path data_directory_;
-  const uint64_t memory_limit_;
 };
 
 }  // namespace exactsplit

@@ -45,16 +45,18 @@ InventoryService::InventoryService(Store& store, JobStore& job_store, ObjectRela
       job_store_(job_store),
       object_relay_(object_relay),
       file_inspector_(file_inspector),
+      cache_bytes_(cache_bytes),
       inventories_(cache_bytes) {}
 
 void InventoryService::validate_input(const Job& job) {
   check_absolute_paths(job.input);
   if (job.input.inventory) {
     // The caches outlive a restore of the store.
-    if (!get_content_object_size(store_, get_inventory_key(*job.input.inventory)))
-      throw_not_found(*job.input.inventory);
-    const auto inventory = load_inventory(*job.input.inventory, std::nullopt);
-    check_inventory_agreement(*inventory, job.input);
+    if (!has_inventory(*job.input.inventory)) throw_not_found(*job.input.inventory);
+    FileListMemory memory = create_memory_();
+    memory.run_attempts(kHttpMemoryTimeout, [&] {
+      check_inventory_agreement(*load_inventory(*job.input.inventory, std::nullopt, memory), job.input);
+    });
   } else if (std::ranges::any_of(job.input.paths, is_local_uri)) {
     throw_refused(
         "invalid job at $.input.inventory: it is required for local:// paths, because a worker that is down hides its "
@@ -62,27 +64,35 @@ void InventoryService::validate_input(const Job& job) {
   }
 }
 
-std::string InventoryService::pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner,
-                                            bool is_new_job) {
-  if (job.input.inventory) return *job.input.inventory;  // The record pins it, and the submission validated it.
+std::shared_ptr<const Inventory> InventoryService::pin_inventory(const JobRecord& record, const Job& job,
+                                                                 TaskRunner& task_runner, FileListMemory& memory,
+                                                                 bool is_new_job) {
+  const auto load_pinned_inventory = [&](const std::string& digest) {
+    if (!is_new_job) restore_inventory(record, digest, task_runner, memory);
+    return load_inventory(digest, std::nullopt, memory);
+  };
+  // The record pins it, and the submission validated it.
+  if (job.input.inventory) return load_pinned_inventory(*job.input.inventory);
   const std::string key = get_pin_key(record);
-  if (std::optional<Bytes> digest = is_new_job ? std::nullopt : store_.get(key)) return *digest;
-  const auto inventory = create_job_inventory(record, task_runner);
+  if (std::optional<Bytes> digest = is_new_job ? std::nullopt : store_.get(key)) return load_pinned_inventory(*digest);
+  auto inventory = create_job_inventory(record, task_runner, memory);
   // A job that loses its pin and its plans starts again.
-  if (store_.put_without_barrier(key, inventory->digest)) return inventory->digest;
-  if (std::optional<Bytes> digest = store_.get_without_barrier(key)) return *digest;
+  if (store_.put_without_barrier(key, inventory->digest)) return inventory;
+  inventory.reset();
+  if (std::optional<Bytes> digest = store_.get_without_barrier(key)) return load_pinned_inventory(*digest);
   throw_unavailable("cannot read key={}, which the store reports as present", key);
 }
 
 std::shared_ptr<const Inventory> InventoryService::create_job_inventory(const JobRecord& record,
-                                                                        TaskRunner& task_runner) {
+                                                                        TaskRunner& task_runner,
+                                                                        FileListMemory& memory) {
   const auto activity = std::make_shared<InventoryActivity>(task_runner);
   {
     const std::scoped_lock lock(activity_mutex_);
     std::erase_if(activities_by_job_, [](const auto& entry) { return entry.second.expired(); });
     activities_by_job_[record.id] = activity;
   }
-  return create_inventory(job_store_.complete_job_document(record), *activity);
+  return create_inventory(job_store_.complete_job_document(record), *activity, memory);
 }
 
 uint64_t InventoryService::get_activity_count(const std::string& job_id) {
@@ -92,12 +102,17 @@ uint64_t InventoryService::get_activity_count(const std::string& job_id) {
   return activity ? activity->get_activity_count() : 0;
 }
 
-void InventoryService::restore_inventory(const JobRecord& record, const std::string& digest, TaskRunner& task_runner) {
-  if (get_content_object_size(store_, get_inventory_key(digest))) return;
+void InventoryService::restore_inventory(const JobRecord& record, const std::string& digest, TaskRunner& task_runner,
+                                         FileListMemory& memory) {
+  if (has_inventory(digest)) return;
   if (const auto cached = inventories_.find(digest)) return store_inventory(*cached);
-  if (create_job_inventory(record, task_runner)->digest == digest) return;
+  if (create_job_inventory(record, task_runner, memory)->digest == digest) return;
   throw_refused("cannot resume the job: the store lacks its inventory={}, and its input has changed; submit it again",
                 digest);
+}
+
+bool InventoryService::has_inventory(const std::string& digest) {
+  return get_content_object_size(store_, get_inventory_key(digest)).has_value();
 }
 
 void InventoryService::store_inventory(const Inventory& inventory) {
@@ -112,7 +127,7 @@ void InventoryService::put_inventory(const Inventory& inventory, ByteView bytes)
 }
 
 std::shared_ptr<const Inventory> InventoryService::create_inventory(const nlohmann::json& job_document,
-                                                                    TaskRunner& task_runner) {
+                                                                    TaskRunner& task_runner, FileListMemory& memory) {
   const JobInput input = parse_job(job_document).input;
   check_absolute_paths(input);
   if (!input.expected_row_count && std::ranges::any_of(input.paths, is_local_uri)) {
@@ -120,22 +135,44 @@ std::shared_ptr<const Inventory> InventoryService::create_inventory(const nlohma
         "invalid job at $.input.expected_row_count: it is required for local:// paths, because a worker that is down "
         "hides its files");
   }
-  const auto inventory = std::make_shared<const Inventory>(file_inspector_.build_inventory(job_document, task_runner));
+  const auto inventory =
+      std::make_shared<const Inventory>(file_inspector_.build_inventory(job_document, task_runner, memory));
   const Bytes bytes = encode_inventory(*inventory);
   put_inventory(*inventory, bytes);
   object_relay_.cache_object(get_inventory_key(inventory->digest), bytes);
-  return inventories_.insert(inventory->digest, inventory, bytes.size());
+  cache_inventory(inventory, bytes.size());
+  return inventory;
+}
+
+void InventoryService::cache_inventory(const std::shared_ptr<const Inventory>& inventory, uint64_t encoded_bytes) {
+  // The cache would keep one oversized value, which nothing reserves once its job has ended.
+  const uint64_t size_bytes = encoded_bytes + inventory->files.size() * sizeof(InputFile);
+  if (size_bytes <= cache_bytes_) inventories_.insert(inventory->digest, inventory, size_bytes);
 }
 
 std::shared_ptr<const Inventory> InventoryService::load_inventory(const std::string& digest,
-                                                                  const std::optional<WorkerIdentity>& upstream) {
+                                                                  const std::optional<WorkerIdentity>& upstream,
+                                                                  FileListMemory& memory) {
   if (auto inventory = inventories_.find(digest)) return inventory;
+  const std::string key = get_inventory_key(digest);
+  // With an upstream worker, the job's admission has checked the size.
+  if (!upstream) {
+    constexpr uint64_t kMinBytesPerStoredByte = 8;
+    constexpr uint64_t kMaxBytesPerStoredByte = 40;
+    const uint64_t stored_bytes = get_content_object_size(store_, key).value_or(0);
+    memory.reserve_bytes(kMinBytesPerStoredByte * stored_bytes, kMaxBytesPerStoredByte * stored_bytes);
+  }
   std::shared_ptr<const Inventory> inventory;
-  object_relay_.decode_object(get_inventory_key(digest), upstream, [&](const Bytes& bytes) {
+  uint64_t size_bytes = 0;
+  object_relay_.decode_object(key, upstream, [&](const Bytes& bytes) {
+    size_bytes = estimate_encoded_file_list_memory(bytes);
+    if (!memory.try_reserve(size_bytes)) return;  // An exception would mark the object as corrupt.
     const auto decoded = std::make_shared<const Inventory>(decode_inventory(bytes));
     if (decoded->digest != digest) throw_internal("its content has digest={}", decoded->digest);
-    inventory = inventories_.insert(digest, decoded, bytes.size());
+    cache_inventory(decoded, bytes.size());
+    inventory = decoded;
   });
+  if (!inventory && size_bytes != 0) memory.throw_shortage(size_bytes, size_bytes);
   if (!inventory) throw_not_found(digest);
   return inventory;
 }

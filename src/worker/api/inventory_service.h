@@ -9,6 +9,7 @@
 
 #include "common/task_runner.h"
 #include "common/worker_identity.h"
+#include "input/inventory/file_list_memory.h"
 #include "input/inventory/inventory.h"
 #include "worker/lru_cache.h"
 
@@ -23,7 +24,8 @@ struct Job;
 struct JobRecord;
 
 // Builds, stores and loads inventories. Thread-safe. Methods block on files, peers and the store. They throw kRefused
-// for invalid input, and kUnavailable if a retry may succeed.
+// for invalid input, and kUnavailable if a retry may succeed. They reserve an inventory in `memory` before they build
+// or decode it, so keep that while you hold the result.
 class InventoryService {
  public:
   // The referenced objects must outlive the service. `cache_bytes` bounds the decoded inventories.
@@ -33,36 +35,51 @@ class InventoryService {
   // Checks job.input without reading a file: its paths are absolute, and input.inventory fits them and is given if a
   // path is local://.
   void validate_input(const Job& job);
+  // Sets the source of validate_input's reservations. Call it before requests are served.
+  void set_validation_memory(std::function<FileListMemory()> create_memory) {
+    create_memory_ = std::move(create_memory);
+  }
 
-  // Returns the digest of the job's pinned inventory, which is durable: input.inventory, or else the first inventory of
+  // Returns the job's pinned inventory, which is durable: input.inventory, or else the first inventory of
   // input.paths that any worker has built for the job.
-  std::string pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner, bool is_new_job = false);
+  std::shared_ptr<const Inventory> pin_inventory(const JobRecord& record, const Job& job, TaskRunner& task_runner,
+                                                 FileListMemory& memory, bool is_new_job = false);
 
   // Builds the job's pinned inventory again if the store lacks it, as a backup that is no snapshot may. Throws kRefused
   // if the input no longer gives `digest`.
-  void restore_inventory(const JobRecord& record, const std::string& digest, TaskRunner& task_runner);
+  void restore_inventory(const JobRecord& record, const std::string& digest, TaskRunner& task_runner,
+                         FileListMemory& memory);
+
+  // Returns whether the store has the inventory.
+  bool has_inventory(const std::string& digest);
 
   // Makes `inventory` durable, and repairs its objects if they are corrupt.
   void store_inventory(const Inventory& inventory);
 
   // Builds and stores an inventory of input.paths, ignoring input.inventory.
-  std::shared_ptr<const Inventory> create_inventory(const nlohmann::json& job_document, TaskRunner& task_runner);
+  std::shared_ptr<const Inventory> create_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
+                                                    FileListMemory& memory);
 
   // Returns a stored inventory, relayed from `upstream` if it is given. Throws kRefused if the store lacks it.
   std::shared_ptr<const Inventory> load_inventory(const std::string& digest,
-                                                  const std::optional<WorkerIdentity>& upstream);
+                                                  const std::optional<WorkerIdentity>& upstream,
+                                                  FileListMemory& memory);
 
   // Returns the progress of this worker's running attempt to build the job's inventory, or 0. Does not block.
   [[nodiscard]] uint64_t get_activity_count(const std::string& job_id);
 
  private:
-  std::shared_ptr<const Inventory> create_job_inventory(const JobRecord& record, TaskRunner& task_runner);
+  std::shared_ptr<const Inventory> create_job_inventory(const JobRecord& record, TaskRunner& task_runner,
+                                                        FileListMemory& memory);
+  void cache_inventory(const std::shared_ptr<const Inventory>& inventory, uint64_t encoded_bytes);
   void put_inventory(const Inventory& inventory, ByteView bytes);
 
   Store& store_;
   JobStore& job_store_;
   ObjectRelay& object_relay_;
   const FileInspector& file_inspector_;
+  std::function<FileListMemory()> create_memory_ = [] { return FileListMemory(); };
+  const uint64_t cache_bytes_;
   LruCache<Inventory> inventories_;
   std::mutex activity_mutex_;
   std::map<std::string, std::weak_ptr<const InventoryActivity>> activities_by_job_;

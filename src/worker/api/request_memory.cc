@@ -78,6 +78,11 @@ std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body
   return reserve_request_memory(context, size_bytes);
 }
 
+FileListMemory create_file_list_memory(ApiContext& context) {
+  return {compute_cache_bytes(context.options),
+          [&context](uint64_t size_bytes) { return context.engine.try_reserve_request_memory(size_bytes); }};
+}
+
 void check_queue_memory(const ApiContext& context, ByteView submission) {
   constexpr uint64_t kMaxSmallRecordBytes = uint64_t{16} << 10;
   if (context.engine.is_queue_full() && estimate_json_memory(submission) > kMaxSmallRecordBytes) {

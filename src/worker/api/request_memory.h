@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "input/inventory/file_list_memory.h"
 #include "model/manifest_encoding.h"
 #include "worker/api/routes.h"
 
@@ -46,6 +47,9 @@ std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_
 // Calls ObjectRelay::load_manifest, with a reservation for the memory of decoding, which the result holds.
 std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, const std::string& digest,
                                                           ManifestContent content = ManifestContent::kComplete);
+
+// Returns an empty reservation for the file list of a request.
+FileListMemory create_file_list_memory(ApiContext& context);
 
 // Throws kUnavailable if `submission` is large and queued jobs already hold their share of the memory.
 void check_queue_memory(const ApiContext& context, ByteView submission);

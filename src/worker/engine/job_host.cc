@@ -39,6 +39,11 @@ int64_t get_queue_time(const Participant& participant, const JobRecord& record, 
   return participant.get_state().must_resume_job() ? adoption_time_ms : record.submission_time_ms;
 }
 
+std::optional<wire::MemoryRefusal> find_memory_refusal(const MemoryBudget& budget, const wire::JobSummary& job) {
+  const std::optional<Error> error = budget.find_refusal(job);
+  return error ? std::optional(budget.encode_refusal(*error, job)) : std::nullopt;
+}
+
 // Another worker may have a path that the reachable ones lack: an unreachable one, or the acceptor once it restarts.
 // So may this one, if it has started before its mounts.
 StoreSnapshot load_snapshot(JobLoader& loader, const LoadStoreSnapshot& request, Incarnation worker, bool may_wait) {
@@ -64,7 +69,9 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
                     .shard_rows = resources.memory_budget.get_shard_rows(),
                     .timeouts = {std::chrono::duration<double>(resources.options.failure_timeout).count()},
                     .collect_statistics = [this] { return collect_statistics(); },
-                    .get_speed = [&resources] { return resources.speed_recorder.get_speed(); }}),
+                    .get_speed = [&resources] { return resources.speed_recorder.get_speed(); },
+                    .cache_bytes = resources.memory_budget.get_cache_bytes(),
+                    .find_memory_refusal = std::bind_front(find_memory_refusal, std::cref(resources.memory_budget))}),
       admission_(job_id, admission_queue, resources.memory_budget, loader_->get_cache(),
                  participant_.get_state().options.timeouts),
       error_policy_(job_id),
@@ -84,6 +91,7 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
   try {
     event(participant_);
     check_changed_rows();
+    check_pool_memory();
   } catch (const std::exception& exception) {
     if (const Error error = convert_to_error(exception); record_error(error)) participant_.restart_epoch(error);
   }
@@ -100,7 +108,9 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
         },
         action);
   }
-  if (admission_.take_decision()) answer_poll();
+  const bool has_decision = admission_.take_decision();
+  loader_->set_admitted(admission_.get_capacity().has_value());
+  if (has_decision) answer_poll();
   progress_.observe_participant();
   handle_update_(*this);
 }
@@ -127,6 +137,11 @@ void JobHost::check_changed_rows() {
   if (rows.empty() || std::exchange(has_changed_rows_, true)) return;
   throw_refused("cannot read {}: the only copy changed after it was pinned; run `exactsplit inventory` again",
                 loader_->describe_rows(rows));
+}
+
+void JobHost::check_pool_memory() {
+  if (!participant_.get_proposer().get_blocker().is_final) return;
+  throw_refused("{}", participant_.get_state().memory_survey.get_refusal()->message());
 }
 
 bool JobHost::check_plan_lineage() {
@@ -198,6 +213,7 @@ void JobHost::perform_action(const BeginEpoch& action) {
   progress_.begin_epoch(action);
   error_policy_.begin_epoch(action.shards);
   admission_.force_admission(action.plan->get_content().job());
+  loader_->set_admitted(true);
   uint64_t shard_rows = 0;
   for (const RowRange& shard : action.shards) shard_rows = std::max(shard_rows, shard.size());
   resources_.job_classifier.set_job(loader_->get_task_queue(), action.plan->get_content().job(), shard_rows);
@@ -238,13 +254,14 @@ void JobHost::answer_poll() {
   // Without a stored manifest, other files would give other bin edges.
   const bool searches_history = history && cached_rows.empty() && polled_job_.cites_manifest();
   const bool is_local = polled_job_.has_local_input();
-  if (!is_local && !searches_history) return create_reply_poster()(create_reply(all_rows, cached_rows));
+  if ((!is_local && !searches_history) || !admission_.get_capacity())
+    return create_reply_poster()(create_reply(all_rows, cached_rows));
   call_store(
       [=, digest = polled_job_.inventory_digest()](JobLoader& loader) {
-        const Dataset& dataset = loader.load_dataset(digest);
-        const RangeSet rows = dataset.find_readable_rows();
-        return create_reply(rows, searches_history ? history->find_assigned_rows(dataset) : cached_rows,
-                            dataset.find_changed_rows(all_rows.compute_difference(rows)));
+        const std::shared_ptr<const Dataset> dataset = loader.load_dataset(digest);
+        const RangeSet rows = dataset->find_readable_rows();
+        return create_reply(rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows,
+                            dataset->find_changed_rows(all_rows.compute_difference(rows)));
       },
       [=, this](const Error& error) {
         if (is_local) record_error(error);
@@ -359,6 +376,12 @@ void JobHost::handle_task_error(StepToken token, const Error& error, RowRange sh
 }
 
 bool JobHost::record_error(const Error& error) {
+  if (error.get_cause() == ErrorCause::kMemoryLimit) {
+    const PlanPointer& plan = participant_.get_state().plan;
+    participant_.decline_job(
+        resources_.memory_budget.encode_refusal(error, plan ? plan->get_content().job() : polled_job_));
+    return false;
+  }
   if (const Dataset* dataset = loader_->find_dataset();
       dataset != nullptr && error.get_cause() == ErrorCause::kInputContent)
     dataset->invalidate_cached_objects();

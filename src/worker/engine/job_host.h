@@ -70,6 +70,8 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   void answer_poll();
   // Refuses the job if a plan has failed for rows whose only copy has changed.
   void check_changed_rows();
+  // Refuses the job if no worker of the pool has the memory for it.
+  void check_pool_memory();
   void handle_prepared_step(StepToken token, PreparedStep step);
   void handle_task_error(StepToken token, const Error& error, RowRange shard);
   // Fails the job, or leaves it to other workers, unless the error policy retries `error`. Returns whether a retry

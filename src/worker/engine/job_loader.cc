@@ -106,19 +106,72 @@ std::shared_ptr<const Job> JobLoader::load_job(const Upstream& upstream) {
   return job_;
 }
 
-Dataset& JobLoader::load_dataset(const std::string& inventory_digest, const Upstream& upstream) {
-  const auto job = load_job(upstream);
-  const auto record = load_record(upstream);
-  const auto inventory = resources_.services.inventory_service.load_inventory(inventory_digest, upstream);
-  const std::lock_guard lock(mutex_);
-  if (!dataset_) {
-    std::optional<Policy> policy;
-    if (record->parameters.contains("policy")) policy = parse_policy(record->parameters["policy"].dump());
-    dataset_ = std::make_unique<Dataset>(inventory, *job, resources_.options.data_directory, cache_, task_queue_,
-                                         policy ? &policy->settings : nullptr);
+void JobLoader::run_with_file_list(const std::function<void(FileListMemory&)>& attempt) {
+  constexpr std::chrono::seconds kMemoryTimeout{1};
+  static constexpr uint64_t kAssumedRowCount = uint64_t{1} << 32;
+  const auto reserve_memory = [this](uint64_t size_bytes) -> std::shared_ptr<void> {
+    if (!is_admitted_) return resources_.memory_budget.try_reserve_memory(size_bytes, resources_.cache);
+    const auto reservation = std::make_shared<JobCache>(resources_.cache);
+    reservation->resize_state_reservation(size_bytes);
+    return reservation;
+  };
+  const auto estimate_state_bytes = [this] {
+    const auto record = load_record();
+    const auto job = load_job();
+    return estimate_max_state_bytes(record->kind, record->parameters, *job,
+                                    job->input.expected_row_count.value_or(kAssumedRowCount));
+  };
+  FileListMemory memory(resources_.memory_budget.get_cache_bytes(), reserve_memory, estimate_state_bytes,
+                        awaited_file_list_bytes_.exchange(0));
+  try {
+    memory.run_attempts(kMemoryTimeout, [&] { attempt(memory); });
+  } catch (const FileListBusyError&) {
+    awaited_file_list_bytes_ = memory.get_awaited_bytes();
+    throw;
   }
+}
+
+std::shared_ptr<Dataset> JobLoader::load_dataset(const std::string& inventory_digest, const Upstream& upstream) {
+  load_job(upstream);
+  const std::lock_guard dataset_lock(dataset_mutex_);
+  if (const std::lock_guard lock(mutex_); dataset_) return dataset_;
+  std::shared_ptr<Dataset> dataset;
+  run_with_file_list([&](FileListMemory& memory) {
+    dataset = create_dataset(resources_.services.inventory_service.load_inventory(inventory_digest, upstream, memory));
+  });
+  return dataset;
+}
+
+std::shared_ptr<Dataset> JobLoader::create_dataset(const std::shared_ptr<const Inventory>& inventory) {
+  if (const std::lock_guard lock(mutex_); dataset_) return dataset_;
+  const auto record = load_record();
+  std::optional<Policy> policy;
+  if (record->parameters.contains("policy")) policy = parse_policy(record->parameters["policy"].dump());
+  const auto dataset = std::make_shared<Dataset>(inventory, *load_job(), resources_.options.data_directory, cache_,
+                                                 task_queue_, policy ? &policy->settings : nullptr);
+  const uint64_t peak_bytes = estimate_file_list_memory(inventory->files);
+  const std::lock_guard lock(mutex_);
+  if (dataset_) return dataset_;
+  if (!may_keep_file_list(peak_bytes)) return dataset;
   inventory_ = inventory;
-  return *dataset_;
+  file_list_bytes_ = peak_bytes;
+  file_list_reservation_ = cache_.try_reserve(peak_bytes / 2);
+  return dataset_ = dataset;
+}
+
+bool JobLoader::may_keep_file_list(uint64_t peak_bytes) {
+  if (is_admitted_ || has_context_ || idle_file_list_charge_) return true;
+  idle_file_list_charge_ = resources_.memory_budget.try_charge_idle_file_list(peak_bytes / 2);
+  return idle_file_list_charge_ != nullptr;
+}
+
+void JobLoader::set_admitted(bool is_admitted) {
+  if (!is_admitted_.exchange(is_admitted) || is_admitted) return;
+  const std::lock_guard lock(mutex_);
+  if (!dataset_ || may_keep_file_list(file_list_bytes_)) return;
+  dataset_.reset();
+  inventory_.reset();
+  file_list_reservation_.reset();
 }
 
 void JobLoader::restore_inventory() {
@@ -152,11 +205,21 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
         start_manifest_load(*job->manifest, find_manifest_upstream(plan, slot, record->acceptor), prefaulted_bytes);
   // A member that relays the manifest needs its cores for that.
   if (!job->manifest || plan.get_topology().get_decision_links(slot).children.empty()) prefault_pages(prefaulted_bytes);
-  Dataset& dataset = load_dataset(content.job().inventory_digest(), upstream);
+  const std::shared_ptr<Dataset> dataset = load_dataset(content.job().inventory_digest(), upstream);
+  wire::JobSummary summary = content.job();
   {
     const std::lock_guard lock(mutex_);
+    if (dataset != dataset_) throw_internal("cannot start job {}: it is not admitted", job_id_);
+    has_context_ = true;
     queued_record_charge_.reset();
+    idle_file_list_charge_.reset();
+    summary.set_file_list_bytes(file_list_bytes_);  // The plan of an earlier release lacks it.
+    file_list_reservation_.reset();
+    file_list_reservation_ = cache_.try_reserve(file_list_bytes_ / 2 - compute_file_list_state_bytes(file_list_bytes_));
   }
+  cache_.set_state_overhead(resources_.memory_budget.compute_state_overhead(summary));
+  cache_.reserve_state(estimate_min_state_bytes(record->kind, record->parameters, *job, summary.row_count()),
+                       summary.max_state_bytes());
   return {.job_id = job_id_,
           .record_checksum = record->checksum,
           .kind = record->kind,
@@ -166,7 +229,7 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
           .load_manifest = std::move(load_manifest),
           .cluster = {content.initial_worker_count(), capacity.thread_count(), capacity.cache_bytes(),
                       capacity.credit_bytes(), capacity.shard_rows()},
-          .dataset = &dataset,
+          .dataset = dataset.get(),
           .cache = &cache_,
           .store = &resources_.services.store,
           .task_runner = &task_queue_};
@@ -206,21 +269,39 @@ void JobLoader::prefault_pages(uint64_t size_bytes) {
 }
 
 wire::JobSummary JobLoader::summarize_job(bool is_new_job) {
+  InventoryService& inventories = resources_.services.inventory_service;
+  std::unique_lock lock(mutex_);
+  std::optional<wire::JobSummary> summary = summary_;
+  lock.unlock();
+  // A queued job must not decode its file list for each poll.
+  if (summary && inventories.has_inventory(summary->inventory_digest())) return *summary;
+  run_with_file_list([&](FileListMemory& memory) {
+    summary = create_summary(inventories.pin_inventory(*load_record(), *load_job(), task_queue_, memory, is_new_job));
+  });
+  lock.lock();
+  summary_ = summary;
+  return *summary;
+}
+
+wire::JobSummary JobLoader::create_summary(const std::shared_ptr<const Inventory>& inventory) {
   const auto record = load_record();
   const auto job = load_job();
-  InventoryService& inventories = resources_.services.inventory_service;
+  const std::shared_ptr<const Dataset> dataset = create_dataset(inventory);
   wire::JobSummary summary;
-  summary.set_inventory_digest(inventories.pin_inventory(*record, *job, task_queue_, is_new_job));
-  if (!is_new_job) inventories.restore_inventory(*record, summary.inventory_digest(), task_queue_);
-  const Dataset& dataset = load_dataset(summary.inventory_digest());
+  summary.set_inventory_digest(inventory->digest);
+  summary.set_file_list_bytes(estimate_file_list_memory(inventory->files));
+  const uint64_t manifest_bytes =
+      job->manifest ? get_content_object_size(get_store(), get_manifest_key(*job->manifest)).value_or(0) : 0;
+  summary.set_min_state_bytes(
+      compute_file_list_state_bytes(summary.file_list_bytes()) +
+      std::max(manifest_bytes, estimate_min_state_bytes(record->kind, record->parameters, *job, inventory->row_count)));
   summary.set_record_checksum(record->checksum);
-  summary.set_row_count(dataset.get_row_count());
+  summary.set_row_count(inventory->row_count);
   summary.set_column_count(job->columns.size());
   summary.set_class_count(job->settings.get_class_count());
-  summary.set_max_state_bytes(
-      estimate_max_state_bytes(record->kind, record->parameters, *job, dataset.get_row_count()));
+  summary.set_max_state_bytes(estimate_max_state_bytes(record->kind, record->parameters, *job, inventory->row_count));
   summary.set_requested_worker_count(record->worker_count);
-  summary.set_location_checksum(compute_location_checksum(dataset));
+  summary.set_location_checksum(compute_location_checksum(*dataset));
   summary.set_cites_manifest(job->manifest.has_value());
   summary.set_has_local_input(
       std::ranges::any_of(job->input.paths, [](const std::string& path) { return path.starts_with("local://"); }));
@@ -229,23 +310,46 @@ wire::JobSummary JobLoader::summarize_job(bool is_new_job) {
 
 StoreSnapshot JobLoader::load_snapshot(const LoadStoreSnapshot& request) {
   // Each read is a round trip to the store, so independent ones run in parallel.
-  auto workers =
+  const std::shared_future workers =
       std::async(std::launch::async, [this] { return resources_.services.worker_directory.list_workers({}); });
   const bool is_new_job = is_new_job_.exchange(false);
   if (!is_new_job && !is_record_stored()) return {.has_outcome = true};
   auto outcome =
       std::async(std::launch::async, [this] { return resources_.services.job_store.load_outcome(*load_record()); });
-  if (is_new_job) {
-    const wire::JobSummary job = summarize_job(/*is_new_job=*/true);
-    return {.has_outcome = outcome.get() != nullptr, .job = job, .leased_workers = workers.get()};
+  StoreSnapshot snapshot{.acceptor = load_record()->acceptor};
+  if (!is_new_job) {
+    snapshot.latest_plan = get_recovery_store().load_latest_plan();
+    if (outcome.get()) return {.has_outcome = true};
   }
-  StoreSnapshot snapshot{.latest_plan = get_recovery_store().load_latest_plan()};
-  if (outcome.get()) return {.has_outcome = true};
-  snapshot.job = snapshot.latest_plan ? snapshot.latest_plan->get_content().job() : summarize_job(/*is_new_job=*/false);
+  if (const std::lock_guard lock(mutex_); !has_context_) snapshot.memory_refusal = snapshot_refusal_;
+  try {
+    if (!snapshot.memory_refusal) complete_snapshot(request, is_new_job, workers, snapshot);
+  } catch (const FileListBusyError&) {
+    snapshot.is_busy = true;
+  } catch (const Error& error) {
+    if (error.get_cause() != ErrorCause::kMemoryLimit) throw;
+    const std::lock_guard lock(mutex_);
+    snapshot.memory_refusal = snapshot_refusal_ = resources_.memory_budget.encode_refusal(error, snapshot.job);
+  }
+  snapshot.has_outcome = is_new_job && outcome.get() != nullptr;
   snapshot.leased_workers = workers.get();
-  if (!snapshot.latest_plan) return snapshot;
+  return snapshot;
+}
 
-  resources_.services.inventory_service.restore_inventory(*load_record(), snapshot.job.inventory_digest(), task_queue_);
+void JobLoader::complete_snapshot(const LoadStoreSnapshot& request, bool is_new_job,
+                                  const std::shared_future<std::vector<WorkerIdentity>>& workers,
+                                  StoreSnapshot& snapshot) {
+  snapshot.job = snapshot.latest_plan ? snapshot.latest_plan->get_content().job() : summarize_job(is_new_job);
+  if (!snapshot.latest_plan) return;
+  snapshot.job.set_min_state_bytes(std::max(snapshot.job.min_state_bytes(), cache_.get_state_bytes()));
+  snapshot.leased_workers = workers.get();
+
+  InventoryService& inventories = resources_.services.inventory_service;
+  if (const std::string& digest = snapshot.job.inventory_digest(); !inventories.has_inventory(digest)) {
+    restore_inventory();
+    run_with_file_list(
+        [&](FileListMemory& memory) { inventories.restore_inventory(*load_record(), digest, task_queue_, memory); });
+  }
   const std::vector<wire::CrashRecord> crashes = get_recovery_store().load_crashes();
   CrashHistory history = assess_crashes(crashes, snapshot.leased_workers);
   if (!history.refused_rows.empty()) {
@@ -261,9 +365,13 @@ StoreSnapshot JobLoader::load_snapshot(const LoadStoreSnapshot& request) {
         return snapshot.latest_plan->find_slot(worker.incarnation).has_value();
       });
   if (request.needs_checkpoints && (!has_leased_member || snapshot.latest_plan->is_suspended())) {
-    snapshot.checkpoints = get_recovery_store().load_checkpoints(*snapshot.latest_plan);
+    const auto check_size = [&](uint64_t size_bytes) {
+      snapshot.job.set_min_state_bytes(std::max(snapshot.job.min_state_bytes(), size_bytes));
+      if (const std::optional<Error> refusal = resources_.memory_budget.find_refusal(snapshot.job))
+        throw Error(*refusal);
+    };
+    snapshot.checkpoints = get_recovery_store().load_checkpoints(*snapshot.latest_plan, check_size);
   }
-  return snapshot;
 }
 
 void JobLoader::set_write_pending(bool is_pending) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
 
+#include "input/inventory/file_list_memory.h"
 #include "model/job.h"
 #include "protocol/actions.h"
 #include "step/job_context.h"
@@ -46,7 +48,10 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   // `upstream` is the worker that relays stored objects to this one.
   using Upstream = std::optional<WorkerIdentity>;
   std::shared_ptr<const JobRecord> load_record(const Upstream& upstream = {});
-  Dataset& load_dataset(const std::string& inventory_digest, const Upstream& upstream = {});
+  // The loader keeps the result if the job is admitted, or if its file list is small.
+  std::shared_ptr<Dataset> load_dataset(const std::string& inventory_digest, const Upstream& upstream = {});
+  // An admission covers the file list, so this frees a large one of a job that waits. Call it on the event loop.
+  void set_admitted(bool is_admitted);
   // Starts to load the manifest in the background. The result must be destroyed before this object.
   JobContext load_context(const Plan& plan, Slot slot);
 
@@ -58,7 +63,7 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   // Pins the inventory if the job has no plan. Throws kRefused if the same rows have crashed two readers.
   StoreSnapshot load_snapshot(const LoadStoreSnapshot& request);
 
-  // Returns null if no dataset is loaded. Does not block.
+  // Returns null if no dataset is loaded. Does not block. Before load_context, only the event loop may use the result.
   [[nodiscard]] const Dataset* find_dataset() const;
 
   // Returns text such as "rows [0-99] of a.parquet". Does not block, and omits the files if no dataset is loaded.
@@ -77,20 +82,38 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   ManifestLoader start_manifest_load(const std::string& digest, const Upstream& upstream, uint64_t prefaulted_bytes);
   // Lets idle threads fault in the cache's pages until it has `size_bytes` of them.
   void prefault_pages(uint64_t size_bytes);
+  // Runs `attempt` with a reservation for the file list. Throws FileListBusyError if other work holds the memory.
+  void run_with_file_list(const std::function<void(FileListMemory&)>& attempt);
+  std::shared_ptr<Dataset> create_dataset(const std::shared_ptr<const Inventory>& inventory);
+  // Returns whether a file list may stay in memory. Requires mutex_.
+  bool may_keep_file_list(uint64_t peak_bytes);
   wire::JobSummary summarize_job(bool is_new_job);
+  wire::JobSummary create_summary(const std::shared_ptr<const Inventory>& inventory);
+  // Adds what planning needs to `snapshot`. Its latest_plan, if there is one, is set.
+  void complete_snapshot(const LoadStoreSnapshot& request, bool is_new_job,
+                         const std::shared_future<std::vector<WorkerIdentity>>& workers, StoreSnapshot& snapshot);
 
   EngineResources& resources_;
   std::string job_id_;
   std::atomic<uint64_t> record_checksum_ = 0;
   std::atomic<bool> is_new_job_ = false;
+  std::atomic<bool> is_admitted_ = false;
+  std::atomic<uint64_t> awaited_file_list_bytes_ = 0;
   JobCache cache_;
   TaskQueue task_queue_;
+  std::mutex dataset_mutex_;  // Held by load_dataset.
   mutable std::mutex mutex_;
   std::shared_ptr<const JobRecord> record_;
   std::shared_ptr<void> queued_record_charge_;
   std::shared_ptr<const Job> job_;
   std::shared_ptr<const Inventory> inventory_;
-  std::unique_ptr<Dataset> dataset_;
+  std::shared_ptr<Dataset> dataset_;
+  uint64_t file_list_bytes_ = 0;  // The peak of inventory_.
+  std::optional<Reservation> file_list_reservation_;
+  std::shared_ptr<void> idle_file_list_charge_;
+  bool has_context_ = false;
+  std::optional<wire::JobSummary> summary_;
+  std::optional<wire::MemoryRefusal> snapshot_refusal_;  // This worker cannot plan the job.
   std::shared_ptr<const void> pending_write_;
 };
 

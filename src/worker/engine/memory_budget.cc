@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "input/inventory/file_list_memory.h"
 #include "protocol/membership/plan_builder.h"
 #include "step/step.h"
 
@@ -30,6 +31,12 @@ double estimate_data_bytes(const wire::JobSummary& job, size_t worker_count) {
          (kBytesPerBin + (job.cites_manifest() ? 0 : sizeof(float)));
 }
 
+// The file list shrinks to half of its peak before the first step.
+uint64_t estimate_admitted_state_bytes(const wire::JobSummary& job, const MemoryDivision& division) {
+  return std::max(job.file_list_bytes(), job.file_list_bytes() / 2 + job.max_state_bytes()) +
+         estimate_shard_list_bytes(division, job.row_count());
+}
+
 }  // namespace
 
 double count_cells(const wire::JobSummary& job) {
@@ -42,7 +49,40 @@ bool is_small_job(double cell_count, double max_cell_count) {
 }
 
 MemoryBudget::MemoryBudget(uint64_t memory_limit, uint32_t thread_count)
-    : division_(divide_memory_limit(memory_limit, thread_count, kMaxShardRows)) {}
+    : division_(divide_memory_limit(memory_limit, thread_count, kMaxShardRows)), max_thread_count_(thread_count) {}
+
+uint64_t MemoryBudget::compute_excess_tile_bytes(uint64_t partial_bytes) const {
+  return kBytesPerCreditByte * (partial_bytes - std::min(partial_bytes, division_.cache_bytes / kCreditDivisor));
+}
+
+uint64_t MemoryBudget::compute_shard_list_share(uint64_t shard_count) const {
+  const uint64_t row_count = shard_count * division_.shard_rows;
+  return estimate_shard_list_bytes(division_, row_count) - compute_excess_shard_list_bytes(division_, row_count);
+}
+
+StateOverhead MemoryBudget::compute_state_overhead(const wire::JobSummary& job) const {
+  return {.file_list_bytes = compute_file_list_state_bytes(job.file_list_bytes()),
+          .worker_bytes = compute_excess_shard_list_bytes(division_, job.row_count()),
+          .min_memory_limit = compute_shard_memory_limit(job.row_count(), max_thread_count_, kMaxShardRows)};
+}
+
+std::optional<Error> MemoryBudget::find_refusal(const wire::JobSummary& job) const {
+  const StateOverhead overhead = compute_state_overhead(job);
+  const uint64_t max_state_bytes = std::max(job.max_state_bytes() + overhead.file_list_bytes, job.min_state_bytes());
+  if (can_hold_file_list(division_.cache_bytes, job.file_list_bytes()) &&
+      can_hold_state(division_.cache_bytes, job.min_state_bytes(), overhead)) {
+    return std::nullopt;
+  }
+  return create_state_refusal(std::max(max_state_bytes, job.file_list_bytes()), overhead);
+}
+
+wire::MemoryRefusal MemoryBudget::encode_refusal(const Error& error, const wire::JobSummary& job) const {
+  wire::MemoryRefusal refusal;
+  refusal.set_message(error.what());
+  // A worker with a smaller cache may have fewer threads, and thus fewer shards.
+  if (compute_excess_shard_list_bytes(division_, job.row_count()) == 0) refusal.set_cache_bytes(division_.cache_bytes);
+  return refusal;
+}
 
 uint64_t MemoryBudget::get_small_job_scratch_bytes() const {
   return division_.cache_bytes / 8 * kSmallJobScratchEighths;
@@ -61,7 +101,8 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
   const uint64_t limit =
       credit_bytes == max_credit_bytes && !is_small ? division_.cache_bytes / 2 : division_.cache_bytes / 8 * 5;
   if (admitted_bytes_ + size_bytes > limit && !is_forced) return std::nullopt;
-  const uint64_t state_bytes = std::min(job.max_state_bytes(), compute_max_state_bytes(division_.cache_bytes));
+  const uint64_t state_bytes =
+      std::min(estimate_admitted_state_bytes(job, division_), compute_max_state_bytes(division_.cache_bytes));
   const std::shared_ptr<void> pool_charge = try_charge(size_bytes + state_bytes, is_forced, is_small_pool_only);
   if (!pool_charge) return std::nullopt;
   const auto total_bytes = static_cast<uint64_t>(
@@ -90,6 +131,12 @@ std::shared_ptr<void> MemoryBudget::try_reserve_memory(uint64_t size_bytes, Cach
   const auto reservation = std::make_shared<std::pair<std::shared_ptr<void>, JobCache>>(std::move(pool_charge), cache);
   reservation->second.resize_state_reservation(size_bytes);
   return reservation;
+}
+
+std::shared_ptr<void> MemoryBudget::try_charge_idle_file_list(uint64_t size_bytes) {
+  const uint64_t total_bytes = idle_file_list_bytes_ += size_bytes;
+  const std::shared_ptr<void> charge(this, [this, size_bytes](void*) { idle_file_list_bytes_ -= size_bytes; });
+  return total_bytes <= division_.cache_bytes / 16 ? charge : nullptr;
 }
 
 std::shared_ptr<void> MemoryBudget::charge_queued_record(uint64_t size_bytes) {

@@ -37,6 +37,17 @@ class MemoryBudget {
   [[nodiscard]] uint64_t get_cache_bytes() const { return division_.cache_bytes; }
   [[nodiscard]] uint64_t get_small_job_scratch_bytes() const;
 
+  // Returns the memory of a tile's partial sums beyond what the greatest credit covers.
+  [[nodiscard]] uint64_t compute_excess_tile_bytes(uint64_t partial_bytes) const;
+
+  // Returns the memory of the lists of `shard_count` shards, without the part that counts as their job's state.
+  [[nodiscard]] uint64_t compute_shard_list_share(uint64_t shard_count) const;
+  [[nodiscard]] StateOverhead compute_state_overhead(const wire::JobSummary& job) const;
+  // Returns the error of a job that this worker could not hold even if it ran no other.
+  [[nodiscard]] std::optional<Error> find_refusal(const wire::JobSummary& job) const;
+  // Returns what other workers learn from `error`, which has the cause kMemoryLimit.
+  [[nodiscard]] wire::MemoryRefusal encode_refusal(const Error& error, const wire::JobSummary& job) const;
+
   // Returns nothing if running jobs leave no room, unless `is_forced`. Large jobs always leave room for small ones.
   // If `is_small_pool_only`, the job may take only that room, so it cannot delay a large job that waits. The job
   // has at most `worker_count` members.
@@ -46,6 +57,9 @@ class MemoryBudget {
   // Charges memory that is no job's, such as an HTTP request's, up to compute_max_state_bytes, to the budget and to
   // `cache`. Returns null if there is no room.
   std::shared_ptr<void> try_reserve_memory(uint64_t size_bytes, Cache& cache);
+
+  // Counts the file list of a job that is not admitted. Returns null if such lists have no room.
+  std::shared_ptr<void> try_charge_idle_file_list(uint64_t size_bytes);
 
   // Counts the parsed record of a job that has not started, until the result is destroyed.
   std::shared_ptr<void> charge_queued_record(uint64_t size_bytes);
@@ -62,6 +76,8 @@ class MemoryBudget {
   std::shared_ptr<void> try_charge(uint64_t size_bytes, bool is_forced = false, bool is_small_pool_only = false);
 
   MemoryDivision division_;
+  uint32_t max_thread_count_;
+  std::atomic<uint64_t> idle_file_list_bytes_ = 0;
   std::atomic<uint64_t> admitted_bytes_ = 0;  // Of partial sums.
   std::atomic<uint64_t> queued_record_bytes_ = 0;
   // The most that the admitted jobs and requests may use. The cache keeps entries in what they do not use.

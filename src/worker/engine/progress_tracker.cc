@@ -83,6 +83,9 @@ std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Err
     case PlanBlocker::Kind::kWorkersBusy:
       progress.detail = "other jobs use the workers' memory";
       break;
+    case PlanBlocker::Kind::kWorkersTooSmall:
+      progress.detail = "waiting for a worker with more memory: " + state.memory_survey.get_refusal()->message();
+      break;
     case PlanBlocker::Kind::kStoreUnavailable:
       if (last_error) progress.detail = last_error->what();
       break;
@@ -99,12 +102,16 @@ std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Err
       if (progress.detail.find("local://") != std::string::npos)
         progress.detail += "; a file that was changed or copied since needs a new `exactsplit inventory`";
       if (last_error) progress.detail += fmt::format("; last error: {}", last_error->what());
+      if (const auto& refusal = state.memory_survey.get_refusal())
+        progress.detail += "; a worker has declined: " + refusal->message();
       break;
   }
   const bool follows_error =
       blocker.kind == PlanBlocker::Kind::kStoreUnavailable || blocker.kind == PlanBlocker::Kind::kRowsUnreachable;
   if (follows_error && last_error) progress.cause = last_error->get_cause();
-  progress.state = blocker.kind == PlanBlocker::Kind::kWorkersBusy ? "queued" : "waiting";
+  const bool is_queued =
+      blocker.kind == PlanBlocker::Kind::kWorkersBusy || blocker.kind == PlanBlocker::Kind::kWorkersTooSmall;
+  progress.state = is_queued ? "queued" : "waiting";
   return progress;
 }
 

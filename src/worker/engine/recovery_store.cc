@@ -84,9 +84,12 @@ std::string RecoveryStore::get_checkpoint_prefix(const Plan& plan) const {
   return fmt::format("{}steps/{}-", prefix_, format_lineage(plan));
 }
 
-DecisionLog RecoveryStore::load_checkpoints(const Plan& plan) const {
+DecisionLog RecoveryStore::load_checkpoints(const Plan& plan, const std::function<void(uint64_t)>& check_size) const {
   DecisionLog decisions;
+  uint64_t size_bytes = 0;
   while (auto decision = read_intact_object(store_, append_number(get_checkpoint_prefix(plan), decisions.size()))) {
+    size_bytes += decision->size();
+    check_size(size_bytes);
     decisions.push_back(std::make_shared<const Bytes>(std::move(*decision)));
   }
   return decisions;

@@ -24,8 +24,9 @@ class RecoveryStore {
   // a plan's durability, so `needs_barrier` only tests that the store takes durable writes.
   [[nodiscard]] PlanPointer store_plan(const PlanPointer& plan, bool needs_barrier = false) const;
 
-  // Returns the stored decisions from the first step up to the first gap.
-  [[nodiscard]] DecisionLog load_checkpoints(const Plan& plan) const;
+  // Returns the stored decisions from the first step up to the first gap. Calls `check_size` with their total size so
+  // far, after each.
+  [[nodiscard]] DecisionLog load_checkpoints(const Plan& plan, const std::function<void(uint64_t)>& check_size) const;
   void store_checkpoints(const Plan& plan, const DecisionLog& decisions) const;
 
   [[nodiscard]] std::vector<wire::CrashRecord> load_crashes() const;

@@ -122,11 +122,8 @@ void StepExecutor::start_action(PrepareStep action) {
 
 void StepExecutor::begin_epoch(const BeginEpoch& epoch) {
   JobCache& cache = *context_->cache;
-  // The protocol lists all shards a few times, and once more for each running tile.
-  const uint64_t bytes_per_shard = 96 + 176 * resources_.memory_budget.get_thread_count();
   shard_list_charge_.reset();
-  shard_list_charge_ =
-      cache.try_reserve(std::min(epoch.shards.size() * bytes_per_shard, cache.get_capacity_bytes() / 2));
+  shard_list_charge_ = cache.try_reserve(resources_.memory_budget.compute_shard_list_share(epoch.shards.size()));
   if (!is_caching_cheaper(*context_)) return;
   shard_history_ = ShardHistory::get_instance(cache);
   shard_history_->record_assignment(*context_, epoch.shards);
@@ -140,7 +137,23 @@ PreparedStep StepExecutor::prepare_step(const BeginEpoch& epoch, const DecisionL
   }
   if (!program_ || applied_decision_count_ < decisions.size()) advance_program(decisions);
   if (!step_) return {};
-  return {step_->get_layout(), std::bind_front(&Step::merge_entry, step_.get())};
+  StepLayout layout = step_->get_layout();
+  reserve_large_tiles(layout);
+  return {std::move(layout), std::bind_front(&Step::merge_entry, step_.get())};
+}
+
+// The tiles are sized for the job's first members, which may have had more credit than this worker.
+void StepExecutor::reserve_large_tiles(const StepLayout& layout) {
+  large_tile_charge_.reset();
+  uint64_t tile_bytes = 0;
+  for (const TileLayout& tile : layout.tiles) tile_bytes = std::max(tile_bytes, tile.partial_bytes);
+  const uint64_t size_bytes =
+      resources_.memory_budget.compute_excess_tile_bytes(std::min(tile_bytes, context_->cluster.credit_bytes));
+  if (size_bytes == 0) return;
+  context_->cache->check_input_memory({.size_bytes = size_bytes,
+                                       .subject = "partial sums, which are sized for its first workers,",
+                                       .remedy = "submit it again"});
+  large_tile_charge_ = context_->cache->try_reserve(size_bytes);
 }
 
 void StepExecutor::submit_idle_task(const std::shared_ptr<const std::vector<RowRange>>& shards, size_t first_index,

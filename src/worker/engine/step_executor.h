@@ -76,6 +76,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   void add_partial(std::optional<Bytes> partial, TileAccumulator& accumulator, size_t merge_count);
   void begin_epoch(const BeginEpoch& epoch);
   PreparedStep prepare_step(const BeginEpoch& epoch, const DecisionLog& decisions);
+  void reserve_large_tiles(const StepLayout& layout);
   void replace_read_plan(std::shared_ptr<ReadPlan> plan);
   void advance_program(const DecisionLog& decisions);
 
@@ -102,6 +103,7 @@ class StepExecutor : public std::enable_shared_from_this<StepExecutor> {
   std::shared_ptr<ShardHistory> shard_history_;  // Referenced, so that the job does not evict it.
   std::optional<Reservation> shard_list_charge_;
   uint64_t recorded_epoch_ = 0;  // In the last two.
+  std::optional<Reservation> large_tile_charge_;
   std::unique_ptr<JobProgram> program_;
   std::unique_ptr<Step> step_;
   size_t applied_decision_count_ = 0;

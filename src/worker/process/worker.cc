@@ -51,7 +51,7 @@ class Worker {
         object_relay_(*store_, peer_client_, options_.memory_limit / kServiceCacheDivisor, options_.memory_limit),
         job_store_(*store_, object_relay_, pool_id_),
         worker_directory_(*store_, pool_id_, options_.identity),
-        file_inspector_(worker_directory_, peer_client_, options_.data_directory, options_.memory_limit),
+        file_inspector_(worker_directory_, peer_client_, options_.data_directory),
         inventory_service_(*store_, job_store_, object_relay_, file_inspector_,
                            options_.memory_limit / kServiceCacheDivisor) {
     configure_heap(options_.memory_limit);
@@ -82,7 +82,9 @@ class Worker {
       add_routes(server_, *api_);
     }
     object_relay_.add_routes(server_);
-    file_inspector_.add_routes(server_);
+    const auto create_memory = [this] { return create_file_list_memory(*api_); };
+    file_inspector_.add_routes(server_, create_memory);
+    inventory_service_.set_validation_memory(create_memory);
     server_.start(create_server_limits(*api_));
     log_info({}, "started: release={} incarnation={} thread_count={} memory_limit={} disk_limit={}", get_release(),
              format_incarnation(options_.identity.incarnation), options_.thread_count, options_.memory_limit,

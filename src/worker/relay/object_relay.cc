@@ -157,8 +157,8 @@ std::shared_ptr<const Manifest> ObjectRelay::load_manifest(const std::string& di
   const bool is_stored = upstream || stored_size;  // The caches outlive a restore of the store.
   if (const uint64_t size = stored_size.value_or(0);
       size > memory_limit_ / kSmallManifestDivisor && compute_sufficient_memory_limit(size) > memory_limit_) {
-    throw_refused("cannot load manifest={}: its {} bytes need --memory-limit {}MiB", digest, size,
-                  compute_sufficient_memory_limit(size) / kMebibyte);
+    throw_memory_refusal("cannot load manifest={}: its {} bytes need --memory-limit {}MiB", digest, size,
+                         compute_sufficient_memory_limit(size) / kMebibyte);
   }
   if (auto manifest = manifests_.find(key); manifest && is_stored) return manifest;
   // Without its edges a manifest has no digest to check, so cached bytes might be those of a repaired object.

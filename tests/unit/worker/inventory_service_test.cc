@@ -49,6 +49,7 @@ class InventoryServiceTest : public testing::Test {
   TemporaryDirectory input_directory_;
   InventoryNode node_{store_directory_.get_path()};
   TaskRunner task_runner_;
+  FileListMemory memory_;
   JobRecord record_{.id = create_job_id(""),
                     .job_document = {{"input", {{"paths", {input_directory_.get_path().string()}}}},
                                      {"label", {{"column", "label"}}}}};
@@ -56,13 +57,13 @@ class InventoryServiceTest : public testing::Test {
 };
 
 TEST_F(InventoryServiceTest, KeepsPinnedInventoryWhenFileIsAdded) {
-  const std::string digest = node_.service.pin_inventory(record_, job_, task_runner_);
+  const std::string digest = node_.service.pin_inventory(record_, job_, task_runner_, memory_)->digest;
   write_file(40);
   InventoryNode other(store_directory_.get_path());
-  EXPECT_EQ(other.service.pin_inventory(record_, job_, task_runner_), digest);
-  EXPECT_EQ(other.service.load_inventory(digest, {})->row_count, 80);
+  EXPECT_EQ(other.service.pin_inventory(record_, job_, task_runner_, memory_)->digest, digest);
+  EXPECT_EQ(other.service.load_inventory(digest, {}, memory_)->row_count, 80);
   record_.id = create_job_id("next");
-  EXPECT_NE(other.service.pin_inventory(record_, job_, task_runner_), digest);
+  EXPECT_NE(other.service.pin_inventory(record_, job_, task_runner_, memory_)->digest, digest);
 }
 
 TEST_F(InventoryServiceTest, AcceptsInventoryOfPathThatIsSymbolicLink) {
@@ -70,7 +71,7 @@ TEST_F(InventoryServiceTest, AcceptsInventoryOfPathThatIsSymbolicLink) {
   std::filesystem::create_directory_symlink(input_directory_.get_path(), link);
   nlohmann::json& input = record_.job_document["input"];
   input["paths"] = {link.string() + "/./"};
-  input["inventory"] = node_.service.create_inventory(record_.job_document, task_runner_)->digest;
+  input["inventory"] = node_.service.create_inventory(record_.job_document, task_runner_, memory_)->digest;
   EXPECT_NO_THROW(node_.service.validate_input(parse_job(record_.job_document)));
 }
 
@@ -85,7 +86,7 @@ TEST_F(InventoryServiceTest, SharesSlowInspectionAndRepeatsBatchOfFailedPeer) {
                                    return create_error_response(503, "cannot open the file");
                                  }});
   failing_peer.start_serving();
-  const Inventory inventory = node_.inspector.build_inventory(record_.job_document, blocked_runner);
+  const Inventory inventory = node_.inspector.build_inventory(record_.job_document, blocked_runner, memory_);
   EXPECT_EQ(inventory.digest, build_inventory(job_.input, {}, task_runner_).digest);
 }
 

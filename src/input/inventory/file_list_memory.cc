@@ -1,0 +1,115 @@
+#include "input/inventory/file_list_memory.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "cache/memory_limit.h"
+
+namespace exactsplit {
+namespace {
+
+// Each file has several copies of its inventory entry, a JSON object, a reader and cache entries.
+constexpr uint64_t kBytesPerFile = 3072;
+constexpr uint64_t kTextCopyCount = 8;
+// The process's memory covers one list of this size, and each job's list of the second size.
+constexpr uint64_t kAlwaysFittingBytes = 8 * kMebibyte;
+constexpr uint64_t kUnreservedBytes = uint64_t{64} << 10;
+constexpr std::chrono::milliseconds kRetryInterval{20};
+
+}  // namespace
+
+uint64_t estimate_file_memory(std::string_view uri) { return kBytesPerFile + kTextCopyCount * uri.size(); }
+
+uint64_t estimate_file_list_memory(std::span<const InputFile> files) {
+  uint64_t size_bytes = 0;
+  for (const InputFile& file : files) size_bytes += estimate_file_memory(file.uri);
+  return size_bytes;
+}
+
+uint64_t estimate_encoded_file_list_memory(ByteView encoded_files) {
+  // Exceeds the size of a typical entry without its URI, so that a list that was built can also be decoded.
+  constexpr uint64_t kEntryBytes = 256;
+  constexpr std::string_view kKey = R"("uri":)";
+  uint64_t file_count = 0;
+  for (size_t index = encoded_files.find(kKey); index != ByteView::npos; index = encoded_files.find(kKey, index + 1))
+    ++file_count;
+  return kTextCopyCount * encoded_files.size() + file_count * (kBytesPerFile - kTextCopyCount * kEntryBytes);
+}
+
+uint64_t compute_file_list_state_bytes(uint64_t peak_bytes) {
+  return (std::max(peak_bytes, kAlwaysFittingBytes) - kAlwaysFittingBytes) / 2;
+}
+
+bool can_hold_file_list(uint64_t cache_bytes, uint64_t peak_bytes) {
+  return peak_bytes <= std::max(kAlwaysFittingBytes, compute_max_state_bytes(cache_bytes));
+}
+
+Error create_file_list_refusal(uint64_t peak_bytes, uint64_t state_bytes) {
+  const uint64_t size_bytes = std::max(peak_bytes, compute_file_list_state_bytes(peak_bytes) + state_bytes);
+  return create_state_refusal(size_bytes, {}, "files", "merge files");
+}
+
+FileListBusyError::FileListBusyError(uint64_t size_bytes)
+    : Error(ErrorKind::kUnavailable,
+            fmt::format("cannot load the file list: jobs and other requests use the {} bytes of memory that it needs; "
+                        "retry later",
+                        size_bytes)) {}
+
+FileListMemory::FileListMemory(uint64_t cache_bytes, Reserver reserver, std::function<uint64_t()> estimate_state_bytes,
+                               uint64_t initial_bytes)
+    : cache_bytes_(cache_bytes),
+      reserver_(std::move(reserver)),
+      estimate_state_bytes_(std::move(estimate_state_bytes)),
+      awaited_bytes_(initial_bytes) {}
+
+bool FileListMemory::try_reserve(uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  if (!reserver_ || size_bytes <= std::max(reserved_bytes_, kUnreservedBytes)) return true;
+  if (!can_hold_file_list(cache_bytes_, size_bytes)) return false;
+  // A listing calls this for each file.
+  const uint64_t rounded_bytes = std::max(size_bytes, reserved_bytes_ + reserved_bytes_ / 4);
+  const uint64_t previous_bytes = std::exchange(reserved_bytes_, 0);
+  reservation_.reset();
+  for (const uint64_t candidate_bytes : {rounded_bytes, size_bytes, previous_bytes}) {
+    reservation_ = can_hold_file_list(cache_bytes_, candidate_bytes) ? reserver_(candidate_bytes) : nullptr;
+    if (!reservation_) continue;
+    reserved_bytes_ = candidate_bytes;
+    break;
+  }
+  return reserved_bytes_ >= size_bytes;
+}
+
+void FileListMemory::throw_shortage(uint64_t size_bytes, uint64_t max_size_bytes) {
+  if (!can_hold_file_list(cache_bytes_, size_bytes))
+    throw create_file_list_refusal(std::max(size_bytes, max_size_bytes), estimate_state_bytes_());
+  const std::lock_guard lock(mutex_);
+  awaited_bytes_ = std::max(awaited_bytes_, size_bytes);
+  throw FileListBusyError(size_bytes);
+}
+
+void FileListMemory::reserve_bytes(uint64_t size_bytes, uint64_t max_size_bytes) {
+  if (!try_reserve(size_bytes)) throw_shortage(size_bytes, max_size_bytes);
+}
+
+void FileListMemory::run_attempts(std::chrono::milliseconds timeout, const std::function<void()>& attempt) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    try {
+      reserve_bytes(get_awaited_bytes());
+      return attempt();
+    } catch (const FileListBusyError&) {
+      const std::lock_guard lock(mutex_);
+      reservation_.reset();
+      reserved_bytes_ = 0;
+      if (std::chrono::steady_clock::now() >= deadline) throw;
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+uint64_t FileListMemory::get_awaited_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return awaited_bytes_;
+}
+
+}  // namespace exactsplit

@@ -1,0 +1,130 @@
+"""File lists and shard lists are charged, and each worker of a pool holds a job to its own --memory-limit."""
+
+import contextlib
+import json
+
+import pytest
+from deployment import Deployment, parse_sufficient_limit, replace_input
+from support.program import wait_until
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        deployment.thread_count = 2
+        yield deployment
+
+
+@pytest.fixture(scope="module")
+def file_directories(tmp_path_factory):
+    """Returns 60 directories of 1,000 files with two rows."""
+    root = tmp_path_factory.mktemp("warehouse_of_consumer_lending_with_scored_loan_offers")
+    directories = [root / f"month_{month}" for month in range(60)]
+    for month, directory in enumerate(directories):
+        directory.mkdir()
+        for index in range(1000):
+            name = f"part-{index:05d}-3f2b8c1e-5a47-4d09-9c6b-7e1d2a90b4f3-c000.csv"
+            (directory / name).write_text(f"y,x\n0,{index}\n1,{month}.5\n")
+    return directories
+
+
+def create_file_job(directories):
+    paths = list(map(str, directories))
+    return {"input": {"paths": paths}, "label": {"column": "y"}, "features": ["x"], "tree": {"max_depth": 1}}
+
+
+def create_wide_job(deployment, row_count):
+    """Returns a job whose bin edges need about 190 MiB."""
+    job = deployment.generate_job("--job-only", row_count=row_count, feature_count=1000)
+    return job | {"tree": {"max_depth": 2}, "max_bins": 4096}
+
+
+def start_checked_pool(stack, deployment, *limits_mib):
+    return [stack.enter_context(deployment.start_checked_worker(limit_mib)) for limit_mib in limits_mib]
+
+
+def get_row_count(worker, job_path):
+    return json.loads(worker.wait_for_result(job_path))["row_count"]
+
+
+def test_concurrent_file_lists_wait_for_memory(deployment, file_directories):
+    with deployment.start_checked_worker(160) as worker:
+        job_paths = [worker.submit_job(create_file_job(file_directories[index : index + 5])) for index in range(8)]
+        assert {get_row_count(worker, job_path) for job_path in job_paths} == {10_000}
+
+
+def test_file_list_is_refused_while_it_is_listed_and_named_limit_suffices(deployment, file_directories):
+    job = create_file_job(file_directories)
+    with deployment.start_checked_worker(64) as worker:
+        error = worker.wait_for_outcome(worker.submit_job(job))["error"]
+        assert "--memory-limit" in worker.send_request("POST", "/v1/inventories", {"job": job}).document["error"]
+    with deployment.start_checked_worker(parse_sufficient_limit(error)) as worker:
+        assert get_row_count(worker, worker.submit_job(job)) == 120_000
+
+
+def test_cited_inventory_is_refused_before_it_is_decoded(deployment, file_directories):
+    job = create_file_job(file_directories[:20])
+    with deployment.start_checked_worker(1024) as worker:
+        job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+    with deployment.start_checked_worker(80) as worker:
+        response = worker.send_request("POST", "/v1/jobs", {"job": job})
+        assert response.status == 400
+    with deployment.start_checked_worker(parse_sufficient_limit(response.document["error"])) as worker:
+        assert get_row_count(worker, worker.submit_job(job)) == 40_000
+
+
+def test_small_acceptor_passes_large_file_list_to_larger_worker(deployment, file_directories):
+    with contextlib.ExitStack() as stack:
+        small_worker, *_ = start_checked_pool(stack, deployment, 80, 80, 400)
+        job_path = small_worker.submit_job(create_file_job(file_directories[:15]))
+        assert get_row_count(small_worker, job_path) == 30_000
+
+
+def test_shard_lists_are_refused_before_they_are_allocated(deployment):
+    job = deployment.generate_job("--job-only", row_count=10**13, feature_count=3)
+    with contextlib.ExitStack() as stack:
+        worker, *_ = start_checked_pool(stack, deployment, 256, 256, 256)
+        status = worker.wait_for_outcome(worker.submit_job(job))
+    assert status["state"] == "refused"
+    assert parse_sufficient_limit(status["error"]) > 256
+
+
+@pytest.mark.parametrize("worker_count", [1, 2, 4])
+def test_small_workers_leave_job_to_larger_one(deployment, worker_count):
+    job = create_wide_job(deployment, 10_000)
+    with contextlib.ExitStack() as stack:
+        small_worker, *_, large_worker = start_checked_pool(stack, deployment, 96, 96, 96, 400)
+        result = small_worker.wait_for_result(small_worker.submit_job(job, worker_count=worker_count))
+        assert result == large_worker.run_job(job)
+
+
+def test_job_is_refused_if_every_worker_is_too_small(deployment):
+    job = create_wide_job(deployment, 10_000)
+    with contextlib.ExitStack() as stack:
+        worker, *_ = start_checked_pool(stack, deployment, 80, 96, 96, 112)
+        status = worker.wait_for_outcome(worker.submit_job(job, worker_count=1))
+    assert status["state"] == "refused"
+    assert parse_sufficient_limit(status["error"]) > 112
+
+
+def test_small_worker_that_starts_during_job_stays_within_its_limit(deployment):
+    job = create_wide_job(deployment, 2_000_000)
+    with deployment.start_checked_worker(1024) as large_worker:
+        job_path = large_worker.submit_job(job, worker_count=2)
+        wait_until(lambda: large_worker.request_document(job_path).get("progress", {}).get("step_index", 1) > 0)
+        with deployment.start_checked_worker(96):
+            assert get_row_count(large_worker, job_path) == 2_000_000
+
+
+@pytest.mark.parametrize(("row_count", "worker_count"), [(6_700_000, 1), (4_000_000_000, 600)])
+def test_full_job_is_admitted_at_its_documented_limit(deployment, row_count, worker_count):
+    job = deployment.generate_job("--job-only", "--treatments", 8, row_count=row_count, feature_count=2000)
+    with deployment.start_checked_worker(330) as worker:
+        job_path = worker.submit_job(job, worker_count=worker_count)
+
+        def get_started_status():
+            status = worker.request_document(job_path)
+            return ("error" in status or status["progress"]["tile_count"] > 0) and status
+
+        assert wait_until(get_started_status)["state"] == "running"
+        worker.request_document(job_path + "/cancel", b"")
