@@ -13,6 +13,9 @@ is NULL for a cell that it cannot compare, and the query fails if the conjunctio
 nothing. The program parses time operands itself. The query also follows reader version 4 for missing dates, respelled numbers and
 large fractions.
 
+A later tester found that DuckDB evaluated this filter after all conversions, so a cell of a removed row failed the query
+(`sql_fails_on_filtered_row`). The filter is now a column, and only its own conversions precede it.
+
 **Tests.** `tests/integration/test_sql_filters.py`, with a seeded comparison over types, spellings, operators and layouts.
 
 **Cost.** Several regular expressions for each cell of a date filter; not measured. The query fails for a Parquet string that spells the

@@ -24,11 +24,23 @@ constexpr uint32_t kNestedLevelCount = 8;
 
 // Derived columns precede the table's, because DuckDB renames the second of two columns with one name. It inlines
 // a reference to a column of the same SELECT, so each step of the spelling check has its own.
+// A conversion may raise an error, so the filter precedes all but its own. DuckDB moves a WHERE that can itself raise
+// an error above the conversions, so the filter is a column.
 // The table may be a stream that can be read only once, so the rows are materialized if the category check reads them.
-constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
+constexpr std::string_view kQueryFormat = R"(WITH exactsplit_filter_values AS (
+  SELECT
+{filter_conversions}    source.*
+  FROM {table} AS source
+), exactsplit_filter_results AS (
+  SELECT
+    {filter} AS exactsplit_is_kept,
+    *
+  FROM exactsplit_filter_values
+), exactsplit_values AS (
   SELECT
 {conversions}    source.*
-  FROM {table} AS source
+  FROM exactsplit_filter_results AS source
+  WHERE exactsplit_is_kept
 ), exactsplit_spellings AS (
   SELECT
 {folded_spellings}    *
@@ -42,7 +54,6 @@ constexpr std::string_view kQueryFormat = R"(WITH exactsplit_values AS (
     {tree} AS exactsplit_leaf,
     *
   FROM exactsplit_aliases
-  WHERE {filter}
 ){joined_levels}, exactsplit_routed_rows AS {materialization}(
   FROM exactsplit_rows_{joined_level_count}
 ), exactsplit_leaves ({leaf_columns}) AS (
@@ -111,6 +122,9 @@ void check_name_is_distinct(const std::string& name, const Settings& settings) {
 class QueryBuilder {
  public:
   QueryBuilder(const Policy& policy, SqlChecks checks) : policy_(policy), checks_spellings_(checks.checks_spellings) {
+    filter_ = format_sql_filter(policy.settings, {std::bind_front(&QueryBuilder::add_conversion, this),
+                                                  std::bind_front(&QueryBuilder::add_expression, this)});
+    filter_conversions_ = std::exchange(conversions_, {});
     for (const PolicyNode& node : policy.nodes) {
       if (!node.split)
         leaf_rows_[&node] = fmt::format("{}, {}", format_node_key(node), format_treatment(node.treatment));
@@ -121,8 +135,6 @@ class QueryBuilder {
     add_decision("CAST(l.id AS BIGINT)", kLeafColumn);
     add_decision("l.treatment", kTreatmentColumn);
     for (size_t index = 0; index < policy.settings.cutoffs.size(); ++index) add_cutoff(index);
-    filter_ = format_sql_filter(policy.settings, {std::bind_front(&QueryBuilder::add_conversion, this),
-                                                  std::bind_front(&QueryBuilder::add_expression, this)});
     if (!checks.checks_matches) return;
     category_check_ = format_sql_category_check(
         policy, "exactsplit_routed_rows", has_strata() ? fmt::format("coalesce({}, '')", stratum_alias_) : "''",
@@ -134,7 +146,7 @@ class QueryBuilder {
     for (const auto part : std::views::split(table, '.'))
       table_parts.push_back(quote_sql_identifier({part.begin(), part.end()}));
     if (table_parts.empty()) throw_refused("cannot export SQL: the table name is empty");
-    std::string derived_columns = "exactsplit_leaf";
+    std::string derived_columns = "exactsplit_leaf, exactsplit_is_kept";
     const auto add_columns = [&derived_columns](const std::map<std::string, std::string>& expressions_by_name) {
       std::string text;
       for (const auto& [name, expression] : expressions_by_name) {
@@ -143,15 +155,16 @@ class QueryBuilder {
       }
       return text;
     };
+    const std::string filter_conversions = add_columns(filter_conversions_);
     const std::string conversions = add_columns(conversions_);
     const std::string folded_spellings = add_columns(folded_spellings_);
     const std::string spelling_aliases = add_columns(spelling_aliases_);
     return fmt::format(
-        kQueryFormat, fmt::arg("conversions", conversions), fmt::arg("folded_spellings", folded_spellings),
-        fmt::arg("spelling_aliases", spelling_aliases), fmt::arg("table", fmt::join(table_parts, ".")),
-        fmt::arg("tree", tree_), fmt::arg("joined_levels", fmt::join(joined_levels_, "")),
-        fmt::arg("joined_level_count", joined_levels_.size()), fmt::arg("filter", filter_),
-        fmt::arg("leaf_columns", get_key_columns() + leaf_columns_),
+        kQueryFormat, fmt::arg("filter_conversions", filter_conversions), fmt::arg("conversions", conversions),
+        fmt::arg("folded_spellings", folded_spellings), fmt::arg("spelling_aliases", spelling_aliases),
+        fmt::arg("table", fmt::join(table_parts, ".")), fmt::arg("tree", tree_),
+        fmt::arg("joined_levels", fmt::join(joined_levels_, "")), fmt::arg("joined_level_count", joined_levels_.size()),
+        fmt::arg("filter", filter_), fmt::arg("leaf_columns", get_key_columns() + leaf_columns_),
         fmt::arg("stratum_match", format_stratum_match("l")),
         fmt::arg("leaf_rows", fmt::format("({})", fmt::join(std::views::values(leaf_rows_), "),\n    ("))),
         fmt::arg("materialization", category_check_.empty() ? "" : "MATERIALIZED "),
@@ -175,7 +188,7 @@ class QueryBuilder {
   // Returns the name of the derived column that holds `column` read as `kind`.
   std::string add_conversion(const std::string& column, ColumnKind kind) {
     std::string alias = quote_sql_identifier(column + (kind == ColumnKind::kNumeric ? " as number" : " as text"));
-    if (!conversions_.contains(alias)) {
+    if (!conversions_.contains(alias) && !filter_conversions_.contains(alias)) {
       check_name_is_distinct(column, policy_.settings);
       conversions_[alias] = format_sql_conversion(column, kind, create_cell_rules(policy_.settings, column));
     }
@@ -318,6 +331,7 @@ class QueryBuilder {
   const Policy& policy_;
   bool checks_spellings_;
   std::map<std::string, std::string> conversions_;  // By the quoted name of the derived column.
+  std::map<std::string, std::string> filter_conversions_;
   std::map<std::string, std::string> folded_spellings_;
   std::map<std::string, std::string> spelling_aliases_;
   std::map<std::string, std::string> null_tokens_;  // The IN list of each categorical feature.

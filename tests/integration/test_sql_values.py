@@ -1,11 +1,13 @@
 """The exported SQL gives the decisions of `apply`, or fails where `apply` refuses."""
 
+import json
 from decimal import Decimal
 
 import duckdb
 import pyarrow as pa
 import pytest
 from support.jobs import write_job
+from support.program import run_command
 from test_sql_export import query_decisions, write_single_column_job
 
 
@@ -32,6 +34,16 @@ def test_sql_fails_for_text_that_is_no_number(cluster, tmp_path, threshold_polic
 def test_sql_reads_each_notation_of_a_number(tmp_path, threshold_policy):
     cells = ["1.", "+.5", "-1E+3", "00001", "-Infinity", "1e1", "+INF", "2.50", "18446744073709551616"]
     assert query_leaves(tmp_path, threshold_policy, cells) == [2] * 5 + [3] * 4
+
+
+def test_sql_ignores_text_in_a_row_that_the_filter_removes(tmp_path, threshold_policy):
+    policy = json.loads(threshold_policy)
+    policy["settings"]["filter"] = [{"column": "eligible", "op": "==", "number": "1"}]
+    (tmp_path / "policy.json").write_text(json.dumps(policy | {"filtered_row_count": 0}))
+    query = run_command("export", tmp_path / "policy.json", "--sql", "--training-filter").stdout
+    with duckdb.connect() as connection:
+        connection.register("input", pa.table({"x": ["1", "declined", "3"], "eligible": [1, 0, 1]}))
+        assert sorted(connection.sql(query).to_arrow_table()["leaf"].to_pylist()) == [2, 3]
 
 
 @pytest.mark.xfail(strict=True, reason="DuckDB 1.5 misreads Parquet decimals with a precision over 38")
