@@ -14,6 +14,9 @@ A later tester found that the first fix of intervals missed `options`, `missing_
 nothing. `python/exactsplit/intervals.py` now covers them. Two policies that spell one interval differently cannot read one column, so
 `compare_policies` refuses them by name. Routing both spellings alike would be wrong for a policy whose training rows had both as two categories.
 
+The first fixes also turned `Sparse[float32, 0]` into text, and raised `NotImplementedError` for Arrow's string views
+(`python_sparse_float32_becomes_text`, `python_string_view_crashes`). Floats now stay with NumPy, and only objects are inspected for intervals.
+
 **Tests.** `tests/integration/test_python_frames.py`.
 
 **Cost.** Training on intervals with whole float bounds gives other category texts than before: those of the CSV file.

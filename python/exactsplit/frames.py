@@ -90,14 +90,15 @@ def _list_indicator_columns(settings: Mapping[str, Any]) -> list[str]:
 
 def _is_profiled_type(data_type: pa.DataType) -> bool:
     checks = [pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean, pa.types.is_date]
-    checks += [pa.types.is_timestamp, pa.types.is_string, pa.types.is_large_string]
+    checks += [pa.types.is_timestamp, pa.types.is_string, pa.types.is_large_string, pa.types.is_string_view]
     return any(check(data_type) for check in checks) or data_type == pa.uuid()
 
 
 def _convert_column(column: pd.Series) -> Column:
     if isinstance(column.dtype, pd.SparseDtype):
         dense_values = np.asarray(column.array)
-        if dense_values.dtype != column.dtype.subtype:  # NumPy promoted the values to the type of the fill value.
+        # NumPy promotes the values to the type of the fill value, which changes no float.
+        if dense_values.dtype != column.dtype.subtype and column.dtype.subtype.kind != "f":
             dense_values = np.full(len(column), column.dtype.fill_value, object)
             dense_values[column.array.sp_index.to_int_index().indices] = column.array.sp_values.astype(object)
         return _convert_column(pd.Series(dense_values, dtype=dense_values.dtype))

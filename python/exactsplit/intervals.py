@@ -22,7 +22,9 @@ INTERVAL_PATTERN = re.compile(r"[(\[][^ ,]+, [^ ,]+[)\]]")
 
 def has_intervals(column: pd.Series) -> bool:
     values = column.cat.categories if isinstance(column.dtype, pd.CategoricalDtype) else column
-    return bool(pd.api.types.infer_dtype(values.dropna() if values.dtype == object else values) == "interval")
+    if values.dtype == object:
+        return bool(pd.api.types.infer_dtype(values.dropna()) == "interval")
+    return isinstance(values.dtype, pd.IntervalDtype)
 
 
 def match_document_spellings(values: Column, column_name: str, documents: Collection[Mapping[str, Any]]) -> Column:

@@ -6,6 +6,7 @@ from decimal import Decimal
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 from exactsplit import RefusedError, apply_policy, compare_policies, evaluate_policy, run_local_job
 from support.jobs import create_job, create_table, write_job
@@ -142,6 +143,18 @@ def test_sparse_column_keeps_its_values(data, sparse_type, values):
     policy = train_policy(data.assign(channel=sparse_cells), features=["channel"])
     assert policy.nodes.category[0] in [str(value).lower() for value in values[:2]]
     assert policy == train_policy(data.assign(channel=cells), features=["channel"])
+
+
+def test_sparse_floats_stay_numbers(data, policy):
+    amounts = pd.arrays.SparseArray(np.where(data.x > 0, 0.5, 0).astype("f4"), fill_value=0)
+    decisions = compute_decisions(policy, data.assign(amount=amounts), "--key=amount")
+    assert list(decisions.amount) == list(amounts)
+
+
+@pytest.mark.parametrize("data_type", [pa.string_view(), pa.binary_view()], ids=str)
+def test_reads_arrow_views(data, policy, data_type):
+    channels = pd.arrays.ArrowExtensionArray(pa.array(data.channel).cast(data_type))
+    assert train_policy(data.assign(channel=channels)) == policy
 
 
 def test_refuses_mix_of_dates_and_datetimes(data):
