@@ -11,8 +11,9 @@ compared only in that way.
 An entry such as `9.999` or `"99.000"` is an integer in such a file and not in Parquet, so it is refused. A filter's
 string no longer takes `99.000` for `99` either.
 
-In a categorical feature or a strata column, `99.000` was the category `99`, and is now `99000`, as in Parquet. An earlier policy
-with such a category must be trained again, or applied with `input.reader_version` 3.
+In a categorical feature or a strata column, `99.000` was the category `99`, and is now refused. Reading it as `99000` was tried, and an
+independent tester showed the harm (`sql_misses_thousands_category`): a policy does not record `input.csv`, so its SQL missed that category.
+For the same reason a filter's string `"5.000"` is refused.
 
 **Test.** `test_csv_structure.py` and `test_filter_values.py`.
 

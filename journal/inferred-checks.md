@@ -66,4 +66,4 @@ file lacks it.
 | 100 | CSV | 0.7 s | 1.5 s |
 | 10 | CSV | 0.4 s | 4.2 s |
 
-A CSV file is parsed again for each column that the policy does not name.
+The CSV figures precede [a later fix](unused-columns-in-evaluations.md).

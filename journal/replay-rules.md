@@ -13,6 +13,10 @@ also overwrote the job's version, which rounds filter operands, with the invento
 `verify` takes the new inventory under the old one's version and CSV dialect, and runs the job under its own version. Commands that
 copy a job's `input` drop the key.
 
+A later tester found that `verify` of a 0.4 client, which sets no `input.replay`, then reported a difference for such a bundle
+(`old_client_verify_reports_difference`). For a job that cites an inventory and names an earlier version, the refusal of a contradicted
+directory now has no cause, so that client exits with 2 and is told to upgrade. A wrong page index still gives it a difference.
+
 **Tests.** `test_named_reader_version_does_not_accept_contradicting_directory`, and
 `test_golden_bundle_of_job_that_is_now_refused_replays` with two bundles that 0.4.1 wrote.
 

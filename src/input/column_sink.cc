@@ -42,12 +42,10 @@ std::optional<double> parse_formatted_category(std::string_view text, const Cell
   return number && !std::isnan(*number) && number != parse_number(text) ? number : std::nullopt;
 }
 
-// With thousands points, "99.000" is the category "99000". Normalizing it as spelled would give "99".
-std::string normalize_formatted_category(std::string_view text, const CellRules& rules) {
-  std::string category = rules.normalize_category(text);
-  if (rules.number_format == nullptr || rules.number_format->thousands_separator != '.' || category == text)
-    return category;
-  return remove_number_formatting(text, *rules.number_format).value_or(category);
+// With thousands points "99.000" is 99000, but it would be normalized to the category "99".
+bool loses_thousands(std::string_view text, const CellRules& rules) {
+  return rules.number_format != nullptr && rules.number_format->thousands_separator == '.' && text.ends_with(".000") &&
+         rules.normalize_category(text) != text && remove_number_formatting(text, *rules.number_format);
 }
 
 template <typename Value>
@@ -162,6 +160,11 @@ void TextSink::append_indices(std::span<const uint32_t> indices) {
 uint32_t TextSink::handle_invalid_text(std::string_view text, size_t index) {
   const uint64_t row_offset = taken_row_count_ + index;
   if (is_ignored_ && is_ignored_(row_offset)) return intern_text("");
+  if (loses_thousands(text, rules_)) {
+    throw InvalidValueError(row_offset, fmt::format("value {} has a thousands point, but would be the category {}; use "
+                                                    "the column as a number, or write it without separators",
+                                                    quote_excerpt(text), quote_excerpt(normalize_class_text(text))));
+  }
   throw InvalidValueError(
       row_offset,
       fmt::format(
@@ -178,7 +181,9 @@ uint32_t TextSink::intern_text(std::string_view text) {
   const bool is_missing = number ? std::ranges::binary_search(rules_.missing_numbers, *number) ||
                                        std::ranges::binary_search(rules_.missing_texts, text)
                                  : rules_.is_missing_text(text);
-  std::string category = is_missing ? "" : normalize_formatted_category(text, rules_);
+  const bool keeps_spelling = !is_missing && loses_thousands(text, rules_);
+  if (keeps_spelling && rules_.checks_missing_spellings) return kNoCode;
+  std::string category = is_missing ? "" : keeps_spelling ? std::string(text) : rules_.normalize_category(text);
   const auto [entry, is_new] = codes_by_text_.try_emplace(std::move(category), codes_by_text_.size());
   if (is_new) text_bytes_ += kHashTableEntryBytes + entry->first.size();
   return entry->second;

@@ -60,6 +60,7 @@ class Dataset::Implementation {
         task_runner_(task_runner),
         csv_options_(job.input.csv),
         uses_offset_indices_(!job.input.is_replay),
+        may_be_old_replay_(job.input.inventory && job.input.reader_version <= kMaxReplayReaderVersion),
         data_directory_(std::move(data_directory)),
         files_(*inventory_, data_directory_),
         pipeline_(cache),
@@ -146,6 +147,12 @@ class Dataset::Implementation {
     writer.write_fixed(uses_offset_indices_);
     writer.write_fixed(checked_partition_names_.empty());
     writer.write_string(compute_cell_rules_digest(settings));
+    // From reader version 4, the number format also applies to the texts of Parquet files and directories.
+    const NumberFormat& number_format = csv_options_.syntax.number_format;
+    writer.write_fixed(number_format.decimal_separator);
+    writer.write_fixed(number_format.thousands_separator.value_or('\0'));
+    writer.write_varint(number_format.symbols.size());
+    for (const std::string& symbol : number_format.symbols) writer.write_string(symbol);
     for (const Bytes& schema : empty_schemas) writer.write_string(schema);
     return compute_sha256(writer.take_bytes());
   }
@@ -181,16 +188,25 @@ class Dataset::Implementation {
         if (partition.name != column_name) continue;
         const bool accepts_float32 = !sink.is_numeric() || is_float32_equivalent(settings, column_name, partition.text);
         PartitionCheckSink check(std::move(partition.text), accepts_float32);
-        read_column(column_name, {first_row + slice.rows.begin, first_row + slice.rows.end}, check);
+        try {
+          read_column(column_name, {first_row + slice.rows.begin, first_row + slice.rows.end}, check);
+        } catch (const Error& error) {
+          if (!may_be_old_replay_ || error.get_cause() != ErrorCause::kInputContent) throw;
+          throw_refused("{}\nto verify an earlier bundle, use a client of release 0.5.0 or later", error.what());
+        }
       }
+    }
+  }
+
+  void check_empty_files(const std::string& column_name) const {
+    for (const auto& [file, names] : empty_files_) {
+      if (!names.find_index(column_name, file->uri)) std::ignore = get_partition_text(*file, column_name);
     }
   }
 
   // Returns the slices whose files store the column.
   std::vector<FileSlice> read_column(const std::string& column_name, RowRange rows, ColumnSink& sink) {
-    for (const auto& [file, names] : empty_files_) {
-      if (!names.find_index(column_name, file->uri)) std::ignore = get_partition_text(*file, column_name);
-    }
+    check_empty_files(column_name);
     const std::vector<FileSlice> slices = split_rows(rows);
     if (slices.empty()) return {};
     std::vector<FileSlice> stored_slices;
@@ -220,6 +236,8 @@ class Dataset::Implementation {
   TaskRunner& task_runner_;
   CsvOptions csv_options_;
   bool uses_offset_indices_;
+  // `verify` of release 0.4 sets no input.replay, and reports a refusal for the input's content as a difference.
+  bool may_be_old_replay_;
   std::filesystem::path data_directory_;
   PinnedFiles files_;
   ReadPipeline pipeline_;
@@ -268,8 +286,6 @@ const std::string& Dataset::get_inventory_digest() const { return implementation
 bool Dataset::is_remote() const { return implementation_->is_remote_; }
 
 uint32_t Dataset::get_reader_version() const { return implementation_->inventory_->reader_version; }
-
-std::string Dataset::get_cell_rules_digest() const { return compute_cell_rules_digest(*settings_); }
 
 CellRules Dataset::get_cell_rules(const std::string& column_name) const {
   CellRules rules = create_cell_rules(*settings_, column_name);
@@ -465,6 +481,19 @@ TextColumn Dataset::read_texts(const std::string& column_name, RowRange rows, Ro
   TextSink sink(rows.size(), get_cell_rules(column_name), std::move(is_ignored));
   implementation_->read_checked_column(*settings_, column_name, rows, sink);
   return sink.take_column();
+}
+
+bool Dataset::is_column_unambiguous(const std::string& column_name) const {
+  try {
+    implementation_->check_empty_files(column_name);
+    if (!implementation_->checked_partition_names_.contains(column_name)) return true;
+    for (const InputFile& file : implementation_->inventory_->files)
+      std::ignore = implementation_->partition_values_.find_text(file.uri, column_name);
+    return true;
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kRefused) throw;
+    return false;
+  }
 }
 
 void Dataset::read_cells(const std::string& column_name, RowRange rows, ColumnSink& sink) const {

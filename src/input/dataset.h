@@ -61,7 +61,6 @@ class Dataset {
   // Returns the total size of the files. Generated rows take none.
   [[nodiscard]] uint64_t get_stored_bytes() const;
   [[nodiscard]] const std::string& get_inventory_digest() const;
-  [[nodiscard]] std::string get_cell_rules_digest() const;
   // With a RowIdentity and a column name, this determines the values and whether a read is refused.
   [[nodiscard]] const std::string& get_read_rules_digest() const { return read_rules_digest_; }
   [[nodiscard]] uint32_t get_reader_version() const;
@@ -127,6 +126,9 @@ class Dataset {
   // Returns the texts of `rows`, of which there are fewer than 2^32.
   [[nodiscard]] TextColumn read_texts(const std::string& column_name, RowRange rows,
                                       RowPredicate is_ignored = {}) const;
+
+  // Returns false if a file without rows lacks the column, or if two directories of one path supply it.
+  [[nodiscard]] bool is_column_unambiguous(const std::string& column_name) const;
 
   // Passes the cells of `rows` to `sink` as the files store them.
   void read_cells(const std::string& column_name, RowRange rows, ColumnSink& sink) const;

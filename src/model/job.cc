@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <set>
 
 #include "common/canonical_json.h"
@@ -101,6 +102,18 @@ void check_grouped_missing_values(const JsonField& missing_values) {
   }
 }
 
+// A policy does not record input.csv, so other files would be filtered by 5 where "5.000" meant 5000.
+void check_grouped_operands(std::span<const FilterCondition> filter) {
+  static const std::regex grouped_pattern(R"(-?[1-9]\d{0,2}\.\d{3})");
+  constexpr size_t kMaxGroupedSize = 8;
+  for (const FilterCondition& condition : filter) {
+    if (condition.text.size() > kMaxGroupedSize || !std::regex_match(condition.text, grouped_pattern)) continue;
+    throw_refused(
+        R"(invalid job at $.input.filter: the string {} for column {} is ambiguous, because input.csv.thousands_separator is "."; give a JSON number)",
+        quote_text(condition.text), quote_text(condition.column));
+  }
+}
+
 }  // namespace
 
 nlohmann::json parse_job_document(std::string_view text) {
@@ -118,6 +131,7 @@ Job parse_job(const nlohmann::json& document) {
   }
   if (job.input.reader_version >= 4 && job.input.csv.syntax.number_format.thousands_separator == '.') {
     if (const auto missing_values = root.find_member("missing_values")) check_grouped_missing_values(*missing_values);
+    check_grouped_operands(job.settings.filter);
   }
   job.columns = parse_columns(root, job.settings);
   if (const auto max_bins = root.find_member("max_bins")) {

@@ -34,4 +34,14 @@ std::string normalize_class_text(std::string_view text) {
   return std::string(text);
 }
 
+std::string shorten_interval_bounds(std::string_view text) {
+  std::string result(text);
+  if (!text.starts_with('(') && !text.starts_with('[')) return result;
+  for (const std::string_view bound_end : {".0,", ".0)", ".0]"}) {
+    for (size_t index = 0; (index = result.find(bound_end, index)) != std::string::npos; ++index)
+      result.erase(index, 2);
+  }
+  return result;
+}
+
 }  // namespace exactsplit

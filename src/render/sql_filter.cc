@@ -8,6 +8,7 @@
 #include "common/canonical_json.h"
 #include "input/csv/formatted_number.h"
 #include "input/date_text.h"
+#include "model/text.h"
 #include "render/sql_values.h"
 #include "shard/date_filter.h"
 #include "shard/text_order.h"
@@ -139,6 +140,11 @@ class ConditionBuilder {
   void add_equality_cases() {
     static const std::regex code_pattern(R"(\d+[eE]\d+)");
     add_case(fmt::format("{} = {}", value_, operand_), fmt::to_string(comparison_ == "="));
+    if (text_.starts_with('(') || text_.starts_with('[')) {
+      add_case(fmt::format(R"(regexp_replace({}, '\.0([,)\]])', '\1', 'g') = {})", value_,
+                           format_sql_text(shorten_interval_bounds(text_))),
+               fmt::to_string(comparison_ == "="));
+    }
     if (text_.find_first_not_of("0123456789") == std::string::npos)
       add_case(fmt::format("ltrim({}, '0') = ltrim({}, '0')", value_, operand_), "NULL");
     if (resembles_compact_date(text_))

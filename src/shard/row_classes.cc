@@ -176,7 +176,7 @@ Bytes summarize_row_classes(const JobContext& context, RowRange shard) {
 }
 
 std::string compute_row_class_digest(const JobContext& context) {
-  return compute_class_digest(context.dataset->get_inventory_digest() + context.dataset->get_cell_rules_digest(),
+  return compute_class_digest(context.dataset->get_inventory_digest() + context.dataset->get_read_rules_digest(),
                               context.job->settings);
 }
 

@@ -8,6 +8,7 @@
 #include "input/partition_columns.h"
 #include "input/text_batches.h"
 #include "input/value_text.h"
+#include "model/text.h"
 #include "shard/text_order.h"
 
 namespace exactsplit {
@@ -99,6 +100,8 @@ class TextFilter {
     if (has_only_digits(operand) && remove_leading_zeros(text) == remove_leading_zeros(operand))
       return TextMatch::kOtherLeadingZeros;
     if (reader_version < 4) return byte_match;
+    if (shorten_interval_bounds(text) == short_operand_)
+      return convert_result(condition_.comparison == Comparison::kEqual);
     if (resembles_compact_date(operand) && text.find(operand.substr(0, 4)) != std::string::npos && resembles_date(text))
       return TextMatch::kOtherDateNotation;
     return spells_operand_number(text) ? TextMatch::kOtherNumberSpelling : byte_match;
@@ -149,6 +152,7 @@ class TextFilter {
   RowRange rows_;
   FilterPass& pass_;
   TextOrderCheck order_check_{condition_.text};
+  std::string short_operand_ = shorten_interval_bounds(condition_.text);
   // Format 1 tells 4 from 4.0, and so all other spellings.
   std::optional<Rational> operand_number_ =
       rules_.normalizes_categories ? parse_spelling(condition_.text) : std::nullopt;

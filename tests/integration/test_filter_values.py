@@ -176,7 +176,8 @@ def test_string_tells_thousands_from_units(cluster, tmp_path):
         return write_cell_job(tmp_path, ["99", "99.000"], "==", value, is_csv=True, csv=THOUSANDS_POINTS)
 
     assert list_kept_cells(cluster, write_amount_job("99")) == [0]
-    assert list_kept_cells(cluster, write_amount_job("99.000")) == [1]
+    assert list_kept_cells(cluster, write_amount_job(99000)) == [1]
+    assert '"99.000" for column "cell" is ambiguous' in cluster.read_refusal(write_amount_job("99.000"))
     assert "two spellings of one number" in cluster.read_refusal(write_amount_job("99000"))
 
 
@@ -194,15 +195,32 @@ def test_refuses_missing_value_that_would_lose_its_thousands(cluster, tmp_path):
     assert 'an integer without ".000"' in cluster.read_refusal(job_path)
 
 
-@pytest.mark.parametrize(("reader_version", "amounts"), [(4, [99, 99000, -5000, 7]), (3, [99, 99, -5, 7])])
-def test_categories_tell_thousands_from_units(cluster, tmp_path, reader_version, amounts):
-    labels = {"accepted": [0, 1, 0, 0] * 200}
-    job = {"label": {"column": "accepted"}, "features": ["amount"], "categorical": ["amount"]}
-    csv_job = job | {"input": {"csv": THOUSANDS_POINTS, "reader_version": reader_version}}
-    csv_table = pa.table(labels | {"amount": ["99", "99.000", "-5.000", "7.0"] * 200})
-    csv_job_path = write_job(tmp_path / "csv", csv_job, csv_tables=[csv_table])
-    parquet_job_path = write_job(tmp_path / "parquet", job, [pa.table(labels | {"amount": amounts * 200})])
-    assert cluster.compute_policy(csv_job_path) == cluster.compute_policy(parquet_job_path)
+def test_refuses_category_that_would_lose_its_thousands(cluster, tmp_path):
+    def write_amount_job(amounts, **input_members):
+        job = {"label": {"column": "accepted"}, "features": ["amount"], "categorical": ["amount"]}
+        job["tree"] = {"max_depth": 1}
+        table = pa.table({"accepted": [0, 1] * 200, "amount": amounts * 200})
+        return write_job(tmp_path, job | {"input": {"csv": THOUSANDS_POINTS} | input_members}, csv_tables=[table])
+
+    assert 'would be the category "99"' in cluster.read_refusal(write_amount_job(["99", "99.000"]))
+    assert json.loads(cluster.compute_policy(write_amount_job(["99", "99.500"])))["nodes"][0]["split"]
+    assert len(json.loads(cluster.compute_policy(write_amount_job(["99", "99.000"], reader_version=3)))["nodes"]) == 1
+
+
+def test_cached_rows_of_parquet_file_depend_on_number_format(cluster, tmp_path):
+    job_path = write_cell_job(tmp_path, ["5.000", "b"], "!=", "a", missing_values=[5])
+    assert list_kept_cells(cluster, job_path) == [1]
+    job = json.loads(job_path.read_text())
+    job["input"]["csv"] = THOUSANDS_POINTS
+    job_path.write_text(json.dumps(job))
+    assert list_kept_cells(cluster, job_path) == [0, 1]
+
+
+@pytest.mark.parametrize("operand", ["(-1, 90]", "(-1.0, 90.0]"])
+def test_interval_equals_its_other_spelling(cluster, tmp_path, operand):
+    cells = ["(-1, 90]", "(-1.0, 90.0]", "[-1, 90]", "(-1, 90.05]", "(-1, 900]"]
+    assert list_kept_cells(cluster, write_cell_job(tmp_path, cells, "==", operand)) == [0, 1]
+    assert list_kept_cells(cluster, write_cell_job(tmp_path, cells, "!=", operand)) == [2, 3, 4]
 
 
 def test_reader_version_3_keeps_its_rows(cluster, tmp_path):

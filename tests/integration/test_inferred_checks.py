@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 from exactsplit import RefusedError, compare_policies, evaluate_policy, run_local_job
 from support.jobs import write_job
-from support.program import PROGRAM, run_command
+from support.program import PROGRAM, read_json, run_command
 
 ROW_COUNT = 12_000
 SEED_COUNT = int(os.environ.get("EXACTSPLIT_SEED_COUNT", 2))
@@ -96,6 +96,36 @@ def test_accepts_column_that_records_the_offer(evaluate_rows, name, text):
     risk = np.random.default_rng(3).integers(0, 100, ROW_COUNT)
     rows = create_rows(base_rate=0.1 + 0.007 * risk)
     evaluate_rows(rows.assign(**{name: (1500 + 10 * risk - 305 * rows.offer).map(text.format)}))
+
+
+@pytest.mark.parametrize("defect", ["empty file", "repeated directory"])
+def test_ignores_unused_column_that_cannot_be_read(cluster, tmp_path, defect):
+    rows = create_rows()
+    job_path = write_job(tmp_path, JOB)
+    directory = tmp_path / ("data" if defect == "empty file" else "data/year=2020/year=2020")
+    directory.mkdir(parents=True, exist_ok=True)
+    rows.assign(channel="web").to_csv(directory / "rows.csv", index=False)
+    if defect == "empty file":
+        rows[:0].to_csv(directory / "empty.csv", index=False)
+    (tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
+    arguments = [tmp_path / "policy.json", tmp_path / "data", "--filter=holdout == 1", "--json", *cluster.arguments]
+    assert json.loads(run_command("evaluate", *arguments).stdout)["row_count"] == rows.holdout.sum()
+
+
+def test_reads_wide_csv_file_a_bounded_number_of_times(cluster, tmp_path):
+    """The repeated customers are in the third group of fields, behind a repeated name."""
+    rows = create_panel(6)
+    other_columns = pd.DataFrame(np.ones((len(rows), 150), int), columns=["twice", *range(148), "twice"])
+    job_path = write_job(tmp_path, JOB)
+    pd.concat([other_columns, rows], axis=1).to_csv(tmp_path / "data/rows.csv", index=False)
+    (tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
+    arguments = [tmp_path / "policy.json", tmp_path / "data", "--filter=holdout == 1", *cluster.arguments]
+    assert '"customer_id" has about 6.0 rows' in run_command("evaluate", *arguments, exit_code=2).stderr
+    run_command("evaluate", *arguments, "--independent-rows")
+    job_id = read_json("list", *cluster.arguments)["jobs"][0]["id"]
+    run_command("result", job_id, "--report", tmp_path / "report.json", *cluster.arguments)
+    bytes_read = json.loads((tmp_path / "report.json").read_text())["input_bytes_read"]
+    assert bytes_read < 10 * (tmp_path / "data/rows.csv").stat().st_size
 
 
 def test_refuses_repeated_uuids(evaluate_rows, cluster, tmp_path):

@@ -166,3 +166,10 @@ def test_sql_keeps_the_right_rows_of_each_layout_or_fails(cluster, tmp_path, typ
             assert row_count in (None, expected_row_count), (source, job)
             accepted_count += row_count is not None
     assert accepted_count >= CASE_COUNT // 2
+
+
+@pytest.mark.parametrize("operand", ["(-1, 90]", "(-1.0, 90.0]"])
+def test_interval_equals_its_other_spelling(tmp_path, policy, operand):
+    source = write_cells(tmp_path, ["(-1, 90]", "(-1.0, 90.0]", "[-1, 90]", "(-1, 90.05]", "(-1, 900]"])
+    assert count_query_rows(tmp_path, policy, [("cell", "==", operand)], source) == 2
+    assert count_query_rows(tmp_path, policy, [("cell", "!=", operand)], source) == 3

@@ -1,6 +1,7 @@
 #include "input/csv/csv_source.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "common/canonical_json.h"
@@ -49,24 +50,32 @@ bool CsvSource::read_column(const FileSlice& slice, const std::string& column_na
   const std::span<const std::string> missing_texts = sink.get_missing_texts();
   const Column column{std::string(trim_text(column_name)), sink.is_numeric() || !missing_texts.empty(), missing_texts};
   const std::shared_ptr<const FileHeader> header = headers_.get_object(slice.file_index);
-  if (!header->names.find_index(column.name, files_.get_inventory().files[slice.file_index].uri)) return false;
+  const auto field_index = header->names.find_index(column.name, files_.get_inventory().files[slice.file_index].uri);
+  if (!field_index) return false;
   if (files_.get_inventory().reader_version >= 4)
     check_column(files_.get_inventory().files[slice.file_index], column_name, column.is_numeric);
   const auto matches = std::ranges::equal_range(columns_, column, std::less());
-  const size_t column_index = matches.empty() ? 0 : matches.begin() - columns_.begin();
   const Range block_indices = find_blocks(slice, slice);
   // The version is checked even if all blocks are cached.
   files_.read_file(slice.file_index, [&](const FileReader&) {
     for (size_t block_index = block_indices.begin; block_index < block_indices.end; ++block_index) {
       const Block& block = blocks_[block_index];
-      const size_t group_size = get_group_size(block);
-      const SharedBuffer group = matches.empty()
-                                     ? std::make_shared<Buffer>(pack_group(parse_block(block, {&column, 1})))
-                                     : load_group(block_index, column_index / group_size);
+      SharedBuffer group;
+      size_t index_in_group = 0;
+      if (!matches.empty()) {
+        const size_t column_index = matches.begin() - columns_.begin();
+        group = load_group(block_index, column_index / get_group_size(block));
+        index_in_group = column_index % get_group_size(block);
+      } else if (column.is_numeric && missing_texts.empty()) {
+        group = load_field_group(block_index, *field_index / kFieldGroupSize);
+        index_in_group = *field_index % kFieldGroupSize;
+      } else {
+        group = std::make_shared<Buffer>(pack_group(parse_block(block, {&column, 1})));
+      }
       const ByteView encoded(group->get_span<char>().data(), group->size());
       const Range rows{std::max(slice.rows.begin, block.rows.begin) - block.rows.begin,
                        std::min(slice.rows.end, block.rows.end) - block.rows.begin};
-      append_encoded_column(encoded.substr(group->get_span<uint64_t>()[column_index % group_size]), rows, sink);
+      append_encoded_column(encoded.substr(group->get_span<uint64_t>()[index_in_group]), rows, sink);
     }
   });
   return true;
@@ -240,6 +249,22 @@ Buffer CsvSource::pack_group(std::span<const Bytes> encoded_columns) {
     std::memcpy(buffer.data() + offsets[index], encoded_columns[index].data(), encoded_columns[index].size());
   }
   return buffer;
+}
+
+SharedBuffer CsvSource::load_field_group(size_t block_index, size_t group_index) {
+  const Block& block = blocks_[block_index];
+  const CacheKey key{fmt::format("{:.36}/{:.32}/{}/fields-{}", key_prefix_, files_.get_identity(block.file_index),
+                                 block.rows.begin, group_index)};
+  if (SharedBuffer group = cache_.find_buffer(key)) return group;
+  const std::lock_guard lock(block_mutexes_[block_index]);
+  if (SharedBuffer group = cache_.find_buffer(key)) return group;
+
+  const std::shared_ptr<const FileHeader> header = headers_.get_object(block.file_index);
+  std::vector<Column> columns;
+  for (const std::string& name :
+       header->names.get_names() | std::views::drop(group_index * kFieldGroupSize) | std::views::take(kFieldGroupSize))
+    columns.push_back({name, /*is_numeric=*/true});
+  return cache_.insert_buffer(key, pack_group(parse_block(block, columns)), SpillPolicy::kAllowed);
 }
 
 SharedBuffer CsvSource::load_group(size_t block_index, size_t group_index) {

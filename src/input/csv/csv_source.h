@@ -13,7 +13,8 @@
 namespace exactsplit {
 
 // Reads an inventory's CSV files. A block is parsed once for all of the job's columns, and kept in the cache as groups
-// of columns that may be spilled separately. Any other column is parsed at each read.
+// of columns that may be spilled separately. Any other column is parsed with its neighbors if it is read as plain
+// numbers, as an evaluation reads all columns, and else at each read.
 class CsvSource final : public ColumnSource {
  public:
   // `files`, `pipeline`, `cache` and `task_runner` must outlive the source. `settings` supplies the missing texts.
@@ -26,6 +27,8 @@ class CsvSource final : public ColumnSource {
   void prefetch_blocks(std::span<const FileSlice> slices);
 
  private:
+  static constexpr size_t kFieldGroupSize = 64;
+
   struct FileHeader {
     ColumnNames names;
     std::shared_ptr<const DecodedContent> decoded;
@@ -65,6 +68,8 @@ class CsvSource final : public ColumnSource {
   std::vector<Bytes> parse_block(const Block& block, std::span<const Column> columns);
   Buffer pack_group(std::span<const Bytes> encoded_columns);
   SharedBuffer load_group(size_t block_index, size_t group_index);
+  // Returns kFieldGroupSize consecutive fields of the block as numbers, whether or not they are the job's columns.
+  SharedBuffer load_field_group(size_t block_index, size_t group_index);
 
   PinnedFiles& files_;
   ReadPipeline& pipeline_;

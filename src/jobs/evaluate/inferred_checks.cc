@@ -58,7 +58,7 @@ std::unique_ptr<Step> InferredChecks::create_profile_step(const InputSchema& sch
     const std::string_view trimmed_name = trim_text(name);  // As in a CSV header.
     if (trimmed_name.empty() || trimmed_name == trim_text(settings.label.column) ||
         trimmed_name == trim_text(settings.treatment.column.value()) || options_.excluded_columns.contains(name) ||
-        column.file_count != file_count || !column.has_cell_keys())
+        column.file_count != file_count || !column.has_cell_keys() || !context_.dataset->is_column_unambiguous(name))
       continue;
     names.push_back(name);
     if (column.has_temporal_type()) date_typed_columns_.insert(name);
