@@ -7,6 +7,7 @@ import shutil
 import time
 from pathlib import Path
 
+import pytest
 from fault_cluster import FaultCluster
 from faults import intercept_frames, pause_node, suspend_job
 from support.program import wait_until
@@ -84,6 +85,37 @@ def test_only_member_is_replaced_while_its_reads_block(tmp_path, near_tie_case, 
             wait_until(lambda: "completed no task" in member.worker.request_document(path)["progress"]["detail"])
             cluster.add_nodes(1)
             assert cluster.wait_for_outcome(job)["state"] == "succeeded"
+
+
+@pytest.mark.parametrize("store_fault", ["full_disk", "blocked_sync"])
+def test_job_ends_although_its_first_member_can_neither_read_nor_store(
+    tmp_path, near_tie_case, file_faults, store_fault
+):
+    # With this timeout, a blocked proposer outlasts the 5 s for which its worker withholds unreadable rows.
+    with FaultCluster(tmp_path, "proxy", failure_timeout=3) as cluster:
+        cluster.add_nodes(1, launcher=file_faults.launcher)
+        cluster.add_nodes(2)
+        with contextlib.ExitStack() as faults:
+            with suspend_job(cluster, near_tie_case, "validate") as (job, _):
+                faults.enter_context(file_faults.enable_fault(store_fault, "*/store/*"))
+                faults.enter_context(file_faults.enable_fault("read_error", "*.parquet"))
+            assert cluster.wait_for_outcome(job)["state"] == "succeeded"
+
+
+def test_job_ends_although_the_store_of_its_first_member_lacks_the_record(tmp_path, near_tie_case):
+    with FaultCluster(tmp_path) as cluster:
+        # Like a worker of the original, whose lease the copy of a store contains.
+        store, cluster.store = cluster.store, shutil.copytree(cluster.store, tmp_path / "original")
+        for directory in store, cluster.store:
+            shutil.rmtree(directory / "leases", ignore_errors=True)
+        (store / "leases").mkdir()
+        (cluster.store / "leases").symlink_to(store / "leases")
+        cluster.add_nodes(1)
+        cluster.client.addresses.clear()
+        cluster.store = store
+        cluster.add_nodes(2)
+        assert cluster.run_job(near_tie_case)["state"] == "succeeded"
+        assert "has no record" in cluster.read_logs()
 
 
 def test_job_resumes_although_lease_of_silent_member_is_from_the_future(tmp_path, near_tie_case, file_faults):

@@ -105,6 +105,16 @@ TEST(BlockedReadTest, LetsTasksFinishThatOutlastTheStallTimeout) {
   EXPECT_LE(cluster.store.plans.size(), 3);
 }
 
+TEST(BlockedReadTest, ReplacesMemberWhileStoreRequestsOfFirstMemberHang) {
+  for (size_t blocked_index = 0; blocked_index < 3; ++blocked_index) {
+    SimulatedCluster cluster(create_options(3));
+    run_first_steps(cluster);
+    list_members(cluster).front()->has_store = false;
+    list_members(cluster)[blocked_index]->blocking_end_time = kForever;
+    EXPECT_TRUE(cluster.run_until_outcome(20 * kTimeouts.failure + kRecoveryTimeout)) << blocked_index;
+  }
+}
+
 TEST(LivenessTest, ReplacesOnlyMemberThatCannotSave) {
   SimulatedCluster cluster(create_options(3, 1));
   run_first_steps(cluster);

@@ -109,6 +109,7 @@ Seconds SimulatedWorker::reserve_uplink(const SendMessage& action) {
 
 // A request takes effect even if its sender crashes or times out.
 void SimulatedWorker::schedule_store_request(const std::function<Event(bool)>& request) {
+  if (!has_store) return;
   ++cluster_.store.request_count;
   const Seconds stall = std::max(0.0, cluster_.store.stall_end_time - cluster_.now);
   const bool is_answered = stall == 0 || cluster_.draw_number() < 0.5;
@@ -121,7 +122,7 @@ void SimulatedWorker::schedule_store_request(const std::function<Event(bool)>& r
 
 void SimulatedWorker::handle_tick() {
   const Seconds elapsed = cluster_.now - std::exchange(tick_time_, cluster_.now);
-  if (cluster_.now >= cluster_.store.stall_end_time && !is_draining_) {
+  if (cluster_.now >= cluster_.store.stall_end_time && !is_draining_ && has_store) {
     cluster_.store.leases[identity.incarnation] = {identity, cluster_.now};
     if (cluster_.now >= next_scan_time_ && !cluster_.store.has_outcome) {
       next_scan_time_ = cluster_.now + 1 + static_cast<double>(machine_);

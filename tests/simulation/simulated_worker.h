@@ -29,6 +29,7 @@ class SimulatedWorker : public std::enable_shared_from_this<SimulatedWorker> {
   Seconds pause_end_time = 0;
   Seconds blocking_end_time = 0;  // Until then its reads block, so it completes no task.
   bool can_save = true;
+  bool has_store = true;  // Otherwise its store requests hang, and it renews no lease.
   bool has_files = true;
   double slowdown = 1;
   double cpu_share = 1;         // The part of its core that the process gets, which explains as much of `slowdown`.

@@ -31,6 +31,28 @@ void EpochMonitor::check_links(bool is_heartbeat_due) {
   if (needs_plan && (has_changed || is_heartbeat_due)) request_plan(true);
   if (!needs_plan && has_changed) proposer_.cancel_delayed_proposal();
   if (!links_.list_slow_peers(state_.now).empty()) request_optional_plan();
+  escalate_request();
+}
+
+void EpochMonitor::escalate_request() {
+  if (failures_.empty() && !is_stalled()) return next_escalation_time_.reset();
+  const Timeouts timeouts = state_.get_timeouts();
+  const Seconds next_time = state_.now + timeouts.get_poll_timeout(state_.plan->get_member_count()) + timeouts.failure;
+  if (!next_escalation_time_) next_escalation_time_ = next_time;
+  const PlanBlocker::Kind blocker = proposer_.get_blocker().kind;
+  const bool lacks_store = blocker == PlanBlocker::Kind::kStoreUnavailable;
+  if (state_.now < *next_escalation_time_ && !(lacks_store && escalation_count_ == 0)) return;
+  next_escalation_time_ = next_time;
+  // Any other blocker would stop a peer too, unless it predates a store request that hangs.
+  const bool can_peer_help = lacks_store || blocker == PlanBlocker::Kind::kNone || proposer_.is_loading_snapshot();
+  const size_t peer_index = escalation_count_++;
+  const std::vector<Slot> peers = links_.list_peers();
+  if (!can_peer_help || peers.empty()) return;
+  wire::Message message;
+  message.set_epoch(state_.get_epoch());
+  message.mutable_replan_request()->set_is_required(false);
+  const WorkerIdentity peer = state_.plan->get_identity(peers[peer_index % peers.size()]);
+  state_.actions.emplace_back(SendMessage{peer, std::move(message)});
 }
 
 void EpochMonitor::check_progress(bool has_pending_task, wire::Heartbeat& heartbeat) {

@@ -37,6 +37,9 @@ class EpochMonitor {
 
  private:
   void request_optional_plan();
+  // Only this member knows of its own failure or stall, and the first member may be unable to store a plan. So while no
+  // plan follows, this asks its peers in turn for one attempt each.
+  void escalate_request();
   // Returns the number of unsuspected members before this one.
   size_t send_replan_request(bool is_required);
   [[nodiscard]] bool has_recovered() const;
@@ -53,6 +56,8 @@ class EpochMonitor {
   Seconds observed_task_seconds_ = 0;
   uint64_t observed_request_count_ = state_.options.collect_statistics().input_request_count();
   Seconds next_optional_request_time_ = 0;
+  std::optional<Seconds> next_escalation_time_;  // Empty while this member has no failure and is not stalled.
+  size_t escalation_count_ = 0;
   // Whether the most urgent request that was relayed since the last heartbeat was for a required plan.
   std::optional<bool> relayed_request_urgency_;
 };

@@ -23,10 +23,14 @@ bool ErrorPolicy::record_error(const Error& error) {
   return is_unavailability(error);
 }
 
-bool ErrorPolicy::record_failed_epoch(uint64_t epoch) { return std::exchange(failed_epoch_, epoch) != epoch; }
+bool ErrorPolicy::record_failed_epoch(uint64_t epoch) {
+  awaits_plan_ = true;
+  return std::exchange(failed_epoch_, epoch) != epoch;
+}
 
 void ErrorPolicy::begin_epoch(const std::vector<RowRange>& shards) {
   since_epoch_start_.restart();
+  awaits_plan_ = false;
   if (avoided_rows_.empty()) return;
   RangeSet rows;
   for (const RowRange shard : shards) rows.insert(shard);
@@ -41,7 +45,7 @@ void ErrorPolicy::record_read_failure(RowRange shard, const RangeSet& failed_row
 }
 
 const RangeSet& ErrorPolicy::get_avoided_rows() {
-  if (since_read_failure_.get_seconds() > avoidance_seconds_) avoided_rows_ = {};
+  if (!awaits_plan_ && since_read_failure_.get_seconds() > avoidance_seconds_) avoided_rows_ = {};
   return avoided_rows_;
 }
 

@@ -35,7 +35,8 @@ class ErrorPolicy {
 
   // Returns the rows that this worker failed to read, unless the last failure is several seconds old.
   const RangeSet& get_unreadable_rows();
-  // Returns the rows that other workers should try first. They include the unreadable ones, and last longer.
+  // Returns the rows that other workers should try first. They include the unreadable ones, and last longer: at
+  // least until a plan replaces the failed epoch.
   const RangeSet& get_avoided_rows();
   [[nodiscard]] const std::optional<Error>& get_last_error() const { return last_error_; }
 
@@ -48,6 +49,7 @@ class ErrorPolicy {
   Stopwatch since_read_failure_;
   uint32_t internal_error_count_ = 0;
   uint64_t failed_epoch_ = 0;
+  bool awaits_plan_ = false;
   std::optional<Error> last_error_;
 };
 

@@ -108,6 +108,8 @@ class JobEngine::Implementation {
   uint64_t adopted_plan_count = 0;
 
  private:
+  enum class StoredState { kAbsent, kUnfinished, kFinished };
+
   static constexpr size_t kMaxFinishedJobCount = 1024;
 
   static wire::Message create_declining_reply(uint64_t poll_id) {
@@ -127,35 +129,40 @@ class JobEngine::Implementation {
     return std::ranges::find(finished_job_ids_, job_id) != finished_job_ids_.end();
   }
 
-  // The sender is late, or else the store was restored from a backup that lacks the outcome. Messages that arrive
-  // during the lookup share its result.
+  // The sender is late, or else the store was restored from a backup that lacks the outcome. If the store lacks the
+  // record, the sender may have another store, so this worker only declines its polls. Messages that arrive during the
+  // lookup share its result.
   void answer_for_finished_job(ReceivedMessage received) {
     const std::string job_id = received.message.job_id();
     std::vector<ReceivedMessage>& messages = late_messages_[job_id];
     messages.push_back(std::move(received));
     if (messages.size() > 1) return;
     resources.event_loop.run_blocking([this, job_id] {
-      resources.event_loop.post_event([this, job_id, must_resume = is_unfinished_in_store(job_id)] {
+      resources.event_loop.post_event([this, job_id, stored_state = load_stored_state(job_id)] {
+        const bool must_resume = stored_state == StoredState::kUnfinished;
         if (must_resume) std::erase(finished_job_ids_, job_id);
         const auto entry = late_messages_.extract(job_id);
         for (ReceivedMessage& message : entry.mapped()) {
           if (must_resume) {
             dispatch_message(message);
-          } else {
+          } else if (stored_state == StoredState::kFinished) {
             send_job_finished(message.sender, job_id);
+          } else if (message.message.has_poll()) {
+            send_message(message.sender, job_id, create_declining_reply(message.message.poll().poll_id()));
           }
         }
       });
     });
   }
 
-  // Blocks. Returns false if the store is unavailable.
-  [[nodiscard]] bool is_unfinished_in_store(const std::string& job_id) const {
+  // Blocks. Returns kFinished if the store is unavailable.
+  [[nodiscard]] StoredState load_stored_state(const std::string& job_id) const {
     try {
       const auto record = resources.services.job_store.load_record(job_id, RecordContent::kWithoutDocuments);
-      return record && !resources.services.job_store.has_outcome(*record);
+      if (!record) return StoredState::kAbsent;
+      return resources.services.job_store.has_outcome(*record) ? StoredState::kFinished : StoredState::kUnfinished;
     } catch (const Error&) {
-      return false;
+      return StoredState::kFinished;
     }
   }
 
