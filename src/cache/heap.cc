@@ -1,6 +1,9 @@
 #include "cache/heap.h"
 
 #include <malloc.h>
+#include <unistd.h>
+
+#include <fstream>
 
 #include "cache/memory_limit.h"
 
@@ -25,6 +28,13 @@ void configure_heap(uint64_t memory_limit) {
 
 void trim_heap(uint64_t freed_bytes, uint64_t cache_bytes) {
   if (freed_bytes > cache_bytes / 16) malloc_trim(0);
+}
+
+void trim_heap_near_limit(uint64_t memory_limit) {
+  uint64_t mapped_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  if (resident_page_count * sysconf(_SC_PAGESIZE) > memory_limit / 4 * 3) malloc_trim(0);
 }
 
 }  // namespace exactsplit

@@ -8,6 +8,7 @@
 
 #include "cache/heap.h"
 #include "common/release.h"
+#include ""
 #include "input/inventory/content_digest.h"
 #include "net/address.h"
 #include "net/peer/transport.h"
@@ -22,6 +23,7 @@
 #include "worker/membership/worker_directory.h"
 #include "worker/process/exit_deadline.h"
 #include "worker/process/log.h"
+#include "worker/process/periodic_task.h"
 #include "worker/process/worker_options.h"
 #include "worker/relay/object_relay.h"
 
@@ -36,6 +38,16 @@ constexpr std::chrono::milliseconds kStartCheckInterval{250};
 constexpr timespec kParentCheckInterval{.tv_sec = 0, .tv_nsec = 250'000'000};
 // Each cache of the services gets this fraction of --memory-limit.
 constexpr uint64_t kServiceCacheDivisor = 64;
+
+// Returns the delay until the next call. Trimming locks one arena after the other, so it gets little of the time.
+std::chrono::milliseconds trim_worker_heap(uint64_t memory_limit) {
+  constexpr std::chrono::milliseconds kMinInterval{50};
+  constexpr int kIntervalsPerDuration = 20;
+  const double start_seconds = get_thread_cpu_seconds();
+  trim_heap_near_limit(memory_limit);
+  const std::chrono::duration<double> duration(get_thread_cpu_seconds() - start_seconds);
+  return std::max(kMinInterval, std::chrono::ceil<std::chrono::milliseconds>(kIntervalsPerDuration * duration));
+}
 
 // All components of a running worker, in order of dependency.
 class Worker {
@@ -55,6 +67,7 @@ class Worker {
         inventory_service_(*store_, job_store_, object_relay_, file_inspector_,
                            options_.memory_limit / kServiceCacheDivisor) {
     configure_heap(options_.memory_limit);
+    heap_trimmer_.start({});
     set_digest_cache_directory(options_.cache_directory);
     configure_logging(options.log_level, options_.identity.api_address);
     worker_directory_.acquire_lease();
@@ -129,6 +142,7 @@ class Worker {
   LeaseMonitor lease_monitor_{worker_directory_, std::bind_front(&Worker::is_reachable, this)};
   const FileInspector file_inspector_;
   InventoryService inventory_service_;
+  PeriodicTask heap_trimmer_{"trim the heap", std::bind_front(trim_worker_heap, options_.memory_limit)};
   std::unique_ptr<JobEngine> engine_;
   std::unique_ptr<ApiContext> api_;
   std::future<void> lease_release_;
