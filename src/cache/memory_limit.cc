@@ -46,7 +46,7 @@ uint64_t compute_sufficient_memory_limit(uint64_t state_bytes) {
 
 uint64_t estimate_shard_list_bytes(const MemoryDivision& division, uint64_t row_count) {
   // The protocol, the executor and the running tile each list all shards a few times.
-  constexpr uint64_t kBytesPerShard = 128;
+  constexpr uint64_t kBytesPerShard = 80;
   return row_count / division.shard_rows * kBytesPerShard;
 }
 

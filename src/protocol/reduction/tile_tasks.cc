@@ -26,12 +26,14 @@ TileTasks::TileTasks(const StepSchedule& schedule, std::function<void(std::span<
     : schedule_(schedule), handle_start_(std::move(handle_start)) {
   const Slot slot = schedule.links.get_slot();
   RangeSet team_rows;
+  if (schedule.team.get_members() != std::vector{slot}) team_shards_.emplace();
   for (const Slot member : schedule.team.get_members()) {
     team_rows.insert(schedule.team.get_member_rows(member));
+    if (!team_shards_) continue;
     std::ranges::copy(schedule.links.get_plan().list_shards(member, schedule.resources.max_shard_rows),
-                      std::back_inserter(shards_));
+                      std::back_inserter(*team_shards_));
   }
-  AnnounceTiles announcement{.shards = shards_};
+  AnnounceTiles announcement{.shards = get_shards()};
   for (size_t position = 0; position < schedule.tiles.size(); ++position) {
     max_result_bytes_ = std::max(max_result_bytes_, estimate_result_size(position));
     CountingTask task{position};
@@ -97,7 +99,7 @@ size_t TileTasks::count_stealing_credits() const {
 void TileTasks::start_queued_tasks(bool has_shard_state) {
   for (; !queue_.empty() && has_free_capacity() && !is_window_full(); queue_.pop_front()) {
     if (schedule_.tiles[queue_[0].position].layout.reads_shard_state && !has_shard_state) return;
-    start_task(queue_[0], shards_, /*is_stolen=*/false);
+    start_task(queue_[0], get_shards(), /*is_stolen=*/false);
   }
 }
 

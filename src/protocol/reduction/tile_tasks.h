@@ -28,7 +28,9 @@ class TileTasks {
   TileTasks(const StepSchedule& schedule, std::function<void(std::span<const RowRange>)> handle_start);
 
   // Of the team.
-  [[nodiscard]] const std::vector<RowRange>& get_shards() const { return shards_; }
+  [[nodiscard]] const std::vector<RowRange>& get_shards() const {
+    return team_shards_ ? *team_shards_ : schedule_.resources.shards;
+  }
   // The tasks that have not started, by position.
   [[nodiscard]] const std::deque<CountingTask>& get_queue() const { return queue_; }
   // Returns the position of the first queued task, or else the tile count.
@@ -70,7 +72,7 @@ class TileTasks {
 
   const StepSchedule& schedule_;
   std::function<void(std::span<const RowRange>)> handle_start_;
-  std::vector<RowRange> shards_;
+  std::optional<std::vector<RowRange>> team_shards_;  // Absent in a team of one.
   std::deque<CountingTask> queue_;
   uint64_t max_result_bytes_ = 1;  // Of any tile, as estimated.
   uint64_t charged_bytes_ = 0;     // Includes estimates for the running tasks.

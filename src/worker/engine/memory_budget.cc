@@ -15,6 +15,8 @@ constexpr uint32_t kMinClassCount = 16;
 // A window of tiles may be held three times: computed, received from children, and queued for sending.
 constexpr uint64_t kBytesPerCreditByte = 3;
 constexpr uint64_t kCreditDivisor = 32;
+// This much of all jobs' shard lists displaces only cached data, or else takes the slack in the process's memory.
+constexpr uint64_t kMaxUnpooledShardListBytes = 24 * kMebibyte;
 constexpr uint64_t kSmallPoolDivisor = 8;
 
 // In eighths of the cache (journal/small-jobs.md). One small job is planned for a cache of kSmallJobEighths. Jobs that
@@ -32,9 +34,8 @@ double estimate_data_bytes(const wire::JobSummary& job, size_t worker_count) {
 }
 
 // The file list shrinks to half of its peak before the first step.
-uint64_t estimate_admitted_state_bytes(const wire::JobSummary& job, const MemoryDivision& division) {
-  return std::max(job.file_list_bytes(), job.file_list_bytes() / 2 + job.max_state_bytes()) +
-         estimate_shard_list_bytes(division, job.row_count());
+uint64_t estimate_admitted_state_bytes(const wire::JobSummary& job) {
+  return std::max(job.file_list_bytes(), job.file_list_bytes() / 2 + job.max_state_bytes());
 }
 
 }  // namespace
@@ -55,8 +56,7 @@ uint64_t MemoryBudget::compute_excess_tile_bytes(uint64_t partial_bytes) const {
   return kBytesPerCreditByte * (partial_bytes - std::min(partial_bytes, division_.cache_bytes / kCreditDivisor));
 }
 
-uint64_t MemoryBudget::compute_shard_list_share(uint64_t shard_count) const {
-  const uint64_t row_count = shard_count * division_.shard_rows;
+uint64_t MemoryBudget::compute_shard_list_share(uint64_t row_count) const {
   return estimate_shard_list_bytes(division_, row_count) - compute_excess_shard_list_bytes(division_, row_count);
 }
 
@@ -101,8 +101,11 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
   const uint64_t limit =
       credit_bytes == max_credit_bytes && !is_small ? division_.cache_bytes / 2 : division_.cache_bytes / 8 * 5;
   if (admitted_bytes_ + size_bytes > limit && !is_forced) return std::nullopt;
-  const uint64_t state_bytes =
-      std::min(estimate_admitted_state_bytes(job, division_), compute_max_state_bytes(division_.cache_bytes));
+  const uint64_t shard_list_bytes = estimate_shard_list_bytes(division_, job.row_count());
+  const uint64_t unpooled_bytes = std::min(
+      shard_list_bytes, std::min(kMaxUnpooledShardListBytes, division_.cache_bytes) - unpooled_shard_list_bytes_);
+  const uint64_t state_bytes = std::min(estimate_admitted_state_bytes(job) + shard_list_bytes - unpooled_bytes,
+                                        compute_max_state_bytes(division_.cache_bytes));
   const std::shared_ptr<void> pool_charge = try_charge(size_bytes + state_bytes, is_forced, is_small_pool_only);
   if (!pool_charge) return std::nullopt;
   const auto total_bytes = static_cast<uint64_t>(
@@ -114,9 +117,12 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
   if (!reservation && admitted_bytes_ != 0 && !is_forced) return std::nullopt;
 
   admitted_bytes_ += size_bytes;
+  unpooled_shard_list_bytes_ += unpooled_bytes;
   JobAdmission admission;
-  admission.charge = {
-      nullptr, [this, size_bytes, reservation, pool_charge, registration](void*) { admitted_bytes_ -= size_bytes; }};
+  admission.charge = {nullptr, [this, size_bytes, unpooled_bytes, reservation, pool_charge, registration](void*) {
+                        admitted_bytes_ -= size_bytes;
+                        unpooled_shard_list_bytes_ -= unpooled_bytes;
+                      }};
   admission.capacity.set_thread_count(division_.thread_count);
   admission.capacity.set_shard_rows(division_.shard_rows);
   admission.capacity.set_cache_bytes(cache_bytes);

@@ -40,8 +40,8 @@ class MemoryBudget {
   // Returns the memory of a tile's partial sums beyond what the greatest credit covers.
   [[nodiscard]] uint64_t compute_excess_tile_bytes(uint64_t partial_bytes) const;
 
-  // Returns the memory of the lists of `shard_count` shards, without the part that counts as their job's state.
-  [[nodiscard]] uint64_t compute_shard_list_share(uint64_t shard_count) const;
+  // Returns the memory of the shard lists of `row_count` rows, without the part that counts as their job's state.
+  [[nodiscard]] uint64_t compute_shard_list_share(uint64_t row_count) const;
   [[nodiscard]] StateOverhead compute_state_overhead(const wire::JobSummary& job) const;
   // Returns the error of a job that this worker could not hold even if it ran no other.
   [[nodiscard]] std::optional<Error> find_refusal(const wire::JobSummary& job) const;
@@ -77,6 +77,7 @@ class MemoryBudget {
 
   MemoryDivision division_;
   uint32_t max_thread_count_;
+  std::atomic<uint64_t> unpooled_shard_list_bytes_ = 0;
   std::atomic<uint64_t> idle_file_list_bytes_ = 0;
   std::atomic<uint64_t> admitted_bytes_ = 0;  // Of partial sums.
   std::atomic<uint64_t> queued_record_bytes_ = 0;

@@ -107,7 +107,10 @@ void StepExecutor::post_result(StepToken token, TaskResult result) const {
 }
 
 void StepExecutor::start_action(const BeginEpoch& action) {
-  epoch_ = action;
+  // Only the shard history and the idle tasks use the shards, and both may omit some.
+  constexpr size_t kMaxShardCount = size_t{1} << 14;
+  const auto shards = std::span(action.shards).first(std::min(action.shards.size(), kMaxShardCount));
+  epoch_ = {action.plan, action.slot, {shards.begin(), shards.end()}};
   is_cold_ = action.plan->get_member(action.slot).is_cold();
 }
 
@@ -123,7 +126,8 @@ void StepExecutor::start_action(PrepareStep action) {
 void StepExecutor::begin_epoch(const BeginEpoch& epoch) {
   JobCache& cache = *context_->cache;
   shard_list_charge_.reset();
-  shard_list_charge_ = cache.try_reserve(resources_.memory_budget.compute_shard_list_share(epoch.shards.size()));
+  shard_list_charge_ =
+      cache.try_reserve(resources_.memory_budget.compute_shard_list_share(epoch.plan->count_rows(epoch.slot)));
   if (!is_caching_cheaper(*context_)) return;
   shard_history_ = ShardHistory::get_instance(cache);
   shard_history_->record_assignment(*context_, epoch.shards);

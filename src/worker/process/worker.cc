@@ -8,7 +8,6 @@
 
 #include "cache/heap.h"
 #include "common/release.h"
-#include ""
 #include "input/inventory/content_digest.h"
 #include "net/address.h"
 #include "net/peer/transport.h"
@@ -17,6 +16,7 @@
 #include "worker/api/inventory_service.h"
 #include "worker/api/request_memory.h"
 #include "worker/api/routes.h"
+#include "worker/engine/speed_recorder.h"
 #include "worker/job_store/job_store.h"
 #include "worker/job_store/store_check.h"
 #include "worker/membership/lease_monitor.h"
