@@ -13,4 +13,4 @@ while 32,768 shards are running, a thief gets at most 4,096, and a new epoch bui
 **Test.** `test_shard_lists_are_refused_before_they_are_allocated` in `tests/integration/test_pool_memory.py`.
 
 **Cost.** The check assumes that one member may be left with all rows: about 1 MiB for 4 billion rows in the smallest usual shards.
-Admission leaves the first 24 MiB of a worker's shard lists to cached data and to the process's slack, so that such jobs still run together.
+Admission leaves the first 32 MiB of a worker's shard lists to cached data and to the process's slack, so that such jobs still run together.

@@ -3,6 +3,9 @@
 import contextlib
 import json
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from deployment import Deployment, parse_sufficient_limit, replace_input
 from support.program import wait_until
@@ -114,6 +117,22 @@ def test_small_worker_that_starts_during_job_stays_within_its_limit(deployment):
         wait_until(lambda: large_worker.request_document(job_path).get("progress", {}).get("step_index", 1) > 0)
         with deployment.start_checked_worker(96):
             assert get_row_count(large_worker, job_path) == 2_000_000
+
+
+def test_mixed_load_stays_within_limits(deployment, file_directories):
+    row_count = 60_000
+    columns = {f"c{column}": [f"{row + column:034}" for row in range(row_count)] for column in range(3)}
+    path = deployment.directory / "categories.parquet"
+    pq.write_table(pa.table(columns | {"y": np.arange(row_count) % 2}), path)
+    category_job = create_file_job([path]) | {"features": list(columns), "categorical": list(columns)}
+    wide_job = create_wide_job(deployment, 10_000)
+    jobs = []
+    for index in range(4):
+        jobs += [create_file_job(file_directories[index * 8 : index * 8 + 8]), category_job, wide_job]
+    with contextlib.ExitStack() as stack:
+        workers = start_checked_pool(stack, deployment, 256, 128)
+        job_paths = [workers[index % 2].submit_job(job) for index, job in enumerate(jobs)]
+        assert [get_row_count(workers[0], job_path) for job_path in job_paths] == [16_000, row_count, 10_000] * 4
 
 
 @pytest.mark.parametrize(("row_count", "worker_count"), [(6_700_000, 1), (4_000_000_000, 600)])

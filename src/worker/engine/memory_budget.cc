@@ -16,7 +16,7 @@ constexpr uint32_t kMinClassCount = 16;
 constexpr uint64_t kBytesPerCreditByte = 3;
 constexpr uint64_t kCreditDivisor = 32;
 // This much of all jobs' shard lists displaces only cached data, or else takes the slack in the process's memory.
-constexpr uint64_t kMaxUnpooledShardListBytes = 24 * kMebibyte;
+constexpr uint64_t kMaxUnpooledShardListBytes = 32 * kMebibyte;
 constexpr uint64_t kSmallPoolDivisor = 8;
 
 // In eighths of the cache (journal/small-jobs.md). One small job is planned for a cache of kSmallJobEighths. Jobs that
@@ -103,7 +103,7 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
   if (admitted_bytes_ + size_bytes > limit && !is_forced) return std::nullopt;
   const uint64_t shard_list_bytes = estimate_shard_list_bytes(division_, job.row_count());
   const uint64_t unpooled_bytes = std::min(
-      shard_list_bytes, std::min(kMaxUnpooledShardListBytes, division_.cache_bytes) - unpooled_shard_list_bytes_);
+      shard_list_bytes, std::min(kMaxUnpooledShardListBytes, 2 * division_.cache_bytes) - unpooled_shard_list_bytes_);
   const uint64_t state_bytes = std::min(estimate_admitted_state_bytes(job) + shard_list_bytes - unpooled_bytes,
                                         compute_max_state_bytes(division_.cache_bytes));
   const std::shared_ptr<void> pool_charge = try_charge(size_bytes + state_bytes, is_forced, is_small_pool_only);
@@ -114,7 +114,8 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
       try_register_job(job, is_small ? total_bytes : 0, is_forced, is_small_pool_only);
   if (!registration) return std::nullopt;
   std::optional<Reservation> reservation = cache.try_reserve(size_bytes);
-  if (!reservation && admitted_bytes_ != 0 && !is_forced) return std::nullopt;
+  // Shard lists may fill the cache for hours, and the pools already bound the small jobs.
+  if (!reservation && admitted_bytes_ != 0 && !is_small && !is_forced) return std::nullopt;
 
   admitted_bytes_ += size_bytes;
   unpooled_shard_list_bytes_ += unpooled_bytes;

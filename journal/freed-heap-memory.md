@@ -1,0 +1,16 @@
+# Freed heap memory took a worker past its limit
+
+**Found by** a mixed load of jobs on many files, categories and large pages under a hard memory cap.
+
+**Symptom.** Workers of 256 MiB peaked at up to 281 MiB, although their caches and reservations were within the budget.
+
+**Cause.** Small cache entries and file lists return to malloc in pieces, which stay resident. The heap was trimmed only after a
+job with a large state, while the cache mapped new pages for the same capacity.
+
+**Fix.** A worker whose resident memory exceeds three quarters of its limit trims the heap, at most every 50 ms. The same load then
+peaked at 244 MiB in three runs.
+
+**Test.** `test_mixed_load_stays_within_limits` in `tests/integration/test_pool_memory.py`. Without the fix, the peak depends on the
+order of the jobs, and exceeded the limit in about half of the runs of a similar load.
+
+**Cost.** Near the limit, trimming takes up to a twentieth of one core, and reused heap pages fault again.
