@@ -13,6 +13,7 @@ without a plan, and a current worker adopts the job. The pin itself has a new ke
 the old worker refuse the job for good.
 
 **Limit.** If a plan exists and all its members are gone, the old worker stores the next plan, and waits for the inventory until it is upgraded.
+A submission that cannot write under `jobs/` goes without the object.
 
 **Test.** `test_release_0_4_cannot_pin_a_new_job_once_its_record_exists`, and the find's script with the real release.
 

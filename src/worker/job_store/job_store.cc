@@ -62,6 +62,18 @@ void check_same_request(const JobRecord& record, const JobRecord& stored) {
       quote_text(record.request_id), record.id);
 }
 
+// A repeated submission makes a worker of release 0.4 run the job, by its own reader version. It waits instead if the
+// key of its pin holds an object of a later version. The job itself does not need that object.
+void block_old_pin(Store& store, const std::string& job_id, uint64_t record_checksum) {
+  try {
+    store.put_encoded_object(get_pin_key({.id = job_id, .checksum = record_checksum}), encode_object("", 2),
+                             PutMode::kIfAbsent);
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) throw;
+    log_debug(job_id, "cannot block the pin of release 0.4: {}", error.what());
+  }
+}
+
 }  // namespace
 
 std::string get_job_prefix(const std::string& job_id) { return kJobPrefix + job_id + "/"; }
@@ -130,11 +142,7 @@ bool JobStore::submit_job(const JobRecord& record) {
   const std::string key = kRecordPrefix + record.id;
   const Bytes bytes = encode_job_record(record);
   const uint64_t checksum = compute_checksum(bytes);
-  // A repeated submission makes a worker of release 0.4 run the job, by its own reader version. It waits instead if
-  // the key of its pin holds an object of a later version.
-  const std::string old_pin_key = get_pin_key({.id = record.id, .checksum = checksum});
-  const bool blocks_old_pin = !record.release.empty() && !store_.probe_object(key);
-  if (blocks_old_pin) store_.put_encoded_object(old_pin_key, encode_object("", 2), PutMode::kIfAbsent);
+  if (!record.release.empty() && !store_.probe_object(key)) block_old_pin(store_, record.id, checksum);
   if (store_.put_without_barrier(key, bytes)) {
     auto time_put =
         std::async(std::launch::async, [&] { put_submission_time(store_, record.id, record.submission_time_ms); });
