@@ -13,6 +13,9 @@
 | Has no digit, such as `Summe` or an empty one | One sum of at least 20 positive cells and no negative one, within 10⁻⁹ |
 | Any other | Two such sums |
 
+A later tester showed totals that a spreadsheet had formatted, and totals above a row of means (`formatted_totals_row_gets_offer`). A labeled
+row now counts among the last five, and each of its cells suggests its column's number format.
+
 **Test.** `test_csv_structure.py`, also with the company `Total Wine` and sums by coincidence.
 
 **Cost.** The index reads the first rows again, until each column's sum exceeds its last value. After a `total` label

@@ -141,6 +141,20 @@ def test_apply_refuses_totals_row(cluster, clean_policy, tmp_path, row_count, ke
         assert len(apply_policy(cluster, tmp_path, clean_policy, text, '--csv={"footer_line_count": 1}')) == row_count
 
 
+@pytest.mark.parametrize(
+    ("amount_format", "later_lines"),
+    [('"${:,.2f}"', []), ('"{:,.0f}"', []), ("{}", ["Average,1", "Count,30"])],
+)
+def test_refuses_formatted_totals_and_totals_before_means(cluster, tmp_path, amount_format, later_lines):
+    amounts = range(900, 3900, 100)
+    lines = [f"L{amount},{amount_format.format(amount)}" for amount in amounts]
+    for total, is_refused in [(sum(amounts), True), (2 * sum(amounts), False)]:
+        rows = [*lines, f"Total,{amount_format.format(total)}", *later_lines]
+        job_path = write_label_job(tmp_path, "id,amount,accepted\n" + "".join(f"{row},0\n" for row in rows))
+        process = run_command("inventory", job_path, *cluster.arguments, exit_code=2 if is_refused else 0)
+        assert ("holds the sums" in process.stderr) == is_refused
+
+
 @pytest.mark.parametrize(("row_count", "key", "offset"), [(30, "Total Wine", 5000), (3, "Bob", 0), (30, "L30", 0)])
 def test_last_row_that_resembles_totals_is_data(cluster, clean_policy, tmp_path, row_count, key, offset):
     assert apply_policy(cluster, tmp_path, clean_policy, format_batch(row_count, key, offset))[-1] == key

@@ -23,14 +23,14 @@ constexpr SumCriteria kUnlabeledCriteria{20, 1e-9};
 
 struct ColumnSum {
   size_t field_index = 0;
+  NumberFormat format;
   double last_value = 0;
   double sum = 0;
   uint64_t addend_count = 0;
 };
 
-double read_number(const CsvTokenizer& tokenizer, size_t index, const CsvDialect& dialect) {
-  const double number =
-      parse_formatted_number(strip_quotes(tokenizer.get_raw_field(index)), dialect.syntax.number_format).value_or(0);
+double read_number(const CsvTokenizer& tokenizer, size_t index, const NumberFormat& format) {
+  const double number = parse_formatted_number(strip_quotes(tokenizer.get_raw_field(index)), format).value_or(0);
   return std::isfinite(number) ? number : 0;
 }
 
@@ -46,7 +46,7 @@ void add_rows(const CsvContent& content, const CsvLayout& layout, uint64_t end_o
       if (token != CsvToken::kRecord) continue;
       for (ColumnSum& column : columns) {
         if (column.field_index >= tokenizer.get_field_count()) continue;
-        const double value = read_number(tokenizer, column.field_index, layout.dialect);
+        const double value = read_number(tokenizer, column.field_index, column.format);
         column.sum += stops_early && value < 0 ? INFINITY : value;
         column.addend_count += value != 0;
       }
@@ -58,14 +58,31 @@ void add_rows(const CsvContent& content, const CsvLayout& layout, uint64_t end_o
   }
 }
 
-}  // namespace
-
-bool is_totals_label(std::string_view text) {
-  const std::string label = convert_to_lower_case(text);
-  return label.starts_with("total") || label.ends_with("total");
+// Returns the last of the final rows that has a totals label, since rows of means or counts may follow it. Else it
+// returns `last_row_bytes`.
+Range find_totals_candidate(const CsvContent& content, const CsvLayout& layout, Range last_row_bytes) {
+  constexpr uint64_t kMaxSummaryRowCount = 5;
+  uint64_t block_offset = layout.header_offset + layout.header_size;
+  for (auto block = layout.blocks.begin();
+       block != layout.blocks.end() && block_offset + block->size_bytes <= last_row_bytes.begin; ++block)
+    block_offset += block->size_bytes;
+  const Bytes text = content.read_bytes(block_offset, last_row_bytes.end - block_offset);
+  CsvTokenizer tokenizer(text, layout.dialect, true);
+  Range candidate = last_row_bytes;
+  uint64_t later_row_count = 0;
+  for (size_t begin = 0;; begin = tokenizer.get_position()) {
+    const CsvToken token = tokenizer.read_token();
+    if (token == CsvToken::kEnd) break;
+    if (token != CsvToken::kRecord) continue;
+    ++later_row_count;
+    if (!is_totals_label(strip_quotes(tokenizer.get_raw_field(0)))) continue;
+    candidate = {block_offset + begin, block_offset + tokenizer.get_position()};
+    later_row_count = 0;
+  }
+  return later_row_count < kMaxSummaryRowCount ? candidate : last_row_bytes;
 }
 
-void check_no_totals_row(const CsvContent& content, const CsvLayout& layout, Range row_bytes) {
+void check_row_is_no_sum(const CsvContent& content, const CsvLayout& layout, Range row_bytes) {
   const Bytes row = content.read_bytes(row_bytes.begin, row_bytes.size());
   CsvTokenizer tokenizer(row, layout.dialect, true);
   if (tokenizer.read_token() != CsvToken::kRecord) return;
@@ -73,8 +90,12 @@ void check_no_totals_row(const CsvContent& content, const CsvLayout& layout, Ran
   const bool has_label = is_totals_label(first_text);
   std::vector<ColumnSum> columns;
   for (size_t index = 0; index < tokenizer.get_field_count(); ++index) {
-    if (const double value = read_number(tokenizer, index, layout.dialect); value != 0)
-      columns.push_back({index, value});
+    NumberFormat format = layout.dialect.syntax.number_format;
+    // A job needs no input.csv for a column that it does not use.
+    if (const std::string cell = tokenizer.get_field_text(index); has_label && !parse_formatted_number(cell, format))
+      format = suggest_number_format({&cell, 1}).value_or(format);
+    if (const double value = read_number(tokenizer, index, format); value != 0)
+      columns.push_back({index, std::move(format), value});
   }
   add_rows(content, layout, row_bytes.begin, !has_label, columns);
   const SumCriteria criteria = has_label ? kLabeledCriteria : kUnlabeledCriteria;
@@ -85,9 +106,23 @@ void check_no_totals_row(const CsvContent& content, const CsvLayout& layout, Ran
   // A first field with a digit may be a key, so one sum could be a coincidence.
   if (sum_count < (has_label || first_text.find_first_of("0123456789") == std::string::npos ? 1 : 2)) return;
   content.reader.throw_invalid(fmt::format(
-      "at byte_offset={}, the last CSV row {} holds the sums of the rows above it; {}, or move it up if it is data",
+      "at byte_offset={}, the CSV row {} holds the sums of the rows above it; {}, or move it up if it is data",
       row_bytes.begin, quote_excerpt(row),
-      has_label ? "count it in input.csv.footer_line_count" : "remove it from the file"));
+      has_label ? "count it and any later rows in input.csv.footer_line_count" : "remove it from the file"));
+}
+
+}  // namespace
+
+bool is_totals_label(std::string_view text) {
+  const std::string label = convert_to_lower_case(text);
+  return label.starts_with("total") || label.ends_with("total");
+}
+
+void check_no_totals_row(const CsvContent& content, const CsvLayout& layout, Range row_bytes) {
+  if (row_bytes.empty()) return;
+  check_row_is_no_sum(content, layout, row_bytes);
+  const Range candidate = find_totals_candidate(content, layout, row_bytes);
+  if (candidate.begin != row_bytes.begin) check_row_is_no_sum(content, layout, candidate);
 }
 
 }  // namespace exactsplit
