@@ -15,6 +15,14 @@ In a categorical feature or a strata column, `99.000` was the category `99`, and
 independent tester showed the harm (`sql_misses_thousands_category`): a policy does not record `input.csv`, so its SQL missed that category.
 For the same reason a filter's string `"5.000"` is refused.
 
+The same tester found three more effects of these rules:
+
+| Find | Effect | Now |
+|---|---|---|
+| `old_bundle_with_grouped_missing_value_refused` | The new refusals stopped `verify` of a 0.4.1 bundle | They apply only to submissions. `grouped_literals.bundle` tests that |
+| `sql_ignores_formatted_missing_category` | The category `9,999` was missing by value, but not in SQL | It is refused until that spelling is listed |
+| `old_policy_loses_missing_code` | A 0.4.1 policy with the entries `"999.000"` and `"k.A."` no longer matches `999.000` | No fix. It stores `999`, as does a policy that was trained with 999 and must not match that cell. The changelog says to train it again |
+
 **Test.** `test_csv_structure.py` and `test_filter_values.py`.
 
 **Cost.** With `missing_values`, each distinct category is parsed as a number.

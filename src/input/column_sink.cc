@@ -181,6 +181,10 @@ uint32_t TextSink::intern_text(std::string_view text) {
   const bool is_missing = number ? std::ranges::binary_search(rules_.missing_numbers, *number) ||
                                        std::ranges::binary_search(rules_.missing_texts, text)
                                  : rules_.is_missing_text(text);
+  // A policy does not record input.csv, so its exported SQL knows only the listed spellings.
+  if (number && is_missing && rules_.checks_missing_spellings &&
+      !std::ranges::binary_search(rules_.missing_texts, text))
+    return kNoCode;
   const bool keeps_spelling = !is_missing && loses_thousands(text, rules_);
   if (keeps_spelling && rules_.checks_missing_spellings) return kNoCode;
   std::string category = is_missing ? "" : keeps_spelling ? std::string(text) : rules_.normalize_category(text);

@@ -129,10 +129,6 @@ Job parse_job(const nlohmann::json& document) {
   if (job.input.reader_version < 3) {
     for (FilterCondition& condition : job.settings.filter) condition.integer.reset();
   }
-  if (job.input.reader_version >= 4 && job.input.csv.syntax.number_format.thousands_separator == '.') {
-    if (const auto missing_values = root.find_member("missing_values")) check_grouped_missing_values(*missing_values);
-    check_grouped_operands(job.settings.filter);
-  }
   job.columns = parse_columns(root, job.settings);
   if (const auto max_bins = root.find_member("max_bins")) {
     if (root.find_member("manifest")) max_bins->throw_invalid("excludes $.manifest, which already fixes the bins");
@@ -140,6 +136,13 @@ Job parse_job(const nlohmann::json& document) {
   }
   if (const auto manifest = root.find_member("manifest")) job.manifest = parse_digest(*manifest);
   return job;
+}
+
+void check_grouped_literals(const nlohmann::json& document, const Job& job) {
+  if (job.input.reader_version < 4 || job.input.csv.syntax.number_format.thousands_separator != '.') return;
+  if (const auto missing_values = JsonField(document, kDocumentName).find_member("missing_values"))
+    check_grouped_missing_values(*missing_values);
+  check_grouped_operands(job.settings.filter);
 }
 
 nlohmann::json resolve_input_paths(nlohmann::json document, const std::filesystem::path& job_directory) {

@@ -48,6 +48,10 @@ nlohmann::json parse_job_document(std::string_view text);
 // Validates a job document and fills in the defaults. Throws kRefused with the JSON path of the first error.
 Job parse_job(const nlohmann::json& document);
 
+// Refuses strings such as "5.000" that a policy would record as other numbers than the job's CSV files mean. It is
+// separate from parse_job, which must accept the stored jobs of earlier releases.
+void check_grouped_literals(const nlohmann::json& document, const Job& job);
+
 // Returns `document` with each relative path of input.paths made absolute against `job_directory`. URIs are unchanged.
 // Throws as parse_job does.
 nlohmann::json resolve_input_paths(nlohmann::json document, const std::filesystem::path& job_directory);

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 from support.jobs import create_job, create_table, replace_values, write_job
-from support.program import read_json, read_line, run_command
+from support.program import REPOSITORY, read_json, read_line, run_command
 from support.reference import run_reference
 
 LIMIT = 10**18
@@ -181,10 +181,14 @@ def test_string_tells_thousands_from_units(cluster, tmp_path):
     assert "two spellings of one number" in cluster.read_refusal(write_amount_job("99000"))
 
 
-@pytest.mark.parametrize(
-    ("missing_value", "expected"), [(99, [1, 2]), (99000, [0, 2]), (1234.5, [0, 1]), ("1.234,50", [0, 1])]
-)
-def test_formatted_category_is_missing_by_its_value(cluster, tmp_path, missing_value, expected):
+@pytest.mark.parametrize("missing_value", [99000, 1234.5])
+def test_refuses_formatted_category_that_respells_a_missing_number(cluster, tmp_path, missing_value):
+    job_path = write_cell_job(tmp_path, ["99.000", "1.234,50"], "!=", "a", True, [missing_value], csv=THOUSANDS_POINTS)
+    assert "add this spelling" in cluster.read_refusal(job_path)
+
+
+@pytest.mark.parametrize(("missing_value", "expected"), [(99, [1, 2]), ("1.234,50", [0, 1])])
+def test_formatted_category_is_missing_by_its_spelling(cluster, tmp_path, missing_value, expected):
     cells = ["99", "99.000", "1.234,50"]
     job_path = write_cell_job(tmp_path, cells, "!=", "a", True, [missing_value], csv=THOUSANDS_POINTS)
     assert list_kept_cells(cluster, job_path) == expected
@@ -193,6 +197,11 @@ def test_formatted_category_is_missing_by_its_value(cluster, tmp_path, missing_v
 def test_refuses_missing_value_that_would_lose_its_thousands(cluster, tmp_path):
     job_path = write_cell_job(tmp_path, ["99.000"], "!=", 0, True, ["99.000"], csv=THOUSANDS_POINTS)
     assert 'an integer without ".000"' in cluster.read_refusal(job_path)
+
+
+def test_bundle_of_release_0_4_1_with_grouped_literals_replays(tmp_path):
+    bundle_path, input_path = (REPOSITORY / "tests/golden" / name for name in ("grouped_literals.bundle", "offers.csv"))
+    assert run_command("verify", bundle_path, "--store", tmp_path, "--input", input_path).stdout.startswith("verified")
 
 
 def test_refuses_category_that_would_lose_its_thousands(cluster, tmp_path):

@@ -57,6 +57,7 @@ JobRecord parse_submission(ByteView body) {
 // Throws kRefused for every error that can be found without reading the input. Sets record.output_volume.
 void validate_submission(ApiContext& context, JobRecord& record) {
   const Job job = parse_job(record.job_document);
+  check_grouped_literals(record.job_document, job);
   auto manifest =
       job.manifest ? load_manifest_for_request(context, *job.manifest, ManifestContent::kWithoutEdges) : nullptr;
   validate_request(record.kind, record.parameters, job, manifest.get());
