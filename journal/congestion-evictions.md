@@ -12,13 +12,17 @@ congestion.
 within three failure timeouts says so in its heartbeats, and reports no slow peer. If as many of its peers say so, it neither reports a
 peer nor calls itself slow. Both runs above then took 32 s without a further epoch (one run each, on a loaded machine).
 
-**Test.** `EvictionTest.KeepsAllMembersOfACongestedNetwork` and `PeerLinksTest.DoesNotBlameItselfOrAPeerForCongestion`.
+At 200 Mbit/s with 3M x 500, members were still evicted, for failed links: the queue held about 27 of loopback's 64 KiB segments, and
+the kernel timed connections out. Listeners now limit segments to 8,960 bytes. That run went from 9 further epochs, unfinished after
+105 s, to none in 71 s.
+
+**Test.** `EvictionTest.KeepsAllMembersOfACongestedNetwork`, `PeerLinksTest.DoesNotBlameItselfOrAPeerForCongestion` and
+`SocketTest.LimitsSegmentsOnLoopbackToJumboFrames`.
 
 **Cost.** A heartbeat has one more field. A slow link is noticed up to three failure timeouts after congestion ends. Two members with slow
-links count as congestion for a peer with fewer than 12 links, so a small cluster keeps both.
+links count as congestion for a peer with fewer than 12 links, so a small cluster keeps both. Smaller segments may cost throughput on loopback,
+which the loaded machine was too noisy to measure.
 
-**Limit.** With 3M x 500 at 200 Mbit/s and loopback's MTU of 65,536, the queue holds about 27 packets for all connections. The kernel then
-times some out, and members are still evicted for failed links: 9 further epochs, and unfinished after 105 s. With an MTU of 1,500 that
-run had none and took 73 s. Small jobs share the congested link, and took up to 9 s at 300 Mbit/s.
+**Limit.** Small jobs share the congested link, and took up to 9 s at 300 Mbit/s and 26 s at 200.
 Marks for processor speed on 1,000 machines, slow starts
 and the two timeouts on 270 machines, which K18 also lists, need many machines and were not investigated.

@@ -15,7 +15,10 @@ constexpr char kTlsHandshakeRecordType = 0x16;
 constexpr int kKeepAliveIdleSeconds = 60;
 constexpr int kKeepAliveIntervalSeconds = 10;
 
-void set_tcp_option(TcpSocket& socket, int option, int value) {
+// That of a jumbo frame. A full queue drops loopback's segments of 64 KiB until their connections time out.
+constexpr int kMaxSegmentSize = 8960;
+
+void set_tcp_option(auto& socket, int option, int value) {
   if (::setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof(value)) != 0) {
     throw std::system_error(errno, std::generic_category(), "setsockopt");
   }
@@ -54,6 +57,7 @@ TcpAcceptor open_acceptor(asio::io_context& context, const std::string& listen_a
     TcpAcceptor acceptor(context, endpoint.protocol());
     ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
     acceptor.set_option(TcpAcceptor::reuse_address(true));
+    set_tcp_option(acceptor, TCP_MAXSEG, kMaxSegmentSize);
     acceptor.bind(endpoint);
     acceptor.listen(kBacklog);
     return acceptor;
