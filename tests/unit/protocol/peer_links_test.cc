@@ -7,6 +7,14 @@
 namespace exactsplit {
 namespace {
 
+// Returns a heartbeat that announces one message.
+wire::Message create_announcement(const Plan& plan) {
+  wire::Message message;
+  message.set_epoch(plan.get_epoch());
+  message.mutable_heartbeat()->set_last_sequence_number(1);
+  return message;
+}
+
 TEST(PeerLinksTest, ActivityCountGrowsOnIdleMemberOnlyWhilePeerCompletesTasks) {
   const PlanPointer plan = create_plan_of_three_equal_shards();
   ActionQueue actions;
@@ -29,9 +37,7 @@ TEST(PeerLinksTest, DoesNotCallAPeerSlowWhileItOwesALargeMessage) {
   const PlanPointer plan = create_plan_of_three_equal_shards();
   ActionQueue actions;
   PeerLinks receiver(plan, 0, {}, 0, nullptr, actions);
-  wire::Message message;
-  message.set_epoch(plan->get_epoch());
-  message.mutable_heartbeat()->set_last_sequence_number(1);
+  wire::Message message = create_announcement(*plan);
   for (int index = 0; index <= 6; ++index)
     receiver.record_message(plan->get_identity(1).incarnation, message, index * 0.5);
   EXPECT_EQ(receiver.list_slow_peers(3, 0), std::vector{plan->get_identity(1).incarnation});
@@ -43,9 +49,7 @@ TEST(PeerLinksTest, DoesNotBlameItselfOrAPeerForCongestion) {
   const PlanPointer plan = create_plan_of_three_equal_shards();
   ActionQueue actions;
   PeerLinks receiver(plan, 0, {}, 0, nullptr, actions);
-  wire::Message message;
-  message.set_epoch(plan->get_epoch());
-  message.mutable_heartbeat()->set_last_sequence_number(1);
+  wire::Message message = create_announcement(*plan);
   Seconds now = 0;
   const auto deliver_heartbeats = [&](Seconds end_time) {
     while (now < end_time) {
