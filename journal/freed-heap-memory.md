@@ -7,10 +7,10 @@
 **Cause.** Small cache entries and file lists return to malloc in pieces, which stay resident. The heap was trimmed only after a
 job with a large state, while the cache mapped new pages for the same capacity.
 
-**Fix.** A worker whose resident memory exceeds three quarters of its limit trims the heap, at most every 50 ms. The same load then
-peaked at 244 MiB in three runs.
+**Fix.** A worker whose resident memory exceeds three quarters of its limit trims the heap, at most every 20 ms. Building the
+output, which copies most of the state, first evicts cached data for that. The test's load then peaked at 229 to 235 MiB in six runs.
 
-**Test.** `test_mixed_load_stays_within_limits` in `tests/integration/test_pool_memory.py`. Without the fix, the peak depends on the
-order of the jobs, and exceeded the limit in about half of the runs of a similar load.
+**Test.** `test_mixed_load_stays_within_limits` in `tests/integration/test_pool_memory.py`.
 
-**Cost.** Near the limit, trimming takes up to a twentieth of one core, and reused heap pages fault again.
+**Cost.** Near the limit, trimming takes up to a sixth of one core, and reused heap pages fault again. Trimming follows
+the growth, so it is no reservation: small cache entries can still pin partly free pages.

@@ -36,9 +36,9 @@ def create_file_job(directories):
     return {"input": {"paths": paths}, "label": {"column": "y"}, "features": ["x"], "tree": {"max_depth": 1}}
 
 
-def create_wide_job(deployment, row_count):
-    """Returns a job whose bin edges need about 190 MiB."""
-    job = deployment.generate_job("--job-only", row_count=row_count, feature_count=1000)
+def create_wide_job(deployment, row_count, feature_count=1000):
+    """Returns a job whose bin edges take 64 KiB for each feature."""
+    job = deployment.generate_job("--job-only", row_count=row_count, feature_count=feature_count)
     return job | {"tree": {"max_depth": 2}, "max_bins": 4096}
 
 
@@ -111,12 +111,12 @@ def test_job_is_refused_if_every_worker_is_too_small(deployment):
 
 
 def test_small_worker_that_starts_during_job_stays_within_its_limit(deployment):
-    job = create_wide_job(deployment, 2_000_000)
+    job = create_wide_job(deployment, 3_000_000, feature_count=2000)
     with deployment.start_checked_worker(1024) as large_worker:
         job_path = large_worker.submit_job(job, worker_count=2)
         wait_until(lambda: large_worker.request_document(job_path).get("progress", {}).get("step_index", 1) > 0)
-        with deployment.start_checked_worker(96):
-            assert get_row_count(large_worker, job_path) == 2_000_000
+        with deployment.start_checked_worker(128):
+            assert get_row_count(large_worker, job_path) == 3_000_000
 
 
 def test_mixed_load_stays_within_limits(deployment, file_directories):

@@ -1,5 +1,6 @@
 #include "worker/engine/step_executor.h"
 
+#include "cache/heap.h"
 #include "common/stopwatch.h"
 #include "input/io/read_statistics.h"
 #include "input/read_plan.h"
@@ -31,6 +32,17 @@ TaskTimes take_task_times() {
                                                     InputWaitScope::get_thread_seconds(), get_thread_cpu_seconds()});
   return {totals.seconds - previous.seconds, totals.input_wait_seconds - previous.input_wait_seconds,
           totals.cpu_seconds - previous.cpu_seconds};
+}
+
+// Encoding the manifest and the policy copies most of the state once more, so cached data makes what room it can.
+std::optional<Reservation> reserve_output_memory(JobCache& cache) {
+  for (uint64_t size_bytes = cache.get_state_bytes() / 4 * 3; size_bytes >= kMebibyte; size_bytes -= size_bytes / 8) {
+    if (std::optional<Reservation> reservation = cache.try_reserve(size_bytes)) {
+      trim_heap(size_bytes, cache.get_capacity_bytes());
+      return reservation;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -422,6 +434,7 @@ void StepExecutor::start_action(ProbeSpeed /*action*/) {
 
 JobOutput StepExecutor::build_output() {
   const std::lock_guard lock(preparation_mutex_);
+  const std::optional<Reservation> reservation = reserve_output_memory(*context_->cache);
   return program_->build_output();
 }
 

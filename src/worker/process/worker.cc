@@ -41,8 +41,8 @@ constexpr uint64_t kServiceCacheDivisor = 64;
 
 // Returns the delay until the next call. Trimming locks one arena after the other, so it gets little of the time.
 std::chrono::milliseconds trim_worker_heap(uint64_t memory_limit) {
-  constexpr std::chrono::milliseconds kMinInterval{50};
-  constexpr int kIntervalsPerDuration = 20;
+  constexpr std::chrono::milliseconds kMinInterval{20};
+  constexpr int kIntervalsPerDuration = 5;
   const double start_seconds = get_thread_cpu_seconds();
   trim_heap_near_limit(memory_limit);
   const std::chrono::duration<double> duration(get_thread_cpu_seconds() - start_seconds);
