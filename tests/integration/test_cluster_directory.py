@@ -219,6 +219,34 @@ def test_copied_credentials_start_no_store_in_empty_mount_point(job_path, tmp_pa
     assert not list((tmp_path / "mount").iterdir())
 
 
+def test_copied_credentials_start_no_cluster_in_empty_mount_point(create_cluster, tmp_path):
+    run_command("cluster", "credentials", "--store", tmp_path / "store", "--output", tmp_path / "credentials")
+    options = ("--credentials", shutil.copy(tmp_path / "credentials", tmp_path / "copy"))
+    (tmp_path / "mount").mkdir()
+    for name in ["mount", "mount/exactsplit/cluster"]:
+        arguments = ["cluster", "up", "--directory", create_cluster(name).directory, *options]
+        assert "mount its volume" in run_command(*arguments, exit_code=2).stderr
+        assert not list((tmp_path / "mount").iterdir())
+    cluster = create_cluster("new_cluster")
+    cluster.options += options
+    cluster.start_workers()
+
+
+@pytest.mark.parametrize("is_copy", [True, False])
+def test_default_credentials_without_history_start_a_store_in_empty_directory_unless_copied(
+    job_path, tmp_path, is_copy
+):
+    home = tmp_path / "exactsplit_home"
+    environment = os.environ | {"EXACTSPLIT_HOME": str(home)}
+    environment.pop("EXACTSPLIT_CREDENTIALS", None)
+    arguments = ["run", job_path, "--threads", 1]
+    run_command(*arguments, *(["--store", tmp_path / "store"] if is_copy else []), env=environment)
+    shutil.rmtree(home / "credentials.stores")  # Releases up to 0.3.0 kept none.
+    run_command(*arguments, env=environment)
+    (tmp_path / "mount").mkdir()
+    run_command(*arguments, "--store", tmp_path / "mount", env=environment, exit_code=2 if is_copy else 0)
+
+
 def test_first_use_of_empty_directory_is_one_command(job_path, tmp_path):
     for store in [tmp_path / "first", tmp_path / "second"]:
         store.mkdir()

@@ -18,6 +18,7 @@ void start_cluster(const ClusterCommandOptions& options) {
   WorkerArguments arguments = options.resources.format_arguments();
   if (!options.store_uri.empty()) arguments["--store"] = options.store_uri;
   if (!options.credentials.is_default()) arguments["--credentials"] = options.credentials.get_path();
+  LocalCluster::check_new_directory(options.directory, arguments);
   LocalCluster cluster(options.directory, /*may_create=*/true);
   cluster.start_workers(options.worker_count, arguments);
   print_line(cluster.format_addresses());

@@ -60,6 +60,92 @@ std::set<std::string> list_stranded_pools(Store& store, const std::string& clust
   return pool_ids;
 }
 
+// An empty volume looks like a new store, so a file beside the credentials records each store. Its content is a
+// directory's mount point.
+class StoreRegistration {
+ public:
+  // Creates the credentials file if it is absent.
+  StoreRegistration(const CredentialsOption& credentials, const std::string& store_uri)
+      : store_(open_store(store_uri)),
+        cluster_id_(credentials.load_or_create_file().cluster_id),
+        credentials_path_(credentials.get_path()),
+        is_directory_(parse_store_directory(store_uri).has_value()),
+        location_(get_store_location(store_uri)),
+        store_name_(is_directory_ ? location_ : store_uri),
+        history_directory_(credentials.get_history_directory()),
+        history_path_(history_directory_ / compute_sha256(cluster_id_ + location_)),
+        lock_file_(std::fopen(credentials_path_.c_str(), "re"), std::fclose) {
+    // Without the lock, a store that another process is creating again would look like an empty mount point.
+    if (lock_file_ && !is_cluster_registered(*store_, cluster_id_))
+      acquire_file_lock(lock_file_.get(), credentials_path_, std::chrono::seconds(30));
+    previous_mount_point_ = read_file(history_path_);
+    is_new_store_ = !is_cluster_registered(*store_, cluster_id_);
+  }
+
+  void check_creation(StoreCreation creation) const {
+    if (creation == StoreCreation::kAlways || !is_new_store_) return;
+    if (creation == StoreCreation::kNever && store_->list("clusters/").empty()) {
+      refuse_store("the cluster has used it before, but it is now absent or empty");
+    }
+    if (previous_mount_point_) {
+      if (!is_directory_ || !is_deleted(location_, *previous_mount_point_))
+        refuse_store("it no longer has cluster_id=" + cluster_id_);
+    } else if (is_directory_ && !has_complete_history() && location_ != get_store_location(get_default_store()) &&
+               may_be_unmounted(location_)) {
+      refuse_store("its directory is empty, and these credentials were created elsewhere");
+    }
+  }
+
+  // Returns the cluster id.
+  std::string register_store(StoreCreation creation) {
+    check_creation(creation);
+    if (creation != StoreCreation::kAlways && is_new_store_ && previous_mount_point_)
+      fmt::println(stderr, "warning: store {:?} no longer exists, so this command starts an empty one", location_);
+    std::error_code error;
+    const bool is_copy = !fs::exists(history_directory_, error) && !has_used_default_store();
+    register_cluster(*store_, cluster_id_);
+    const std::string mount_point = is_directory_ ? find_mount_point(location_).string() : "";
+    if (fs::create_directory(history_directory_, error) && is_copy)
+      replace_file(history_directory_ / kIncompleteHistoryName, "");
+    // Credentials may lie in a read-only directory.
+    if (mount_point != previous_mount_point_ && ::access(history_directory_.c_str(), W_OK) == 0) {
+      replace_file(history_path_, mount_point);
+    }
+    return cluster_id_;
+  }
+
+ private:
+  [[noreturn]] void refuse_store(std::string_view reason) const {
+    throw_refused(
+        "cannot use store {0:?}: {1}; mount its volume, or start a new store there with "
+        "`exactsplit cluster credentials --store {0:?} --output {2:?}`",
+        store_name_, reason, credentials_path_.string());
+  }
+
+  [[nodiscard]] bool has_complete_history() const {
+    std::error_code error;
+    return fs::exists(history_directory_, error) && !fs::exists(history_directory_ / kIncompleteHistoryName, error);
+  }
+
+  // Releases up to 0.3.0 kept no history. This tells their default credentials from a copy at the same path.
+  [[nodiscard]] bool has_used_default_store() const {
+    return credentials_path_ == get_home_directory() / "credentials" &&
+           is_cluster_registered(*open_store(get_default_store()), cluster_id_);
+  }
+
+  std::unique_ptr<Store> store_;
+  std::string cluster_id_;
+  fs::path credentials_path_;
+  bool is_directory_;
+  std::string location_;
+  std::string store_name_;  // For messages.
+  fs::path history_directory_;
+  fs::path history_path_;
+  std::unique_ptr<FILE, int (*)(FILE*)> lock_file_;
+  std::optional<Bytes> previous_mount_point_;
+  bool is_new_store_ = false;  // Whether the store lacks cluster_id_.
+};
+
 }  // namespace
 
 void check_no_job_is_stranded(const CredentialsOption& credentials, const std::string& store_uri,
@@ -88,55 +174,14 @@ void abandon_stranded_jobs(const std::string& store_uri, const std::string& clus
   for (const std::string& pool_id : pool_ids) store->put_if_absent(get_abandonment_key(cluster_id, pool_id), "");
 }
 
+void check_store_creation(const CredentialsOption& credentials, const std::string& store_uri) {
+  if (std::error_code error; fs::exists(credentials.get_path(), error))
+    StoreRegistration(credentials, store_uri).check_creation(StoreCreation::kUnlessUnmounted);
+}
+
 std::string register_credentials(const CredentialsOption& credentials, const std::string& store_uri,
                                  StoreCreation creation) {
-  const std::unique_ptr<Store> store = open_store(store_uri);
-  const std::string cluster_id = credentials.load_or_create_file().cluster_id;
-  const bool is_directory = parse_store_directory(store_uri).has_value();
-
-  // An empty volume looks like a new store, so a file beside the credentials records each store. Its content is a
-  // directory's mount point.
-  const std::string location = get_store_location(store_uri);
-  const fs::path history_directory = credentials.get_history_directory();
-  const fs::path history_path = history_directory / compute_sha256(cluster_id + location);
-  // Without the lock, a store that another process is creating again would look like an empty mount point.
-  const std::unique_ptr<FILE, int (*)(FILE*)> lock_file(std::fopen(credentials.get_path().c_str(), "re"), std::fclose);
-  if (lock_file && !is_cluster_registered(*store, cluster_id))
-    acquire_file_lock(lock_file.get(), credentials.get_path(), std::chrono::seconds(30));
-  const std::optional<Bytes> previous_mount_point = read_file(history_path);
-  std::error_code error;
-  const bool has_history = fs::exists(history_directory, error);
-  if (creation != StoreCreation::kAlways && !is_cluster_registered(*store, cluster_id)) {
-    const auto refuse_store = [&](std::string_view reason) {
-      throw_refused(
-          "cannot use store {0:?}: {1}; mount its volume, or start a new store there with "
-          "`exactsplit cluster credentials --store {0:?} --output {2:?}`",
-          is_directory ? location : store_uri, reason, credentials.get_path().string());
-    };
-    if (creation == StoreCreation::kNever && store->list("clusters/").empty()) {
-      refuse_store("the cluster has used it before, but it is now absent or empty");
-    }
-    if (previous_mount_point) {
-      if (!is_directory || !is_deleted(location, *previous_mount_point)) {
-        refuse_store("it no longer has cluster_id=" + cluster_id);
-      }
-      fmt::println(stderr, "warning: store {:?} no longer exists, so this command starts an empty one", location);
-    } else if (is_directory && (!has_history || fs::exists(history_directory / kIncompleteHistoryName, error)) &&
-               location != get_store_location(get_default_store()) && may_be_unmounted(location)) {
-      refuse_store("its directory is empty, and these credentials were created elsewhere");
-    }
-  }
-  register_cluster(*store, cluster_id);
-  const std::string mount_point = is_directory ? find_mount_point(location).string() : "";
-  if (fs::create_directory(history_directory, error) &&
-      credentials.get_path() != get_home_directory() / "credentials") {
-    replace_file(history_directory / kIncompleteHistoryName, "");
-  }
-  // Credentials may lie in a read-only directory.
-  if (mount_point != previous_mount_point && ::access(history_directory.c_str(), W_OK) == 0) {
-    replace_file(history_path, mount_point);
-  }
-  return cluster_id;
+  return StoreRegistration(credentials, store_uri).register_store(creation);
 }
 
 }  // namespace exactsplit

@@ -18,6 +18,9 @@ enum class StoreCreation {
 std::string register_credentials(const CredentialsOption& credentials, const std::string& store_uri,
                                  StoreCreation creation = StoreCreation::kUnlessUnmounted);
 
+// Throws as register_credentials does with kUnlessUnmounted. Creates nothing.
+void check_store_creation(const CredentialsOption& credentials, const std::string& store_uri);
+
 // Throws kRefused if `credentials` are not those of `previous_cluster_id`, which may be empty, and the store has
 // unfinished jobs that only workers with other credentials would resume. Creates nothing.
 void check_no_job_is_stranded(const CredentialsOption& credentials, const std::string& store_uri,

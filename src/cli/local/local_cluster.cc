@@ -67,6 +67,17 @@ std::string append_path(const std::filesystem::path& directory, const std::files
   return (directory / relative_path / "").lexically_normal().parent_path();
 }
 
+// Returns `location`, a value of --store or --credentials, as the cluster in `directory`, which is resolved, keeps it.
+std::string resolve_argument(const std::string& location, const std::filesystem::path& directory) {
+  const std::optional<std::filesystem::path> relative_path = find_relative_path(location, directory);
+  return relative_path ? append_path(directory, *relative_path) : resolve_location(location);
+}
+
+void add_default_arguments(const std::filesystem::path& directory, WorkerArguments& arguments) {
+  arguments.emplace("--store", directory / "store");
+  arguments.emplace("--credentials", resolve_location(CredentialsOption().get_path()));
+}
+
 // Returns null if the state of that cluster is unreadable.
 nlohmann::json read_other_state(const std::filesystem::path& directory) {
   const nlohmann::json state = nlohmann::json::parse(std::ifstream(directory / kStateFileName), nullptr, false);
@@ -107,6 +118,14 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, bool may_crea
     throw_refused("cannot lock directory {}: {}", directory.string(), std::strerror(errno));
   }
   if (std::filesystem::exists(directory_ / kStateFileName)) load_state();
+}
+
+void LocalCluster::check_new_directory(const std::filesystem::path& directory, WorkerArguments arguments) {
+  if (std::filesystem::exists(directory / kStateFileName)) return;
+  const std::filesystem::path resolved_directory = resolve_location(std::filesystem::absolute(directory));
+  add_default_arguments(resolved_directory, arguments);
+  check_store_creation(CredentialsOption(resolve_argument(arguments["--credentials"], resolved_directory)),
+                       resolve_argument(arguments["--store"], resolved_directory));
 }
 
 void LocalCluster::load_state() {
@@ -195,8 +214,7 @@ void LocalCluster::merge_arguments(const WorkerArguments& arguments) {
   }
   for (auto [name, value] : arguments) {
     if (name == "--store" || name == "--credentials") {
-      const std::optional<std::filesystem::path> relative_path = find_relative_path(value, directory);
-      value = relative_path ? append_path(directory, *relative_path) : resolve_location(value);
+      value = resolve_argument(value, directory);
       if (arguments_.contains(name) && resolve_location(arguments_[name]) != resolve_location(value)) {
         // A store may have been moved, and credentials are elsewhere on another machine.
         if (const auto path = parse_store_directory(arguments_[name]); !path || std::filesystem::exists(*path)) {
@@ -207,8 +225,7 @@ void LocalCluster::merge_arguments(const WorkerArguments& arguments) {
     }
     arguments_[name] = value;
   }
-  arguments_.emplace("--store", directory / "store");
-  arguments_.emplace("--credentials", resolve_location(CredentialsOption().get_path()));
+  add_default_arguments(directory, arguments_);
 }
 
 void LocalCluster::start_workers(uint32_t worker_count, const WorkerArguments& arguments) {

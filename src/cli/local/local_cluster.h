@@ -19,6 +19,10 @@ class LocalCluster {
   // Throws kRefused if `directory` holds no cluster, unless `may_create` is set.
   LocalCluster(const std::filesystem::path& directory, bool may_create);
 
+  // Throws kRefused if `directory` holds no cluster and the volume of its store appears to be unmounted. Call it before
+  // the constructor, whose files would make an empty mount point look used.
+  static void check_new_directory(const std::filesystem::path& directory, WorkerArguments arguments);
+
   // Starts or stops workers until `worker_count` run; 0 keeps the previous number. A restarted worker keeps its address
   // if that is free. `arguments` override those of earlier calls, for workers that start from now on.
   void start_workers(uint32_t worker_count, const WorkerArguments& arguments);
