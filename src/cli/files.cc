@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cerrno>
+#include <cstdio>
 #include <cstdlib>
 #include <cstring>
 #include <fstream>
@@ -22,6 +23,20 @@ namespace fs = std::filesystem;
 
 void write_stream(std::ostream& stream, const std::string& name, ByteView bytes) {
   if (!(stream << bytes << std::flush)) throw_internal("cannot write {}: {}", name, std::strerror(errno));
+}
+
+// Returns the descriptor of this process that `path` names, as /dev/stdout does. `path` must exist.
+std::optional<int> find_descriptor(fs::path path) {
+  for (std::error_code error; fs::is_symlink(path, error); path = path.parent_path() / fs::read_symlink(path)) {
+    if (fs::equivalent(path.parent_path(), "/proc/self/fd", error)) return std::stoi(path.filename());
+  }
+  return std::nullopt;
+}
+
+void write_descriptor(int descriptor, const fs::path& path, ByteView bytes) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(::fdopen(::dup(descriptor), "w"), std::fclose);
+  if (!file || std::fwrite(bytes.data(), 1, bytes.size(), file.get()) != bytes.size() || std::fflush(file.get()) != 0)
+    throw_internal("cannot write {}: {}", path.string(), std::strerror(errno));
 }
 
 }  // namespace
@@ -71,6 +86,9 @@ void write_output(const fs::path& path, ByteView bytes) {
     std::ofstream device(path, std::ios::binary);
     return write_stream(device, path.string(), bytes);
   }
+  // Replacing the file of a shell's redirection would delete its earlier content.
+  if (const auto descriptor = fs::exists(status) ? find_descriptor(fs::absolute(path)) : std::nullopt)
+    return write_descriptor(*descriptor, path, bytes);
   FileOptions options;
   if (fs::exists(status)) options.mode = static_cast<mode_t>(status.permissions() & fs::perms::all);
   replace_file(fs::weakly_canonical(fs::absolute(path)), bytes, options);

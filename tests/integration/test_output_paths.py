@@ -2,12 +2,13 @@
 
 import json
 import os
+import subprocess
 
 import exactsplit
 import pytest
 from deployment import Deployment, replace_input
 from support.jobs import create_job, create_table, write_job
-from support.program import read_line, run_command, start_command
+from support.program import PROGRAM, read_line, run_command, start_command
 
 INIT_OPTIONS = "--label accepted --treatment offer --control control"
 
@@ -144,3 +145,12 @@ def test_drafted_job_reads_the_input_of_init(cluster, tmp_path, output):
     (directory / "link").symlink_to("../february/data")
     run_command("init", "data", *INIT_OPTIONS.split(), "--output", output, *cluster.arguments, cwd=directory)
     assert json.loads(cluster.compute_policy(directory / output))["row_count"] == 1200
+
+
+@pytest.mark.parametrize("output_path", ["/dev/stdout", "/dev/fd/1"])
+def test_output_to_redirected_descriptor_keeps_earlier_content(cluster, job_id, tmp_path, output_path):
+    log_path = tmp_path / "log"
+    log_path.write_text("earlier\n")
+    with log_path.open("a") as log:
+        subprocess.run([PROGRAM, "result", job_id, "--output", output_path, *cluster.arguments], stdout=log, check=True)
+    assert log_path.read_text().startswith("earlier\n" + (tmp_path / "policy.json").read_text())
