@@ -17,7 +17,7 @@ an entry, refuses one whose counts have only other entries, and otherwise checks
 fact that the store reports; every error is passed on. A policy with an entry needs no manifest, so it stays usable if
 that is corrupt or too large.
 
-Earlier releases wrote no entries. If a policy has none and the store has its manifest, the worker searches the newest
+Earlier releases wrote no entries. If a policy has none, the worker searches the newest
 10,000 jobs once, and stores the entries or a marker.
 
 The training files are those of every job with the digest, of any age if it has an entry. A draft or a bundle prefers
@@ -37,7 +37,7 @@ whenever the default store has a result.
 | A moved threshold in a policy of another store | Rows with other values give exactly the edited file as their true policy. Only the rows, or a trusted copy of the digest, tell the two apart |
 | An edited bundle with recomputed checksums | The same holds, and a signature would need a key that the reader trusts, which no bundle can carry. `verify` on the rows detects it |
 | Edited settings, including `fixed_splits`, or a removed subtree | Another job, or rows with another value in a feature, give that policy, so a refusal would hit unedited policies of other stores |
-| An earlier release's result that is older than 10,000 jobs, or whose job cited a manifest with further columns | The search is bounded, and starts only if the policy's manifest is stored, so that a submission stays quick |
+| An earlier release's result that is older than 10,000 jobs | The search is bounded, so that a submission stays quick |
 
 The converse is possible too: another store's policy that has the same manifest, settings, gains and counts in every node
 as a result of this store, but another rule, is refused. Running its job in this store makes it usable.

@@ -123,7 +123,7 @@ def test_accepts_two_results_with_equal_counts(workspace):
         workspace.run_command("export", workspace.write_policy(policy), "--sql")
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.4.1"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.4.1", "0.4.1-shared-manifest"])
 def test_refuses_edited_result_of_earlier_release(tmp_path, release):
     store = shutil.copytree(STORES_DIRECTORY / release, tmp_path / "store", copy_function=shutil.copyfile)
     (outcome_path,) = store.glob("outcomes/*")
@@ -131,7 +131,7 @@ def test_refuses_edited_result_of_earlier_release(tmp_path, release):
     original_text = json.dumps(policy)
     split = policy["nodes"][0]["split"]
     split["missing"] = "left" if split["missing"] == "right" else "right"
-    shutil.rmtree(store / "active")
+    shutil.rmtree(store / "active", ignore_errors=True)
     for text, exit_code in [(json.dumps(policy), 2), (original_text, 0)]:
         (tmp_path / "policy.json").write_text(text)
         run_command("export", tmp_path / "policy.json", "--sql", "--store", store, exit_code=exit_code)

@@ -14,6 +14,7 @@
 #include "worker/api/request_memory.h"
 #include "worker/api/streamed_response.h"
 #include "worker/job_store/job_store.h"
+#include "worker/process/log.h"
 
 namespace exactsplit {
 namespace {
@@ -34,6 +35,13 @@ std::shared_ptr<const Outcome> load_unindexed_outcome(JobStore& job_store, const
   return outcome && outcome->state == OutcomeState::kSucceeded ? outcome : nullptr;
 }
 
+// A policy names the digest of its own columns, and an outcome that of the whole manifest. They can differ only if the
+// job cited a manifest. A large outcome is loaded without its job.
+bool may_have_manifest(const Outcome& outcome, const std::string& policy_manifest_digest) {
+  return outcome.large_object || outcome.job_document.contains("manifest") ||
+         outcome.details.value("manifest", "") == policy_manifest_digest;
+}
+
 Policy load_policy(ApiContext& context, const Outcome& outcome) {
   if (!outcome.large_object) return parse_policy(outcome.result);
   ObjectReader reader(context.services.store, *outcome.large_object, get_stream_chunk_size(context));
@@ -49,7 +57,7 @@ void index_earlier_results(ApiContext& context, const PolicyQuery& query) {
   std::mutex parsing_mutex;  // Bounds the memory of parsed policies.
   const auto find_entry = [&](const std::string& job_id) -> std::optional<PolicyEntry> {
     const auto outcome = load_unindexed_outcome(context.services.job_store, job_id);
-    if (!outcome || outcome->details.value("manifest", "") != query.manifest_digest) return std::nullopt;
+    if (!outcome || !may_have_manifest(*outcome, query.manifest_digest)) return std::nullopt;
     const std::scoped_lock lock(parsing_mutex);
     if (compute_counts_digest(load_policy(context, *outcome)) != query.counts_digest) return std::nullopt;
     return PolicyEntry{outcome->result_digest, job_id};
@@ -68,7 +76,12 @@ void index_earlier_results(ApiContext& context, const PolicyQuery& query) {
   for (const std::optional<PolicyEntry>& entry : entries) {
     if (entry) put_policy_entry(store, query.counts_digest, *entry);
   }
-  if (!is_found) mark_policy_search(store, query.counts_digest);
+  if (is_found) return;
+  try {
+    mark_policy_search(store, query.counts_digest);
+  } catch (const Error& error) {
+    log_debug({}, "cannot mark the search for counts_digest={}: {}", query.counts_digest, error.what());
+  }
 }
 
 bool has_manifest(ApiContext& context, const std::string& digest) {
@@ -77,8 +90,7 @@ bool has_manifest(ApiContext& context, const std::string& digest) {
 
 std::vector<PolicyEntry> find_policy_entries(ApiContext& context, const PolicyQuery& query) {
   PolicyListing listing = list_policy_entries(context.services.store, query.counts_digest);
-  if (!listing.entries.empty() || listing.has_search_marker || !has_manifest(context, query.manifest_digest))
-    return std::move(listing.entries);
+  if (!listing.entries.empty() || listing.has_search_marker) return std::move(listing.entries);
   index_earlier_results(context, query);
   return list_policy_entries(context.services.store, query.counts_digest).entries;
 }
