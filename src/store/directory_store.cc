@@ -44,8 +44,7 @@ class DirectoryStore final : public Store {
   std::optional<Bytes> get(const std::string& key) override {
     std::optional<Bytes> object = read_object(key);
     if (!object) return std::nullopt;
-    sync_parent_directory(get_path(key));
-    check_root();
+    run_barrier(key);
     return decode_object(key, std::move(*object));
   }
 
@@ -58,10 +57,7 @@ class DirectoryStore final : public Store {
   std::optional<EncodedObject> open_encoded_object(const std::string& key, ReadBarrier barrier) override {
     const std::optional<uint64_t> size = get_size(key);
     if (!size) return std::nullopt;
-    if (barrier == ReadBarrier::kDurable) {
-      sync_parent_directory(get_path(key));
-      check_root();
-    }
+    if (barrier == ReadBarrier::kDurable) run_barrier(key);
     return EncodedObject{*size, std::bind_front(&DirectoryStore::read_range, this, key)};
   }
 
@@ -113,6 +109,15 @@ class DirectoryStore final : public Store {
   [[nodiscard]] fs::path get_path(const std::string& key) const {
     validate_key(key);
     return root_ / key;
+  }
+
+  void run_barrier(const std::string& key) const {
+    try {
+      sync_parent_directory(get_path(key));
+    } catch (const Error& error) {
+      throw BarrierError(error);
+    }
+    check_root();
   }
 
   // Returns the path of `key`, after creating its directories durably.

@@ -153,7 +153,11 @@ class S3Store final : public Store {
   // commits that rename on a file system with an ordered journal. 256 keys bound both the space and lock contention.
   void run_barrier() {
     auto marker_check = std::async(std::launch::async, [this] { check_marker(); });
-    call_client(&S3Client::put_object, append_to_root(".barriers/" + encode_hex(generate_random_bytes(1))), "1");
+    try {
+      call_client(&S3Client::put_object, append_to_root(".barriers/" + encode_hex(generate_random_bytes(1))), "1");
+    } catch (const Error& error) {
+      throw BarrierError(error);
+    }
     marker_check.get();
   }
 

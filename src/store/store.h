@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/error.h"
 
 namespace exactsplit {
 
@@ -23,6 +24,12 @@ enum class PutMode { kIfAbsent, kReplace };
 
 // Whether a read first makes the object durable.
 enum class ReadBarrier { kNone, kDurable };
+
+// The store rejected the write that makes an object durable. It shows no defect of that object.
+class BarrierError : public Error {
+ public:
+  explicit BarrierError(const Error& error) : Error(error) {}
+};
 
 // A stored result of encode_object. Must not outlive its store.
 struct EncodedObject {

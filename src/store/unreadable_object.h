@@ -12,6 +12,8 @@ auto read_unless_defective(Store& store, const auto& read) {
   for (int attempt = 1;; ++attempt) {
     try {
       return read();
+    } catch (const BarrierError&) {
+      throw;
     } catch (const Error& error) {
       if (error.get_kind() != ErrorKind::kUnavailable || error.get_cause() == ErrorCause::kAccessDenied) throw;
       store.check_readable();

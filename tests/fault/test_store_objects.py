@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 from deployment import Deployment
+from s3_fault_proxy import run_fault_proxy
+from s3_servers import BUCKET
 from store_backup import export_bundle, get_job_id, kill_worker
 from support.program import wait_until
 
@@ -116,3 +118,29 @@ def test_listing_tells_unreadable_object_from_unreadable_store(tmp_path, file_fa
         assert states == {unreadable_id: "unreadable", intact_id: "succeeded"}
         with file_faults.enable_fault("bad_sector", f"{deployment.store}/*"):
             assert worker.send_request("GET", "/v1/jobs").status == 503
+
+
+def test_listing_does_not_take_failed_sync_for_unreadable_outcome(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        deployment.start_worker().run_job(deployment.generate_job())
+        reader = deployment.start_worker("--pool", "other", launcher=file_faults.launcher)
+        with file_faults.enable_fault("sync_error", "*/store/outcomes"):
+            assert reader.send_request("GET", "/v1/jobs").status == 503
+        assert [job["state"] for job in reader.request_document("/v1/jobs")["jobs"]] == ["succeeded"]
+
+
+def test_listing_does_not_take_rejected_barrier_for_unreadable_outcome(tmp_path):
+    def reject_barrier(handler):
+        if handler.operation != "PUT" or "/.barriers/" not in handler.key:
+            return handler.forward_request()
+        handler.fetch_response()  # Consumes the request's body.
+        return handler.wfile.write(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")
+
+    with (
+        run_fault_proxy(tmp_path) as proxy,
+        Deployment(tmp_path, store=f"s3://{BUCKET}/store", variables=proxy.variables) as deployment,
+    ):
+        deployment.start_worker().run_job(deployment.generate_job())
+        reader = deployment.start_worker("--pool", "other")
+        proxy.serve_request = reject_barrier
+        assert reader.send_request("GET", "/v1/jobs").status == 503
