@@ -3,6 +3,7 @@
 **Found by** an independent tester of the core: `schema_step_reads_unpinned_replica`.
 
 **Symptom.** A `local://` replica that was truncated between the poll and the first step refused an `apply` job, although an intact one was live.
+The same tester then found that an inverted bit in one replica's footer gave `apply` keys of the wrong time unit: `corrupt_replica_changes_key_type`.
 
 **Cause.** The step `schema` opened each file's current version, so a parse error was a refusal.
 

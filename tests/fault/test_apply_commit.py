@@ -171,14 +171,10 @@ def test_resumes_directory_that_an_earlier_release_claimed(scenario, has_same_id
     scenario.assert_state(scenario.start_worker().wait_for_outcome(job_path), expected_state)
 
 
-@pytest.mark.xfail(strict=True, reason="a _JOB of format 1 does not show that _SUCCESS is from this job's record")
-def test_cancellation_keeps_output_that_an_earlier_release_completed(scenario):
-    job_path = scenario.submit_and_stop("stop_after_link", "*/output/_SUCCESS")
-    scenario.kill_writer()
-    next(scenario.deployment.store.glob("jobs/*/*/commit")).unlink()
-    identity = {"format": 1, "job_id": job_path.split("/")[-1], "request_digest": "0" * 64}
-    (scenario.output / "_JOB").write_text(json.dumps(identity))
-    scenario.assert_state(scenario.start_observer().request_document(job_path + "/cancel", {}), "succeeded")
+def test_earlier_releases_cannot_resume_job_once_its_directory_is_claimed(scenario):
+    """They read every crash record before they resume a job, and wait if one has a later object version."""
+    scenario.submit_and_stop("stop_before_link", "*/output/_JOB")
+    assert [path.read_text().split()[1] for path in scenario.deployment.store.glob("jobs/*/crashes/*")] == ["2"]
 
 
 @pytest.mark.parametrize(

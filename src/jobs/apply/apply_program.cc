@@ -7,6 +7,7 @@
 #include "input/io/file_uri.h"
 #include "jobs/apply/decision_file.h"
 #include "jobs/apply/drift_check.h"
+#include "jobs/apply/legacy_request.h"
 #include "jobs/apply/output_commit.h"
 #include "jobs/decision_limits.h"
 #include "jobs/decision_monitoring.h"
@@ -87,7 +88,11 @@ class ApplyProgram final : public StagedProgram {
                 {context.job_id, context.record_checksum, context.dataset->get_inventory_digest(),
                  std::min(kRoutingChunkRows, context.cluster.shard_rows)},
                 context.output_volume),
-        commit_(*context.store, context.job_id, context.record_checksum, parameters_.output),
+        commit_(*context.store, context.job_id, context.record_checksum, parameters_.output,
+                [this] {
+                  return compute_legacy_request_digests(context_.dataset->get_inventory_digest(),
+                                                        context_.job->settings, context_.parameters);
+                }),
         columns_{.has_reasons = parameters_.has_reasons} {
     add_stage([this] { return create_schema_step(context_); },
               [this](const ResultEntries& decision) { select_key_types(read_schema_decision(decision)); });
@@ -182,6 +187,7 @@ class ApplyProgram final : public StagedProgram {
       const PlannedReads reads = context_.dataset->prefetch_chunks(list_read_columns(), {&first_row, 1});
       std::ignore = encode_rows(first_row);  // Refuses input without the policy's columns before anything is written.
       commit_.check_undecided();
+      commit_.block_earlier_releases();
       return {output_.claim_directory()};
     });
   }

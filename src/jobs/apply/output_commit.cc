@@ -2,6 +2,7 @@
 
 #include "common/canonical_json.h"
 #include "model/json_field.h"
+#include "store/object_format.h"
 #include "store/store.h"
 
 namespace exactsplit {
@@ -23,19 +24,29 @@ size_t get_part_count(const Bytes& summary) { return Json::parse(summary).at("fi
 
 }  // namespace
 
-OutputCommit::OutputCommit(Store& store, std::string job_id, uint64_t record_checksum, std::string output_uri)
+OutputCommit::OutputCommit(Store& store, std::string job_id, uint64_t record_checksum, std::string output_uri,
+                           LegacyDigestLoader load_legacy_digests)
     : store_(store),
       identity_{std::move(job_id), record_checksum},
       output_uri_(std::move(output_uri)),
-      key_(fmt::format("jobs/{}/{:016x}/commit", identity_.job_id, record_checksum)) {}
+      key_(fmt::format("jobs/{}/{:016x}/commit", identity_.job_id, record_checksum)),
+      load_legacy_digests_(std::move(load_legacy_digests)) {}
+
+// Those releases read all of a job's crash records before they resume it, and wait for an object of a later version.
+void OutputCommit::block_earlier_releases() const {
+  store_.put_encoded_object(fmt::format("jobs/{}/crashes/version", identity_.job_id), encode_object("", 2),
+                            PutMode::kIfAbsent);
+}
 
 void OutputCommit::check_undecided() const {
   if (store_.contains(key_)) throw_refused("cannot write to {}: the job has ended", quote_text(output_uri_));
 }
 
 void OutputCommit::commit_output(const OutputDirectory& output, const Bytes& summary) const {
-  output.check_parts(get_part_count(summary));
-  const Json stored = store_document(create_commit(output, output.get_identity(), summary));
+  // An earlier release may have completed the output, with other keys in its _SUCCESS.
+  const bool is_legacy_output = !output.check_parts(get_part_count(summary)).legacy_request_digest.empty();
+  const std::optional<Json> legacy_commit = is_legacy_output ? find_commit(output) : std::nullopt;
+  const Json stored = store_document(legacy_commit.value_or(create_commit(output, output.get_identity(), summary)));
   if (stored.value("summary", "") != summary)
     throw_refused("cannot complete {}: the job has ended", quote_text(output_uri_));
   write_summary(output, summary);
@@ -81,12 +92,21 @@ Json OutputCommit::store_document(const Json& document) const {
   return std::move(*stored);
 }
 
-// A restore from a backup can remove a commit whose _SUCCESS exists.
+std::optional<Json> OutputCommit::find_commit(const OutputDirectory& output) const {
+  const auto found = output.find_summary();
+  if (!found) return std::nullopt;
+  const auto& [identity, summary] = *found;
+  if (identity.record_checksum != identity_.record_checksum &&
+      !load_legacy_digests_().contains(identity.legacy_request_digest)) {
+    return std::nullopt;
+  }
+  return std::make_optional(create_commit(output, identity, summary));
+}
+
+// A restore from a backup can remove a commit whose _SUCCESS exists, and releases up to 0.4.1 stored none.
 std::optional<Json> OutputCommit::recover_commit() const {
   try {
-    const OutputDirectory output(output_uri_, identity_);
-    const auto found = output.find_summary();
-    return found ? std::make_optional(create_commit(output, found->first, found->second)) : std::nullopt;
+    return find_commit(OutputDirectory(output_uri_, identity_));
   } catch (const Error&) {
     return std::nullopt;  // A job whose output is unavailable must still be cancellable.
   }
@@ -100,7 +120,7 @@ void OutputCommit::complete_commit(const Json& document) const {
     write_summary(output, summary);
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;
-    if (output.find_summary()) return;
+    if (find_commit(output)) return;
     const std::string mount_point = document.at("mount_point");
     if (output.find_mount_point() == mount_point) throw;
     throw_unavailable("cannot complete the committed output {}: this worker has no volume mounted at {}",

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "jobs/apply/output_directory.h"
@@ -21,8 +23,16 @@ class OutputCommit {
     nlohmann::json abort_reason;   // Otherwise that of the first call of abort_output.
   };
 
+  // Returns the job's compute_legacy_request_digests, or nothing if it has no inventory yet.
+  using LegacyDigestLoader = std::function<std::set<std::string>()>;
+
   // `store` must outlive the object. Performs no I/O.
-  OutputCommit(Store& store, std::string job_id, uint64_t record_checksum, std::string output_uri);
+  OutputCommit(Store& store, std::string job_id, uint64_t record_checksum, std::string output_uri,
+               LegacyDigestLoader load_legacy_digests);
+
+  // Makes workers of release 0.4.1 and earlier wait instead of resuming the job: they know no commit point, and refuse
+  // a directory that this release has written to. Call it before the first write to the output.
+  void block_earlier_releases() const;
 
   // Throws kRefused if the job has a decision, from which abort_output then gives the outcome.
   void check_undecided() const;
@@ -39,6 +49,8 @@ class OutputCommit {
   // Returns the first document that was stored.
   [[nodiscard]] nlohmann::json store_document(const nlohmann::json& document) const;
   [[nodiscard]] std::optional<nlohmann::json> recover_commit() const;
+  // Returns the commit that an existing _SUCCESS of this job implies.
+  [[nodiscard]] std::optional<nlohmann::json> find_commit(const OutputDirectory& output) const;
   void write_summary(const OutputDirectory& output, const Bytes& summary) const;
   void complete_commit(const nlohmann::json& document) const;
 
@@ -46,6 +58,7 @@ class OutputCommit {
   OutputIdentity identity_;  // Only its job_id and record_checksum are set.
   std::string output_uri_;
   std::string key_;
+  LegacyDigestLoader load_legacy_digests_;
 };
 
 }  // namespace exactsplit

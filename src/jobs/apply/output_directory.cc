@@ -59,6 +59,10 @@ void create_writable_directory(const fs::path& directory) {
 }  // namespace
 
 void to_json(nlohmann::json& document, const OutputIdentity& identity) {
+  if (!identity.legacy_request_digest.empty()) {
+    document = {{"format", 1}, {"job_id", identity.job_id}, {"request_digest", identity.legacy_request_digest}};
+    return;
+  }
   document = {{"format", kIdentityFormat},
               {"job_id", identity.job_id},
               {"record_checksum", fmt::format("{:016x}", identity.record_checksum)},
@@ -68,7 +72,10 @@ void to_json(nlohmann::json& document, const OutputIdentity& identity) {
 
 void from_json(const nlohmann::json& document, OutputIdentity& identity) {
   document.at("job_id").get_to(identity.job_id);
-  if (document.at("format") == 1) return;
+  if (document.at("format") == 1) {
+    identity.legacy_request_digest = document.value("request_digest", "");
+    return;
+  }
   identity.record_checksum = std::stoull(document.at("record_checksum").get<std::string>(), nullptr, 16);
   document.at("inventory").get_to(identity.inventory_digest);
   document.at("part_row_count").get_to(identity.part_row_count);
@@ -109,18 +116,18 @@ void OutputDirectory::write_part(size_t part_index, Bytes bytes) const {
   });
 }
 
-void OutputDirectory::check_parts(size_t part_count) const {
-  std::set<std::string> names = run_operation(kOperationTimeout, [](const OutputDirectory& output) {
-    output.check_identity();
+OutputIdentity OutputDirectory::check_parts(size_t part_count) const {
+  auto [identity, names] = run_operation(kOperationTimeout, [](const OutputDirectory& output) {
+    OutputIdentity stored = output.check_identity();
     if (!output.is_s3()) revalidate_ancestors(output.prefix_);
-    return output.list_names();
+    return std::pair(std::move(stored), output.list_names());
   });
   std::erase_if(names, [](const std::string& name) { return name.starts_with('_') || name.starts_with('.'); });
   for (size_t index = 0; index < part_count; ++index) {
     if (names.erase(get_part_name(index)) == 1) continue;
     throw_refused("cannot complete {}: file {} is missing", quote_text(prefix_), quote_text(get_part_name(index)));
   }
-  if (names.empty()) return;
+  if (names.empty()) return identity;
   throw_refused("cannot complete {}: file {} is not from this job", quote_text(prefix_), quote_text(*names.begin()));
 }
 
@@ -182,8 +189,8 @@ uint64_t OutputDirectory::store_identity() const {
 
 std::optional<std::pair<OutputIdentity, Bytes>> OutputDirectory::read_summary() const {
   const std::optional<OutputIdentity> stored = read_identity();
-  if (!stored || is_format_1(*stored) || stored->job_id != identity_.job_id ||
-      stored->record_checksum != identity_.record_checksum) {
+  if (!stored || stored->job_id != identity_.job_id ||
+      (!is_format_1(*stored) && stored->record_checksum != identity_.record_checksum)) {
     return std::nullopt;
   }
   std::optional<Bytes> summary = read_object(kSuccessName);

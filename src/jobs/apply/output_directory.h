@@ -18,6 +18,8 @@ struct OutputIdentity {
   uint64_t record_checksum = 0;
   std::string inventory_digest;
   uint64_t part_row_count = 0;
+  // Set, beside only job_id, in the _JOB of release 0.4.1 and earlier. See compute_legacy_request_digests.
+  std::string legacy_request_digest;
 
   bool operator==(const OutputIdentity&) const = default;
 };
@@ -48,14 +50,16 @@ class OutputDirectory {
   void write_part(size_t part_index, Bytes bytes) const;
 
   // Checks that the directory is this job's, and that its data files are exactly the first `part_count` parts.
-  void check_parts(size_t part_count) const;
+  // Returns the content of _JOB.
+  OutputIdentity check_parts(size_t part_count) const;  // NOLINT(modernize-use-nodiscard)
 
   // Writes `summary` to the file _SUCCESS, durably. Only OutputCommit may call it. `check_commit` is called on this
   // thread once the temporary file exists, and may throw.
   void write_summary(const Bytes& summary, const std::function<void()>& check_commit) const;
 
-  // If a job with this job_id and record_checksum has written _SUCCESS, returns its identity and that file. Otherwise
-  // removes that job's temporary copies of _SUCCESS, so that a writer that has passed `check_commit` fails.
+  // If a job with this job_id and either this record_checksum or a legacy_request_digest has written _SUCCESS, returns
+  // its identity and that file. Otherwise removes that job's temporary copies of _SUCCESS, so that a writer that has
+  // passed `check_commit` fails.
   [[nodiscard]] std::optional<std::pair<OutputIdentity, Bytes>> find_summary() const;
 
   // Returns the mount point of the directory on this machine, or "" on S3.
@@ -69,7 +73,7 @@ class OutputDirectory {
   // The remaining methods have no timeout.
   [[nodiscard]] uint64_t store_identity() const;
   [[nodiscard]] std::optional<std::pair<OutputIdentity, Bytes>> read_summary() const;
-  // Returns nothing if _JOB is absent or malformed. That of release 0.4.1 or earlier has only a job_id.
+  // Returns nothing if _JOB is absent or malformed.
   [[nodiscard]] std::optional<OutputIdentity> read_identity() const;
   void check_volume() const;
   void check_writable(const std::string& name) const;

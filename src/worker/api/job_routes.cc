@@ -210,7 +210,7 @@ void cancel_job(ApiContext& context, const std::string& job_id, const std::strin
   JobStore& job_store = context.services.job_store;
   if (!job_store.load_outcome(*record)) {
     const Outcome cancellation{.state = OutcomeState::kCancelled, .error = reason};
-    job_store.save_outcome(*record, resolve_outcome(context.services.store, *record, cancellation));
+    job_store.save_outcome(*record, resolve_outcome(context.services.store, job_store, *record, cancellation));
   }
   context.engine.stop_job(*record);
 }

@@ -36,7 +36,7 @@ OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, Jo
   loader.evict_encoded_manifest();
   loader.restore_inventory();
   Outcome outcome =
-      resolve_outcome(loader.get_store(), *record, create_outcome(*completion.executor, completion.error));
+      resolve_outcome(loader.get_store(), job_store, *record, create_outcome(*completion.executor, completion.error));
   if (completion.plan && outcome.inventory_digest.empty())
     outcome.inventory_digest = completion.plan->get_content().job().inventory_digest();
   outcome.run_report.update(

@@ -1,0 +1,78 @@
+"""An earlier release completed the output of an `apply` job, whose outcome a crash or a restore has lost."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from deployment import Deployment
+from s3_fault_proxy import run_fault_proxy
+from s3_servers import BUCKET
+
+APPLIED_DIRECTORY = Path(__file__).parent.parent / "golden/applied"
+RELEASES = ["0.2.0", "0.3.0", "0.4.0", "0.4.1"]
+
+
+class CompletedJob:
+    def __init__(self, deployment, file_system, release):
+        self.deployment, self.file_system = deployment, file_system
+        shutil.copytree(APPLIED_DIRECTORY / release / "store", deployment.store, dirs_exist_ok=True)
+        (self.record_path,) = deployment.store.glob("records/*")
+        (self.pin_path,) = deployment.store.glob("jobs/**/inventory")
+        self.job_path = f"/v1/jobs/{self.record_path.name}"
+        self.files = {path.name: path.read_bytes() for path in (APPLIED_DIRECTORY / release / "output").iterdir()}
+        for name, content in self.files.items():
+            self.write_file(name, content)
+
+    def write_file(self, name, content):
+        with self.file_system.open_output_stream(f"{BUCKET}/output/{name}") as stream:
+            stream.write(content)
+
+    def resume_job(self):
+        (cluster_path,) = self.deployment.store.glob("clusters/*")
+        entry_path = self.deployment.store / f"active/{cluster_path.name}.default,{self.record_path.name}"
+        entry_path.parent.mkdir()
+        shutil.copyfile(self.record_path, entry_path)
+        return self.deployment.start_worker()
+
+    def cancel_job(self):
+        worker = self.deployment.start_worker("--pool", "other")  # It does not resume the job.
+        worker.request_document(self.job_path + "/cancel", {})
+        return worker
+
+    def assert_success(self, worker):
+        assert worker.wait_for_result(self.job_path) == self.files["_SUCCESS"]
+        for name, content in self.files.items():
+            assert self.file_system.open_input_file(f"{BUCKET}/output/{name}").read() == content
+
+
+@pytest.fixture
+def job(tmp_path, request):
+    with run_fault_proxy(tmp_path) as proxy, Deployment(tmp_path, variables=proxy.variables) as deployment:
+        yield CompletedJob(deployment, proxy.file_system, getattr(request, "param", RELEASES[-1]))
+
+
+@pytest.mark.parametrize("job", RELEASES, indirect=True)
+def test_resumed_job_keeps_output_that_an_earlier_release_completed(job):
+    job.assert_success(job.resume_job())
+
+
+@pytest.mark.parametrize("job", RELEASES, indirect=True)
+def test_cancellation_keeps_output_that_an_earlier_release_completed(job):
+    job.assert_success(job.cancel_job())
+
+
+def test_cancellation_ignores_output_of_another_request_with_the_same_id(job):
+    job.write_file("_JOB", json.dumps(json.loads(job.files["_JOB"]) | {"request_digest": "0" * 64}).encode())
+    assert job.cancel_job().request_document(job.job_path)["state"] == "cancelled"
+
+
+def test_cancellation_ignores_output_of_the_same_request_on_other_input(job):
+    shutil.copyfile(next(APPLIED_DIRECTORY.glob("0.2.0/store/jobs/*/inventory")), job.pin_path)
+    assert job.cancel_job().request_document(job.job_path)["state"] == "cancelled"
+
+
+@pytest.mark.xfail(strict=True, reason="without a pin, _SUCCESS may be from a lost job on earlier input")
+def test_cancellation_keeps_output_of_earlier_release_before_the_job_has_a_pin(job):
+    job.pin_path.unlink()
+    job.assert_success(job.cancel_job())
