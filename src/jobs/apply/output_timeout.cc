@@ -12,10 +12,18 @@
 namespace exactsplit {
 namespace {
 
+// An operation's exception, or null. It is the future's value, which `get` moves out, so that the operation's thread
+// keeps no reference. ThreadSanitizer does not see the reference count of an exception that two threads share.
+using OperationResult = std::future<std::exception_ptr>;
+
+void rethrow_failure(OperationResult& result) {
+  if (const std::exception_ptr exception = result.get()) std::rethrow_exception(exception);
+}
+
 // The operations that have exceeded their timeout in this process. Thread-safe.
 class OverdueOperations {
  public:
-  void add_operation(const std::string& output_uri, std::future<void> result) {
+  void add_operation(const std::string& output_uri, OperationResult result) {
     const std::lock_guard lock(mutex_);
     outputs_[output_uri].results.push_back(std::move(result));
   }
@@ -26,15 +34,15 @@ class OverdueOperations {
     const auto entry = outputs_.find(output_uri);
     if (entry == outputs_.end()) return 1;
     Output& output = entry->second;
-    for (const std::future<void>& result : output.results) {
+    for (const OperationResult& result : output.results) {
       if (result.wait_for(std::chrono::seconds(0)) == std::future_status::ready) continue;
       if (!output.last_error) throw_unavailable("an operation has exceeded its timeout, and still runs");
       throw Error(ErrorKind::kUnavailable, output.last_error->what(), output.last_error->get_cause());
     }
     bool has_succeeded = false;
-    for (std::future<void>& result : std::exchange(output.results, {})) {
+    for (OperationResult& result : std::exchange(output.results, {})) {
       try {
-        result.get();
+        rethrow_failure(result);
         has_succeeded = true;
       } catch (const std::exception& exception) {
         output.last_error = convert_to_error(exception);
@@ -48,7 +56,7 @@ class OverdueOperations {
   static constexpr int64_t kMaxTimeoutFactor = 1 << 16;
 
   struct Output {
-    std::vector<std::future<void>> results;
+    std::vector<OperationResult> results;
     std::optional<Error> last_error;
     int64_t timeout_factor = 1;
   };
@@ -63,14 +71,21 @@ void run_output_operation(const std::string& output_uri, std::chrono::millisecon
                           std::function<void()> operation) {
   static OverdueOperations overdue_operations;
   timeout *= overdue_operations.check_output(output_uri);
-  const auto task = std::make_shared<std::packaged_task<void()>>(std::move(operation));
-  std::future<void> result = task->get_future();
+  const auto task = std::make_shared<std::packaged_task<std::exception_ptr()>>([operation = std::move(operation)] {
+    try {
+      operation();
+      return std::exception_ptr();
+    } catch (...) {
+      return std::current_exception();
+    }
+  });
+  OperationResult result = task->get_future();
   try {
     std::thread([task] { (*task)(); }).detach();
   } catch (const std::system_error&) {
     (*task)();  // The process is at its thread limit.
   }
-  if (result.wait_for(timeout) == std::future_status::ready) return result.get();
+  if (result.wait_for(timeout) == std::future_status::ready) return rethrow_failure(result);
   overdue_operations.add_operation(output_uri, std::move(result));
   throw_unavailable("an operation has not ended within timeout={} ms", timeout.count());
 }
