@@ -60,3 +60,13 @@ def test_refuses_truncated_hadoop_lz4(cluster, tmp_path, size):
 def test_refuses_other_bytes_after_the_last_stream(cluster, tmp_path, extension):
     job_path = write_compressed_job(tmp_path, extension, compress_stream(CONTENT, extension) + b"1,a,0,b\n")
     assert "corrupt or truncated" in cluster.read_refusal(job_path)
+
+
+@pytest.mark.parametrize("zero_count", [8, 4096])
+@pytest.mark.parametrize("written_size", [0, CONTENT.index(b"\n", 1000) + 1])
+def test_refuses_zero_filled_lz4(cluster, tmp_path, written_size, zero_count):
+    content = compress_hadoop_lz4(CONTENT[:written_size], 261_100, 261_100) + bytes(zero_count)
+    job_path = write_compressed_job(tmp_path, "lz4", content)
+    (tmp_path / "data/b.csv.lz4").write_bytes(compress_stream(CONTENT, "lz4"))
+    message = cluster.read_refusal(job_path)
+    assert "a.csv.lz4" in message and "zero bytes" in message

@@ -86,12 +86,16 @@ class FileDecompressor {
     }
   }
 
-  // Each block has its uncompressed size, followed by size-prefixed raw LZ4 chunks.
+  // Each block has its uncompressed size, followed by size-prefixed raw LZ4 chunks. Hadoop writes an empty block only
+  // at the end of a stream, so a run of them is a part of the file that was never written.
   void decompress_hadoop_blocks() {
     const auto codec = take_value(arrow::util::Codec::Create(arrow::Compression::LZ4));
     Bytes output;
-    while (fill_input(1)) {
-      for (uint64_t remaining_size = take_size(); remaining_size > 0;) {
+    for (bool follows_empty_block = false; fill_input(1);) {
+      const uint32_t block_size = take_size();
+      if (std::exchange(follows_empty_block, block_size == 0) && block_size == 0)
+        throw_corrupt("it has zero bytes in place of an LZ4 frame or a Hadoop LZ4 block");
+      for (uint64_t remaining_size = block_size; remaining_size > 0;) {
         const uint32_t chunk_size = take_size();
         if (chunk_size > kMaxHadoopChunkBytes)
           throw_corrupt(fmt::format("it is neither an LZ4 frame nor Hadoop LZ4 in chunks of at most {} bytes",
