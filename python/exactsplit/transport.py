@@ -77,7 +77,8 @@ class Transport:
                 self._unauthorized_addresses.add(self._addresses[0])
                 if self._has_reached_worker or not self._unauthorized_addresses.issuperset(self._addresses):
                     raise UnavailableError("it expects other credentials")
-            self._has_reached_worker = True
+            else:
+                self._has_reached_worker = True
             return _check_response(response.status, response.read())
 
     def _create_connection(self, timeout: float) -> http.client.HTTPConnection:

@@ -63,8 +63,10 @@ def test_clients_skip_first_address_with_other_credentials(deployment, foreign_w
 def test_clients_refuse_if_all_addresses_have_other_credentials(deployment, foreign_worker):
     addresses = f"{foreign_worker.address},{create_proxy(deployment, foreign_worker)}"
     assert "authenticate" in run_command("list", "--cluster", addresses, env=deployment.environment, exit_code=2).stderr
-    with pytest.raises(exactsplit.RefusedError, match="authenticate"):
-        exactsplit.Client(addresses, credentials=deployment.credentials_path).list_jobs()
+    client = exactsplit.Client(addresses, credentials=deployment.credentials_path, timeout=30)
+    for _ in range(2):
+        with pytest.raises(exactsplit.RefusedError, match="authenticate"):
+            client.list_jobs()
 
 
 def test_python_client_switches_if_another_cluster_takes_the_port(deployment, tmp_path):
