@@ -92,15 +92,17 @@ bool PinnedFiles::has_recent_failure(size_t file_index) const {
          std::chrono::steady_clock::now() - kMaxAge < slots_[file_index].failure_time.load();
 }
 
-void PinnedFiles::verify_replica(size_t file_index, const FileReader& reader, bool is_forced) {
+void PinnedFiles::verify_replica(size_t file_index, bool is_forced) {
   const InputFile& file = inventory_.files[file_index];
   if (!is_local_uri(file.uri) || !is_content_digest(file.version)) return;
   ReaderSlot& slot = slots_[file_index];
   const std::lock_guard lock(slot.verification_mutex);
   if (slot.is_content_verified && !is_forced) return;
   slot.is_content_verified = false;
+  // Like the hashing for an inventory or a pin, this is not counted as a task's read.
+  const std::unique_ptr<FileReader> reader = open_file(file.uri, fetch_checked_status(file), data_directory_);
   std::string digest;
-  reader.run_with_version_check([&] { digest = hash_content(reader); });
+  reader->run_with_version_check([&] { digest = hash_content(*reader); });
   if (digest != file.version) {
     throw_unavailable("cannot read file {}: this worker's replica is corrupt: it has {}, expected {}",
                       quote_text(file.uri), digest, file.version);
@@ -110,11 +112,11 @@ void PinnedFiles::verify_replica(size_t file_index, const FileReader& reader, bo
 
 void PinnedFiles::read_verified_file(size_t file_index, const std::function<void(const FileReader&)>& read) {
   const std::shared_ptr<const FileReader> reader = get_reader(file_index);
-  verify_replica(file_index, *reader, /*is_forced=*/false);
+  verify_replica(file_index, /*is_forced=*/false);
   try {
     reader->run_with_version_check([&] { read(*reader); });
   } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kUnavailable) verify_replica(file_index, *reader, /*is_forced=*/true);
+    if (error.get_kind() != ErrorKind::kUnavailable) verify_replica(file_index, /*is_forced=*/true);
     throw;
   }
 }

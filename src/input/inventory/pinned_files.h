@@ -59,7 +59,7 @@ class PinnedFiles {
   };
 
   [[nodiscard]] FileStatus fetch_checked_status(const InputFile& file) const;
-  void verify_replica(size_t file_index, const FileReader& reader, bool is_forced);
+  void verify_replica(size_t file_index, bool is_forced);
   void read_verified_file(size_t file_index, const std::function<void(const FileReader&)>& read);
   std::shared_ptr<const FileReader> get_reader(size_t file_index);
 
