@@ -22,6 +22,7 @@ REQUIRED_KINDS = {
     ("HEAD", "store", 200),
     ("HEAD", "store", 404),
     ("GET", "store", 200),
+    ("GET", "store", 404),
     ("PUT", "store", 200),
     ("LIST", "store", 200),
     ("DELETE", "store", 204),
@@ -98,6 +99,9 @@ def test_cut_responses_change_no_result(tmp_path, cluster, uses_tls):
             arguments = [policy_path, "--input", *paths, "--output", f"s3://{output}", "--cluster", worker.address]
             deployment.read_output("apply", *arguments, "--key", "x")
             assert pyarrow.parquet.read_table(output, filesystem=proxy.file_system).num_rows == sum(map(len, tables))
+            assert worker.send_request("GET", f"/v1/jobs/{round_index:024x}").status == 404
+            # A job's record is found by HEAD, but an inventory by GET.
+            assert worker.send_request("GET", f"/v1/inventories/{round_index:064x}").status == 404
             assert worker.stop_process() == 0
             if not cutter.list_unfinished_kinds():
                 break
