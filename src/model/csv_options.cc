@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kMaxSymbolCount = 16;
 constexpr size_t kMaxSymbolBytes = 16;
-constexpr uint32_t kMaxFooterLineCount = 1000;
 
 std::string_view parse_choice(const JsonField& field, std::initializer_list<std::string_view> choices) {
   const std::span names(choices);
@@ -61,6 +60,17 @@ nlohmann::json encode_csv_syntax(const CsvSyntax& syntax) {
   if (!format.symbols.empty()) object["number_symbols"] = format.symbols;
   if (syntax.escape != '"') object["escape"] = std::string(1, syntax.escape);
   if (!syntax.encoding.empty()) object["encoding"] = syntax.encoding;
+  return object;
+}
+
+nlohmann::json encode_named_csv_options(const CsvOptions& options) {
+  auto object = nlohmann::json::object();
+  if (options.delimiter) object["delimiter"] = std::string(1, *options.delimiter);
+  if (options.has_explicit_escape) object["escape"] = std::string(1, options.syntax.escape);
+  if (options.header_line) object["header_line"] = *options.header_line;
+  if (options.footer_line_count > 0) object["footer_line_count"] = options.footer_line_count;
+  if (options.unnamed_field != UnnamedField::kNone)
+    object["unnamed_field"] = kUnnamedFieldNames[static_cast<size_t>(options.unnamed_field)];
   return object;
 }
 

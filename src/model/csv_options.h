@@ -54,11 +54,16 @@ struct CsvOptions {
   bool operator==(const CsvOptions&) const = default;
 };
 
+inline constexpr uint32_t kMaxFooterLineCount = 1000;
+
 // Both throw kRefused. parse_csv_syntax ignores the keys that are not its own.
 CsvOptions parse_csv_options(const JsonField& field);
 CsvSyntax parse_csv_syntax(const JsonField& field);
 
 // Returns an object with decimal_separator, and the other keys that differ from their defaults.
 nlohmann::json encode_csv_syntax(const CsvSyntax& syntax);
+
+// Returns an object with the keys whose presence turns off a detection or a check.
+nlohmann::json encode_named_csv_options(const CsvOptions& options);
 
 }  // namespace exactsplit

@@ -1,10 +1,12 @@
 """Every release replays the bundles and opens the store that the first release wrote."""
 
+import csv
 import hashlib
 import json
 import shutil
 
 import pytest
+from deployment import Deployment
 from support.program import REPOSITORY, Cluster, read_json, run_command
 
 GOLDEN_DIRECTORY = REPOSITORY / "tests/golden"
@@ -42,6 +44,30 @@ def test_golden_bundle_of_job_that_is_now_refused_replays(tmp_path, name, direct
     path = shutil.copy(GOLDEN_DIRECTORY / "offers.csv", tmp_path / directory)
     process = run_command("verify", GOLDEN_DIRECTORY / f"{name}.bundle", "--store", tmp_path / "store", "--input", path)
     assert process.stdout.startswith("verified")
+
+
+def write_report(directory):
+    """Writes offers.csv with spaces as delimiters, between a title of the table's width and a footer."""
+    rows = list(csv.reader((GOLDEN_DIRECTORY / "offers.csv").read_text().splitlines()))
+    with (directory / "report.csv").open("w", newline="") as file:
+        csv.writer(file, delimiter=" ").writerows([[f"t{index}" for index in range(len(rows[0]))], *rows, ["end"]])
+    return directory / "report.csv"
+
+
+@pytest.mark.parametrize("name", ["omitted_csv_options", "added_csv_options"])
+def test_golden_bundle_replays_with_the_csv_options_of_its_inventory(tmp_path, name):
+    path = write_report(tmp_path) if name == "omitted_csv_options" else GOLDEN_DIRECTORY / "offers.csv"
+    process = run_command("verify", GOLDEN_DIRECTORY / f"{name}.bundle", "--store", tmp_path / "store", "--input", path)
+    assert process.stdout.startswith("verified")
+
+
+@pytest.mark.xfail(strict=True, reason="the client converts an inventory's offsets to lines, and cannot read the file")
+def test_golden_bundle_with_omitted_csv_options_replays_on_local_files(tmp_path):
+    write_report(tmp_path)
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker("--data-directory", tmp_path)
+        arguments = ["--input", "local://report.csv", "--cluster", worker.address]
+        deployment.read_output("verify", GOLDEN_DIRECTORY / "omitted_csv_options.bundle", *arguments)
 
 
 def test_golden_store_serves_its_outcomes_and_manifest(tmp_path):

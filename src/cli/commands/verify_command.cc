@@ -8,6 +8,7 @@
 #include "cli/files.h"
 #include "common/hash.h"
 #include "input/inventory/inventory.h"
+#include "input/inventory/pinned_csv_options.h"
 #include "input/io/file_uri.h"
 #include "input/partition_columns.h"
 #include "model/job.h"
@@ -30,16 +31,24 @@ struct VerifyOptions {
 }
 
 // Releases up to 0.4.1 read a cited inventory's files in its dialect, whatever input.csv said.
-void copy_csv_dialect(const Inventory& inventory, nlohmann::json& input) {
+void copy_csv_dialect(const Inventory& inventory, bool has_other_files, nlohmann::json& input) {
   const auto file = std::ranges::find_if(inventory.files, [](const InputFile& file) { return file.csv.has_value(); });
   if (file == inventory.files.end()) return;
   nlohmann::json csv = encode_csv_syntax(file->csv->dialect.syntax);
   const nlohmann::json original_csv = input.value("csv", nlohmann::json::object());
-  for (const char* key : {"header_line", "footer_line_count"}) {
-    if (original_csv.contains(key)) csv[key] = original_csv.at(key);
+  const std::optional<CsvLineOptions> lines = recover_csv_line_options(inventory, input.at("paths"));
+  if (lines) {
+    if (lines->header_line) csv["header_line"] = *lines->header_line;
+    csv["footer_line_count"] = lines->footer_line_count;
+  } else {
+    for (const char* key : {"header_line", "footer_line_count"}) {
+      if (original_csv.contains(key)) csv[key] = original_csv.at(key);
+    }
   }
   const char delimiter = file->csv->dialect.delimiter;
-  if (original_csv.contains("delimiter") && std::ranges::all_of(inventory.files, [&](const InputFile& other) {
+  // Other files may have been exported with another delimiter.
+  const bool has_same_delimiter = lines || !has_other_files || original_csv.contains("delimiter");
+  if (has_same_delimiter && std::ranges::all_of(inventory.files, [&](const InputFile& other) {
         return !other.csv || other.csv->dialect.delimiter == delimiter;
       })) {
     csv["delimiter"] = std::string(1, delimiter);
@@ -55,10 +64,8 @@ nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory&
   const bool cites_inventory = input.erase("inventory") > 0;
   input.erase("expected_row_count");
   input["reader_version"] = inventory.reader_version;
-  if (inventory.reader_version <= kMaxReplayReaderVersion) {
-    input["replay"] = true;
-    if (cites_inventory) copy_csv_dialect(inventory, input);
-  }
+  const bool is_replay = inventory.reader_version <= kMaxReplayReaderVersion;
+  if (is_replay) input["replay"] = true;
   // Other files may lack the directories that kept a column from being read as numbers.
   for (const std::string& name : PartitionValues(inventory).list_mixed_columns()) {
     nlohmann::json& names = input["text_partitions"];
@@ -70,7 +77,11 @@ nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory&
     // If the URIs would not fit into a job, the original paths are listed again.
     if (job.dump().size() >= kMaxJobBytes / 2) input["paths"] = std::move(original_paths);
   }
-  if (!options.csv_options.empty()) input["csv"] = parse_strict_json(options.csv_options, "--csv");
+  if (!options.csv_options.empty()) {
+    input["csv"] = parse_strict_json(options.csv_options, "--csv");
+  } else if (is_replay && cites_inventory) {
+    copy_csv_dialect(inventory, !options.input_paths.empty(), input);
+  }
   return resolve_input_paths(std::move(job), std::filesystem::current_path());
 }
 
