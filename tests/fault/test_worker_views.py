@@ -100,6 +100,61 @@ def test_replica_that_is_corrupt_without_a_new_status_is_not_read(tmp_path, depl
         assert healthy.wait_for_result(job_path) == healthy.run_job(job)
 
 
+def test_job_reads_only_the_replica_that_is_not_cached(deployment, job, file_faults):
+    paths = list_files(job)
+    worker, _ = start_machine(deployment, paths, launcher=file_faults.launcher)
+    other_worker, _ = start_machine(deployment, paths)
+    local_job = pin_local_files(worker, job)
+    earlier_job = replace_input(
+        job, paths=[f"local://mount/{path.name}" for path in paths[:3]], expected_row_count=30_000
+    )
+    digest = worker.request_document("/v1/inventories", {"job": earlier_job})["digest"]
+    assert other_worker.stop_process() == 0
+
+    def run_job(job, suffix=""):
+        job_path = worker.submit_job(job)
+        worker.wait_for_result(job_path)
+        return worker.request_document(job_path + suffix)
+
+    earlier_job = replace_input(earlier_job, inventory=digest)
+    manifest = run_job(earlier_job)["details"]["manifest"]
+    earlier_job, local_job = (
+        {key: value for key, value in job.items() if key != "max_bins"} | {"manifest": manifest}
+        for job in (earlier_job, local_job)
+    )
+    run_job(earlier_job)
+    with (
+        pytest.raises(AssertionError, match="was not injected"),  # No read of the cached file occurs.
+        file_faults.enable_fault("read_error", f"*/mount/{paths[0].name}"),
+    ):
+        report = run_job(local_job, "/report")
+    assert 0.9 < report["input_bytes_read"] / paths[3].stat().st_size < 1.9
+
+
+@pytest.mark.parametrize(
+    ("added_paths", "row_count", "is_complete"),
+    [
+        ([], 10_000, True),
+        (["local://mount/.day=2.tmp"], 20_000, True),
+        (["local://mount/.day=*"], 20_000, True),
+        pytest.param([], 10_000, False, marks=pytest.mark.xfail(strict=True, reason="its holder inspects the file")),
+    ],
+)
+def test_staged_partition_is_skipped_if_another_worker_has_its_sibling(
+    deployment, job, added_paths, row_count, is_complete
+):
+    for name, path in zip(["day=1", ".day=2.tmp"], list_files(job), strict=False):
+        worker, directory = start_machine(deployment, [])
+        (directory / name).mkdir()
+        copy_path = shutil.copy(path, directory / name)
+    if not is_complete:
+        os.truncate(copy_path, 1000)
+    if added_paths:
+        shutil.copytree(deployment.directory / "machine0/mount/day=1", directory / "day=1")
+    job = replace_input(job, paths=["local://mount", *added_paths], expected_row_count=row_count)
+    assert worker.request_document("/v1/inventories", {"job": job})["row_count"] == row_count
+
+
 def test_unreadable_replica_does_not_block_the_other_files_of_its_shard(deployment, job, file_faults):
     paths = list_files(job)
     start_machine(deployment, paths[:2], launcher=file_faults.launcher)

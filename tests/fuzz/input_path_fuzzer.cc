@@ -1,5 +1,4 @@
 #include <cstdlib>
-#include <tuple>
 
 #include "common/error.h"
 #include "input/inventory/path_pattern.h"
@@ -10,8 +9,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string text(reinterpret_cast<const char*>(data), size);
   const PathPattern pattern(text.substr(0, size / 2));
   const std::string path = text.substr(size / 2);
-  if (pattern.selects(path) && !pattern.contains(path)) std::abort();
-  std::ignore = pattern.selects_descendant(path + "/");
+  const bool selects_descendant = pattern.selects_descendant(path + "/");
+  if (pattern.selects(path) && !selects_descendant) std::abort();
   try {
     parse_partition_columns("/data/" + text + "/a.parquet");
   } catch (const Error& error) {

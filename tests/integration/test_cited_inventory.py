@@ -1,8 +1,10 @@
 """A job that cites an inventory agrees with it in everything that decides rows or values."""
 
+import json
+
 import pyarrow.csv
 import pytest
-from support.jobs import create_job, create_table, write_job
+from support.jobs import create_job, create_table, generate_job, write_job
 from support.program import read_line
 
 READER_VERSIONS = [{}, {"reader_version": 3}]
@@ -77,3 +79,50 @@ def test_refuses_other_reader_version(cluster, write_citing_job, pinned_version,
 def test_accepts_equivalent_input(cluster, tmp_path, write_citing_job, pinned_input, job_input, version):
     policy = cluster.compute_policy(write_citing_job(pinned_input | version, job_input))
     assert policy == cluster.compute_policy(write_job(tmp_path, create_job()))
+
+
+@pytest.mark.parametrize("options", [{"delimiter": ","}, {"unnamed_field": "first"}, {"escape": '"'}], ids=str)
+def test_refuses_omitted_csv_option(cluster, write_citing_job, options):
+    assert next(iter(options)) in cluster.read_refusal(write_citing_job({"csv": options}, {}))
+    cluster.compute_policy(write_citing_job({"csv": options}, {"csv": options}))
+
+
+@pytest.mark.parametrize(
+    ("name", "root", "reader_version"),
+    [
+        ("_holdout", "data", 4),
+        ("_holdout", "data", 3),
+        (".holdout", "d*", 4),
+        ("_day=2", "data", 1),
+        (".day=2.tmp", "data", 4),
+    ],
+)
+def test_directory_does_not_cover_what_its_listing_skips(
+    cluster, tmp_path, write_citing_job, name, root, reader_version
+):
+    (tmp_path / "data/m2").rename(tmp_path / "data" / name)
+    (tmp_path / "data/m10").rename(tmp_path / "data/day=1")
+    pinned_input = {"paths": [root, f"data/{name}/part.csv"], "reader_version": reader_version}
+    assert "outside input.paths" in cluster.read_refusal(write_citing_job(pinned_input, {"paths": [root]}))
+    if reader_version == 4:
+        job_path = write_citing_job(pinned_input, {"paths": [root, f"data/{name}"]})
+        assert "was not taken for all of the path" in cluster.read_refusal(job_path)
+    cluster.compute_policy(write_citing_job(pinned_input, pinned_input))
+
+
+@pytest.mark.parametrize("path", ["./data/m1/part.csv", "data/m2/../m1/part.csv", "data//m1/part.csv"])
+def test_accepts_other_spelling_of_single_file(cluster, write_citing_job, path):
+    pinned_input = {"paths": ["data/m1/part.csv"]}
+    expected_policy = cluster.compute_policy(write_citing_job(pinned_input, pinned_input))
+    assert cluster.compute_policy(write_citing_job(pinned_input, {"paths": [path]})) == expected_policy
+
+
+def test_accepts_synthetic_uri_without_default_parameters(cluster, tmp_path):
+    job = json.loads(generate_job(tmp_path, 1000, 5, "--job-only").read_text())
+    job["input"] = {"paths": ["synthetic://loans?features=5&rows=1000"]}
+    job_path = tmp_path / "job.json"
+    job_path.write_text(json.dumps(job))
+    expected_policy = cluster.compute_policy(job_path)
+    job["input"]["inventory"] = read_line("inventory", job_path, *cluster.arguments)
+    job_path.write_text(json.dumps(job))
+    assert cluster.compute_policy(job_path) == expected_policy

@@ -13,6 +13,7 @@
 #include "input/inventory/commit_files.h"
 #include "input/inventory/directory_markers.h"
 #include "input/inventory/path_pattern.h"
+#include "input/inventory/staged_partitions.h"
 #include "input/io/file_uri.h"
 #include "input/synthetic/synthetic_uri.h"
 #include "input/value_text.h"
@@ -46,15 +47,6 @@ fs::path normalize_path(const fs::path& path, const fs::path& canonical_path) {
 
 // An empty Parquet file is truncated, which its inspection reports by name.
 bool may_hold_rows(std::string_view name, uint64_t size_bytes) { return size_bytes > 0 || name.ends_with(".parquet"); }
-
-// Returns the text before "=" of each partition directory of the file `uri`.
-std::set<std::string_view> list_partition_names(std::string_view uri) {
-  std::set<std::string_view> names;
-  for (const std::string_view name : split_path(uri.substr(0, uri.rfind('/') + 1))) {
-    if (is_partition_name(name)) names.insert(name.substr(0, name.find('=')));
-  }
-  return names;
-}
 
 class FileLister {
  public:
@@ -137,8 +129,7 @@ class FileLister {
 
   // The path of a directory ends in "/".
   [[nodiscard]] bool is_selected(const PathPattern& pattern, const std::string& relative_path) const {
-    const auto has_hidden_prefix = [](std::string_view name) { return name.starts_with('.') || name.starts_with('_'); };
-    if (is_version_1_ && std::ranges::any_of(split_path(relative_path), has_hidden_prefix)) return false;
+    if (is_version_1_ && has_hidden_component(relative_path, reader_version_)) return false;
     return relative_path.ends_with('/') ? pattern.selects_descendant(relative_path) : pattern.selects(relative_path);
   }
 
@@ -155,21 +146,12 @@ class FileLister {
     path_identities_.push_back(&entry->first);
   }
 
-  // A directory such as ".day=1.tmp" is hidden if other files of the current path have the partition column "day".
-  // Otherwise it supplies the column ".day".
   void remove_staged_partitions() {
-    std::set<std::string> staging_names;
-    for (const std::string* identity : path_identities_) {
-      const std::set<std::string_view> names = list_partition_names(uris_by_identity_.at(*identity));
-      for (const std::string_view name : names) {
-        if (std::string staging_name = fmt::format(".{}", name); !names.contains(staging_name))
-          staging_names.insert(std::move(staging_name));
-      }
-    }
+    StagedPartitions partitions;
+    for (const std::string* identity : path_identities_) partitions.add_file(uris_by_identity_.at(*identity));
     for (const std::string* identity : path_identities_) {
       const auto entry = uris_by_identity_.find(*identity);
-      const auto is_staging_name = [&](std::string_view name) { return staging_names.contains(std::string(name)); };
-      if (std::ranges::any_of(list_partition_names(entry->second), is_staging_name)) uris_by_identity_.erase(entry);
+      if (partitions.is_staged(entry->second)) uris_by_identity_.erase(entry);
     }
   }
 

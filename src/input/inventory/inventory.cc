@@ -53,17 +53,13 @@ InventorySelection create_selection(const std::vector<InputFile>& files, const J
     if (!std::ranges::binary_search(files, path, {}, &InputFile::uri)) paths.insert(path);
   }
   InventorySelection selection{.paths = {paths.begin(), paths.end()}};
-  if (has_csv_file(files)) {
-    selection.header_line = input.csv.header_line;
-    selection.footer_line_count = input.csv.footer_line_count;
-  }
+  if (has_csv_file(files)) selection.csv = input.csv;
   return selection;
 }
 
 nlohmann::json encode_selection(const InventorySelection& selection) {
   nlohmann::json object = {{"paths", selection.paths}};
-  if (selection.header_line) object["csv"]["header_line"] = *selection.header_line;
-  if (selection.footer_line_count > 0) object["csv"]["footer_line_count"] = selection.footer_line_count;
+  if (nlohmann::json csv = encode_named_csv_options(selection.csv); !csv.empty()) object["csv"] = std::move(csv);
   return object;
 }
 

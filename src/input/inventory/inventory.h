@@ -14,8 +14,7 @@ namespace exactsplit {
 // The job's settings that selected an inventory's rows, and that its files do not show.
 struct InventorySelection {
   std::vector<std::string> paths;  // Sorted, without those that name one pinned file.
-  std::optional<uint32_t> header_line;
-  uint32_t footer_line_count = 0;
+  CsvOptions csv;                  // Only the members that encode_named_csv_options writes are stored.
 };
 
 // The pinned files of a job, which number its rows from 0. The digest determines every value of every row.

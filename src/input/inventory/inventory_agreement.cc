@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <unordered_set>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
@@ -16,9 +17,11 @@ namespace {
 
 void check_paths(const Inventory& inventory, const std::vector<std::string>& paths) {
   const PathIndex job_paths(paths, inventory.reader_version);
-  for (const InputFile& file : inventory.files) {
-    if (!job_paths.contains_uri(file.uri))
-      throw_disagreement(fmt::format("it lists {}, which is outside input.paths", quote_text(file.uri)));
+  const std::vector<bool> is_selected = job_paths.find_selected_files(inventory.files);
+  for (size_t index = 0; index < is_selected.size(); ++index) {
+    if (is_selected[index]) continue;
+    throw_disagreement(
+        fmt::format("it lists {}, which is outside input.paths", quote_text(inventory.files[index].uri)));
   }
   if (const auto path = job_paths.find_path_without_files(inventory.files))
     throw_disagreement(fmt::format("it lists no file of the path {}", quote_text(*path)));
@@ -28,20 +31,29 @@ void check_paths(const Inventory& inventory, const std::vector<std::string>& pat
 void check_paths_were_listed(const Inventory& inventory, const InventorySelection& selection,
                              const std::vector<std::string>& paths) {
   const PathIndex listed_paths(selection.paths, inventory.reader_version);
+  std::unordered_set<std::string> file_paths;
+  for (const InputFile& file : inventory.files) file_paths.insert(normalize_spelling(file.uri));
+  std::vector<std::string> wide_paths;
   for (const std::string& path : paths) {
-    if (std::ranges::binary_search(inventory.files, path, {}, &InputFile::uri)) continue;
-    if (!listed_paths.contains_uri(path, has_wildcard(path)))
+    if (file_paths.contains(normalize_spelling(path))) continue;
+    if (!listed_paths.covers_path(path))
       throw_disagreement(fmt::format("it was not taken for all of the path {}", quote_text(path)));
+    wide_paths.push_back(path);
+  }
+  // A listed directory does not cover the staged partitions that it skipped.
+  const std::vector<bool> is_listed = listed_paths.find_selected_files(inventory.files);
+  const std::vector<bool> is_selected =
+      PathIndex(wide_paths, inventory.reader_version).find_selected_files(inventory.files);
+  for (size_t index = 0; index < is_selected.size(); ++index) {
+    if (is_listed[index] || !is_selected[index]) continue;
+    throw_disagreement(
+        fmt::format("it was not taken for all of the path that holds {}", quote_text(inventory.files[index].uri)));
   }
 }
 
 nlohmann::json describe_csv_options(const CsvOptions& options) {
   nlohmann::json object = encode_csv_syntax(options.syntax);
-  if (options.delimiter) object["delimiter"] = std::string(1, *options.delimiter);
-  if (options.header_line) object["header_line"] = *options.header_line;
-  if (options.footer_line_count > 0) object["footer_line_count"] = options.footer_line_count;
-  if (options.unnamed_field != UnnamedField::kNone)
-    object["unnamed_field"] = kUnnamedFieldNames[static_cast<size_t>(options.unnamed_field)];
+  object.update(encode_named_csv_options(options));
   return object;
 }
 
@@ -53,8 +65,13 @@ CsvOptions derive_csv_options(const Inventory& inventory, const InputFile& file,
   if (options.unnamed_field != UnnamedField::kNone && layout.dialect.unnamed_field != UnnamedField::kNone)
     options.unnamed_field = layout.dialect.unnamed_field;
   if (inventory.selection) {
-    options.header_line = inventory.selection->header_line;
-    options.footer_line_count = inventory.selection->footer_line_count;
+    const CsvOptions& named_options = inventory.selection->csv;
+    options.header_line = named_options.header_line;
+    options.footer_line_count = named_options.footer_line_count;
+    // Detection may find something else than the named options, and `verify` has only the job's.
+    if (named_options.delimiter) options.delimiter = named_options.delimiter;
+    if (named_options.unnamed_field != UnnamedField::kNone) options.unnamed_field = named_options.unnamed_field;
+    options.has_explicit_escape |= named_options.has_explicit_escape;
     return options;
   }
   constexpr uint64_t kByteOrderMarkSize = 3;

@@ -13,8 +13,10 @@ constexpr std::string_view kAnyDirectories = "**";
 // `name` is a component of `path`.
 bool is_directory(std::string_view name, std::string_view path) { return name.end() != path.end(); }
 
+bool has_hidden_prefix(std::string_view name) { return name.starts_with('.') || name.starts_with('_'); }
+
 bool is_hidden(std::string_view name, std::string_view path) {
-  return (name.starts_with('.') || name.starts_with('_')) && !(is_directory(name, path) && is_partition_name(name));
+  return has_hidden_prefix(name) && !(is_directory(name, path) && is_partition_name(name));
 }
 
 }  // namespace
@@ -33,9 +35,10 @@ bool is_partition_name(std::string_view name) {
   return !name.starts_with('=') && name.find('=') != std::string_view::npos;
 }
 
-bool has_hidden_component(std::string_view relative_path) {
-  return std::ranges::any_of(split_path(relative_path),
-                             [&](std::string_view name) { return is_hidden(name, relative_path); });
+bool has_hidden_component(std::string_view relative_path, uint32_t reader_version) {
+  return std::ranges::any_of(split_path(relative_path), [&](std::string_view name) {
+    return reader_version == 1 ? has_hidden_prefix(name) : is_hidden(name, relative_path);
+  });
 }
 
 PathPattern::PathPattern(std::string_view pattern, uint32_t reader_version)
@@ -44,19 +47,13 @@ PathPattern::PathPattern(std::string_view pattern, uint32_t reader_version)
   components_.emplace_back(kAnyDirectories);
 }
 
-bool PathPattern::contains(std::string_view path) const {
-  return match_prefixes(path, /*skips_hidden_names=*/false).back();
-}
-
-bool PathPattern::selects(std::string_view path) const {
-  return match_prefixes(path, /*skips_hidden_names=*/true).back();
-}
+bool PathPattern::selects(std::string_view path) const { return match_prefixes(path).back(); }
 
 bool PathPattern::selects_descendant(std::string_view directory) const {
-  return std::ranges::count(match_prefixes(directory, /*skips_hidden_names=*/true), true) > 0;
+  return std::ranges::count(match_prefixes(directory), true) > 0;
 }
 
-std::vector<bool> PathPattern::match_prefixes(std::string_view path, bool skips_hidden_names) const {
+std::vector<bool> PathPattern::match_prefixes(std::string_view path) const {
   std::vector<bool> states(components_.size() + 1);
   const auto enter_state = [&](size_t index) {
     states[index] = true;
@@ -69,7 +66,7 @@ std::vector<bool> PathPattern::match_prefixes(std::string_view path, bool skips_
     for (size_t index = 0; index < components_.size(); ++index) {
       const std::string& component = components_[index];
       if (!previous_states[index]) continue;
-      if (skips_hidden_names && is_hidden(name, path) && component[0] != name[0]) continue;
+      if (is_hidden(name, path) && component[0] != name[0]) continue;
       if (matches_only_directories_ && index + 2 == components_.size() && !is_directory(name, path)) continue;
       if (component == kAnyDirectories) {
         enter_state(index);

@@ -21,8 +21,8 @@ std::vector<std::string_view> split_path(std::string_view path);
 bool is_partition_name(std::string_view name);
 
 // Returns whether a listing skips `relative_path`, because a component begins with "." or "_" and is no partition
-// directory such as "_batch=1". The path of a directory must end in "/".
-bool has_hidden_component(std::string_view relative_path);
+// directory such as "_batch=1", which reader version 1 skips too. The path of a directory must end in "/".
+bool has_hidden_component(std::string_view relative_path, uint32_t reader_version = kLatestReaderVersion);
 
 // A path whose components may have the wildcards of fnmatch(3). "**" stands for any number of directories. A component
 // also matches its own text. From reader version 4, wildcards match characters instead of bytes, and a component that
@@ -31,10 +31,8 @@ class PathPattern {
  public:
   explicit PathPattern(std::string_view pattern, uint32_t reader_version = kLatestReaderVersion);
 
-  // Returns whether `path` or one of its ancestors matches.
-  [[nodiscard]] bool contains(std::string_view path) const;
-
-  // Like contains, but a hidden name counts only if the pattern spells out its first character, as in a listing.
+  // Returns whether `path` or one of its ancestors matches. A hidden name counts only if the pattern spells out its
+  // first character, as in a listing.
   [[nodiscard]] bool selects(std::string_view path) const;
 
   // Returns whether the pattern selects some path below `directory`, which must end in "/".
@@ -42,7 +40,7 @@ class PathPattern {
 
  private:
   // Element i of the result says whether the first i components can consume `path`.
-  [[nodiscard]] std::vector<bool> match_prefixes(std::string_view path, bool skips_hidden_names) const;
+  [[nodiscard]] std::vector<bool> match_prefixes(std::string_view path) const;
 
   uint32_t reader_version_;
   bool matches_only_directories_;

@@ -15,7 +15,9 @@
 #include "input/inventory/duplicate_files.h"
 #include "input/inventory/input_snapshot.h"
 #include "input/inventory/path_index.h"
+#include "input/inventory/path_pattern.h"
 #include "input/inventory/path_presence.h"
+#include "input/inventory/staged_partitions.h"
 #include "input/io/file_uri.h"
 #include "model/json_field.h"
 #include "worker/membership/worker_directory.h"
@@ -50,6 +52,18 @@ void check_local_paths_have_files(const JobInput& input, const std::vector<Input
   if (paths.empty()) return;
   if (const auto path = PathIndex(paths, input.reader_version).find_path_without_files(files))
     throw_refused("cannot list input path {}: no worker has data files there", quote_text(*path));
+}
+
+// A worker's listing skips only the staged partitions whose siblings that worker holds.
+void remove_staged_local_files(const JobInput& input, std::vector<InputFile>& files) {
+  const auto is_candidate = [](const InputFile& file) { return is_local_uri(file.uri) && may_be_staged(file.uri); };
+  if (input.reader_version < 4 || std::ranges::none_of(files, is_candidate)) return;
+  const std::vector<bool> is_selected = PathIndex(input.paths, input.reader_version).find_selected_files(files);
+  std::vector<InputFile> remaining_files;
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (is_selected[index] || !is_candidate(files[index])) remaining_files.push_back(std::move(files[index]));
+  }
+  files = std::move(remaining_files);
 }
 
 bool may_be_local_pattern(const std::string& path) { return is_local_uri(path) && has_wildcard(path); }
@@ -141,6 +155,7 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
   std::vector<std::string> unreachable_addresses;
   if (std::ranges::any_of(job.input.paths, is_local_uri))
     unreachable_addresses = collect_local_files(job_document, job.input, files, memory);
+  remove_staged_local_files(job.input, files);
   check_no_duplicates(files, job.input.reader_version, task_runner);
   try {
     check_local_paths_have_files(job.input, files);

@@ -106,9 +106,9 @@ TEST_F(CsvTest, NamesTheOptionForDecimalCommas) {
 }
 
 TEST_F(CsvTest, UsesOptionsInsteadOfDetection) {
-  job_.input.csv = {.delimiter = ':', .header_line = 3};
-  EXPECT_EQ(read_x("a \"title\r\nfrom:to\r\nx:y\r\n1:a\r\n"), Numbers{1});
-  check_refusal("x:y\n1:a\n", "no CSV header at or after line 3");
+  job_.input.csv = {.delimiter = ' ', .header_line = 3};
+  EXPECT_EQ(read_x("a \"title\r\nfrom to\r\nx y\r\n1 a\r\n"), Numbers{1});
+  check_refusal("x y\n1 a\n", "no CSV header at or after line 3");
 }
 
 TEST_F(CsvTest, RefusesMalformedFilesByName) {

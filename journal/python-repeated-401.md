@@ -1,0 +1,11 @@
+# A Python client's second call with wrong credentials waited for its whole timeout
+
+Found by an independent tester of the input and client fixes (`python_second_call_hangs_on_401`). No release had it.
+
+**How it showed.** The first call raised `RefusedError`, and the second `UnavailableError` after 600 s.
+
+**Cause.** The final 401 counted as contact with the cluster, after which a 401 means a reused port.
+
+**Fix.** Only another status counts as contact.
+
+**Test.** `test_clients_refuse_if_all_addresses_have_other_credentials`.
