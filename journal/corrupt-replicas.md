@@ -15,6 +15,8 @@ so another worker reads the rows. A file without a replica has no digest, and is
 **Cost.** A job reads each replicated file that it uses once more, in full, on each worker that reads from it. Jobs whose bins are all
 cached read nothing. With reader versions 1 and 2, that holds for every `local://` file.
 
-**Follow-up.** The hashing at first counted in `input_bytes_read`, unlike that for inventories and pins, so
-`test_promises_hold_while_files_and_workers_change` saw too few jobs that reused cached bins. It now has a reader without counters. The
-reads themselves remain. `test_job_reads_only_the_replica_that_is_not_cached` shows that a cached file is not hashed.
+**Follow-up.** A changed shard reads its label and treatment columns again, so it also hashes the files whose bins are cached. With one
+new file beside three cached ones, a worker read 7.6 times the size of a file, and 2.0 in release 0.4.1 (`rchar`).
+`test_promises_hold_while_files_and_workers_change` detects reused bins by `input_bytes_read`, and failed. That figure now omits this
+hashing, as it does that for inventories and pins. This changes only the accounting: the reads remain, which the `kernel` case of
+`test_job_reuses_cached_bins_of_replicas` shows as an expected failure. Avoiding them needs checksums of blocks.
