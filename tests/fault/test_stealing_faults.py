@@ -11,9 +11,18 @@ from proxy import PARTIAL, SHARD_STATE
 from stalled_member import is_grant, run_until_grant, submit_stealable_job
 from support.program import count_phase_steps, wait_until
 
+MAX_JOB_COUNT = 3
+
 
 def is_shard_state(frame):
     return frame.get_body_field() == SHARD_STATE and frame.payload
+
+
+def reset_nodes(cluster):
+    """Empties the caches, and hides the logged epochs and steps of earlier jobs."""
+    for node in cluster.nodes.values():
+        node.restart_process()
+        del node.workers[:-1]
 
 
 @contextlib.contextmanager
@@ -30,8 +39,16 @@ def suspend_first_frame(cluster, predicate, start_job):
 
     with intercept_frames(cluster, block_first_frame), contextlib.ExitStack() as stack:
         stack.callback(release_event.set)
-        job = start_job()
-        wait_until(lambda: frames)
+        for _ in range(MAX_JOB_COUNT):
+            job = start_job()
+            wait_until(lambda job=job: frames or (cluster.store / "outcomes" / job.job_id).exists())
+            if frames:
+                break
+            # A stall of over the failure timeout evicts a member, whose shard state is then rebuilt instead of sent.
+            assert cluster.find_latest_epoch() > 1, "the job ended in epoch=1 without the expected frame"
+            cluster.wait_for_outcome(job)
+            reset_nodes(cluster)
+        assert frames, f"each of {MAX_JOB_COUNT} jobs lost a member before the expected frame"
         yield frames[0]
     cluster.wait_for_outcome(job)
 
