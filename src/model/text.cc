@@ -34,6 +34,13 @@ std::string normalize_class_text(std::string_view text) {
   return std::string(text);
 }
 
+std::optional<std::string> parse_uuid_digits(std::string_view text) {
+  if (text.size() != 32 && text.size() != 36) return std::nullopt;
+  std::string digits = convert_to_lower_case(text);
+  std::erase(digits, '-');
+  return digits.size() == 32 && consists_of(digits, "0123456789abcdef") ? std::optional(digits) : std::nullopt;
+}
+
 std::string shorten_interval_bounds(std::string_view text) {
   std::string result(text);
   if (!text.starts_with('(') && !text.starts_with('[')) return result;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -21,5 +22,8 @@ std::string normalize_class_text(std::string_view text);
 
 // Cuts ".0" from the bounds of an interval such as "(0.0, 5.0]". Returns any other text unchanged.
 std::string shorten_interval_bounds(std::string_view text);
+
+// Returns the 32 lower-case digits of a UUID in any case, with or without hyphens, and nothing for another text.
+std::optional<std::string> parse_uuid_digits(std::string_view text);
 
 }  // namespace exactsplit

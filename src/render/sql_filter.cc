@@ -140,6 +140,8 @@ class ConditionBuilder {
   void add_equality_cases() {
     static const std::regex code_pattern(R"(\d+[eE]\d+)");
     add_case(fmt::format("{} = {}", value_, operand_), fmt::to_string(comparison_ == "="));
+    if (const std::optional<std::string> digits = parse_uuid_digits(text_))
+      add_case(fmt::format("replace(lower({}), '-', '') = {}", value_, format_sql_text(*digits)), "NULL");
     if (text_.starts_with('(') || text_.starts_with('[')) {
       add_case(fmt::format(R"(regexp_replace({}, '\.0([,)\]])', '\1', 'g') = {})", value_,
                            format_sql_text(shorten_interval_bounds(text_))),

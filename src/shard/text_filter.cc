@@ -22,6 +22,7 @@ enum class TextMatch : uint8_t {
   kOtherLeadingZeros,  // An export that reads a code as a number removes its leading zeros.
   kOtherDateNotation,
   kOtherNumberSpelling,
+  kOtherUuidSpelling,
 };
 
 bool has_only_digits(std::string_view text) { return text.find_first_not_of("0123456789") == std::string_view::npos; }
@@ -102,6 +103,7 @@ class TextFilter {
     if (reader_version < 4) return byte_match;
     if (shorten_interval_bounds(text) == short_operand_)
       return convert_result(condition_.comparison == Comparison::kEqual);
+    if (operand_uuid_ && parse_uuid_digits(text) == operand_uuid_) return TextMatch::kOtherUuidSpelling;
     if (resembles_compact_date(operand) && text.find(operand.substr(0, 4)) != std::string::npos && resembles_date(text))
       return TextMatch::kOtherDateNotation;
     return spells_operand_number(text) ? TextMatch::kOtherNumberSpelling : byte_match;
@@ -135,6 +137,8 @@ class TextFilter {
     }
     if (match == TextMatch::kOtherDateNotation)
       throw_invalid_input("{} is a date in another notation than the filter's {}; spell both alike", prefix, operand);
+    if (match == TextMatch::kOtherUuidSpelling)
+      throw_invalid_input("{} is another spelling of the filter's UUID {}; spell both alike", prefix, operand);
     if (match == TextMatch::kOtherLeadingZeros) {
       throw_invalid_input(
           "{} differs from the filter's {} only in leading zeros; spell both alike, or give the filter a JSON number",
@@ -152,6 +156,7 @@ class TextFilter {
   RowRange rows_;
   FilterPass& pass_;
   TextOrderCheck order_check_{condition_.text};
+  std::optional<std::string> operand_uuid_ = parse_uuid_digits(condition_.text);
   std::string short_operand_ = shorten_interval_bounds(condition_.text);
   // Format 1 tells 4 from 4.0, and so all other spellings.
   std::optional<Rational> operand_number_ =

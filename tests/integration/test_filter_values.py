@@ -3,6 +3,7 @@
 import json
 from datetime import date, datetime
 from decimal import Decimal
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
@@ -230,6 +231,15 @@ def test_interval_equals_its_other_spelling(cluster, tmp_path, operand):
     cells = ["(-1, 90]", "(-1.0, 90.0]", "[-1, 90]", "(-1, 90.05]", "(-1, 900]"]
     assert list_kept_cells(cluster, write_cell_job(tmp_path, cells, "==", operand)) == [0, 1]
     assert list_kept_cells(cluster, write_cell_job(tmp_path, cells, "!=", operand)) == [2, 3, 4]
+
+
+def test_refuses_other_spelling_of_a_uuid(cluster, tmp_path):
+    key = UUID("123e4567-e89b-12d3-a456-426614174000")
+    cells = pa.array([key.bytes, bytes(16)], pa.uuid())
+    assert list_kept_cells(cluster, write_cell_job(tmp_path, cells, "!=", str(key))) == [1]
+    assert list_kept_cells(cluster, write_cell_job(tmp_path, cells, "!=", "F" * 32)) == [0, 1]
+    for operand in (str(key).upper(), key.hex):
+        assert "another spelling" in cluster.read_refusal(write_cell_job(tmp_path, cells, "!=", operand))
 
 
 def test_reader_version_3_keeps_its_rows(cluster, tmp_path):
