@@ -13,8 +13,7 @@ a lost entry. On S3, the cleanup removed entries without checking that the store
 A record names its pool, so `JobStore::rebuild_index` restores entries from the records, and a status request restores its job's. The cleanup
 lists with the marker check. A submission stores a reservation before it counts.
 
-The rebuild reads only records that have no object at `outcomes/JOB_ID`. If that key holds an outcome without effect, and the entry is lost
-too, the job resumes at its first status request or repeated submission.
+The rebuild reads the records that have no object at `outcomes/JOB_ID`, and [some that have no save marker](outcome-without-marker.md).
 
 **Tests.** `tests/unit/worker/job_store_test.cc`, `tests/fault/test_live_backup.py` and `test_random_restores.py`.
 

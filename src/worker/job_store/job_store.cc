@@ -46,8 +46,10 @@ std::string get_outcome_key(const std::string& job_id, size_t skipped_count) {
   return skipped_count == 0 ? kOutcomePrefix + job_id : fmt::format("{}{},{}", kOutcomePrefix, job_id, skipped_count);
 }
 
+std::string get_save_prefix() { return fmt::format("{}saves/", kRetainedPrefix); }
+
 std::string get_save_key(const JobRecord& record, const Outcome& outcome) {
-  return fmt::format("{}saves/{},{}", kRetainedPrefix, record.id, outcome.save_id);
+  return fmt::format("{}{},{}", get_save_prefix(), record.id, outcome.save_id);
 }
 
 uint64_t estimate_outcome_memory(ByteView bytes) {
@@ -384,6 +386,35 @@ nlohmann::json JobStore::complete_job_document(const JobRecord& record) {
   return document;
 }
 
+// A parallel backup can hold an outcome with neither its save marker nor the job's index entry.
+std::vector<std::string> JobStore::find_ineffective_outcomes(const std::set<std::string>& job_ids, size_t limit) {
+  std::vector<std::pair<int64_t, std::string>> jobs;
+  for (const std::string& job_id : job_ids) {
+    if (!checked_job_checksums_.contains(compute_checksum(job_id))) jobs.emplace_back(0, job_id);
+  }
+  if (jobs.size() > limit) {
+    const std::multimap<std::string, int64_t> times = list_submission_times(store_);
+    for (auto& [time_ms, job_id] : jobs) {
+      if (const auto time = times.find(job_id); time != times.end()) time_ms = time->second;
+    }
+    std::ranges::sort(jobs, std::greater());
+  }
+  std::vector<std::string> ineffective_ids;
+  for (const std::string& job_id : jobs | std::views::take(limit) | std::views::values) {
+    try {
+      const auto record = load_record(job_id, RecordContent::kWithoutDocuments);
+      const auto outcome = record ? load_outcome(*record) : nullptr;
+      if (!outcome) ineffective_ids.push_back(job_id);
+      // A later restore may remove the marker of an outcome that has one.
+      if (outcome && outcome->save_id.empty()) checked_job_checksums_.insert(compute_checksum(job_id));
+    } catch (const Error& error) {
+      if (error.get_kind() != ErrorKind::kUnavailable) checked_job_checksums_.insert(compute_checksum(job_id));
+      log_debug(job_id, "outcome skipped: {}", error.what());
+    }
+  }
+  return ineffective_ids;
+}
+
 void JobStore::rebuild_index() {
   // An entry is removed after its outcome is stored, so this order of listings finds one of them for a finished job.
   std::set<std::string> job_ids;
@@ -394,7 +425,16 @@ void JobStore::rebuild_index() {
     if (entry.pool_id == pool_id_) job_ids.erase(entry.job_id);
     indexed_ids.insert(entry.job_id);
   }
-  for (const StoreEntry& entry : store_.list(kOutcomePrefix)) job_ids.erase(entry.key.substr(kOutcomePrefix.size()));
+  std::set<std::string> unmarked_ids;
+  const std::vector<StoreEntry> outcome_entries = store_.list(kOutcomePrefix);
+  for (const StoreEntry& entry : outcome_entries)
+    unmarked_ids.insert(job_ids.extract(entry.key.substr(kOutcomePrefix.size())));
+  const std::string save_prefix = get_save_prefix();
+  for (const StoreEntry& entry : outcome_entries) {
+    if (entry.key.starts_with(save_prefix))
+      unmarked_ids.erase(entry.key.substr(save_prefix.size(), entry.key.find(',') - save_prefix.size()));
+  }
+  for (std::string& job_id : find_ineffective_outcomes(unmarked_ids, scan_count)) job_ids.insert(std::move(job_id));
   for (const std::string& job_id : job_ids) {
     try {
       const auto record = load_record(job_id, RecordContent::kWithoutDocuments);

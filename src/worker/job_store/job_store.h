@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_set>
 #include <variant>
 #include <vector>
 
@@ -73,7 +74,7 @@ class JobStore {
   std::vector<std::string> list_unfinished_jobs();
 
   // Restores the index entries of the pool's records that have no outcome, and schedules the cleanup of jobs that
-  // have checkpoints. Lists all records, outcomes and objects of jobs.
+  // have checkpoints. Lists all records, outcomes and objects of jobs. Not to be called concurrently.
   void rebuild_index();
 
   // Restores the entry of one unfinished job, in the index of the pool that accepted it, if the record names that.
@@ -108,6 +109,9 @@ class JobStore {
   // Retains the objects of the job's bundle, and then stores the marker of `outcome`.
   void mark_save(const JobRecord& record, Outcome& outcome);
   bool is_save_complete(const JobRecord& record, const Outcome& outcome);
+  // Of `job_ids`, which have an object at their first outcome key and no save marker, returns those whose object is no
+  // outcome in effect. Checks at most `limit` that earlier calls have not, the latest first.
+  std::vector<std::string> find_ineffective_outcomes(const std::set<std::string>& job_ids, size_t limit);
   void schedule_checkpoint_cleanup();
   void clean_up_job(const std::string& job_id);
   void clean_up_jobs();
@@ -126,6 +130,8 @@ class JobStore {
   std::mutex cleanup_mutex_;
   std::set<std::string> cleanup_job_ids_;
   std::atomic<int64_t> scans_until_rebuild_;
+  // The checksums of the job ids that find_ineffective_outcomes need not check again. Only rebuild_index uses it.
+  std::unordered_set<uint64_t> checked_job_checksums_;
   // Declared last, so that they stop first.
   PeriodicTask cleanup_task_;
   PeriodicTask rebuild_task_;

@@ -20,7 +20,8 @@ std::string get_submission_key(const std::string& job_id, int64_t submission_tim
   return fmt::format("{}{},{}", kSubmissionPrefix, submission_time_ms, job_id);
 }
 
-// A job has several times if it reuses the id of a job whose record was lost in a restore.
+}  // namespace
+
 std::multimap<std::string, int64_t> list_submission_times(Store& store) {
   std::multimap<std::string, int64_t> times;
   for (const StoreEntry& entry : store.probe_prefix(kSubmissionPrefix)) {
@@ -31,8 +32,6 @@ std::multimap<std::string, int64_t> list_submission_times(Store& store) {
   }
   return times;
 }
-
-}  // namespace
 
 void put_submission_time(Store& store, const std::string& job_id, int64_t submission_time_ms) {
   store.overwrite(get_submission_key(job_id, submission_time_ms), "");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,9 @@ namespace exactsplit {
 class Store;
 
 void put_submission_time(Store& store, const std::string& job_id, int64_t submission_time_ms);
+
+// Returns the cached times by job id. A job has several if it reuses the id of a job whose record a restore has lost.
+std::multimap<std::string, int64_t> list_submission_times(Store& store);
 
 // Returns the ids of the `limit` latest records, the latest first. Calls `read_submission_time` concurrently for the
 // jobs without exactly one cached time, and caches its results. That function returns nothing for an unreadable

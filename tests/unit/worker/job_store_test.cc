@@ -213,6 +213,25 @@ TEST_F(JobStoreTest, IgnoresOutcomeWhoseSaveBeganInAnotherStore) {
   EXPECT_NE(open_job_store().load_outcome(*record), nullptr);
 }
 
+TEST_F(JobStoreTest, RebuildsEntriesOfJobsWhoseOutcomeLacksItsSaveMarker) {
+  constexpr int kJobCount = 20;  // More than one rebuild checks.
+  std::vector<std::string> job_ids;
+  for (int index = 0; index < kJobCount; ++index) {
+    JobRecord request = create_record(std::to_string(index));
+    request.submission_time_ms += index;
+    const auto record = submit_current_job(request);
+    const bool needs_marker = index == 0 || index == kJobCount - 1;
+    node_.store->put_if_absent("outcomes/" + record->id, encode_outcome({.record_checksum = record->checksum,
+                                                                         .save_id = needs_marker ? "1" : ""}));
+    job_ids.push_back(record->id);
+  }
+  for (const StoreEntry& entry : node_.store->list("active/")) node_.store->remove(entry.key);
+  job_store_.rebuild_index();
+  EXPECT_THAT(job_store_.list_unfinished_jobs(), ElementsAre(job_ids.back()));
+  job_store_.rebuild_index();
+  EXPECT_THAT(job_store_.list_unfinished_jobs(), ElementsAre(job_ids.front(), job_ids.back()));
+}
+
 TEST_F(JobStoreTest, KeepsConcurrentSubmissionsWithinUnfinishedJobLimit) {
   for (size_t index = 3; index < kMaxUnfinishedJobCount; ++index)
     node_.store->overwrite("active/pool," + create_job_id(std::to_string(index)), "");
