@@ -10,6 +10,7 @@
 #include "input/inventory/duplicate_files.h"
 #include "input/inventory/input_snapshot.h"
 #include "input/io/file_memo.h"
+#include "input/io/file_operation.h"
 #include "input/io/file_uri.h"
 #include "input/parquet/parquet_footer.h"
 #include "input/partition_columns.h"
@@ -53,6 +54,11 @@ InputFile inspect_version(const std::string& uri, const FileStatus& status, cons
   return memo.find_or_compute(uri, status, data_directory, options_key, [&](const FileReader& reader) {
     return inspect_content(reader, csv_options, task_runner);
   });
+}
+
+bool try_sync_input_file(const std::string& uri, const std::filesystem::path& data_directory) {
+  const FileOperationScope scope(uri);
+  return try_sync_file(resolve_file_path(uri, data_directory));
 }
 
 ValueType get_value_type(const ParquetColumnType& type) {
@@ -106,7 +112,7 @@ InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
     const FileStatus status = fetch_file_status(uri, data_directory);
     InputFile file = inspect_version(uri, status, csv_options, data_directory, task_runner);
     if (!is_local_uri(uri)) return file;
-    const bool pins_copy = pin == LocalPin::kCopy && try_sync_file(resolve_file_path(uri, data_directory));
+    const bool pins_copy = pin == LocalPin::kCopy && try_sync_input_file(uri, data_directory);
     file.version = (pins_copy ? compute_copy_version : compute_content_digest)(uri, status, data_directory);
     if (pins_copy) file.version += format_holder_suffix(data_directory);
     file.partial_checksum = compute_sample_checksum(uri, status, data_directory);

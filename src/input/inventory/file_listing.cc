@@ -14,6 +14,7 @@
 #include "input/inventory/directory_markers.h"
 #include "input/inventory/path_pattern.h"
 #include "input/inventory/staged_partitions.h"
+#include "input/io/file_operation.h"
 #include "input/io/file_uri.h"
 #include "input/synthetic/synthetic_uri.h"
 #include "input/value_text.h"
@@ -83,11 +84,13 @@ class FileLister {
       add_s3_path(path);
     } else if (is_local_uri(path)) {
       const std::string uri = normalize_local_uri(path);
+      const FileOperationScope scope(path);
       if (!data_directory_.empty() && fs::exists(data_directory_)) add_file_system_path(uri, path.ends_with('/'));
     } else if (is_uri(path)) {
       throw_refused("cannot list input path {}: unknown scheme; expected s3://, local:// or synthetic://",
                     quote_text(path));
     } else {
+      const FileOperationScope scope(path);
       add_file_system_path(fs::absolute(path));
     }
     if (is_only_counting_) return;
@@ -214,6 +217,7 @@ class FileLister {
 
   void add_marker_entries(const fs::path& directory) {
     for (const auto& child : fs::directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
+      FileOperationScope::record_progress();
       markers_.add_entry(child.path().native());
     }
   }
@@ -233,6 +237,7 @@ class FileLister {
     }
     ancestors_.push_back(canonical_path);
     for (const fs::directory_entry& child : fs::directory_iterator(canonical_path)) {
+      FileOperationScope::record_progress();
       std::error_code error;  // A broken link is reported below, if it is selected.
       const bool is_directory = child.is_directory(error);
       const std::string name = child.path().filename();

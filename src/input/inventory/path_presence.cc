@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "input/inventory/path_pattern.h"
+#include "input/io/file_operation.h"
 #include "input/io/file_uri.h"
 
 namespace exactsplit {
@@ -25,6 +26,7 @@ bool has_file(fs::path path) {
   // A link to a directory counts as a file, because following links could cycle.
   for (fs::recursive_directory_iterator entry(path, fs::directory_options::skip_permission_denied, error), end;
        !error && entry != end; entry.increment(error)) {
+    FileOperationScope::record_progress();
     std::error_code entry_error;
     if (is_readable_file(*entry) || (entry->is_symlink(entry_error) && entry->is_directory(entry_error))) return true;
   }
@@ -34,7 +36,10 @@ bool has_file(fs::path path) {
 }  // namespace
 
 bool has_files_at_paths(const std::vector<std::string>& paths) {
-  return std::ranges::all_of(paths, [](const std::string& path) { return is_uri(path) || has_file(path); });
+  return std::ranges::all_of(paths, [](const std::string& path) {
+    const FileOperationScope scope(path);
+    return is_uri(path) || has_file(path);
+  });
 }
 
 }  // namespace exactsplit

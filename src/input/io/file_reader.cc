@@ -14,6 +14,7 @@
 #include "common/hash.h"
 #include "input/io/cache_generation.h"
 #include "input/io/direct_read.h"
+#include "input/io/file_operation.h"
 #include "input/io/file_uri.h"
 #include "input/io/object_chunk_cache.h"
 #include "store/s3_client.h"
@@ -102,11 +103,15 @@ class PosixFileReader final : public FileReader {
  public:
   PosixFileReader(const std::string& uri, const FileStatus& status, const std::filesystem::path& path)
       : FileReader(uri, status), descriptor_(open_descriptor(uri, path)), has_inode_(has_stable_inodes(descriptor_)) {}
-  ~PosixFileReader() override { ::close(descriptor_); }
+  ~PosixFileReader() override {
+    const FileOperationScope scope(get_uri());
+    ::close(descriptor_);
+  }
 
   [[nodiscard]] size_t get_efficient_read_size() const override { return has_read_directly_ ? size_t{1} << 20 : 0; }
   [[nodiscard]] bool is_in_memory() const override {
     if (const auto now = std::chrono::steady_clock::now(); now >= next_sample_time_.load()) {
+      const FileOperationScope scope(get_uri());
       is_in_memory_ = is_sample_cached(descriptor_, get_size());
       next_sample_time_ = now + std::chrono::seconds(2);
     }
@@ -115,6 +120,7 @@ class PosixFileReader final : public FileReader {
 
  private:
   void read_range(uint64_t offset, std::span<char> destination) const override {
+    const FileOperationScope scope(get_uri());
     read_descriptor(offset, destination);
     count_request(destination.size());
   }
@@ -136,6 +142,7 @@ class PosixFileReader final : public FileReader {
   }
 
   void check_version() const override {
+    const FileOperationScope scope(get_uri());
     struct stat status{};
     if (::fstat(descriptor_, &status) != 0) throw_unreachable(get_uri(), errno);
     check_same_version(get_uri(), convert_status(status, has_inode_).version, get_version());
@@ -246,18 +253,21 @@ void check_same_version(const std::string& uri, const std::string& version, cons
 void check_read_permission(const std::string& uri, const std::filesystem::path& data_directory) {
   if (uri.starts_with(kS3Scheme)) return;
   const std::filesystem::path path = resolve_file_path(uri, data_directory);
+  const FileOperationScope scope(uri);
   if (::access(path.c_str(), R_OK) != 0 && errno == EACCES)
     throw_refused("cannot read file {}: Permission denied", quote_text(uri));
 }
 
 FileStatus fetch_file_status(const std::string& uri, const std::filesystem::path& data_directory) {
   if (uri.starts_with(kS3Scheme)) return fetch_object_status(uri);
+  const FileOperationScope scope(uri);
   return fetch_posix_status(uri, resolve_file_path(uri, data_directory));
 }
 
 std::unique_ptr<FileReader> open_file(const std::string& uri, const FileStatus& status,
                                       const std::filesystem::path& data_directory) {
   if (uri.starts_with(kS3Scheme)) return std::make_unique<S3ObjectReader>(uri, status);
+  const FileOperationScope scope(uri);
   return std::make_unique<PosixFileReader>(uri, status, resolve_file_path(uri, data_directory));
 }
 

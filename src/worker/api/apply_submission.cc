@@ -31,6 +31,18 @@ Volume find_output_volume(const std::string& output) {
   return *volume;
 }
 
+// The check reads the status of each of `input_paths`, which blocks on a hung mount.
+void check_output_overlap(const std::string& output, const std::vector<std::string>& input_paths) {
+  try {
+    run_output_operation("overlap of " + output, kLookupTimeout, [output, input_paths] {
+      check_output_outside_inputs(output, input_paths, /*is_directory=*/true);
+    });
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kUnavailable) throw;
+    throw_unavailable("cannot compare the output {:?} with input.paths: {}", output, error.what());
+  }
+}
+
 // Returns whether the deepest existing directory of `output` is empty, as a mount point without its volume is.
 bool may_lack_volume(const std::string& output, const Volume& volume) {
   std::error_code error;
@@ -66,8 +78,7 @@ HttpResponse get_volume(ApiContext& /*context*/, const HttpRequest& request) {
 
 Volume validate_apply_output(ApiContext& context, const Job& job, const std::string& output) {
   Volume volume = is_uri(output) ? Volume() : find_output_volume(output);
-  check_output_outside_inputs(output, resolve_local_paths(job.input.paths, context.options.data_directory),
-                              /*is_directory=*/true);
+  check_output_overlap(output, resolve_local_paths(job.input.paths, context.options.data_directory));
   if (is_uri(output) || !may_lack_volume(output, volume)) return volume;
   for (Volume& peer_volume : fetch_peer_volumes(context, output)) {
     if (is_mounted_below(peer_volume, volume)) volume = std::move(peer_volume);

@@ -2,6 +2,7 @@
 
 #include "cache/cache.h"
 #include "input/io/object_chunk_cache.h"
+#include "worker/engine/blocked_input_monitor.h"
 #include "worker/engine/event_loop.h"
 #include "worker/engine/job_classifier.h"
 #include "worker/engine/job_engine.h"
@@ -23,6 +24,7 @@ struct EngineResources {
   ActivityArchive activity_archive{memory_budget.get_thread_count()};
   TaskPool task_pool{memory_budget.get_thread_count()};
   JobClassifier job_classifier{task_pool, memory_budget, cache};
+  BlockedInputMonitor blocked_input_monitor{task_pool, memory_budget, cache, options.failure_timeout};
 };
 
 }  // namespace exactsplit

@@ -26,6 +26,7 @@ class JobEngine::Implementation {
                  [this](const JobRecord& record) { adopt_job(record.id, record.checksum, /*is_new=*/false); }) {
     TemporaryFilePool::get_instance().set_disk_limit(resources.options.disk_limit);
     resources.event_loop.start([this](double elapsed) {
+      resources.blocked_input_monitor.handle_tick();
       if (!hosts_.empty()) resources.services.worker_directory.mark_busy();
       for (auto entry = hosts_.begin(); entry != hosts_.end();) (entry++)->second->handle_tick(elapsed);
     });

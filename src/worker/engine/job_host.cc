@@ -3,6 +3,7 @@
 #include "common/hash.h"
 #include "common/release.h"
 #include "input/dataset.h"
+#include "input/inventory/blocked_paths.h"
 #include "net/peer/transport.h"
 #include "protocol/membership/plan_builder.h"
 #include "shard/shard_history.h"
@@ -120,11 +121,19 @@ void JobHost::handle_tick(Seconds elapsed) {
   admission_.advance_time(std::min(elapsed, participant_.get_state().options.timeouts.get_heartbeat_interval()));
   if (scheduled_save_ && participant_.get_state().now >= save_retry_time_)
     perform_action(*std::exchange(scheduled_save_, std::nullopt));
-  update_participant([elapsed](Participant& participant) { participant.handle_tick(elapsed); });
+  update_participant([this, elapsed](Participant& participant) {
+    loader_->update_blocked_uri();
+    participant.handle_tick(elapsed);
+  });
 }
 
 std::optional<JobProgress> JobHost::get_progress() const {
   std::optional<JobProgress> progress = progress_.get_progress(error_policy_.get_last_error());
+  if (const std::optional<std::string> uri = loader_->get_blocked_uri(); progress && uri) {
+    progress->detail +=
+        fmt::format("{}on worker {}, {}", progress->detail.empty() ? "" : "; ", resources_.options.identity.api_address,
+                    describe_blocked_uri(*uri, resources_.options.failure_timeout));
+  }
   if (!progress || !save_error_) return progress;
   progress->state = "waiting";
   progress->detail = save_error_->what();

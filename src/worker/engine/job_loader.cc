@@ -9,6 +9,7 @@
 
 #include "common/hash.h"
 #include "input/dataset.h"
+#include "input/inventory/blocked_paths.h"
 #include "input/inventory/inventory.h"
 #include "jobs/memory_demand.h"
 #include "model/policy.h"
@@ -101,9 +102,23 @@ std::shared_ptr<const Job> JobLoader::load_job(const Upstream& upstream) {
   const auto record = load_record(upstream);
   if (const std::lock_guard lock(mutex_); job_) return job_;
   const nlohmann::json document = resources_.services.job_store.complete_job_document(*record);
-  const std::lock_guard lock(mutex_);
-  if (!job_) job_ = std::make_shared<const Job>(parse_job(document));
+  if (const std::lock_guard lock(mutex_); !job_) job_ = std::make_shared<const Job>(parse_job(document));
+  update_blocked_uri();  // Precedes the job's first task.
   return job_;
+}
+
+void JobLoader::update_blocked_uri() {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> uris = resources_.blocked_input_monitor.get_blocked_uris();
+  if (!job_ || uris == compared_uris_) return;
+  compared_uris_ = std::move(uris);
+  blocked_uri_ = find_blocked_uri(compared_uris_, job_->input.paths, job_->input.reader_version);
+  task_queue_.set_input_blocked(blocked_uri_.has_value());
+}
+
+std::optional<std::string> JobLoader::get_blocked_uri() const {
+  const std::lock_guard lock(mutex_);
+  return blocked_uri_;
 }
 
 void JobLoader::run_with_file_list(const std::function<void(FileListMemory&)>& attempt) {
@@ -147,8 +162,8 @@ std::shared_ptr<Dataset> JobLoader::create_dataset(const std::shared_ptr<const I
   const auto record = load_record();
   std::optional<Policy> policy;
   if (record->parameters.contains("policy")) policy = parse_policy(record->parameters["policy"].dump());
-  const auto dataset = std::make_shared<Dataset>(inventory, *load_job(), resources_.options.data_directory, cache_,
-                                                 task_queue_, policy ? &policy->settings : nullptr);
+  auto dataset = std::make_shared<Dataset>(inventory, *load_job(), resources_.options.data_directory, cache_,
+                                           task_queue_, policy ? &policy->settings : nullptr);
   const uint64_t peak_bytes = estimate_file_list_memory(inventory->files);
   const std::lock_guard lock(mutex_);
   if (dataset_) return dataset_;

@@ -69,6 +69,11 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   // Returns text such as "rows [0-99] of a.parquet". Does not block, and omits the files if no dataset is loaded.
   [[nodiscard]] std::string describe_rows(const RangeSet& rows) const;
 
+  // Compares the job's input paths with the BlockedInputMonitor's URIs, and tells the task queue. Does not block.
+  void update_blocked_uri();
+  // Returns the input file or path that the last update found to be blocked on this worker.
+  [[nodiscard]] std::optional<std::string> get_blocked_uri() const;
+
   // The worker's lease expires if a write stays pending for several failure timeouts: renewals need no fsync, so they
   // do not show that the worker can save an outcome.
   void set_write_pending(bool is_pending);
@@ -115,6 +120,8 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   std::optional<wire::JobSummary> summary_;
   std::optional<wire::MemoryRefusal> snapshot_refusal_;  // This worker cannot plan the job.
   std::shared_ptr<const void> pending_write_;
+  std::vector<std::string> compared_uris_;  // Of the last update_blocked_uri.
+  std::optional<std::string> blocked_uri_;
 };
 
 }  // namespace exactsplit

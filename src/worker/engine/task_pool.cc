@@ -21,6 +21,9 @@ constexpr double kMaxDebtSeconds = 0.05;
 constexpr double kMaxLeadSeconds = 1;
 // A task keeps its thread for this long while a job of its own group waits. Ending it costs an encoding and a merge.
 constexpr double kTimeSliceSeconds = 1;
+// Replacement threads block in turn if they run the first tasks on further files of a hung mount.
+constexpr size_t kMaxReplacementsPerThread = 8;
+constexpr std::chrono::seconds kReplacementIdleTimeout{1};
 
 thread_local TaskLabel current_label;
 thread_local bool is_on_small_job_thread = false;
@@ -92,8 +95,7 @@ void TaskPool::replace_small_job_threads(std::shared_ptr<void> scratch_memory, s
   if (scratch_memory == small_job_memory_) return;
   small_job_memory_ = std::move(scratch_memory);
   notify_all_threads();
-  threads_.remove_if(
-      [](const auto& thread) { return thread.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+  join_ended_threads();
   for (size_t index = 0; small_job_memory_ && index < thread_count; ++index) {
     try {
       threads_.push_back(std::async(std::launch::async, [this, memory = small_job_memory_]() mutable noexcept {
@@ -107,6 +109,43 @@ void TaskPool::replace_small_job_threads(std::shared_ptr<void> scratch_memory, s
   }
 }
 
+void TaskPool::join_ended_threads() {
+  threads_.remove_if(
+      [](const auto& thread) { return thread.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+}
+
+void TaskPool::detect_blocked_threads(bool has_blocked_input) {
+  const std::lock_guard lock(mutex_);
+  has_blocked_input_ = has_blocked_input;
+  has_blocked_input ? thread_states_.sample_threads() : thread_states_.clear_samples();
+}
+
+int64_t TaskPool::count_missing_threads() const {
+  const size_t needed_count = std::min(thread_count_, thread_states_.count_blocked_threads(/*is_replacement=*/false));
+  const size_t unblocked_count = replacement_count_ - thread_states_.count_blocked_threads(/*is_replacement=*/true);
+  return static_cast<int64_t>(needed_count) - static_cast<int64_t>(unblocked_count);
+}
+
+bool TaskPool::needs_replacement_thread() {
+  const std::lock_guard lock(mutex_);
+  return count_missing_threads() > 0 && replacement_count_ < kMaxReplacementsPerThread * thread_count_ &&
+         select_queue(ThreadKind::kReplacement) != nullptr;
+}
+
+void TaskPool::start_replacement_thread(std::shared_ptr<void> scratch_memory) {
+  const std::lock_guard lock(mutex_);
+  join_ended_threads();
+  try {
+    threads_.push_back(std::async(std::launch::async, [this, memory = std::move(scratch_memory)]() mutable noexcept {
+      run_replacement_tasks();
+      memory.reset();
+    }));
+    ++replacement_count_;
+  } catch (const std::system_error&) {
+    return;  // needs_replacement_thread stays true, so the caller tries again.
+  }
+}
+
 double TaskPool::get_task_seconds() const {
   const std::lock_guard lock(mutex_);
   return task_seconds_;
@@ -115,6 +154,7 @@ double TaskPool::get_task_seconds() const {
 void TaskPool::notify_all_threads() {
   regular_.task_available.notify_all();
   small_.task_available.notify_all();
+  replacement_task_available_.notify_all();
 }
 
 void TaskPool::update_small_job_credit() {
@@ -130,7 +170,7 @@ void TaskPool::change_running_count(Group& group, int change) {
   is_preemption_possible = small_.running_count + regular_.running_count > thread_count_;
 }
 
-std::shared_ptr<TaskPool::QueueState> TaskPool::select_queue(bool is_small_job_thread) {
+std::shared_ptr<TaskPool::QueueState> TaskPool::select_queue(ThreadKind kind) {
   update_small_job_credit();
   double max_virtual_seconds = std::numeric_limits<double>::max();
   for (const std::shared_ptr<QueueState>& queue : ready_queues_) {
@@ -145,7 +185,10 @@ std::shared_ptr<TaskPool::QueueState> TaskPool::select_queue(bool is_small_job_t
   };
   std::shared_ptr<QueueState> selected;
   for (const std::shared_ptr<QueueState>& queue : ready_queues_) {
-    if (needs_small_job_thread(*queue) != is_small_job_thread || queue->running_count >= thread_count_) continue;
+    const bool is_served = kind == ThreadKind::kReplacement
+                               ? !queue->is_input_blocked || queue->is_cancelled
+                               : needs_small_job_thread(*queue) == (kind == ThreadKind::kSmallJob);
+    if (!is_served || queue->running_count >= thread_count_) continue;
     if (!selected || get_order(*queue) < get_order(*selected)) selected = queue;
   }
   return selected;
@@ -155,28 +198,52 @@ void TaskPool::run_tasks(const std::shared_ptr<void>& scratch_memory) {
   const bool is_small_job_thread = scratch_memory != nullptr;
   is_on_small_job_thread = is_small_job_thread;
   std::unique_lock lock(mutex_);
+  const auto thread = thread_states_.add_thread(/*is_replacement=*/false);
   while (!is_small_job_thread || scratch_memory == small_job_memory_) {
-    const std::shared_ptr<QueueState> queue = select_queue(is_small_job_thread);
+    const std::shared_ptr<QueueState> queue =
+        select_queue(is_small_job_thread ? ThreadKind::kSmallJob : ThreadKind::kRegular);
     // The kernel's shares would give small jobs more than half, because their I/O threads compete too.
-    if (queue && is_small_job_thread && small_job_credit_seconds_ < 0 && regular_.running_count != 0) {
+    if (queue && is_small_job_thread && small_job_credit_seconds_ < 0 && regular_.running_count != 0 &&
+        !has_blocked_input_) {
       small_.task_available.wait_for(lock, std::chrono::duration<double>(kMaxDebtSeconds / 4));
     } else if (queue) {
-      run_next_task(queue, lock);
+      run_next_task(queue, *thread, lock);
     } else if (is_stopping_) {
-      return;
+      break;
     } else {
       (is_small_job_thread ? small_ : regular_).task_available.wait(lock);
     }
   }
+  thread_states_.remove_thread(thread);
 }
 
-void TaskPool::run_next_task(const std::shared_ptr<QueueState>& queue, std::unique_lock<std::mutex>& lock) {
+void TaskPool::run_replacement_tasks() {
+  std::unique_lock lock(mutex_);
+  const auto thread = thread_states_.add_thread(/*is_replacement=*/true);
+  while (count_missing_threads() >= 0) {
+    if (const std::shared_ptr<QueueState> queue = select_queue(ThreadKind::kReplacement)) {
+      is_on_small_job_thread = needs_small_job_thread(*queue);
+      run_next_task(queue, *thread, lock);
+    } else if (is_stopping_ ||
+               replacement_task_available_.wait_for(lock, kReplacementIdleTimeout) == std::cv_status::timeout) {
+      break;
+    }
+  }
+  thread_states_.remove_thread(thread);
+  --replacement_count_;
+  // The other threads may have skipped a queue while this one was among its running_count.
+  notify_all_threads();
+}
+
+void TaskPool::run_next_task(const std::shared_ptr<QueueState>& queue, ThreadStates::State& thread,
+                             std::unique_lock<std::mutex>& lock) {
   auto task = queue->tasks.extract(queue->tasks.begin());
   if (queue->tasks.empty()) std::erase(ready_queues_, queue);
   Group& group = get_group(*queue);
   const void* initial_memory = small_job_memory_.get();
   ++queue->running_count;
-  change_running_count(group, 1);
+  thread.set_running(true);
+  if (!thread.is_replacement) change_running_count(group, 1);
   group.virtual_seconds = std::max(group.virtual_seconds, queue->virtual_seconds);
   // Charged in advance, so that one job does not take every thread before its first task ends.
   const double estimated_seconds = queue->last_task_seconds;
@@ -188,7 +255,7 @@ void TaskPool::run_next_task(const std::shared_ptr<QueueState>& queue, std::uniq
   current_label = task.mapped().label;
   const size_t lane_index = queue->recorder->begin_task(current_label);
   suspended_seconds = 0;
-  Preemptor::current = &group == &regular_ ? static_cast<Preemptor*>(this) : nullptr;
+  Preemptor::current = &group == &regular_ && !thread.is_replacement ? static_cast<Preemptor*>(this) : nullptr;
   yield_to_small_jobs();
   task.mapped().function();
   task = {};
@@ -196,7 +263,8 @@ void TaskPool::run_next_task(const std::shared_ptr<QueueState>& queue, std::uniq
   lock.lock();
 
   --queue->running_count;
-  change_running_count(group, -1);
+  thread.set_running(false);
+  if (!thread.is_replacement) change_running_count(group, -1);
   if (ready_queues_.empty() || &group == &small_) core_available_.notify_one();
   // The queue's next task may now be for other threads.
   if (&group != &get_group(*queue) || initial_memory != small_job_memory_.get()) notify_all_threads();
@@ -209,7 +277,8 @@ void TaskPool::wait_for_core() {
   const Stopwatch stopwatch;
   std::unique_lock lock(mutex_);
   change_running_count(regular_, -1);
-  while (small_job_credit_seconds_ > 0 && small_.running_count + regular_.running_count >= thread_count_) {
+  while (!has_blocked_input_ && small_job_credit_seconds_ > 0 &&
+         small_.running_count + regular_.running_count >= thread_count_) {
     // The credit falls by at most thread_count_ seconds a second.
     core_available_.wait_for(
         lock, std::chrono::duration<double>(small_job_credit_seconds_ / static_cast<double>(thread_count_)));
@@ -231,8 +300,10 @@ void TaskQueue::submit_task(uint64_t priority, std::function<void()> task, TaskL
   }
   state_->tasks.emplace(priority, TaskPool::Task{std::move(task), label});
   TaskPool::Group& group = pool_.needs_small_job_thread(*state_) ? pool_.small_ : pool_.regular_;
+  const bool has_replacements = pool_.replacement_count_ != 0;
   lock.unlock();
   group.task_available.notify_one();
+  if (has_replacements) pool_.replacement_task_available_.notify_one();
 }
 
 void TaskQueue::set_size(double cell_count, bool is_small) {
@@ -258,7 +329,7 @@ bool TaskQueue::should_release_thread(double task_seconds) const {
 void TaskQueue::run_parallel(size_t count, const std::function<void(size_t)>& function) {
   const ReadingScope* caller_scope = ReadingScope::get_current();
   const auto loop = std::make_shared<ParallelLoop>(count, [&](size_t index) {
-    if (is_cancelled_) throw_unavailable("cannot run a task: the job has ended on this worker");
+    if (state_->is_cancelled) throw_unavailable("cannot run a task: the job has ended on this worker");
     const auto scope = caller_scope != nullptr ? std::optional(*caller_scope) : std::nullopt;
     yield_to_small_jobs();
     function(index);

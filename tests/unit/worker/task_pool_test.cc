@@ -32,6 +32,44 @@ TEST(TaskPoolTest, RunsASmallJobBeforeTheBacklogOfALargeOne) {
   EXPECT_THAT(order, testing::ElementsAre(9, 1, 2));
 }
 
+TEST(TaskPoolTest, ReplacesABlockedThreadOnlyForUnblockedQueuesAndThenFreesItsMemory) {
+  std::latch released(1);
+  std::atomic<bool> has_started = false;
+  std::atomic<int> blocked_task_count = 0;
+  std::atomic<int> healthy_task_count = 0;
+  const auto scratch_memory = std::make_shared<int>();
+  TaskPool pool(1);
+  TaskQueue first_job(pool, std::make_shared<ActivityRecorder>(1));
+  TaskQueue blocked_job(pool, std::make_shared<ActivityRecorder>(1));
+  TaskQueue healthy_job(pool, std::make_shared<ActivityRecorder>(1));
+  first_job.submit_task(0, [&] {
+    has_started = true;
+    released.wait();
+  });
+  EXPECT_TRUE(wait_until([&] { return has_started.load(); }));
+  blocked_job.set_input_blocked(true);
+  blocked_job.submit_task(0, [&] { ++blocked_task_count; });
+  healthy_job.submit_task(0, [&] { ++healthy_task_count; });
+
+  EXPECT_TRUE(wait_until([&] {
+    pool.detect_blocked_threads(/*has_blocked_input=*/true);
+    return pool.needs_replacement_thread();
+  }));
+  pool.start_replacement_thread(scratch_memory);
+  EXPECT_FALSE(pool.needs_replacement_thread());
+  EXPECT_TRUE(wait_until([&] { return scratch_memory.use_count() == 1; }));
+  EXPECT_EQ(healthy_task_count, 1);
+  EXPECT_EQ(blocked_task_count, 0);
+  EXPECT_FALSE(pool.needs_replacement_thread());
+
+  healthy_job.submit_task(0, [&] { ++healthy_task_count; });
+  EXPECT_TRUE(pool.needs_replacement_thread());
+  pool.detect_blocked_threads(/*has_blocked_input=*/false);
+  EXPECT_FALSE(pool.needs_replacement_thread());
+  released.count_down();
+  EXPECT_TRUE(wait_until([&] { return blocked_task_count == 1 && healthy_task_count == 2; }));
+}
+
 TEST(TaskPoolTest, SuspendsARunningTaskForASmallJobButOnlyForABoundedTime) {
   std::atomic<uint64_t> iteration_count = 0;
   std::atomic<bool> is_finished = false;
