@@ -11,6 +11,7 @@
 #include "common/canonical_json.h"
 #include "common/error_json.h"
 #include "common/io_task_runner.h"
+#include "input/inventory/blocked_paths.h"
 #include "input/inventory/column_order.h"
 #include "input/inventory/duplicate_files.h"
 #include "input/inventory/input_snapshot.h"
@@ -18,8 +19,10 @@
 #include "input/inventory/path_pattern.h"
 #include "input/inventory/path_presence.h"
 #include "input/inventory/staged_partitions.h"
+#include "input/io/file_operation.h"
 #include "input/io/file_uri.h"
 #include "model/json_field.h"
+#include "protocol/timeouts.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
 
@@ -27,6 +30,7 @@ namespace exactsplit {
 namespace {
 
 using std::chrono::milliseconds;
+using std::chrono::steady_clock;
 
 const std::string kRoute = "/internal/inspections";
 // An inspection that is less than half done after this delay is shared. So cached and small files involve no peer.
@@ -36,6 +40,7 @@ constexpr size_t kMaxRequestCount = 32;
 constexpr size_t kMaxPeerCount = 128;
 constexpr size_t kMaxBatchSize = 1024;
 // An inspection can take minutes, so its response starts with a space at this interval to show that the peer is alive.
+// The spaces stop while its input is blocked.
 constexpr milliseconds kKeepAliveInterval{250};
 
 std::vector<std::string> select_paths(const Job& job, bool is_local) {
@@ -73,6 +78,7 @@ std::set<std::string> list_literal_paths(const JobInput& input, const std::files
   std::set<std::string> paths;
   if (data_directory.empty()) return paths;
   for (const std::string& path : input.paths) {
+    const FileOperationScope scope(path);
     std::error_code error;  // The listing reports it.
     if (may_be_local_pattern(path) && std::filesystem::exists(resolve_file_path(path, data_directory), error))
       paths.insert(path);
@@ -90,6 +96,14 @@ uint64_t estimate_collected_memory(const std::vector<InputFile>& files) {
   return size_bytes;
 }
 
+Bytes encode_response(const nlohmann::json& response) {
+  return response.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+nlohmann::json encode_error(const Error& error) {
+  return {{"error", error.what()}, {"kind", error.get_kind()}, {"cause", error.get_cause()}};
+}
+
 }  // namespace
 
 // A queue of files from which this worker's threads and the peers take work.
@@ -100,6 +114,7 @@ struct FileInspector::Inspection {
   const ListedStatuses& statuses;
   std::vector<InputFile> files = std::vector<InputFile>(uris.size());  // An empty `uri` marks a missing result.
   std::atomic<size_t> next_index = 0;
+  Deadline peer_deadline = steady_clock::time_point::max();
 };
 
 FileInspector::FileInspector(WorkerDirectory& worker_directory, PeerClient peer_client,
@@ -110,6 +125,7 @@ FileInspector::FileInspector(WorkerDirectory& worker_directory, PeerClient peer_
 
 Inventory FileInspector::build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
                                          FileListMemory& memory) const {
+  if (const auto error = find_blocked_job_error(job_document)) throw Error(*error);
   try {
     return build_own_inventory(job_document, task_runner, memory);
   } catch (const Error& error) {
@@ -199,8 +215,12 @@ std::vector<InputFile> FileInspector::inspect_shared_files(Inspection& inspectio
       share_inspection(inspection);
     }
   });
+  const steady_clock::time_point start_time = steady_clock::now();
   own_share();
   inspection.next_index = file_count;  // Stops the peers after an error.
+  // A peer's batch is usually a fraction of this worker's share. The files of a late one are inspected below.
+  const steady_clock::time_point end_time = steady_clock::now();
+  inspection.peer_deadline = end_time + (end_time - start_time) + peer_client_.get_timeout();
   peer_result.wait();
   own_result.get();
   task_runner.run_parallel(file_count, inspect_missing_file);
@@ -224,7 +244,8 @@ void FileInspector::delegate_batches(Inspection& inspection, const WorkerIdentit
          begin = inspection.next_index.fetch_add(batch_size)) {
       const auto batch = uris.subspan(begin, std::min(batch_size, uris.size() - begin));
       std::vector<InputFile> files =
-          request_inspection(peer, {{"job", inspection.job_document}, {"uris", batch}, {"is_shared_batch", true}});
+          request_inspection(peer, {{"job", inspection.job_document}, {"uris", batch}, {"is_shared_batch", true}},
+                             &inspection.peer_deadline);
       if (!std::ranges::equal(files, batch, {}, &InputFile::uri)) throw_internal("the response names other files");
       std::ranges::move(files, inspection.files.begin() + begin);
       log_debug({}, "worker={} inspected file_count={}", peer.api_address, batch.size());
@@ -311,17 +332,25 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
   return unreachable_addresses;
 }
 
-nlohmann::json FileInspector::send_request(const WorkerIdentity& peer, const nlohmann::json& request) const {
-  auto response = nlohmann::json::parse(
-      peer_client_.send_request(peer, {.method = "POST", .path = kRoute, .body = request.dump()}, kKeepAliveInterval));
+nlohmann::json FileInspector::send_request(const WorkerIdentity& peer, const nlohmann::json& request,
+                                           const Deadline* deadline) const {
+  Bytes body;
+  const auto append_chunk = [&](ByteView chunk) {
+    if (deadline != nullptr && steady_clock::now() > deadline->load())
+      throw_unavailable("the inspection has exceeded its timeout");
+    body.append(chunk);
+  };
+  peer_client_.download_response(peer, {.method = "POST", .path = kRoute, .body = request.dump()}, append_chunk,
+                                 kKeepAliveInterval);
+  auto response = nlohmann::json::parse(body);
   if (!response.contains("error")) return response;
   throw Error(response.at("kind").get<ErrorKind>(), response.at("error"),
               response.value("cause", ErrorCause::kUnspecified));
 }
 
-std::vector<InputFile> FileInspector::request_inspection(const WorkerIdentity& peer,
-                                                         const nlohmann::json& request) const {
-  const nlohmann::json response = send_request(peer, request);
+std::vector<InputFile> FileInspector::request_inspection(const WorkerIdentity& peer, const nlohmann::json& request,
+                                                         const Deadline* deadline) const {
+  const nlohmann::json response = send_request(peer, request, deadline);
   if (!response.contains("checksums")) throw_unavailable("worker={} runs an earlier release", peer.api_address);
   auto files = response.at("files").get<std::vector<InputFile>>();
   for (size_t index = 0; index < files.size(); ++index)
@@ -371,19 +400,46 @@ Bytes FileInspector::serve_inspection(const nlohmann::json& request, const Memor
     memory.run_attempts(is_optional ? milliseconds(0) : kHttpMemoryTimeout,
                         [&] { response = answer_request(request, memory); });
   } catch (const Error& error) {
-    response = {{"error", error.what()}, {"kind", error.get_kind()}, {"cause", error.get_cause()}};
+    response = encode_error(error);
   }
-  return response.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return encode_response(response);
+}
+
+std::optional<Error> FileInspector::find_blocked_input_error(const nlohmann::json& request) const {
+  // The sender of a shared batch can inspect it itself. Other requests wait as long as a job waits for a member.
+  const bool is_optional = request.value("is_shared_batch", false);
+  const Timeouts timeouts{std::chrono::duration<double>(peer_client_.get_timeout()).count()};
+  const auto timeout = std::chrono::round<milliseconds>(
+      std::chrono::duration<double>(is_optional ? timeouts.failure : timeouts.get_stall_timeout()));
+  const std::vector<std::string> blocked_uris = list_blocked_uris(timeout);
+  if (blocked_uris.empty()) return std::nullopt;
+  const Job job = parse_job(request.at("job"));
+  const bool is_local = !is_optional && !request.contains("finds_paths") && !request.contains("builds_inventory");
+  const auto uri = find_blocked_uri(blocked_uris, select_paths(job, is_local), job.input.reader_version);
+  if (!uri) return std::nullopt;
+  return Error(ErrorKind::kUnavailable, "cannot inspect the input: " + describe_blocked_uri(*uri, timeout));
+}
+
+std::optional<Error> FileInspector::find_blocked_job_error(const nlohmann::json& job_document) const {
+  // Avoids a copy of the document.
+  if (list_blocked_uris(peer_client_.get_timeout()).empty()) return std::nullopt;
+  return find_blocked_input_error({{"job", job_document}, {"builds_inventory", true}});
 }
 
 void FileInspector::add_routes(HttpServer& server, MemoryFactory create_memory) const {
   const auto handler = [this, create_memory = std::move(create_memory)](const HttpRequest& request) {
-    const auto body =
-        std::make_shared<std::future<Bytes>>(std::async(std::launch::async, &FileInspector::serve_inspection, this,
-                                                        parse_strict_json(request.body, "inspection"), create_memory));
-    return HttpResponse{.read_chunk = [body]() -> std::optional<Bytes> {
+    const auto document = std::make_shared<const nlohmann::json>(parse_strict_json(request.body, "inspection"));
+    // A further inspection would block its threads too.
+    if (const std::optional<Error> error = find_blocked_input_error(*document))
+      return HttpResponse{.body = encode_response(encode_error(*error))};
+    const auto body = std::make_shared<std::future<Bytes>>(
+        std::async(std::launch::async, [=, this] { return serve_inspection(*document, create_memory); }));
+    return HttpResponse{.read_chunk = [=, this]() -> std::optional<Bytes> {
       if (!body->valid()) return std::nullopt;
-      return body->wait_for(kKeepAliveInterval) == std::future_status::ready ? body->get() : " ";
+      while (body->wait_for(kKeepAliveInterval) != std::future_status::ready) {
+        if (!find_blocked_input_error(*document)) return " ";
+      }
+      return body->get();
     }};
   };
   server.add_route({"POST", kRoute, handler});

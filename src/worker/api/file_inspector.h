@@ -1,7 +1,10 @@
 #pragma once
 
+#include <atomic>
+#include <chrono>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <vector>
 
 #include "common/task_runner.h"
@@ -34,13 +37,18 @@ class FileInspector {
   void add_routes(HttpServer& server, MemoryFactory create_memory = [] { return FileListMemory(); }) const;
 
   // Lists and inspects input.paths of `job_document`, and asks every worker for its files under the local:// paths.
-  // Shares a slow inspection with other workers, and repeats the share of any that fails. If this worker lacks a path,
-  // one that has it builds the inventory.
+  // Shares a slow inspection with other workers, and repeats the share of any that fails or is late. If this worker
+  // lacks a path, one that has it builds the inventory.
   [[nodiscard]] Inventory build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
                                           FileListMemory& memory) const;
 
+  // Returns an error if a system call of this worker on a path of the job, other than a local:// one, has been blocked
+  // for the stall timeout. build_inventory throws that at its start, but does not return while its own call blocks.
+  [[nodiscard]] std::optional<Error> find_blocked_job_error(const nlohmann::json& job_document) const;
+
  private:
   struct Inspection;
+  using Deadline = std::atomic<std::chrono::steady_clock::time_point>;
 
   [[nodiscard]] Inventory build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
                                               FileListMemory& memory) const;
@@ -54,9 +62,13 @@ class FileInspector {
   // Files that may be replicas are inspected again, and pinned by content.
   std::vector<std::string> collect_local_files(const nlohmann::json& job_document, const JobInput& input,
                                                std::vector<InputFile>& files, FileListMemory& memory) const;
-  [[nodiscard]] std::vector<InputFile> request_inspection(const WorkerIdentity& peer,
-                                                          const nlohmann::json& request) const;
-  [[nodiscard]] nlohmann::json send_request(const WorkerIdentity& peer, const nlohmann::json& request) const;
+  // These two throw kUnavailable once `*deadline` has passed. Another thread may change it.
+  [[nodiscard]] std::vector<InputFile> request_inspection(const WorkerIdentity& peer, const nlohmann::json& request,
+                                                          const Deadline* deadline = nullptr) const;
+  [[nodiscard]] nlohmann::json send_request(const WorkerIdentity& peer, const nlohmann::json& request,
+                                            const Deadline* deadline = nullptr) const;
+  // Returns the error of a request that needs a file on which a system call of this worker is blocked.
+  [[nodiscard]] std::optional<Error> find_blocked_input_error(const nlohmann::json& request) const;
   [[nodiscard]] nlohmann::json inspect_requested_files(const nlohmann::json& request, FileListMemory& memory) const;
   [[nodiscard]] nlohmann::json answer_request(const nlohmann::json& request, FileListMemory& memory) const;
   [[nodiscard]] Bytes serve_inspection(const nlohmann::json& request, const MemoryFactory& create_memory) const;

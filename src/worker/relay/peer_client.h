@@ -17,6 +17,8 @@ class PeerClient {
  public:
   PeerClient(Credentials credentials, std::chrono::milliseconds timeout);
 
+  [[nodiscard]] std::chrono::milliseconds get_timeout() const { return timeout_; }
+
   // Returns the response body. `processing_time` extends the timeout.
   [[nodiscard]] Bytes send_request(const WorkerIdentity& peer, const HttpRequest& request,
                                    std::chrono::milliseconds processing_time = {}) const;
