@@ -1,15 +1,18 @@
 """Live backups are restored while a cluster runs training and `apply` jobs, and clients cancel some of them."""
 
 import contextlib
+import functools
 import hashlib
 import json
 import random
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from fault_cluster import FaultCluster
+from promise_check.checker import group_jobs
 from promise_check.client import Job
 from promise_check.history import FINAL_STATES, HistoryWriter, get_state, is_acknowledgment, read_events
 from promise_check.load import LoadGenerator
@@ -35,7 +38,9 @@ def read_objects(file_system, directory):
                 with file_system.open_input_file(entry.path) as file:
                     yield entry.path, file.read()
             except OSError as error:  # A worker may remove the object before it is opened or read.
-                if not isinstance(error, FileNotFoundError) and not re.search("NOT_FOUND|NO_SUCH_KEY", str(error)):
+                is_absent = isinstance(error, FileNotFoundError) or re.search("NOT_FOUND|NO_SUCH_KEY", str(error))
+                # PyArrow reports a failed flush if the body of the 404 response is larger than the object.
+                if not is_absent and file_system.get_file_info(entry.path).is_file:
                     raise
         else:
             yield from read_objects(file_system, entry.path)
@@ -91,8 +96,49 @@ def find_ambiguous_requests(events, objects):
         for event in events
         if (event.get("submission", {}).get("kind") == "apply" or event.get("operation") == "submit_conflict")
         and event["request_id"] not in acknowledged_ids
-        and hashlib.sha256(event["request_id"].encode()).hexdigest()[:24] not in record_ids
+        and compute_job_id(event["request_id"]) not in record_ids
     }
+
+
+def compute_job_id(request_id):
+    return hashlib.sha256(request_id.encode()).hexdigest()[:24]
+
+
+def check_displaced_request(worker, file_system, root, events):
+    """Submits the request of `events` again, outside the history. Returns whether another job has its id or its output.
+
+    Only then may it be refused. Otherwise the caller records it, and the audit checks it like any other.
+    """
+    submission = events[0]["submission"]
+    job_id = compute_job_id(submission["request_id"])
+    operations = {event.get("operation") for event in events}
+
+    def submit_job():
+        response = worker.send_request("POST", "/v1/jobs", submission)
+        return response.status != 503 and response
+
+    response = wait_until(submit_job)
+    assert response.status in (200, 201, 400), response.body
+    status = worker.wait_for_outcome(f"/v1/jobs/{job_id}")
+    with file_system.open_input_file(f"{root}/records/{job_id}") as file:
+        header, record = file.read().decode().split("\n", 1)
+    if response.status == 400:
+        assert "submit_conflict" in operations, response.body
+        assert json.loads(record)["job"]["max_bins"] != submission["job"].get("max_bins")
+        return True
+    if submission.get("kind") != "apply":
+        return False
+    identity_path = Path(submission["parameters"]["output"]) / "_JOB"
+    if not identity_path.exists() or json.loads(identity_path.read_text())["record_checksum"] == header.split()[2]:
+        return False
+    is_cancelled = status["state"] == "cancelled" and "cancel" in operations
+    assert is_cancelled or (status["state"] == "refused" and "it is not empty" in status["error"]), status
+    return True
+
+
+def wait_for_idle_workers(nodes):
+    """A job that the restore has lost may still claim its output."""
+    wait_until(lambda: not any(node.worker.request_document("/v1/workers/self")["active_job_count"] for node in nodes))
 
 
 def wait_for_cancelled_apply_job(cluster):
@@ -154,10 +200,15 @@ def test_promises_hold_when_live_backups_are_restored(tmp_path, workload_directo
             cluster.load = LoadGenerator(cluster.client)
             wait_for_listed_jobs(nodes[0].worker)
             ambiguous_ids |= find_ambiguous_requests(events, objects)
-            # Every other request is either known or free again, and the audit then checks its outcome.
-            for event in events:
-                if event["type"] == "job" and event["request_id"] not in ambiguous_ids:
-                    cluster.client.submit_job(Job(event["request_id"], submission=event["submission"]))
+            wait_for_idle_workers(nodes)
+            # Every request is known, free again or displaced. The audit checks the outcomes of the first two kinds.
+            jobs = group_jobs(events)
+            check_request = functools.partial(check_displaced_request, nodes[0].worker, file_system, root)
+            with ThreadPoolExecutor(8) as executor:
+                checks = {key: executor.submit(check_request, jobs[key].events) for key in ambiguous_ids}
+            for request_id, job in jobs.items():
+                if request_id not in checks or not checks[request_id].result():
+                    cluster.client.submit_job(Job(request_id, submission=job.expected["submission"]))
             statuses = wait_for_listed_jobs(nodes[0].worker)
             nodes[0].restart_process()  # Empties its caches.
             for status in statuses:
