@@ -14,7 +14,8 @@
 | Any other | Two such sums |
 
 A later tester showed totals that a spreadsheet had formatted, and totals above a row of means (`formatted_totals_row_gets_offer`). A labeled
-row now counts among the last five, and each of its cells suggests its column's number format.
+row now counts among the last five, and each of its cells suggests its column's number format. A first version took only the last
+labeled row of the last block (`totals_row_above_other_summary_gets_offer`).
 
 **Test.** `test_csv_structure.py`, also with the company `Total Wine` and sums by coincidence.
 

@@ -8,6 +8,14 @@
 
 **Fix.** From reader version 4, equality ignores `.0` in an interval's bounds, also in exported SQL.
 
-**Test.** `test_interval_equals_its_other_spelling`, for jobs and for SQL.
+A later tester found three more places, which are fixed too:
+
+| Find | Symptom | Now |
+|---|---|---|
+| `respelled_filter_certifies_training_rows` | Two spellings of one operand passed for disjoint filters, so `diff` promoted a policy on its training rows | Such conditions are not disjoint, also for numbers and booleans |
+| `python_interval_misses_manifest` | Under a cited manifest with the other spelling, every row was "any other text", and the tree lost its splits | The cell has that category's bin |
+| `python_mixed_interval_column_not_matched`, `python_job_filter_conflicts_with_policy` | The client missed intervals beside text, and refused a respelled filter | It looks for any interval, and leaves filters to the program |
+
+**Test.** `test_interval_equals_its_other_spelling`, for jobs and for SQL, `test_respelled_filter_is_no_holdout` and `test_python_frames.py`.
 
 **Cost.** None in format or protocol.

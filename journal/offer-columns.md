@@ -7,9 +7,11 @@
 **Cause.** Any function of the treatment and a predictive feature shares its treatment and has correlated labels. Only fractions and a few
 names of amounts were exempt.
 
-**Fix.** Formatted numbers and the names of an offer's terms are exempt too, unless the name is that of a customer's identifier. Integers
+**Fix.** Numbers with a unit symbol and the names of an offer's terms are exempt too, unless the name is that of a customer's identifier. Integers
 under another name equal the ids of stores that were randomized as wholes, so they are still refused, and the error names `--exclude`.
 
-**Test.** `test_accepts_column_that_records_the_offer`.
+Exempting all formatted numbers hid phone numbers, as a later tester showed (`grouped_identifier_hides_repeated_customers`).
+
+**Tests.** `test_accepts_column_that_records_the_offer` and `test_refuses_repeated_identifiers_with_digit_groups`.
 
 **Cost.** None.

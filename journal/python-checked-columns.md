@@ -10,6 +10,8 @@ refused a randomized DataFrame that was sorted by an outcome.
 
 **Fix.** For an evaluation it writes every column that the program can read, and no row index.
 
+It first named types that pyarrow 15 lacks (`python_evaluation_needs_new_pyarrow`), and now compares their names.
+
 **Test.** `test_python_client_checks_all_columns_in_any_row_order`.
 
 **Cost.** An evaluation converts and writes the whole DataFrame.

@@ -14,7 +14,8 @@ nothing. The program parses time operands itself. The query also follows reader 
 large fractions.
 
 A later tester found that DuckDB evaluated this filter after all conversions, so a cell of a removed row failed the query
-(`sql_fails_on_filtered_row`). The filter is now a column, and only its own conversions precede it.
+(`sql_fails_on_filtered_row`). The filter is now a column, and only its own conversions precede it. Those yield NaN for a text
+that is no number, so another condition can still remove the row (`sql_fails_on_removed_cell_of_filter_column`).
 
 **Tests.** `tests/integration/test_sql_filters.py`, with a seeded comparison over types, spellings, operators and layouts.
 

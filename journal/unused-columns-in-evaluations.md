@@ -9,4 +9,5 @@
 
 **Tests.** `test_ignores_unused_column_that_cannot_be_read` and `test_reads_wide_csv_file_a_bounded_number_of_times`.
 
-**Cost.** Those fields take space in the cache.
+**Cost.** Those fields take space in the cache. An unused text column with large Parquet pages raises the memory that an evaluation needs
+(`unused_text_column_exceeds_memory_limit`). Skipping it would make the checks depend on the limit, so the refusal names the limit instead.

@@ -89,9 +89,12 @@ def _list_indicator_columns(settings: Mapping[str, Any]) -> list[str]:
 
 
 def _is_profiled_type(data_type: pa.DataType) -> bool:
-    checks = [pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_boolean, pa.types.is_date]
-    checks += [pa.types.is_timestamp, pa.types.is_string, pa.types.is_large_string, pa.types.is_string_view]
-    return any(check(data_type) for check in checks) or data_type == pa.uuid()
+    checks = [pa.types.is_integer, pa.types.is_floating, pa.types.is_boolean, pa.types.is_date]
+    checks += [pa.types.is_timestamp, pa.types.is_string, pa.types.is_large_string]
+    if pa.types.is_decimal(data_type):
+        return bool(data_type.scale >= 0)  # As Parquet requires.
+    # Earlier releases of pyarrow lack the functions for these two types.
+    return any(check(data_type) for check in checks) or str(data_type) in ("string_view", "extension<arrow.uuid>")
 
 
 def _convert_column(column: pd.Series) -> Column:

@@ -1,4 +1,4 @@
-"""Gives an interval one spelling in a DataFrame, a job, a policy and options.
+"""Gives an interval one spelling in a DataFrame, a job and a policy. The program's filters equate both spellings.
 
 One missing value makes pandas convert integer bounds to floats, so `(0, 5]` and `(0.0, 5.0]` are the same category.
 """
@@ -17,13 +17,13 @@ from .jobs import get_settings
 Column: TypeAlias = pa.Array | pa.ChunkedArray
 
 WHOLE_BOUND_PATTERN = r"\.0([,)\]])"
-INTERVAL_PATTERN = re.compile(r"[(\[][^ ,]+, [^ ,]+[)\]]")
 
 
 def has_intervals(column: pd.Series) -> bool:
     values = column.cat.categories if isinstance(column.dtype, pd.CategoricalDtype) else column
     if values.dtype == object:
-        return bool(pd.api.types.infer_dtype(values.dropna()) == "interval")
+        is_candidate = pd.api.types.infer_dtype(values).startswith(("interval", "mixed"))
+        return is_candidate and any(isinstance(value, pd.Interval) for value in values)
     return isinstance(values.dtype, pd.IntervalDtype)
 
 
@@ -38,16 +38,20 @@ def match_document_spellings(values: Column, column_name: str, documents: Collec
                     "the policies; use one spelling, or train the policies on the same kind of bounds"
                 )
     short_values = pyarrow.compute.replace_substring_regex(values, WHOLE_BOUND_PATTERN, r"\1")
+    if any(_has_earlier_reader(document) for document in documents):
+        values = short_values
     for short_text, text in spellings.items():
         is_match = pyarrow.compute.equal(short_values, short_text)
         values = pyarrow.compute.if_else(is_match, pa.scalar(text, values.type), values)
     return values
 
 
-def match_cell_spellings(option: str, values: Column) -> str:
-    """Spells each interval in a command-line `option` as `values` do."""
-    spellings = {_shorten_bounds(text): text for text in values.unique().drop_null().to_pylist()}
-    return INTERVAL_PATTERN.sub(lambda match: spellings.get(_shorten_bounds(match[0]), match[0]), option)
+def _has_earlier_reader(document: Mapping[str, Any]) -> bool:
+    """Up to reader version 3, a DataFrame's intervals have no ".0", and filters compare bytes."""
+    match document:
+        case {"input": {"reader_version": 1 | 2 | 3}}:
+            return True
+    return False
 
 
 def _shorten_bounds(text: str) -> str:
@@ -55,7 +59,7 @@ def _shorten_bounds(text: str) -> str:
 
 
 def _iterate_document_texts(document: Mapping[str, Any], column_name: str) -> Iterator[str]:
-    """Yields the categories, strata, filter values and missing values of one column in a job or a policy."""
+    """Yields the categories, strata and missing values of one column in a job or a policy."""
     settings = get_settings(document)
     match settings.get("missing_values"):
         case dict(entries):
@@ -66,8 +70,8 @@ def _iterate_document_texts(document: Mapping[str, Any], column_name: str) -> It
     is_strata_column = isinstance(treatment, dict) and treatment.get("strata") == column_name
     for member in _iterate_objects(document):
         keys = ["stratum"] if is_strata_column else []
-        if column_name in (member.get("feature"), member.get("column")):
-            keys += ["category", "value", "text"]
+        if member.get("feature") == column_name:
+            keys.append("category")
         yield from (member[key] for key in keys if isinstance(member.get(key), str))
 
 

@@ -17,7 +17,6 @@ import pyarrow.parquet
 
 from .errors import RefusedError
 from .frames import convert_frame, convert_other_columns, write_columns
-from .intervals import has_intervals, match_cell_spellings
 from .jobs import JobArgument, PathArgument, iterate_column_names, load_job
 from .outputs import check_output_path, list_input_paths, parse_output_options
 from .program import run_program
@@ -191,12 +190,6 @@ def _write_inputs(
     names = list(map(str, getattr(data, "columns", [])))
     column_names.update(name for name in names if any(_has_column_name(option, name) for option in options))
     columns = convert_frame(data, column_names, documents)
-    for index, name in enumerate(names):
-        if name in columns and has_intervals(data.iloc[:, index]):
-            options = [
-                match_cell_spellings(option, columns[name]) if _has_column_name(option, name) else option
-                for option in options
-            ]
     if has_all_columns:
         columns |= convert_other_columns(data, columns)
     else:  # An evaluation would check the row index as a serial number.

@@ -43,7 +43,7 @@ std::optional<std::string> parse_uuid_digits(std::string_view text) {
 
 std::string shorten_interval_bounds(std::string_view text) {
   std::string result(text);
-  if (!text.starts_with('(') && !text.starts_with('[')) return result;
+  if (!resembles_interval(text)) return result;
   for (const std::string_view bound_end : {".0,", ".0)", ".0]"}) {
     for (size_t index = 0; (index = result.find(bound_end, index)) != std::string::npos; ++index)
       result.erase(index, 2);

@@ -20,6 +20,8 @@ std::string convert_to_lower_case(std::string_view text);
 // integer without a trailing ".0", ".00", ...
 std::string normalize_class_text(std::string_view text);
 
+inline bool resembles_interval(std::string_view text) { return text.starts_with('(') || text.starts_with('['); }
+
 // Cuts ".0" from the bounds of an interval such as "(0.0, 5.0]". Returns any other text unchanged.
 std::string shorten_interval_bounds(std::string_view text);
 

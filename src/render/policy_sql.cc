@@ -35,7 +35,7 @@ constexpr std::string_view kQueryFormat = R"(WITH exactsplit_filter_values AS (
   SELECT
     {filter} AS exactsplit_is_kept,
     *
-  FROM exactsplit_filter_values
+  FROM exactsplit_filter_values AS source
 ), exactsplit_values AS (
   SELECT
 {conversions}    source.*
@@ -122,6 +122,8 @@ void check_name_is_distinct(const std::string& name, const Settings& settings) {
 class QueryBuilder {
  public:
   QueryBuilder(const Policy& policy, SqlChecks checks) : policy_(policy), checks_spellings_(checks.checks_spellings) {
+    for (const FilterCondition& condition : policy.settings.filter)
+      check_name_is_distinct(condition.column, policy.settings);
     filter_ = format_sql_filter(policy.settings, {std::bind_front(&QueryBuilder::add_conversion, this),
                                                   std::bind_front(&QueryBuilder::add_expression, this)});
     filter_conversions_ = std::exchange(conversions_, {});

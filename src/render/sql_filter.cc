@@ -64,8 +64,8 @@ class ConditionBuilder {
  public:
   ConditionBuilder(const Settings& settings, const FilterCondition& condition, const SqlColumnAdders& columns)
       : condition_(condition), columns_(columns), rules_(create_cell_rules(settings, condition.column)) {
-    value_ = columns.add_conversion(condition.column,
-                                    condition.is_numeric ? ColumnKind::kNumeric : ColumnKind::kCategorical);
+    value_ = condition.is_numeric ? add_column("as number or NaN", format_sql_number_or_nan(condition.column, rules_))
+                                  : columns.add_conversion(condition.column, ColumnKind::kCategorical);
     add_case(value_ + " IS NULL", "false");
     if (condition.is_numeric) {
       add_numeric_cases();
@@ -86,6 +86,8 @@ class ConditionBuilder {
     const std::string message = fmt::format(
         R"(concat('column ', {}, ' has the value "', {}, '", which cannot be compared with ', {}, '; spell both alike'))",
         name, value_, format_sql_text(operand));
+    if (condition_.is_numeric)
+      return fmt::format("if(isnan({}), {}, error({}))", value_, format_sql_number_error(condition_.column), message);
     if (lost_nanoseconds_.empty()) return fmt::format("error({})", message);
     return fmt::format(
         R"(error(if({}, concat('column ', {}, ' has a timestamp with a time zone within a microsecond of ', {},
@@ -110,6 +112,7 @@ class ConditionBuilder {
   [[nodiscard]] std::string add_type_column() const { return add_column("as type", fmt::format("typeof({})", cell_)); }
 
   void add_numeric_cases() {
+    add_case(fmt::format("isnan({})", value_), "NULL");
     const std::string number = format_sql_number(condition_.number);
     if (std::abs(condition_.number) < kMinRoundedInteger || std::isinf(condition_.number))
       return add_final_case(fmt::format("{} {} {}", value_, comparison_, number));
@@ -142,7 +145,7 @@ class ConditionBuilder {
     add_case(fmt::format("{} = {}", value_, operand_), fmt::to_string(comparison_ == "="));
     if (const std::optional<std::string> digits = parse_uuid_digits(text_))
       add_case(fmt::format("replace(lower({}), '-', '') = {}", value_, format_sql_text(*digits)), "NULL");
-    if (text_.starts_with('(') || text_.starts_with('[')) {
+    if (resembles_interval(text_)) {
       add_case(fmt::format(R"(regexp_replace({}, '\.0([,)\]])', '\1', 'g') = {})", value_,
                            format_sql_text(shorten_interval_bounds(text_))),
                fmt::to_string(comparison_ == "="));

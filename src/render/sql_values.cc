@@ -21,7 +21,7 @@ constexpr std::string_view kNumberFormat = R"(CASE
         OR {text} SIMILAR TO '\.[A-Za-z]' THEN NULL{declared_missing_case}
       WHEN lower({text}) IN ('true', 'false') THEN CAST(CAST({text} AS BOOLEAN) AS DOUBLE)
       WHEN lower({text}) SIMILAR TO '[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)' THEN CAST({text} AS DOUBLE)
-      ELSE error(concat('column ', {name}, ' has the value "', {text}, '", which is not a number')) END)";
+      ELSE {invalid_value} END)";
 
 // to_json prints a number as format_number does, except for "-0.0", a final ".0", and the '+' of an exponent.
 constexpr std::string_view kNumberTextFormat =
@@ -80,8 +80,8 @@ std::string mask_values(const std::string& expression, std::string_view missing_
   return missing_list.empty() ? expression : fmt::format("if({0} IN ({1}), NULL, {0})", expression, missing_list);
 }
 
-std::string format_number_conversion(std::string_view column, std::string_view cell, std::string_view text,
-                                     const CellRules& rules) {
+std::string format_number_conversion(std::string_view cell, std::string_view text, const CellRules& rules,
+                                     std::string_view invalid_value) {
   std::string declared_missing_case;
   if (!rules.non_numeric_missing_texts.empty()) {
     declared_missing_case = fmt::format("\n      WHEN {} IN ({}) THEN NULL", fmt::format(kNormalizedTextFormat, text),
@@ -90,7 +90,7 @@ std::string format_number_conversion(std::string_view column, std::string_view c
   const std::string number =
       fmt::format(kNumberFormat, fmt::arg("cell", cell), fmt::arg("text", text),
                   fmt::arg("missing_texts", format_list(kMissingNumberTexts, format_sql_text)),
-                  fmt::arg("declared_missing_case", declared_missing_case), fmt::arg("name", format_sql_text(column)));
+                  fmt::arg("declared_missing_case", declared_missing_case), fmt::arg("invalid_value", invalid_value));
   return mask_values(number, format_list(rules.missing_numbers, format_sql_number));
 }
 
@@ -139,15 +139,26 @@ std::string format_sql_spelling_alias(std::string_view folded_text) {
   return fmt::format(kSpellingAliasFormat, folded_text, fmt::format(kNumberTextFormat, number));
 }
 
+std::string format_sql_number_error(std::string_view column) {
+  return fmt::format(R"(error(concat('column ', {}, ' has the value "', {}, '", which is not a number')))",
+                     format_sql_text(column), fmt::format(kTextFormat, "source." + quote_sql_identifier(column)));
+}
+
+std::string format_sql_number_or_nan(std::string_view column, const CellRules& rules) {
+  const std::string cell = "source." + quote_sql_identifier(column);
+  return format_number_conversion(cell, fmt::format(kTextFormat, cell), rules, "DOUBLE 'NaN'");
+}
+
 std::string format_sql_conversion(std::string_view column, ColumnKind kind, const CellRules& rules) {
   const std::string cell = "source." + quote_sql_identifier(column);
   const std::string text = fmt::format(kTextFormat, cell);
-  if (kind == ColumnKind::kNumeric) return format_number_conversion(column, cell, text, rules);
+  const std::string error = format_sql_number_error(column);
+  if (kind == ColumnKind::kNumeric) return format_number_conversion(cell, text, rules, error);
   const std::string category = fmt::format(
       kCategoryFormat, fmt::arg("cell", cell),
       fmt::arg("text", rules.normalizes_categories ? fmt::format(kNormalizedTextFormat, text) : text),
       fmt::arg("digits", fmt::format(kDecimalDigitsFormat, cell)),
-      fmt::arg("number_text", fmt::format(kNumberTextFormat, format_number_conversion(column, cell, text, {}))));
+      fmt::arg("number_text", fmt::format(kNumberTextFormat, format_number_conversion(cell, text, {}, error))));
   std::vector<double> missing_numbers;
   for (const std::string& entry : rules.missing_texts) {
     if (const std::optional<double> number = parse_spelled_number(entry)) missing_numbers.push_back(*number);

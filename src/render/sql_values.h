@@ -23,6 +23,10 @@ std::string format_sql_texts(std::span<const std::string_view> texts);
 // and as its category's text, which compares as bytes, for kCategorical. A missing value is NULL.
 std::string format_sql_conversion(std::string_view column, ColumnKind kind, const CellRules& rules);
 
+// The same for kNumeric, but NaN for a text that is no number, and the error that the former raises for it.
+std::string format_sql_number_or_nan(std::string_view column, const CellRules& rules);
+std::string format_sql_number_error(std::string_view column);
+
 // Return expressions for the members of CategorySpelling. An alias that equals `folded_text` may be NULL.
 std::string format_sql_folded_spelling(std::string_view text, bool is_version);
 std::string format_sql_spelling_alias(std::string_view folded_text);

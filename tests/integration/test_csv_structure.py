@@ -143,7 +143,7 @@ def test_apply_refuses_totals_row(cluster, clean_policy, tmp_path, row_count, ke
 
 @pytest.mark.parametrize(
     ("amount_format", "later_lines"),
-    [('"${:,.2f}"', []), ('"{:,.0f}"', []), ("{}", ["Average,1", "Count,30"])],
+    [('"${:,.2f}"', []), ('"{:,.0f}"', []), ("{}", ["Average,1", "Count,30"]), ("{}", ["% of total,100"])],
 )
 def test_refuses_formatted_totals_and_totals_before_means(cluster, tmp_path, amount_format, later_lines):
     amounts = range(900, 3900, 100)
@@ -153,6 +153,11 @@ def test_refuses_formatted_totals_and_totals_before_means(cluster, tmp_path, amo
         job_path = write_label_job(tmp_path, "id,amount,accepted\n" + "".join(f"{row},0\n" for row in rows))
         process = run_command("inventory", job_path, *cluster.arguments, exit_code=2 if is_refused else 0)
         assert ("holds the sums" in process.stderr) == is_refused
+
+
+def test_refuses_totals_row_in_an_earlier_block_than_the_last_row(cluster, tmp_path):
+    lines = ["a,1,0\n"] * 100 + ["Total,100,0\n"] + [f"{'Mean' * 100_000},1,0\n"] * 3
+    assert "holds the sums" in cluster.read_refusal(write_label_job(tmp_path, "id,amount,accepted\n" + "".join(lines)))
 
 
 @pytest.mark.parametrize(("row_count", "key", "offset"), [(30, "Total Wine", 5000), (3, "Bob", 0), (30, "L30", 0)])

@@ -230,7 +230,22 @@ def test_cached_rows_of_parquet_file_depend_on_number_format(cluster, tmp_path):
 def test_interval_equals_its_other_spelling(cluster, tmp_path, operand):
     cells = ["(-1, 90]", "(-1.0, 90.0]", "[-1, 90]", "(-1, 90.05]", "(-1, 900]"]
     assert list_kept_cells(cluster, write_cell_job(tmp_path, cells, "==", operand)) == [0, 1]
-    assert list_kept_cells(cluster, write_cell_job(tmp_path, cells, "!=", operand)) == [2, 3, 4]
+    job_path = write_cell_job(tmp_path, cells, "!=", operand)
+    assert list_kept_cells(cluster, job_path) == [2, 3, 4]
+    assert cluster.compute_policy(job_path) == run_reference(job_path)
+
+
+@pytest.mark.parametrize(
+    ("cells", "operands"),
+    [(["(0, 5]", "b"], ["(0, 5]", "(0.0, 5.0]"]), ([1.5, 2.5], ["1.5", "1.50"]), ([True, False], ["true", "1"])],
+)
+def test_respelled_filter_is_no_holdout(cluster, tmp_path, cells, operands):
+    job = create_job(input={"filter": create_conditions(("band", "==", operands[0]))})
+    job_path = write_job(tmp_path, job, [create_table(2400, band=cells * 1200)])
+    (tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
+    options = [f'--filter=band == "{operands[1]}"', "--filter=x > -1", "--json", *cluster.arguments]
+    evaluation = read_json("evaluate", tmp_path / "policy.json", tmp_path / "data", *options)
+    assert evaluation["training_overlap"] == "shared_files"
 
 
 def test_refuses_other_spelling_of_a_uuid(cluster, tmp_path):

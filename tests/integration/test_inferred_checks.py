@@ -128,6 +128,13 @@ def test_reads_wide_csv_file_a_bounded_number_of_times(cluster, tmp_path):
     assert bytes_read < 10 * (tmp_path / "data/rows.csv").stat().st_size
 
 
+@pytest.mark.parametrize("name", ["phone", "product_holder_id"])
+def test_refuses_repeated_identifiers_with_digit_groups(evaluate_rows, name):
+    rows = create_panel(6, name)
+    rows[name] = (624_000_000 + 997 * rows[name]).map("{:,}".format).str.replace(",", " ")
+    assert f'"{name}" has about' in evaluate_rows(rows, exit_code=2)
+
+
 def test_refuses_repeated_uuids(evaluate_rows, cluster, tmp_path):
     rows = create_panel(6)
     table = pa.table(rows.drop(columns="customer_id")).append_column("customer_id", convert_to_uuids(rows.customer_id))

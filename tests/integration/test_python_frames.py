@@ -108,6 +108,30 @@ def test_intervals_match_options_and_missing_values(interval_frames, tmp_path, f
     pd.testing.assert_frame_equal(policy.nodes, masked_policy.nodes)
 
 
+@pytest.mark.parametrize("frozen_index", [0, 1])
+def test_intervals_match_categories_of_a_cited_manifest(interval_frames, frozen_index):
+    policy = train_policy(interval_frames[frozen_index], features=["channel"])
+    manifest = policy.document["manifest"]
+    assert train_policy(interval_frames[1 - frozen_index], features=["channel"], manifest=manifest) == policy
+
+
+def test_intervals_beside_text_match_a_policy(interval_frames):
+    frames = [rows.assign(channel=rows.channel.cat.add_categories("unknown")) for rows in interval_frames]
+    policy = train_policy(frames[0], features=["channel"])
+    pd.testing.assert_frame_equal(*(compute_decisions(policy, rows) for rows in frames))
+
+
+def test_reader_version_3_keeps_its_spelling_of_intervals(interval_frames):
+    policies = [train_policy(rows, features=["channel"], input={"reader_version": 3}) for rows in interval_frames]
+    assert policies[0] == policies[1]
+
+
+def test_evaluation_needs_no_function_of_recent_pyarrow(data, policy, monkeypatch):
+    monkeypatch.delattr(pa, "uuid")
+    rows = data[::2].assign(notes=None, rounded=pd.array([100] * 600, pd.ArrowDtype(pa.decimal128(5, -2))))
+    assert evaluate_policy(policy, rows, program=PROGRAM, options=OPTIONS).document["row_count"] == 600
+
+
 def test_intervals_match_strata_of_a_policy(interval_frames):
     policy = train_policy(
         interval_frames[0], features=["x"], categorical=[], treatment=create_job()["treatment"] | {"strata": "channel"}

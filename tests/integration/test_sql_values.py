@@ -36,14 +36,20 @@ def test_sql_reads_each_notation_of_a_number(tmp_path, threshold_policy):
     assert query_leaves(tmp_path, threshold_policy, cells) == [2] * 5 + [3] * 4
 
 
-def test_sql_ignores_text_in_a_row_that_the_filter_removes(tmp_path, threshold_policy):
+@pytest.mark.parametrize("conditions", [[], [{"column": "x", "op": ">", "number": "0"}]])
+def test_sql_ignores_text_in_a_row_that_the_filter_removes(tmp_path, threshold_policy, conditions):
     policy = json.loads(threshold_policy)
-    policy["settings"]["filter"] = [{"column": "eligible", "op": "==", "number": "1"}]
+    policy["settings"]["filter"] = [{"column": "eligible", "op": "==", "number": "1"}, *conditions]
     (tmp_path / "policy.json").write_text(json.dumps(policy | {"filtered_row_count": 0}))
     query = run_command("export", tmp_path / "policy.json", "--sql", "--training-filter").stdout
     with duckdb.connect() as connection:
         connection.register("input", pa.table({"x": ["1", "declined", "3"], "eligible": [1, 0, 1]}))
         assert sorted(connection.sql(query).to_arrow_table()["leaf"].to_pylist()) == [2, 3]
+        connection.register("input", pa.table({"x": ["1", "declined"], "eligible": [1, 1]}))
+        with pytest.raises(
+            duckdb.InvalidInputException, match='column x has the value "declined", which is not a number'
+        ):
+            connection.sql(query).fetchall()
 
 
 @pytest.mark.xfail(strict=True, reason="DuckDB 1.5 misreads Parquet decimals with a precision over 38")

@@ -122,6 +122,10 @@ def normalize_class(text: str) -> str:
     return text.lower() if text.lower() in BOOLEAN_TOKENS else re.sub(r"^(-?[0-9]+)\.0+\Z", r"\1", text)
 
 
+def shorten_interval(text: str) -> str:
+    return re.sub(r"\.0(?=[,)\]])", "", text) if text.startswith(("(", "[")) else text
+
+
 def encode_classes(tables: list[pa.Table], name: str, declared: list[str]) -> np.ndarray:
     indices = {text: index for index, text in enumerate(declared)}
     texts = read_texts(tables, name)
@@ -193,5 +197,11 @@ class Binner:
         if len(categories) > MAX_CATEGORY_COUNT:
             raise InputError(f"column {name!r}: more than {MAX_CATEGORY_COUNT} categories")
         indices = {text: index for index, text in enumerate(categories)} | {"": len(categories) + 1}
-        bins = [indices.get(text, len(categories)) for text in self.reader.read_categories(self.tables, name)]
+        texts = self.reader.read_categories(self.tables, name)
+        if self.reader.reader_version >= 4:
+            first_indices = {shorten_interval(text): indices[text] for text in reversed(categories)}
+            indices = {
+                text: first_indices.get(shorten_interval(text), len(categories)) for text in set(texts)
+            } | indices
+        bins = [indices.get(text, len(categories)) for text in texts]
         return Column(name, True, categories, np.array(bins, np.uint16))

@@ -58,28 +58,27 @@ void add_rows(const CsvContent& content, const CsvLayout& layout, uint64_t end_o
   }
 }
 
-// Returns the last of the final rows that has a totals label, since rows of means or counts may follow it. Else it
-// returns `last_row_bytes`.
-Range find_totals_candidate(const CsvContent& content, const CsvLayout& layout, Range last_row_bytes) {
+// Returns those of the final rows that have a totals label, since rows of means or counts may follow the sums.
+std::vector<Range> list_labeled_rows(const CsvContent& content, const CsvLayout& layout, uint64_t end_offset) {
   constexpr uint64_t kMaxSummaryRowCount = 5;
-  uint64_t block_offset = layout.header_offset + layout.header_size;
-  for (auto block = layout.blocks.begin();
-       block != layout.blocks.end() && block_offset + block->size_bytes <= last_row_bytes.begin; ++block)
-    block_offset += block->size_bytes;
-  const Bytes text = content.read_bytes(block_offset, last_row_bytes.end - block_offset);
+  uint64_t offset = layout.header_offset + layout.header_size;
+  uint64_t row_count = 0;
+  for (const auto& block : layout.blocks) row_count += block.row_count;
+  for (const auto& block : layout.blocks) {
+    if (row_count - block.row_count < kMaxSummaryRowCount) break;
+    row_count -= block.row_count;
+    offset += block.size_bytes;
+  }
+  const Bytes text = content.read_bytes(offset, end_offset - offset);
   CsvTokenizer tokenizer(text, layout.dialect, true);
-  Range candidate = last_row_bytes;
-  uint64_t later_row_count = 0;
+  std::vector<Range> rows;
   for (size_t begin = 0;; begin = tokenizer.get_position()) {
     const CsvToken token = tokenizer.read_token();
-    if (token == CsvToken::kEnd) break;
-    if (token != CsvToken::kRecord) continue;
-    ++later_row_count;
-    if (!is_totals_label(strip_quotes(tokenizer.get_raw_field(0)))) continue;
-    candidate = {block_offset + begin, block_offset + tokenizer.get_position()};
-    later_row_count = 0;
+    if (token == CsvToken::kEnd) return rows;
+    if (token == CsvToken::kRecord && row_count-- <= kMaxSummaryRowCount &&
+        is_totals_label(tokenizer.get_field_text(0)))
+      rows.push_back({offset + begin, offset + tokenizer.get_position()});
   }
-  return later_row_count < kMaxSummaryRowCount ? candidate : last_row_bytes;
 }
 
 void check_row_is_no_sum(const CsvContent& content, const CsvLayout& layout, Range row_bytes) {
@@ -115,14 +114,15 @@ void check_row_is_no_sum(const CsvContent& content, const CsvLayout& layout, Ran
 
 bool is_totals_label(std::string_view text) {
   const std::string label = convert_to_lower_case(text);
-  return label.starts_with("total") || label.ends_with("total");
+  return label.starts_with("total") || label.ends_with("total") || label.ends_with("total:");
 }
 
 void check_no_totals_row(const CsvContent& content, const CsvLayout& layout, Range row_bytes) {
   if (row_bytes.empty()) return;
   check_row_is_no_sum(content, layout, row_bytes);
-  const Range candidate = find_totals_candidate(content, layout, row_bytes);
-  if (candidate.begin != row_bytes.begin) check_row_is_no_sum(content, layout, candidate);
+  for (const Range row : list_labeled_rows(content, layout, row_bytes.end)) {
+    if (row.end <= row_bytes.begin) check_row_is_no_sum(content, layout, row);
+  }
 }
 
 }  // namespace exactsplit

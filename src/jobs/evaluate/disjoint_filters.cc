@@ -4,6 +4,8 @@
 #include <compare>
 
 #include "input/date_text.h"
+#include "input/value_text.h"
+#include "model/category_spelling.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -18,8 +20,22 @@ std::partial_ordering compare_operands(const FilterCondition& first, const Filte
   return normalize_class_text(first.text) <=> normalize_class_text(second.text);
 }
 
+bool is_equality(const FilterCondition& condition) {
+  return condition.comparison == Comparison::kEqual || condition.comparison == Comparison::kNotEqual;
+}
+
+// Equality also accepts other spellings of a number or an interval, which have another position in byte order.
+bool may_match_other_spelling(const FilterCondition& first, const FilterCondition& second) {
+  if (first.is_numeric || !is_equality(first)) return false;
+  const std::string text = normalize_class_text(first.text);
+  if (!is_equality(second)) return resembles_interval(text) || parse_number(text).has_value();
+  return text != normalize_class_text(second.text) &&
+         CategorySpelling(text).is_variant_of(CategorySpelling(second.text));
+}
+
 bool are_conditions_disjoint(const FilterCondition& first, const FilterCondition& second) {
   if (first.column != second.column || first.is_numeric != second.is_numeric) return false;
+  if (may_match_other_spelling(first, second) || may_match_other_spelling(second, first)) return false;
   using Order = std::partial_ordering;
   const Order order = compare_operands(first, second);
   if (first.is_numeric && std::is_eq(order) && first.format_operand() != second.format_operand()) return false;

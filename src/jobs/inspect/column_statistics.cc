@@ -200,7 +200,14 @@ bool ColumnStatistics::may_record_offer() const {
       " (offer|offered|treatment|variant|arm|creative|promo|promotion|coupon|voucher|product|plan|tier|terms?|rate|apr"
       "|apy|bps|pct|percent|interest|instal+ment|fee|discount|premium|price|bonus|cashback) ");
   if (is_quantity()) return true;
-  return !has_unit_identifier_name(name) && (pattern.matches_name(name) || !list_formatted_numbers().empty());
+  // Digit groups alone may be those of a phone number.
+  const auto has_symbol = [](const std::string& text) {
+    const std::optional<NumberFormat> format = suggest_number_format({&text, 1});
+    return format && !format->symbols.empty();
+  };
+  static const NamePattern person_pattern(" (customer|client|holder|member|user) ");
+  if (has_unit_identifier_name(name) || person_pattern.matches_name(name)) return false;
+  return pattern.matches_name(name) || std::ranges::any_of(text_examples, has_symbol);
 }
 
 bool ColumnStatistics::has_day_numbers() const {
