@@ -43,6 +43,16 @@ constexpr size_t kMaxBatchSize = 1024;
 // The spaces stop while its input is blocked.
 constexpr milliseconds kKeepAliveInterval{250};
 
+// Release 0.4 names no reader version in the requests for a new inventory.
+constexpr uint32_t kImplicitReaderVersion = 3;
+
+// The error of a peer that lacks the job's reader version.
+struct EarlierReleaseError : Error {
+  EarlierReleaseError()
+      : Error(ErrorKind::kUnavailable,
+              "it runs an earlier release, which lacks the job's input.reader_version; finish the upgrade") {}
+};
+
 std::vector<std::string> select_paths(const Job& job, bool is_local) {
   std::vector<std::string> paths = job.input.paths;
   std::erase_if(paths, [&](const std::string& path) { return is_local_uri(path) != is_local; });
@@ -126,11 +136,15 @@ FileInspector::FileInspector(WorkerDirectory& worker_directory, PeerClient peer_
 Inventory FileInspector::build_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
                                          FileListMemory& memory) const {
   if (const auto error = find_blocked_job_error(job_document)) throw Error(*error);
+  // A peer of another release has another default.
+  nlohmann::json versioned_document = job_document;
+  const JobInput input = parse_job(job_document).input;
+  versioned_document["input"]["reader_version"] = input.reader_version;
   try {
-    return build_own_inventory(job_document, task_runner, memory);
+    return build_own_inventory(versioned_document, task_runner, memory);
   } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kRefused || has_files_at_paths(parse_job(job_document).input.paths)) throw;
-    return delegate_inventory(job_document, error, memory);
+    if (error.get_kind() != ErrorKind::kRefused || has_files_at_paths(input.paths)) throw;
+    return delegate_inventory(versioned_document, error, memory);
   }
 }
 
@@ -269,7 +283,9 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
       if (error.get_kind() == ErrorKind::kRefused) throw_refused("worker={}: {}", worker.api_address, error.what());
       log_warning({}, "cannot get the local:// files of worker={}: {}", worker.api_address, error.what());
       const std::scoped_lock lock(mutex);
-      unreachable_addresses.push_back(worker.api_address);
+      const bool is_earlier_release = dynamic_cast<const EarlierReleaseError*>(&error) != nullptr;
+      unreachable_addresses.push_back(is_earlier_release ? fmt::format("{} ({})", worker.api_address, error.what())
+                                                         : worker.api_address);
       return decltype(send())();
     }
   };
@@ -344,6 +360,9 @@ nlohmann::json FileInspector::send_request(const WorkerIdentity& peer, const nlo
                                  kKeepAliveInterval);
   auto response = nlohmann::json::parse(body);
   if (!response.contains("error")) return response;
+  // This worker has accepted the same field.
+  if (response.at("error").get_ref<const std::string&>().starts_with("invalid job at $.input.reader_version:"))
+    throw EarlierReleaseError();
   throw Error(response.at("kind").get<ErrorKind>(), response.at("error"),
               response.value("cause", ErrorCause::kUnspecified));
 }
@@ -428,7 +447,8 @@ std::optional<Error> FileInspector::find_blocked_job_error(const nlohmann::json&
 
 void FileInspector::add_routes(HttpServer& server, MemoryFactory create_memory) const {
   const auto handler = [this, create_memory = std::move(create_memory)](const HttpRequest& request) {
-    const auto document = std::make_shared<const nlohmann::json>(parse_strict_json(request.body, "inspection"));
+    const auto document = std::make_shared<nlohmann::json>(parse_strict_json(request.body, "inspection"));
+    document->at("job").at("input").emplace("reader_version", kImplicitReaderVersion);
     // A further inspection would block its threads too.
     if (const std::optional<Error> error = find_blocked_input_error(*document))
       return HttpResponse{.body = encode_response(encode_error(*error))};
