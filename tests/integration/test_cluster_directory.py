@@ -114,6 +114,17 @@ def test_copy_has_own_paths_however_they_were_spelled(create_cluster, job_path, 
     assert arguments["--data-directory"] == str(copy.directory / "data")
 
 
+@pytest.mark.parametrize("linked_name", ["parent", "parent/original"])
+def test_copy_has_own_store_after_the_original_path_becomes_a_link(create_cluster, job_path, tmp_path, linked_name):
+    (original := create_cluster("parent/original")).start_workers()
+    copy_cluster(original, copy := create_cluster("copy"))
+    (tmp_path / linked_name).rename(tmp_path / "other_disk")
+    (tmp_path / linked_name).symlink_to(tmp_path / "other_disk")
+    for cluster in [copy, original]:
+        cluster.start_workers()
+        assert [save_result(cluster, job_path)] == [path.name for path in cluster.directory.glob("store/records/*")]
+
+
 def test_old_copy_without_its_store_needs_a_choice(original, create_cluster):
     convert_to_release_0_4_1(original)
     copy_cluster(original, copy := create_cluster("copy"), "store")
@@ -155,8 +166,11 @@ def test_copy_does_not_use_the_leases_of_the_original(original, create_cluster):
     assert not list(copy.directory.glob(f"store/leases/*,{incarnation},*"))
 
 
+@pytest.mark.parametrize("starts_replaced", [False, True])
 @pytest.mark.parametrize("has_old_state", [False, True])
-def test_backup_that_is_renamed_into_the_path_owns_the_running_workers(original, create_cluster, has_old_state):
+def test_backup_that_is_renamed_into_the_path_owns_the_running_workers(
+    original, create_cluster, has_old_state, starts_replaced
+):
     if has_old_state:
         convert_to_release_0_4_1(original)
     backup, replaced = create_cluster("backup"), create_cluster("replaced")
@@ -165,6 +179,8 @@ def test_backup_that_is_renamed_into_the_path_owns_the_running_workers(original,
     backup.directory.rename(original.directory)
     (worker,) = original.list_workers()
     assert worker["running"]
+    if starts_replaced:
+        replaced.start_workers()
     replaced.stop_workers()
     assert original.list_workers() == [worker]
     original.stop_workers()
@@ -245,6 +261,17 @@ def test_default_credentials_without_history_start_a_store_in_empty_directory_un
     run_command(*arguments, env=environment)
     (tmp_path / "mount").mkdir()
     run_command(*arguments, "--store", tmp_path / "mount", env=environment, exit_code=2 if is_copy else 0)
+
+
+@pytest.mark.xfail(strict=True, reason="without a history, default credentials cannot be told from a copy")
+def test_default_credentials_of_release_0_2_0_start_a_store_in_empty_directory(job_path, tmp_path):
+    home = tmp_path / "exactsplit_home"
+    environment = os.environ | {"EXACTSPLIT_HOME": str(home)}
+    environment.pop("EXACTSPLIT_CREDENTIALS", None)
+    run_command("cluster", "credentials", "--store", tmp_path / "old_store", env=environment)
+    shutil.rmtree(home / "credentials.stores")
+    (tmp_path / "store").mkdir()
+    run_command("run", job_path, "--threads", 1, "--store", tmp_path / "store", env=environment)
 
 
 def test_first_use_of_empty_directory_is_one_command(job_path, tmp_path):

@@ -46,17 +46,21 @@ bool is_other_cluster(const std::filesystem::path& directory, const std::filesys
          !std::filesystem::equivalent(directory, own_directory, error);
 }
 
-// Returns `location` relative to `directory`, which is resolved, if one of its ancestors is that directory under any
-// name. Links within the directory are kept.
+// Returns `location` relative to `directory` if one of its ancestors is that directory under any name. Links within the
+// directory are kept.
 std::optional<std::filesystem::path> find_relative_path(const std::string& location,
                                                         const std::filesystem::path& directory) {
   const std::optional<std::string> text = parse_store_directory(location);
   if (!text) return std::nullopt;
   const std::filesystem::path path = std::filesystem::absolute(*text);
+  // A recorded directory, or one of its ancestors, may have become a link.
+  std::error_code error;
+  std::filesystem::path resolved_directory = std::filesystem::weakly_canonical(directory, error);
+  if (error) resolved_directory = directory;
   std::filesystem::path ancestor;
   for (const std::filesystem::path& name : path) {
     ancestor /= name;
-    if (std::error_code error; std::filesystem::weakly_canonical(ancestor, error) != directory) continue;
+    if (std::filesystem::weakly_canonical(ancestor, error) != resolved_directory) continue;
     std::filesystem::path relative_path = path.lexically_relative(ancestor);
     if (std::count(relative_path.begin(), relative_path.end(), "..") == 0) return relative_path;
   }
@@ -96,6 +100,17 @@ bool has_worker(const nlohmann::json& state, const ProcessIdentity& process) {
   return state.contains("workers") && std::ranges::any_of(state["workers"], [&](const nlohmann::json& worker) {
            return worker.at("pid") == process.pid && worker.at("start_time") == process.start_time;
          });
+}
+
+// Returns whether `process`, whose log is in `log_directory`, serves the cluster there instead of that in `directory`.
+// A worker's log follows a rename, but its arguments do not: after a restore by a rename, it serves the backup. The
+// renamed cluster records its previous directory until it is started, and from then on does not list the worker.
+bool serves_other_cluster(const ProcessIdentity& process, const std::filesystem::path& log_directory,
+                          const std::filesystem::path& directory) {
+  if (!is_other_cluster(log_directory, directory) || was_moved_from(log_directory, resolve_location(directory)))
+    return false;
+  const nlohmann::json state = read_other_state(log_directory);
+  return state.is_null() || has_worker(state, process);
 }
 
 // A copy of a store in use has the leases of the original's workers. Any worker of this store renews its own.
@@ -140,10 +155,7 @@ void LocalCluster::load_state() {
   has_started_ = state.value("has_started", false) ||
                  std::ranges::any_of(workers_, [](const Worker& worker) { return !worker.address.empty(); });
   for (Worker& worker : workers_) {
-    // A worker's log follows a rename, but its arguments do not: after a restore by a rename, it serves this directory.
-    const std::filesystem::path log_directory = worker.process.find_log_path().parent_path();
-    if (is_other_cluster(log_directory, directory_) && !was_moved_from(log_directory, resolve_location(directory_)))
-      worker = {};
+    if (serves_other_cluster(worker.process, worker.process.find_log_path().parent_path(), directory_)) worker = {};
   }
   if (!state.contains("directory")) return infer_relocation();
   relocate_state(state.at("directory").get<std::string>());
