@@ -13,7 +13,7 @@ outside the plan.
 
 A write that hangs would also keep its compute thread from other jobs. So each operation runs on another thread, and its task
 fails after 5 s (`src/jobs/apply/output_timeout.cc`). Until the operation ends, further ones on that output fail at once. If it
-succeeds, the timeout doubles, so a slow output does not stop the job.
+succeeds or is refused, the timeout doubles, so a slow output does not stop the job.
 
 **Test.** `tests/fault/test_apply_commit.py` and `OutputTimeoutTest`.
 

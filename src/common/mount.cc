@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -36,11 +37,22 @@ uint64_t find_inode(const fs::path& path) {
 
 }  // namespace
 
-fs::path find_mount_point(const fs::path& directory) {
+fs::path find_existing_ancestor(const fs::path& path) {
+  constexpr int kMaxLinkCount = 40;  // As in Linux.
   std::error_code error;
+  fs::path ancestor = fs::weakly_canonical(path, error);
+  for (int link_count = 0; ancestor.has_relative_path() && !fs::exists(ancestor, error);) {
+    const fs::path target = fs::read_symlink(ancestor, error);
+    ancestor = ancestor.parent_path();
+    if (!target.empty() && ++link_count <= kMaxLinkCount) ancestor = fs::weakly_canonical(ancestor / target, error);
+  }
+  return ancestor;
+}
+
+fs::path find_mount_point(const fs::path& directory) {
   fs::path mount_point;
   std::optional<std::pair<dev_t, std::string>> mount;
-  for (fs::path path = fs::weakly_canonical(directory, error);; path = path.parent_path()) {
+  for (fs::path path = find_existing_ancestor(directory);; path = path.parent_path()) {
     if (const auto path_mount = identify_mount(path)) {
       if (mount && path_mount != mount) break;
       mount = path_mount;
@@ -51,18 +63,31 @@ fs::path find_mount_point(const fs::path& directory) {
   return mount_point;
 }
 
+std::vector<std::string> list_ancestor_inodes(const fs::path& directory) {
+  const fs::path mount_point = find_mount_point(directory);
+  std::vector<std::string> inodes;
+  for (fs::path path = find_existing_ancestor(directory);; path = path.parent_path()) {
+    inodes.push_back(std::to_string(find_inode(path)));
+    if (path == mount_point || !path.has_relative_path()) return inodes;
+  }
+}
+
 void to_json(nlohmann::json& document, const Volume& volume) {
   document = {{"mount_point", volume.mount_point}, {"inode", std::to_string(volume.inode)}};
+  if (volume.is_read_only) document["is_read_only"] = true;
 }
 
 void from_json(const nlohmann::json& document, Volume& volume) {
   document.at("mount_point").get_to(volume.mount_point);
   volume.inode = std::stoull(document.at("inode").get<std::string>());
+  volume.is_read_only = document.value("is_read_only", false);
 }
 
 Volume find_volume(const fs::path& directory) {
   const fs::path mount_point = find_mount_point(directory);
-  return {mount_point, find_inode(mount_point)};
+  struct statvfs status{};
+  const bool is_read_only = ::statvfs(mount_point.c_str(), &status) == 0 && (status.f_flag & ST_RDONLY) != 0;
+  return {mount_point, find_inode(mount_point), is_read_only};
 }
 
 bool is_mounted_below(const Volume& volume, const Volume& other) {

@@ -4,17 +4,25 @@
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
+#include <vector>
 
 // What a process must know of volumes that can be unmounted, or that other machines change. Thread-safe.
 namespace exactsplit {
 
+// Returns the resolved `path` if it exists, and otherwise its deepest existing ancestor. Follows dangling links.
+std::filesystem::path find_existing_ancestor(const std::filesystem::path& path);
+
 // Returns the top directory of the file system that holds `directory`, or would hold it.
 std::filesystem::path find_mount_point(const std::filesystem::path& directory);
+
+// Returns the inodes, in decimal, of find_existing_ancestor(directory) and its ancestors up to their mount point.
+std::vector<std::string> list_ancestor_inodes(const std::filesystem::path& directory);
 
 // A mounted file system, as other machines that share it can recognize it.
 struct Volume {
   std::string mount_point;  // Empty if it is unknown.
   uint64_t inode = 0;       // Of its top directory.
+  bool is_read_only = false;
 };
 
 void to_json(nlohmann::json& document, const Volume& volume);

@@ -1,5 +1,6 @@
 """A worker that lacks the mount of an `apply` output neither writes into the mount point nor ends the job."""
 
+import json
 import os
 import signal
 import subprocess
@@ -8,6 +9,8 @@ import pytest
 from deployment import Deployment
 from support.program import UNSHARE, wait_until
 from test_apply_commit import ApplyScenario
+
+READ_ONLY_SCRIPT = "mount --bind volume mount; mount -o remount,bind,ro mount"
 
 
 @pytest.fixture
@@ -22,18 +25,26 @@ def scenario(tmp_path, file_faults):
     assert not any((tmp_path / "mount").iterdir())
 
 
-def start_mounted_worker(scenario, target="mount"):
-    directory = scenario.deployment.directory
-    script = 'mount --bind "$1" "$2" && shift 2 && exec "$@"'
-    launcher = [*UNSHARE, "--mount", "sh", "-c", script, "sh", directory / "volume", directory / target]
+def start_namespace_worker(scenario, setup_script):
+    """Runs `setup_script` in the deployment's directory and the worker's mount namespace."""
+    script = f'(cd "$1"; {setup_script}); shift; exec "$@"'
+    launcher = [*UNSHARE, "--mount", "sh", "-ec", script, "sh", scenario.deployment.directory]
     return scenario.start_worker(launcher=[*launcher, *scenario.file_faults.launcher])
 
 
-def wait_for_missing_volume(worker, job_path):
+def start_mounted_worker(scenario, target="mount"):
+    return start_namespace_worker(scenario, f"mount --bind volume {target}")
+
+
+def wait_for_peer(worker):
+    wait_until(lambda: len(worker.request_document("/v1/workers?max_age_ms=0")["workers"]) == 2)
+
+
+def wait_for_missing_volume(worker, job_path, expected_detail="no volume mounted at"):
     def has_missing_volume():
         status = worker.request_document(job_path)
         assert "progress" in status, status
-        return "no volume mounted at" in status["progress"]["detail"]
+        return expected_detail in status["progress"]["detail"]
 
     wait_until(has_missing_volume)
 
@@ -64,7 +75,7 @@ def test_job_moves_from_a_worker_that_loses_the_mount(scenario, tmp_path):
 
 def test_acceptor_without_the_mount_learns_of_it_from_another_worker(scenario, tmp_path):
     start_mounted_worker(scenario)
-    wait_until(lambda: len(scenario.writer.request_document("/v1/workers?max_age_ms=0")["workers"]) == 2)
+    wait_for_peer(scenario.writer)
     job_path = scenario.submit_job(output=tmp_path / "mount/output")
     scenario.assert_state(scenario.writer.wait_for_outcome(job_path), "succeeded")
 
@@ -75,3 +86,67 @@ def test_worker_that_exports_the_volume_needs_no_mount(scenario):
     job_path = scenario.submit_and_stop("stop_before_link", "*/output/_JOB")
     scenario.kill_writer()
     scenario.assert_state(scenario.start_worker().wait_for_outcome(job_path), "succeeded")
+
+
+def assert_job_uses_peer_volume(scenario, output, mount_point):
+    wait_for_peer(scenario.writer)
+    job_path = scenario.submit_job(output=output)
+    # The outcome alone would depend on which worker claims the directory.
+    record = (scenario.deployment.store / "records" / job_path.split("/")[-1]).read_bytes()
+    assert f'"mount_point":{json.dumps(str(mount_point))}'.encode() in record
+    scenario.assert_state(scenario.writer.wait_for_outcome(job_path), "succeeded")
+
+
+@pytest.mark.parametrize("acceptor_directory", ["parent/other", "parent/mount/stale"])
+def test_acceptor_whose_mount_point_is_absent_or_has_files_uses_the_volume(scenario, tmp_path, acceptor_directory):
+    (tmp_path / acceptor_directory).mkdir(parents=True)
+    start_namespace_worker(scenario, "mount -t tmpfs none parent; mkdir parent/mount; mount --bind volume parent/mount")
+    assert_job_uses_peer_volume(scenario, tmp_path / "parent/mount/output", tmp_path / "parent/mount")
+    assert not (tmp_path / "parent/mount/output").exists()
+
+
+def test_acceptor_follows_dangling_link_from_another_file_system(scenario, tmp_path):
+    for name in ["home", "volume/decisions"]:
+        (tmp_path / name).mkdir()
+    (tmp_path / "home/link").symlink_to("../mount/decisions")
+    scenario.output = tmp_path / "volume/decisions/output"
+    scenario.writer.stop_process()
+    scenario.writer = start_namespace_worker(scenario, "mount --bind home home")
+    start_mounted_worker(scenario)
+    assert_job_uses_peer_volume(scenario, tmp_path / "home/link/output", tmp_path / "mount")
+
+
+def test_committed_job_waits_for_the_volume_that_its_committer_exports(scenario, tmp_path):
+    for name in ["server_disk/volume", "client_disk/volume"]:
+        (tmp_path / name).mkdir(parents=True)
+    scenario.output = tmp_path / "server_disk/volume/output"
+    scenario.kill_writer()
+    scenario.writer = start_namespace_worker(scenario, "mount --bind server_disk mount")
+    job_path = scenario.submit_and_stop("stop_after_link", "*/output/_SUCCESS", tmp_path / "mount/volume/output")
+    scenario.kill_writer()
+    worker = start_namespace_worker(scenario, "mount --bind client_disk mount")
+    assert worker.send_request("POST", job_path + "/cancel", {}).status == 503
+    start_namespace_worker(scenario, "mount --bind client_disk mount; mount --bind server_disk/volume mount/volume")
+    scenario.assert_state(worker.wait_for_outcome(job_path), "succeeded")
+
+
+def test_job_moves_from_a_worker_whose_volume_is_read_only(scenario, tmp_path):
+    scenario.kill_writer()
+    scenario.writer = start_mounted_worker(scenario)
+    job_path = scenario.submit_and_stop("stop_before_link", "*/output/_JOB", tmp_path / "mount/output")
+    scenario.kill_writer()
+    worker = start_namespace_worker(scenario, READ_ONLY_SCRIPT)
+    wait_for_missing_volume(worker, job_path, "Read-only file system")
+    start_mounted_worker(scenario)
+    scenario.assert_state(worker.wait_for_outcome(job_path), "succeeded")
+
+
+@pytest.mark.parametrize("has_writable_peer", [False, True])
+def test_read_only_volume_is_refused_unless_a_peer_can_write(scenario, tmp_path, has_writable_peer):
+    scenario.writer.stop_process()
+    scenario.writer = start_namespace_worker(scenario, READ_ONLY_SCRIPT)
+    if has_writable_peer:
+        start_mounted_worker(scenario)
+        wait_for_peer(scenario.writer)
+    status = scenario.writer.wait_for_outcome(scenario.submit_job(output=tmp_path / "mount/output"))
+    scenario.assert_state(status, "succeeded" if has_writable_peer else "refused")

@@ -17,6 +17,7 @@ Json create_commit(const OutputDirectory& output, const OutputIdentity& identity
           {"decision", "commit"},
           {"identity", identity},
           {"mount_point", output.find_mount_point()},
+          {"ancestor_inodes", output.list_ancestor_inodes()},
           {"summary", summary}};
 }
 
@@ -122,7 +123,11 @@ void OutputCommit::complete_commit(const Json& document) const {
     if (error.get_kind() != ErrorKind::kRefused) throw;
     if (find_commit(output)) return;
     const std::string mount_point = document.at("mount_point");
-    if (output.find_mount_point() == mount_point) throw;
+    if (output.find_mount_point() == mount_point) {
+      // If the committer exports the volume, `mount_point` is that of its own disk, as on a worker without the volume.
+      output.check_ancestor_inodes(document.value("ancestor_inodes", std::vector<std::string>()));
+      throw;
+    }
     throw_unavailable("cannot complete the committed output {}: this worker has no volume mounted at {}",
                       quote_text(output_uri_), quote_text(mount_point));
   }

@@ -45,13 +45,22 @@ std::string get_part_name(size_t part_index) { return fmt::format("part-{:08}.pa
 // accepted by the id, and write_file compares each existing part.
 bool is_format_1(const OutputIdentity& identity) { return identity.part_row_count == 0; }
 
-// Waiting would not make a path writable, so this refuses what a later write reports as unavailable.
-void create_writable_directory(const fs::path& directory) {
+// Returns whether another worker, or a later attempt, may succeed in spite of `error_number`.
+bool is_retryable(int error_number, const Volume& volume) {
+  if (error_number == EROFS) return !volume.mount_point.empty() && !volume.is_read_only;
+  return error_number == EIO || error_number == ESTALE || error_number == ENOSPC || error_number == EDQUOT;
+}
+
+// Waiting would not make an invalid path writable, so this refuses what a later write reports as unavailable.
+void create_writable_directory(const fs::path& directory, const Volume& volume) {
   revalidate_ancestors(directory);
   std::error_code error;
   fs::create_directories(directory, error);
   if (!error && ::access(directory.c_str(), R_OK | W_OK | X_OK) != 0) error.assign(errno, std::generic_category());
-  if (error) throw_refused("cannot write to directory {}: {}", quote_text(directory.string()), error.message());
+  if (error) {
+    throw Error(is_retryable(error.value(), volume) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
+                fmt::format("cannot write to directory {}: {}", quote_text(directory.string()), error.message()));
+  }
   check_file_creation(directory);
   create_directories_durably(directory);
 }
@@ -159,6 +168,23 @@ std::string OutputDirectory::find_mount_point() const {
                        [](const OutputDirectory& output) { return exactsplit::find_mount_point(output.prefix_); });
 }
 
+std::vector<std::string> OutputDirectory::list_ancestor_inodes() const {
+  if (is_s3()) return {};
+  return run_operation(kOperationTimeout,
+                       [](const OutputDirectory& output) { return exactsplit::list_ancestor_inodes(output.prefix_); });
+}
+
+void OutputDirectory::check_ancestor_inodes(const std::vector<std::string>& expected_inodes) const {
+  if (expected_inodes.empty()) return;
+  run_operation(kOperationTimeout, [expected_inodes](const OutputDirectory& output) {
+    if (std::error_code error; !fs::is_empty(output.prefix_, error) && !error) return;
+    if (std::ranges::count(expected_inodes, exactsplit::list_ancestor_inodes(output.prefix_).front()) > 0) return;
+    throw_unavailable(
+        "this worker has no volume mounted at or below {}, or that directory was replaced after the commit",
+        quote_text(find_existing_ancestor(output.prefix_).string()));
+  });
+}
+
 uint64_t OutputDirectory::store_identity() const {
   const auto create_identity = [this, bytes = encode_canonical_json(identity_) + "\n"] {
     if (!is_s3()) return create_file_if_absent(prefix_ + kIdentityName, bytes);
@@ -166,7 +192,7 @@ uint64_t OutputDirectory::store_identity() const {
   };
   if (!is_s3()) {
     check_volume();
-    create_writable_directory(prefix_);
+    create_writable_directory(prefix_, volume_);
   }
   if (const std::set<std::string> names = list_names(); std::ranges::all_of(names, is_temporary_name)) {
     for (const std::string& name : names) remove_object(name);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "common/bytes.h"
 #include "common/mount.h"
@@ -64,6 +65,13 @@ class OutputDirectory {
 
   // Returns the mount point of the directory on this machine, or "" on S3.
   [[nodiscard]] std::string find_mount_point() const;
+
+  // Returns the inodes of the directory and its ancestors on the same volume, or none on S3.
+  [[nodiscard]] std::vector<std::string> list_ancestor_inodes() const;
+
+  // Tells a deleted directory from one on a volume that this machine lacks. If the directory is absent or empty, throws
+  // kUnavailable unless the deepest existing directory of its path has one of `expected_inodes`, or there are none.
+  void check_ancestor_inodes(const std::vector<std::string>& expected_inodes) const;
 
  private:
   // Returns the result of `operation` on a copy of this object, as run_output_operation does. Errors name the output.

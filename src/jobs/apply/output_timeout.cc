@@ -39,16 +39,17 @@ class OverdueOperations {
       if (!output.last_error) throw_unavailable("an operation has exceeded its timeout, and still runs");
       throw Error(ErrorKind::kUnavailable, output.last_error->what(), output.last_error->get_cause());
     }
-    bool has_succeeded = false;
+    bool has_responded = false;
     for (OperationResult& result : std::exchange(output.results, {})) {
       try {
         rethrow_failure(result);
-        has_succeeded = true;
+        has_responded = true;
       } catch (const std::exception& exception) {
         output.last_error = convert_to_error(exception);
+        has_responded |= output.last_error->get_kind() == ErrorKind::kRefused;
       }
     }
-    if (has_succeeded) output = {.timeout_factor = std::min(2 * output.timeout_factor, kMaxTimeoutFactor)};
+    if (has_responded) output = {.timeout_factor = std::min(2 * output.timeout_factor, kMaxTimeoutFactor)};
     return output.timeout_factor;
   }
 

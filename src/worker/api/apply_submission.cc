@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 
 const std::string kVolumeRoute = "/internal/volume";
 constexpr std::chrono::seconds kLookupTimeout{5};
+// For an output that shows no sign of a missing volume. A client tries another worker after 3 s.
+constexpr std::chrono::seconds kShortLookupTimeout{2};
 constexpr size_t kMaxAskedWorkerCount = 8;
 
 Volume find_output_volume(const std::string& output) {
@@ -46,12 +48,11 @@ void check_output_overlap(const std::string& output, const std::vector<std::stri
 // Returns whether the deepest existing directory of `output` is empty, as a mount point without its volume is.
 bool may_lack_volume(const std::string& output, const Volume& volume) {
   std::error_code error;
-  fs::path path = fs::weakly_canonical(output, error);
-  while (path.has_relative_path() && !fs::exists(path, error)) path = path.parent_path();
+  const fs::path path = find_existing_ancestor(output);
   return path != volume.mount_point && fs::is_empty(path, error);
 }
 
-std::vector<Volume> fetch_peer_volumes(ApiContext& context, const std::string& output) {
+std::vector<Volume> fetch_peer_volumes(ApiContext& context, const std::string& output, std::chrono::seconds timeout) {
   std::vector<WorkerIdentity> workers = context.services.worker_directory.list_workers(std::chrono::seconds(0));
   std::erase(workers, context.options.identity);
   std::ranges::shuffle(workers, std::minstd_rand(std::random_device()()));
@@ -59,8 +60,7 @@ std::vector<Volume> fetch_peer_volumes(ApiContext& context, const std::string& o
   IoTaskRunner().run_parallel(volumes.size(), [&](size_t index) {
     try {
       const HttpRequest request{.path = kVolumeRoute, .query = {{"path", output}}};
-      nlohmann::json::parse(context.peer_client.send_request(workers[index], request, kLookupTimeout))
-          .get_to(volumes[index]);
+      nlohmann::json::parse(context.peer_client.send_request(workers[index], request, timeout)).get_to(volumes[index]);
     } catch (const std::exception& error) {
       log_debug({}, "cannot get the output's volume from worker={}: {}", workers[index].api_address, error.what());
     }
@@ -79,8 +79,11 @@ HttpResponse get_volume(ApiContext& /*context*/, const HttpRequest& request) {
 Volume validate_apply_output(ApiContext& context, const Job& job, const std::string& output) {
   Volume volume = is_uri(output) ? Volume() : find_output_volume(output);
   check_output_overlap(output, resolve_local_paths(job.input.paths, context.options.data_directory));
-  if (is_uri(output) || !may_lack_volume(output, volume)) return volume;
-  for (Volume& peer_volume : fetch_peer_volumes(context, output)) {
+  if (is_uri(output)) return volume;
+  // A mount point may also be absent or hold files, so only other workers can tell that this one lacks the volume.
+  const auto timeout = may_lack_volume(output, volume) ? kLookupTimeout : kShortLookupTimeout;
+  for (Volume& peer_volume : fetch_peer_volumes(context, output, timeout)) {
+    if (peer_volume.mount_point == volume.mount_point && !peer_volume.is_read_only) volume.is_read_only = false;
     if (is_mounted_below(peer_volume, volume)) volume = std::move(peer_volume);
   }
   return volume;
