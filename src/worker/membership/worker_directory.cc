@@ -218,7 +218,6 @@ std::vector<Lease> WorkerDirectory::list_fresh_leases(const std::string& name_pr
   LeaseListing listing = lease_classifier_.classify_leases(std::move(entries), name_prefix, now, allowance);
   std::ranges::sample(listing.obsolete_names, std::back_inserter(obsolete_names_), kMaxRemovalsPerListing,
                       std::minstd_rand(std::random_device()()));
-  ring_leases_ = listing.fresh_leases;
   return std::move(listing.fresh_leases);
 }
 
@@ -230,6 +229,7 @@ bool WorkerDirectory::estimate_pool_size() {
   const std::scoped_lock lock(mutex_);
   worker_count_ = (sample.size() - 1) * kWorkersPerSampledLease + 1;
   rank_ = rank;
+  ring_leases_ = sample;
   return true;
 }
 
@@ -241,6 +241,7 @@ void WorkerDirectory::refresh_listing() {
   const size_t address_rank = std::ranges::count_if(
       leases, [this](const Lease& lease) { return lease.identity.api_address < identity_.api_address; });
   rank_ = compute_sample_rank(leases, identity_).value_or(address_rank);
+  ring_leases_ = leases;
   fresh_leases_ = std::move(leases);
   listing_time_ = start_time;
   std::erase_if(terminations_,
