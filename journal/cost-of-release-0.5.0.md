@@ -1,0 +1,15 @@
+# What the fixes of release 0.5.0 cost
+
+Release 0.4.1 (c9b95c4) against 8a1cc5a, alternately, on 16 of the 32 vCPUs of an otherwise idle virtual machine (AMD EPYC). The input is from
+`exactsplit generate`, in memory. Times are the seconds of the whole command: the median and range of five runs. All four policies were equal.
+
+| Command | Input | 0.4.1 | 0.5.0 | Ratio |
+|---|---|---|---|---|
+| `run`, the main job with `euclidean` | Realistic 2M x 1,000 in 16 Parquet files | 1.48 (1.33 to 1.55) | 1.56 (1.51 to 1.62) | 1.06 |
+| `run` | Realistic 2M x 100 in one CSV file | 0.85 (0.81 to 0.87) | 0.94 (0.88 to 0.99) | 1.11 |
+| `run` | 58,000 x 20 in one CSV file | 0.14 (0.12 to 0.16) | 0.15 (0.13 to 0.15) | Within the noise |
+| `run` | 4M x 20 in 10,000 Parquet files | 0.88 (0.80 to 0.96) | 1.02 (0.95 to 1.04) | 1.16 |
+| `evaluate` | The main job's | 2.57 (2.41 to 2.58) | 3.94 (3.91 to 4.22) | 1.54 |
+| `apply` | The main job's | 0.25 (0.24 to 0.29) | 0.23 (0.22 to 0.24) | 0.92 |
+
+The costs were not attributed to single fixes. No cluster, and no job on S3 or `local://`, was timed.
