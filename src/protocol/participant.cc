@@ -10,7 +10,8 @@ Participant::Participant(ParticipantOptions options)
     : state_{.options = std::move(options)}, proposer_(std::in_place, state_, join_policy_) {}
 
 ActionQueue Participant::take_actions() {
-  if (status_ == Status::kActive && is_leaving_ && handover_.is_idle() && proposer_->is_idle())
+  if (status_ == Status::kActive && is_leaving_ && (handover_.is_idle() || handover_.is_stalled()) &&
+      proposer_->is_idle())
     status_ = Status::kDetached;
   observe_reducer();
   if (status_ == Status::kActive && sequencer_ && sequencer_->is_complete()) saver_.store_output_when_due();

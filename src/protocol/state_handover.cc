@@ -90,6 +90,13 @@ bool StateHandover::is_idle() const {
          awaited_rows_.empty() && incoming_.empty();
 }
 
+// An evicted worker has only the state of other members' shards, which they can recompute. See advance_time.
+bool StateHandover::is_stalled() const {
+  const Timeouts timeouts = state_.get_timeouts();
+  const Seconds timeout = state_.is_draining ? timeouts.get_stall_timeout() : timeouts.failure;
+  return (export_ || is_importing_) && state_.now - std::max(task_start_time_, epoch_start_time_) > timeout;
+}
+
 void StateHandover::start_tasks() {
   const uint32_t step_index = state_.history.get_step_index();
   // State of a later step stays queued: its sender may have held the only copy of a decision.
@@ -116,6 +123,7 @@ void StateHandover::start_tasks() {
 }
 
 void StateHandover::start_export(RowRange shard) {
+  task_start_time_ = state_.now;
   export_ = {state_.plan, state_.history.get_step_index()};
   SplitShardState action{export_->step_index, shard};
   for (const Slot slot : state_.plan->get_topology().get_members()) {
@@ -165,6 +173,7 @@ void StateHandover::handle_step_prepared(uint32_t step_index) {
 
 // Rows that a later plan has moved again are imported as shards of their own, and then sent on.
 void StateHandover::start_import() {
+  task_start_time_ = state_.now;
   is_importing_ = true;
   ReceivedMessage& received = incoming_.front();
   MergeShardState action{received.message.step_index(), decode_range(received.message.handover().rows()),

@@ -32,6 +32,8 @@ class StateHandover {
 
   // True if no state is to be sent or received.
   [[nodiscard]] bool is_idle() const;
+  // True if an export or import has timed out, as it does while the compute threads are blocked.
+  [[nodiscard]] bool is_stalled() const;
 
  private:
   struct Export {
@@ -59,6 +61,7 @@ class StateHandover {
   std::deque<ReceivedMessage> incoming_;
   bool is_importing_ = false;  // The first of incoming_.
   std::vector<RowRange> imported_shards_;
+  Seconds task_start_time_ = 0;  // Of the last export or import.
   Seconds send_time_ = 0;
   Seconds receive_time_ = 0;
 };
