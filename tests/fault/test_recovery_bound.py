@@ -16,6 +16,7 @@ from faults import pause_node
 WORKER_COUNT = int(os.environ.get("EXACTSPLIT_FAULT_WORKER_COUNT", 6))
 # For the jobs' own work, which takes about a second on an idle machine.
 WORK_SECONDS = 30
+SINGLE_JOB_WORK_SECONDS = 5  # For one job without other load, which takes 0.1 s.
 STORE_WRITE_PATTERN = "*/store/[!l]*"  # All objects but the leases.
 
 
@@ -56,9 +57,17 @@ def run_job_on_new_cluster(directory, case, member_count, file_faults, path_patt
     with FaultCluster(directory) as cluster:
         cluster.add_nodes(3, launcher=file_faults.launcher)
         (file_faults.directory / "numbered_write").symlink_to(path_pattern)
-        job = submit_job(cluster, case, member_count)
-        assert_jobs_end_within_bound(cluster, path_pattern)
+        start_time = time.monotonic()
+        with contextlib.ExitStack() as stack:
+            if "/steps/" in path_pattern:  # The job must last until its first checkpoint.
+                stack.enter_context(file_faults.enable_fault("blocked_sync", "*/store/outcomes/*"))
+                stack.callback(file_faults.wait_for_injection, "blocked_sync")
+                stack.callback(file_faults.wait_for_injection, "kill_after_write")
+            job = submit_job(cluster, case, member_count)
         assert cluster.wait_for_outcome(job)["state"] == "succeeded"
+        seconds = time.monotonic() - start_time
+        print(f"path_pattern={path_pattern}, seconds={seconds:.1f}")
+        assert seconds < compute_recovery_bound(len(cluster.nodes)) + SINGLE_JOB_WORK_SECONDS, path_pattern
         if (file_faults.directory / "kill_after_write").is_symlink():
             file_faults.wait_for_injection("kill_after_write")
         for node in cluster.nodes.values():
@@ -71,9 +80,13 @@ def run_job_on_new_cluster(directory, case, member_count, file_faults, path_patt
 def test_job_ends_after_a_kill_at_each_store_write(tmp_path, near_tie_case, file_faults, member_count):
     keys = run_job_on_new_cluster(tmp_path / "control", near_tie_case, member_count, file_faults, STORE_WRITE_PATTERN)
     assert {key.split("/")[0] for key in keys} >= {"active", "records", "inventories", "jobs", "outcomes"}
-    # Concurrent writes have no fixed order, so patterns select them. Only a slow run stores checkpoints.
-    patterns = {re.sub("[0-9a-f]{8,}", lambda match: "?" * len(match[0]), key) for key in keys if "/steps/" not in key}
-    for index, pattern in enumerate(sorted(patterns)):
+    # Only a slow run stores checkpoints or a second plan.
+    keys = {key for key in keys if not re.search("/steps/|/plans/(?!0*1$)", key)}
+    assert any("/plans/" in key for key in keys)
+    # Concurrent writes have no fixed order, so patterns select them.
+    patterns = {re.sub("[0-9a-f]{8,}", lambda match: "?" * len(match[0]), key) for key in keys}
+    assert len(patterns) == len(keys), keys
+    for index, pattern in enumerate([*sorted(patterns), "jobs/*/steps/*"]):
         file_faults.reset_faults()
         with file_faults.enable_fault("kill_after_write", "0"):
             directory = tmp_path / f"write{index}"
