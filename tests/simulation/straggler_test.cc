@@ -1,5 +1,6 @@
 // Bounds the simulated time that slow and stalling members cost, and the connections that polls open.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/simulated_cluster.h"
@@ -106,6 +107,13 @@ TEST(EvictionTest, ReadmitsAMemberThatSendsSlowlyTooRarelyToLoseMuch) {
   measure_job(cluster);
   EXPECT_EQ(cluster.store.plans.size(), 4);
   EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 8);
+}
+
+// A strict expected failure: two delayed links count as congestion. With one such member, the job takes 28 s.
+TEST(EvictionTest, FailsToEvictTwoMembersThatSendSlowly) {
+  SimulatedCluster cluster(create_options(6));
+  for (const size_t machine : {4, 5}) cluster.workers[machine]->bulk_message_seconds = 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_until_outcome(200)), "run_until_outcome");
 }
 
 TEST(EvictionTest, KeepsAllMembersOfACongestedNetwork) {
