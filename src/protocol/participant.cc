@@ -105,7 +105,8 @@ void Participant::handle_tick(Seconds elapsed) {
                          state_.now - poll_responder_.get_last_poll_time() > timeouts.get_standby_timeout();
   if (has_no_successor || is_unused) status_ = Status::kDetached;
   if (!links_) return;
-  if (withdrawal_error_ && state_.now >= withdrawal_deadline_) fail_job(*withdrawal_error_);
+  if (withdrawal_error_ && state_.now >= withdrawal_deadline_ && !proposer_->has_busy_replacement())
+    fail_job(*withdrawal_error_);
   if (state_.is_root() && !sequencer_->is_complete()) proposer_->look_for_workers();
   sequencer_->advance_time(elapsed);
   const bool is_heartbeat_due = state_.now - heartbeat_time_ >= timeouts.get_heartbeat_interval();

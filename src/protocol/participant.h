@@ -40,6 +40,7 @@ class Participant {
   // Abandons the epoch's partial sums after a failed task, and asks for a new plan.
   void restart_epoch(const Error& error);
   // Asks for a plan without this member, whose machine may be the cause of `error`, and calls fail_job if none comes.
+  // Suspends the job instead if only busy workers could replace the member.
   // Returns false, and does nothing, if this worker is no member or another one has withdrawn before.
   bool try_withdraw(const Error& error);
   // Asks for a plan without this worker, and declines later polls. See PlanBlocker if no worker can hold the job.

@@ -53,10 +53,9 @@ struct ParticipantState {
     return plan && !plan->is_suspended() ? plan->find_slot(options.identity.incarnation) : std::nullopt;
   }
   [[nodiscard]] bool is_member() const { return find_own_slot().has_value(); }
-  // Returns whether the plan is suspended, and this worker must write the next one.
-  [[nodiscard]] bool must_resume_job() const {
-    return plan && plan->is_suspended() && plan->find_slot(options.identity.incarnation);
-  }
+  [[nodiscard]] bool is_suspended() const { return plan && plan->is_suspended(); }
+  // Returns whether the plan is suspended, and this worker must write the next one. Others may write it too.
+  [[nodiscard]] bool must_resume_job() const { return is_suspended() && plan->find_slot(options.identity.incarnation); }
   [[nodiscard]] bool is_root() const { return plan && find_own_slot() == plan->get_topology().get_members().front(); }
   [[nodiscard]] Timeouts get_timeouts() const {
     return options.timeouts.scale_for_host(plan ? plan->get_colocated_count() : 1);

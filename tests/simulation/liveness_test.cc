@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "simulation/guessed_job.h"
 #include "simulation/simulated_cluster.h"
 #include "simulation/simulated_worker.h"
 
@@ -115,6 +116,21 @@ TEST(BlockedReadTest, ReplacesMemberWhileStoreRequestsOfFirstMemberHang) {
   }
 }
 
+// A worker holds the job's memory until it discards its participant.
+TEST(BlockedReadTest, DetachesFormerTeamMemberWhoseExportBlocks) {
+  for (int run_index = 0; run_index < 20; ++run_index) {
+    const bool is_draining = run_index == 0;
+    SimulatedCluster cluster(create_guessed_job_options(8));
+    ASSERT_FALSE(cluster.run_until_outcome(20 + 0.5 * run_index));
+    SimulatedWorker& worker = *cluster.workers.back();
+    worker.blocking_end_time = kForever;
+    if (is_draining) worker.drain_worker();
+    EXPECT_TRUE(cluster.run_until([&] { return worker.get_participant() == nullptr; }, 24 * kTimeouts.failure))
+        << "run_index=" << run_index;
+    EXPECT_TRUE(cluster.run_until_outcome(2 * kRecoveryTimeout)) << "run_index=" << run_index;
+  }
+}
+
 TEST(LivenessTest, ReplacesOnlyMemberThatCannotSave) {
   SimulatedCluster cluster(create_options(3, 1));
   run_first_steps(cluster);
@@ -168,6 +184,79 @@ TEST(MissingHolderTest, EndsAllMembershipsAndResumesFromCheckpoint) {
     EXPECT_TRUE(cluster.run_until_outcome(kRecoveryTimeout)) << "seed=" << seed;
     EXPECT_EQ(cluster.finalized_tile_count, remaining_step_count * 20) << "seed=" << seed;
   }
+}
+
+size_t count_proposers(const SimulatedCluster& cluster) {
+  return std::ranges::count_if(cluster.workers, [](const auto& worker) {
+    return worker && worker->get_participant() != nullptr && !worker->get_participant()->get_proposer().is_idle();
+  });
+}
+
+// Each file has two adjacent holders, and both holders of one file fail.
+TEST(MissingHolderTest, ResumesWhileProposerOfSuspendedPlanIsPartitioned) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    SimulationOptions options = create_options(6, 0, seed);
+    options.replica_count = 2;
+    SimulatedCluster cluster(options);
+    run_first_steps(cluster);
+    for (const size_t holder : {4, 5}) cluster.crash_machine(holder, /*is_silent=*/false);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_latest_plan()->is_suspended(); }, 2 * kRecoveryTimeout));
+    ASSERT_FALSE(cluster.run_until_outcome(30));
+    EXPECT_TRUE(cluster.run_until([&] { return count_proposers(cluster) == 1; }, 30)) << "seed=" << seed;
+    const size_t proposer = std::stoul(cluster.get_latest_plan()->get_member(0).api_address().substr(1));
+    cluster.network.is_blocked = [=](size_t from, size_t to) {
+      return to == proposer || (from == proposer && seed % 2 == 0);
+    };
+    for (const size_t holder : {4, 5}) cluster.start_machine(holder);
+    EXPECT_TRUE(cluster.run_until_outcome(kRecoveryTimeout)) << "seed=" << seed;
+  }
+}
+
+// Gives the only member internal errors, makes all other workers busy, and returns those.
+std::vector<SimulatedWorker*> inject_errors_in_busy_pool(SimulatedCluster& cluster) {
+  run_first_steps(cluster);
+  SimulatedWorker* member = list_members(cluster).front();
+  member->has_internal_errors = true;
+  std::vector<SimulatedWorker*> busy_workers;
+  for (const auto& worker : cluster.workers) {
+    worker->is_busy = worker.get() != member;
+    if (worker->is_busy) busy_workers.push_back(worker.get());
+  }
+  return busy_workers;
+}
+
+TEST(WithdrawalTest, PrefersIdleWorkerToBusyOnes) {
+  for (size_t idle_index = 0; idle_index < 3; ++idle_index) {
+    SimulatedCluster cluster(create_options(4, 1));
+    inject_errors_in_busy_pool(cluster)[idle_index]->is_busy = false;
+    EXPECT_TRUE(cluster.run_until_outcome(kRecoveryTimeout)) << "idle_index=" << idle_index;
+  }
+}
+
+// Two members that kept their memory could wait for each other.
+TEST(WithdrawalTest, WaitsForBusyWorkersWithoutMembership) {
+  for (const size_t machine_count : {2, 3, 12}) {
+    SimulatedCluster cluster(create_options(machine_count, 1));
+    const std::vector<SimulatedWorker*> busy_workers = inject_errors_in_busy_pool(cluster);
+    ASSERT_FALSE(cluster.run_until_outcome(200));
+    EXPECT_EQ(count_members(cluster), 0) << "machine_count=" << machine_count;
+    EXPECT_EQ(cluster.store.plans.size(), 2) << "machine_count=" << machine_count;
+    for (SimulatedWorker* worker : busy_workers) worker->is_busy = false;
+    EXPECT_TRUE(cluster.run_until_outcome(2 * kRecoveryTimeout)) << "machine_count=" << machine_count;
+  }
+}
+
+// The simulator reports a stored error as a SafetyViolation.
+TEST(WithdrawalTest, FailsJobOnSecondFaultyWorkerAfterWaitingForIt) {
+  SimulatedCluster cluster(create_options(3, 1));
+  const std::vector<SimulatedWorker*> busy_workers = inject_errors_in_busy_pool(cluster);
+  ASSERT_FALSE(cluster.run_until_outcome(30));
+  for (SimulatedWorker* worker : busy_workers) {
+    worker->is_busy = false;
+    worker->has_internal_errors = true;
+  }
+  EXPECT_THROW(cluster.run_until_outcome(kRecoveryTimeout), SafetyViolation);
+  EXPECT_EQ(cluster.store.plans.size(), 3);
 }
 
 TEST(BlockedReadTest, AllMembersNameStalledHolderOfOnlyCopy) {

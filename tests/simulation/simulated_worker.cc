@@ -196,6 +196,12 @@ void SimulatedWorker::perform_action(SendMessage& action) {
 void SimulatedWorker::perform_action(const PrepareStep& action) {
   cancel_tasks();
   cluster_.check_decisions(action.decisions);
+  if (has_internal_errors) {
+    return schedule_reply(0.01, [](Participant& participant) {
+      const Error error(ErrorKind::kInternal, "has_internal_errors=true");
+      if (!participant.try_withdraw(error)) participant.fail_job(error);
+    });
+  }
   if (std::exchange(step_index_, action.token.step_index) != action.token.step_index) {
     shard_states_ = {};
     prepared_shards_.clear();
@@ -373,6 +379,7 @@ RangeSet SimulatedWorker::list_readable_rows() const {
 }
 
 void SimulatedWorker::perform_action(const RequestAdmission& /*action*/) {
+  if (is_busy) return schedule_reply(0, [](Participant& participant) { participant.handle_admission(std::nullopt); });
   Admission admission{.readable_rows = list_readable_rows()};
   admission.capacity.set_credit_bytes(cluster_.options.window_tile_count * ModelJob::kPartialBytes);
   schedule_reply(0, [admission](Participant& participant) { participant.handle_admission(admission); });

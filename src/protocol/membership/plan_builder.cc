@@ -67,6 +67,14 @@ wire::Plan create_first_plan(const PlanRequest& request) {
   return plan;
 }
 
+wire::Eviction& find_or_add_eviction(wire::Plan& plan, const WorkerIdentity& worker) {
+  const auto known = std::ranges::find(*plan.mutable_evictions(), worker.api_address, &wire::Eviction::api_address);
+  wire::Eviction& eviction = known != plan.mutable_evictions()->end() ? *known : *plan.add_evictions();
+  eviction.set_api_address(worker.api_address);
+  eviction.set_incarnation(worker.incarnation);
+  return eviction;
+}
+
 // Builds a plan for one choice of members.
 class PlanBuilder {
  public:
@@ -99,7 +107,7 @@ class PlanBuilder {
     write_memory_limits();
     plan_.clear_lost_rows();
     plan_.clear_is_suspended();
-    if (previous_ != nullptr && previous_->is_suspended()) reasons_.emplace_back("all rows are readable again");
+    if (previous_ != nullptr && previous_->is_suspended()) reasons_.emplace_back("the suspended job resumes");
     if (previous_ != nullptr) record_departures();
     std::ranges::copy(assessment_.failures, std::back_inserter(reasons_));
     if (joined_count_ > 0) reasons_.push_back(fmt::format("{} joined", joined_count_));
@@ -209,6 +217,7 @@ class PlanBuilder {
   }
 
   [[nodiscard]] std::string_view describe_departure(Incarnation worker) const {
+    if (previous_->is_suspended()) return "had suspended the job";
     if (request_.draining_workers.contains(worker)) return "drains";
     if (request_.small_workers.contains(worker)) return "has too little memory";
     if (request_.terminated_workers.contains(worker)) return "has terminated";
@@ -234,10 +243,8 @@ class PlanBuilder {
   }
 
   void record_eviction(const WorkerIdentity& worker) {
-    const auto known = std::ranges::find(*plan_.mutable_evictions(), worker.api_address, &wire::Eviction::api_address);
-    wire::Eviction& eviction = known != plan_.mutable_evictions()->end() ? *known : *plan_.add_evictions();
-    eviction.set_api_address(worker.api_address);
-    eviction.set_incarnation(worker.incarnation);
+    wire::Eviction& eviction = find_or_add_eviction(plan_, worker);
+    if (previous_->is_suspended() && eviction.is_faulty()) return;  // The suspended plan has recorded the withdrawal.
     eviction.set_is_straggler(assessment_.stragglers.contains(worker.incarnation));
     const auto candidate = std::ranges::find(request_.candidates, worker, &PlanCandidate::identity);
     eviction.set_is_faulty(candidate != request_.candidates.end() && candidate->reply.is_faulty());
@@ -292,12 +299,19 @@ PlanProposal build_plan(const PlanRequest& request) {
   return PlanBuilder(request, assessment, all_candidates).build_proposal();
 }
 
-PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& proposer) {
+PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& proposer, bool is_proposer_faulty) {
   const RowRange all_rows{0, previous.get_content().job().row_count()};
   wire::Plan plan = previous.get_content();
   plan.set_epoch(plan.epoch() + 1);
   plan.set_is_suspended(true);
   plan.set_reason("no worker can read some rows");
+  if (is_proposer_faulty) {
+    plan.set_reason(fmt::format("{} has internal errors, and other workers are busy", proposer.api_address));
+    wire::Eviction& eviction = find_or_add_eviction(plan, proposer);
+    eviction.set_is_faulty(true);
+    eviction.set_is_straggler(true);
+    eviction.set_backoff_exponent(std::max(eviction.backoff_exponent(), kStallBackoffExponent));
+  }
   plan.clear_failed_link_ends();
   plan.clear_slots();
   wire::Member& member = *plan.add_slots() = encode_identity(proposer);

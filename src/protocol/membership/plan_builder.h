@@ -44,6 +44,7 @@ size_t compute_useful_worker_count(const wire::JobSummary& job);
 PlanProposal build_plan(const PlanRequest& request);
 
 // Builds the plan that follows `previous` and ends all memberships. `proposer` keeps polling for the next one.
-PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& proposer);
+// If `is_proposer_faulty`, the plan also records its withdrawal.
+PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& proposer, bool is_proposer_faulty);
 
 }  // namespace exactsplit

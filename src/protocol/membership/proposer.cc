@@ -7,6 +7,15 @@
 #include "common/hash.h"
 
 namespace exactsplit {
+namespace {
+
+bool has_withdrawn(const PlanPointer& plan, Incarnation worker) {
+  return plan && std::ranges::any_of(plan->get_content().evictions(), [worker](const wire::Eviction& eviction) {
+           return eviction.is_faulty() && eviction.incarnation() == worker;
+         });
+}
+
+}  // namespace
 
 void Proposer::schedule_proposal(Seconds delay, ProposalPurpose purpose) {
   // The replies to an optional poll may predate the failure, and it would then wait for the failed member.
@@ -63,7 +72,7 @@ void Proposer::advance_time() {
 }
 
 std::vector<WorkerIdentity> Proposer::list_leased_members(const StoreSnapshot& snapshot) const {
-  if (!state_.plan || state_.must_resume_job()) return {};
+  if (!state_.plan || state_.is_suspended()) return {};
   std::set<Incarnation> leased;
   for (const WorkerIdentity& worker : snapshot.leased_workers) leased.insert(worker.incarnation);
   leased.insert(state_.options.identity.incarnation);
@@ -79,7 +88,7 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
   const bool is_optional = state_.is_member() && !needs_other_workers();
   std::vector<WorkerIdentity> workers = snapshot_.leased_workers;
   std::erase_if(workers, [&](const WorkerIdentity& worker) {
-    return (state_.plan && !state_.must_resume_job() && state_.plan->find_slot(worker.incarnation)) ||
+    return (state_.plan && !state_.is_suspended() && state_.plan->find_slot(worker.incarnation)) ||
            state_.terminated_workers.contains(worker.incarnation) ||
            (is_optional && (!join_policy_.may_join(worker) || state_.memory_survey.is_too_small(worker.incarnation)));
   });
@@ -87,7 +96,8 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
   std::ranges::sort(workers, {}, [&](const WorkerIdentity& worker) {
     // A worker that resumes a job is preferred, because it holds the checkpoints.
     const bool holds_decisions = worker == state_.options.identity && state_.history.get_step_index() > 0;
-    const bool was_evicted = has_blocked_member_ && !join_policy_.may_join(worker);
+    const bool was_evicted =
+        (has_blocked_member_ && !join_policy_.may_join(worker)) || has_withdrawn(state_.plan, worker.incarnation);
     return std::tuple(state_.memory_survey.is_too_small(worker.incarnation),
                       unavailable_workers_.contains(worker.incarnation), was_evicted,
                       snapshot_.suspected_readers.contains(worker.incarnation), !holds_decisions,
@@ -280,12 +290,14 @@ void Proposer::finish_poll() {
     changed_rows.insert(decode_range_set(candidate.reply.changed_rows()));
     if (candidate.reply.status() == wire::PollReply::DRAINING) request.draining_workers.insert(incarnation);
     has_busy_worker |= candidate.reply.status() == wire::PollReply::BUSY;
-    // The replacement of a blocked member does not wait for a busy worker.
-    const bool lacks_rows = (has_blocked_member_ || candidate.reply.status() != wire::PollReply::BUSY) &&
-                            decode_range_set(candidate.reply.readable_rows()).size() < snapshot_.job.row_count();
+    // The replacement of a blocked or faulty member does not wait for a busy worker.
+    const bool lacks_rows =
+        (has_blocked_member_ || state_.is_faulty || candidate.reply.status() != wire::PollReply::BUSY) &&
+        decode_range_set(candidate.reply.readable_rows()).size() < snapshot_.job.row_count();
     if (lacks_rows || (has_blocked_member_ && candidate.reply.is_stalled())) unavailable_workers_.insert(incarnation);
   }
   if (has_blocked_member_) restart_exhausted_selection();
+  has_busy_replacement_ |= has_busy_worker && state_.is_faulty && state_.is_member();
   // The rows of a failed member are spread over the survivors, because their state must be rebuilt.
   if (state_.is_member() &&
       !std::ranges::all_of(state_.plan->list_members(), std::bind_front(&WorkerPoll::has_replied, &*poll_))) {
@@ -320,6 +332,17 @@ void Proposer::finish_poll() {
 }
 
 void Proposer::handle_unreachable_rows(const RangeSet& rows, const RangeSet& changed_rows) {
+  // A faulty member queues the job, because two that kept their memory could wait for each other.
+  constexpr uint32_t kMaxReplacementAttemptCount = 4;
+  if (has_busy_replacement_ && (is_selection_exhausted() || failure_count_ >= kMaxReplacementAttemptCount))
+    return suspend_job();
+  // The proposer of a suspended plan polls too, so another worker continues only while that one is unreachable.
+  if (state_.is_suspended() && !state_.must_resume_job() && changed_rows.empty() &&
+      poll_->has_replied(state_.plan->get_identity(0))) {
+    phase_ = Phase::kIdle;
+    blocker_ = {};
+    return;
+  }
   // The members forget which rows they have failed to read, so the search for another reader must be complete.
   const bool has_polled_all_workers = snapshot_.job.has_local_input() || is_selection_exhausted();
   if (is_required() && state_.is_member() && changed_rows.empty() && has_polled_all_workers) {
@@ -327,13 +350,14 @@ void Proposer::handle_unreachable_rows(const RangeSet& rows, const RangeSet& cha
     std::optional<InputOutage>& outage = state_.input_outage;
     if (!outage || state_.now - outage->last_time > timeout) outage = {.start_time = state_.now};
     outage->last_time = state_.now;
-    if (state_.now - outage->start_time > timeout) {
-      phase_ = Phase::kStoring;
-      state_.actions.emplace_back(StorePlan{build_suspended_plan(*state_.plan, state_.options.identity)});
-      return;
-    }
+    if (state_.now - outage->start_time > timeout) return suspend_job();
   }
   fail_attempt({PlanBlocker::Kind::kRowsUnreachable, rows, changed_rows});
+}
+
+void Proposer::suspend_job() {
+  phase_ = Phase::kStoring;
+  state_.actions.emplace_back(StorePlan{build_suspended_plan(*state_.plan, state_.options.identity, state_.is_faulty)});
 }
 
 bool Proposer::is_selection_exhausted() const {

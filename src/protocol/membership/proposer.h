@@ -50,6 +50,8 @@ class Proposer {
   [[nodiscard]] bool is_loading_snapshot() const { return phase_ == Phase::kLoadingSnapshot; }
   [[nodiscard]] bool is_idle() const { return phase_ == Phase::kIdle; }
   [[nodiscard]] const PlanBlocker& get_blocker() const { return blocker_; }
+  // Returns whether a busy worker has declined to replace this faulty member. The proposer then ends the epoch anyway.
+  [[nodiscard]] bool has_busy_replacement() const { return has_busy_replacement_; }
 
   // Requires is_loading_snapshot(), and a snapshot with no outcome and no newer plan.
   void handle_snapshot(const StoreSnapshot& snapshot);
@@ -60,6 +62,7 @@ class Proposer {
   void revoke_terminations(const std::vector<WorkerIdentity>& leased_workers);
 
   // Returns the members of the latest plan that hold a lease and are not known to be terminated, in rank order.
+  // A suspended plan has none.
   [[nodiscard]] std::vector<WorkerIdentity> list_leased_members(const StoreSnapshot& snapshot) const;
 
  private:
@@ -84,6 +87,7 @@ class Proposer {
   void finish_poll();
   // Suspends the job once `rows` have been unreachable for the stall timeout, so that its members release their memory.
   void handle_unreachable_rows(const RangeSet& rows, const RangeSet& changed_rows);
+  void suspend_job();
   bool check_majority();
   [[nodiscard]] bool is_selection_exhausted() const;
   // Starts the order of preference again if every worker has failed a poll.
@@ -106,6 +110,7 @@ class Proposer {
   bool has_blocked_member_ = false;            // In the last poll.
   bool is_memory_survey_ = false;              // The last poll.
   bool needs_memory_survey_ = false;
+  bool has_busy_replacement_ = false;
   std::optional<Seconds> memory_shortage_time_;  // Since when all leased workers are too small.
   PlanBlocker blocker_;
   StoreSnapshot snapshot_;

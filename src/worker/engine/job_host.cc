@@ -37,7 +37,7 @@ int64_t get_queue_time(const Participant& participant, const JobRecord& record, 
   if (participant.get_state().is_member()) return kRunningJobQueueTime;
   const bool is_queued = participant.get_proposer().get_blocker().kind == PlanBlocker::Kind::kWorkersBusy;
   if (!is_queued) return kNewJobQueueTime;
-  return participant.get_state().must_resume_job() ? adoption_time_ms : record.submission_time_ms;
+  return participant.get_state().is_suspended() ? adoption_time_ms : record.submission_time_ms;
 }
 
 std::optional<wire::MemoryRefusal> find_memory_refusal(const MemoryBudget& budget, const wire::JobSummary& job) {
