@@ -44,8 +44,7 @@ def test_small_job_without_own_thread_passes_tiles_that_take_hours(tmp_path, mem
     with Deployment(tmp_path) as deployment:
         deployment.memory_limit = memory_limit
         worker = deployment.start_worker()
-        # Under 128 MiB, the shard lists of two jobs fit with 10^10 rows each.
-        large_job = deployment.generate_job("--job-only", row_count=10**11 if large_job_count == 1 else 10**10)
+        large_job = deployment.generate_job("--job-only", row_count=10**11)
         large_job["tree"]["max_depth"] = max_depth
         for _ in range(large_job_count):
             wait_for_task(worker, worker.submit_job(large_job))
