@@ -99,11 +99,17 @@ void MemoryDemand::add_column(const ManifestColumn& column) {
 }
 
 uint64_t estimate_category_memory(uint64_t category_count, uint64_t text_bytes) {
-  // The string and its heap block, and the binner's slots.
-  constexpr uint64_t kBytesPerCategory = 64;
+  // The string. kBytesPerEdge covers the binner's slots.
+  constexpr uint64_t kBytesPerCategory = 32;
+  // Only texts of over 15 bytes have a heap block. Its overhead is phased in between mean lengths of 8 and 16 bytes.
+  constexpr uint64_t kMaxHeapOverheadBytes = 32;
+  constexpr uint64_t kInlineTextBytes = 8;
+  const uint64_t excess_text_bytes = text_bytes - std::min(text_bytes, category_count * kInlineTextBytes);
+  const uint64_t heap_overhead_bytes =
+      kMaxHeapOverheadBytes * std::min(category_count, excess_text_bytes / kInlineTextBytes);
   // The manifest, the decision, the encoded manifest and the store's object.
   constexpr uint64_t kTextCopyCount = 4;
-  return category_count * kBytesPerCategory + text_bytes * kTextCopyCount;
+  return category_count * kBytesPerCategory + heap_overhead_bytes + text_bytes * kTextCopyCount;
 }
 
 MemoryDemand create_initial_demand(const std::string& kind, const Job& job) {

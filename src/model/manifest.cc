@@ -45,9 +45,14 @@ ManifestColumn create_categorical_column(std::string name, std::vector<std::stri
     }
     previous = category;
   }
-  std::string text;
+  // A JSON array of all categories would take several times the memory of its text.
+  std::string text = "[";
   try {
-    text = encode_canonical_json(categories);
+    for (const std::string& category : categories) {
+      if (text.size() > 1) text += ',';
+      text += encode_canonical_json(category);
+    }
+    text += ']';
   } catch (const Error& error) {
     throw_refused("column {} has a category that is not UTF-8: {}", quote_text(name), error.what());
   }

@@ -115,6 +115,7 @@ ManifestColumn read_column(ByteReader& reader, ManifestContent content) {
       return create_numeric_column(std::move(name), read_edges<double>(reader, count));
     case ColumnEncoding::kCategories: {
       std::vector<std::string> categories;
+      categories.reserve(count);
       while (categories.size() < count) categories.emplace_back(reader.read_string());
       return create_categorical_column(std::move(name), std::move(categories));
     }

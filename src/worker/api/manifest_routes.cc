@@ -15,22 +15,29 @@ namespace {
 // --memory-limit.
 constexpr uint64_t kImportSizeDivisor = 8;
 
+struct ColumnMemoryCost {
+  uint64_t bytes_per_encoded_byte = 0;
+  uint64_t bytes_per_edge = 0;
+};
+
+// A column is held encoded, decoded, and as the growing text that is hashed.
+constexpr ColumnMemoryCost kDecodingCost{.bytes_per_encoded_byte = 5, .bytes_per_edge = 48};
+// A column is held decoded, as a JSON value, as text, with its framing, and as the previous chunk.
+constexpr ColumnMemoryCost kExportCost{.bytes_per_encoded_byte = 8, .bytes_per_edge = 144};
+
 // Reserves the memory for the descriptions of all columns, and for processing the largest column.
 class ColumnMemory {
  public:
-  explicit ColumnMemory(RequestMemory& memory) : memory_(memory) {}
+  ColumnMemory(RequestMemory& memory, ColumnMemoryCost cost) : memory_(memory), cost_(cost) {}
 
-  void reserve_encoded_column(uint64_t encoded_size) { reserve_peak(kBytesPerEncodedByte * encoded_size); }
+  void reserve_encoded_column(uint64_t encoded_size) { reserve_peak(cost_.bytes_per_encoded_byte * encoded_size); }
 
   void reserve_decoded_column(ByteView column) {
-    reserve_peak(kBytesPerEncodedByte * column.size() + kBytesPerEdge * get_encoded_edge_count(column));
+    reserve_peak(cost_.bytes_per_encoded_byte * column.size() + cost_.bytes_per_edge * get_encoded_edge_count(column));
     memory_.add_bytes(kDescriptionBytes);
   }
 
  private:
-  // A column is held decoded, as a JSON value, as text, with its framing, and as the previous chunk.
-  static constexpr uint64_t kBytesPerEncodedByte = 8;
-  static constexpr uint64_t kBytesPerEdge = 144;
   static constexpr uint64_t kDescriptionBytes = 512;  // With the copies that are hashed and sent.
 
   void reserve_peak(uint64_t size_bytes) {
@@ -38,6 +45,7 @@ class ColumnMemory {
   }
 
   RequestMemory& memory_;
+  ColumnMemoryCost cost_;
   uint64_t peak_bytes_ = 0;
 };
 
@@ -47,10 +55,10 @@ struct StoredManifest {
   ManifestDescription description;
 };
 
-void describe_stored_columns(ApiContext& context, StoredManifest& manifest) {
+void describe_stored_columns(ApiContext& context, StoredManifest& manifest, ColumnMemoryCost cost) {
   ObjectReader reader(context.services.store, manifest.object, get_stream_chunk_size(context));
   const ManifestSource read_bytes = std::bind_front(&ObjectReader::read_bytes, &reader);
-  ColumnMemory column_memory(*manifest.memory);
+  ColumnMemory column_memory(*manifest.memory, cost);
   for (uint64_t remaining_count = read_manifest_column_count(read_bytes); remaining_count != 0; --remaining_count) {
     const uint64_t size = read_manifest_column_size(read_bytes);
     column_memory.reserve_encoded_column(std::min(size, manifest.object.size));
@@ -61,7 +69,7 @@ void describe_stored_columns(ApiContext& context, StoredManifest& manifest) {
 }
 
 // Checks the digest one column at a time, so that a manifest of any size is readable beside any job.
-StoredManifest find_manifest(ApiContext& context, const HttpRequest& request) {
+StoredManifest find_manifest(ApiContext& context, const HttpRequest& request, ColumnMemoryCost cost = kDecodingCost) {
   const std::string& digest = request.path_parameters.at("digest");
   const std::string key = get_manifest_key(digest);
   StoredManifest manifest{.memory = std::make_shared<RequestMemory>(context)};
@@ -70,7 +78,7 @@ StoredManifest find_manifest(ApiContext& context, const HttpRequest& request) {
       verify_content_object(context.services.store, key, get_stream_chunk_size(context));
   if (!object) throw_manifest_not_found(digest);
   manifest.object = std::move(*object);
-  describe_stored_columns(context, manifest);
+  describe_stored_columns(context, manifest, cost);
   if (const std::string content_digest = manifest.description.compute_digest(); content_digest != digest)
     throw_internal("cannot load key={}: its content has digest={}", key, content_digest);
   return manifest;
@@ -96,7 +104,7 @@ HttpResponse show_manifest(ApiContext& context, const HttpRequest& request) {
 }
 
 HttpResponse export_manifest(ApiContext& context, const HttpRequest& request) {
-  const StoredManifest manifest = find_manifest(context, request);
+  const StoredManifest manifest = find_manifest(context, request, kExportCost);
   const auto reader =
       std::make_shared<ObjectReader>(context.services.store, manifest.object, get_stream_chunk_size(context));
   const ManifestSource read_bytes = std::bind_front(&ObjectReader::read_bytes, reader);
@@ -131,7 +139,7 @@ HttpResponse import_manifest(ApiContext& context, const HttpRequest& request) {
 
 std::optional<std::string> check_imported_manifest(ApiContext& context, ByteView bytes) {
   RequestMemory memory(context, bytes.size());
-  ColumnMemory column_memory(memory);
+  ColumnMemory column_memory(memory, kExportCost);
   try {
     return compute_canonical_digest(bytes, std::bind_front(&ColumnMemory::reserve_decoded_column, &column_memory));
   } catch (const Error& error) {

@@ -16,7 +16,8 @@ namespace exactsplit {
 struct EngineResources {
   EngineOptions options;
   EngineServices services;
-  MemoryBudget memory_budget{options.memory_limit, options.thread_count};
+  MemoryBudget memory_budget{options.memory_limit, options.thread_count,
+                             [this] { return cache.get_statistics().reserved_bytes; }};
   Cache cache{{memory_budget.get_cache_bytes(), options.disk_limit, options.cache_directory}};
   ObjectChunkCache object_chunk_cache{cache};
   SpeedRecorder speed_recorder;

@@ -300,7 +300,7 @@ EngineStatistics JobEngine::get_statistics() const {
 
 std::shared_ptr<void> JobEngine::try_reserve_request_memory(uint64_t size_bytes) {
   EngineResources& resources = implementation_->resources;
-  return resources.memory_budget.try_reserve_memory(size_bytes, resources.cache);
+  return resources.memory_budget.try_reserve_memory(size_bytes, resources.cache, /*is_short_lived=*/true);
 }
 
 bool JobEngine::is_queue_full() const { return implementation_->resources.memory_budget.is_queue_full(); }

@@ -125,7 +125,8 @@ void JobLoader::run_with_file_list(const std::function<void(FileListMemory&)>& a
   constexpr std::chrono::seconds kMemoryTimeout{1};
   static constexpr uint64_t kAssumedRowCount = uint64_t{1} << 32;
   const auto reserve_memory = [this](uint64_t size_bytes) -> std::shared_ptr<void> {
-    if (!is_admitted_) return resources_.memory_budget.try_reserve_memory(size_bytes, resources_.cache);
+    if (!is_admitted_)
+      return resources_.memory_budget.try_reserve_memory(size_bytes, resources_.cache, /*is_short_lived=*/true);
     const auto reservation = std::make_shared<JobCache>(resources_.cache);
     reservation->resize_state_reservation(size_bytes);
     return reservation;

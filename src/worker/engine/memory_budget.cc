@@ -19,6 +19,9 @@ constexpr uint64_t kCreditDivisor = 32;
 constexpr uint64_t kMaxUnpooledShardListBytes = 32 * kMebibyte;
 constexpr uint64_t kSmallPoolDivisor = 8;
 
+// Waiting for a job with fewer cells takes seconds, and its state may reach its maximum as quickly.
+constexpr double kMinLongJobCellCount = 1 << 28;
+
 // In eighths of the cache (journal/small-jobs.md). One small job is planned for a cache of kSmallJobEighths. Jobs that
 // pass a waiting one leave that much of the total for it.
 constexpr uint64_t kSmallJobEighths = 2;
@@ -38,6 +41,15 @@ uint64_t estimate_admitted_state_bytes(const wire::JobSummary& job) {
   return std::max(job.file_list_bytes(), job.file_list_bytes() / 2 + job.max_state_bytes());
 }
 
+// Returns the part of a long job's `state_bytes` beyond its file list and bin edges. That is a bound for its categories
+// and for the last levels of its tree.
+uint64_t estimate_speculative_bytes(const wire::JobSummary& job, uint64_t state_bytes) {
+  constexpr uint64_t kEdgeBytesPerColumn = uint64_t{64} << 10;  // For 4,096 bins.
+  if (count_cells(job) < kMinLongJobCellCount) return 0;
+  const uint64_t expected_bytes = job.min_state_bytes() + job.column_count() * kEdgeBytesPerColumn;
+  return state_bytes - std::min(state_bytes, expected_bytes);
+}
+
 }  // namespace
 
 double count_cells(const wire::JobSummary& job) {
@@ -49,8 +61,10 @@ bool is_small_job(double cell_count, double max_cell_count) {
   return cell_count * kMinSizeRatio < max_cell_count;
 }
 
-MemoryBudget::MemoryBudget(uint64_t memory_limit, uint32_t thread_count)
-    : division_(divide_memory_limit(memory_limit, thread_count, kMaxShardRows)), max_thread_count_(thread_count) {}
+MemoryBudget::MemoryBudget(uint64_t memory_limit, uint32_t thread_count, std::function<uint64_t()> get_reserved_bytes)
+    : division_(divide_memory_limit(memory_limit, thread_count, kMaxShardRows)),
+      max_thread_count_(thread_count),
+      get_reserved_bytes_(std::move(get_reserved_bytes)) {}
 
 uint64_t MemoryBudget::compute_excess_tile_bytes(uint64_t partial_bytes) const {
   return kBytesPerCreditByte * (partial_bytes - std::min(partial_bytes, division_.cache_bytes / kCreditDivisor));
@@ -106,7 +120,9 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
       shard_list_bytes, std::min(kMaxUnpooledShardListBytes, 2 * division_.cache_bytes) - unpooled_shard_list_bytes_);
   const uint64_t state_bytes = std::min(estimate_admitted_state_bytes(job) + shard_list_bytes - unpooled_bytes,
                                         compute_max_state_bytes(division_.cache_bytes));
-  const std::shared_ptr<void> pool_charge = try_charge(size_bytes + state_bytes, is_forced, is_small_pool_only);
+  std::shared_ptr<void> pool_charge = try_charge(size_bytes + state_bytes, is_forced, is_small_pool_only);
+  const bool is_overcommitted = !pool_charge && is_small;
+  if (is_overcommitted) pool_charge = try_overcommit_memory(size_bytes + state_bytes);
   if (!pool_charge) return std::nullopt;
   const auto total_bytes = static_cast<uint64_t>(
       std::min<double>(cache_bytes, size_bytes + state_bytes + estimate_data_bytes(job, worker_count)));
@@ -119,11 +135,15 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
 
   admitted_bytes_ += size_bytes;
   unpooled_shard_list_bytes_ += unpooled_bytes;
+  const uint64_t speculative_bytes = is_overcommitted ? 0 : estimate_speculative_bytes(job, state_bytes);
+  speculative_bytes_ += speculative_bytes;
   JobAdmission admission;
-  admission.charge = {nullptr, [this, size_bytes, unpooled_bytes, reservation, pool_charge, registration](void*) {
-                        admitted_bytes_ -= size_bytes;
-                        unpooled_shard_list_bytes_ -= unpooled_bytes;
-                      }};
+  admission.charge = {
+      nullptr, [this, size_bytes, unpooled_bytes, speculative_bytes, reservation, pool_charge, registration](void*) {
+        admitted_bytes_ -= size_bytes;
+        unpooled_shard_list_bytes_ -= unpooled_bytes;
+        speculative_bytes_ -= speculative_bytes;
+      }};
   admission.capacity.set_thread_count(division_.thread_count);
   admission.capacity.set_shard_rows(division_.shard_rows);
   admission.capacity.set_cache_bytes(cache_bytes);
@@ -131,9 +151,10 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
   return admission;
 }
 
-std::shared_ptr<void> MemoryBudget::try_reserve_memory(uint64_t size_bytes, Cache& cache) {
+std::shared_ptr<void> MemoryBudget::try_reserve_memory(uint64_t size_bytes, Cache& cache, bool is_short_lived) {
   size_bytes = std::min(size_bytes, compute_max_state_bytes(division_.cache_bytes));
   std::shared_ptr<void> pool_charge = try_charge(size_bytes);
+  if (!pool_charge && is_short_lived) pool_charge = try_overcommit_memory(size_bytes);
   if (!pool_charge) return nullptr;
   const auto reservation = std::make_shared<std::pair<std::shared_ptr<void>, JobCache>>(std::move(pool_charge), cache);
   reservation->second.resize_state_reservation(size_bytes);
@@ -185,8 +206,20 @@ std::shared_ptr<void> MemoryBudget::try_charge(uint64_t size_bytes, bool is_forc
     if ((is_small_pool_only || shared_pool_bytes_ + size_bytes > capacity_bytes) && !is_forced) return nullptr;
     pool_bytes = &shared_pool_bytes_;
   }
-  *pool_bytes += size_bytes;
-  return {pool_bytes, [this, size_bytes](uint64_t* charged_bytes) {
+  return charge_pool(*pool_bytes, size_bytes);
+}
+
+std::shared_ptr<void> MemoryBudget::try_overcommit_memory(uint64_t size_bytes) {
+  if (get_reserved_bytes_() + size_bytes > division_.cache_bytes) return nullptr;
+  const std::lock_guard lock(pool_mutex_);
+  if (admitted_cell_counts_.empty() || *admitted_cell_counts_.rbegin() < kMinLongJobCellCount) return nullptr;
+  if (small_pool_bytes_ + shared_pool_bytes_ + size_bytes > division_.cache_bytes + speculative_bytes_) return nullptr;
+  return charge_pool(shared_pool_bytes_, size_bytes);
+}
+
+std::shared_ptr<void> MemoryBudget::charge_pool(uint64_t& pool_bytes, uint64_t size_bytes) {
+  pool_bytes += size_bytes;
+  return {&pool_bytes, [this, size_bytes](uint64_t* charged_bytes) {
             const std::lock_guard lock(pool_mutex_);
             *charged_bytes -= size_bytes;
           }};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -29,8 +30,9 @@ bool is_small_job(double cell_count, double max_cell_count);
 class MemoryBudget {
  public:
   // Uses fewer than `thread_count` threads if `memory_limit` is too low for them. Throws kRefused if it is too low for
-  // one.
-  MemoryBudget(uint64_t memory_limit, uint32_t thread_count);
+  // one. `get_reserved_bytes` returns how much of the cache is not evictable now.
+  MemoryBudget(
+      uint64_t memory_limit, uint32_t thread_count, std::function<uint64_t()> get_reserved_bytes = [] { return 0; });
 
   [[nodiscard]] uint32_t get_thread_count() const { return division_.thread_count; }
   [[nodiscard]] uint64_t get_shard_rows() const { return division_.shard_rows; }
@@ -55,8 +57,8 @@ class MemoryBudget {
                                         bool is_small_pool_only = false, size_t worker_count = 1);
 
   // Charges memory that is no job's, such as an HTTP request's, up to compute_max_state_bytes, to the budget and to
-  // `cache`. Returns null if there is no room.
-  std::shared_ptr<void> try_reserve_memory(uint64_t size_bytes, Cache& cache);
+  // `cache`. Returns null if there is no room. If `is_short_lived`, it may overcommit the pools beside a long job.
+  std::shared_ptr<void> try_reserve_memory(uint64_t size_bytes, Cache& cache, bool is_short_lived = false);
 
   // Counts the file list of a job that is not admitted. Returns null if such lists have no room.
   std::shared_ptr<void> try_charge_idle_file_list(uint64_t size_bytes);
@@ -74,9 +76,17 @@ class MemoryBudget {
                                          bool is_small_pool_only);
   // Returns null if neither pool has room, unless `is_forced`.
   std::shared_ptr<void> try_charge(uint64_t size_bytes, bool is_forced = false, bool is_small_pool_only = false);
+  // Charges short-lived memory to the shared pool beyond its capacity, so that it need not wait for a long job's end.
+  // Returns null unless such a job is admitted, and `size_bytes` fit both beside the current reservations and beside
+  // the pools' charges without speculative_bytes_.
+  std::shared_ptr<void> try_overcommit_memory(uint64_t size_bytes);
+  // Requires pool_mutex_.
+  std::shared_ptr<void> charge_pool(uint64_t& pool_bytes, uint64_t size_bytes);
 
   MemoryDivision division_;
   uint32_t max_thread_count_;
+  std::function<uint64_t()> get_reserved_bytes_;
+  std::atomic<uint64_t> speculative_bytes_ = 0;  // The part of long jobs' charges that they need late or never.
   std::atomic<uint64_t> unpooled_shard_list_bytes_ = 0;
   std::atomic<uint64_t> idle_file_list_bytes_ = 0;
   std::atomic<uint64_t> admitted_bytes_ = 0;  // Of partial sums.

@@ -47,6 +47,36 @@ wire::JobSummary create_job(uint64_t row_count, uint32_t column_count) {
   return job;
 }
 
+TEST(MemoryBudgetTest, OvercommitsOnlyUnusedMemoryOfLongJobsForShortWork) {
+  uint64_t reserved_bytes = 0;
+  MemoryBudget budget(uint64_t{1} << 30, 2, [&] { return reserved_bytes; });
+  Cache cache({.memory_bytes = budget.get_cache_bytes()});
+  JobCache job_cache(cache);
+  const uint64_t size_bytes = budget.get_cache_bytes() / 2;
+  const auto admit_job = [&](uint64_t row_count, uint64_t state_bytes) {
+    wire::JobSummary job = create_job(row_count, 20);
+    job.set_max_state_bytes(state_bytes);
+    return budget.admit_job(job, job_cache, false);
+  };
+  const auto reserve_request = [&] { return budget.try_reserve_memory(size_bytes, cache, /*is_short_lived=*/true); };
+  {
+    const JobAdmission short_admission = admit_job(1'000'000, UINT64_MAX).value();
+    EXPECT_FALSE(admit_job(1000, size_bytes));
+    EXPECT_FALSE(reserve_request());
+  }
+  const JobAdmission long_admission = admit_job(1'000'000'000, UINT64_MAX).value();
+  EXPECT_FALSE(admit_job(1'000'000'000, size_bytes));
+  EXPECT_FALSE(budget.try_reserve_memory(size_bytes, cache));
+  EXPECT_TRUE(reserve_request());
+  {
+    const JobAdmission small_admission = admit_job(1000, size_bytes).value();
+    EXPECT_FALSE(reserve_request());
+  }
+  reserved_bytes = size_bytes + kMebibyte;
+  EXPECT_FALSE(admit_job(1000, size_bytes));
+  EXPECT_FALSE(reserve_request());
+}
+
 TEST(MemoryBudgetTest, LeavesHalfOfTheCacheToALargeJobBesideAnyNumberOfSmallOnes) {
   MemoryBudget budget(400 * kMebibyte, 4);
   Cache cache({.memory_bytes = budget.get_cache_bytes()});

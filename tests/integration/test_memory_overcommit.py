@@ -1,0 +1,91 @@
+"""Pessimistic memory estimates neither delay short work until a long job ends, nor refuse work that fits."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deployment import Deployment
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        deployment.thread_count = 2
+        yield deployment
+
+
+def create_categorical_job(deployment, columns):
+    table = pa.table(columns)
+    path = deployment.directory / "rows.parquet"
+    pq.write_table(table.append_column("y", pa.array(np.arange(len(table)) % 2)), path)
+    return create_file_job(path, list(columns)) | {"categorical": list(columns)}
+
+
+def create_file_job(path, features):
+    return {"input": {"paths": [str(path)]}, "label": {"column": "y"}, "features": features, "tree": {"max_depth": 2}}
+
+
+def start_long_job(deployment, worker, feature_count, max_depth):
+    job = deployment.generate_job("--job-only", "--treatments", 8, row_count=10**10, feature_count=feature_count)
+    job["tree"]["max_depth"] = max_depth
+    job_path = worker.submit_job(job)
+    worker.wait_for_worker_count(job_path, 1)
+    return job_path
+
+
+def check_job_passes_long_job(deployment, limit_mib, job, feature_count, max_depth):
+    with deployment.start_checked_worker(limit_mib) as worker:
+        long_job_path = start_long_job(deployment, worker, feature_count, max_depth)
+        worker.run_job(job)
+        assert worker.request_document(long_job_path)["state"] == "running"
+        worker.request_document(long_job_path + "/cancel", b"")
+
+
+@pytest.mark.parametrize(
+    ("limit_mib", "categorical_count", "feature_count", "max_depth"),
+    [(1024, 40, 200, 3), (1024, 5, 20, 20), (256, 10, 20, 3), (2048, 100, 2000, 10)],
+)
+def test_small_categorical_job_passes_long_job(deployment, limit_mib, categorical_count, feature_count, max_depth):
+    job = create_categorical_job(
+        deployment, {f"c{index}": np.arange(100_000) % 4 for index in range(categorical_count)}
+    )
+    check_job_passes_long_job(deployment, limit_mib, job, feature_count, max_depth)
+
+
+@pytest.mark.parametrize("file_count", [3000, 8000])
+def test_small_job_on_many_files_passes_deep_job(deployment, file_count):
+    input_directory = deployment.directory / "input"
+    input_directory.mkdir()
+    for index in range(file_count):
+        (input_directory / f"part-{index}.csv").write_text(f"y,x\n0,{index}\n1,0.5\n")
+    check_job_passes_long_job(deployment, 256, create_file_job(input_directory, ["x"]), 20, 20)
+
+
+def test_short_categories_that_fit_are_not_refused(deployment):
+    random = np.random.default_rng(0)
+    columns = {f"c{index}": random.integers(10_000, 50_000, 100_000) for index in range(8)}
+    with deployment.start_checked_worker(128) as worker:
+        assert json.loads(worker.run_job(create_categorical_job(deployment, columns)))["row_count"] == 100_000
+
+
+def freeze_categories(deployment, categories):
+    with deployment.start_checked_worker(256) as worker:
+        return json.loads(worker.run_job(create_categorical_job(deployment, {"c": categories})))["manifest"]
+
+
+def test_categorical_manifest_is_served_beside_deep_job(deployment):
+    digest = freeze_categories(deployment, [f"{index:024}" for index in range(60_000)])
+    with deployment.start_checked_worker(256) as worker:
+        job_path = start_long_job(deployment, worker, 20, 20)
+        for suffix in ["", "/encoded", "/export"]:
+            assert worker.send_request("GET", f"/v1/manifests/{digest}{suffix}").status == 200
+        worker.request_document(job_path + "/cancel", b"")
+
+
+def test_smallest_worker_serves_categorical_manifest(deployment):
+    digest = freeze_categories(deployment, np.arange(10_000, 47_000))
+    with deployment.start_checked_worker(64) as worker:
+        for suffix in ["", "/encoded"]:
+            assert worker.send_request("GET", f"/v1/manifests/{digest}{suffix}").status == 200
