@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import signal
 
 import numpy as np
 import pyarrow as pa
@@ -81,6 +82,62 @@ def test_small_acceptor_passes_large_file_list_to_larger_worker(deployment, file
         small_worker, *_ = start_checked_pool(stack, deployment, 80, 80, 400)
         job_path = small_worker.submit_job(create_file_job(file_directories[:15]))
         assert get_row_count(small_worker, job_path) == 30_000
+
+
+@pytest.mark.parametrize("cited_object", ["inventory", "manifest"])
+def test_small_acceptor_forwards_submission_to_largest_worker(deployment, file_directories, cited_object):
+    with deployment.start_checked_worker(1024) as large_worker:
+        if cited_object == "inventory":
+            job = create_file_job(file_directories[:20])
+            job = replace_input(job, inventory=large_worker.request_document("/v1/inventories", {"job": job})["digest"])
+        else:
+            job = create_wide_job(deployment, 20_000, feature_count=2000)
+            job["manifest"] = large_worker.wait_for_outcome(large_worker.submit_job(job))["details"]["manifest"]
+            del job["max_bins"]
+        with contextlib.ExitStack() as stack:
+            small_worker, _ = start_checked_pool(stack, deployment, 80, 96)
+            submission = {"job": job, "request_id": "forwarded"}
+            responses = [small_worker.send_request("POST", "/v1/jobs", submission) for _ in range(2)]
+            assert [response.status for response in responses] == [201, 200]
+            assert small_worker.wait_for_result("/v1/jobs/" + responses[0].document["id"]) == large_worker.run_job(job)
+
+
+def test_submission_is_refused_only_if_no_larger_worker_has_a_lease(deployment, file_directories):
+    job = create_file_job(file_directories[:20])
+    large_worker = deployment.start_worker()
+    job = replace_input(job, inventory=large_worker.request_document("/v1/inventories", {"job": job})["digest"])
+    with contextlib.ExitStack() as stack:
+        small_worker, *_ = start_checked_pool(stack, deployment, 80, 96, 96)
+        large_worker.process.send_signal(signal.SIGSTOP)
+        response = small_worker.send_request("POST", "/v1/jobs", {"job": job})
+        assert response.status == 503 or large_worker.address not in small_worker.list_worker_addresses()
+        large_worker.process.send_signal(signal.SIGCONT)
+        large_worker.stop_process()
+        wait_until(lambda: large_worker.address not in small_worker.list_worker_addresses())
+        response = small_worker.send_request("POST", "/v1/jobs", {"job": job})
+        assert response.status == 400
+        assert parse_sufficient_limit(response.document["error"]) > 96
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM], ids=["sigkill", "sigterm"])
+def test_job_waits_for_restart_of_only_large_worker(deployment, signal_number):
+    job = create_wide_job(deployment, 30_000)
+    deployment.memory_limit = "64MiB"
+    small_worker = deployment.start_worker()
+    deployment.memory_limit = "256MiB"
+    large_worker = deployment.start_worker()
+    job_path = large_worker.submit_job(job)
+    wait_until(lambda: large_worker.request_document(job_path).get("progress", {}).get("epoch", 1) >= 1)
+    large_worker.process.send_signal(signal_number)
+    large_worker.process.wait()
+
+    def is_memory_shortage_reported():
+        status = small_worker.request_document(job_path)
+        return "progress" not in status or "waiting for a worker with more memory" in status["progress"]["detail"]
+
+    wait_until(is_memory_shortage_reported)
+    deployment.start_worker()
+    assert get_row_count(small_worker, job_path) == 30_000
 
 
 def test_shard_lists_are_refused_before_they_are_allocated(deployment):

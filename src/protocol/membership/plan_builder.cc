@@ -209,6 +209,8 @@ class PlanBuilder {
   void write_memory_limits() {
     plan_.mutable_job()->set_min_state_bytes(request_.job.min_state_bytes());
     if (request_.memory_refusal) *plan_.mutable_memory_refusal() = *request_.memory_refusal;
+    plan_.set_max_cache_bytes(request_.max_cache_bytes);
+    plan_.set_max_pool_size(request_.max_pool_size);
     uint64_t window_bytes = plan_.initial_capacity().credit_bytes();
     for (const PlanCandidate* member : grid_) {
       if (member != nullptr) window_bytes = std::min(window_bytes, member->reply.capacity().credit_bytes());

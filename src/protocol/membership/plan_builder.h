@@ -28,6 +28,8 @@ struct PlanRequest {
   bool has_crashed_reader = false;
   std::set<Incarnation> small_workers;  // They have too little memory, and are no candidates.
   std::optional<wire::MemoryRefusal> memory_refusal;
+  uint64_t max_cache_bytes = 0;
+  uint32_t max_pool_size = 0;
 };
 
 struct PlanProposal {

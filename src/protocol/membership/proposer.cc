@@ -110,8 +110,8 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
 
 void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
   snapshot_ = snapshot;
-  if (state_.plan && state_.plan->get_content().has_memory_refusal())
-    state_.memory_survey.record_refusal(state_.plan->get_content().memory_refusal());
+  if (state_.plan) state_.memory_survey.record_plan(state_.plan->get_content());
+  state_.memory_survey.record_pool_size(snapshot.leased_workers.size());
   if (snapshot.is_busy) return fail_attempt({PlanBlocker::Kind::kWorkersBusy});
   if (snapshot.memory_refusal) {
     state_.memory_refusal = snapshot.memory_refusal;
@@ -227,9 +227,15 @@ PlanCandidate Proposer::select_readable_rows(PlanCandidate candidate) const {
 
 // Such a worker may be restarting.
 bool Proposer::has_lost_larger_worker() const {
-  const auto may_be_larger = [this](Incarnation worker) { return !state_.memory_survey.is_too_small(worker); };
-  if (!state_.plan) return may_be_larger(snapshot_.acceptor);
-  return std::ranges::any_of(state_.plan->list_members(), may_be_larger, &WorkerIdentity::incarnation);
+  const MemorySurvey& survey = state_.memory_survey;
+  const auto may_be_larger = [&](Incarnation worker) { return !survey.is_too_small(worker); };
+  const size_t small_worker_count =
+      std::ranges::count_if(snapshot_.leased_workers, std::not_fn(may_be_larger), &WorkerIdentity::incarnation);
+  if (small_worker_count < survey.get_max_pool_size() || survey.has_seen_larger_cache() ||
+      may_be_larger(snapshot_.acceptor)) {
+    return true;
+  }
+  return state_.plan && std::ranges::any_of(state_.plan->list_members(), may_be_larger, &WorkerIdentity::incarnation);
 }
 
 void Proposer::fail_for_memory() {
@@ -269,7 +275,9 @@ void Proposer::finish_poll() {
                       .team_size = state_.pricing.get_team_size(),
                       .shard_rows = state_.options.shard_rows,
                       .has_crashed_reader = snapshot_.has_crashed_reader,
-                      .memory_refusal = state_.memory_survey.get_refusal()};
+                      .memory_refusal = state_.memory_survey.get_refusal(),
+                      .max_cache_bytes = state_.memory_survey.get_max_cache_bytes(),
+                      .max_pool_size = state_.memory_survey.get_max_pool_size()};
   for (const auto& [incarnation, time] : state_.terminated_workers) request.terminated_workers.insert(incarnation);
   bool has_busy_worker = false;
   RangeSet changed_rows;

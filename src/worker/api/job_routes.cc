@@ -14,6 +14,7 @@
 #include "worker/api/job_status.h"
 #include "worker/api/request_memory.h"
 #include "worker/api/streamed_response.h"
+#include "worker/api/submission_forwarding.h"
 #include "worker/api/submitted_policies.h"
 #include "worker/engine/apply_outcome.h"
 #include "worker/job_store/job_store.h"
@@ -109,7 +110,13 @@ HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
   record.submission_time_ms = get_unix_time_ms();
   record.release = get_release();
   record.pool_id = context.services.job_store.get_pool_id();
-  validate_submission(context, record);
+  try {
+    validate_submission(context, record);
+  } catch (const Error& error) {
+    if (error.get_cause() != ErrorCause::kMemoryLimit) throw;
+    if (std::optional<HttpResponse> response = forward_submission(context, request)) return std::move(*response);
+    throw;
+  }
   if (context.services.job_store.submit_job(record)) {
     ++context.accepted_job_count;
     log_info(record.id, "accepted the job: kind={}", record.kind);

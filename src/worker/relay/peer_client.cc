@@ -7,6 +7,14 @@
 #include "net/http/http_client.h"
 
 namespace exactsplit {
+namespace {
+
+void check_authentication(const WorkerIdentity& peer, const HttpResponse& response) {
+  if (response.status == 401)
+    throw_unavailable("cannot reach worker={}: another cluster has its address", peer.api_address);
+}
+
+}  // namespace
 
 class PeerClient::IdleConnections {
  public:
@@ -68,9 +76,16 @@ void PeerClient::download_response(const WorkerIdentity& peer, const HttpRequest
     response = send();
   }
   idle_connections_->add_connection(peer, std::move(client));
-  if (response.status == 401)
-    throw_unavailable("cannot reach worker={}: another cluster has its address", peer.api_address);
+  check_authentication(peer, response);
   check_response(response);
+}
+
+HttpResponse PeerClient::forward_request(const WorkerIdentity& peer, const HttpRequest& request,
+                                         std::chrono::milliseconds processing_time) const {
+  HttpClient client(peer.api_address, credentials_, HttpClientOptions{timeout_});
+  HttpResponse response = client.send_request(request, timeout_ + processing_time);
+  check_authentication(peer, response);
+  return response;
 }
 
 }  // namespace exactsplit

@@ -28,6 +28,10 @@ class PeerClient {
                          const std::function<void(ByteView)>& write_chunk,
                          std::chrono::milliseconds processing_time = {}) const;
 
+  // Sends `request` exactly once, on a new connection, and returns the response even if it reports an error.
+  [[nodiscard]] HttpResponse forward_request(const WorkerIdentity& peer, const HttpRequest& request,
+                                             std::chrono::milliseconds processing_time) const;
+
  private:
   class IdleConnections;
 
