@@ -95,3 +95,18 @@ def test_text_keys_of_apply_are_charged(deployment):
             limit_mib = parse_sufficient_limit(status["error"])
     assert status["state"] == "succeeded", status
     assert pq.read_table(output)["key"].combine_chunks() == keys
+
+
+def test_freed_text_keys_of_apply_do_not_stay_resident(deployment):
+    row_count = 2_500_000
+    random = np.random.default_rng(0)
+    keys = pa.array([random.bytes(18).hex() for _ in range(row_count)])
+    job = create_parquet_job(deployment, {"x": np.arange(row_count) % 7, "key": keys}, {"features": ["x"]})
+    with deployment.start_checked_worker(512) as worker:
+        parameters = {"policy": json.loads(worker.run_job(job)), "keys": ["key"]}
+    deployment.thread_count = 4
+    with deployment.start_checked_worker(256) as worker:
+        for index in range(3):
+            output_directory = deployment.directory / f"decisions{index}"
+            worker.run_job(job, kind="apply", parameters=parameters | {"output": str(output_directory)})
+    assert pq.read_table(output_directory)["key"].combine_chunks() == keys

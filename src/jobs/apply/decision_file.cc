@@ -6,6 +6,7 @@
 
 #include <unordered_map>
 
+#include "jobs/apply/arrow_memory.h"
 #include "jobs/row_chunks.h"
 #include "render/output_columns.h"
 #include "render/rule_text.h"
@@ -19,10 +20,10 @@ class DecisionTable {
  public:
   DecisionTable(const Settings& settings, std::span<const uint8_t> classes)
       : offsets_(list_unfiltered_offsets(classes)) {
-    arrow::StringBuilder builder;
+    arrow::StringBuilder builder(get_arrow_pool());
     PARQUET_THROW_NOT_OK(builder.AppendValues(settings.treatment.values));
     PARQUET_THROW_NOT_OK(builder.Finish(&treatment_names_));
-    properties_.compression(parquet::Compression::SNAPPY)->enable_page_checksum();
+    properties_.memory_pool(get_arrow_pool())->compression(parquet::Compression::SNAPPY)->enable_page_checksum();
   }
 
   void add_key_column(const KeyColumn& key, std::shared_ptr<arrow::Array> array) {
@@ -38,7 +39,7 @@ class DecisionTable {
   // `get_value` maps a row's offset to its value, or to an optional value.
   template <typename Builder, typename Function>
   [[nodiscard]] std::shared_ptr<arrow::Array> build_array(Function get_value) const {
-    Builder builder;
+    Builder builder(get_arrow_pool());
     PARQUET_THROW_NOT_OK(builder.Reserve(offsets_.size()));
     for (const uint32_t offset : offsets_) {
       const std::optional<typename Builder::value_type> value = get_value(offset);
@@ -58,7 +59,7 @@ class DecisionTable {
   // `get_code` maps a row's offset to a number below `code_count`. `get_text` is called once for each code that occurs.
   template <typename CodeFunction, typename TextFunction>
   void add_text_column(std::string_view name, size_t code_count, CodeFunction get_code, TextFunction get_text) {
-    arrow::StringBuilder texts;
+    arrow::StringBuilder texts(get_arrow_pool());
     std::vector<int32_t> indices_by_code(code_count, -1);
     // For a dictionary with a repeated text, Arrow writes a dictionary page that ends in uninitialized bytes.
     std::unordered_map<std::string, int32_t> indices_by_text;
@@ -80,8 +81,9 @@ class DecisionTable {
 
   Bytes encode_file() {
     const auto table = arrow::Table::Make(arrow::schema(fields_), arrays_);
-    PARQUET_ASSIGN_OR_THROW(const auto stream, arrow::io::BufferOutputStream::Create());
-    PARQUET_THROW_NOT_OK(parquet::arrow::WriteTable(*table, arrow::default_memory_pool(), stream,
+    PARQUET_ASSIGN_OR_THROW(const auto stream,
+                            arrow::io::BufferOutputStream::Create(/*initial_capacity=*/4096, get_arrow_pool()));
+    PARQUET_THROW_NOT_OK(parquet::arrow::WriteTable(*table, get_arrow_pool(), stream,
                                                     parquet::DEFAULT_MAX_ROW_GROUP_LENGTH, properties_.build()));
     PARQUET_ASSIGN_OR_THROW(const auto buffer, stream->Finish());
     return buffer->ToString();

@@ -12,6 +12,7 @@
 #include "common/canonical_json.h"
 #include "input/column_sink.h"
 #include "input/value_text.h"
+#include "jobs/apply/arrow_memory.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -133,7 +134,7 @@ class KeySink final : public ColumnSink {
   KeyTextSize& text_size_;
   uint64_t row_count_ = 0;
   std::span<const std::string_view> dictionary_;
-  Builder builder_;
+  Builder builder_{get_arrow_pool()};
 };
 
 }  // namespace

@@ -4,6 +4,8 @@
 #include <arrow/io/memory.h>
 #include <parquet/arrow/reader.h>
 
+#include "jobs/apply/arrow_memory.h"
+
 namespace exactsplit {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr int64_t kBatchRowCount = 1024;
 class BatchReader {
  public:
   explicit BatchReader(ByteView file) {
-    parquet::ReaderProperties properties;
+    parquet::ReaderProperties properties(get_arrow_pool());
     properties.set_page_checksum_verification(true);
     parquet::arrow::FileReaderBuilder builder;
     const auto buffer = std::make_shared<arrow::Buffer>(file);
@@ -22,7 +24,7 @@ class BatchReader {
     parquet::ArrowReaderProperties arrow_properties;
     arrow_properties.set_batch_size(kBatchRowCount);
     arrow_properties.set_pre_buffer(false);
-    PARQUET_ASSIGN_OR_THROW(file_reader_, builder.properties(arrow_properties)->Build());
+    PARQUET_ASSIGN_OR_THROW(file_reader_, builder.memory_pool(get_arrow_pool())->properties(arrow_properties)->Build());
     PARQUET_ASSIGN_OR_THROW(batch_reader_, file_reader_->GetRecordBatchReader());
   }
 
