@@ -16,4 +16,5 @@ that write no edges as JSON reserve less, because categories are now hashed with
 **Test.** `tests/integration/test_memory_overcommit.py`, and `MemoryBudgetTest.OvercommitsOnlyUnusedMemoryOfLongJobsForShortWork`.
 
 **Cost.** The long job's growth does not wait. If it reaches its bound while overcommitted work really uses its own, the worker can
-exceed its limit until that work ends. A job with many categorical columns still waits if a quarter of the cache is actually reserved.
+exceed its limit until that work ends. A job with many categorical columns still waits if 15 MiB for each do not fit beside the
+long job's bin edges and actual reservations (`test_small_categorical_job_passes_wide_long_job`, an expected failure).

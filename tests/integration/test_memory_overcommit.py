@@ -54,6 +54,16 @@ def test_small_categorical_job_passes_long_job(deployment, limit_mib, categorica
     check_job_passes_long_job(deployment, limit_mib, job, feature_count, max_depth)
 
 
+@pytest.mark.xfail(strict=True, reason="admission assumes 65,534 categories for each categorical column")
+def test_small_categorical_job_passes_wide_long_job(deployment):
+    job = create_categorical_job(deployment, {f"c{index}": np.arange(100_000) % 4 for index in range(40)})
+    with deployment.start_checked_worker(1024) as worker:
+        long_job_path = start_long_job(deployment, worker, 2000, 10)
+        state = worker.request_document(worker.submit_job(job) + "?wait_ms=5000")["state"]
+        worker.request_document(long_job_path + "/cancel", b"")
+    assert state == "succeeded"
+
+
 @pytest.mark.parametrize("file_count", [3000, 8000])
 def test_small_job_on_many_files_passes_deep_job(deployment, file_count):
     input_directory = deployment.directory / "input"

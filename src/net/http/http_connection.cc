@@ -64,7 +64,8 @@ class Exchange {
     release_body();
     // An untrusted client must not learn whether a token or a route is valid.
     if (!connection_.is_trusted && !is_public_route()) throw_refused("received plaintext, expected TLS");
-    const bool is_keep_alive = header_.is_keep_alive && connection_.is_trusted && response_.status < 400;
+    const bool is_keep_alive = header_.is_keep_alive && connection_.is_trusted && response_.status < 400 &&
+                               (header_.accepts_chunks || !response_.read_chunk);
     co_await write_response(is_keep_alive);
     co_return is_keep_alive;
   }
@@ -174,7 +175,7 @@ class Exchange {
   }
 
   asio::awaitable<void> write_response(bool is_keep_alive) {
-    Bytes output = format_response_header(response_, is_keep_alive);
+    Bytes output = format_response_header(response_, is_keep_alive, header_.accepts_chunks);
     if (response_.read_chunk) co_return co_await stream_response(output);
     if (response_.body.size() <= kSmallBodySize) output += std::exchange(response_.body, {});
     co_await stream_.write_bytes(output);
@@ -197,11 +198,13 @@ class Exchange {
     std::optional<Bytes> chunk;
     const std::function read_chunk = [&] {
       chunk = response_.read_chunk();
-      if (chunk && !chunk->empty()) chunk = fmt::format("{:x}\r\n{}\r\n", chunk->size(), *chunk);
+      if (header_.accepts_chunks && chunk && !chunk->empty())
+        chunk = fmt::format("{:x}\r\n{}\r\n", chunk->size(), *chunk);
     };
+    const ByteView last_chunk = header_.accepts_chunks ? "0\r\n\r\n" : "";
     do {
       co_await state_.handler_pool.run_function(read_chunk);
-      const ByteView output = chunk ? ByteView(*chunk) : "0\r\n\r\n";
+      const ByteView output = chunk ? ByteView(*chunk) : last_chunk;
       co_await stream_.write_bytes(output);
     } while (chunk);
   }

@@ -56,19 +56,21 @@ std::optional<HttpRequestHeader> HttpHeaderParser::parse_bytes(Bytes& input) {
   HttpRequestHeader header{.request = parse_request_line(message.method_string(), message.target()),
                            .authorization = message[http::field::authorization],
                            .expects_continue = boost::beast::iequals(message[http::field::expect], "100-continue"),
-                           .is_keep_alive = message.keep_alive()};
+                           .is_keep_alive = message.keep_alive(),
+                           .accepts_chunks = message.version() >= 11};
   if (!has_invalid_size && message.count(http::field::transfer_encoding) == 0) {
     header.body_size = parser.content_length().value_or(0);
   }
   return header;
 }
 
-std::string format_response_header(const HttpResponse& response, bool is_keep_alive) {
-  return fmt::format(
-      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\n{}\r\nConnection: {}\r\n\r\n", response.status,
-      std::string_view(http::obsolete_reason(http::int_to_status(response.status))), response.content_type,
-      response.read_chunk ? "Transfer-Encoding: chunked" : fmt::format("Content-Length: {}", response.body.size()),
-      is_keep_alive ? "keep-alive" : "close");
+std::string format_response_header(const HttpResponse& response, bool is_keep_alive, bool accepts_chunks) {
+  const std::string_view stream_field = accepts_chunks ? "Transfer-Encoding: chunked\r\n" : "";
+  return fmt::format("HTTP/1.1 {} {}\r\nContent-Type: {}\r\n{}Connection: {}\r\n\r\n", response.status,
+                     std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
+                     response.content_type,
+                     response.read_chunk ? stream_field : fmt::format("Content-Length: {}\r\n", response.body.size()),
+                     is_keep_alive ? "keep-alive" : "close");
 }
 
 }  // namespace exactsplit

@@ -15,6 +15,7 @@ struct HttpRequestHeader {
   std::optional<uint64_t> body_size;  // Absent if Content-Length is invalid, or if there is a Transfer-Encoding.
   bool expects_continue = false;
   bool is_keep_alive = false;
+  bool accepts_chunks = true;  // HTTP/1.0 has no chunked coding.
 };
 
 // Parses the header of one request incrementally. Not thread-safe.
@@ -34,7 +35,8 @@ class HttpHeaderParser {
   std::unique_ptr<Implementation> implementation_;
 };
 
-// Returns the status line and the fields of `response`, with the empty line that ends them.
-std::string format_response_header(const HttpResponse& response, bool is_keep_alive);
+// Returns the status line and the fields of `response`, with the empty line that ends them. Without `accepts_chunks`, a
+// streamed body ends when the connection closes.
+std::string format_response_header(const HttpResponse& response, bool is_keep_alive, bool accepts_chunks);
 
 }  // namespace exactsplit

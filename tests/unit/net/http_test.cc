@@ -126,6 +126,13 @@ TEST_P(HttpTest, StreamsResponseAndDetectsTruncation) {
   EXPECT_THAT([&] { client_.send_request(failing_request); }, throws_error(ErrorKind::kUnavailable, "/stream"));
 }
 
+TEST_P(HttpTest, StreamsToHttp10ClientWithoutChunksAndClosesConnection) {
+  const Bytes response = send_raw_request("GET /stream HTTP/1.0\r\nConnection: keep-alive\r\nAuthorization: Bearer " +
+                                          get_test_credentials().token);
+  EXPECT_THAT(response, testing::Not(testing::HasSubstr("Transfer-Encoding")));
+  EXPECT_THAT(response, testing::EndsWith("Connection: close\r\n\r\n321"));
+}
+
 TEST_P(HttpTest, ServesAllLongPollsConcurrently) {
   std::vector<std::future<HttpResponse>> responses(kLongPollCount);
   for (auto& response : responses) {
