@@ -6,7 +6,7 @@
 
 **Cause.** Only splits were checked for such spellings. Filters compared bytes.
 
-**Fix.** From reader version 4, equality ignores `.0` in an interval's bounds, also in exported SQL.
+**Fix.** From reader version 4, every comparison ignores `.0` in an interval's bounds, also in exported SQL.
 
 A later tester found three more places, which are fixed too:
 
@@ -15,6 +15,13 @@ A later tester found three more places, which are fixed too:
 | `respelled_filter_certifies_training_rows` | Two spellings of one operand passed for disjoint filters, so `diff` promoted a policy on its training rows | Such conditions are not disjoint, also for numbers and booleans |
 | `python_interval_misses_manifest` | Under a cited manifest with the other spelling, every row was "any other text", and the tree lost its splits | The cell has that category's bin |
 | `python_mixed_interval_column_not_matched`, `python_job_filter_conflicts_with_policy` | The client missed intervals beside text, and refused a respelled filter | It looks for any interval, and leaves filters to the program |
+
+A third tester found that orderings still compared bytes, that two batches in one object column gave two categories, and that declared
+treatments were not matched (`python_interval_ordering_drops_rows`, `python_equal_intervals_become_two_categories`,
+`python_interval_treatment_refused`). Those are fixed.
+
+**Open.** A policy that took its spelling from a cited manifest is refused on its training file (`interval_policy_refuses_training_file`). Routing
+both spellings alike would change the decisions of a policy whose training rows had both as two categories. Its test is expected to fail.
 
 **Test.** `test_interval_equals_its_other_spelling`, for jobs and for SQL, `test_respelled_filter_is_no_holdout` and `test_python_frames.py`.
 

@@ -38,7 +38,8 @@ def match_document_spellings(values: Column, column_name: str, documents: Collec
                     "the policies; use one spelling, or train the policies on the same kind of bounds"
                 )
     short_values = pyarrow.compute.replace_substring_regex(values, WHOLE_BOUND_PATTERN, r"\1")
-    if any(_has_earlier_reader(document) for document in documents):
+    has_two_spellings = len(short_values.unique()) < len(values.unique())
+    if has_two_spellings or any(_has_earlier_reader(document) for document in documents):
         values = short_values
     for short_text, text in spellings.items():
         is_match = pyarrow.compute.equal(short_values, short_text)
@@ -59,7 +60,7 @@ def _shorten_bounds(text: str) -> str:
 
 
 def _iterate_document_texts(document: Mapping[str, Any], column_name: str) -> Iterator[str]:
-    """Yields the categories, strata and missing values of one column in a job or a policy."""
+    """Yields the categories, strata, declared classes and missing values of one column in a job or a policy."""
     settings = get_settings(document)
     match settings.get("missing_values"):
         case dict(entries):
@@ -72,6 +73,10 @@ def _iterate_document_texts(document: Mapping[str, Any], column_name: str) -> It
         keys = ["stratum"] if is_strata_column else []
         if member.get("feature") == column_name:
             keys.append("category")
+        if member.get("column") == column_name:
+            keys += ["negative", "positive"]
+            if isinstance(declared_values := member.get("values"), list):
+                yield from (text for text in declared_values if isinstance(text, str))
         yield from (member[key] for key in keys if isinstance(member.get(key), str))
 
 

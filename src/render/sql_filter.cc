@@ -66,6 +66,8 @@ class ConditionBuilder {
       : condition_(condition), columns_(columns), rules_(create_cell_rules(settings, condition.column)) {
     value_ = condition.is_numeric ? add_column("as number or NaN", format_sql_number_or_nan(condition.column, rules_))
                                   : columns.add_conversion(condition.column, ColumnKind::kCategorical);
+    if (resembles_interval(text_))
+      value_ = fmt::format(R"((regexp_replace({}, '\.0([,)\]])', '\1', 'g') COLLATE "binary"))", value_);
     add_case(value_ + " IS NULL", "false");
     if (condition.is_numeric) {
       add_numeric_cases();
@@ -145,11 +147,6 @@ class ConditionBuilder {
     add_case(fmt::format("{} = {}", value_, operand_), fmt::to_string(comparison_ == "="));
     if (const std::optional<std::string> digits = parse_uuid_digits(text_))
       add_case(fmt::format("replace(lower({}), '-', '') = {}", value_, format_sql_text(*digits)), "NULL");
-    if (resembles_interval(text_)) {
-      add_case(fmt::format(R"(regexp_replace({}, '\.0([,)\]])', '\1', 'g') = {})", value_,
-                           format_sql_text(shorten_interval_bounds(text_))),
-               fmt::to_string(comparison_ == "="));
-    }
     if (text_.find_first_not_of("0123456789") == std::string::npos)
       add_case(fmt::format("ltrim({}, '0') = ltrim({}, '0')", value_, operand_), "NULL");
     if (resembles_compact_date(text_))
@@ -226,7 +223,7 @@ class ConditionBuilder {
   const std::string_view comparison_ =
       condition_.comparison == Comparison::kEqual ? "=" : get_name(condition_.comparison);
   const std::string cell_ = "source." + quote_sql_identifier(condition_.column);
-  const std::string text_ = rules_.normalize_category(condition_.text);
+  const std::string text_ = shorten_interval_bounds(rules_.normalize_category(condition_.text));
   const std::string operand_ = fmt::format(R"(({} COLLATE "binary"))", "(" + format_sql_text(text_) + ")");
   std::string value_;
   std::string cases_;

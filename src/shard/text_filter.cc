@@ -62,6 +62,7 @@ class TextFilter {
  private:
   // Normalizing would turn "99.000" into "99", also where it is 99000.
   [[nodiscard]] std::string normalize_text(const std::string& text) const {
+    if (dataset_.get_reader_version() >= 4 && resembles_interval(text)) return shorten_interval_bounds(text);
     const NumberFormat& format = dataset_.get_number_format();
     const bool is_grouped = dataset_.get_reader_version() >= 4 && format.thousands_separator == '.' &&
                             remove_number_formatting(text, format);
@@ -101,8 +102,6 @@ class TextFilter {
     if (has_only_digits(operand) && remove_leading_zeros(text) == remove_leading_zeros(operand))
       return TextMatch::kOtherLeadingZeros;
     if (reader_version < 4) return byte_match;
-    if (shorten_interval_bounds(text) == short_operand_)
-      return convert_result(condition_.comparison == Comparison::kEqual);
     if (operand_uuid_ && parse_uuid_digits(text) == operand_uuid_) return TextMatch::kOtherUuidSpelling;
     if (resembles_compact_date(operand) && text.find(operand.substr(0, 4)) != std::string::npos && resembles_date(text))
       return TextMatch::kOtherDateNotation;
@@ -157,7 +156,6 @@ class TextFilter {
   FilterPass& pass_;
   TextOrderCheck order_check_{condition_.text};
   std::optional<std::string> operand_uuid_ = parse_uuid_digits(condition_.text);
-  std::string short_operand_ = shorten_interval_bounds(condition_.text);
   // Format 1 tells 4 from 4.0, and so all other spellings.
   std::optional<Rational> operand_number_ =
       rules_.normalizes_categories ? parse_spelling(condition_.text) : std::nullopt;

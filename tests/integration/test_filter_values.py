@@ -228,6 +228,10 @@ def test_cached_rows_of_parquet_file_depend_on_number_format(cluster, tmp_path):
 
 @pytest.mark.parametrize("operand", ["(-1, 90]", "(-1.0, 90.0]"])
 def test_interval_equals_its_other_spelling(cluster, tmp_path, operand):
+    for operator, expected in [("<=", [0, 1]), (">", [2])]:
+        job_path = write_cell_job(tmp_path, ["(-1, 90]", "(-1.0, 90.0]", "(90.0, inf]"], operator, operand)
+        assert list_kept_cells(cluster, job_path) == expected
+        assert cluster.compute_policy(job_path) == run_reference(job_path)
     cells = ["(-1, 90]", "(-1.0, 90.0]", "[-1, 90]", "(-1, 90.05]", "(-1, 900]"]
     assert list_kept_cells(cluster, write_cell_job(tmp_path, cells, "==", operand)) == [0, 1]
     job_path = write_cell_job(tmp_path, cells, "!=", operand)
@@ -246,6 +250,20 @@ def test_respelled_filter_is_no_holdout(cluster, tmp_path, cells, operands):
     options = [f'--filter=band == "{operands[1]}"', "--filter=x > -1", "--json", *cluster.arguments]
     evaluation = read_json("evaluate", tmp_path / "policy.json", tmp_path / "data", *options)
     assert evaluation["training_overlap"] == "shared_files"
+
+
+@pytest.mark.xfail(strict=True, reason="a split has the manifest's spelling, and routing compares bytes")
+def test_policy_on_manifest_with_other_interval_spelling_applies_to_its_training_file(cluster, tmp_path):
+    def write_band_job(name, bands, **members):
+        table = pa.table({"band": bands * 200, "accepted": [0, 1] * 200})
+        job = {"label": {"column": "accepted"}, "features": ["band"], "categorical": ["band"], "tree": {}}
+        return write_job(tmp_path / name, job | members, [table])
+
+    manifest = json.loads(cluster.compute_policy(write_band_job("short", ["(0, 5]", "(5, 9]"])))["manifest"]
+    job_path = write_band_job("long", ["(0.0, 5.0]", "(5.0, 9.0]"], manifest=manifest)
+    (tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
+    options = ["--key=band", "--output", tmp_path / "output", *cluster.arguments]
+    run_command("apply", tmp_path / "policy.json", tmp_path / "long/data", *options)
 
 
 def test_refuses_other_spelling_of_a_uuid(cluster, tmp_path):

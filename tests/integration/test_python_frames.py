@@ -115,6 +115,18 @@ def test_intervals_match_categories_of_a_cited_manifest(interval_frames, frozen_
     assert train_policy(interval_frames[1 - frozen_index], features=["channel"], manifest=manifest) == policy
 
 
+def test_equal_intervals_of_two_batches_are_one_category(interval_frames):
+    rows = pd.concat([frame.astype({"channel": object}) for frame in interval_frames])
+    expected_policy = train_policy(pd.concat([interval_frames[0]] * 2), features=["channel"])
+    assert train_policy(rows, features=["channel"]) == expected_policy
+
+
+def test_intervals_match_declared_treatments(interval_frames):
+    treatment = {"column": "channel", "values": ["(-9, 0]", "(0, 9]"], "check_balance": False}
+    members = {"treatment": treatment, "features": ["x"], "categorical": [], "cutoffs": []}
+    assert train_policy(interval_frames[0], **members) == train_policy(interval_frames[1], **members)
+
+
 def test_intervals_beside_text_match_a_policy(interval_frames):
     frames = [rows.assign(channel=rows.channel.cat.add_categories("unknown")) for rows in interval_frames]
     policy = train_policy(frames[0], features=["channel"])

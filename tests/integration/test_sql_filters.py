@@ -174,3 +174,6 @@ def test_interval_equals_its_other_spelling(tmp_path, policy, operand):
     source = write_cells(tmp_path, ["(-1, 90]", "(-1.0, 90.0]", "[-1, 90]", "(-1, 90.05]", "(-1, 900]"])
     assert count_query_rows(tmp_path, policy, [("cell", "==", operand)], source) == 2
     assert count_query_rows(tmp_path, policy, [("cell", "!=", operand)], source) == 3
+    source = write_cells(tmp_path, ["(-1, 90]", "(-1.0, 90.0]", "(90.0, inf]"])
+    assert count_query_rows(tmp_path, policy, [("cell", "<=", operand)], source) == 2
+    assert count_query_rows(tmp_path, policy, [("cell", ">", operand)], source) == 1

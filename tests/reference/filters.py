@@ -88,9 +88,9 @@ def evaluate_cell(condition: Document, table: pa.Table, reader: CellReader, read
             raise InputError(f"column {name!r}: {operand!r} is not an ISO 8601 date")
         return compare(parse_time(cell), operand_time)
     text = reader.read_categories([table], name)[0]
+    if reader_version >= 4:
+        text, operand = shorten_interval(text), shorten_interval(operand)
     if reader_version >= 4 and condition["op"] in ("==", "!=") and text not in ("", operand):
-        if shorten_interval(text) == shorten_interval(operand):
-            return compare(0, 0)
         digits = {value.lower().replace("-", "") for value in (text, operand)}
         if len(digits) == 1 and re.fullmatch("[0-9a-f]{32}", digits.pop()):
             raise InputError(f"column {name!r}: {text!r} and {operand!r} are two spellings of one UUID")

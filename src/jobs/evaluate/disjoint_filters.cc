@@ -17,18 +17,19 @@ std::partial_ordering compare_operands(const FilterCondition& first, const Filte
   const std::optional<Timestamp> first_time = parse_timestamp(first.text);
   const std::optional<Timestamp> second_time = parse_timestamp(second.text);
   if (first_time && second_time) return *first_time <=> *second_time;
-  return normalize_class_text(first.text) <=> normalize_class_text(second.text);
+  return shorten_interval_bounds(normalize_class_text(first.text)) <=>
+         shorten_interval_bounds(normalize_class_text(second.text));
 }
 
 bool is_equality(const FilterCondition& condition) {
   return condition.comparison == Comparison::kEqual || condition.comparison == Comparison::kNotEqual;
 }
 
-// Equality also accepts other spellings of a number or an interval, which have another position in byte order.
+// Equality also accepts other spellings of a number, which have another position in byte order.
 bool may_match_other_spelling(const FilterCondition& first, const FilterCondition& second) {
   if (first.is_numeric || !is_equality(first)) return false;
   const std::string text = normalize_class_text(first.text);
-  if (!is_equality(second)) return resembles_interval(text) || parse_number(text).has_value();
+  if (!is_equality(second)) return parse_number(text).has_value();
   return text != normalize_class_text(second.text) &&
          CategorySpelling(text).is_variant_of(CategorySpelling(second.text));
 }
