@@ -35,6 +35,11 @@ uint64_t find_inode(const fs::path& path) {
   return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
+bool is_proper_descendant(const fs::path& path, const fs::path& ancestor) {
+  const auto [name, ancestor_name] = std::ranges::mismatch(path, ancestor);
+  return !ancestor.empty() && ancestor_name == ancestor.end() && name != path.end();
+}
+
 }  // namespace
 
 fs::path find_existing_ancestor(const fs::path& path) {
@@ -91,14 +96,18 @@ Volume find_volume(const fs::path& directory) {
 }
 
 bool is_mounted_below(const Volume& volume, const Volume& other) {
-  const fs::path path = volume.mount_point;
-  const fs::path other_path = other.mount_point;
-  const auto [name, other_name] = std::ranges::mismatch(path, other_path);
-  return !other_path.empty() && other_name == other_path.end() && name != path.end();
+  return is_proper_descendant(volume.mount_point, other.mount_point);
 }
 
 bool is_volume_missing(const Volume& volume, const fs::path& directory) {
-  return is_mounted_below(volume, find_volume(directory)) && find_inode(volume.mount_point) != volume.inode;
+  if (!is_mounted_below(volume, find_volume(directory)) || find_inode(volume.mount_point) == volume.inode) return false;
+  // Other machines may reach volume.mount_point through a link, so the exported directory can have another path.
+  // Ancestors of volume.mount_point are excluded: their inodes can be equal by chance, as for the roots of two disks.
+  for (fs::path path = find_existing_ancestor(directory);
+       path.has_relative_path() && !is_proper_descendant(volume.mount_point, path); path = path.parent_path()) {
+    if (find_inode(path) == volume.inode) return false;
+  }
+  return true;
 }
 
 void revalidate_ancestors(const std::string& path, size_t offset) {

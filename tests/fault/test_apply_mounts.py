@@ -89,12 +89,14 @@ def test_worker_that_exports_the_volume_needs_no_mount(scenario):
 
 
 def assert_job_uses_peer_volume(scenario, output, mount_point):
+    """Returns the job's record."""
     wait_for_peer(scenario.writer)
     job_path = scenario.submit_job(output=output)
     # The outcome alone would depend on which worker claims the directory.
     record = (scenario.deployment.store / "records" / job_path.split("/")[-1]).read_bytes()
     assert f'"mount_point":{json.dumps(str(mount_point))}'.encode() in record
     scenario.assert_state(scenario.writer.wait_for_outcome(job_path), "succeeded")
+    return record
 
 
 @pytest.mark.parametrize("acceptor_directory", ["parent/other", "parent/mount/stale"])
@@ -150,3 +152,31 @@ def test_read_only_volume_is_refused_unless_a_peer_can_write(scenario, tmp_path,
         wait_for_peer(scenario.writer)
     status = scenario.writer.wait_for_outcome(scenario.submit_job(output=tmp_path / "mount/output"))
     scenario.assert_state(status, "succeeded" if has_writable_peer else "refused")
+
+
+def test_exporter_claims_the_volume_that_a_peer_reaches_through_a_link(scenario, tmp_path):
+    scenario.output = tmp_path / "server_disk/share/output"
+    scenario.output.parent.mkdir(parents=True)
+    scenario.kill_writer()
+    scenario.writer = start_namespace_worker(
+        scenario,
+        "mount --bind server_disk/share mount; mount -t tmpfs none server_disk; ln -s ../mount server_disk/share",
+    )
+    job_path = scenario.submit_and_stop("stop_before_link", "*/output/_JOB")
+    scenario.kill_writer()
+    scenario.assert_state(scenario.start_worker().wait_for_outcome(job_path), "succeeded")
+
+
+@pytest.mark.parametrize("is_exporter_acceptor", [False, True])
+def test_volume_is_writable_if_only_its_exporter_can_write(scenario, tmp_path, is_exporter_acceptor):
+    client = start_namespace_worker(scenario, "mount --bind volume volume; mount -o remount,bind,ro volume")
+    if not is_exporter_acceptor:
+        scenario.writer = client
+    assert b"is_read_only" not in assert_job_uses_peer_volume(scenario, scenario.output, tmp_path / "volume")
+
+
+def test_read_only_volume_is_refused_if_the_only_peer_lacks_it(scenario, tmp_path):
+    scenario.writer = start_namespace_worker(scenario, READ_ONLY_SCRIPT)
+    wait_for_peer(scenario.writer)
+    status = scenario.writer.wait_for_outcome(scenario.submit_job(output=tmp_path / "mount/output"))
+    scenario.assert_state(status, "refused")

@@ -23,10 +23,13 @@ constexpr std::chrono::seconds kLookupTimeout{5};
 constexpr std::chrono::seconds kShortLookupTimeout{2};
 constexpr size_t kMaxAskedWorkerCount = 8;
 
-Volume find_output_volume(const std::string& output) {
+// Returns an unknown volume if this worker lacks `required_volume`.
+Volume find_output_volume(const std::string& output, const Volume& required_volume = {}) {
   const auto volume = std::make_shared<Volume>();
   try {
-    run_output_operation("volume of " + output, kLookupTimeout, [volume, output] { *volume = find_volume(output); });
+    run_output_operation("volume of " + output, kLookupTimeout, [volume, output, required_volume] {
+      if (!is_volume_missing(required_volume, output)) *volume = find_volume(output);
+    });
   } catch (const Error& error) {
     throw_unavailable("cannot find the volume of the output {:?}: {}", output, error.what());
   }
@@ -52,14 +55,17 @@ bool may_lack_volume(const std::string& output, const Volume& volume) {
   return path != volume.mount_point && fs::is_empty(path, error);
 }
 
-std::vector<Volume> fetch_peer_volumes(ApiContext& context, const std::string& output, std::chrono::seconds timeout) {
+std::vector<Volume> fetch_peer_volumes(ApiContext& context, const std::string& output, std::chrono::seconds timeout,
+                                       const Volume& required_volume = {}) {
   std::vector<WorkerIdentity> workers = context.services.worker_directory.list_workers(std::chrono::seconds(0));
   std::erase(workers, context.options.identity);
   std::ranges::shuffle(workers, std::minstd_rand(std::random_device()()));
   std::vector<Volume> volumes(std::min(workers.size(), kMaxAskedWorkerCount));
   IoTaskRunner().run_parallel(volumes.size(), [&](size_t index) {
     try {
-      const HttpRequest request{.path = kVolumeRoute, .query = {{"path", output}}};
+      const HttpRequest request{
+          .path = kVolumeRoute,
+          .query = {{"path", output}, {"required_volume", nlohmann::json(required_volume).dump()}}};
       nlohmann::json::parse(context.peer_client.send_request(workers[index], request, timeout)).get_to(volumes[index]);
     } catch (const std::exception& error) {
       log_debug({}, "cannot get the output's volume from worker={}: {}", workers[index].api_address, error.what());
@@ -71,7 +77,22 @@ std::vector<Volume> fetch_peer_volumes(ApiContext& context, const std::string& o
 HttpResponse get_volume(ApiContext& /*context*/, const HttpRequest& request) {
   const auto path = request.query.find("path");
   if (path == request.query.end()) throw_refused("cannot find a volume: the query parameter path is missing");
-  return create_json_response(find_output_volume(path->second));
+  Volume required_volume;
+  if (const auto parameter = request.query.find("required_volume"); parameter != request.query.end()) {
+    try {
+      nlohmann::json::parse(parameter->second).get_to(required_volume);
+    } catch (const std::exception& error) {
+      throw_refused("cannot find a volume: the query parameter required_volume is invalid: {}", error.what());
+    }
+  }
+  return create_json_response(find_output_volume(path->second, required_volume));
+}
+
+// Returns whether a worker has `volume` writable under any mount point, as the machine that exports it may.
+bool has_writable_worker(ApiContext& context, const std::string& output, const Volume& volume) {
+  const auto is_writable = [](const Volume& other) { return !other.mount_point.empty() && !other.is_read_only; };
+  return is_writable(find_output_volume(output, volume)) ||
+         std::ranges::any_of(fetch_peer_volumes(context, output, kShortLookupTimeout, volume), is_writable);
 }
 
 }  // namespace
@@ -86,6 +107,7 @@ Volume validate_apply_output(ApiContext& context, const Job& job, const std::str
     if (peer_volume.mount_point == volume.mount_point && !peer_volume.is_read_only) volume.is_read_only = false;
     if (is_mounted_below(peer_volume, volume)) volume = std::move(peer_volume);
   }
+  if (volume.is_read_only && has_writable_worker(context, output, volume)) volume.is_read_only = false;
   return volume;
 }
 
