@@ -8,7 +8,9 @@
 job with a large state, while the cache mapped new pages for the same capacity.
 
 **Fix.** A worker whose resident memory exceeds three quarters of its limit trims the heap, at most every 20 ms. Building the
-output, which copies most of the state, first evicts cached data for that. The test's load then peaked at 229 to 235 MiB in six runs.
+output, which copies most of the state, first evicts cached data for 1.5 times the state. With 0.75 times, the test's load peaked at
+up to 249 MiB while a wide job built its output. It now peaks at 198 to 220 MiB in 18 runs. Evicting whenever the resident memory neared the
+limit did not help, because that peak takes 50 ms.
 
 **Test.** `test_mixed_load_stays_within_limits` in `tests/integration/test_pool_memory.py`.
 

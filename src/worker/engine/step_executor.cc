@@ -34,9 +34,9 @@ TaskTimes take_task_times() {
           totals.cpu_seconds - previous.cpu_seconds};
 }
 
-// Encoding the manifest and the policy copies most of the state once more, so cached data makes what room it can.
+// Encoding the manifest and the policy may take more than the state once more, so cached data makes what room it can.
 std::optional<Reservation> reserve_output_memory(JobCache& cache) {
-  for (uint64_t size_bytes = cache.get_state_bytes() / 4 * 3; size_bytes >= kMebibyte; size_bytes -= size_bytes / 8) {
+  for (uint64_t size_bytes = cache.get_state_bytes() / 2 * 3; size_bytes >= kMebibyte; size_bytes -= size_bytes / 8) {
     if (std::optional<Reservation> reservation = cache.try_reserve(size_bytes)) {
       trim_heap(size_bytes, cache.get_capacity_bytes());
       return reservation;
