@@ -7,6 +7,7 @@ import itertools
 import os
 import re
 import signal
+import time
 
 from deployment import Deployment
 from promise_check.checker import find_violations, summarize_history
@@ -132,12 +133,17 @@ class FaultCluster(Deployment):
         """Returns the final status."""
         return self.client.wait_for_outcome(job)["document"]
 
-    def wait_for_submitted_jobs(self):
-        """Waits for every job that the load has submitted so far, so that no later fault can end a hang."""
+    def wait_for_submitted_jobs(self, min_age=0):
+        """Waits for the load's jobs that are at least `min_age` seconds old, so that no later fault can end a hang."""
+        max_creation_time = time.monotonic() - min_age
         finished_job_ids = {response["document"].get("id") for response in tuple(self.load.final_responses)}
         for job in tuple(self.load.jobs):
-            if job.job_id not in finished_job_ids:
+            if job.job_id not in finished_job_ids and job.creation_time <= max_creation_time:
                 self.wait_for_outcome(job)
+
+    def wait_for_overdue_jobs(self):
+        """Keeps faults out of the second half of a job's HANG_TIMEOUT: a step may outlast the time between kills."""
+        self.wait_for_submitted_jobs(min_age=HANG_TIMEOUT / 2)
 
     def wait_for_waiting_state(self, job):
         """Returns the status's description of what the job waits for."""

@@ -28,4 +28,5 @@ def test_only_succeeded_jobs_have_complete_outputs(tmp_path, workload_directory)
                 with faults[name]():
                     cluster.client.history.append_event("fault", name=name)
                     time.sleep(generator.uniform(0, 3 * FAILURE_TIMEOUT))
+                cluster.wait_for_overdue_jobs()
             state_counts = Counter(map(get_state, tuple(cluster.load.final_responses)))

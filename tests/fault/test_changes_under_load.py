@@ -85,6 +85,7 @@ def test_promises_hold_while_files_and_workers_change(
                 with faults[name]():
                     cluster.client.history.append_event("fault", name=name)
                     time.sleep(generator.uniform(0, 2 * FAILURE_TIMEOUT))
+                cluster.wait_for_overdue_jobs()
     reusing_job_count = count_reusing_jobs(cluster, (revision_directory / "0.parquet").stat().st_size)
     print(f"reusing_job_count={reusing_job_count}")
     assert reusing_job_count >= REUSING_JOB_COUNT

@@ -105,6 +105,8 @@ def test_promises_hold_under_random_faults(
                     time.sleep(generator.uniform(0, 3 * FAILURE_TIMEOUT))
                 if waits_after_fault:
                     cluster.wait_for_submitted_jobs()
+                else:
+                    cluster.wait_for_overdue_jobs()
                 fault_counts[name] += 1
         print(f"fault_count={fault_counts.total()}, recovered_job_count={count_recovered_jobs(cluster)}")
 

@@ -9,7 +9,7 @@ import re
 import ssl
 import time
 import uuid
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from promise_check.history import FINAL_STATES, get_state
@@ -33,6 +33,7 @@ class Job:
     request_id: str
     job_id: str = ""
     submission: dict | None = None
+    creation_time: float = field(default_factory=time.monotonic)
 
 
 def is_definite(response):
