@@ -7,12 +7,13 @@ Found by independent testers of the input fixes (`old_bundle_with_other_csv_opti
 
 **Cause.** The job had read the inventory's byte offsets, but `verify` took a new inventory with the job's options.
 
-**Fix.** `recover_csv_line_options` converts the offsets to lines by reading the files, if they have the pinned sizes. The inventory's
-delimiter applies to the bundle's own files and to such copies.
+**Fix.** `verify` sends the offsets with its request for an inventory, as `input.csv.pinned_layouts`. The worker that inspects a file of a
+pinned size converts them to lines (`apply_pinned_csv_layout`). Among files of one size with different offsets, the most similar URI decides.
 
-**Test.** `test_golden_bundle_replays_with_the_csv_options_of_its_inventory`.
+A first fix converted the offsets in the client. It needed `--csv` if only the workers could read the files, and forced the inventory's
+delimiter on an export of equal size that had another.
 
-**Cost.** For such a bundle the client lists the input, opens each CSV file, and decodes the first in full.
+**Tests.** `test_golden_bundle_replays_with_the_csv_options_of_its_inventory` and the three tests after it.
 
-**Open.** If only the workers can read the files, the line options must be given as `--csv`
-(`test_golden_bundle_with_omitted_csv_options_replays_on_local_files`, expected to fail).
+**Cost.** The request grows by about 30 bytes for each CSV file. Past 8 MiB the offsets are omitted, and the job's own options apply.
+No stored format changes: the rerun's job cites the new inventory, and lacks the key.

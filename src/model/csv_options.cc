@@ -40,7 +40,28 @@ NumberFormat parse_number_format(const JsonField& field) {
   return format;
 }
 
+char parse_delimiter(const JsonField& field) { return parse_choice(field, {",", ";", "\t", "|", " "}).front(); }
+
+PinnedCsvLayouts parse_pinned_layouts(const JsonField& field) {
+  PinnedCsvLayouts layouts;
+  for (const JsonField& element : field.list_elements()) {
+    const std::vector<JsonField> values = element.list_elements(5, 6);
+    PinnedCsvLayout& layout = layouts[values[0].get_integer(0)].emplace_back();
+    layout.header_offset = values[1].get_integer(0);
+    layout.header_size = values[2].get_integer(1);
+    layout.footer_offset = values[3].get_integer(0);
+    layout.delimiter = parse_delimiter(values[4]);
+    if (values.size() > 5) layout.uri = values[5].get_string();
+  }
+  return layouts;
+}
+
 }  // namespace
+
+std::span<const PinnedCsvLayout> CsvOptions::find_pinned_layouts(uint64_t file_size_bytes) const {
+  if (!pinned_layouts || !pinned_layouts->contains(file_size_bytes)) return {};
+  return pinned_layouts->at(file_size_bytes);
+}
 
 CsvSyntax parse_csv_syntax(const JsonField& field) {
   CsvSyntax syntax{parse_number_format(field)};
@@ -76,16 +97,17 @@ nlohmann::json encode_named_csv_options(const CsvOptions& options) {
 
 CsvOptions parse_csv_options(const JsonField& field) {
   field.check_keys({"delimiter", "decimal_separator", "thousands_separator", "number_symbols", "escape", "encoding",
-                    "header_line", "footer_line_count", "unnamed_field"});
+                    "header_line", "footer_line_count", "unnamed_field", "pinned_layouts"});
   CsvOptions options{parse_csv_syntax(field)};
-  if (const auto member = field.find_member("delimiter"))
-    options.delimiter = parse_choice(*member, {",", ";", "\t", "|", " "}).front();
+  if (const auto member = field.find_member("delimiter")) options.delimiter = parse_delimiter(*member);
   if (const auto member = field.find_member("header_line")) options.header_line = member->get_integer(1, UINT32_MAX);
   if (const auto member = field.find_member("footer_line_count"))
     options.footer_line_count = member->get_integer(0, kMaxFooterLineCount);
   if (const auto member = field.find_member("unnamed_field"))
     options.unnamed_field =
         parse_choice(*member, {"first", "last"}) == "first" ? UnnamedField::kFirst : UnnamedField::kLast;
+  if (const auto member = field.find_member("pinned_layouts"))
+    options.pinned_layouts = std::make_shared<PinnedCsvLayouts>(parse_pinned_layouts(*member));
   options.has_explicit_escape = field.find_member("escape").has_value();
   return options;
 }

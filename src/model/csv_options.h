@@ -2,8 +2,11 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,6 +44,17 @@ enum class UnnamedField : uint8_t {
 
 inline constexpr std::array<std::string_view, 3> kUnnamedFieldNames = {"none", "first", "last"};
 
+// Where an inventory of an earlier release found a file's table. Offsets and sizes refer to the decoded content.
+struct PinnedCsvLayout {
+  uint64_t header_offset = 0;
+  uint64_t header_size = 0;
+  uint64_t footer_offset = 0;
+  char delimiter = ',';
+  std::string uri;  // Empty unless files of one size have different layouts.
+};
+
+using PinnedCsvLayouts = std::map<uint64_t, std::vector<PinnedCsvLayout>>;  // By the file's size_bytes.
+
 // input.csv.
 struct CsvOptions {
   CsvSyntax syntax;
@@ -49,8 +63,10 @@ struct CsvOptions {
   uint32_t footer_line_count = 0;       // Non-blank lines at the end of each file that are not rows.
   UnnamedField unnamed_field = UnnamedField::kNone;  // For the files that have one. Detected if kNone.
   bool has_explicit_escape = false;  // The job states that the files use quoting, so no quote is a stray one.
-  uint32_t reader_version = kLatestReaderVersion;  // As in JobInput.
+  uint32_t reader_version = kLatestReaderVersion;          // As in JobInput.
+  std::shared_ptr<const PinnedCsvLayouts> pinned_layouts;  // Only under input.replay.
 
+  [[nodiscard]] std::span<const PinnedCsvLayout> find_pinned_layouts(uint64_t file_size_bytes) const;
   bool operator==(const CsvOptions&) const = default;
 };
 

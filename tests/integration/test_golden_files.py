@@ -3,6 +3,7 @@
 import csv
 import hashlib
 import json
+import re
 import shutil
 
 import pytest
@@ -61,13 +62,36 @@ def test_golden_bundle_replays_with_the_csv_options_of_its_inventory(tmp_path, n
     assert process.stdout.startswith("verified")
 
 
-@pytest.mark.xfail(strict=True, reason="the client converts an inventory's offsets to lines, and cannot read the file")
+def test_golden_bundle_replays_on_file_of_equal_size_with_other_delimiter(tmp_path):
+    path = write_report(tmp_path)
+    path.write_bytes(re.sub(rb'("[^"]*")| ', lambda match: match[1] or b"|", path.read_bytes()))
+    arguments = ["--store", tmp_path / "store", "--input", path]
+    run_command("verify", GOLDEN_DIRECTORY / "omitted_csv_options.bundle", *arguments)
+
+
 def test_golden_bundle_with_omitted_csv_options_replays_on_local_files(tmp_path):
     write_report(tmp_path)
     with Deployment(tmp_path) as deployment:
         worker = deployment.start_worker("--data-directory", tmp_path)
         arguments = ["--input", "local://report.csv", "--cluster", worker.address]
         deployment.read_output("verify", GOLDEN_DIRECTORY / "omitted_csv_options.bundle", *arguments)
+
+
+def test_replay_distinguishes_csv_files_of_equal_size(cluster, tmp_path):
+    """The footer of a.csv begins at the offset of the last row of b.csv."""
+    (tmp_path / "data").mkdir()
+    rows = "x,y\n" + "1,0\n2,1\n" * 5
+    (tmp_path / "data/a.csv").write_text(rows + "the end\n")
+    (tmp_path / "data/b.csv").write_text(rows + "3,1\nend\n")
+    job_input = {"paths": [str(tmp_path / "data")], "csv": {"footer_line_count": 1}, "reader_version": 3}
+    job = {"input": job_input, "label": {"column": "y"}, "features": ["x"], "tree": {}}
+    job_input["inventory"] = run_command(
+        "inventory", "/dev/stdin", *cluster.arguments, input=json.dumps(job)
+    ).stdout.strip()
+    run_command("run", "/dev/stdin", "--output", tmp_path / "policy.json", *cluster.arguments, input=json.dumps(job))
+    run_command("export", tmp_path / "policy.json", "--bundle", "--output", tmp_path / "bundle", *cluster.arguments)
+    for options in ([], ["--input", shutil.copytree(tmp_path / "data", tmp_path / "copy")]):
+        assert "the same 21 rows" in run_command("verify", tmp_path / "bundle", *options, *cluster.arguments).stdout
 
 
 def test_golden_store_serves_its_outcomes_and_manifest(tmp_path):

@@ -36,18 +36,15 @@ void copy_csv_dialect(const Inventory& inventory, bool has_other_files, nlohmann
   if (file == inventory.files.end()) return;
   nlohmann::json csv = encode_csv_syntax(file->csv->dialect.syntax);
   const nlohmann::json original_csv = input.value("csv", nlohmann::json::object());
-  const std::optional<CsvLineOptions> lines = recover_csv_line_options(inventory, input.at("paths"));
-  if (lines) {
-    if (lines->header_line) csv["header_line"] = *lines->header_line;
-    csv["footer_line_count"] = lines->footer_line_count;
-  } else {
-    for (const char* key : {"header_line", "footer_line_count"}) {
-      if (original_csv.contains(key)) csv[key] = original_csv.at(key);
-    }
+  for (const char* key : {"header_line", "footer_line_count"}) {
+    if (original_csv.contains(key)) csv[key] = original_csv.at(key);
   }
+  // The paths may take the other half of a job.
+  if (nlohmann::json layouts = encode_pinned_csv_layouts(inventory); layouts.dump().size() < kMaxJobBytes / 2)
+    csv["pinned_layouts"] = std::move(layouts);
   const char delimiter = file->csv->dialect.delimiter;
   // Other files may have been exported with another delimiter.
-  const bool has_same_delimiter = lines || !has_other_files || original_csv.contains("delimiter");
+  const bool has_same_delimiter = !has_other_files || original_csv.contains("delimiter");
   if (has_same_delimiter && std::ranges::all_of(inventory.files, [&](const InputFile& other) {
         return !other.csv || other.csv->dialect.delimiter == delimiter;
       })) {
@@ -133,6 +130,8 @@ nlohmann::json rerun_job(ClusterClient& client, const OutcomeSummary& original, 
   nlohmann::json submitted_job = job;
   nlohmann::json& reader_version = submitted_job.at("input").at("reader_version");
   reader_version = std::min(reader_version.get<uint32_t>(), parse_job(original.job_document).input.reader_version);
+  // The cited inventory has the offsets now.
+  if (submitted_job.at("input").contains("csv")) submitted_job.at("input").at("csv").erase("pinned_layouts");
   const std::string job_id = submit_job(client, {.job = submitted_job}).at("id");
   try {
     return wait_for_job(client, job_id);

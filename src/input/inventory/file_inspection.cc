@@ -4,11 +4,13 @@
 #include <nlohmann/json.hpp>
 
 #include "common/canonical_json.h"
+#include "common/hash.h"
 #include "input/csv/csv_header.h"
 #include "input/csv/csv_index.h"
 #include "input/inventory/content_digest.h"
 #include "input/inventory/duplicate_files.h"
 #include "input/inventory/input_snapshot.h"
+#include "input/inventory/pinned_csv_options.h"
 #include "input/io/file_memo.h"
 #include "input/io/file_operation.h"
 #include "input/io/file_uri.h"
@@ -38,7 +40,7 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
   }
   const CsvContent content = open_csv_content(reader, csv_options.syntax.encoding);
   if (is_blank_content(content)) return file;
-  file.csv = index_csv(content, csv_options, task_runner);
+  file.csv = index_csv(content, apply_pinned_csv_layout(content, csv_options), task_runner);
   for (const CsvBlock& block : file.csv->blocks) file.row_count += block.row_count;
   if (file.row_count == 0) file.column_names = read_csv_names(content, *file.csv);
   return file;
@@ -47,10 +49,14 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
 InputFile inspect_version(const std::string& uri, const FileStatus& status, const CsvOptions& csv_options,
                           const std::filesystem::path& data_directory, TaskRunner& task_runner) {
   static FileMemo<InputFile> memo;
-  const std::string options_key = fmt::format(
+  std::string options_key = fmt::format(
       "{}{}{},{},{},{},{}", csv_options.delimiter.value_or('\n'), encode_csv_syntax(csv_options.syntax).dump(),
       csv_options.header_line.value_or(0), csv_options.footer_line_count, fmt::underlying(csv_options.unnamed_field),
       csv_options.has_explicit_escape, csv_options.reader_version);
+  for (const PinnedCsvLayout& layout : csv_options.find_pinned_layouts(status.size_bytes)) {
+    options_key = compute_sha256(fmt::format("{};{},{},{}{}{}", options_key, layout.header_offset, layout.header_size,
+                                             layout.footer_offset, layout.delimiter, layout.uri));
+  }
   return memo.find_or_compute(uri, status, data_directory, options_key, [&](const FileReader& reader) {
     return inspect_content(reader, csv_options, task_runner);
   });

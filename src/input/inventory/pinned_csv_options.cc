@@ -1,13 +1,10 @@
 #include "input/inventory/pinned_csv_options.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
 
-#include "common/error.h"
-#include "common/io_task_runner.h"
-#include "common/range_set.h"
-#include "input/csv/csv_content.h"
-#include "input/inventory/file_listing.h"
-#include "input/io/file_reader.h"
+#include "input/csv/csv_limits.h"
 
 namespace exactsplit {
 namespace {
@@ -19,55 +16,73 @@ uint64_t count_line_ends(ByteView text) {
   return count;
 }
 
-// Returns the values of header_line that select the header: its own line, and the blank lines before it.
-Range find_header_lines(const FileReader& reader, const CsvLayout& layout) {
-  if (layout.header_offset == 0) return {1, 2};
-  const Bytes prefix = open_csv_content(reader, layout.dialect.syntax.encoding, layout.header_offset)
-                           .read_bytes(0, layout.header_offset);
-  const ByteView title = ByteView(prefix).substr(prefix.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  const size_t text_size = title.find_last_not_of("\r\n") + 1;
-  return {text_size == 0 ? 1 : count_line_ends(title.substr(0, text_size)) + 2, count_line_ends(title) + 2};
-}
+bool has_final_line_end(ByteView text) { return text.ends_with('\n') || text.ends_with('\r'); }
 
-uint32_t count_footer_lines(const FileReader& reader, const CsvLayout& layout) {
-  uint64_t end_offset = layout.header_offset + layout.header_size;
-  for (const CsvBlock& block : layout.blocks) end_offset += block.size_bytes;
-  const CsvContent content = open_csv_content(reader, layout.dialect.syntax.encoding);
-  uint32_t line_count = 0;
-  while (remove_footer(content, line_count).get_size() > end_offset) {
-    if (++line_count > kMaxFooterLineCount) reader.throw_invalid("its rows do not end at the pinned offset");
+// Returns nothing if no footer begins at `footer_offset`.
+std::optional<uint32_t> count_footer_lines(const CsvContent& content, uint64_t footer_offset) {
+  if (content.get_size() >= footer_offset + kMaxCsvRecordBytes) return std::nullopt;
+  for (uint32_t line_count = 0; line_count <= kMaxFooterLineCount; ++line_count) {
+    const uint64_t end_offset = remove_footer(content, line_count).get_size();
+    if (end_offset == footer_offset) return line_count;
+    if (end_offset < footer_offset) break;
   }
-  return line_count;
+  return std::nullopt;
 }
 
-CsvLineOptions read_line_options(const std::vector<InputFile>& files, const std::vector<std::string>& uris) {
-  const auto first_csv_file = std::ranges::find_if(files, [](const InputFile& file) { return file.csv.has_value(); });
-  CsvLineOptions options;
-  std::vector<Range> header_lines(files.size(), Range{1, UINT32_MAX});
-  IoTaskRunner().run_parallel(files.size(), [&](size_t index) {
-    const InputFile& file = files[index];
-    if (!file.csv) return;
-    const std::unique_ptr<FileReader> reader = open_file(uris[index], fetch_file_status(uris[index], {}), {});
-    if (reader->get_size() != file.size_bytes) reader->throw_invalid("its size is not the pinned one");
-    header_lines[index] = find_header_lines(*reader, *file.csv);
-    if (&file == &*first_csv_file) options.footer_line_count = count_footer_lines(*reader, *file.csv);
+nlohmann::json encode_layout(uint64_t file_size_bytes, const CsvLayout& layout) {
+  uint64_t footer_offset = layout.header_offset + layout.header_size;
+  for (const CsvBlock& block : layout.blocks) footer_offset += block.size_bytes;
+  return {file_size_bytes, layout.header_offset, layout.header_size, footer_offset,
+          std::string(1, layout.dialect.delimiter)};
+}
+
+// Returns the layouts of the file's size: first the one whose URI ends most like the file's, and then the longest.
+std::vector<const PinnedCsvLayout*> rank_layouts(const FileReader& reader, const CsvOptions& options) {
+  std::vector<const PinnedCsvLayout*> layouts;
+  for (const PinnedCsvLayout& layout : options.find_pinned_layouts(reader.get_size())) layouts.push_back(&layout);
+  const std::string& uri = reader.get_uri();
+  std::ranges::stable_sort(layouts, std::greater(), [&](const PinnedCsvLayout* layout) {
+    const auto suffix_end = std::mismatch(uri.rbegin(), uri.rend(), layout->uri.rbegin(), layout->uri.rend()).first;
+    return std::pair(suffix_end - uri.rbegin(), layout->footer_offset);
   });
-  const uint64_t line = std::ranges::max(header_lines).begin;
-  if (std::ranges::all_of(header_lines, [&](Range lines) { return line < lines.end; })) options.header_line = line;
-  return options;
+  return layouts;
 }
 
 }  // namespace
 
-std::optional<CsvLineOptions> recover_csv_line_options(const Inventory& inventory,
-                                                       const std::vector<std::string>& paths) {
-  try {
-    const std::vector<std::string> uris = list_input_files(paths, {}, inventory.reader_version);
-    if (uris.size() != inventory.files.size()) return std::nullopt;
-    return read_line_options(inventory.files, uris);
-  } catch (const Error&) {
-    return std::nullopt;  // A worker may have the files, and otherwise reports the error.
+nlohmann::json encode_pinned_csv_layouts(const Inventory& inventory) {
+  std::map<uint64_t, std::set<nlohmann::json>> layouts_by_size;
+  for (const InputFile& file : inventory.files) {
+    if (file.csv) layouts_by_size[file.size_bytes].insert(encode_layout(file.size_bytes, *file.csv));
   }
+  std::set<nlohmann::json> layouts;
+  for (const InputFile& file : inventory.files) {
+    if (!file.csv) continue;
+    nlohmann::json layout = encode_layout(file.size_bytes, *file.csv);
+    if (layouts_by_size.at(file.size_bytes).size() > 1) layout.push_back(file.uri);
+    layouts.insert(std::move(layout));
+  }
+  return layouts;
+}
+
+CsvOptions apply_pinned_csv_layout(const CsvContent& content, CsvOptions options) {
+  for (const PinnedCsvLayout* layout : rank_layouts(content.reader, options)) {
+    const uint64_t header_end = layout->header_offset + layout->header_size;
+    if (header_end > std::min(content.get_size(), kMaxCsvRecordBytes)) continue;
+    const Bytes prefix = content.read_bytes(0, header_end);
+    const ByteView title = ByteView(prefix).substr(0, layout->header_offset);
+    const ByteView header = ByteView(prefix).substr(layout->header_offset);
+    if (!title.empty() && title != kByteOrderMark && !has_final_line_end(title)) continue;
+    if (header_end < content.get_size() && !has_final_line_end(header)) continue;
+    const std::optional<uint32_t> footer_line_count = count_footer_lines(content, layout->footer_offset);
+    if (!footer_line_count) continue;
+    options.header_line = count_line_ends(title) + 1;
+    options.footer_line_count = *footer_line_count;
+    // An export with another delimiter has the same offsets.
+    if (header.find(layout->delimiter) != ByteView::npos) options.delimiter = layout->delimiter;
+    break;
+  }
+  return options;
 }
 
 }  // namespace exactsplit

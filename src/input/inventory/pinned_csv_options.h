@@ -1,22 +1,18 @@
 #pragma once
 
-#include <optional>
-#include <string>
-#include <vector>
+#include <nlohmann/json_fwd.hpp>
 
+#include "input/csv/csv_content.h"
 #include "input/inventory/inventory.h"
 
+// An inventory without a selection shows header_line and footer_line_count only as byte offsets. `verify` sends the
+// offsets, and the worker that inspects a file converts them to lines.
 namespace exactsplit {
 
-// The settings of input.csv that an inventory without a selection shows only as byte offsets.
-struct CsvLineOptions {
-  std::optional<uint32_t> header_line;  // Absent if no one line fits all files, so that each header was detected.
-  uint32_t footer_line_count = 0;
-};
+// Returns the value of input.csv.pinned_layouts.
+nlohmann::json encode_pinned_csv_layouts(const Inventory& inventory);
 
-// Converts the offsets to lines by reading the files at `paths`. Returns nothing unless this process can read them, and
-// they have the order and the sizes of the inventory's files.
-std::optional<CsvLineOptions> recover_csv_line_options(const Inventory& inventory,
-                                                       const std::vector<std::string>& paths);
+// Returns `options` with the lines and the delimiter of the first pinned layout that fits `content`, if there is one.
+CsvOptions apply_pinned_csv_layout(const CsvContent& content, CsvOptions options);
 
 }  // namespace exactsplit
