@@ -18,3 +18,5 @@ DuckDB 1.5 gives such a Parquet column the type `DOUBLE`, with wrong values. So 
 column that holds the 9.007e16 which DuckDB makes of it, are the same table to a query, and need different decisions. A query cannot
 reach the file's schema ([sql-export.md](sql-export.md)). Refusing the type in `apply` would hide the difference, but would leave the query
 wrong and take away the one right result. `test_sql_reads_decimal_with_precision_over_38` is expected to fail until DuckDB reads the type.
+
+The query cannot raise an error instead: `typeof` gives `DOUBLE`, and the minimum and maximum of `stats` are misread like the values.

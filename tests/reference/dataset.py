@@ -30,6 +30,7 @@ class Column:
     is_categorical: bool
     edges: list[Any]
     bins: np.ndarray
+    merges_interval_spellings: bool = False
 
     @property
     def missing_bin(self) -> int:
@@ -123,7 +124,11 @@ def normalize_class(text: str) -> str:
 
 
 def shorten_interval(text: str) -> str:
-    return re.sub(r"\.0(?=[,)\]])", "", text) if text.startswith(("(", "[")) else text
+    return re.sub(r"(?<=[0-9])\.0(?=[,)\]])", "", text) if text.startswith(("(", "[")) else text
+
+
+def has_interval_bound(text: str) -> bool:
+    return re.match(r"[(\[].*[0-9][,)\]]", text, re.DOTALL) is not None
 
 
 def encode_classes(tables: list[pa.Table], name: str, declared: list[str]) -> np.ndarray:
@@ -200,8 +205,6 @@ class Binner:
         texts = self.reader.read_categories(self.tables, name)
         if self.reader.reader_version >= 4:
             first_indices = {shorten_interval(text): indices[text] for text in reversed(categories)}
-            indices = {
-                text: first_indices.get(shorten_interval(text), len(categories)) for text in set(texts)
-            } | indices
+            indices |= {text: first_indices.get(shorten_interval(text), len(categories)) for text in set(texts) - {""}}
         bins = [indices.get(text, len(categories)) for text in texts]
-        return Column(name, True, categories, np.array(bins, np.uint16))
+        return Column(name, True, categories, np.array(bins, np.uint16), self.reader.reader_version >= 4)
