@@ -11,8 +11,8 @@ Found by independent testers of values, of reports and of the clients.
 | `python_output_option_empty_policy` | With `--output` among the options, the policy was empty | It was read from standard output | It is read from that file |
 
 A later tester found that the first fix of intervals missed `options`, `missing_values` and strata, so a filter of an earlier script removed
-nothing. `python/exactsplit/intervals.py` now covers them. [filter-interval-spellings.md](filter-interval-spellings.md) covers two policies
-that spell one interval differently.
+nothing. `python/exactsplit/intervals.py` now covers them. Two policies that spell one interval differently cannot read one column, so
+`compare_policies` refuses them by name. Routing both spellings alike would be wrong for a policy whose training rows had both as two categories.
 
 The first fixes also turned `Sparse[float32, 0]` into text, and raised `NotImplementedError` for Arrow's string views
 (`python_sparse_float32_becomes_text`, `python_string_view_crashes`). Floats now stay with NumPy, and only objects are inspected for intervals.

@@ -20,16 +20,13 @@ A third tester found that orderings still compared bytes, that two batches in on
 treatments were not matched (`python_interval_ordering_drops_rows`, `python_equal_intervals_become_two_categories`,
 `python_interval_treatment_refused`). Those are fixed.
 
-That left two refusals with one cause: training equated the spellings, but routing compared bytes. A policy that took its spelling from a
-cited manifest was refused on its training file (`interval_policy_refuses_training_file`), and `compare_policies` refused two policies with
-different spellings.
+**Open.** A policy that took its spelling from a cited manifest is refused on its training file (`interval_policy_refuses_training_file`). Routing
+both spellings alike would change the decisions of a policy whose training rows had both as two categories. Its test is expected to fail.
 
-Routing both spellings alike for every policy would silently change the decisions of an earlier policy whose training rows had both as two
-categories, and nothing in a policy showed that. So from reader version 4 all spellings of a feature's interval share one bin, and a policy
-that splits on one records `merges_interval_spellings`. The router and exported SQL follow that key. Earlier policies are routed as before.
-A stratum needs no key: an unknown one was refused, so falling back to its other spelling changes no decision.
+**Tried and undone.** All spellings shared one bin, and a policy that split on an interval had a new key, which routing and SQL followed. That
+removed this refusal and the one of `compare_policies`. But it changed the digest of every correct policy on a `pd.cut` column, added a key to a
+released format, and silently merged texts such as `(v2.0)` and `(v2)`. Two refusals that name their cause are the smaller harm.
 
-**Test.** `test_interval_equals_its_other_spelling`, for jobs and for SQL, `test_respelled_filter_is_no_holdout`, `test_python_frames.py`,
-and the tests of intervals in `test_changed_columns.py`.
+**Test.** `test_interval_equals_its_other_spelling`, for jobs and for SQL, `test_respelled_filter_is_no_holdout` and `test_python_frames.py`.
 
-**Cost.** A new policy that splits on an interval has one more key, so another digest, and release 0.4.1 cannot read it.
+**Cost.** None in format or protocol.

@@ -16,7 +16,7 @@ from .jobs import get_settings
 
 Column: TypeAlias = pa.Array | pa.ChunkedArray
 
-WHOLE_BOUND_PATTERN = r"([0-9])\.0([,)\]])"
+WHOLE_BOUND_PATTERN = r"\.0([,)\]])"
 
 
 def has_intervals(column: pd.Series) -> bool:
@@ -35,9 +35,9 @@ def match_document_spellings(values: Column, column_name: str, documents: Collec
             if (other_text := spellings.setdefault(_shorten_bounds(text), text)) != text:
                 raise RefusedError(
                     f"one interval of column {column_name!r} is spelled both {other_text!r} and {text!r} in the job or "
-                    "the policies; use one spelling, or train a policy of an earlier release again"
+                    "the policies; use one spelling, or train the policies on the same kind of bounds"
                 )
-    short_values = pyarrow.compute.replace_substring_regex(values, WHOLE_BOUND_PATTERN, r"\1\2")
+    short_values = pyarrow.compute.replace_substring_regex(values, WHOLE_BOUND_PATTERN, r"\1")
     has_two_spellings = len(short_values.unique()) < len(values.unique())
     if has_two_spellings or any(_has_earlier_reader(document) for document in documents):
         values = short_values
@@ -56,7 +56,7 @@ def _has_earlier_reader(document: Mapping[str, Any]) -> bool:
 
 
 def _shorten_bounds(text: str) -> str:
-    return re.sub(WHOLE_BOUND_PATTERN, r"\1\2", text)
+    return re.sub(WHOLE_BOUND_PATTERN, r"\1", text)
 
 
 def _iterate_document_texts(document: Mapping[str, Any], column_name: str) -> Iterator[str]:
@@ -68,17 +68,10 @@ def _iterate_document_texts(document: Mapping[str, Any], column_name: str) -> It
             # Of two spellings that are both missing, either serves.
             yield from {_shorten_bounds(str(text)): str(text) for texts in lists for text in texts}.values()
     treatment = settings.get("treatment")
-    is_policy = settings is not document
-    # The program matches a policy's strata in either spelling, and also its splits if the policy says so.
-    if is_policy and not document.get("merges_interval_spellings"):
-        for node in _iterate_objects(document.get("nodes")):
-            match node:
-                case {"split": {"feature": feature, "category": str(category)}} if feature == column_name:
-                    yield category
     is_strata_column = isinstance(treatment, dict) and treatment.get("strata") == column_name
-    for member in _iterate_objects(settings):
-        keys = ["stratum"] if is_strata_column and not is_policy else []
-        if member.get("feature") == column_name and not is_policy:
+    for member in _iterate_objects(document):
+        keys = ["stratum"] if is_strata_column else []
+        if member.get("feature") == column_name:
             keys.append("category")
         if member.get("column") == column_name:
             keys += ["negative", "positive"]

@@ -9,7 +9,6 @@
 #include "input/value_text.h"
 #include "model/category_spelling.h"
 #include "model/null_tokens.h"
-#include "model/text.h"
 #include "shard/row_classes.h"
 
 namespace exactsplit {
@@ -22,11 +21,6 @@ uint32_t get_node_index(const Policy& policy, uint32_t node_id, const std::optio
   return policy.find_node(node_id, stratum) - policy.nodes.data();
 }
 
-// A cell has a split's category if their keys are equal.
-std::string compute_category_key(const Policy& policy, const std::string& text) {
-  return policy.merges_interval_spellings ? shorten_interval_bounds(text) : text;
-}
-
 // Divides a node's rows between its children while the feature's values arrive in row order.
 struct NodePartition {
   const PolicyNode* node;
@@ -35,7 +29,6 @@ struct NodePartition {
   size_t left_count = 0;
   size_t right_count = 0;
   size_t category_match_count = 0;
-  std::string category_key;  // See compute_category_key.
 
   // Returns the rows that consume_rows would consume next.
   [[nodiscard]] std::span<const uint32_t> get_pending_rows(uint64_t end_offset) const {
@@ -81,8 +74,8 @@ class SpellingCheck {
                 std::span<const NodePartition> partitions)
       : dataset_(dataset), rows_(rows), first_offset_(first_offset), batch_(batch), partitions_(partitions) {}
 
-  // `keys` has the category key of each text of the batch. Throws kRefused.
-  void check_categories(std::span<const std::string> keys) const {
+  // Throws kRefused.
+  void check_categories() const {
     const bool is_version = is_version_column(partitions_.front().node->split->feature);
     std::vector<CategorySpelling> categories;
     std::multimap<std::string, size_t> indices_by_alias;  // Variants have the same alias.
@@ -95,7 +88,7 @@ class SpellingCheck {
       const auto [first, last] = indices_by_alias.equal_range(spelling.alias);
       for (const auto& [alias, index] : std::ranges::subrange(first, last)) {
         const std::string& category = *partitions_[index].node->split->category;
-        if (keys[code] == partitions_[index].category_key || !spelling.is_variant_of(categories[index])) continue;
+        if (batch_.texts[code] == category || !spelling.is_variant_of(categories[index])) continue;
         refuse_rows(partitions_[index], code, "the policy spells its category " + quote_excerpt(category));
       }
     }
@@ -140,14 +133,13 @@ class SpellingCheck {
   std::span<const NodePartition> partitions_;
 };
 
-void partition_by_category(uint64_t first_offset, const TextColumn& batch, std::span<const std::string> keys,
-                           std::span<NodePartition> partitions) {
+void partition_by_category(uint64_t first_offset, const TextColumn& batch, std::span<NodePartition> partitions) {
   for (NodePartition& partition : partitions) {
     const PolicySplit& split = *partition.node->split;
     partition.consume_rows(first_offset + batch.codes.size(), [&](uint32_t offset) {
-      const std::string& key = keys[batch.codes[offset - first_offset]];
-      if (key.empty()) return split.missing_goes_left;
-      const bool is_match = key == partition.category_key;
+      const std::string& text = batch.texts[batch.codes[offset - first_offset]];
+      if (text.empty()) return split.missing_goes_left;
+      const bool is_match = text == *split.category;
       partition.category_match_count += is_match;
       return is_match;
     });
@@ -202,14 +194,9 @@ std::vector<uint32_t> PolicyRouter::find_roots(const Dataset& dataset, RowRange 
                                                std::span<const uint8_t> classes) const {
   const std::string& column_name = policy_.settings.treatment.strata.value();
   const TextColumn column = dataset.read_texts(column_name, rows, ignore_filtered_rows(classes));
-  const std::vector<const PolicyNode*> root_nodes = policy_.list_roots();
-  std::vector<std::string> strata(root_nodes.size());
-  std::ranges::transform(root_nodes, strata.begin(), [](const PolicyNode* root) { return root->stratum.value(); });
   std::vector<const PolicyNode*> roots_by_code(column.texts.size());
-  std::ranges::transform(column.texts, roots_by_code.begin(), [&](const std::string& text) {
-    const std::optional<uint32_t> index = find_stratum_index(strata, text);
-    return index ? root_nodes[*index] : nullptr;
-  });
+  std::ranges::transform(column.texts, roots_by_code.begin(),
+                         [&](const std::string& text) { return policy_.find_node(1, text); });
   std::vector<uint32_t> roots(rows.size());
   for (size_t offset = 0; offset < roots.size(); ++offset) {
     if (classes[offset] == kFilteredRowClass) continue;
@@ -241,19 +228,13 @@ std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange 
       partitions.push_back({&policy_.nodes[index], std::exchange(rows_by_node[index], {})});
     }
     if (is_categorical) {
-      for (NodePartition& partition : partitions)
-        partition.category_key = compute_category_key(policy_, *partition.node->split->category);
       const auto partition_batch = [&](uint64_t offset, const TextColumn& batch) {
-        std::vector<std::string> interval_keys(policy_.merges_interval_spellings ? batch.texts.size() : 0);
-        for (size_t code = 0; code < interval_keys.size(); ++code)
-          interval_keys[code] = compute_category_key(policy_, batch.texts[code]);
-        const std::vector<std::string>& keys = policy_.merges_interval_spellings ? interval_keys : batch.texts;
         if (spelling_variants_ == SpellingVariants::kRefuse) {
           const SpellingCheck check(dataset, rows, offset, batch, partitions);
-          check.check_categories(keys);
+          check.check_categories();
           check.check_nulls(unknown_null_tokens_.at(feature));
         }
-        partition_by_category(offset, batch, keys, partitions);
+        partition_by_category(offset, batch, partitions);
       };
       read_text_batches(dataset, feature, rows, partition_batch, ignore_filtered_rows(classes));
     } else {

@@ -109,29 +109,4 @@ bool is_version_column(std::string_view column_name) {
 CategorySpelling::CategorySpelling(std::string_view text, bool is_version)
     : folded_text(fold_text(convert_to_lower_case(text), is_version)), alias(find_alias(folded_text)) {}
 
-bool has_interval_bound(std::string_view text) {
-  const auto ends_bound = [](char digit, char next) {
-    return digit >= '0' && digit <= '9' && (next == ',' || next == ')' || next == ']');
-  };
-  return resembles_interval(text) && std::ranges::adjacent_find(text, ends_bound) != text.end();
-}
-
-IntervalIndex::IntervalIndex(std::span<const std::string> texts) {
-  for (uint32_t index = 0; index < texts.size(); ++index) {
-    if (has_interval_bound(texts[index]))
-      indices_by_interval_.try_emplace(shorten_interval_bounds(texts[index]), index);
-  }
-}
-
-std::optional<uint32_t> IntervalIndex::find_index(std::string_view text) const {
-  const auto entry = indices_by_interval_.find(shorten_interval_bounds(text));
-  return entry == indices_by_interval_.end() ? std::nullopt : std::optional(entry->second);
-}
-
-std::optional<uint32_t> find_stratum_index(std::span<const std::string> strata, std::string_view text) {
-  const auto stratum = std::ranges::lower_bound(strata, text);
-  if (stratum != strata.end() && *stratum == text) return stratum - strata.begin();
-  return has_interval_bound(text) ? IntervalIndex(strata).find_index(text) : std::nullopt;
-}
-
 }  // namespace exactsplit

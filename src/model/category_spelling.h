@@ -1,9 +1,5 @@
 #pragma once
 
-#include <cstdint>
-#include <map>
-#include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -29,23 +25,5 @@ struct CategorySpelling {
   // the nearest float64 of a long integer. Otherwise equal to folded_text.
   std::string alias;
 };
-
-// Returns whether `text` has a bound that may be spelled with ".0", as "(0, inf]" does and "(none)" does not.
-bool has_interval_bound(std::string_view text);
-
-// Finds texts by their interval, without regard to the ".0" of its bounds.
-class IntervalIndex {
- public:
-  explicit IntervalIndex(std::span<const std::string> texts);
-
-  // Returns the index of the first of `texts` that spells the same interval as `text`.
-  [[nodiscard]] std::optional<uint32_t> find_index(std::string_view text) const;
-
- private:
-  std::map<std::string, uint32_t> indices_by_interval_;
-};
-
-// Returns the index of `text` in the sorted `strata`, or else of the first stratum that spells the same interval.
-std::optional<uint32_t> find_stratum_index(std::span<const std::string> strata, std::string_view text);
 
 }  // namespace exactsplit

@@ -5,7 +5,6 @@
 #include <tuple>
 
 #include "common/canonical_json.h"
-#include "model/category_spelling.h"
 #include "model/enum_names.h"
 #include "model/settings_json.h"
 #include "model/split_rules.h"
@@ -70,8 +69,6 @@ void append_elements(const std::vector<Element>& elements, const Settings& setti
 
 std::string_view get_name(CutoffStatus status) { return kCutoffStatusNames.at(static_cast<size_t>(status)); }
 
-bool PolicySplit::has_interval_category() const { return category && has_interval_bound(*category); }
-
 const PolicyNode* Policy::find_node(uint32_t id, const std::optional<std::string>& stratum) const {
   const auto node = std::ranges::partition_point(
       nodes, [&](const PolicyNode& other) { return std::tie(other.stratum, other.id) < std::tie(stratum, id); });
@@ -96,9 +93,8 @@ Bytes encode_policy(const Policy& policy) {
       settings.filter.empty() ? "" : fmt::format(R"("filtered_row_count":{},)", policy.filtered_row_count);
   Bytes text = R"({"cutoffs":[)";
   append_elements(policy.cutoffs, settings, text);
-  text += fmt::format(R"(],{}"format":{},"manifest":{},{}"nodes":[)", filtered_row_count, settings.format,
-                      quote_text(policy.manifest),
-                      policy.merges_interval_spellings ? R"("merges_interval_spellings":true,)" : "");
+  text += fmt::format(R"(],{}"format":{},"manifest":{},"nodes":[)", filtered_row_count, settings.format,
+                      quote_text(policy.manifest));
   append_elements(policy.nodes, settings, text);
   text += fmt::format(R"(],"row_count":{},"settings":{}}})", policy.row_count,
                       encode_canonical_json(convert_settings_to_json(settings)));

@@ -18,8 +18,6 @@ struct PolicySplit : SplitRule {
   double gain = 0;                     // round_to_double of the exact gain.
   std::optional<Criterion> criterion;  // Only under `auto`: the criterion that `gain` belongs to.
   bool is_fixed = false;
-
-  [[nodiscard]] bool has_interval_category() const;
 };
 
 struct PolicyNode {
@@ -53,9 +51,6 @@ struct Policy {
   Settings settings;
   std::vector<PolicyNode> nodes;      // By stratum and id.
   std::vector<PolicyCutoff> cutoffs;  // In job order, then by stratum and node.
-  // Whether a split's interval also matches its other spellings, as it did in training. Printed only if true. Up to
-  // reader version 3, they may have been different categories.
-  bool merges_interval_spellings = false;
 
   // Returns null if there is no such node. Takes O(log nodes) time.
   [[nodiscard]] const PolicyNode* find_node(uint32_t id,

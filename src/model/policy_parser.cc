@@ -142,14 +142,11 @@ Policy parse_policy(ByteView bytes) {
   const nlohmann::json document = parse_strict_json(bytes, "policy");
   const JsonField root(document, "policy");
   const auto format = static_cast<uint32_t>(root.get_member("format").get_integer(1, kLatestResultFormat));
-  root.check_keys({"format", "manifest", "row_count", "filtered_row_count", "settings", "nodes", "cutoffs",
-                   "merges_interval_spellings"});
+  root.check_keys({"format", "manifest", "row_count", "filtered_row_count", "settings", "nodes", "cutoffs"});
   Policy policy{.manifest = root.get_member("manifest").get_string(),
                 .row_count = root.get_member("row_count").get_integer(0),
                 .settings = parse_policy_settings(root.get_member("settings"), format)};
   if (!policy.settings.filter.empty()) policy.filtered_row_count = root.get_member("filtered_row_count").get_integer(0);
-  if (const auto member = root.find_member("merges_interval_spellings"))
-    policy.merges_interval_spellings = member->get_boolean();
   policy.nodes = parse_nodes(root.get_member("nodes"), policy.settings);
   policy.cutoffs = parse_policy_cutoffs(root.get_member("cutoffs"), policy);
   return policy;

@@ -45,9 +45,8 @@ std::string shorten_interval_bounds(std::string_view text) {
   std::string result(text);
   if (!resembles_interval(text)) return result;
   for (const std::string_view bound_end : {".0,", ".0)", ".0]"}) {
-    for (size_t index = 0; (index = result.find(bound_end, index)) != std::string::npos; ++index) {
-      if (consists_of(result.substr(index - 1, 1), "0123456789")) result.erase(index, 2);
-    }
+    for (size_t index = 0; (index = result.find(bound_end, index)) != std::string::npos; ++index)
+      result.erase(index, 2);
   }
   return result;
 }

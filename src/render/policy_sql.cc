@@ -11,7 +11,6 @@
 #include "common/canonical_json.h"
 #include "model/category_spelling.h"
 #include "model/null_tokens.h"
-#include "model/text.h"
 #include "render/output_columns.h"
 #include "render/sql_category_check.h"
 #include "render/sql_filter.h"
@@ -76,7 +75,7 @@ constexpr std::string_view kJoinedLevelFormat = R"(, exactsplit_rows_{next_index
     refuses_missing, refuses_tokens) ON s.id = r.exactsplit_leaf{stratum_match}
 ))";
 
-constexpr std::string_view kSpellingCheckFormat = R"(CASE WHEN {text} = {category} THEN {category}
+constexpr std::string_view kSpellingCheckFormat = R"(CASE WHEN {cell} = {category} THEN {cell}
       WHEN {folded_cell} IN ({folded_category}, {category_alias}) OR {cell_alias} = {folded_category}
       THEN error(concat('column ', {name}, ' has the value "', {cell}, '", but the policy spells its category "', {category},
         '"; spell the values as in training, or export with --distinct-spellings')){null_check}
@@ -206,16 +205,10 @@ class QueryBuilder {
     return fmt::format("{} {} {}", add_conversion(column, ColumnKind::kNumeric), comparison, format_sql_number(number));
   }
 
-  // Returns the text of the split's feature, to be compared with operands.category.
-  std::string format_checked_text(const PolicySplit& split, const CategoryOperands& operands) {
-    const std::string& column = split.feature;
-    const std::string cell = add_conversion(column, ColumnKind::kCategorical);
-    std::string text = cell;
-    if (policy_.merges_interval_spellings && split.has_interval_category()) {
-      text = fmt::format("if({} = {}, {}, {})", format_sql_short_interval(cell),
-                         format_sql_short_interval(operands.category), operands.category, cell);
-    }
-    if (!checks_spellings_) return text;
+  // Returns the text of `column`, to be compared with operands.category.
+  std::string format_checked_text(const std::string& column, const CategoryOperands& operands) {
+    std::string cell = add_conversion(column, ColumnKind::kCategorical);
+    if (!checks_spellings_) return cell;
     const std::string folded_cell = quote_sql_identifier(column + " as unified spelling");
     const std::string cell_alias = quote_sql_identifier(column + " as unified type");
     const auto [null_tokens, is_new] = null_tokens_.try_emplace(column);
@@ -232,9 +225,8 @@ class QueryBuilder {
                                fmt::arg("refuses_tokens", operands.refuses_tokens),
                                fmt::arg("null_tokens", null_tokens->second.empty() ? "NULL" : null_tokens->second));
     }
-    return fmt::format(kSpellingCheckFormat, fmt::arg("text", text), fmt::arg("cell", cell),
-                       fmt::arg("category", operands.category), fmt::arg("name", name),
-                       fmt::arg("folded_cell", folded_cell), fmt::arg("cell_alias", cell_alias),
+    return fmt::format(kSpellingCheckFormat, fmt::arg("cell", cell), fmt::arg("category", operands.category),
+                       fmt::arg("name", name), fmt::arg("folded_cell", folded_cell), fmt::arg("cell_alias", cell_alias),
                        fmt::arg("folded_category", operands.folded_category),
                        fmt::arg("category_alias", operands.category_alias), fmt::arg("null_check", null_check));
   }
@@ -243,29 +235,10 @@ class QueryBuilder {
     return treatment ? format_sql_text(policy_.settings.treatment.values[*treatment]) : "CAST(NULL AS VARCHAR)";
   }
 
-  // Returns the name of a derived column that spells each row's stratum as the policy does. See find_stratum_index.
-  std::string add_stratum_column(const std::string& column) {
-    std::string cell = add_conversion(column, ColumnKind::kCategorical);
-    std::vector<std::string_view> intervals;
-    std::string cases;
-    for (const PolicyNode* root : policy_.list_roots()) {
-      const std::string& stratum = root->stratum.value();
-      if (!has_interval_bound(stratum)) continue;
-      intervals.push_back(stratum);
-      cases +=
-          fmt::format(" WHEN {} THEN {}", format_sql_text(shorten_interval_bounds(stratum)), format_sql_text(stratum));
-    }
-    if (intervals.empty()) return cell;
-    std::string alias = quote_sql_identifier(column + " as stratum");
-    folded_spellings_[alias] = fmt::format("if({0} IN ({1}), {0}, CASE {2}{3} ELSE {0} END)", cell,
-                                           format_sql_texts(intervals), format_sql_short_interval(cell), cases);
-    return alias;
-  }
-
   // A row of an unknown stratum gets NULL, which joins no node.
   void append_trees() {
     if (!has_strata()) return append_subtree(std::nullopt, 1);
-    stratum_alias_ = add_stratum_column(*policy_.settings.treatment.strata);
+    stratum_alias_ = add_conversion(*policy_.settings.treatment.strata, ColumnKind::kCategorical);
     tree_ = fmt::format("CASE coalesce({}, '')", stratum_alias_);
     for (const PolicyNode* root : policy_.list_roots()) {
       tree_ += fmt::format("\n    WHEN {} THEN ", format_sql_text(*root->stratum));
@@ -286,8 +259,8 @@ class QueryBuilder {
     tree_ += "CASE WHEN ";
     if (split->category) {
       const CategoryOperands operands = format_category_constants(*split);
-      tree_ +=
-          fmt::format("{} {} {}", format_checked_text(*split, operands), tests_right ? "!=" : "=", operands.category);
+      tree_ += fmt::format("{} {} {}", format_checked_text(split->feature, operands), tests_right ? "!=" : "=",
+                           operands.category);
     } else {
       tree_ += format_number_comparison(split->feature, tests_right ? ">" : "<=", split->threshold);
     }
@@ -305,7 +278,7 @@ class QueryBuilder {
     for (const PolicyNode& node : policy_.nodes) {
       if (node.id >> depth != 1 || !node.split) continue;
       const PolicySplit& split = *node.split;
-      const std::string test = split.category ? format_checked_text(split, {}) + " = s.category"
+      const std::string test = split.category ? format_checked_text(split.feature, {}) + " = s.category"
                                               : add_conversion(split.feature, ColumnKind::kNumeric) + " <= s.threshold";
       const auto [entry, is_new] = test_indices.emplace(test, test_indices.size());
       if (is_new) tests += fmt::format("\n      WHEN {} THEN {}", entry->second, test);

@@ -66,7 +66,8 @@ class ConditionBuilder {
       : condition_(condition), columns_(columns), rules_(create_cell_rules(settings, condition.column)) {
     value_ = condition.is_numeric ? add_column("as number or NaN", format_sql_number_or_nan(condition.column, rules_))
                                   : columns.add_conversion(condition.column, ColumnKind::kCategorical);
-    if (resembles_interval(text_)) value_ = format_sql_short_interval(value_);
+    if (resembles_interval(text_))
+      value_ = fmt::format(R"((regexp_replace({}, '\.0([,)\]])', '\1', 'g') COLLATE "binary"))", value_);
     add_case(value_ + " IS NULL", "false");
     if (condition.is_numeric) {
       add_numeric_cases();

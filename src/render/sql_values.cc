@@ -121,10 +121,6 @@ std::string format_sql_number(double value) { return fmt::format("DOUBLE '{}'", 
 
 std::string format_sql_texts(std::span<const std::string_view> texts) { return format_list(texts, format_sql_text); }
 
-std::string format_sql_short_interval(std::string_view text) {
-  return fmt::format(R"((regexp_replace({}, '([0-9])\.0([,)\]])', '\1\2', 'g') COLLATE "binary"))", text);
-}
-
 std::string format_sql_folded_spelling(std::string_view text, bool is_version) {
   const auto format_number_text = [](std::string_view number) {
     return fmt::format(kNumberTextFormat, fmt::format("TRY_CAST({} AS DOUBLE)", number));

@@ -27,9 +27,6 @@ std::string format_sql_conversion(std::string_view column, ColumnKind kind, cons
 std::string format_sql_number_or_nan(std::string_view column, const CellRules& rules);
 std::string format_sql_number_error(std::string_view column);
 
-// Returns an expression that equals an interval's shorten_interval_bounds if that of `text` does.
-std::string format_sql_short_interval(std::string_view text);
-
 // Return expressions for the members of CategorySpelling. An alias that equals `folded_text` may be NULL.
 std::string format_sql_folded_spelling(std::string_view text, bool is_version);
 std::string format_sql_spelling_alias(std::string_view folded_text);

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "binning/categorical_binner.h"
 #include "binning/numeric_binner.h"
 #include "input/dataset.h"
 #include "input/text_batches.h"
-#include "model/category_spelling.h"
 #include "model/job.h"
+#include "model/text.h"
 #include "shard/row_strata.h"
 
 namespace exactsplit {
@@ -52,14 +53,19 @@ void bin_numbers(const NumericBinner& binner, NumericBatch batch, size_t first_r
   std::visit(bin_values, batch);
 }
 
-// Gives an interval the bin of the first category that spells it in any way.
-void bin_intervals(std::span<const std::string> categories, std::span<const std::string> texts,
-                   std::span<uint16_t> bins) {
-  std::optional<IntervalIndex> intervals;
+// Gives a text that is no category the bin of the first category that spells the same interval.
+void bin_respelled_intervals(std::span<const std::string> categories, std::span<const std::string> texts,
+                             std::span<uint16_t> bins) {
+  std::map<std::string, uint16_t> bins_by_interval;
   for (size_t index = 0; index < texts.size(); ++index) {
-    if (!has_interval_bound(texts[index])) continue;
-    if (!intervals) intervals.emplace(categories);
-    bins[index] = intervals->find_index(texts[index]).value_or(bins[index]);
+    if (bins[index] != categories.size() || !resembles_interval(texts[index])) continue;
+    if (bins_by_interval.empty()) {
+      for (size_t bin = 0; bin < categories.size(); ++bin)
+        bins_by_interval.try_emplace(shorten_interval_bounds(categories[bin]), bin);
+    }
+    if (const auto entry = bins_by_interval.find(shorten_interval_bounds(texts[index]));
+        entry != bins_by_interval.end())
+      bins[index] = entry->second;
   }
 }
 
@@ -69,7 +75,7 @@ void bin_texts(const ManifestColumn& column, const TextColumn& texts, uint32_t r
   std::vector<uint16_t> code_bins(texts.texts.size());
   std::ranges::transform(texts.texts, code_bins.begin(),
                          [&](const std::string& text) { return binner.find_bin(text); });
-  if (reader_version >= 4) bin_intervals(column.categories, texts.texts, code_bins);
+  if (reader_version >= 4) bin_respelled_intervals(column.categories, texts.texts, code_bins);
   alignas(64) BinChunk bins;
   alignas(64) std::array<uint16_t, kChunkRowCount + RowSelection::kPaddingCount> selected_bins;
   for (size_t offset = 0; offset < texts.codes.size(); offset += bins.size()) {

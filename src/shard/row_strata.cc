@@ -6,7 +6,6 @@
 
 #include "cache/cache.h"
 #include "input/dataset.h"
-#include "model/category_spelling.h"
 #include "model/job.h"
 #include "shard/chunked_read.h"
 #include "shard/row_classes.h"
@@ -109,20 +108,13 @@ std::vector<uint8_t> list_row_strata(const JobContext& context, RowRange shard, 
   std::vector<uint8_t> row_strata(shard.size());
   auto output = row_strata.begin();
   for (const StrataChunk& chunk : *chunks) {
-    // The rows of an evaluation may spell each of a policy's strata in several ways.
-    if (chunk.texts.size() > kMaxStratumCount) {
-      throw_refused(
-          "cannot route rows {} to {}: the column of treatment.strata has more than {} texts; spell each stratum in "
-          "one way",
-          shard.begin, shard.end - 1, kMaxStratumCount);
-    }
     std::array<uint8_t, kMaxStratumCount> indices{};
     for (size_t code = 0; code < chunk.texts.size(); ++code) {
-      const std::optional<uint32_t> index = find_stratum_index(texts, chunk.texts[code]);
-      if (!index) {
+      const auto match = std::ranges::equal_range(texts, chunk.texts[code]);
+      if (match.empty()) {
         throw_internal("cannot route rows {} to {}: a stratum was not counted", shard.begin, shard.end - 1);
       }
-      indices[code] = *index;
+      indices[code] = match.begin() - texts.begin();
     }
     output = std::ranges::transform(chunk.codes, output, [&](uint8_t code) { return indices[code]; }).out;
   }

@@ -1,7 +1,6 @@
 """If a column is written in another way than in training, `apply` and exported SQL decide equally or refuse."""
 
 import json
-from collections import Counter
 from decimal import Decimal
 
 import duckdb
@@ -11,8 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from saved_policies import save_policy
 from support.jobs import create_job, create_table, write_job
-from support.program import read_json, run_command
-from support.reference import run_reference
+from support.program import run_command
 
 LONG_CODE = "12345678901234567891"
 
@@ -87,7 +85,7 @@ def saved_policy(cluster, tmp_path):
         ("Βόλος", ["ΒΌΛΟΣ"]),
         ("Diyarbak\u0131r", ["DİYARBAKIR"]),
         ("İzmir", ["İzmir".lower()]),
-        ("(180, inf]", ["(180.00, inf]"]),
+        ("(180, inf]", ["(180.0, inf]"]),
         ("(-Inf,1e+03]", ["(-inf, 1000.0]"]),
         ("[-0.0, 0.50)", ["[0,.5)"]),
         ("1.1", ["1.10"]),
@@ -97,61 +95,6 @@ def saved_policy(cluster, tmp_path):
 def test_refuses_category_in_other_type(saved_policy, category, variant):
     saved_policy.train_policy([category, "b", "c"], [1, 0, 0])
     saved_policy.assert_spelling_refused(variant)
-
-
-def test_earlier_policy_refuses_other_interval_spelling(saved_policy):
-    cells = ["(180, inf]", "(180.0, inf]", "c"]
-    assert "merges_interval_spellings" not in saved_policy.train_policy(cells, [1, 0, 0], input={"reader_version": 3})
-    saved_policy.assert_spelling_refused(cells)
-    assert saved_policy.apply_policy("--distinct-spellings") == [2, 3, 3]
-
-
-@pytest.mark.parametrize("options", [[], ["--distinct-spellings"]], ids=str)
-def test_spellings_of_an_interval_are_one_category(saved_policy, options):
-    """The tree is deep enough for the joined levels of SQL."""
-    formats = ["({}, 99]", "({}.0, 99.0]", "({}.0, 99]"]
-    cells = [text.format(bound) for text in formats for bound in range(24)]
-    policy = saved_policy.train_policy([*cells[:48], "(a)", "(a.0)", None], [0, 1] * 25 + [0])
-    assert policy["merges_interval_spellings"]
-    assert policy["nodes"][-1]["id"] > 2**10
-    assert policy == json.loads(run_reference(saved_policy.directory / "job.json"))
-    saved_policy.write_batch([*cells, "(a)", "(a.0)", None])
-    leaves = saved_policy.apply_policy(*options)
-    assert leaves == saved_policy.query_leaves(*options)
-    assert leaves[:72] == leaves[:24] * 3
-    expected_counts = {node["id"]: sum(node["counts"][0]) for node in policy["nodes"] if not node["split"]}
-    assert Counter(leaves[24:]) == expected_counts
-
-
-def test_policy_without_interval_split_keeps_its_bytes(saved_policy):
-    rows = (["(none)", "(0, 5]", "c"], [1, 0, 0])
-    assert saved_policy.train_policy(*rows) == saved_policy.train_policy(*rows, input={"reader_version": 3})
-
-
-@pytest.mark.parametrize("category", ["(0.0, 5.0]", "(0, 5.0]"])
-def test_fixed_split_matches_every_interval_spelling(saved_policy, category):
-    tree = {"min_leaf_rows": 1, "fixed_splits": [{"node": 1, "feature": "x", "category": category, "missing": "right"}]}
-    policy = saved_policy.train_policy(["(0, 5]", "(0.0, 5.0]", "c"], [1, 1, 0], tree=tree)
-    assert policy["nodes"][1]["counts"] == [[0, 2]]
-    assert policy == json.loads(run_reference(saved_policy.directory / "job.json"))
-
-
-def test_stratum_matches_other_interval_spelling(saved_policy):
-    """Only the first interval has two strata."""
-    strata = ["(1.0, 99.0]", "(1, 99]", "(2, 99]", "other"]
-    cells = np.random.default_rng(0).choice(strata, 2400).tolist()
-    table = create_table(len(cells), band=cells, id=np.arange(len(cells)))
-    job = create_job(treatment=create_job()["treatment"] | {"strata": "band"}, tree={"max_depth": 1}, cutoffs=[])
-    saved_policy.policy_path, _ = save_policy(saved_policy.cluster, write_job(saved_policy.directory, job, [table]))
-    other_cells = [cell.replace("99]", "99.0]") if index % 2 else cell for index, cell in enumerate(cells)]
-    results = []
-    for name, bands in [("same", cells), ("other", other_cells)]:
-        saved_policy.batch_path = saved_policy.directory / f"{name}.parquet"
-        pq.write_table(table.drop_columns("band").append_column("band", pa.array(bands))[1:], saved_policy.batch_path)
-        arguments = [saved_policy.policy_path, saved_policy.batch_path, "--json", *saved_policy.cluster.arguments]
-        results.append((saved_policy.apply_policy(), read_json("evaluate", *arguments)["leaves"]))
-        assert saved_policy.query_leaves() == results[0][0]
-    assert results[0] == results[1]
 
 
 @pytest.mark.parametrize("token", ["\\N", "NULL", "NA", "<NA>", "None", "nan"])

@@ -151,28 +151,15 @@ def test_intervals_match_strata_of_a_policy(interval_frames):
     pd.testing.assert_frame_equal(*(compute_decisions(policy, rows) for rows in interval_frames))
 
 
-@pytest.mark.parametrize("options", [[], ["--distinct-spellings"]], ids=str)
-@pytest.mark.parametrize("old_reader_version", [3, 4])
-def test_compares_policies_with_two_spellings_of_an_interval(interval_frames, old_reader_version, options):
-    old_policy = train_policy(interval_frames[0], features=["channel"], input={"reader_version": old_reader_version})
-    new_policy = train_policy(interval_frames[1], features=["channel"])
-    assert old_policy.nodes.category[0] != new_policy.nodes.category[0]
-    for rows in interval_frames:
-        comparison = compare_policies(old_policy, new_policy, rows, program=PROGRAM, options=[*OPTIONS, *options])
-        assert comparison.document["changed_row_count"] == 0
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="both policies read one column, and compare its bytes")
+def test_compares_policies_with_two_spellings_of_an_interval(interval_frames):
+    policies = [train_policy(rows, features=["channel"]) for rows in interval_frames]
+    comparison = compare_policies(*policies, interval_frames[0], program=PROGRAM, options=OPTIONS)
+    assert comparison.document["changed_row_count"] == 0
 
 
-def test_compares_policies_with_two_spellings_of_a_stratum(interval_frames):
-    members = {"features": ["x"], "categorical": [], "treatment": create_job()["treatment"] | {"strata": "channel"}}
-    policies = [train_policy(rows[::2], **members) for rows in interval_frames]
-    for rows in interval_frames:
-        comparison = compare_policies(*policies, rows[1::2], value=True, program=PROGRAM, options=OPTIONS)
-        assert comparison.document["changed_row_count"] == 0
-
-
-def test_refuses_to_compare_earlier_policies_with_two_spellings_of_an_interval(interval_frames):
-    members = {"features": ["channel"], "input": {"reader_version": 3}}
-    policies = [train_policy(rows.astype({"channel": str}), **members) for rows in interval_frames]
+def test_refuses_to_compare_policies_with_two_spellings_of_an_interval(interval_frames):
+    policies = [train_policy(rows, features=["channel"]) for rows in interval_frames]
     with pytest.raises(RefusedError, match="one interval of column 'channel' is spelled both"):
         compare_policies(*policies, interval_frames[0], program=PROGRAM, options=[*OPTIONS, "--distinct-spellings"])
 

@@ -30,7 +30,6 @@ class Column:
     is_categorical: bool
     edges: list[Any]
     bins: np.ndarray
-    merges_interval_spellings: bool = False
 
     @property
     def missing_bin(self) -> int:
@@ -124,11 +123,7 @@ def normalize_class(text: str) -> str:
 
 
 def shorten_interval(text: str) -> str:
-    return re.sub(r"(?<=[0-9])\.0(?=[,)\]])", "", text) if text.startswith(("(", "[")) else text
-
-
-def has_interval_bound(text: str) -> bool:
-    return re.match(r"[(\[].*[0-9][,)\]]", text, re.DOTALL) is not None
+    return re.sub(r"\.0(?=[,)\]])", "", text) if text.startswith(("(", "[")) else text
 
 
 def encode_classes(tables: list[pa.Table], name: str, declared: list[str]) -> np.ndarray:
@@ -205,6 +200,8 @@ class Binner:
         texts = self.reader.read_categories(self.tables, name)
         if self.reader.reader_version >= 4:
             first_indices = {shorten_interval(text): indices[text] for text in reversed(categories)}
-            indices |= {text: first_indices.get(shorten_interval(text), len(categories)) for text in set(texts) - {""}}
+            indices = {
+                text: first_indices.get(shorten_interval(text), len(categories)) for text in set(texts)
+            } | indices
         bins = [indices.get(text, len(categories)) for text in texts]
-        return Column(name, True, categories, np.array(bins, np.uint16), self.reader.reader_version >= 4)
+        return Column(name, True, categories, np.array(bins, np.uint16))

@@ -151,11 +151,7 @@ def compute_policy(job: Document, job_directory: Path, manifest_paths: list[Path
         for stratum in strata if is_by_stratum else [Stratum(search, all_rows, None)]:
             cutoffs += stratum.find_cutoffs(cutoff)
     manifest = {"format": 1, "columns": [column.build_manifest_entry() for column in columns.values()]}
-    optional_members = {"filtered_row_count": input_row_count - len(classes)} if conditions else {}
-    categories = [node["split"].get("category", "") for node in nodes if node["split"]]
-    if reader.reader_version >= 4 and any(map(dataset.has_interval_bound, categories)):
-        optional_members["merges_interval_spellings"] = True
-    return optional_members | {
+    return ({"filtered_row_count": input_row_count - len(classes)} if conditions else {}) | {
         "format": format_version,
         "manifest": compute_digest(encode_json(manifest)),
         "row_count": len(classes),

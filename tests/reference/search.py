@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from canonical import format_number
 from criteria import compute_gains, convert_to_fractions
-from dataset import Column, InputError, shorten_interval
+from dataset import Column, InputError
 
 Document = dict[str, Any]
 PAYOFF_SPLIT_Z_SCORE = Fraction(6)
@@ -217,8 +217,6 @@ class Search:
         column = self.columns[entry["feature"]]
         edges = [*column.edges] if column.is_categorical else [*map(format_number, [*column.edges, float("inf")])]
         edge = entry["category" if column.is_categorical else "threshold"]
-        if column.merges_interval_spellings:
-            edge, *edges = map(shorten_interval, [edge, *edges])
         if edge not in edges:
             raise InputError(f"{edge!r} is no edge of {column.name!r}")
         split = self.create_split(

@@ -4,8 +4,6 @@
 #include <ranges>
 
 #include "common/canonical_json.h"
-#include "input/dataset.h"
-#include "model/category_spelling.h"
 #include "model/job.h"
 #include "model/split_rules.h"
 #include "scoring/split/criteria.h"
@@ -34,10 +32,7 @@ FixedTree::FixedTree(const BinSource& source, const Manifest& manifest, StratumS
       node_indices_[{stratum_index, 2 * node.id + side}] = roots_->size() + 2 * splits_.size() + side;
     }
     const ManifestColumn& column = *manifest.find_column(node.rule->feature);
-    const std::string category = node.rule->category.value_or("");
-    const bool is_interval = source.get_context().dataset->get_reader_version() >= 4 && has_interval_bound(category);
-    const std::optional<uint32_t> bin =
-        is_interval ? IntervalIndex(column.categories).find_index(category) : find_rule_bin(*node.rule, column);
+    const std::optional<uint32_t> bin = find_rule_bin(*node.rule, column);
     if (!bin) throw_refused("{}: {}", failure, describe_unknown_edge(*node.rule, column));
     NodeSplit split = create_node_split(column, *bin, node.rule->missing_goes_left, get_default_criterion(settings_));
     split.is_fixed = true;

@@ -1,9 +1,6 @@
 #include "jobs/train/train_program.h"
 
-#include <algorithm>
-
 #include "common/hash.h"
-#include "input/dataset.h"
 #include "jobs/freeze/freeze_program.h"
 #include "jobs/memory_demand.h"
 #include "jobs/policy_index.h"
@@ -80,10 +77,6 @@ class TrainProgram final : public StagedProgram {
                   .settings = job.settings,
                   .nodes = build_policy_nodes(job.settings, strata_, *tree_->get_tree(), tree_->get_runner_ups()),
                   .cutoffs = cutoffs_->list_cutoffs()};
-    policy.merges_interval_spellings =
-        context_.dataset->get_reader_version() >= 4 && std::ranges::any_of(policy.nodes, [](const PolicyNode& node) {
-          return node.split && node.split->has_interval_category();
-        });
     output.result = encode_policy(policy);
     put_policy_entry(*context_.store, compute_counts_digest(std::move(policy)),
                      {compute_sha256(output.result), context_.job_id});
