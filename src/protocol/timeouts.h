@@ -37,6 +37,11 @@ struct Timeouts {
   [[nodiscard]] Seconds get_max_queue_time() const { return 3 * failure; }
   // A link is delayed if an announced message has been outstanding for longer: beyond the next heartbeat.
   [[nodiscard]] Seconds get_max_uncongested_queue_time() const { return 1.5 * get_heartbeat_interval(); }
+  // A link is idle if no heartbeat has found a message in flight for this long. A sender divides its bandwidth among
+  // `link_count` links, so about four heartbeats of a saturated one would have.
+  [[nodiscard]] Seconds get_link_idle_time(size_t link_count) const {
+    return std::max(get_max_queue_time(), 4 * get_heartbeat_interval() * static_cast<double>(link_count));
+  }
   // With less work left than this, a member finishes before a thief could help it.
   [[nodiscard]] Seconds get_min_stealable_backlog() const { return failure / 8; }
   // Applies to a message that heartbeats have announced, and to a worker that completes none of its tasks.

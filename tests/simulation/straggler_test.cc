@@ -1,6 +1,5 @@
 // Bounds the simulated time that slow and stalling members cost, and the connections that polls open.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/simulated_cluster.h"
@@ -109,11 +108,45 @@ TEST(EvictionTest, ReadmitsAMemberThatSendsSlowlyTooRarelyToLoseMuch) {
   EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 8);
 }
 
-// A strict expected failure: two delayed links count as congestion. With one such member, the job takes 28 s.
-TEST(EvictionTest, FailsToEvictTwoMembersThatSendSlowly) {
+// With one such member of 6, the job takes 28 s.
+TEST(EvictionTest, EvictsSeveralMembersThatSendSlowly) {
+  struct Case {
+    size_t machine_count;
+    std::map<size_t, Seconds> message_seconds_by_machine;
+  };
+  for (const auto& [machine_count, message_seconds_by_machine] :
+       {Case{6, {{4, 1}, {5, 1}}}, Case{6, {{0, 1}, {1, 1}}}, Case{6, {{2, 3}, {5, 0.7}}}, Case{4, {{1, 1}, {3, 1}}},
+        Case{12, {{4, 1}, {5, 1}}}, Case{9, {{0, 1}, {4, 1}, {8, 1}}}}) {
+    SimulatedCluster cluster(create_options(machine_count));
+    for (const auto& [machine, seconds] : message_seconds_by_machine)
+      cluster.workers[machine]->bulk_message_seconds = seconds;
+    EXPECT_LT(measure_lost_time(cluster), 50);
+    for (size_t machine = 0; machine < machine_count; ++machine) {
+      EXPECT_NE(cluster.get_latest_plan()->find_slot(cluster.workers[machine]->identity.incarnation).has_value(),
+                message_seconds_by_machine.contains(machine))
+          << "machine " << machine << " of " << machine_count;
+    }
+  }
+}
+
+TEST(EvictionTest, EvictsASecondMemberThatSendsSlowlyAfterTheFirst) {
   SimulatedCluster cluster(create_options(6));
-  for (const size_t machine : {4, 5}) cluster.workers[machine]->bulk_message_seconds = 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_until_outcome(200)), "run_until_outcome");
+  cluster.workers[4]->bulk_message_seconds = 1;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.store.plans.size() == 2; }, 60));
+  cluster.workers[5]->bulk_message_seconds = 1;
+  EXPECT_LT(measure_lost_time(cluster), 30);
+  EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 4);
+}
+
+// The slowest senders queue a whole credit window, and the queues of the others drain.
+TEST(EvictionTest, KeepsMembersWhoseSaturatedLinksAreSlightlySlower) {
+  for (const size_t machine_count : {4, 6, 9}) {
+    SimulatedCluster cluster(create_options(machine_count));
+    for (size_t machine = 0; machine < machine_count; ++machine)
+      cluster.workers[machine]->bulk_message_seconds = machine < 2 ? 0.36 : 0.3;
+    EXPECT_TRUE(cluster.run_until_outcome(1000));
+    EXPECT_EQ(cluster.store.plans.size(), 1) << machine_count;
+  }
 }
 
 TEST(EvictionTest, KeepsAllMembersOfACongestedNetwork) {

@@ -30,7 +30,8 @@ void EpochMonitor::check_links(bool is_heartbeat_due) {
   // The request is repeated, because it may be lost and its receiver may fail.
   if (needs_plan && (has_changed || is_heartbeat_due)) request_plan(true);
   if (!needs_plan && has_changed) proposer_.cancel_delayed_proposal();
-  if (!links_.list_slow_peers(state_.now).empty()) request_optional_plan();
+  if (!links_.list_slow_peers(state_.now).empty() || !links_.list_bottleneck_peers(state_.now).empty())
+    request_optional_plan();
   escalate_request();
 }
 
@@ -105,9 +106,9 @@ wire::PollReply EpochMonitor::collect_evidence() const {
   wire::PollReply reply;
   // Workers that fail together are noticed up to a heartbeat interval apart, and should leave in one epoch.
   for (const Incarnation suspect : links_.list_suspects(state_.now, 0.5)) reply.add_suspects(suspect);
-  for (const Incarnation peer : links_.list_slow_peers(state_.now, state_.get_timeouts().get_heartbeat_interval())) {
-    reply.add_slow_peers(peer);
-  }
+  const Seconds tolerance = state_.get_timeouts().get_heartbeat_interval();
+  for (const Incarnation peer : links_.list_slow_peers(state_.now, tolerance)) reply.add_slow_peers(peer);
+  for (const Incarnation peer : links_.list_bottleneck_peers(state_.now, tolerance)) reply.add_bottleneck_peers(peer);
   for (wire::Failure& failure : links_.list_failures(state_.now)) *reply.add_failures() = std::move(failure);
   reply.mutable_failures()->Add(failures_.begin(), failures_.end());
   reply.set_is_stalled(is_stalled(state_.get_timeouts().failure));

@@ -63,22 +63,37 @@ void assess_links(const Plan& previous, const Members& members, MemberAssessment
   assessment.disconnected = cover_links(std::move(repeated_failures), members);
 }
 
-void assess_slow_reports(const Plan& previous, const Members& members, MemberAssessment& assessment) {
+size_t count_evicted_stragglers(const Plan& plan) {
+  return std::ranges::count_if(plan.get_content().evictions(), [&plan](const wire::Eviction& eviction) {
+    return eviction.is_straggler() && !plan.find_slot(eviction.incarnation());
+  });
+}
+
+// Adds the peers that `get_peers` returns for a quorum of the replies, unless they and the stragglers that are already
+// evicted exceed `max_straggler_count`.
+void add_reported_stragglers(const Plan& previous, const Members& members, const auto& get_peers,
+                             size_t max_straggler_count, MemberAssessment& assessment) {
   std::map<Incarnation, size_t> report_counts;
   for (const auto& [member, reply] : members) {
-    for (const Incarnation peer : reply->slow_peers()) ++report_counts[peer];
+    for (const Incarnation peer : get_peers(*reply)) ++report_counts[peer];
   }
   const size_t quorum = compute_slow_report_quorum(previous.get_member_count());
   std::erase_if(report_counts, [quorum](const auto& entry) { return entry.second < quorum; });
-  // If many members are slow, at once or in turn, the network is, and evictions would not help.
-  constexpr size_t kMinMembersPerSlowMember = 16;
-  const size_t evicted_count =
-      std::ranges::count_if(previous.get_content().evictions(), [&previous](const wire::Eviction& eviction) {
-        return eviction.is_straggler() && !previous.find_slot(eviction.incarnation());
-      });
-  if (evicted_count + report_counts.size() > 1 + previous.get_member_count() / kMinMembersPerSlowMember) return;
+  if (count_evicted_stragglers(previous) + report_counts.size() > max_straggler_count) return;
   for (const auto& [peer, report_count] : report_counts)
     assessment.stragglers.emplace(peer, "pauses often or sends too slowly");
+}
+
+void assess_slow_reports(const Plan& previous, const Members& members, MemberAssessment& assessment) {
+  // If many members are slow, at once or in turn, the network is, and evictions would not help.
+  constexpr size_t kMinMembersPerSlowMember = 16;
+  const auto get_slow_peers = [](const wire::PollReply& reply) { return reply.slow_peers(); };
+  add_reported_stragglers(previous, members, get_slow_peers, 1 + previous.get_member_count() / kMinMembersPerSlowMember,
+                          assessment);
+  // These reports show that the rest of the network is idle.
+  const auto get_bottleneck_peers = [](const wire::PollReply& reply) { return reply.bottleneck_peers(); };
+  add_reported_stragglers(previous, members, get_bottleneck_peers,
+                          (previous.get_member_count() + count_evicted_stragglers(previous)) / 2, assessment);
 }
 
 void assess_paces(const Plan& previous, const Members& members, MemberAssessment& assessment) {

@@ -34,7 +34,7 @@ PeerLinks::PeerLinks(PlanPointer plan, Slot slot, Timeouts timeouts, Seconds now
   std::erase(grid_row.children, slot_);
   add_neighbors(grid_row);
   for (auto& [peer, link] : links_) {
-    link.last_arrival_time = now;
+    link.last_arrival_time = link.busy_time = link.busy_start_time = now;
     if (previous == nullptr || !previous->links_.contains(peer)) continue;
     link.has_received_message = previous->links_.at(peer).has_received_message;
     link.is_bulk_connection_open = previous->links_.at(peer).is_bulk_connection_open;
@@ -105,6 +105,8 @@ void PeerLinks::record_message(Incarnation sender, const wire::Message& message,
                                          timeouts_.get_max_uncongested_queue_time()) {
     link.delay_time = now;
   }
+  if (link.announcements.empty() && link.interruption_seconds == 0) return;
+  if (now - std::exchange(link.busy_time, now) > timeouts_.failure) link.busy_start_time = now;
 }
 
 void PeerLinks::record_arrival(Link& link, Seconds now) {
@@ -201,6 +203,14 @@ bool PeerLinks::has_low_bandwidth(const Link& link, Seconds tolerance) const {
          end_time - link.announcements.front().second > timeouts_.get_max_queue_time();
 }
 
+bool PeerLinks::is_slow(const Link& link, Seconds now, Seconds tolerance) const {
+  const Seconds silence = now - link.last_arrival_time + tolerance;
+  const bool is_interrupted = link.has_received_message && silence > timeouts_.get_max_message_interval();
+  const bool is_often_interrupted =
+      link.interruption_seconds > 0 && link.interruption_seconds + (is_interrupted ? silence : 0) > timeouts_.failure;
+  return is_often_interrupted || has_low_bandwidth(link, tolerance);
+}
+
 size_t PeerLinks::get_congestion_link_count() const { return std::max<size_t>(2, links_.size() / 4); }
 
 // A connection that has lost packets stays in backoff after the others have drained, so recent delays count too.
@@ -220,14 +230,26 @@ std::vector<Incarnation> PeerLinks::list_slow_peers(Seconds now, Seconds toleran
   if (has_delayed_links() || do_peers_report_congestion()) return {};
   std::vector<Incarnation> slow_peers;
   for (const auto& [peer, link] : links_) {
-    const Seconds silence = now - link.last_arrival_time + tolerance;
-    const bool is_interrupted = link.has_received_message && silence > timeouts_.get_max_message_interval();
-    const bool is_often_interrupted =
-        link.interruption_seconds > 0 && link.interruption_seconds + (is_interrupted ? silence : 0) > timeouts_.failure;
-    if (is_often_interrupted || has_low_bandwidth(link, tolerance)) slow_peers.push_back(peer);
+    if (is_slow(link, now, tolerance)) slow_peers.push_back(peer);
   }
   if (2 * slow_peers.size() > links_.size()) slow_peers.clear();
   return slow_peers;
+}
+
+std::vector<Incarnation> PeerLinks::list_bottleneck_peers(Seconds now, Seconds tolerance) const {
+  const Seconds start_time = now - timeouts_.get_link_idle_time(links_.size()) + tolerance;
+  std::vector<Incarnation> peers;
+  size_t idle_count = 0;
+  for (const auto& [peer, link] : links_) {
+    if (link.busy_time < start_time) {
+      if (!is_silent(link, now, 0.5)) ++idle_count;
+    } else if (link.busy_start_time < start_time && is_slow(link, now, tolerance)) {
+      peers.push_back(peer);
+    }
+  }
+  // This member and its idle peers must be half of the members that it sees.
+  if (idle_count == 0 || 2 * (idle_count + 1) < links_.size() + 1) peers.clear();
+  return peers;
 }
 
 bool PeerLinks::is_receiving_slowly() const {

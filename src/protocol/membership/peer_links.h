@@ -42,6 +42,9 @@ class PeerLinks {
   // or if several links are delayed, because the cause is then at this member or in the network. `tolerance` shortens
   // the timeouts.
   [[nodiscard]] std::vector<Incarnation> list_slow_peers(Seconds now, Seconds tolerance = 0) const;
+  // Returns the slow peers whose links have been busy for the idle time, however many links are delayed. Returns none
+  // unless about half of the links are idle, which congestion rules out.
+  [[nodiscard]] std::vector<Incarnation> list_bottleneck_peers(Seconds now, Seconds tolerance = 0) const;
   // Returns the links that cannot finish this epoch, even if their peers are alive.
   [[nodiscard]] std::vector<wire::Failure> list_failures(Seconds now) const;
   // True if the messages of most peers arrive late, and the peers report no congestion.
@@ -66,6 +69,8 @@ class PeerLinks {
     Seconds interruption_seconds = 0;  // A decaying sum of the finished interruptions.
     Seconds delivery_time = 0;         // When the lowest outstanding message last arrived, or none was outstanding.
     Seconds delay_time = -HUGE_VAL;    // When an announced message had last been queued for long.
+    Seconds busy_time = 0;             // When the link last had an outstanding message or interruption_seconds.
+    Seconds busy_start_time = 0;       // The first busy_time after a gap of over a failure timeout.
     bool peer_has_delayed_links = false;
     uint64_t sent_count = 0;
     RangeSet received_sequence_numbers{{0, 1}};
@@ -81,6 +86,7 @@ class PeerLinks {
   void record_heartbeat(Link& link, const wire::Heartbeat& heartbeat, Seconds now);
   void add_contacted_slots(size_t byte_index, uint8_t bits, Seconds now);
   [[nodiscard]] bool has_low_bandwidth(const Link& link, Seconds tolerance) const;
+  [[nodiscard]] bool is_slow(const Link& link, Seconds now, Seconds tolerance) const;
   // One slow member delays only one link of each peer. More delayed links than that show congestion.
   [[nodiscard]] size_t get_congestion_link_count() const;
   [[nodiscard]] bool has_delayed_links() const;
