@@ -215,6 +215,13 @@ void JobCache::reserve_state(uint64_t size_bytes, uint64_t max_size_bytes) {
   max_state_bytes_ = std::max(size_bytes, max_size_bytes + overhead.file_list_bytes);
   if (!can_hold_state(cache_.memory_bytes, size_bytes, overhead))
     throw create_state_refusal(max_state_bytes_, overhead);
+  if (const uint64_t requested_bytes = size_bytes - overhead.file_list_bytes; requested_bytes > state_limit_bytes_) {
+    denied_state_bytes_ = std::max(denied_state_bytes_.load(), requested_bytes);
+    throw Error(ErrorKind::kRefused,
+                fmt::format("cannot reserve a state of {} bytes: the job is admitted with {}", requested_bytes,
+                            state_limit_bytes_.load()),
+                ErrorCause::kMemoryLimit);
+  }
   current_state_bytes_ = size_bytes;
   lock.unlock();
   resize_state_reservation(size_bytes + overhead.worker_bytes);

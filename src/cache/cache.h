@@ -175,6 +175,11 @@ class JobCache {
   // cannot hold them. `max_size_bytes` is what the state may grow to.
   void reserve_state(uint64_t size_bytes, uint64_t max_size_bytes);
 
+  // Makes reserve_state throw an error with the cause kMemoryLimit if its `size_bytes` exceed `limit_bytes`.
+  void set_state_limit(uint64_t limit_bytes) { state_limit_bytes_ = limit_bytes; }
+  // Returns the greatest size that has exceeded that limit, or 0.
+  [[nodiscard]] uint64_t get_denied_state_bytes() const { return denied_state_bytes_; }
+
   // Throws create_state_refusal if the cache cannot hold the request beside the job's state.
   void check_input_memory(const InputMemoryRequest& request);
 
@@ -193,6 +198,8 @@ class JobCache {
   Cache::Implementation& cache_;
   uint64_t job_number_;
   std::atomic<uint64_t> state_bytes_ = 0;
+  std::atomic<uint64_t> state_limit_bytes_ = UINT64_MAX;
+  std::atomic<uint64_t> denied_state_bytes_ = 0;
   mutable std::mutex state_mutex_;
   StateOverhead overhead_;
   // These two include overhead_.file_list_bytes.

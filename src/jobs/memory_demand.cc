@@ -33,6 +33,7 @@ struct JobSize {
   const Job& job;
   uint64_t row_count = 0;
   uint64_t bytes_per_freeze_target = kBytesPerSearchTarget;
+  uint64_t max_category_count = kMaxEdgeCount;  // Of one column.
 
   [[nodiscard]] uint32_t get_max_edge_count() const { return std::min<uint64_t>(job.max_bins, row_count); }
 };
@@ -74,7 +75,7 @@ MemoryDemand project_final_demand(const JobSize& size, MemoryDemand demand) {
   demand.max_bin_count = std::max(demand.max_bin_count, size.get_max_edge_count() + 2);
   demand.has_quantile_search = true;
   if (demand.unfrozen_categorical_count == 0) return demand;
-  const uint32_t max_category_count = std::min<uint64_t>(kMaxEdgeCount, size.row_count);
+  const uint32_t max_category_count = std::min(size.max_category_count, size.row_count);
   const uint64_t category_count = demand.unfrozen_categorical_count * max_category_count;
   const uint64_t mean_text_bytes = demand.category_text_bytes / std::max<uint64_t>(demand.category_count, 1) + 1;
   demand.edge_count += category_count;
@@ -131,6 +132,19 @@ uint64_t estimate_max_state_bytes(const std::string& kind, const nlohmann::json&
                                   uint64_t row_count) {
   const JobSize size{kind, parameters, job, row_count};
   return estimate_state_bytes(size, project_final_demand(size, create_initial_demand(kind, job)));
+}
+
+uint64_t estimate_provisional_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
+                                          uint64_t row_count, uint64_t manifest_bytes) {
+  constexpr uint64_t kProvisionalCategoryCount = 256;
+  const JobSize size{kind, parameters, job, row_count, kBytesPerSearchTarget, kProvisionalCategoryCount};
+  MemoryDemand demand = project_final_demand(size, create_initial_demand(kind, job));
+  // A manifest is decoded before its categories are reserved, so it counts as if it held only short ones.
+  constexpr uint64_t kEncodedCategoryBytes = 4;
+  demand.edge_count += manifest_bytes / kEncodedCategoryBytes;
+  demand.category_count += manifest_bytes / kEncodedCategoryBytes;
+  demand.category_text_bytes += manifest_bytes;
+  return estimate_state_bytes(size, demand);
 }
 
 void reserve_job_memory(const JobContext& context, const MemoryDemand& demand) {

@@ -41,6 +41,10 @@ uint64_t estimate_min_state_bytes(const std::string& kind, const nlohmann::json&
 // are longer than kAssumedCategoryBytes.
 uint64_t estimate_max_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
                                   uint64_t row_count);
+// Returns the same if the categorical columns have few values. `manifest_bytes` is the encoded size of the cited
+// manifest, or 0.
+uint64_t estimate_provisional_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
+                                          uint64_t row_count, uint64_t manifest_bytes);
 
 // Each of these replaces the job's charge to the cache, which lasts until the job ends. They throw kRefused, naming a
 // sufficient --memory-limit, if the state does not fit in this worker's cache.

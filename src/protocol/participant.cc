@@ -83,6 +83,11 @@ void Participant::decline_job(const wire::MemoryRefusal& refusal) {
   if (monitor_) monitor_->record_failure(refusal.message());
 }
 
+void Participant::requeue_job(uint64_t denied_state_bytes) {
+  state_.denied_state_bytes = denied_state_bytes;
+  if (monitor_) monitor_->record_failure(fmt::format("a state of {} bytes exceeds the admission", denied_state_bytes));
+}
+
 void Participant::drain_worker() {
   state_.is_draining = true;
   if (links_) {
@@ -255,6 +260,7 @@ void Participant::handle_poll_reply(Incarnation sender, const wire::PollReply& r
 void Participant::handle_admission(const std::optional<Admission>& admission) {
   wire::PollReply reply = monitor_ ? monitor_->collect_evidence() : wire::PollReply();
   *reply.mutable_speed() = state_.options.get_speed();
+  reply.set_denied_state_bytes(state_.denied_state_bytes);
   poll_responder_.send_replies(admission, std::move(reply));
 }
 

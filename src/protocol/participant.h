@@ -45,6 +45,8 @@ class Participant {
   bool try_withdraw(const Error& error);
   // Asks for a plan without this worker, and declines later polls. See PlanBlocker if no worker can hold the job.
   void decline_job(const wire::MemoryRefusal& refusal);
+  // Asks for a suspended plan, because this worker's provisional admission does not cover `denied_state_bytes`.
+  void requeue_job(uint64_t denied_state_bytes);
   // Asks for a plan without this worker, hands its shard state over, and declines later polls.
   void drain_worker();
 

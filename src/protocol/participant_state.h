@@ -43,6 +43,7 @@ struct ParticipantState {
   std::map<Incarnation, Seconds> terminated_workers;
   std::optional<wire::MemoryRefusal> memory_refusal;  // This worker's own.
   MemorySurvey memory_survey;
+  uint64_t denied_state_bytes = 0;  // See Participant::requeue_job.
   bool is_draining = false;
   bool is_faulty = false;
   std::optional<InputOutage> input_outage;  // Outlasts the epochs that retry the rows, until a tile is finished.

@@ -1,5 +1,6 @@
 """Pessimistic memory estimates neither delay short work until a long job ends, nor refuse work that fits."""
 
+import contextlib
 import json
 
 import numpy as np
@@ -7,6 +8,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deployment import Deployment
+
+from support.program import wait_until
 
 
 @pytest.fixture
@@ -27,11 +30,11 @@ def create_file_job(path, features):
     return {"input": {"paths": [str(path)]}, "label": {"column": "y"}, "features": features, "tree": {"max_depth": 2}}
 
 
-def start_long_job(deployment, worker, feature_count, max_depth):
+def start_long_job(deployment, worker, feature_count, max_depth, worker_count=1):
     job = deployment.generate_job("--job-only", "--treatments", 8, row_count=10**10, feature_count=feature_count)
     job["tree"]["max_depth"] = max_depth
     job_path = worker.submit_job(job)
-    worker.wait_for_worker_count(job_path, 1)
+    worker.wait_for_worker_count(job_path, worker_count)
     return job_path
 
 
@@ -45,7 +48,14 @@ def check_job_passes_long_job(deployment, limit_mib, job, feature_count, max_dep
 
 @pytest.mark.parametrize(
     ("limit_mib", "categorical_count", "feature_count", "max_depth"),
-    [(1024, 40, 200, 3), (1024, 5, 20, 20), (256, 10, 20, 3), (2048, 100, 2000, 10)],
+    [
+        (1024, 40, 200, 3),
+        (1024, 5, 20, 20),
+        (256, 10, 20, 3),
+        (2048, 100, 2000, 10),
+        (1024, 40, 2000, 10),
+        (256, 200, 200, 10),
+    ],
 )
 def test_small_categorical_job_passes_long_job(deployment, limit_mib, categorical_count, feature_count, max_depth):
     job = create_categorical_job(
@@ -54,14 +64,43 @@ def test_small_categorical_job_passes_long_job(deployment, limit_mib, categorica
     check_job_passes_long_job(deployment, limit_mib, job, feature_count, max_depth)
 
 
-@pytest.mark.xfail(strict=True, reason="admission assumes 65,534 categories for each categorical column")
-def test_small_categorical_job_passes_wide_long_job(deployment):
-    job = create_categorical_job(deployment, {f"c{index}": np.arange(100_000) % 4 for index in range(40)})
-    with deployment.start_checked_worker(1024) as worker:
-        long_job_path = start_long_job(deployment, worker, 2000, 10)
-        state = worker.request_document(worker.submit_job(job) + "?wait_ms=5000")["state"]
+def create_wide_categorical_job(deployment, large_column_count):
+    """Returns a job with 40 categorical columns, of which `large_column_count` have 60,000 values of 40 bytes."""
+    large_column = pa.array([f"{index % 60_000:040}" for index in range(100_000)])
+    small_column = np.arange(100_000) % 4
+    columns = {f"c{index}": large_column if index < large_column_count else small_column for index in range(40)}
+    return create_categorical_job(deployment, columns)
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_job_that_exceeds_provisional_admission_is_admitted_again(deployment, worker_count):
+    job = create_wide_categorical_job(deployment, 2)
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(deployment.start_checked_worker(512)) for _ in range(worker_count)]
+        worker = workers[-1]
+        long_job_path = start_long_job(deployment, worker, 2000, 10, worker_count)
+        job_path = worker.submit_job(job, worker_count=worker_count)
+        policy = worker.wait_for_result(job_path)
+        assert worker.request_document(job_path + "/report")["epochs"] > 1
+        assert worker.request_document(long_job_path)["state"] == "running"
         worker.request_document(long_job_path + "/cancel", b"")
-    assert state == "succeeded"
+    (deployment.directory / "control").mkdir()
+    with Deployment(deployment.directory / "control") as control_deployment:
+        assert control_deployment.start_worker().run_job(job) == policy
+
+
+def test_jobs_whose_categories_do_not_fit_beside_long_job_wait_within_limit(deployment):
+    job = create_wide_categorical_job(deployment, 14)
+    with deployment.start_checked_worker(512) as worker:
+        long_job_path = start_long_job(deployment, worker, 3000, 10)
+        job_paths = [worker.submit_job(job | {"tree": {"max_depth": depth}}) for depth in (1, 2, 3)]
+        plan_directories = [deployment.store / job_path.removeprefix("/v1/") / "plans" for job_path in job_paths]
+        # A job with 4 plans has exceeded two provisional admissions.
+        wait_until(lambda: any(len(list(directory.glob("*"))) >= 4 for directory in plan_directories))
+        wait_until(lambda: all(worker.request_document(job_path)["state"] == "queued" for job_path in job_paths))
+        worker.request_document(long_job_path + "/cancel", b"")
+        for job_path in job_paths:
+            worker.wait_for_result(job_path)
 
 
 @pytest.mark.parametrize("file_count", [3000, 8000])

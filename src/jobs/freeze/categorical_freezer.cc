@@ -60,9 +60,7 @@ class CategoricalFreezer : public ColumnFreezer {
       check_category_count(merged.size());
       categories = std::move(merged);
     }
-    uint64_t text_bytes = 0;
-    for (const ByteView category : categories) text_bytes += category.size();
-    grow_reservation(categories.size(), text_bytes);
+    reserve_memory(categories);
     return encode_categories(categories);
   }
 
@@ -72,10 +70,17 @@ class CategoricalFreezer : public ColumnFreezer {
 
   std::optional<ManifestColumn> apply_decision(ByteView decision) override {
     const Categories categories = decode_categories(decision);
+    reserve_memory(categories);
     return create_categorical_column(column_name_, {categories.begin(), categories.end()});
   }
 
  private:
+  void reserve_memory(const Categories& categories) const {
+    uint64_t text_bytes = 0;
+    for (const ByteView category : categories) text_bytes += category.size();
+    grow_reservation(categories.size(), text_bytes);
+  }
+
   // Reserves the largest set of categories that this worker has had.
   void grow_reservation(uint64_t category_count, uint64_t text_bytes) const {
     constexpr uint64_t kMinGrowthBytes = uint64_t{64} << 10;

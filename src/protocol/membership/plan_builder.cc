@@ -67,6 +67,20 @@ wire::Plan create_first_plan(const PlanRequest& request) {
   return plan;
 }
 
+wire::Plan create_suspended_plan(const Plan& previous, const WorkerIdentity& proposer) {
+  const RowRange all_rows{0, previous.get_content().job().row_count()};
+  wire::Plan plan = previous.get_content();
+  plan.set_epoch(plan.epoch() + 1);
+  plan.set_is_suspended(true);
+  plan.clear_failed_link_ends();
+  plan.clear_slots();
+  wire::Member& member = *plan.add_slots() = encode_identity(proposer);
+  member.set_weight(1);
+  *member.add_rows() = encode_range(all_rows);
+  *plan.mutable_lost_rows() = encode_range_set(RangeSet(all_rows));
+  return plan;
+}
+
 wire::Eviction& find_or_add_eviction(wire::Plan& plan, const WorkerIdentity& worker) {
   const auto known = std::ranges::find(*plan.mutable_evictions(), worker.api_address, &wire::Eviction::api_address);
   wire::Eviction& eviction = known != plan.mutable_evictions()->end() ? *known : *plan.add_evictions();
@@ -107,6 +121,7 @@ class PlanBuilder {
     write_memory_limits();
     plan_.clear_lost_rows();
     plan_.clear_is_suspended();
+    plan_.clear_is_requeued();
     if (previous_ != nullptr && previous_->is_suspended()) reasons_.emplace_back("the suspended job resumes");
     if (previous_ != nullptr) record_departures();
     std::ranges::copy(assessment_.failures, std::back_inserter(reasons_));
@@ -302,10 +317,7 @@ PlanProposal build_plan(const PlanRequest& request) {
 }
 
 PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& proposer, bool is_proposer_faulty) {
-  const RowRange all_rows{0, previous.get_content().job().row_count()};
-  wire::Plan plan = previous.get_content();
-  plan.set_epoch(plan.epoch() + 1);
-  plan.set_is_suspended(true);
+  wire::Plan plan = create_suspended_plan(previous, proposer);
   plan.set_reason("no worker can read some rows");
   if (is_proposer_faulty) {
     plan.set_reason(fmt::format("{} has internal errors, and other workers are busy", proposer.api_address));
@@ -314,12 +326,15 @@ PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& pro
     eviction.set_is_straggler(true);
     eviction.set_backoff_exponent(std::max(eviction.backoff_exponent(), kStallBackoffExponent));
   }
-  plan.clear_failed_link_ends();
-  plan.clear_slots();
-  wire::Member& member = *plan.add_slots() = encode_identity(proposer);
-  member.set_weight(1);
-  *member.add_rows() = encode_range(all_rows);
-  *plan.mutable_lost_rows() = encode_range_set(RangeSet(all_rows));
+  return std::make_shared<const Plan>(plan.SerializeAsString());
+}
+
+PlanPointer build_requeued_plan(const Plan& previous, const WorkerIdentity& proposer, uint64_t denied_state_bytes) {
+  wire::Plan plan = create_suspended_plan(previous, proposer);
+  plan.set_is_requeued(true);
+  plan.set_reason("the job's categories need more memory than it was admitted with");
+  plan.mutable_job()->set_provisional_state_bytes(
+      std::max(plan.job().provisional_state_bytes(), 2 * denied_state_bytes));
   return std::make_shared<const Plan>(plan.SerializeAsString());
 }
 

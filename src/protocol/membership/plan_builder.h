@@ -49,4 +49,7 @@ PlanProposal build_plan(const PlanRequest& request);
 // If `is_proposer_faulty`, the plan also records its withdrawal.
 PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& proposer, bool is_proposer_faulty);
 
+// Builds a suspended plan whose next provisional admission is for twice `denied_state_bytes`.
+PlanPointer build_requeued_plan(const Plan& previous, const WorkerIdentity& proposer, uint64_t denied_state_bytes);
+
 }  // namespace exactsplit

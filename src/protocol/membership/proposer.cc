@@ -280,6 +280,7 @@ void Proposer::finish_poll() {
                       .max_pool_size = state_.memory_survey.get_max_pool_size()};
   for (const auto& [incarnation, time] : state_.terminated_workers) request.terminated_workers.insert(incarnation);
   bool has_busy_worker = false;
+  uint64_t denied_state_bytes = 0;
   RangeSet changed_rows;
   has_blocked_member_ =
       std::ranges::any_of(poll_->get_replies(), [](const auto& entry) { return entry.second.reply.is_blocked(); });
@@ -287,6 +288,7 @@ void Proposer::finish_poll() {
   poll_end_time_ = state_.now;
   stalled_address_.clear();
   for (const auto& [incarnation, candidate] : poll_->get_replies()) {
+    denied_state_bytes = std::max(denied_state_bytes, candidate.reply.denied_state_bytes());
     if (candidate.reply.is_stalled()) stalled_address_ = candidate.identity.api_address;
     if (state_.memory_survey.is_too_small(incarnation)) {
       request.small_workers.insert(incarnation);
@@ -316,6 +318,12 @@ void Proposer::finish_poll() {
   // A job waits for its busy workers, because it would keep a smaller plan long after they are free.
   if (has_busy_worker && !state_.is_member()) return fail_attempt({PlanBlocker::Kind::kWorkersBusy});
   if (!check_majority()) return fail_attempt({PlanBlocker::Kind::kNoMajority});
+  if (denied_state_bytes != 0 && state_.is_member()) {
+    phase_ = Phase::kStoring;
+    state_.actions.emplace_back(
+        StorePlan{build_requeued_plan(*state_.plan, state_.options.identity, denied_state_bytes)});
+    return;
+  }
   if (request.candidates.empty() && !request.small_workers.empty()) return fail_for_memory();
   PlanProposal proposal = build_plan(request);
   if (!proposal.plan) {

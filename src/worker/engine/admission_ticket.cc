@@ -12,6 +12,8 @@ AdmissionTicket::AdmissionTicket(std::string job_id, AdmissionQueue& queue, Memo
 
 void AdmissionTicket::request_admission(const wire::JobSummary& job, size_t worker_count) {
   requested_job_ = job;
+  // A worker that joins must not make a running job restart.
+  if (job.queue_time_ms() == kRunningJobQueueTime) requested_job_->clear_provisional_state_bytes();
   worker_count_ = worker_count;
   set_queue_time(job.queue_time_ms());
   decision_deadline_ = now_ + (is_queued() ? timeouts_.get_busy_reply_delay() : 0);

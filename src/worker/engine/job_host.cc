@@ -386,6 +386,10 @@ void JobHost::handle_task_error(StepToken token, const Error& error, RowRange sh
 
 bool JobHost::record_error(const Error& error) {
   if (error.get_cause() == ErrorCause::kMemoryLimit) {
+    if (const uint64_t denied_state_bytes = loader_->get_cache().get_denied_state_bytes(); denied_state_bytes != 0) {
+      participant_.requeue_job(denied_state_bytes);
+      return false;
+    }
     const PlanPointer& plan = participant_.get_state().plan;
     participant_.decline_job(
         resources_.memory_budget.encode_refusal(error, plan ? plan->get_content().job() : polled_job_));

@@ -316,6 +316,8 @@ wire::JobSummary JobLoader::create_summary(const std::shared_ptr<const Inventory
   summary.set_column_count(job->columns.size());
   summary.set_class_count(job->settings.get_class_count());
   summary.set_max_state_bytes(estimate_max_state_bytes(record->kind, record->parameters, *job, inventory->row_count));
+  summary.set_provisional_state_bytes(
+      estimate_provisional_state_bytes(record->kind, record->parameters, *job, inventory->row_count, manifest_bytes));
   summary.set_requested_worker_count(record->worker_count);
   summary.set_location_checksum(compute_location_checksum(*dataset));
   summary.set_cites_manifest(job->manifest.has_value());
@@ -380,6 +382,8 @@ void JobLoader::complete_snapshot(const LoadStoreSnapshot& request, bool is_new_
       std::ranges::any_of(snapshot.leased_workers, [&snapshot](const WorkerIdentity& worker) {
         return snapshot.latest_plan->find_slot(worker.incarnation).has_value();
       });
+  // The checkpoints of a requeued job hold its categories, for which it has no memory while it is queued.
+  if (snapshot.latest_plan->get_content().is_requeued()) return;
   if (request.needs_checkpoints && (!has_leased_member || snapshot.latest_plan->is_suspended())) {
     const auto check_size = [&](uint64_t size_bytes) {
       snapshot.job.set_min_state_bytes(std::max(snapshot.job.min_state_bytes(), size_bytes));

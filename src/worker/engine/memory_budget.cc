@@ -37,8 +37,8 @@ double estimate_data_bytes(const wire::JobSummary& job, size_t worker_count) {
 }
 
 // The file list shrinks to half of its peak before the first step.
-uint64_t estimate_admitted_state_bytes(const wire::JobSummary& job) {
-  return std::max(job.file_list_bytes(), job.file_list_bytes() / 2 + job.max_state_bytes());
+uint64_t estimate_admitted_state_bytes(const wire::JobSummary& job, uint64_t max_state_bytes) {
+  return std::max(job.file_list_bytes(), job.file_list_bytes() / 2 + max_state_bytes);
 }
 
 // Returns the part of a long job's `state_bytes` beyond its file list and bin edges. That is a bound for its categories
@@ -104,6 +104,20 @@ uint64_t MemoryBudget::get_small_job_scratch_bytes() const {
 
 std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced,
                                                     bool is_small_pool_only, size_t worker_count) {
+  if (auto admission = try_admit_job(job, job.max_state_bytes(), cache, is_forced, is_small_pool_only, worker_count)) {
+    cache.set_state_limit(UINT64_MAX);
+    return admission;
+  }
+  if (job.provisional_state_bytes() == 0 || !has_long_job() || !is_small_beside_admitted_jobs(job)) return std::nullopt;
+  const uint64_t limit_bytes = std::max(job.provisional_state_bytes(), job.min_state_bytes());
+  if (limit_bytes >= job.max_state_bytes()) return std::nullopt;
+  cache.set_state_limit(limit_bytes);
+  return try_admit_job(job, limit_bytes, cache, is_forced, is_small_pool_only, worker_count);
+}
+
+std::optional<JobAdmission> MemoryBudget::try_admit_job(const wire::JobSummary& job, uint64_t max_state_bytes,
+                                                        JobCache& cache, bool is_forced, bool is_small_pool_only,
+                                                        size_t worker_count) {
   const bool is_small = is_small_beside_admitted_jobs(job);
   const uint64_t cache_bytes = is_small ? division_.cache_bytes / 8 * kSmallJobEighths : division_.cache_bytes;
   const uint64_t max_credit_bytes = cache_bytes / kCreditDivisor;
@@ -118,8 +132,9 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
   const uint64_t shard_list_bytes = estimate_shard_list_bytes(division_, job.row_count());
   const uint64_t unpooled_bytes = std::min(
       shard_list_bytes, std::min(kMaxUnpooledShardListBytes, 2 * division_.cache_bytes) - unpooled_shard_list_bytes_);
-  const uint64_t state_bytes = std::min(estimate_admitted_state_bytes(job) + shard_list_bytes - unpooled_bytes,
-                                        compute_max_state_bytes(division_.cache_bytes));
+  const uint64_t state_bytes =
+      std::min(estimate_admitted_state_bytes(job, max_state_bytes) + shard_list_bytes - unpooled_bytes,
+               compute_max_state_bytes(division_.cache_bytes));
   std::shared_ptr<void> pool_charge = try_charge(size_bytes + state_bytes, is_forced, is_small_pool_only);
   const bool is_overcommitted = !pool_charge && is_small;
   if (is_overcommitted) pool_charge = try_overcommit_memory(size_bytes + state_bytes);
@@ -172,6 +187,11 @@ std::shared_ptr<void> MemoryBudget::charge_queued_record(uint64_t size_bytes) {
   return {nullptr, [this, size_bytes](void*) { queued_record_bytes_ -= size_bytes; }};
 }
 
+bool MemoryBudget::has_long_job() {
+  const std::lock_guard lock(pool_mutex_);
+  return !admitted_cell_counts_.empty() && *admitted_cell_counts_.rbegin() >= kMinLongJobCellCount;
+}
+
 bool MemoryBudget::is_small_beside_admitted_jobs(const wire::JobSummary& job) {
   const std::lock_guard lock(pool_mutex_);
   return !admitted_cell_counts_.empty() && is_small_job(count_cells(job), *admitted_cell_counts_.rbegin());
@@ -210,9 +230,8 @@ std::shared_ptr<void> MemoryBudget::try_charge(uint64_t size_bytes, bool is_forc
 }
 
 std::shared_ptr<void> MemoryBudget::try_overcommit_memory(uint64_t size_bytes) {
-  if (get_reserved_bytes_() + size_bytes > division_.cache_bytes) return nullptr;
+  if (!has_long_job() || get_reserved_bytes_() + size_bytes > division_.cache_bytes) return nullptr;
   const std::lock_guard lock(pool_mutex_);
-  if (admitted_cell_counts_.empty() || *admitted_cell_counts_.rbegin() < kMinLongJobCellCount) return nullptr;
   if (small_pool_bytes_ + shared_pool_bytes_ + size_bytes > division_.cache_bytes + speculative_bytes_) return nullptr;
   return charge_pool(shared_pool_bytes_, size_bytes);
 }

@@ -53,6 +53,8 @@ class MemoryBudget {
   // Returns nothing if running jobs leave no room, unless `is_forced`. Large jobs always leave room for small ones.
   // If `is_small_pool_only`, the job may take only that room, so it cannot delay a large job that waits. The job
   // has at most `worker_count` members.
+  // A small job whose max_state_bytes have no room beside a long job is admitted provisionally: for its
+  // provisional_state_bytes, which become the state limit of `cache`.
   std::optional<JobAdmission> admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced,
                                         bool is_small_pool_only = false, size_t worker_count = 1);
 
@@ -69,6 +71,10 @@ class MemoryBudget {
   [[nodiscard]] bool is_queue_full() const { return queued_record_bytes_ > division_.cache_bytes / 8; }
 
  private:
+  // Like admit_job, for a state of at most `max_state_bytes`.
+  std::optional<JobAdmission> try_admit_job(const wire::JobSummary& job, uint64_t max_state_bytes, JobCache& cache,
+                                            bool is_forced, bool is_small_pool_only, size_t worker_count);
+  [[nodiscard]] bool has_long_job();
   [[nodiscard]] bool is_small_beside_admitted_jobs(const wire::JobSummary& job);
   // Adds `job` to the admitted jobs, and `small_job_bytes` to the small ones' memory. Returns null if that has no room,
   // unless `is_forced`.

@@ -88,5 +88,28 @@ TEST_F(AdmissionTicketTest, AdmissionExpiresOnlyWithoutPlan) {
   EXPECT_FALSE(poll_worker("new", kNewJobQueueTime));
 }
 
+TEST_F(AdmissionTicketTest, LimitsTheStateOfAProvisionalAdmissionAndGivesNoneToARunningJob) {
+  wire::JobSummary job;
+  job.set_row_count(1'000'000'000);
+  job.set_column_count(6000);
+  job.set_max_state_bytes(kLargeStateBytes);
+  const JobAdmission long_admission = budget_.admit_job(job, job_cache_, /*is_forced=*/false).value();
+  job.set_row_count(1000);
+  job.set_column_count(40);
+  job.set_provisional_state_bytes(kMebibyte);
+  JobCache small_job_cache(cache_);
+  AdmissionTicket ticket("small", queue_, budget_, small_job_cache, timeouts_);
+  for (const int64_t queue_time_ms : {kRunningJobQueueTime, kNewJobQueueTime}) {
+    job.set_queue_time_ms(queue_time_ms);
+    ticket.request_admission(job, 1);
+    ASSERT_TRUE(ticket.take_decision());
+    EXPECT_EQ(ticket.get_capacity().has_value(), queue_time_ms == kNewJobQueueTime);
+  }
+  small_job_cache.reserve_state(kMebibyte, kMebibyte);
+  EXPECT_THROW(small_job_cache.reserve_state(kMebibyte + 1, kMebibyte + 1), Error);
+  EXPECT_EQ(small_job_cache.get_state_bytes(), kMebibyte);
+  EXPECT_EQ(small_job_cache.get_denied_state_bytes(), kMebibyte + 1);
+}
+
 }  // namespace
 }  // namespace exactsplit
