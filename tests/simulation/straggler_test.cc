@@ -108,8 +108,10 @@ TEST(EvictionTest, ReadmitsAMemberThatSendsSlowlyTooRarelyToLoseMuch) {
   EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 8);
 }
 
-// With one such member of 6, the job takes 28 s.
-TEST(EvictionTest, EvictsSeveralMembersThatSendSlowly) {
+// The parameter is the time at which the links become slow.
+class SlowLinksTest : public testing::TestWithParam<Seconds> {};
+
+TEST_P(SlowLinksTest, EvictsSeveralMembersThatSendSlowly) {
   struct Case {
     size_t machine_count;
     std::map<size_t, Seconds> message_seconds_by_machine;
@@ -118,6 +120,7 @@ TEST(EvictionTest, EvictsSeveralMembersThatSendSlowly) {
        {Case{6, {{4, 1}, {5, 1}}}, Case{6, {{0, 1}, {1, 1}}}, Case{6, {{2, 3}, {5, 0.7}}}, Case{4, {{1, 1}, {3, 1}}},
         Case{12, {{4, 1}, {5, 1}}}, Case{9, {{0, 1}, {4, 1}, {8, 1}}}}) {
     SimulatedCluster cluster(create_options(machine_count));
+    cluster.run_until_outcome(GetParam());
     for (const auto& [machine, seconds] : message_seconds_by_machine)
       cluster.workers[machine]->bulk_message_seconds = seconds;
     EXPECT_LT(measure_lost_time(cluster), 50);
@@ -128,6 +131,8 @@ TEST(EvictionTest, EvictsSeveralMembersThatSendSlowly) {
     }
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(FaultTimes, SlowLinksTest, testing::Values(0, kFaultTime, 13));
 
 TEST(EvictionTest, EvictsASecondMemberThatSendsSlowlyAfterTheFirst) {
   SimulatedCluster cluster(create_options(6));

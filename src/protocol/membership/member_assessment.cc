@@ -91,9 +91,11 @@ void assess_slow_reports(const Plan& previous, const Members& members, MemberAss
   add_reported_stragglers(previous, members, get_slow_peers, 1 + previous.get_member_count() / kMinMembersPerSlowMember,
                           assessment);
   // These reports show that the rest of the network is idle.
+  const size_t straggler_count = assessment.stragglers.size();
   const auto get_bottleneck_peers = [](const wire::PollReply& reply) { return reply.bottleneck_peers(); };
   add_reported_stragglers(previous, members, get_bottleneck_peers,
                           (previous.get_member_count() + count_evicted_stragglers(previous)) / 2, assessment);
+  assessment.has_bottleneck = assessment.stragglers.size() > straggler_count;
 }
 
 void assess_paces(const Plan& previous, const Members& members, MemberAssessment& assessment) {

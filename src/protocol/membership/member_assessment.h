@@ -17,6 +17,7 @@ struct MemberAssessment {
   std::map<Incarnation, std::string_view> stragglers;
   std::set<Incarnation> stalled_members;
   bool has_blocked_majority = false;
+  bool has_bottleneck = false;  // Only reports of PeerLinks::list_bottleneck_peers have found one of the stragglers.
   std::set<Incarnation> slow_members;  // Never grows beyond half of the members.
   std::vector<std::string> failures;   // What the members report, except about workers that are no candidates.
 };

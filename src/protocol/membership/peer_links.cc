@@ -39,6 +39,13 @@ PeerLinks::PeerLinks(PlanPointer plan, Slot slot, Timeouts timeouts, Seconds now
     link.has_received_message = previous->links_.at(peer).has_received_message;
     link.is_bulk_connection_open = previous->links_.at(peer).is_bulk_connection_open;
     link.delay_time = previous->links_.at(peer).delay_time;
+    link.busy_time = previous->links_.at(peer).busy_time;
+    link.busy_start_time = previous->links_.at(peer).busy_start_time;
+  }
+  if (previous == nullptr) return;
+  // The queue of such a peer blocks this epoch's first round, which only its parent notices: less than a quorum.
+  for (const Incarnation peer : previous->list_bottleneck_peers(now, timeouts_.get_heartbeat_interval())) {
+    if (links_.contains(peer)) links_.at(peer).report_expiry_time = now + timeouts_.get_stall_timeout();
   }
 }
 
@@ -107,6 +114,7 @@ void PeerLinks::record_message(Incarnation sender, const wire::Message& message,
   }
   if (link.announcements.empty() && link.interruption_seconds == 0) return;
   if (now - std::exchange(link.busy_time, now) > timeouts_.failure) link.busy_start_time = now;
+  if (is_slow(link, now, 0)) link.slow_time = now;
 }
 
 void PeerLinks::record_arrival(Link& link, Seconds now) {
@@ -214,12 +222,13 @@ bool PeerLinks::is_slow(const Link& link, Seconds now, Seconds tolerance) const 
 size_t PeerLinks::get_congestion_link_count() const { return std::max<size_t>(2, links_.size() / 4); }
 
 // A connection that has lost packets stays in backoff after the others have drained, so recent delays count too.
-bool PeerLinks::has_delayed_links() const {
-  const size_t delayed_count = std::ranges::count_if(links_ | std::views::values, [this](const Link& link) {
+size_t PeerLinks::count_delayed_links() const {
+  return std::ranges::count_if(links_ | std::views::values, [this](const Link& link) {
     return link.last_arrival_time - link.delay_time < timeouts_.get_max_queue_time();
   });
-  return delayed_count >= get_congestion_link_count();
 }
+
+bool PeerLinks::has_delayed_links() const { return count_delayed_links() >= get_congestion_link_count(); }
 
 bool PeerLinks::do_peers_report_congestion() const {
   const size_t report_count = std::ranges::count_if(links_ | std::views::values, &Link::peer_has_delayed_links);
@@ -238,24 +247,32 @@ std::vector<Incarnation> PeerLinks::list_slow_peers(Seconds now, Seconds toleran
 
 std::vector<Incarnation> PeerLinks::list_bottleneck_peers(Seconds now, Seconds tolerance) const {
   const Seconds start_time = now - timeouts_.get_link_idle_time(links_.size()) + tolerance;
+  // Slow peers should leave in one epoch, because the next one would wait for the queue of any that stays.
+  const Seconds middle_time = (start_time + now) / 2;
   std::vector<Incarnation> peers;
+  bool has_persistent_delay = false;
   size_t idle_count = 0;
   for (const auto& [peer, link] : links_) {
     if (link.busy_time < start_time) {
       if (!is_silent(link, now, 0.5)) ++idle_count;
-    } else if (link.busy_start_time < start_time && is_slow(link, now, tolerance)) {
+    } else if (link.slow_time > middle_time && link.busy_start_time < middle_time) {
       peers.push_back(peer);
+      has_persistent_delay |= link.busy_start_time < start_time && is_slow(link, now, tolerance);
     }
   }
-  // This member and its idle peers must be half of the members that it sees.
-  if (idle_count == 0 || 2 * (idle_count + 1) < links_.size() + 1) peers.clear();
+  if (!has_persistent_delay || idle_count == 0 || is_member_majority(links_.size() - idle_count)) peers.clear();
+  for (const auto& [peer, link] : links_) {
+    if (now < link.report_expiry_time && link.get_lowest_missing_number() == 1 && std::ranges::count(peers, peer) == 0)
+      peers.push_back(peer);
+  }
   return peers;
 }
 
 bool PeerLinks::is_receiving_slowly() const {
   const size_t late_count = std::ranges::count_if(links_ | std::views::values,
                                                   [this](const Link& link) { return has_low_bandwidth(link, 0); });
-  return late_count > 1 && 2 * late_count > links_.size() && !do_peers_report_congestion();
+  return late_count > 1 && 2 * late_count > links_.size() && is_member_majority(count_delayed_links()) &&
+         !do_peers_report_congestion();
 }
 
 }  // namespace exactsplit

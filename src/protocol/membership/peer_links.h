@@ -42,8 +42,8 @@ class PeerLinks {
   // or if several links are delayed, because the cause is then at this member or in the network. `tolerance` shortens
   // the timeouts.
   [[nodiscard]] std::vector<Incarnation> list_slow_peers(Seconds now, Seconds tolerance = 0) const;
-  // Returns the slow peers whose links have been busy for the idle time, however many links are delayed. Returns none
-  // unless about half of the links are idle, which congestion rules out.
+  // Returns the slow peers once the link of one has been busy for the idle time, however many links are delayed.
+  // Returns none unless about half of the links are idle, which congestion rules out.
   [[nodiscard]] std::vector<Incarnation> list_bottleneck_peers(Seconds now, Seconds tolerance = 0) const;
   // Returns the links that cannot finish this epoch, even if their peers are alive.
   [[nodiscard]] std::vector<wire::Failure> list_failures(Seconds now) const;
@@ -71,6 +71,9 @@ class PeerLinks {
     Seconds delay_time = -HUGE_VAL;    // When an announced message had last been queued for long.
     Seconds busy_time = 0;             // When the link last had an outstanding message or interruption_seconds.
     Seconds busy_start_time = 0;       // The first busy_time after a gap of over a failure timeout.
+    Seconds slow_time = -HUGE_VAL;     // When is_slow last held.
+    // A bottleneck of the previous epoch stays one until this time, or its first message of this epoch.
+    Seconds report_expiry_time = -HUGE_VAL;
     bool peer_has_delayed_links = false;
     uint64_t sent_count = 0;
     RangeSet received_sequence_numbers{{0, 1}};
@@ -89,6 +92,9 @@ class PeerLinks {
   [[nodiscard]] bool is_slow(const Link& link, Seconds now, Seconds tolerance) const;
   // One slow member delays only one link of each peer. More delayed links than that show congestion.
   [[nodiscard]] size_t get_congestion_link_count() const;
+  // Returns whether `peer_count` is over half of the peers and this member.
+  [[nodiscard]] bool is_member_majority(size_t peer_count) const { return 2 * peer_count > links_.size() + 1; }
+  [[nodiscard]] size_t count_delayed_links() const;
   [[nodiscard]] bool has_delayed_links() const;
   [[nodiscard]] bool do_peers_report_congestion() const;
   [[nodiscard]] bool is_silent(const Link& link, Seconds now, double timeout_fraction) const;

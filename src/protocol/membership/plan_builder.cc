@@ -257,6 +257,12 @@ class PlanBuilder {
     *plan_.mutable_lost_rows() = encode_range_set(lost_rows);
     if (assessment_.has_blocked_majority && !lost_rows.empty())
       plan_.set_stall_backoff_exponent(plan_.stall_backoff_exponent() + 1);
+    if (!assessment_.has_bottleneck) return;
+    // Finding any of the stragglers again would now stall the job for the link idle time.
+    for (wire::Eviction& eviction : *plan_.mutable_evictions()) {
+      if (eviction.is_straggler() && !members.contains(eviction.incarnation()))
+        eviction.set_backoff_exponent(std::max(eviction.backoff_exponent(), kStallBackoffExponent));
+    }
   }
 
   void record_eviction(const WorkerIdentity& worker) {
