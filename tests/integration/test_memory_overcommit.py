@@ -8,7 +8,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deployment import Deployment
-
 from support.program import wait_until
 
 
