@@ -19,10 +19,36 @@ the kernel timed connections out. Listeners now limit segments to 8,960 bytes. T
 **Test.** `EvictionTest.KeepsAllMembersOfACongestedNetwork`, `PeerLinksTest.DoesNotBlameItselfOrAPeerForCongestion` and
 `SocketTest.LimitsSegmentsOnLoopbackToJumboFrames`.
 
-**Cost.** A heartbeat has one more field. A slow link is noticed up to three failure timeouts after congestion ends. Two members with slow
-links count as congestion for a peer with fewer than 12 links, so a small cluster keeps both. Smaller segments may cost throughput on loopback,
+**Cost.** A heartbeat has one more field. A slow link is noticed up to three failure timeouts after congestion ends.
+Smaller segments may cost throughput on loopback,
 which the loaded machine was too noisy to measure.
 
 **Limit.** Small jobs share the congested link, and took up to 9 s at 300 Mbit/s and 26 s at 200.
 Marks for processor speed on 1,000 machines, slow starts
 and the two timeouts on 270 machines, which K18 also lists, need many machines and were not investigated.
+
+## Two slow members counted as congestion
+
+**Symptom.** In simulation, a job of 20 s on 6 members had not finished after 200 s if two took 1 s to send each message.
+
+**Cause.** Two delayed links counted as congestion. Besides, fewer than 16 members evicted at most one straggler, also in turn.
+Among 4 members, the two healthy ones marked themselves slow.
+
+**Fix.** Congestion leaves no link idle. A member now reports its slow peers as bottlenecks once the link of one has been busy for the
+idle time, while no heartbeat found a message in flight on about half of its links. The idle time grows with the link count, so that
+saturated senders do not appear idle. These reports may evict half of the members. A member calls itself slow only if the delayed senders
+are a majority of the members.
+
+**What failed.** With the usual backoff, the evicted members returned after 14 s, and the job lost up to 180 s, so they now wait as long as
+stalled ones. If only one of two was evicted, the other's queue blocked the next epoch's first round, which only the root saw. So slow peers are
+reported together, and a report lasts into the next epoch.
+
+**Test.** `SlowLinksTest` (two or three of 4 to 12 members: 14 to 36 s lost), `EvictionTest.EvictsASecondMemberThatSendsSlowlyAfterTheFirst`
+and `EvictionTest.KeepsMembersWhoseSaturatedLinksAreSlightlySlower`. With 6 real workers, two of which sent at 2 Mbit/s, a job of 1M x 200 took
+12, 23 and 27 s, against 50 s in one run before. At 1 Mbit/s with a shorter queue, it took 13 s against 16 s. 8 workers that shared 300, 200 or
+100 Mbit/s ran 1M x 500 and small jobs without a second epoch (one run each).
+
+**Cost.** A poll reply has one more field. Detection takes 2 s for each link, and at least 9 s. A member whose link recovers stays out
+of the job as long as one that stalled.
+
+**Limit.** Slow members stay if they are the majority, as two of three: no idle link then distinguishes them from congestion.

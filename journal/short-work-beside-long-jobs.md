@@ -16,5 +16,25 @@ that write no edges as JSON reserve less, because categories are now hashed with
 **Test.** `tests/integration/test_memory_overcommit.py`, and `MemoryBudgetTest.OvercommitsOnlyUnusedMemoryOfLongJobsForShortWork`.
 
 **Cost.** The long job's growth does not wait. If it reaches its bound while overcommitted work really uses its own, the worker can
-exceed its limit until that work ends. A job with many categorical columns still waits if 15 MiB for each do not fit beside the
-long job's bin edges and actual reservations (`test_small_categorical_job_passes_wide_long_job`, an expected failure).
+exceed its limit until that work ends.
+
+## Many categorical columns beside a wide job
+
+**Symptom.** After that fix, the job with 40 categorical columns still waited beside a job of 2,000 features, because 15 MiB for each
+column did not fit beside that job's bin edges. A cited manifest did not lower the estimate.
+
+**Fix.** If the full estimate has no room beside a long job, a small job is admitted provisionally, for 256 categories in each column.
+`JobCache::reserve_state` enforces that size. A member that is denied more reports it in its poll reply, and the proposer stores a
+suspended plan with twice the denied size. All members then free the job's memory, and it is queued again. It loads no checkpoints,
+because a queued job would hold their categories without a reservation. A worker that joins a running job gives no provisional
+admission. Members now also reserve the categories of a decision before they copy them.
+
+**Rejected by reasoning.** A bound from the file sizes is loose for CSV and for compressed pages. Counting categories before
+admission fails for `local://` files. Waiting for memory inside a running job can deadlock.
+
+**Test.** In `test_memory_overcommit.py`: the last two cases of `test_small_categorical_job_passes_long_job`,
+`test_job_that_exceeds_provisional_admission_is_admitted_again` and `test_jobs_whose_categories_do_not_fit_beside_long_job_wait_within_limit`
+(a peak of 352 to 388 MiB at a limit of 512). Also `AdmissionTicketTest.LimitsTheStateOfAProvisionalAdmissionAndGivesNoneToARunningJob`.
+
+**Cost.** Three protocol fields. A provisionally admitted job restarts once for each doubling of its state, at two epochs each. It would
+otherwise have stayed queued. It still waits if twice its need has no room.
