@@ -15,9 +15,12 @@ A duration has no unit that a threshold could assume, which is also why the Pyth
 | Dates, timestamps | Filters and keys. Times: keys |
 | INTERVAL, BSON, geometry, variant, lists, maps, structs (pandas intervals, tensors) | Refused, as before |
 | Arrow's durations, Spark's intervals | Refused |
-| Extension types over integers or bytes, such as `pandas.period` and `arrow.bool8` | Refused, except R's and BigQuery's |
+| Extension types over integers or bytes, such as `pandas.period` | Refused, except `arrow.bool8`, R's and BigQuery's |
 | Fixed-length bytes, if the Arrow schema cannot be decoded. Meant for Polars' `Int128`, and not tested with Polars | Refused |
 | Extension types over other types | Read as their storage |
+
+A first version also refused `arrow.bool8`, which release 0.4.1 read correctly (`bool8_refused`, by an independent tester of the clients).
+It is read as its integers again, so a true value that a writer stored as 2 is 2.
 
 **Limit.** A duration that was written with `store_schema=False` equals an INT64 column, and so does one in an
 Arrow schema that cannot be decoded.

@@ -64,7 +64,6 @@ WRITER_TYPE_TABLES = {
     "pandas.period": lambda: pa.Table.from_pandas(
         create_table(ROW_COUNT).to_pandas().assign(value=pd.PeriodIndex.from_ordinals(INTEGERS.to_numpy(), freq="M"))
     ),
-    "arrow.bool8": lambda: create_value_table(pa.ExtensionArray.from_storage(pa.bool8(), INTEGERS.cast(pa.int8()))),
     "other.integer": lambda: create_extension_table("other.integer", INTEGERS),
     "other.bytes": lambda: create_extension_table("other.bytes", TEXTS.cast(pa.binary())),
     "interval day to second": lambda: create_spark_table("interval day to second"),
@@ -86,6 +85,14 @@ OTHER_VALUES = {
 def test_reads_type_as_its_values(cluster, tmp_path, name, is_categorical):
     expected = cluster.compute_policy(write_value_job(tmp_path / "a", create_value_table(INTEGERS), is_categorical))
     assert cluster.compute_policy(write_value_job(tmp_path / "b", READABLE_TABLES[name](), is_categorical)) == expected
+
+
+@pytest.mark.parametrize("is_categorical", [False, True])
+def test_reads_bool8_as_its_integers(cluster, tmp_path, is_categorical):
+    integers = pa.array(np.arange(ROW_COUNT) % 2, pa.int8())
+    expected = cluster.compute_policy(write_value_job(tmp_path / "a", create_value_table(integers), is_categorical))
+    table = create_value_table(pa.ExtensionArray.from_storage(pa.bool8(), integers))
+    assert cluster.compute_policy(write_value_job(tmp_path / "b", table, is_categorical)) == expected
 
 
 @pytest.mark.parametrize("name", WRITER_TYPE_TABLES)

@@ -37,8 +37,10 @@ std::string find_unsupported_type(const arrow::Field& field) {
     }
   }
   if (type->id() == arrow::Type::DURATION) return type->ToString();
-  // R's labelled vectors and BigQuery's types store the values themselves.
-  if (extension_name == "arrow.r.vctrs" || extension_name.starts_with("google:sqlType:")) return "";
+  // One-byte booleans, R's labelled vectors and BigQuery's types store the values themselves.
+  if (extension_name == "arrow.bool8" || extension_name == "arrow.r.vctrs" ||
+      extension_name.starts_with("google:sqlType:"))
+    return "";
   const bool is_encoding = arrow::is_integer(type->id()) || arrow::is_binary(type->id()) ||
                            type->id() == arrow::Type::BINARY_VIEW || type->id() == arrow::Type::FIXED_SIZE_BINARY;
   return is_encoding ? extension_name : "";
