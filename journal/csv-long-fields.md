@@ -9,6 +9,10 @@ delimiter the lines of a quoted field are records, which outnumbered the true on
 **Fix.** From reader version 4, the sample grows to 4 MiB unless it has 100 records, and to 12 MiB unless it has three.
 A delimiter under which all records are regular wins over any other.
 
-**Test.** `test_csv_structure.py`: fields of 300 KiB and 3 MiB in four layouts.
+A later tester found that one two-line address with a comma refused a quoted semicolon file (`quoted_line_break_selects_comma`).
+Under a comma its second line was the only valid record, and invalid records did not count. Now a delimiter with an invalid record below
+its header is not regular, and one without any invalid record ranks first. Requiring one row would have failed for two addresses.
+
+**Test.** `test_csv_structure.py`: fields of 300 KiB and 3 MiB in four layouts, and `test_lines_of_a_quoted_address_do_not_select_the_comma`.
 
 **Cost.** Up to 12 MiB for the sample of such a file.

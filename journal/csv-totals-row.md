@@ -10,12 +10,15 @@
 | First field | Evidence |
 |---|---|
 | Begins or ends with `total` | One sum of at least 2 nonzero cells, within 0.1% |
-| Has no digit, such as `Summe` or an empty one | One sum of at least 20 positive cells and no negative one, within 10⁻⁹ |
+| Has no digit, such as `Summe` or an empty one, or another field begins or ends with `total` | One sum of at least 20 positive cells and no negative one, within 10⁻⁹ |
 | Any other | Two such sums |
 
 A later tester showed totals that a spreadsheet had formatted, and totals above a row of means (`formatted_totals_row_gets_offer`). A labeled
 row now counts among the last five, and each of its cells suggests its column's number format. A first version took only the last
 labeled row of the last block (`totals_row_above_other_summary_gets_offer`).
+
+Another tester showed `20000,Total,SUM`, which needed two sums because of its row number (`numbered_totals_row`). One now suffices.
+The weaker evidence of the first line would refuse the fourth row `3,Total Wine`, whose number is 0 + 1 + 2.
 
 **Test.** `test_csv_structure.py`, also with the company `Total Wine` and sums by coincidence.
 

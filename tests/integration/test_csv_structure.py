@@ -97,6 +97,15 @@ def test_multiline_addresses_are_fields(cluster, tmp_path, addresses, key):
     assert count_rows(cluster, tmp_path, text) == len(addresses)
 
 
+@pytest.mark.parametrize("delimiter", [";", "\t", "|"])
+@pytest.mark.parametrize("address", ["1 Main St\nSpringfield, IL", "Bob\n1 Main St, Apt 4\nSpringfield, IL"])
+@pytest.mark.parametrize("row_indices", [[40], [10, 40], [59], range(60)])
+def test_lines_of_a_quoted_address_do_not_select_the_comma(cluster, tmp_path, delimiter, address, row_indices):
+    rows = [[index % 2, address if index in row_indices else "2 High St"] for index in range(60)]
+    text = format_csv([["accepted", "address"], *rows], delimiter=delimiter, quoting=csv.QUOTE_ALL)
+    assert count_rows(cluster, tmp_path, text) == len(rows)
+
+
 @pytest.mark.parametrize("size", [300 << 10, 3 << 20])
 @pytest.mark.parametrize("line", ["a;b,c|d\te\n", "plain text "])
 @pytest.mark.parametrize("layout", ["comma", "semicolon", "row numbers", "trailing delimiter"])
@@ -153,6 +162,16 @@ def test_refuses_formatted_totals_and_totals_before_means(cluster, tmp_path, amo
         job_path = write_label_job(tmp_path, "id,amount,accepted\n" + "".join(f"{row},0\n" for row in rows))
         process = run_command("inventory", job_path, *cluster.arguments, exit_code=2 if is_refused else 0)
         assert ("holds the sums" in process.stderr) == is_refused
+
+
+def test_refuses_totals_row_after_a_row_number(cluster, tmp_path):
+    def format_numbered_rows(row_count, last_row):
+        lines = [f"{index},L{index},1,0\n" for index in range(row_count)]
+        return f",id,amount,accepted\n{''.join(lines)}{row_count},{last_row},0\n"
+
+    assert "holds the sums" in cluster.read_refusal(write_label_job(tmp_path, format_numbered_rows(30, "Total,30")))
+    for row_count, last_row in [(30, "Bob,30"), (30, "Total Wine,31"), (3, "Total Wine,3")]:
+        assert count_rows(cluster, tmp_path, format_numbered_rows(row_count, last_row)) == row_count + 1
 
 
 def test_refuses_totals_row_in_an_earlier_block_than_the_last_row(cluster, tmp_path):

@@ -29,26 +29,32 @@ struct RecordShape {
   double first_number = NAN;  // The first field, if it is a number.
 };
 
+struct SampleShape {
+  std::vector<RecordShape> records;
+  size_t invalid_end_offset = 0;  // After the last invalid record, or 0 if there is none.
+};
+
 struct HeaderCandidate {
   char delimiter = ',';
   RecordShape header;
   UnnamedField unnamed_field = UnnamedField::kNone;
-  int score = 0;              // Records from the header on that have its field count, minus those that do not.
-  bool is_regular = false;    // The header is the first record, and all records have the same two or more fields.
-  size_t row_count = 0;       // In the sample.
-  bool is_ambiguous = false;  // The rows have a trailing delimiter, or else row numbers and an empty last column.
+  int score = 0;                    // Records from the header on that have its field count, minus those that do not.
+  bool is_regular = false;          // The header is the first record, and all records have the same two or more fields.
+  size_t row_count = 0;             // In the sample.
+  bool is_ambiguous = false;        // The rows have a trailing delimiter, or else row numbers and an empty last column.
+  bool has_invalid_record = false;  // Anywhere in the sample, so also in a title.
 
   // The lines of a quoted field are records under a wrong delimiter, and can outnumber the true records.
   [[nodiscard]] auto get_rank(uint32_t reader_version) const {
-    return std::tuple(reader_version >= 4 && is_regular && row_count > 0, header.field_count > 1, score,
-                      header.field_count);
+    const bool is_table = reader_version >= 4 && is_regular && row_count > 0;
+    return std::tuple(is_table && !has_invalid_record, is_table, header.field_count > 1, score, header.field_count);
   }
 };
 
 // Lowers `min_token_count` to the number of valid and invalid records, if the sample ends before enough of them.
-std::vector<RecordShape> measure_records(std::string_view sample, char delimiter, char escape, bool is_final,
-                                         size_t& min_token_count) {
-  std::vector<RecordShape> records;
+SampleShape measure_records(std::string_view sample, char delimiter, char escape, bool is_final,
+                            size_t& min_token_count) {
+  SampleShape shape;
   CsvTokenizer tokenizer(sample, delimiter, escape, is_final);
   for (size_t token_count = 0; token_count < kSampleRecordCount;) {
     const size_t begin = tokenizer.get_position();
@@ -57,8 +63,12 @@ std::vector<RecordShape> measure_records(std::string_view sample, char delimiter
       min_token_count = std::min(min_token_count, token_count);
       break;
     }
-    if (token != CsvToken::kBlankLine) ++token_count;
-    if (token != CsvToken::kRecord) continue;
+    if (token == CsvToken::kBlankLine) continue;
+    ++token_count;
+    if (token != CsvToken::kRecord) {
+      shape.invalid_end_offset = tokenizer.get_position();
+      continue;
+    }
     RecordShape record{{begin, tokenizer.get_position()}, tokenizer.get_field_count()};
     for (size_t index = 0; index < record.field_count; ++index) {
       const std::string text = tokenizer.get_field_text(index);
@@ -69,9 +79,9 @@ std::vector<RecordShape> measure_records(std::string_view sample, char delimiter
     }
     record.begins_with_quote = sample[begin] == '"';
     record.first_number = parse_number(tokenizer.get_field_text(0)).value_or(NAN);
-    records.push_back(record);
+    shape.records.push_back(record);
   }
-  return records;
+  return shape;
 }
 
 // Returns the most frequent field count above 1, the larger on a tie, or else 1.
@@ -137,7 +147,7 @@ void detect_unnamed_field(std::span<const RecordShape> rows, const CsvOptions& o
 
 std::optional<HeaderCandidate> evaluate_delimiter(std::string_view sample, char delimiter, bool is_final,
                                                   const CsvOptions& options, size_t& min_token_count) {
-  const std::vector<RecordShape> records =
+  const auto [records, invalid_end_offset] =
       measure_records(sample, delimiter, options.syntax.escape, is_final, min_token_count);
   if (records.empty()) return std::nullopt;
   const size_t header_index = options.header_line ? 0 : find_header_index(records);
@@ -154,6 +164,10 @@ std::optional<HeaderCandidate> evaluate_delimiter(std::string_view sample, char 
       header.field_count + (candidate.unnamed_field == UnnamedField::kNone || has_other_delimiter ? 0 : 1);
   for (const RecordShape& row : rows) candidate.score += row.field_count == field_count ? 1 : -1;
   candidate.is_regular = candidate.header.field_count > 1 && std::cmp_equal(candidate.score, records.size());
+  if (options.reader_version >= 4) {
+    candidate.has_invalid_record = invalid_end_offset > 0;
+    if (invalid_end_offset > header.bytes.end) candidate.is_regular = false;
+  }
   return candidate;
 }
 
@@ -164,7 +178,9 @@ std::optional<HeaderCandidate> select_delimiter(std::string_view sample, bool is
     const auto candidate = evaluate_delimiter(sample, delimiter, is_final, options, min_token_count);
     if (candidate && (!best || candidate->get_rank(options.reader_version) > best->get_rank(options.reader_version)))
       best = candidate;
-    if (best && best->is_regular && best->delimiter != options.syntax.number_format.decimal_separator) break;
+    if (best && best->is_regular && !best->has_invalid_record &&
+        best->delimiter != options.syntax.number_format.decimal_separator)
+      break;
   }
   return best;
 }

@@ -87,8 +87,11 @@ void check_row_is_no_sum(const CsvContent& content, const CsvLayout& layout, Ran
   if (tokenizer.read_token() != CsvToken::kRecord) return;
   const std::string first_text = tokenizer.get_field_text(0);
   const bool has_label = is_totals_label(first_text);
+  // A first field with a digit may be a key, so one sum could be a coincidence, unless a label follows a row number.
+  bool needs_two_sums = first_text.find_first_of("0123456789") != std::string::npos;
   std::vector<ColumnSum> columns;
   for (size_t index = 0; index < tokenizer.get_field_count(); ++index) {
+    if (is_totals_label(tokenizer.get_field_text(index))) needs_two_sums = false;
     NumberFormat format = layout.dialect.syntax.number_format;
     // A job needs no input.csv for a column that it does not use.
     if (const std::string cell = tokenizer.get_field_text(index); has_label && !parse_formatted_number(cell, format))
@@ -102,8 +105,7 @@ void check_row_is_no_sum(const CsvContent& content, const CsvLayout& layout, Ran
     return column.addend_count >= criteria.min_addend_count &&
            std::abs(column.sum - column.last_value) <= criteria.relative_tolerance * std::abs(column.last_value);
   });
-  // A first field with a digit may be a key, so one sum could be a coincidence.
-  if (sum_count < (has_label || first_text.find_first_of("0123456789") == std::string::npos ? 1 : 2)) return;
+  if (sum_count < (needs_two_sums ? 2 : 1)) return;
   content.reader.throw_invalid(fmt::format(
       "at byte_offset={}, the CSV row {} holds the sums of the rows above it; {}, or move it up if it is data",
       row_bytes.begin, quote_excerpt(row),
