@@ -22,11 +22,11 @@ namespace {
 // DuckDB evaluates a nested CASE on ever smaller vectors, so deeper levels are joins. See journal/sql-export.md.
 constexpr uint32_t kNestedLevelCount = 8;
 
-// Derived columns precede the table's, because DuckDB renames the second of two columns with one name. It inlines
-// a reference to a column of the same SELECT, so each step of the spelling check has its own.
-// A conversion may raise an error, so the filter precedes all but its own. DuckDB moves a WHERE that can itself raise
-// an error above the conversions, so the filter is a column.
-// The table may be a stream that can be read only once, so the rows are materialized if the category check reads them.
+// Derived columns precede the table's, because DuckDB renames the second of two columns with one name, except in the
+// outermost SELECT. It inlines a reference to a column of the same SELECT, so each step of the spelling check has its
+// own. A conversion may raise an error, so the filter precedes all but its own. DuckDB moves a WHERE that can itself
+// raise an error above the conversions, so the filter is a column. The table may be a stream that can be read only
+// once, so the rows are materialized if the category check reads them.
 constexpr std::string_view kQueryFormat = R"(WITH exactsplit_filter_values AS (
   SELECT
 {filter_conversions}    source.*
@@ -59,10 +59,12 @@ constexpr std::string_view kQueryFormat = R"(WITH exactsplit_filter_values AS (
 ), exactsplit_leaves ({leaf_columns}) AS (
   VALUES
     {leaf_rows}
+), exactsplit_decisions AS (
+  SELECT
+{decisions}    r.* EXCLUDE ({derived_columns})
+  FROM exactsplit_routed_rows AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf{stratum_match}{check}
 )
-SELECT
-{decisions}  r.* EXCLUDE ({derived_columns})
-FROM exactsplit_routed_rows AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf{stratum_match}{check}
+SELECT * FROM exactsplit_decisions
 )";
 
 // Moves each row of a split node to its child.
@@ -170,7 +172,7 @@ class QueryBuilder {
         fmt::arg("stratum_match", format_stratum_match("l")),
         fmt::arg("leaf_rows", fmt::format("({})", fmt::join(std::views::values(leaf_rows_), "),\n    ("))),
         fmt::arg("materialization", category_check_.empty() ? "" : "MATERIALIZED "),
-        fmt::arg("check", category_check_.empty() ? "" : "\nWHERE " + category_check_),
+        fmt::arg("check", category_check_.empty() ? "" : "\n  WHERE " + category_check_),
         fmt::arg("decisions", decisions_), fmt::arg("derived_columns", derived_columns));
   }
 
@@ -297,7 +299,7 @@ class QueryBuilder {
   }
 
   void add_decision(std::string_view expression, std::string_view column) {
-    decisions_ += fmt::format("  {} AS {},\n", expression, quote_sql_identifier(column));
+    decisions_ += fmt::format("    {} AS {},\n", expression, quote_sql_identifier(column));
   }
 
   void add_cutoff(size_t index) {

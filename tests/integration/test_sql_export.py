@@ -157,6 +157,10 @@ def test_decision_columns_keep_their_names_when_input_has_equal_names(cluster, t
     job_path = write_single_column_job(tmp_path, [10, 20], 1, "leaf")
     rows = query_decisions(tmp_path, cluster.compute_policy(job_path, 1))
     assert {(row["leaf"], row["leaf_1"]) for row in rows} == {(2, 10), (3, 20)}
+    with duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2}) as connection:
+        connection.execute(f"CREATE VIEW input AS SELECT leaf, 'mail' AS treatment FROM '{tmp_path}/data/*.parquet'")
+        cursor = connection.execute(run_command("export", tmp_path / "policy.json", "--sql").stdout)
+        assert [column[0] for column in cursor.description] == ["leaf", "treatment", "leaf_1", "treatment_1"]
 
 
 def test_export_refuses_columns_that_differ_only_in_case(cluster, tmp_path):
