@@ -397,4 +397,5 @@ components:
         release: {type: string}
         thread_count: {type: integer}
         memory_limit: {type: integer}
+        data_directory: {type: string}
         active_job_count: {type: integer}

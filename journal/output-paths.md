@@ -15,7 +15,18 @@ ancestors. Outputs are compared with each other, and with a redirected standard 
 `python/exactsplit/outputs.py` applies the same rules to `Policy.write_file` and to the options of `run_local_job`. A worker runs the same
 check (`src/input/inventory/output_overlap.cc`) on each `apply` submission, because clients of the HTTP API bypass the command.
 
+A later tester of the clients found two gaps:
+
+| Find | Cause | Now |
+|---|---|---|
+| `python_write_file_replaces_input` | Python's `glob` has other rules for `[^4]`, hidden names and the brackets of an existing directory | The client matches one component at a time, as the program does |
+| `output_replaces_local_input` | A client of a running cluster did not know where `local://` files are | `GET /v1/workers/self` has `data_directory`, and both clients ask each worker whose address they can bind |
+
+Refusing every output whose path ends like the `local://` path would need no request, but would refuse unrelated files.
+
 **Test.** `tests/integration/test_output_paths.py`.
 
 **Cost.** A command with an output file lists its local input directories once more, as does the worker that accepts an `apply` job, and `result` also downloads the outcome.
 A command can protect only what it knows: `export POLICY --sql` and `manifest export` know no data files, and `result` no job file.
+With `local://` paths, a client sends one request to each worker on its machine, and waits 3 s for a paused one. It cannot learn the
+directory of a worker that is down, in another network namespace, or of release 0.4.1.

@@ -78,7 +78,8 @@ class Client:
         if (digest := hashlib.sha256(content).hexdigest()) != status.result_digest:
             raise UnavailableError(f"cannot download the policy: digest={digest}, expected {status.result_digest}")
         outcome = self._transport.request_json(_get_job_path(job_id, "/outcome"))
-        input_paths = list_input_paths(outcome["job"]) + self._job_file_paths.get(job_id, ())
+        input_paths = list_input_paths(outcome["job"], None, self._transport.fetch_local_data_directories)
+        input_paths += self._job_file_paths.get(job_id, ())
         return JobResult(job_id, Policy(content, input_paths), outcome["report"])
 
     def get_status(self, job_id: str) -> JobStatus:

@@ -18,7 +18,7 @@ import pyarrow.parquet
 from .errors import RefusedError
 from .frames import convert_frame, convert_other_columns, write_columns
 from .jobs import JobArgument, PathArgument, iterate_column_names, load_job
-from .outputs import check_output_path, list_input_paths, parse_output_options
+from .outputs import check_output_path, list_input_paths, parse_path_options
 from .program import run_program
 from .results import Comparison, Evaluation, JobResult, Policy, load_policy
 
@@ -47,8 +47,9 @@ def run_local_job(
     platform wheel's program, and then to `exactsplit` on the PATH. `options` are further arguments of `exactsplit run`.
     """
     document = load_job(job)
-    input_paths = list_input_paths(document if data is None else {}, job)
-    output_paths = parse_output_options(options)
+    directory_options = parse_path_options(options, ["--data-directory"])
+    input_paths = list_input_paths(document if data is None else {}, job, directory_options.values)
+    output_paths = parse_path_options(options, ["--output", "--report", "--trace"])
     for path in output_paths.values():
         check_output_path(path, input_paths)  # The program reads a copy of the job file.
     with _create_directory() as directory:

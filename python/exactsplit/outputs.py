@@ -1,49 +1,71 @@
 """Keeps the files that the client writes apart from a job's inputs, by the rules of the command line."""
 
-import glob
+import fnmatch
 import os
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from .errors import RefusedError
 from .jobs import URI_PATTERN, JobArgument, PathArgument
 
-OUTPUT_OPTION_PATTERN = re.compile(r"--(?:output|report|trace)(?:=(.*))?", re.DOTALL)
+LOCAL_SCHEME = "local://"
+WILDCARD_PATTERN = re.compile(r"[*?\[]")
+BRACKET_PATTERN = re.compile(r"\[([!^]?+)(\]?+(?:\[:\w+:\]|[^\]])*)\]")
+CHARACTER_CLASSES = {
+    "alnum": "0-9A-Za-z",
+    "alpha": "A-Za-z",
+    "blank": " \t",
+    "cntrl": "\x00-\x1f\x7f",
+    "digit": "0-9",
+    "graph": '"-~!',
+    "lower": "a-z",
+    "print": " -~",
+    "punct": ":-@!-/[-`{-~",
+    "space": " \t-\r",
+    "upper": "A-Z",
+    "xdigit": "0-9A-Fa-f",
+}
 
 
-def list_input_paths(document: Mapping[str, Any], job: JobArgument | None = None) -> tuple[str, ...]:
-    """Returns the absolute paths of the document's input on this machine, and that of `job` if it is a file."""
-    job_paths = () if job is None or isinstance(job, Mapping) else (str(Path(job).absolute()),)
+def list_input_paths(
+    document: Mapping[str, Any],
+    job: JobArgument | None = None,
+    list_data_directories: Callable[[], Iterable[str]] = tuple,
+) -> tuple[str, ...]:
+    """Returns the absolute paths of the document's input on this machine, and that of `job` if it is a file.
+
+    Calls `list_data_directories` only if the input has a local:// path.
+    """
+    input_paths = [] if job is None or isinstance(job, Mapping) else [str(Path(job).absolute())]
     match document:
-        case {"input": {"paths": list(paths)}}:
-            return (*job_paths, *(path for path in paths if isinstance(path, str) and not URI_PATTERN.match(path)))
-    return job_paths
+        case {"input": {"paths": list(entries)}}:
+            paths = [path for path in entries if isinstance(path, str)]
+            input_paths += [path for path in paths if not URI_PATTERN.match(path)]
+            if local_paths := [path.removeprefix(LOCAL_SCHEME) for path in paths if path.startswith(LOCAL_SCHEME)]:
+                for directory in list_data_directories():
+                    input_paths += [f"{Path(directory).absolute()}/{path}" for path in local_paths]
+    return tuple(input_paths)
 
 
 def check_output_path(output_path: PathArgument, input_paths: Sequence[str]) -> None:
     """Raises RefusedError if `output_path` is one of `input_paths`, or if a listing of one would include it."""
     output = Path(os.path.realpath(output_path))
-    # The output and those of its ancestors whose listing would include it.
-    identities = set()
-    for path in [output, *output.parents]:
-        identities.add(_find_identity(path))
-        if _is_hidden(path, is_directory=path != output):
-            break
     for input_path in input_paths:
-        if (identities - {None}) & set(_iterate_identities(input_path)) or _matches_new_file(input_path, output):
+        if _is_listed(output, input_path):
             raise RefusedError(f"cannot write {output_path}: it is, or would become, part of the input {input_path!r}")
 
 
-def parse_output_options(options: Sequence[str]) -> dict[str, str]:
-    """Returns the path of each file that the command-line `options` would write, by the option's name."""
+def parse_path_options(options: Sequence[str], names: Collection[str]) -> dict[str, str]:
+    """Returns the values that the command-line `options` give to the options in `names`, by name."""
     arguments = list(map(str, options))
-    return {
-        argument.partition("=")[0]: path
-        for argument, next_argument in zip(arguments, [*arguments[1:], ""], strict=False)
-        if (match := OUTPUT_OPTION_PATTERN.fullmatch(argument)) and (path := match[1] or next_argument)
-    }
+    paths = {}
+    for argument, next_argument in zip(arguments, [*arguments[1:], ""], strict=False):
+        name, _, value = argument.partition("=")
+        if name in names and (path := value or next_argument):
+            paths[name] = path
+    return paths
 
 
 def _find_identity(path: PathArgument) -> tuple[int, int] | None:
@@ -54,28 +76,46 @@ def _find_identity(path: PathArgument) -> tuple[int, int] | None:
     return status.st_dev, status.st_ino
 
 
-def _is_hidden(path: Path, *, is_directory: bool) -> bool:
-    return path.name.startswith((".", "_")) and not (is_directory and "=" in path.name)
+def _convert_bracket_expression(match: re.Match[str]) -> str:
+    """Replaces "^" and classes such as "[:digit:]", which the module fnmatch lacks."""
+    members = re.sub(r"\[:(\w+):\]", lambda name: CHARACTER_CLASSES.get(name[1], ""), match[2])
+    return f"[{'!' if match[1] else ''}{members}]"
 
 
-def _expand_pattern(pattern: str) -> list[str]:
-    return [pattern] if os.path.exists(pattern) else glob.glob(pattern, recursive=True)
-
-
-def _iterate_identities(input_path: str) -> Iterator[tuple[int, int]]:
-    """Yields the files and directories that a listing reaches, following links."""
-    paths, visited = list(map(Path, _expand_pattern(input_path))), set()
-    while paths:
-        if (identity := _find_identity(path := paths.pop())) is None or identity in visited:
-            continue
-        visited.add(identity)
-        yield identity
-        if path.is_dir() and os.access(path, os.R_OK | os.X_OK):
-            paths += [child for child in path.iterdir() if not _is_hidden(child, is_directory=child.is_dir())]
-
-
-def _matches_new_file(input_path: str, output: Path) -> bool:
-    directory_pattern, name_pattern = os.path.split(input_path)
-    if os.path.exists(input_path) or _is_hidden(output, is_directory=False) or not output.match(name_pattern or "*"):
+def _matches_name(component: str, name: str, *, is_directory: bool) -> bool:
+    is_hidden = name.startswith((".", "_")) and not (is_directory and "=" in name)
+    if is_hidden and component[0] != name[0]:
         return False
-    return _find_identity(output.parent) in map(_find_identity, _expand_pattern(directory_pattern))
+    return component == name or fnmatch.fnmatchcase(name, BRACKET_PATTERN.sub(_convert_bracket_expression, component))
+
+
+def _is_listed(output: Path, input_path: str) -> bool:
+    """Returns whether a listing of `input_path`, which follows links, includes `output` once that is written."""
+    root = Path(input_path)
+    while WILDCARD_PATTERN.search(str(root)) and not os.path.exists(root):
+        root = root.parent
+    # A directory that matches is read whole.
+    components = [*Path(input_path).relative_to(root).parts, "**"]
+    # A file can match the components from this index on.
+    min_file_index = max((index for index, component in enumerate(components) if component != "**"), default=0)
+    if input_path.endswith("/") and not input_path.endswith("/**/"):
+        min_file_index = len(components) - 1
+    output_identity, parent_identity = _find_identity(output), _find_identity(output.parent)
+    pending_states, visited_states = [(root, 0)], set()
+    while pending_states:
+        path, index = pending_states.pop()
+        if (identity := _find_identity(path)) is None or (identity, index) in visited_states:
+            continue
+        visited_states.add((identity, index))
+        if identity == output_identity:
+            return True
+        component, selects_files = components[index], index >= min_file_index
+        if selects_files and identity == parent_identity and _matches_name(component, output.name, is_directory=False):
+            return True
+        if component == "**" and index + 1 < len(components):
+            pending_states.append((path, index + 1))
+        for child in path.iterdir() if path.is_dir() and os.access(path, os.R_OK | os.X_OK) else []:
+            is_directory = os.path.isdir(child)
+            if (is_directory or selects_files) and _matches_name(component, child.name, is_directory=is_directory):
+                pending_states.append((child, index if component == "**" else index + 1))
+    return False

@@ -5,6 +5,7 @@ import http.client
 import ipaddress
 import json
 import re
+import socket
 import time
 from collections import deque
 from collections.abc import Iterable
@@ -63,6 +64,17 @@ class Transport:
                 raise failure
             time.sleep(RETRY_DELAY)
 
+    def fetch_local_data_directories(self) -> set[str]:
+        """Returns the --data-directory of each known worker on this machine that has one and responds."""
+        directories = set()
+        for _ in range(len(self._addresses)):
+            with contextlib.suppress(OSError, http.client.HTTPException, ExactsplitError, ValueError):
+                if _is_host_of_this_machine(self._addresses[0][0]):
+                    worker = json.loads(self._send_request("/v1/workers/self", None, INITIAL_RESPONSE_TIMEOUT))
+                    directories.add(worker.get("data_directory", ""))
+            self._addresses.rotate(-1)
+        return directories - {""}
+
     def _send_request(self, path: str, body: Any, timeout: float) -> bytes:
         headers = {"Authorization": f"Bearer {self._credentials.token}", "Content-Type": "application/json"}
         method, content = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
@@ -93,6 +105,16 @@ def _parse_address(address: str) -> tuple[str, int]:
     if not match or int(match[3]) > 65535:
         raise RefusedError(f"cannot parse address {address!r}: expected HOST:PORT or [IPV6]:PORT")
     return match[1] or match[2], int(match[3])
+
+
+def _is_host_of_this_machine(host: str) -> bool:
+    try:
+        family, _, _, _, address = socket.getaddrinfo(host, 0)[0]
+        with socket.socket(family) as bound_socket:
+            bound_socket.bind(address)
+    except OSError:
+        return False
+    return True
 
 
 def _is_loopback_literal(host: str) -> bool:

@@ -2,11 +2,13 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
 #include "cli/client/cluster_client.h"
 #include "input/inventory/output_overlap.h"
+#include "input/io/file_uri.h"
 #include "model/job.h"
 
 namespace exactsplit {
@@ -17,6 +19,15 @@ std::vector<std::string> list_input_paths(const ClusterOptions& cluster, const s
                                           const nlohmann::json& job_input) {
   std::vector<std::string> paths;
   if (!job_input.is_null()) job_input.at("paths").get_to(paths);
+  if (!cluster.addresses.empty() && std::ranges::any_of(paths, is_local_uri)) {
+    std::vector<std::string> local_uris;
+    std::ranges::copy_if(paths, std::back_inserter(local_uris), is_local_uri);
+    // The other options would repeat the warnings of the command's own client.
+    ClusterClient client(
+        {.addresses = cluster.addresses, .credentials = cluster.credentials, .timeout = cluster.timeout});
+    for (const std::string& directory : client.fetch_local_data_directories())
+      std::ranges::move(resolve_local_paths(local_uris, directory), std::back_inserter(paths));
+  }
   paths = resolve_local_paths(std::move(paths), cluster.resources.data_directory);
   paths.push_back(cluster.credentials.get_path());
   for (const fs::path& path : file_paths) {

@@ -12,7 +12,8 @@ namespace exactsplit {
 struct ClusterOptions;
 
 // Returns all that a command reads: its credentials, `file_paths` such as the job and the policy, and the paths of
-// `job_input`, which is the `input` object of a job or null.
+// `job_input`, which is the `input` object of a job or null. For local:// paths, it asks the cluster's workers on this
+// machine.
 std::vector<std::string> list_input_paths(const ClusterOptions& cluster,
                                           const std::vector<std::filesystem::path>& file_paths = {},
                                           const nlohmann::json& job_input = {});

@@ -50,6 +50,16 @@ bool is_loopback_ip_address(const asio::ip::address& ip_address) {
   return ip_address.is_loopback();
 }
 
+bool is_host_of_this_machine(const std::string& host) {
+  try {
+    asio::io_context context;
+    const TcpSocket bound_socket(context, asio::ip::tcp::endpoint(resolve_listen_host(context, host), 0));
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
 TcpAcceptor open_acceptor(asio::io_context& context, const std::string& listen_address) {
   const NetworkAddress address = parse_address(listen_address);
   try {

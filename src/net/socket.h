@@ -20,6 +20,9 @@ std::optional<asio::ip::address> parse_ip_address(const std::string& host);
 
 bool is_loopback_ip_address(const asio::ip::address& ip_address);
 
+// Returns whether `host`, a name or an IP address, belongs to this machine.
+bool is_host_of_this_machine(const std::string& host);
+
 // Listens on HOST:PORT with the system's largest backlog. Throws kUnavailable on failure.
 TcpAcceptor open_acceptor(asio::io_context& context, const std::string& listen_address);
 

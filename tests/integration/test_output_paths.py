@@ -1,10 +1,12 @@
 """No command, and no method of the Python client, replaces or extends what its job reads."""
 
+import contextlib
 import json
 import os
 import subprocess
 
 import exactsplit
+import pyarrow.parquet
 import pytest
 from deployment import Deployment, replace_input
 from support.jobs import create_job, create_table, write_job
@@ -135,6 +137,62 @@ def test_python_client_refuses_output_among_inputs(cluster, job_id, tmp_path):
         exactsplit.run_local_job(job_path, options=["--trace", str(job_path)])
     assert read_files(tmp_path) == expected_files
     policy.write_file(tmp_path / "data/policy.json")
+
+
+@pytest.mark.parametrize(
+    ("pattern", "output", "is_refused"),
+    [
+        ("data/**/*.parquet", "data/q1/part0.parquet", True),
+        ("data/q[^4]/*.parquet", "data/q1/part0.parquet", True),
+        ("data/q[[:digit:]]/*.parquet", "data/q1/new.parquet", True),
+        ("data/q[0-3]/", "data/q1/policy.json", True),
+        ("data/*/*.parquet", "data/_day=1/new.parquet", True),
+        ("data/q[^4]/*.parquet", "data/q4/new.parquet", False),
+        ("data/*", "data/_meta/policy.json", False),
+        ("data/*/", "data/policy.json", False),
+    ],
+)
+def test_python_client_matches_patterns_as_commands_do(cluster, tmp_path, pattern, output, is_refused):
+    directory = tmp_path / "pilot [2026]"
+    (directory / "data/q1").mkdir(parents=True)
+    pyarrow.parquet.write_table(create_table(), directory / "data/q1/part0.parquet")
+    (directory / "job.json").write_text(json.dumps(create_job(input={"paths": [pattern]})))
+    policy = exactsplit.Client(cluster.addresses).run_job(directory / "job.json").policy
+    (directory / output).parent.mkdir(exist_ok=True)
+    run_command("run", "job.json", "--output", output, *cluster.arguments, exit_code=2 * is_refused, cwd=directory)
+    with pytest.raises(exactsplit.RefusedError, match="cannot write") if is_refused else contextlib.nullcontext():
+        policy.write_file(directory / output)
+
+
+@pytest.mark.parametrize("client_name", ["command", "Client", "run_local_job"])
+def test_clients_keep_local_input_of_workers_on_their_machine(tmp_path, client_name):
+    write_job(tmp_path / "disk", {}, [create_table()])
+    data_path, job_path = tmp_path / "disk/data/part0.parquet", tmp_path / "job.json"
+    other_path = tmp_path / "data/part0.parquet"
+    other_path.parent.mkdir()
+    (tmp_path / "empty_disk").mkdir()
+    expected_content = data_path.read_bytes()
+    job = create_job(input={"paths": ["local://data/"], "expected_row_count": 1200})
+    with Deployment(tmp_path) as deployment:
+        deployment.start_worker("--data-directory", tmp_path / "disk")
+        worker = deployment.start_worker("--data-directory", tmp_path / "empty_disk")
+        options = ["--cluster", worker.address, "--credentials", deployment.credentials_path]
+        job_path.write_text(json.dumps(job))
+        job_path.write_text(json.dumps(replace_input(job, inventory=read_line("inventory", job_path, *options))))
+        if client_name == "command":
+            assert "cannot write" in run_command("run", job_path, "--output", data_path, *options, exit_code=2).stderr
+            run_command("run", job_path, "--output", other_path, *options)
+        else:
+            if client_name == "Client":
+                result = exactsplit.Client(worker.address, credentials=deployment.credentials_path).run_job(job_path)
+            else:
+                options = [f"--data-directory={tmp_path}/disk"]
+                job = replace_input(job, inventory=read_line("inventory", job_path, *options))
+                result = exactsplit.run_local_job(job, options=options)
+            with pytest.raises(exactsplit.RefusedError, match="cannot write"):
+                result.policy.write_file(data_path)
+            result.policy.write_file(other_path)
+    assert data_path.read_bytes() == expected_content
 
 
 @pytest.mark.parametrize("output", ["../february/job.json", "link/../job.json", "../january/job.json", "./job.json"])

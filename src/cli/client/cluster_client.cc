@@ -10,6 +10,7 @@
 #include "cli/files.h"
 #include "model/text.h"
 #include "net/address.h"
+#include "net/socket.h"
 
 namespace exactsplit {
 namespace {
@@ -37,6 +38,18 @@ std::vector<std::string> parse_addresses(std::string_view text) {
 std::string create_default_store() {
   create_private_directory(get_home_directory());
   return get_default_store();
+}
+
+// Returns the empty string if the worker names no directory or does not respond.
+std::string fetch_data_directory(const std::string& address, const Credentials& credentials) {
+  try {
+    const HttpResponse response =
+        HttpClient(address, credentials).send_request({.path = "/v1/workers/self"}, kInitialResponseTimeout);
+    check_response(response);
+    return nlohmann::json::parse(response.body).value("data_directory", "");
+  } catch (const std::exception&) {
+    return "";
+  }
 }
 
 }  // namespace
@@ -98,6 +111,18 @@ void ClusterClient::warn_of_missing_workers() {
                "warning: --workers {} exceeds the cluster's {} live workers; the job starts on those and adds workers "
                "as they join",
                requested_worker_count_, live_count);
+}
+
+std::set<std::string> ClusterClient::fetch_local_data_directories() {
+  std::set<std::string> directories;
+  const nlohmann::json listing = request_json({.path = "/v1/workers"});
+  for (const nlohmann::json& worker : listing.at("workers")) {
+    const std::string address = worker.at("address");
+    if (is_host_of_this_machine(parse_address(address).host))
+      directories.insert(fetch_data_directory(address, credentials_));
+  }
+  directories.erase("");
+  return directories;
 }
 
 HttpResponse ClusterClient::send_while_probing(const HttpRequest& request, milliseconds processing_time,

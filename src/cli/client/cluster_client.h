@@ -44,6 +44,8 @@ class ClusterClient {
   void discover_workers();
   // Prints a warning if --workers exceeds the live workers. That is no refusal, because a worker may be restarting.
   void warn_of_missing_workers();
+  // Returns the --data-directory of each worker on this machine that has one and responds.
+  std::set<std::string> fetch_local_data_directories();
 
   // Returns the body of a successful response. Tries another worker after a connection failure, status 503 or 401, or
   // no response within a few seconds more than `processing_time`. Throws the error of any other status, kRefused if all

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include "common/release.h"
+#include "input/value_text.h"
 #include "worker/api/handler.h"
 #include "worker/job_store/store_check.h"
 #include "worker/membership/worker_directory.h"
@@ -25,11 +26,13 @@ HttpResponse list_workers(ApiContext& context, const HttpRequest& request) {
 
 HttpResponse describe_self(ApiContext& context, const HttpRequest& /*request*/) {
   nlohmann::json worker = describe_worker(context.options.identity);
+  const std::string& data_directory = context.options.data_directory.native();
   worker.update({{"pid", getpid()},
                  {"pool", context.pool_name},
                  {"release", get_release()},
                  {"thread_count", context.options.thread_count},
                  {"memory_limit", context.options.memory_limit},
+                 {"data_directory", is_valid_utf8(data_directory) ? data_directory : ""},
                  {"active_job_count", context.engine.get_statistics().active_job_count}});
   return create_json_response(worker);
 }
