@@ -20,6 +20,13 @@ A third tester found that orderings still compared bytes, that two batches in on
 treatments were not matched (`python_interval_ordering_drops_rows`, `python_equal_intervals_become_two_categories`,
 `python_interval_treatment_refused`). Those are fixed.
 
+A tester of those fixes found two bugs that they had caused:
+
+| Find | Cause | Now |
+|---|---|---|
+| `interval_ordering_keeps_wrong_rows`: `>= "(10.0, 25.0]"` kept `(2.5, 10.0]` | Without `.0`, the texts differed in more than integers, so their byte order was no longer refused. That check had always missed `inf` and signs | Two intervals are ordered by their bounds. Filters are disjoint only if that order and the byte order agree |
+| `python_merges_texts_beside_interval`: `plan (v1.0)` became `plan (v1)` | The rule applied to any cell in Python, and elsewhere to any text that began with a bracket | It applies only to two numbers in brackets |
+
 **Open.** A policy that took its spelling from a cited manifest is refused on its training file (`interval_policy_refuses_training_file`). Routing
 both spellings alike would change the decisions of a policy whose training rows had both as two categories. Its test is expected to fail.
 
@@ -27,6 +34,7 @@ both spellings alike would change the decisions of a policy whose training rows 
 removed this refusal and the one of `compare_policies`. But it changed the digest of every correct policy on a `pd.cut` column, added a key to a
 released format, and silently merged texts such as `(v2.0)` and `(v2)`. Two refusals that name their cause are the smaller harm.
 
-**Test.** `test_interval_equals_its_other_spelling`, for jobs and for SQL, `test_respelled_filter_is_no_holdout` and `test_python_frames.py`.
+**Test.** `test_interval_equals_its_other_spelling`, `test_intervals_are_ordered_by_their_bounds` and
+`test_text_that_resembles_an_interval_is_compared_as_bytes`, for jobs and for SQL, `test_respelled_filter_is_no_holdout` and `test_python_frames.py`.
 
 **Cost.** None in format or protocol.

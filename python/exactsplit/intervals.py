@@ -16,6 +16,8 @@ from .jobs import get_settings
 
 Column: TypeAlias = pa.Array | pa.ChunkedArray
 
+BOUND_PATTERN = r"[-+]?([0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?|[iI]nf)"
+INTERVAL_PATTERN = re.compile(rf"[(\[]{BOUND_PATTERN}, ?{BOUND_PATTERN}[)\]]")
 WHOLE_BOUND_PATTERN = r"\.0([,)\]])"
 
 
@@ -37,8 +39,10 @@ def match_document_spellings(values: Column, column_name: str, documents: Collec
                     f"one interval of column {column_name!r} is spelled both {other_text!r} and {text!r} in the job or "
                     "the policies; use one spelling, or train the policies on the same kind of bounds"
                 )
-    short_values = pyarrow.compute.replace_substring_regex(values, WHOLE_BOUND_PATTERN, r"\1")
-    has_two_spellings = len(short_values.unique()) < len(values.unique())
+    texts = values.drop_null().unique()
+    short_texts = pa.array(map(_shorten_bounds, texts.to_pylist()), values.type)
+    short_values = short_texts.take(pyarrow.compute.index_in(values, texts))
+    has_two_spellings = len(short_texts.unique()) < len(texts)
     if has_two_spellings or any(_has_earlier_reader(document) for document in documents):
         values = short_values
     for short_text, text in spellings.items():
@@ -56,7 +60,7 @@ def _has_earlier_reader(document: Mapping[str, Any]) -> bool:
 
 
 def _shorten_bounds(text: str) -> str:
-    return re.sub(WHOLE_BOUND_PATTERN, r"\1", text)
+    return re.sub(WHOLE_BOUND_PATTERN, r"\1", text) if INTERVAL_PATTERN.fullmatch(text) else text
 
 
 def _iterate_document_texts(document: Mapping[str, Any], column_name: str) -> Iterator[str]:

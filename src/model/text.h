@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,7 +21,10 @@ std::string convert_to_lower_case(std::string_view text);
 // integer without a trailing ".0", ".00", ...
 std::string normalize_class_text(std::string_view text);
 
-inline bool resembles_interval(std::string_view text) { return text.starts_with('(') || text.starts_with('['); }
+// Returns the two bounds of a numeric interval such as "(0.0, inf]" or "[0,1e+03)", and nothing for another text.
+std::optional<std::array<std::string_view, 2>> split_interval_bounds(std::string_view text);
+
+inline bool is_interval(std::string_view text) { return split_interval_bounds(text).has_value(); }
 
 // Cuts ".0" from the bounds of an interval such as "(0.0, 5.0]". Returns any other text unchanged.
 std::string shorten_interval_bounds(std::string_view text);

@@ -49,6 +49,12 @@ constexpr std::string_view kDateContentFormat = R"(regexp_replace(lower({}), '(^
 constexpr std::string_view kIntegerListFormat =
     R"(list_transform(regexp_extract_all({}, '\.?\d+'), lambda digits: if(digits[1] = '.', digits, repeat('0', 400 - length(digits)) || digits)))";
 
+// These follow split_interval_bounds and compare_intervals.
+constexpr std::string_view kIntervalBoundPattern = R"([-+]?(\d+(\.\d+)?([eE][-+]?\d+)?|[iI]nf))";
+constexpr std::string_view kIntervalKeyFormat =
+    R"(row(TRY_CAST(split_part({0}[2:-2], ',', 1) AS DOUBLE), TRY_CAST(split_part({0}[2:-2], ',', 2) AS DOUBLE),
+        encode(regexp_replace({0}, '\.0([,)\]])', '\1', 'g'))))";
+
 // Two numbers with one float64 are equal if these are.
 std::string format_significant_digits(std::string_view text) {
   return fmt::format(R"(trim(regexp_replace({}, '[eE].*|\D', '', 'g'), '0'))", text);
@@ -66,8 +72,6 @@ class ConditionBuilder {
       : condition_(condition), columns_(columns), rules_(create_cell_rules(settings, condition.column)) {
     value_ = condition.is_numeric ? add_column("as number or NaN", format_sql_number_or_nan(condition.column, rules_))
                                   : columns.add_conversion(condition.column, ColumnKind::kCategorical);
-    if (resembles_interval(text_))
-      value_ = fmt::format(R"((regexp_replace({}, '\.0([,)\]])', '\1', 'g') COLLATE "binary"))", value_);
     add_case(value_ + " IS NULL", "false");
     if (condition.is_numeric) {
       add_numeric_cases();
@@ -131,8 +135,16 @@ class ConditionBuilder {
     add_final_case(fmt::format("{} {} 0", order, comparison_));
   }
 
+  void add_interval_case() {
+    if (!is_interval(text_)) return;
+    add_case(fmt::format(R"({0} SIMILAR TO '[(\[]{1}, ?{1}[)\]]')", value_, kIntervalBoundPattern),
+             fmt::format("{} {} {}", fmt::format(kIntervalKeyFormat, value_), comparison_,
+                         fmt::format(kIntervalKeyFormat, operand_)));
+  }
+
   void add_order_cases() {
     if (TextOrderCheck(text_).is_formatted_number()) return;
+    add_interval_case();
     const auto mask_integers = [](std::string_view text) {
       return fmt::format(R"(regexp_replace({}, '\d+', '0', 'g'))", text);
     };
@@ -144,6 +156,7 @@ class ConditionBuilder {
 
   void add_equality_cases() {
     static const std::regex code_pattern(R"(\d+[eE]\d+)");
+    add_interval_case();
     add_case(fmt::format("{} = {}", value_, operand_), fmt::to_string(comparison_ == "="));
     if (const std::optional<std::string> digits = parse_uuid_digits(text_))
       add_case(fmt::format("replace(lower({}), '-', '') = {}", value_, format_sql_text(*digits)), "NULL");
@@ -223,7 +236,7 @@ class ConditionBuilder {
   const std::string_view comparison_ =
       condition_.comparison == Comparison::kEqual ? "=" : get_name(condition_.comparison);
   const std::string cell_ = "source." + quote_sql_identifier(condition_.column);
-  const std::string text_ = shorten_interval_bounds(rules_.normalize_category(condition_.text));
+  const std::string text_ = rules_.normalize_category(condition_.text);
   const std::string operand_ = fmt::format(R"(({} COLLATE "binary"))", "(" + format_sql_text(text_) + ")");
   std::string value_;
   std::string cases_;

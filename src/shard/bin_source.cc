@@ -58,7 +58,7 @@ void bin_respelled_intervals(std::span<const std::string> categories, std::span<
                              std::span<uint16_t> bins) {
   std::map<std::string, uint16_t> bins_by_interval;
   for (size_t index = 0; index < texts.size(); ++index) {
-    if (bins[index] != categories.size() || !resembles_interval(texts[index])) continue;
+    if (bins[index] != categories.size() || !is_interval(texts[index])) continue;
     if (bins_by_interval.empty()) {
       for (size_t bin = 0; bin < categories.size(); ++bin)
         bins_by_interval.try_emplace(shorten_interval_bounds(categories[bin]), bin);

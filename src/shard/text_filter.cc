@@ -62,7 +62,6 @@ class TextFilter {
  private:
   // Normalizing would turn "99.000" into "99", also where it is 99000.
   [[nodiscard]] std::string normalize_text(const std::string& text) const {
-    if (dataset_.get_reader_version() >= 4 && resembles_interval(text)) return shorten_interval_bounds(text);
     const NumberFormat& format = dataset_.get_number_format();
     const bool is_grouped = dataset_.get_reader_version() >= 4 && format.thousands_separator == '.' &&
                             remove_number_formatting(text, format);
@@ -95,8 +94,14 @@ class TextFilter {
     const TextMatch byte_match = convert_result(condition_.accepts_text(text));
     const uint32_t reader_version = dataset_.get_reader_version();
     if (reader_version == 1 || text.empty()) return byte_match;
-    if (condition_.comparison != Comparison::kEqual && condition_.comparison != Comparison::kNotEqual)
-      return order_check_.is_misleading(text) ? TextMatch::kMisleadingOrder : byte_match;
+    const bool is_ordering =
+        condition_.comparison != Comparison::kEqual && condition_.comparison != Comparison::kNotEqual;
+    // An operand such as "(1,000)" may be a negative number.
+    if (reader_version >= 4 && (!is_ordering || !order_check_.is_formatted_number())) {
+      if (const auto order = compare_intervals(text, condition_.text))
+        return convert_result(condition_.accepts_order(*order));
+    }
+    if (is_ordering) return order_check_.is_misleading(text) ? TextMatch::kMisleadingOrder : byte_match;
     const std::string& operand = condition_.text;
     if (text == operand) return byte_match;
     if (has_only_digits(operand) && remove_leading_zeros(text) == remove_leading_zeros(operand))

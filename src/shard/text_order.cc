@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "input/csv/formatted_number.h"
+#include "input/value_text.h"
+#include "model/text.h"
 
 namespace exactsplit {
 namespace {
@@ -17,7 +19,20 @@ std::string mask_integers(std::string text) {
   return text;
 }
 
+std::optional<std::tuple<double, double, std::string>> parse_interval_key(std::string_view text) {
+  const auto bounds = split_interval_bounds(text);
+  if (!bounds) return std::nullopt;
+  return std::tuple(parse_number((*bounds)[0]).value(), parse_number((*bounds)[1]).value(),
+                    shorten_interval_bounds(text));
+}
+
 }  // namespace
+
+std::optional<std::partial_ordering> compare_intervals(std::string_view first, std::string_view second) {
+  const auto first_key = parse_interval_key(first);
+  const auto second_key = parse_interval_key(second);
+  return first_key && second_key ? std::optional(*first_key <=> *second_key) : std::nullopt;
+}
 
 TextOrderCheck::TextOrderCheck(std::string operand)
     : operand_(std::move(operand)),

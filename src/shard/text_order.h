@@ -1,8 +1,14 @@
 #pragma once
 
+#include <compare>
+#include <optional>
 #include <string>
 
 namespace exactsplit {
+
+// Orders two numeric intervals by their lower bounds, their upper bounds, and then their texts without ".0". Returns
+// nothing unless both texts are such intervals.
+std::optional<std::partial_ordering> compare_intervals(std::string_view first, std::string_view second);
 
 // Detects cells whose byte order relative to a filter's operand may not be the order that the user means. Thread-safe.
 class TextOrderCheck {

@@ -239,6 +239,41 @@ def test_interval_equals_its_other_spelling(cluster, tmp_path, operand):
     assert cluster.compute_policy(job_path) == run_reference(job_path)
 
 
+ASCENDING_INTERVALS = [
+    ["(0.0, 2.5]", "(2.5, 10.0]", "(10.0, 25.0]", "(25.0, inf]"],
+    ["(-inf, -10.0]", "(-10.0, -5.0]", "(-5.0, -1e-05]", "(-1e-05, 1.0]"],
+    ["[0,5]", "(5,1e+03]", "(1e+03, Inf]"],
+    ["(0.0, 2.0]", "(0.0, 2.5]", "(0.0, 20.0]"],
+]
+TEXTS_THAT_RESEMBLE_INTERVALS = [["(v2.0)", "(v2)"], ["[1.0]", "[1]"], ["(1.0, 2.0, 3.0)", "(1, 2, 3)"]]
+
+
+@pytest.mark.parametrize("cells", ASCENDING_INTERVALS)
+def test_intervals_are_ordered_by_their_bounds(cluster, tmp_path, cells):
+    for index, operand in enumerate(cells):
+        for operator, expected in [("<=", range(index + 1)), (">=", range(index, len(cells)))]:
+            job_path = write_cell_job(tmp_path, cells, operator, operand)
+            assert list_kept_cells(cluster, job_path) == list(expected)
+    assert cluster.compute_policy(job_path) == run_reference(job_path)
+
+
+@pytest.mark.parametrize("cells", TEXTS_THAT_RESEMBLE_INTERVALS)
+def test_text_that_resembles_an_interval_is_compared_as_bytes(cluster, tmp_path, cells):
+    job_path = write_cell_job(tmp_path, cells, "==", cells[0])
+    assert list_kept_cells(cluster, job_path) == [0]
+    assert cluster.compute_policy(job_path) == run_reference(job_path)
+
+
+@pytest.mark.parametrize(("operand", "is_disjoint"), [("(2.5, 10]", False), ("(10, 25]", True)])
+def test_holdout_follows_the_order_of_intervals(cluster, tmp_path, operand, is_disjoint):
+    job = create_job(input={"filter": create_conditions(("band", "<", "(10, 25]"))})
+    job_path = write_job(tmp_path, job, [create_table(2400, band=["(2.5, 10]", "(10, 25]"] * 1200)])
+    (tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
+    options = [f'--filter=band >= "{operand}"', "--json", *cluster.arguments]
+    evaluation = read_json("evaluate", tmp_path / "policy.json", tmp_path / "data", *options)
+    assert (evaluation["training_overlap"] != "shared_files") == is_disjoint
+
+
 @pytest.mark.parametrize(
     ("cells", "operands"),
     [(["(0, 5]", "b"], ["(0, 5]", "(0.0, 5.0]"]), ([1.5, 2.5], ["1.5", "1.50"]), ([True, False], ["true", "1"])],

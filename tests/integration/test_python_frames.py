@@ -133,6 +133,15 @@ def test_intervals_beside_text_match_a_policy(interval_frames):
     pd.testing.assert_frame_equal(*(compute_decisions(policy, rows) for rows in frames))
 
 
+@pytest.mark.parametrize("texts", [["plan (v1.0)", "plan (v1)"], ["(v1.0)", "(v1)"]])
+def test_texts_beside_an_interval_stay_distinct(data, texts):
+    policies = [
+        train_policy(data.assign(channel=pd.Categorical([interval, *texts] * 400)), features=["channel"])
+        for interval in (pd.Interval(0, 5), "(0, 5]")
+    ]
+    assert policies[0] == policies[1]
+
+
 def test_reader_version_3_keeps_its_spelling_of_intervals(interval_frames):
     policies = [train_policy(rows, features=["channel"], input={"reader_version": 3}) for rows in interval_frames]
     assert policies[0] == policies[1]

@@ -12,6 +12,7 @@ import pytest
 from support.jobs import write_job
 from support.program import run_command, start_command
 from test_filter_differential import COLUMN_TYPES, OPERATORS, write_layouts
+from test_filter_values import ASCENDING_INTERVALS, TEXTS_THAT_RESEMBLE_INTERVALS
 
 CASE_COUNT = 12  # For each column type.
 
@@ -177,3 +178,16 @@ def test_interval_equals_its_other_spelling(tmp_path, policy, operand):
     source = write_cells(tmp_path, ["(-1, 90]", "(-1.0, 90.0]", "(90.0, inf]"])
     assert count_query_rows(tmp_path, policy, [("cell", "<=", operand)], source) == 2
     assert count_query_rows(tmp_path, policy, [("cell", ">", operand)], source) == 1
+
+
+@pytest.mark.parametrize("cells", ASCENDING_INTERVALS)
+def test_intervals_are_ordered_by_their_bounds(tmp_path, policy, cells):
+    source = write_cells(tmp_path, [*cells, "unknown", None])
+    for index, operand in enumerate(cells):
+        assert count_query_rows(tmp_path, policy, [("cell", "<", operand)], source) == index
+        assert count_query_rows(tmp_path, policy, [("cell", ">=", operand)], source) == len(cells) - index + 1
+
+
+@pytest.mark.parametrize("cells", TEXTS_THAT_RESEMBLE_INTERVALS)
+def test_text_that_resembles_an_interval_is_compared_as_bytes(tmp_path, policy, cells):
+    assert count_query_rows(tmp_path, policy, [("cell", "==", cells[0])], write_cells(tmp_path, cells)) == 1

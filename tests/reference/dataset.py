@@ -122,8 +122,15 @@ def normalize_class(text: str) -> str:
     return text.lower() if text.lower() in BOOLEAN_TOKENS else re.sub(r"^(-?[0-9]+)\.0+\Z", r"\1", text)
 
 
+def parse_interval(text: str) -> list[float] | None:
+    """Return the bounds of a numeric interval."""
+    bound = r"([-+]?(?:[0-9]+(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+)?|[iI]nf))"
+    match = re.fullmatch(rf"[(\[]{bound}, ?{bound}[)\]]", text)
+    return list(map(float, match.groups())) if match else None
+
+
 def shorten_interval(text: str) -> str:
-    return re.sub(r"\.0(?=[,)\]])", "", text) if text.startswith(("(", "[")) else text
+    return re.sub(r"\.0(?=[,)\]])", "", text) if parse_interval(text) else text
 
 
 def encode_classes(tables: list[pa.Table], name: str, declared: list[str]) -> np.ndarray:

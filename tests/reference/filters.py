@@ -9,7 +9,15 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 from canonical import format_number
-from dataset import BOOLEAN_TOKENS, NUMBER_PATTERN, CellReader, InputError, is_csv_table, shorten_interval
+from dataset import (
+    BOOLEAN_TOKENS,
+    NUMBER_PATTERN,
+    CellReader,
+    InputError,
+    is_csv_table,
+    parse_interval,
+    shorten_interval,
+)
 from search import Document
 
 COMPARISONS = {
@@ -88,8 +96,8 @@ def evaluate_cell(condition: Document, table: pa.Table, reader: CellReader, read
             raise InputError(f"column {name!r}: {operand!r} is not an ISO 8601 date")
         return compare(parse_time(cell), operand_time)
     text = reader.read_categories([table], name)[0]
-    if reader_version >= 4:
-        text, operand = shorten_interval(text), shorten_interval(operand)
+    if reader_version >= 4 and parse_interval(text) and parse_interval(operand):
+        return compare(*((parse_interval(interval), shorten_interval(interval)) for interval in (text, operand)))
     if reader_version >= 4 and condition["op"] in ("==", "!=") and text not in ("", operand):
         digits = {value.lower().replace("-", "") for value in (text, operand)}
         if len(digits) == 1 and re.fullmatch("[0-9a-f]{32}", digits.pop()):

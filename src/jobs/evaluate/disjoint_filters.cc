@@ -7,6 +7,7 @@
 #include "input/value_text.h"
 #include "model/category_spelling.h"
 #include "model/text.h"
+#include "shard/text_order.h"
 
 namespace exactsplit {
 namespace {
@@ -17,8 +18,8 @@ std::partial_ordering compare_operands(const FilterCondition& first, const Filte
   const std::optional<Timestamp> first_time = parse_timestamp(first.text);
   const std::optional<Timestamp> second_time = parse_timestamp(second.text);
   if (first_time && second_time) return *first_time <=> *second_time;
-  return shorten_interval_bounds(normalize_class_text(first.text)) <=>
-         shorten_interval_bounds(normalize_class_text(second.text));
+  return compare_intervals(first.text, second.text)
+      .value_or(normalize_class_text(first.text) <=> normalize_class_text(second.text));
 }
 
 bool is_equality(const FilterCondition& condition) {
@@ -34,9 +35,18 @@ bool may_match_other_spelling(const FilterCondition& first, const FilterConditio
          CategorySpelling(text).is_variant_of(CategorySpelling(second.text));
 }
 
+// An interval operand orders intervals by their bounds, and other cells by their bytes.
+bool has_conflicting_orders(const FilterCondition& first, const FilterCondition& second) {
+  if (is_equality(first) && is_equality(second)) return false;
+  const auto order = compare_intervals(first.text, second.text);
+  if (!order) return is_interval(first.text) || is_interval(second.text);
+  return !is_equality(first) && !is_equality(second) && *order != (first.text <=> second.text);
+}
+
 bool are_conditions_disjoint(const FilterCondition& first, const FilterCondition& second) {
   if (first.column != second.column || first.is_numeric != second.is_numeric) return false;
   if (may_match_other_spelling(first, second) || may_match_other_spelling(second, first)) return false;
+  if (has_conflicting_orders(first, second)) return false;
   using Order = std::partial_ordering;
   const Order order = compare_operands(first, second);
   if (first.is_numeric && std::is_eq(order) && first.format_operand() != second.format_operand()) return false;
