@@ -10,5 +10,8 @@ Found by an independent tester of the input fixes (`local_staged_partition_depen
 
 **Test.** `test_staged_partition_is_skipped_if_another_worker_has_its_sibling`.
 
-**Open.** The holder still inspects the staged files, so an incomplete one refuses the inventory, with its name. That case of the test is
-expected to fail. Skipping them needs the other workers' partition names before the inspection.
+**Follow-up.** The holder still inspected the staged files, so an incomplete one refused the inventory. It now reports only the URIs of files under a
+partition name with a leading dot. If the union selects any of them, a second request inspects all but the staged ones.
+`test_partition_with_leading_dot_is_inspected_unless_it_is_staged` covers that request.
+
+**Cost.** Workers list `local://` input twice as often if it has a real partition column with a leading dot.

@@ -143,7 +143,7 @@ def test_job_reuses_cached_bins_of_replicas(deployment, job, source):
         ([], 10_000, True),
         (["local://mount/.day=2.tmp"], 20_000, True),
         (["local://mount/.day=*"], 20_000, True),
-        pytest.param([], 10_000, False, marks=pytest.mark.xfail(strict=True, reason="its holder inspects the file")),
+        ([], 10_000, False),
     ],
 )
 def test_staged_partition_is_skipped_if_another_worker_has_its_sibling(
@@ -159,6 +159,20 @@ def test_staged_partition_is_skipped_if_another_worker_has_its_sibling(
         shutil.copytree(deployment.directory / "machine0/mount/day=1", directory / "day=1")
     job = replace_input(job, paths=["local://mount", *added_paths], expected_row_count=row_count)
     assert worker.request_document("/v1/inventories", {"job": job})["row_count"] == row_count
+
+
+def test_partition_with_leading_dot_is_inspected_unless_it_is_staged(deployment, job):
+    for name, path in zip(["day=1", ".day=2.tmp", ".batch=1"], list_files(job), strict=False):
+        worker, directory = start_machine(deployment, [])
+        (directory / name).mkdir()
+        copy_path = shutil.copy(path, directory / name)
+        if name.endswith(".tmp"):
+            os.truncate(copy_path, 1000)
+    job = replace_input(job, paths=["local://mount"], expected_row_count=20_000)
+    assert worker.request_document("/v1/inventories", {"job": job})["file_count"] == 2
+    os.truncate(copy_path, 1000)
+    with pytest.raises(AssertionError, match=r"cannot read file.*\.batch=1"):
+        worker.request_document("/v1/inventories", {"job": job})
 
 
 def test_unreadable_replica_does_not_block_the_other_files_of_its_shard(deployment, job, file_faults):

@@ -68,11 +68,12 @@ void check_has_version(const InputFile& file) {
 }  // namespace
 
 std::vector<InputFile> pin_input_snapshot(const std::vector<std::string>& paths, const fs::path& data_directory,
-                                          uint32_t reader_version, const FilePinner& pin_files,
-                                          FileListMemory* memory) {
+                                          uint32_t reader_version, const FilePinner& pin_files, FileListMemory* memory,
+                                          const std::function<bool(const std::string&)>& is_omitted) {
   const auto list_files = [&] {
     Listing listing;
     listing.uris = list_input_files(paths, data_directory, reader_version, &listing.statuses, memory);
+    if (is_omitted) std::erase_if(listing.uris, is_omitted);
     return listing;
   };
   Listing listing = list_files();

@@ -81,6 +81,26 @@ void remove_staged_local_files(const JobInput& input, std::vector<InputFile>& fi
   files = std::move(remaining_files);
 }
 
+// A holder reports only the URI of a file that may be staged, until the union of all listings shows whether it is.
+constexpr const char* kUninspectedVersion = "uninspected";
+
+bool is_uninspected(const InputFile& file) { return is_local_uri(file.uri) && file.version == kUninspectedVersion; }
+
+// Returns the URIs of the uninspected `files` that are staged, or nothing if all of them are.
+std::optional<std::set<std::string>> find_partially_staged_uris(const JobInput& input,
+                                                                const std::vector<InputFile>& files) {
+  if (std::ranges::none_of(files, is_uninspected)) return std::nullopt;
+  const std::vector<bool> is_selected = PathIndex(input.paths, input.reader_version).find_selected_files(files);
+  std::set<std::string> staged_uris;
+  bool has_selected_file = false;
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (!is_uninspected(files[index])) continue;
+    has_selected_file = has_selected_file || is_selected[index];
+    if (!is_selected[index]) staged_uris.insert(files[index].uri);
+  }
+  return has_selected_file ? std::optional(std::move(staged_uris)) : std::nullopt;
+}
+
 bool may_be_local_pattern(const std::string& path) { return is_local_uri(path) && has_wildcard(path); }
 
 // Returns the local:// paths with wildcard characters that exist on this worker.
@@ -305,28 +325,43 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
       literal_paths.merge(paths);
     });
   }
-  std::vector<size_t> holder_indices(files.size());  // For each file.
-  uint64_t omitted_bytes = 0;
-  uint64_t size_bytes = estimate_file_list_memory(files);  // Counts replicas in full until that finds no room.
-  task_runner.run_parallel(workers.size(), [&](size_t index) {
-    std::vector<InputFile> own_copies =
-        request_files(workers[index], {{"job", job_document},
-                                       {"pins_copies", get_default_pin(input) == LocalPin::kCopy},
-                                       {"literal_paths", literal_paths}});
-    const std::scoped_lock lock(mutex);
-    const uint64_t added_bytes = estimate_file_list_memory(own_copies);
-    if (omitted_bytes != 0) {
-      omitted_bytes += added_bytes;
-      return;
-    }
-    std::ranges::move(own_copies, std::back_inserter(files));
-    holder_indices.resize(files.size(), index);
-    size_bytes += added_bytes;
-    if (memory.try_reserve(size_bytes)) return;
-    size_bytes = estimate_collected_memory(files);
-    if (!memory.try_reserve(size_bytes)) omitted_bytes = added_bytes;
-  });
-  if (omitted_bytes != 0) memory.throw_shortage(size_bytes, size_bytes + omitted_bytes);
+  nlohmann::json listing_request = {{"job", job_document},
+                                    {"pins_copies", get_default_pin(input) == LocalPin::kCopy},
+                                    {"literal_paths", literal_paths},
+                                    {"defers_staged_files", input.reader_version >= 4}};
+  std::vector<size_t> holder_indices;  // For each file.
+  const auto collect_files = [&, shared_file_count = files.size()] {
+    files.resize(shared_file_count);
+    holder_indices.resize(shared_file_count);
+    uint64_t omitted_bytes = 0;
+    uint64_t size_bytes = estimate_file_list_memory(files);  // Counts replicas in full until that finds no room.
+    task_runner.run_parallel(workers.size(), [&](size_t index) {
+      std::vector<InputFile> own_copies = request_files(workers[index], listing_request);
+      const std::scoped_lock lock(mutex);
+      const uint64_t added_bytes = estimate_file_list_memory(own_copies);
+      if (omitted_bytes != 0) {
+        omitted_bytes += added_bytes;
+        return;
+      }
+      std::ranges::move(own_copies, std::back_inserter(files));
+      holder_indices.resize(files.size(), index);
+      size_bytes += added_bytes;
+      if (memory.try_reserve(size_bytes)) return;
+      size_bytes = estimate_collected_memory(files);
+      if (!memory.try_reserve(size_bytes)) omitted_bytes = added_bytes;
+    });
+    if (omitted_bytes != 0) memory.throw_shortage(size_bytes, size_bytes + omitted_bytes);
+  };
+  collect_files();
+  if (const auto staged_uris = find_partially_staged_uris(input, files)) {
+    listing_request.update({{"defers_staged_files", false}, {"staged_uris", *staged_uris}});
+    collect_files();
+  }
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (is_uninspected(files[index])) holder_indices[index] = SIZE_MAX;
+  }
+  std::erase(holder_indices, SIZE_MAX);
+  std::erase_if(files, is_uninspected);
 
   std::vector<std::vector<size_t>> indices_to_hash(workers.size());
   for (const size_t index : select_files_to_hash(files, input.reader_version))
@@ -391,10 +426,19 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
   auto absent_paths = request.value("literal_paths", std::set<std::string>());
   for (const std::string& path : list_literal_paths(job.input, data_directory_)) absent_paths.erase(path);
   std::erase_if(paths, [&](const std::string& path) { return absent_paths.contains(path); });
-  const std::vector<InputFile> files =
+  const bool defers_staged_files = request.value("defers_staged_files", false);
+  const auto staged_uris = request.value("staged_uris", std::set<std::string>());
+  std::set<std::string> deferred_uris;
+  const auto is_omitted = [&](const std::string& uri) {
+    if (!defers_staged_files || !may_be_staged(uri)) return staged_uris.contains(uri);
+    deferred_uris.insert(uri);
+    return true;
+  };
+  std::vector<InputFile> files =
       request.contains("uris")
           ? pin_files(request.at("uris").get<std::vector<std::string>>(), {})
-          : pin_input_snapshot(paths, data_directory_, job.input.reader_version, pin_files, &memory);
+          : pin_input_snapshot(paths, data_directory_, job.input.reader_version, pin_files, &memory, is_omitted);
+  for (const std::string& uri : deferred_uris) files.push_back({.uri = uri, .version = kUninspectedVersion});
   nlohmann::json response = {{"files", files}, {"checksums", nlohmann::json::array()}};
   for (const InputFile& file : files) response["checksums"].push_back(file.partial_checksum);
   return response;
