@@ -16,3 +16,12 @@ both are the same first use, which must stay one command.
 **Test.** `tests/integration/test_cluster_directory.py`.
 
 **Cost.** With copied or read-only credentials, a new store in an empty directory needs `cluster credentials` first.
+
+**Open, without a possible fix.** Default credentials of release 0.2.0 that never used the default store start no store in an empty directory. Two histories
+give the same files: `credentials` in the home directory, no `credentials.stores/`, no registration in the default store, and an empty directory D.
+
+1. The credentials have used only another store, and D is new. `run --store D` should start a store.
+2. The credentials have used the store at D, whose volume is now unmounted. `run --store D` must refuse.
+
+A command that accepts the first also replaces the missing store of the second, so it refuses both and names `cluster credentials --store`. The expected failure
+`test_default_credentials_of_release_0_2_0_start_a_store_in_empty_directory` shows the first history.
