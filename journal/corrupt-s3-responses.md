@@ -8,11 +8,18 @@ intact `.csv.gz` object were refused.
 **Fix.** All cache keys of an S3 object include a generation. A refused read changes the object's, and a job that a worker
 refuses for its content changes those of all its objects. The inventory fetches a refused object again before it gives up.
 
-**Limit.** A corrupt response that a task detects still refuses that one job, and one that leaves valid data goes unnoticed.
-TLS prevents both. The refusal can come from sums that other members have merged and cached, so a repeat would have to restart the whole
-job. That is not built, and `test_job_survives_one_corrupt_response` is expected to fail.
+**Restart.** That still refused the job that had met the response. The refusal can come from sums that other members have merged, so repeating one
+read does not suffice. Over plain HTTP, a member that finds invalid content now stores a suspended plan with `restart_epoch`. That changes the
+lineage, so all members discard their hosts and no checkpoint applies. The next members change the objects' generations first. The second
+refusal is final. Late plans and handovers of the first run are dropped.
 
-**Test.** `test_corrupt_response_does_not_affect_later_job` and `test_inventory_repeats_corrupt_response`.
+**Limit.** A corrupt response that leaves valid data goes unnoticed, which TLS prevents. The restart keeps the pinned inventory and the parts that `apply`
+has written, so it cannot undo such a response in either of them.
+
+**Test.** In `test_s3_objects.py`: `test_corrupt_response_does_not_affect_later_job`, `test_inventory_repeats_corrupt_response`,
+`test_job_survives_one_corrupt_response` and `test_invalid_object_is_refused_without_a_failure_timeout`. One random flipped bit in a Parquet footer
+or at the start of a CSV object refused none of 100 jobs.
 
 **Cost.** After a refusal for content, such as an undeclared treatment, the next job fetches and bins its S3 input again. The
-inventory reads a truly invalid object twice.
+inventory reads a truly invalid object twice. Over plain HTTP, a job on invalid input runs twice up to the error, and needs a second admission.
+With 1,200 rows on 4 or 8 workers, 360 refusals took 0.09 to 0.15 s on average.

@@ -70,6 +70,13 @@ bool Participant::try_withdraw(const Error& error) {
   return true;
 }
 
+bool Participant::try_restart_job() {
+  if (!state_.plan || state_.get_restart_epoch() != 0) return false;
+  state_.needs_restart = true;
+  proposer_->advance_time();
+  return true;
+}
+
 std::string Participant::find_stalled_member() const {
   if (!monitor_) return {};
   if (monitor_->is_stalled()) return state_.options.identity.api_address;
@@ -225,6 +232,7 @@ void Participant::handle_epoch_message(ReceivedMessage received) {
     return message.has_heartbeat() ? answer_early_heartbeat(received.sender)
                                    : early_messages_.push_back(std::move(received));
   }
+  if (message.has_handover() && message.epoch() < state_.get_restart_epoch()) return;
   if (message.has_handover() || message.has_handover_receipt()) return handover_.handle_message(std::move(received));
   if (!links_) return;
   links_->record_message(received.sender.incarnation, message, state_.now);

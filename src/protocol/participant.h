@@ -43,6 +43,9 @@ class Participant {
   // Suspends the job instead if only busy workers could replace the member.
   // Returns false, and does nothing, if this worker is no member or another one has withdrawn before.
   bool try_withdraw(const Error& error);
+  // Stores a suspended plan with JobSummary::restart_epoch, after which the hosts replace their participants. Returns
+  // false, and does nothing, if the job has no plan or has restarted before.
+  bool try_restart_job();
   // Asks for a plan without this worker, and declines later polls. See PlanBlocker if no worker can hold the job.
   void decline_job(const wire::MemoryRefusal& refusal);
   // Asks for a suspended plan, because this worker's provisional admission does not cover `denied_state_bytes`.

@@ -46,10 +46,12 @@ struct ParticipantState {
   uint64_t denied_state_bytes = 0;  // See Participant::requeue_job.
   bool is_draining = false;
   bool is_faulty = false;
+  bool needs_restart = false;               // See Participant::try_restart_job.
   std::optional<InputOutage> input_outage;  // Outlasts the epochs that retry the rows, until a tile is finished.
   ActionQueue actions;
 
   [[nodiscard]] uint64_t get_epoch() const { return plan ? plan->get_epoch() : 0; }
+  [[nodiscard]] uint64_t get_restart_epoch() const { return plan ? plan->get_content().job().restart_epoch() : 0; }
   [[nodiscard]] std::optional<Slot> find_own_slot() const {
     return plan && !plan->is_suspended() ? plan->find_slot(options.identity.incarnation) : std::nullopt;
   }

@@ -153,19 +153,42 @@ def test_corrupt_response_does_not_affect_later_job(proxy, worker, name, old_byt
     assert count_rows(worker) == 1200
 
 
-@pytest.mark.xfail(strict=True, reason="only the inventory fetches a refused object again")
-def test_job_survives_one_corrupt_response(proxy, worker):
+@pytest.mark.parametrize("worker_count", [1, 3])
+@pytest.mark.parametrize(
+    ("name", "old_bytes", "new_bytes"),
+    [
+        ("a.csv", b'"control"', b'"contrOl"'),
+        ("a.csv", b'"accepted"', b'"accepteD"'),
+        ("a.csv", b"\n0.", b"\nx."),
+        ("a.parquet", b"accepted", b"accepteD"),
+        ("a.csv", b"\n0.", b"x0."),
+    ],
+)
+def test_job_survives_one_corrupt_response(proxy, deployment, worker_count, name, old_bytes, new_bytes):
     corruptions = iter([True])
 
-    def corrupt_first_treatment(handler):
+    def corrupt_first_match(handler):
         response = handler.fetch_response()
-        if b'"control"' in response and next(corruptions, False):
-            response = response.replace(b'"control"', b'"contrOl"', 1)
+        if old_bytes in response and next(corruptions, False):
+            response = response.replace(old_bytes, new_bytes, 1)
         handler.wfile.write(response)
 
-    proxy.put_table("table/input/a.csv", create_table())
-    proxy.serve_request = corrupt_first_treatment
-    assert worker.wait_for_outcome(worker.submit_job(JOB))["state"] == "succeeded"
+    worker, *_ = [deployment.start_worker() for _ in range(worker_count)]
+    proxy.put_table(f"table/input/{name}", create_table())
+    proxy.serve_request = corrupt_first_match
+    policy = worker.wait_for_result(worker.submit_job(JOB, worker_count=worker_count))
+    assert not list(corruptions)
+    proxy.put_table(f"copy/{name}", create_table())
+    assert policy == worker.run_job(replace_input(JOB, paths=[f"s3://{BUCKET}/copy"]))
+
+
+@pytest.mark.parametrize(("old_bytes", "new_bytes"), [(b'"control"', b'"invalid"'), (b"\n0.", b"\ninvalid")])
+def test_invalid_object_is_refused_without_a_failure_timeout(proxy, deployment, old_bytes, new_bytes):
+    worker, *_ = [deployment.start_worker("--failure-timeout", "600s") for _ in range(4)]
+    proxy.put_object("table/input/a.csv", encode_csv(create_table()).replace(old_bytes, new_bytes))
+    for _ in range(5):
+        status = worker.wait_for_outcome(worker.submit_job(JOB, worker_count=4))
+        assert status["state"] == "refused" and "invalid" in status["error"]
 
 
 def test_inventory_repeats_corrupt_response(proxy, worker):

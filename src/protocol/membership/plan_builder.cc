@@ -344,4 +344,11 @@ PlanPointer build_requeued_plan(const Plan& previous, const WorkerIdentity& prop
   return std::make_shared<const Plan>(plan.SerializeAsString());
 }
 
+PlanPointer build_restart_plan(const Plan& previous, const WorkerIdentity& proposer) {
+  wire::Plan plan = build_suspended_plan(previous, proposer, /*is_proposer_faulty=*/false)->get_content();
+  plan.mutable_job()->set_restart_epoch(plan.epoch());
+  plan.set_reason("the input appears invalid, so the job fetches it again");
+  return std::make_shared<const Plan>(plan.SerializeAsString());
+}
+
 }  // namespace exactsplit

@@ -52,4 +52,7 @@ PlanPointer build_suspended_plan(const Plan& previous, const WorkerIdentity& pro
 // Builds a suspended plan whose next provisional admission is for twice `denied_state_bytes`.
 PlanPointer build_requeued_plan(const Plan& previous, const WorkerIdentity& proposer, uint64_t denied_state_bytes);
 
+// Builds a suspended plan that sets JobSummary::restart_epoch.
+PlanPointer build_restart_plan(const Plan& previous, const WorkerIdentity& proposer);
+
 }  // namespace exactsplit

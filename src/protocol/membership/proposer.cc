@@ -61,7 +61,11 @@ void Proposer::handle_worker_list(std::vector<WorkerIdentity> workers) {
 }
 
 void Proposer::advance_time() {
-  if (phase_ == Phase::kScheduled && state_.now >= start_time_) {
+  if (state_.needs_restart && phase_ != Phase::kStoring) {
+    poll_.reset();
+    phase_ = Phase::kStoring;
+    state_.actions.emplace_back(StorePlan{build_restart_plan(*state_.plan, state_.options.identity)});
+  } else if (phase_ == Phase::kScheduled && state_.now >= start_time_) {
     phase_ = Phase::kLoadingSnapshot;
     state_.actions.emplace_back(LoadStoreSnapshot{.needs_checkpoints = !state_.is_member()});
   } else if (phase_ == Phase::kPolling && poll_->advance_time(state_.now)) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/release.h"
+#include "common/stopwatch.h"
 #include "input/csv/temporary_file_pool.h"
 #include "net/peer/transport.h"
 #include "worker/engine/crash_reporter.h"
@@ -68,6 +69,7 @@ class JobEngine::Implementation {
 
   void dispatch_message(ReceivedMessage& received) {
     const std::string job_id = received.message.job_id();
+    if (has_plan_before_restart(received.message)) return;
     if (!hosts_.contains(job_id) && is_finished(job_id)) {
       if (received.message.has_heartbeat() || can_create_participant(received.message)) {
         answer_for_finished_job(std::move(received));
@@ -111,6 +113,11 @@ class JobEngine::Implementation {
  private:
   enum class StoredState { kAbsent, kUnfinished, kFinished };
 
+  struct Restart {
+    uint64_t epoch = 0;
+    Stopwatch age;
+  };
+
   static constexpr size_t kMaxFinishedJobCount = 1024;
 
   static wire::Message create_declining_reply(uint64_t poll_id) {
@@ -128,6 +135,16 @@ class JobEngine::Implementation {
 
   [[nodiscard]] bool is_finished(const std::string& job_id) const {
     return std::ranges::find(finished_job_ids_, job_id) != finished_job_ids_.end();
+  }
+
+  // Such a plan would make a new host a member of an epoch that has ended. A restart is remembered only for the failure
+  // timeout, because epochs repeat after a restore of the store.
+  bool has_plan_before_restart(const wire::Message& message) {
+    if (!message.has_sync() && !message.has_plan_announcement()) return false;
+    const double max_age = std::chrono::duration<double>(resources.options.failure_timeout).count();
+    std::erase_if(restarts_by_job_, [&](const auto& entry) { return entry.second.age.get_seconds() > max_age; });
+    const auto entry = restarts_by_job_.find(message.job_id());
+    return entry != restarts_by_job_.end() && message.epoch() < entry->second.epoch;
   }
 
   // The sender is late, or else the store was restored from a backup that lacks the outcome. If the store lacks the
@@ -197,6 +214,8 @@ class JobEngine::Implementation {
   void handle_update(const JobHost& host) {
     const bool is_active = host.get_status() == Participant::Status::kActive;
     publish_progress(host.get_job_id(), is_active ? host.get_progress() : std::nullopt);
+    if (!is_active && host.get_restart_epoch() != 0)
+      restarts_by_job_.try_emplace(host.get_job_id(), Restart{.epoch = host.get_restart_epoch()});
     if (!is_active) resources.event_loop.post_event([this] { admit_queued_jobs(); });
     if (host.get_status() == Participant::Status::kDetached && host.needs_adoption())
       adopt_job(host.get_job_id(), /*record_checksum=*/0, /*is_new=*/false);
@@ -231,6 +250,7 @@ class JobEngine::Implementation {
   std::map<std::string, std::shared_ptr<JobHost>> hosts_;
   std::deque<std::string> finished_job_ids_;  // The latest first. Late messages must not revive these jobs.
   std::map<std::string, std::vector<ReceivedMessage>> late_messages_;
+  std::map<std::string, Restart> restarts_by_job_;
   bool is_draining_ = false;
   const int64_t start_time_ms_ = get_unix_time_ms();
   CrashReporter crash_reporter_;

@@ -4,9 +4,11 @@
 #include "common/release.h"
 #include "input/dataset.h"
 #include "input/inventory/blocked_paths.h"
+#include "input/io/file_uri.h"
 #include "net/peer/transport.h"
 #include "protocol/membership/plan_builder.h"
 #include "shard/shard_history.h"
+#include "store/s3_client.h"
 #include "worker/api/file_inspector.h"
 #include "worker/engine/outcome_writer.h"
 #include "worker/job_store/job_store.h"
@@ -32,12 +34,22 @@ bool is_first_round(const wire::Message& message) {
          (message.has_start() && !message.start().has_summary());
 }
 
+bool is_restart_plan(const Plan& plan) { return plan.get_epoch() == plan.get_content().job().restart_epoch(); }
+
 // A suspended job enters the queue at `adoption_time_ms`, so that jobs without input do not take turns ahead of others.
 int64_t get_queue_time(const Participant& participant, const JobRecord& record, int64_t adoption_time_ms) {
   if (participant.get_state().is_member()) return kRunningJobQueueTime;
   const bool is_queued = participant.get_proposer().get_blocker().kind == PlanBlocker::Kind::kWorkersBusy;
   if (!is_queued) return kNewJobQueueTime;
-  return participant.get_state().is_suspended() ? adoption_time_ms : record.submission_time_ms;
+  const ParticipantState& state = participant.get_state();
+  return state.is_suspended() && !is_restart_plan(*state.plan) ? adoption_time_ms : record.submission_time_ms;
+}
+
+// Without TLS, invalid content may come from a corrupt response instead of the object.
+bool may_have_corrupt_responses(const Dataset& dataset) {
+  const auto is_s3_uri = [](const std::string& uri) { return uri.starts_with(kS3Scheme); };
+  return std::ranges::any_of(dataset.list_files({0, dataset.get_row_count()}), is_s3_uri) &&
+         get_configured_endpoint().starts_with("http://");
 }
 
 std::optional<wire::MemoryRefusal> find_memory_refusal(const MemoryBudget& budget, const wire::JobSummary& job) {
@@ -97,7 +109,14 @@ void JobHost::update_participant(const std::function<void(Participant&)>& event)
     if (const Error error = convert_to_error(exception); record_error(error)) participant_.restart_epoch(error);
   }
   is_obsolete_ = is_obsolete_ || !check_plan_lineage();
-  if (is_obsolete_) return handle_update_(*this);
+  if (is_obsolete_) {
+    // The proposer of a restart tells the former members.
+    for (Action& action : needs_adoption() ? participant_.take_actions() : ActionQueue()) {
+      auto* send = std::get_if<SendMessage>(&action);
+      if (send != nullptr && send->message.has_plan_announcement()) perform_action(std::move(*send));
+    }
+    return handle_update_(*this);
+  }
   for (Action& action : participant_.take_actions()) {
     std::visit(
         [this]<typename Type>(Type& alternative) {
@@ -219,6 +238,7 @@ void JobHost::perform_action(SendMessage action) {
 }
 
 void JobHost::perform_action(const BeginEpoch& action) {
+  if (action.plan->get_content().job().restart_epoch() != 0) loader_->require_fresh_input();
   progress_.begin_epoch(action);
   error_policy_.begin_epoch(action.shards);
   admission_.force_admission(action.plan->get_content().job());
@@ -236,6 +256,7 @@ void JobHost::perform_action(PrepareStep action) {
 
 void JobHost::perform_action(const RequestAdmission& action) {
   polled_job_ = action.job;
+  if (action.job.restart_epoch() != 0) loader_->require_fresh_input();
   admission_.request_admission(action.job, resources_.services.worker_directory.get_worker_count());
 }
 
@@ -396,8 +417,14 @@ bool JobHost::record_error(const Error& error) {
     return false;
   }
   if (const Dataset* dataset = loader_->find_dataset();
-      dataset != nullptr && error.get_cause() == ErrorCause::kInputContent)
+      dataset != nullptr && error.get_cause() == ErrorCause::kInputContent) {
     dataset->invalidate_cached_objects();
+    if (participant_.get_state().needs_restart) return false;
+    if (may_have_corrupt_responses(*dataset) && participant_.try_restart_job()) {
+      log_info(get_job_id(), "fetching the input again, because an S3 response may be corrupt: {}", error.what());
+      return false;
+    }
+  }
   if (error_policy_.record_error(error)) return true;
   const bool may_be_local =
       error.get_kind() == ErrorKind::kInternal && resources_.services.worker_directory.get_worker_count() > 1;

@@ -39,6 +39,8 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   [[nodiscard]] bool needs_adoption() const {
     return participant_.is_leaving() && participant_.get_state().must_resume_job();
   }
+  // Returns JobSummary::restart_epoch of the latest known plan, or 0.
+  [[nodiscard]] uint64_t get_restart_epoch() const { return participant_.get_state().get_restart_epoch(); }
   // Returns nothing if this worker neither plans the job nor is a member.
   [[nodiscard]] std::optional<JobProgress> get_progress() const;
 

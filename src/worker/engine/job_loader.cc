@@ -11,6 +11,7 @@
 #include "input/dataset.h"
 #include "input/inventory/blocked_paths.h"
 #include "input/inventory/inventory.h"
+#include "input/io/cache_generation.h"
 #include "jobs/memory_demand.h"
 #include "model/policy.h"
 #include "store/content_object.h"
@@ -161,6 +162,9 @@ std::shared_ptr<Dataset> JobLoader::load_dataset(const std::string& inventory_di
 std::shared_ptr<Dataset> JobLoader::create_dataset(const std::shared_ptr<const Inventory>& inventory) {
   if (const std::lock_guard lock(mutex_); dataset_) return dataset_;
   const auto record = load_record();
+  if (needs_fresh_input_) {
+    for (const InputFile& file : inventory->files) invalidate_cached_content(file.uri);
+  }
   std::optional<Policy> policy;
   if (record->parameters.contains("policy")) policy = parse_policy(record->parameters["policy"].dump());
   auto dataset = std::make_shared<Dataset>(inventory, *load_job(), resources_.options.data_directory, cache_,

@@ -52,6 +52,8 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   std::shared_ptr<Dataset> load_dataset(const std::string& inventory_digest, const Upstream& upstream = {});
   // An admission covers the file list, so this frees a large one of a job that waits. Call it on the event loop.
   void set_admitted(bool is_admitted);
+  // Makes the next dataset use no S3 content that this worker has cached so far. Does not block.
+  void require_fresh_input() { needs_fresh_input_ = true; }
   // Starts to load the manifest in the background. The result must be destroyed before this object.
   JobContext load_context(const Plan& plan, Slot slot);
 
@@ -103,6 +105,7 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   std::atomic<uint64_t> record_checksum_ = 0;
   std::atomic<bool> is_new_job_ = false;
   std::atomic<bool> is_admitted_ = false;
+  std::atomic<bool> needs_fresh_input_ = false;
   std::atomic<uint64_t> awaited_file_list_bytes_ = 0;
   JobCache cache_;
   TaskQueue task_queue_;

@@ -73,10 +73,12 @@ PlanPointer RecoveryStore::store_plan(const PlanPointer& plan, bool needs_barrie
 }
 
 // A decision's meaning depends on the record, the inventory, the release and the cluster shape that step layouts use.
+// A restart discards all decisions.
 std::string format_lineage(const Plan& plan) {
   const wire::Plan& content = plan.get_content();
   const uint64_t shape = compute_checksum(content.initial_capacity().SerializeAsString(),
-                                          content.initial_worker_count() ^ content.job().record_checksum());
+                                          content.initial_worker_count() ^ content.job().record_checksum()) +
+                         content.job().restart_epoch();
   return fmt::format("{}-{}-{:016x}", content.job().inventory_digest(), get_release(), shape);
 }
 
