@@ -11,9 +11,10 @@ Found by independent testers of the input fixes (`old_bundle_with_other_csv_opti
 pinned size converts them to lines (`apply_pinned_csv_layout`). Among files of one size with different offsets, the most similar URI decides.
 
 A first fix converted the offsets in the client. It needed `--csv` if only the workers could read the files, and forced the inventory's
-delimiter on an export of equal size that had another.
+delimiter on an export of equal size that had another. It also paired files by index, which failed if renamed files sorted
+differently (`verify_renamed_csv_files`, from a tester of the operator's tools).
 
-**Tests.** `test_golden_bundle_replays_with_the_csv_options_of_its_inventory` and the three tests after it.
+**Tests.** `test_golden_bundle_replays_with_the_csv_options_of_its_inventory` and the four tests after it.
 
 **Cost.** The request grows by about 30 bytes for each CSV file. Past 8 MiB the offsets are omitted, and the job's own options apply.
 No stored format changes: the rerun's job cites the new inventory, and lacks the key.

@@ -94,6 +94,16 @@ def test_replay_distinguishes_csv_files_of_equal_size(cluster, tmp_path):
         assert "the same 21 rows" in run_command("verify", tmp_path / "bundle", *options, *cluster.arguments).stdout
 
 
+def test_golden_bundle_replays_on_renamed_files_in_other_order(tmp_path):
+    """The job of release 0.4.1 omitted the footer_line_count of its inventory of month-10.csv and month-9.csv."""
+    (tmp_path / "archive").mkdir()
+    for month in (9, 10):
+        rows = "".join(f"{index},{index // 500}\n" for index in range(100 * month))
+        (tmp_path / f"archive/month-{month:02}.csv").write_text(f"x,y\n{rows}End of report\n")
+    arguments = ["--store", tmp_path / "store", "--input", tmp_path / "archive"]
+    assert "the same 1900 rows" in run_command("verify", GOLDEN_DIRECTORY / "monthly_footers.bundle", *arguments).stdout
+
+
 def test_golden_store_serves_its_outcomes_and_manifest(tmp_path):
     store = ["--store", shutil.copytree(GOLDEN_DIRECTORY / "store", tmp_path / "store")]
     bundle_lines = (GOLDEN_DIRECTORY / "numeric.bundle").read_bytes().split(b"\n")
