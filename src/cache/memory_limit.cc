@@ -22,11 +22,15 @@ uint64_t compute_thread_scratch_bytes(uint64_t shard_rows) {
   return kScratchBytesPerThread + kScratchBytesPerRow * shard_rows;
 }
 
-MemoryDivision divide_memory_limit(uint64_t memory_limit, uint32_t max_thread_count, uint64_t max_shard_rows) {
+void check_memory_limit(uint64_t memory_limit) {
   if (memory_limit < kMinMemoryLimit) {
     throw_refused("invalid --memory-limit: {} bytes, expected at least {} MiB", memory_limit,
                   kMinMemoryLimit / kMebibyte);
   }
+}
+
+MemoryDivision divide_memory_limit(uint64_t memory_limit, uint32_t max_thread_count, uint64_t max_shard_rows) {
+  check_memory_limit(memory_limit);
   const uint64_t max_scratch_bytes = memory_limit / 4;
   const uint64_t affordable_thread_count = max_scratch_bytes / compute_thread_scratch_bytes(kEfficientShardRows);
   const uint32_t thread_count = std::max<uint64_t>(1, std::min<uint64_t>(max_thread_count, affordable_thread_count));

@@ -21,6 +21,9 @@ struct MemoryDivision {
 // Returns the scratch memory of one thread whose tasks have up to `shard_rows` rows.
 uint64_t compute_thread_scratch_bytes(uint64_t shard_rows);
 
+// Throws kRefused if `memory_limit` is too low for any worker.
+void check_memory_limit(uint64_t memory_limit);
+
 // Uses fewer than `max_thread_count` threads and `max_shard_rows` rows if `memory_limit` is too low for them. Throws
 // kRefused if it is too low for one thread.
 MemoryDivision divide_memory_limit(uint64_t memory_limit, uint32_t max_thread_count, uint64_t max_shard_rows);

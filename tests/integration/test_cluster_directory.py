@@ -361,6 +361,37 @@ def test_store_is_not_created_again_under_absent_bind_mount(job_path, tmp_path):
     assert "mount its volume" in run_command(*arguments, exit_code=2).stderr
 
 
+@pytest.mark.parametrize("is_running", [False, True])
+def test_invalid_option_is_not_saved(original, tmp_path, is_running):
+    if not is_running:
+        original.stop_workers()
+    arguments = ["cluster", "up", "--directory", original.directory]
+    for name, value in [
+        ("--memory-limit", 512),
+        ("--memory-limit", 0),
+        ("--threads", 5000),
+        ("--data-directory", tmp_path / "absent"),
+        ("--failure-timeout", "1ms"),
+        ("--reduction-radix", 1),
+        ("--log-level", "verbose"),
+    ]:
+        assert name in run_command(*arguments, name, value, exit_code=2).stderr
+    original.stop_workers()
+    run_command(*arguments)
+
+
+@pytest.mark.parametrize("has_lock_file", [False, True])
+def test_cluster_in_read_only_directory_is_listed_and_stopped(original, has_lock_file):
+    if not has_lock_file:
+        (original.directory / "cluster.lock").unlink()
+    script = 'mount --bind -o ro "$0" "$0" && exec "$@" --directory "$0"'
+    command = [*UNSHARE, "--mount", "sh", "-c", script, original.directory, PROGRAM, "cluster"]
+    assert subprocess.check_output([*command, "status"], text=True).endswith("running\n")
+    subprocess.run([*command, "down"], check=True)
+    assert subprocess.run([*command, "up"], check=False).returncode == 2
+    assert [worker["running"] for worker in original.list_workers()] == [False]
+
+
 def test_command_that_times_out_cancels_its_job(tmp_path):
     job_path = write_job(tmp_path, create_job(input={"paths": [f"s3://{BUCKET}/loans"]}))
     options = ["--store", tmp_path / "store"]

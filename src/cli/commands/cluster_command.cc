@@ -3,6 +3,7 @@
 #include "cli/files.h"
 #include "cli/local/cluster_registration.h"
 #include "cli/local/local_cluster.h"
+#include "worker/process/worker_options.h"
 
 namespace exactsplit {
 namespace {
@@ -20,6 +21,10 @@ void start_cluster(const ClusterCommandOptions& options) {
   if (!options.credentials.is_default()) arguments["--credentials"] = options.credentials.get_path();
   LocalCluster::check_new_directory(options.directory, arguments);
   LocalCluster cluster(options.directory, /*may_create=*/true);
+  // The cluster saves these options even if no worker starts with them.
+  WorkerOptions worker_options;
+  options.resources.apply_options(worker_options);
+  check_resource_options(worker_options);
   cluster.start_workers(options.worker_count, arguments);
   print_line(cluster.format_addresses());
 }

@@ -129,7 +129,11 @@ LocalCluster::LocalCluster(const std::filesystem::path& directory, bool may_crea
   create_private_directory(directory_);
   const std::filesystem::path lock_path = directory_ / "cluster.lock";
   lock_file_.reset(std::fopen(lock_path.c_str(), "ae"));
-  if (!lock_file_ || !acquire_file_lock(lock_file_.get(), lock_path, kLockTimeout)) {
+  if (!lock_file_ && !may_create) {
+    // The directory may be read-only. cluster.json is replaced atomically, so reading it does not require the lock.
+    lock_file_.reset(std::fopen(lock_path.c_str(), "re"));
+    if (lock_file_) acquire_file_lock(lock_file_.get(), lock_path, kLockTimeout);
+  } else if (!lock_file_ || !acquire_file_lock(lock_file_.get(), lock_path, kLockTimeout)) {
     throw_refused("cannot lock directory {}: {}", directory.string(), std::strerror(errno));
   }
   if (std::filesystem::exists(directory_ / kStateFileName)) load_state();

@@ -16,7 +16,7 @@ namespace exactsplit {
 // A directory that was moved or copied uses its own store, and a copy does not own the original's workers.
 class LocalCluster {
  public:
-  // Throws kRefused if `directory` holds no cluster, unless `may_create` is set.
+  // Throws kRefused if `directory` holds no cluster, unless `may_create` is set. Only then must it be writable.
   LocalCluster(const std::filesystem::path& directory, bool may_create);
 
   // Throws kRefused if `directory` holds no cluster and the volume of its store appears to be unmounted. Call it before

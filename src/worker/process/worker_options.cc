@@ -2,8 +2,10 @@
 
 #include <cstdlib>
 
+#include "cache/memory_limit.h"
 #include "common/hash.h"
 #include "net/address.h"
+#include "worker/process/log.h"
 #include "worker/process/machine_resources.h"
 
 namespace exactsplit {
@@ -51,7 +53,23 @@ uint64_t get_default_disk_limit(const std::filesystem::path& cache_directory) {
 
 }  // namespace
 
+void check_resource_options(const WorkerOptions& options) {
+  check_minimum("--reduction-radix", options.reduction_radix, 2);
+  check_minimum("--failure-timeout", std::max<int64_t>(0, options.failure_timeout.count()), kMinFailureTimeoutMs,
+                " ms");
+  if (options.thread_count > kMaxThreadCount) {
+    throw_refused("cannot start the worker: --threads={}, expected at most {}", options.thread_count, kMaxThreadCount);
+  }
+  std::error_code error;
+  if (!options.data_directory.empty() && !std::filesystem::is_directory(options.data_directory, error)) {
+    throw_refused("cannot start the worker: --data-directory={} is not a directory", options.data_directory.string());
+  }
+  if (options.memory_limit != 0) check_memory_limit(options.memory_limit);
+  check_log_level(options.log_level);
+}
+
 EngineOptions resolve_options(const WorkerOptions& options, uint16_t api_port, uint16_t peer_port) {
+  check_resource_options(options);
   EngineOptions resolved{
       .identity = create_identity(get_advertised_address(options, api_port), peer_port),
       .thread_count = options.thread_count != 0 ? options.thread_count : get_default_thread_count(),
@@ -60,18 +78,7 @@ EngineOptions resolve_options(const WorkerOptions& options, uint16_t api_port, u
       .reduction_radix = options.reduction_radix,
       .failure_timeout = options.failure_timeout};
   resolved.disk_limit = options.disk_limit.value_or(get_default_disk_limit(resolved.cache_directory));
-  check_minimum("--reduction-radix", resolved.reduction_radix, 2);
-  check_minimum("--failure-timeout", std::max<int64_t>(0, resolved.failure_timeout.count()), kMinFailureTimeoutMs,
-                " ms");
-  if (resolved.thread_count > kMaxThreadCount) {
-    throw_refused("cannot start the worker: --threads={}, expected at most {}", resolved.thread_count, kMaxThreadCount);
-  }
-  if (!options.data_directory.empty()) {
-    if (std::error_code error; !std::filesystem::is_directory(options.data_directory, error)) {
-      throw_refused("cannot start the worker: --data-directory={} is not a directory", options.data_directory.string());
-    }
-    resolved.data_directory = std::filesystem::absolute(options.data_directory);
-  }
+  if (!options.data_directory.empty()) resolved.data_directory = std::filesystem::absolute(options.data_directory);
   return resolved;
 }
 

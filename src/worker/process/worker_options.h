@@ -5,6 +5,9 @@
 
 namespace exactsplit {
 
+// Throws kRefused for an invalid value of an option that `cluster up` passes to its workers.
+void check_resource_options(const WorkerOptions& options);
+
 // Fills in the defaults of `options`, and creates a new incarnation's identity from the bound ports.
 // Throws kRefused for an invalid option.
 EngineOptions resolve_options(const WorkerOptions& options, uint16_t api_port, uint16_t peer_port);
