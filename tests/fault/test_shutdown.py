@@ -1,11 +1,15 @@
-"""SIGTERM ends a worker although one of its store calls never returns."""
+"""SIGTERM ends a worker although one of its store calls, or a write to its log, never returns."""
 
+import contextlib
+import fcntl
+import json
 import os
+import select
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from deployment import Deployment
+from deployment import Deployment, Worker
 from proxied_minio import ProxiedMinio
 from s3_servers import BUCKET
 from support.program import start_command
@@ -38,6 +42,49 @@ def test_member_exits_although_its_lease_removal_and_its_drain_both_block(tmp_pa
         with server.requests.drop_messages():
             worker.process.terminate()
             assert worker.process.wait(EXIT_TIMEOUT) == 0
+
+
+@pytest.fixture
+def full_pipe():
+    """Yields the reader and the writer of a pipe that is filled with one line."""
+    read_descriptor, write_descriptor = os.pipe()
+    with os.fdopen(read_descriptor) as reader, os.fdopen(write_descriptor, "wb", buffering=0) as writer:
+        writer.write(b"\n".rjust(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+        yield reader, writer
+
+
+@contextlib.contextmanager
+def start_worker_process(deployment, **streams):
+    options = ["--store", deployment.store, "--threads", 1, "--memory-limit", deployment.memory_limit]
+    with start_command("worker", *options, env=deployment.environment, **streams) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("resumes_reading", [False, True])
+def test_worker_runs_jobs_and_exits_with_blocked_log(tmp_path, near_tie_case, full_pipe, resumes_reading):
+    reader, writer = full_pipe
+    with Deployment(tmp_path) as deployment, start_worker_process(deployment, stderr=writer) as process:
+        writer.close()
+        assert select.select([process.stdout], [], [], 60)[0]
+        token = json.loads(deployment.credentials_path.read_text().splitlines()[0])["token"]
+        worker = Worker(process, process.stdout.readline().strip(), {"Authorization": f"Bearer {token}"}, None)
+        assert worker.run_job(near_tie_case.job).decode() == near_tie_case.policy
+        if resumes_reading:
+            reader.readline()
+            assert json.loads(reader.readline())["message"].startswith("started")
+        process.terminate()
+        assert process.wait(EXIT_TIMEOUT) == 0
+
+
+def test_worker_exits_while_printing_its_address_blocks(tmp_path, full_pipe):
+    _, writer = full_pipe
+    with Deployment(tmp_path) as deployment, start_worker_process(deployment, stdout=writer) as process:
+        assert json.loads(process.stderr.readline())["message"].startswith("started")
+        process.terminate()
+        assert process.wait(EXIT_TIMEOUT) == 0
 
 
 def test_starting_worker_exits_during_blocked_read(tmp_path):

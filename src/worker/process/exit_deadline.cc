@@ -2,9 +2,12 @@
 
 #include <condition_variable>
 #include <cstdlib>
+#include <future>
 #include <mutex>
+#include <system_error>
 
 #include "worker/process/log.h"
+#include "worker/process/log_queue.h"
 
 namespace exactsplit {
 namespace {
@@ -14,7 +17,17 @@ void exit_unless_stopped(const std::stop_token& stop_token, std::chrono::seconds
   std::unique_lock lock(mutex);
   if (std::condition_variable_any().wait_for(lock, stop_token, timeout, [&] { return stop_token.stop_requested(); }))
     return;
-  log_warning({}, "exiting after timeout={} s, although a store call or a task has not returned", timeout.count());
+  // A write to a log file may block too. The future's destructor, which would wait for it, never runs.
+  std::future<void> warning;
+  try {
+    warning = std::async(std::launch::async, [timeout] {
+      log_warning({}, "exiting after timeout={} s, although a store call or a task has not returned", timeout.count());
+      flush_log();
+    });
+  } catch (const std::system_error&) {
+    std::_Exit(0);
+  }
+  warning.wait_for(kLogFlushTimeout);
   std::_Exit(0);
 }
 

@@ -30,7 +30,7 @@
 namespace exactsplit {
 namespace {
 
-// These three leave 2 s of the 20 s within which a worker promises to exit.
+// These three and kLogFlushTimeout leave 1.5 s of the 20 s within which a worker promises to exit.
 constexpr std::chrono::seconds kDrainTimeout{15};
 constexpr std::chrono::seconds kLeaseReleaseTimeout{1};
 constexpr std::chrono::seconds kStopTimeout{2};
@@ -148,14 +148,15 @@ class Worker {
   std::future<void> lease_release_;
 };
 
-// Ends the process if one of the blocked `signals` arrives while the constructor waits for the store.
-std::unique_ptr<Worker> create_worker(const WorkerOptions& options, const sigset_t& signals) {
+// Returns function(), which may block. After each `check_interval`, ends the process if one of the blocked `signals` is
+// pending.
+auto call_unless_signalled(const auto& function, const sigset_t& signals, std::chrono::milliseconds check_interval) {
   constexpr timespec kNoDelay{};
-  auto worker = std::async(std::launch::async, [&options] { return std::make_unique<Worker>(options); });
-  while (worker.wait_for(kStartCheckInterval) != std::future_status::ready) {
+  auto result = std::async(std::launch::async, function);
+  while (result.wait_for(check_interval) != std::future_status::ready) {
     if (sigtimedwait(&signals, nullptr, &kNoDelay) > 0) std::_Exit(0);
   }
-  return worker.get();
+  return result.get();
 }
 
 // Returns true after one of the blocked `signals`, or false after kCancelSignal or once `parent_pid` (if not 0) has
@@ -179,9 +180,10 @@ void run_worker(const WorkerOptions& options, const std::function<void(const Wor
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
 
-  const std::unique_ptr<Worker> worker = create_worker(options, signals);
+  const std::unique_ptr<Worker> worker =
+      call_unless_signalled([&] { return std::make_unique<Worker>(options); }, signals, kStartCheckInterval);
   worker->start_serving();
-  on_ready(worker->get_identity());
+  call_unless_signalled([&] { on_ready(worker->get_identity()); }, signals, kStopTimeout);
   const bool is_signalled = wait_for_signal(signals, options.parent_pid);
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // A second signal ends the process at once.
   const ExitDeadline deadline(kLeaseReleaseTimeout + kDrainTimeout + kStopTimeout);
