@@ -53,7 +53,7 @@ def convert_other_columns(data: pd.DataFrame, column_names: Collection[str]) -> 
     for index, name in enumerate(map(str, data.columns)):
         if name not in column_names:
             with contextlib.suppress(pa.ArrowException, TypeError, ValueError):
-                columns[name] = _convert_column(data.iloc[:, index])
+                columns[name] = _convert_other_column(data.iloc[:, index])
     return {name: values for name, values in columns.items() if _is_profiled_type(values.type)}
 
 
@@ -88,13 +88,36 @@ def _list_indicator_columns(settings: Mapping[str, Any]) -> list[str]:
     return [name for name, values in declarations if {str(value).removesuffix(".0") for value in values} == {"0", "1"}]
 
 
+def _convert_other_column(column: pd.Series) -> Column:
+    """Only the checks read the column, so objects such as UUIDs or mixed dates may become their text."""
+    try:
+        values = _convert_column(column)
+        return values.cast(values.type.value_type) if pa.types.is_dictionary(values.type) else values
+    except (pa.ArrowException, TypeError, ValueError):
+        if column.dtype.kind != "O" or pd.api.types.infer_dtype(column).startswith("timedelta"):
+            raise
+        return pa.array(map(_format_object, column), pa.large_string())
+
+
+def _format_object(value: object) -> str | None:
+    if isinstance(value, bytes | bytearray | memoryview):
+        return value.hex()
+    if pd.api.types.is_list_like(value):
+        raise TypeError(f"a value has the type {type(value).__name__}, expected a scalar")
+    return None if pd.isna(value) is True else str(value)
+
+
 def _is_profiled_type(data_type: pa.DataType) -> bool:
     checks = [pa.types.is_integer, pa.types.is_floating, pa.types.is_boolean, pa.types.is_date]
     checks += [pa.types.is_timestamp, pa.types.is_string, pa.types.is_large_string]
+    checks += [pa.types.is_binary, pa.types.is_large_binary]
+    if pa.types.is_fixed_size_binary(data_type):
+        return bool(data_type.byte_width > 0)  # As Parquet requires.
     if pa.types.is_decimal(data_type):
         return bool(data_type.scale >= 0)  # As Parquet requires.
-    # Earlier releases of pyarrow lack the functions for these two types.
-    return any(check(data_type) for check in checks) or str(data_type) in ("string_view", "extension<arrow.uuid>")
+    # Earlier releases of pyarrow lack the functions for these types.
+    type_names = ("string_view", "binary_view", "extension<arrow.uuid>")
+    return any(check(data_type) for check in checks) or str(data_type) in type_names
 
 
 def _convert_column(column: pd.Series) -> Column:

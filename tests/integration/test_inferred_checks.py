@@ -2,6 +2,7 @@
 
 import json
 import os
+import uuid
 
 import numpy as np
 import pandas as pd
@@ -143,6 +144,78 @@ def test_refuses_repeated_uuids(evaluate_rows, cluster, tmp_path):
     assert '"customer_id" has about 6.0' in run_command("init", tmp_path / "data", *options, exit_code=2).stderr
 
 
+@pytest.mark.parametrize(
+    ("first_id", "data_type", "file_argument"),
+    [
+        (4 * 10**17, pa.int64(), "csv_tables"),
+        (4 * 10**17, pa.int64(), "tables"),
+        (-4 * 10**17, pa.int64(), "tables"),
+        (10**19, pa.uint64(), "tables"),
+        (10**24, pa.decimal128(38), "tables"),
+        (10**24, pa.decimal128(38), "csv_tables"),
+    ],
+)
+def test_distinguishes_identifiers_that_float64_rounds(
+    evaluate_rows, cluster, tmp_path, first_id, data_type, file_argument
+):
+    options = ["--label=accepted", "--treatment=offer", "--control=0", *cluster.arguments]
+    for month_count, exit_code in [(6, 2), (1, 0)]:
+        rows = create_panel(month_count)
+        identifiers = pa.array([first_id + index for index in rows.pop("customer_id")], data_type)
+        table = pa.table(rows).append_column("customer_id", identifiers)
+        messages = [evaluate_rows(table, exit_code=exit_code, file_argument=file_argument)]
+        messages.append(run_command("init", tmp_path / "data", *options, exit_code=exit_code).stderr)
+        assert exit_code == 0 or all('"customer_id" has about 6.0' in message for message in messages)
+
+
+@pytest.mark.parametrize("file_argument", ["tables", "csv_tables"])
+def test_accepts_unique_identifiers_that_the_file_rounded(evaluate_rows, cluster, tmp_path, file_argument):
+    evaluate_rows(create_rows().assign(customer_id=4e17 + np.arange(ROW_COUNT)), file_argument=file_argument)
+    run_command("init", tmp_path / "data", "--label=accepted", "--treatment=offer", "--control=0", *cluster.arguments)
+
+
+@pytest.mark.parametrize("file_argument", ["tables", "csv_tables"])
+@pytest.mark.parametrize("name", ["client_id", "user_pseudo_id"])
+def test_refuses_repeated_identifiers_with_a_point(evaluate_rows, name, file_argument):
+    for month_count, exit_code in [(6, 2), (1, 0)]:
+        rows = create_panel(month_count, name)
+        rows[name] = [f"{100_000_000 + 611_953 * index}.{1_700_000_000 + 977 * index}" for index in rows[name]]
+        message = evaluate_rows(rows, exit_code=exit_code, file_argument=file_argument)
+        assert exit_code == 0 or f'"{name}" has about 6.0' in message
+
+
+def convert_to_arrow_series(values):
+    return pd.Series(values, dtype=pd.ArrowDtype(values.type))
+
+
+IDENTIFIER_CONVERSIONS = {
+    "uuid": list,
+    "categorical uuid": pd.Categorical,
+    "uuid or text": lambda values: [str(value) if value.int % 2 else value for value in values],
+    "bytes": lambda values: [value.bytes for value in values],
+    "bytearray": lambda values: [bytearray(value.bytes) for value in values],
+    "fixed size": lambda values: convert_to_arrow_series(pa.array([value.bytes for value in values], pa.binary(16))),
+    "dictionary": lambda values: convert_to_arrow_series(pa.array(map(str, values)).dictionary_encode()),
+}
+
+
+def evaluate_frame(rows):
+    policy = run_local_job(JOB, create_rows(seed=1), program=PROGRAM, options=["--threads=2"]).policy
+    return evaluate_policy(policy, rows, program=PROGRAM, options=["--threads=2", "--no-filter"])
+
+
+@pytest.mark.parametrize("kind", IDENTIFIER_CONVERSIONS)
+def test_python_client_checks_identifiers_of_any_type(kind):
+    def create_frame(month_count):
+        rows = create_panel(month_count)
+        values = [uuid.uuid5(uuid.NAMESPACE_OID, str(index)) for index in rows.customer_id]
+        return rows.assign(customer_id=IDENTIFIER_CONVERSIONS[kind](values))
+
+    evaluate_frame(create_frame(1))
+    with pytest.raises(RefusedError, match='"customer_id" has about 6.0'):
+        evaluate_frame(create_frame(6))
+
+
 def test_refuses_customers_on_both_sides_of_the_holdout(evaluate_rows):
     rows = create_panel(2)
     rows["holdout"] = rows.month
@@ -160,6 +233,9 @@ ROW_INDICES = np.arange(ROW_COUNT)
 ORDER_COLUMNS = {
     "loan_id": 5_000_000 + 3 * ROW_INDICES,
     "nummer": ROW_INDICES,
+    "application_no": 100_000 + 7 * ROW_INDICES,
+    "": ROW_INDICES,
+    "token": 4 * 10**18 + ROW_INDICES,
     "Unnamed: 0": ROW_INDICES,
     "reference": [f"L-{index:06}" for index in ROW_INDICES],
     "date": pd.Timestamp("2026-01-01") + pd.to_timedelta(ROW_INDICES // 100, "D"),
@@ -177,6 +253,72 @@ def test_refuses_ramp_up(evaluate_rows, name, shares):
     file_argument = "csv_tables" if shares[0] == 0 else "tables"
     assert f'depends on column "{name}"' in evaluate_rows(rows, exit_code=2, file_argument=file_argument)
     evaluate_rows(rows, "--exclude", name, file_argument=file_argument)
+
+
+DATES = pd.Series(ORDER_COLUMNS["date"])
+PLACEHOLDERS = [
+    ("%Y-%m-%d", "9999-12-31"),
+    ("%Y-%m-%d", "1900-01-01"),
+    ("%Y-%m-%d", "1970-01-01"),
+    ("%Y-%m-%d", "0000-00-00"),
+    ("%Y%m%d", "99991231"),
+    ("%m/%d/%Y", "12/31/9999"),
+]
+
+
+def create_ramp_up():
+    return create_rows(0.1 + 0.8 * ROW_INDICES / ROW_COUNT, 0.1 + 0.4 * ROW_INDICES / ROW_COUNT)
+
+
+def test_python_client_checks_dates_of_mixed_types():
+    dates = [date.date() if index % 2 else date.to_pydatetime() for index, date in enumerate(DATES)]
+    with pytest.raises(RefusedError, match='depends on column "date"'):
+        evaluate_frame(create_ramp_up().assign(date=pd.Series(dates, dtype=object)))
+
+
+@pytest.mark.parametrize("other_signup_rate", [0, 0.3])
+@pytest.mark.parametrize(("date_format", "placeholder"), [*PLACEHOLDERS, ("%Y%m%d", "0")])
+def test_accepts_date_whose_placeholder_records_the_outcome(evaluate_rows, date_format, placeholder, other_signup_rate):
+    rows = create_rows(uplift=0.4)
+    has_signup = (rows.accepted == 1) | (np.random.default_rng(1).random(ROW_COUNT) < other_signup_rate)
+    evaluate_rows(rows.assign(signup_date=DATES.dt.strftime(date_format).where(has_signup, placeholder)))
+
+
+def test_accepts_date_that_ends_with_the_observation_period(evaluate_rows):
+    rows = create_rows(uplift=0.4)
+    evaluate_rows(rows.assign(signup_date=DATES.where(rows.accepted == 1, pd.Timestamp("2026-06-30"))))
+
+
+@pytest.mark.parametrize(("name", "placeholder"), [("contact_date", "9999-12-31"), ("wave", 0), ("wave", 99)])
+def test_accepts_placeholder_in_uncontacted_rows(evaluate_rows, name, placeholder):
+    is_reachable = np.random.default_rng(1).random(ROW_COUNT) < 0.7
+    rows = create_rows(uplift=0.3 * is_reachable)
+    values = 1 + ROW_INDICES // 3000 if name == "wave" else DATES.dt.strftime("%Y-%m-%d")
+    evaluate_rows(rows.assign(**{name: np.where(is_reachable & (rows.offer == 1), values, placeholder)}))
+
+
+@pytest.mark.parametrize(("date_format", "placeholder"), PLACEHOLDERS)
+def test_refuses_ramp_up_with_unrelated_placeholders(evaluate_rows, date_format, placeholder):
+    rows = create_ramp_up().assign(date=DATES.dt.strftime(date_format).where(ROW_INDICES % 10 > 0, placeholder))
+    assert 'depends on column "date"' in evaluate_rows(rows, exit_code=2)
+
+
+@pytest.mark.parametrize("name", ["", "Unnamed: 0", "id", "application_no"])
+def test_accepts_numbering_that_restarts_for_each_treatment(evaluate_rows, name):
+    rows = create_rows(0.93, 0.1, 0.6).sort_values("offer", kind="stable")
+    evaluate_rows(rows.assign(**{name: rows.groupby("offer").cumcount()}), file_argument="csv_tables")
+
+
+@pytest.mark.parametrize("template", ["{number:.2f}", "${number:.2f}", "{date:%Y-%m-%d}", "{date:%m/%d/%Y}"])
+@pytest.mark.parametrize("is_ascending", [True, False])
+def test_accepts_unnamed_index_of_rows_sorted_by_an_outcome(evaluate_rows, is_ascending, template):
+    rows = create_rows(uplift=0.2)
+    outcomes = np.random.default_rng(2).normal(size=ROW_COUNT) + rows.accepted + rows.offer
+    rows = rows.assign(outcome=10 + outcomes).sort_values("outcome", ascending=is_ascending)
+    rows["outcome"] = [
+        template.format(number=value, date=DATES[0] + pd.Timedelta(days=10 * value)) for value in rows.outcome
+    ]
+    evaluate_rows(rows.assign(**{"": ROW_INDICES}), file_argument="csv_tables")
 
 
 SORT_KEYS = [[], ["offer"], ["accepted"], ["offer", "accepted"], ["accepted", "offer"], ["amount"]]
@@ -204,6 +346,8 @@ def test_accepts_randomized_rows_in_any_order_with_outcome_columns(evaluate_rows
         last_login_date=dates + pd.to_timedelta(30 * (rows.accepted + rows.offer).to_numpy(), "D"),
     )
     rows = rows.sort_values(sort_keys, kind="stable")
+    row_indices = np.arange(row_count)
+    rows = rows.assign(**{"": row_indices, "application_no": 7 * row_indices, "token": 4 * 10**17 + row_indices})
     evaluate_rows(rows.assign(loan_id=range(row_count), reference=[f"L{index:06}" for index in range(row_count)]))
 
 

@@ -8,18 +8,20 @@
 #include "common/canonical_json.h"
 #include "common/hash.h"
 #include "input/csv/formatted_number.h"
+#include "input/date_text.h"
 #include "input/value_text.h"
+#include "model/json_field.h"
 #include "model/text.h"
 
 namespace exactsplit {
 
-inline void ColumnProfile::add_hash(uint64_t hash, size_t index) {
+inline void ColumnProfile::add_hash(uint64_t hash, uint64_t row_offset) {
   sample_.add_hash(hash, 1);
-  repetition_sample_.add_row(hash, row_classes_.empty() ? 0 : row_classes_[row_count_ + index]);
+  repetition_sample_.add_row(hash, row_classes_.empty() ? 0 : row_classes_[row_offset]);
 }
 
 template <typename Number>
-void ColumnProfile::add_numbers(std::span<const Number> numbers) {
+void ColumnProfile::add_numbers(std::span<const Number> numbers, bool are_timestamps) {
   for (size_t index = 0; index < numbers.size(); ++index) {
     const double number = numbers[index];
     if (std::isnan(number)) continue;
@@ -27,8 +29,13 @@ void ColumnProfile::add_numbers(std::span<const Number> numbers) {
     fraction_count_ += number != std::trunc(number);
     minimum_ = std::min(minimum_, number);
     maximum_ = std::max(maximum_, number);
+    if (std::abs(number) > kMaxJsonInteger && std::isfinite(number) && !are_timestamps) {
+      is_large_integer_.resize(row_count_ + index);
+      is_large_integer_.push_back(true);
+      continue;
+    }
     // Without the complement, 0 would have the hash 0 and be in every sample.
-    add_hash(mix_bits(~std::bit_cast<uint64_t>(number)), index);
+    add_hash(mix_bits(~std::bit_cast<uint64_t>(number)), row_count_ + index);
   }
 }
 
@@ -41,9 +48,11 @@ void ColumnProfile::visit_sampled_rows(size_t batch_size, Visitor visit) {
   row_count_ += batch_size;
 }
 
-void ColumnProfile::append_numbers(NumericBatch values) {
-  const auto add_batch = [this](auto numbers) {
-    add_numbers(numbers);
+void ColumnProfile::append_numbers(NumericBatch values) { append_batch(values, /*are_timestamps=*/false); }
+
+void ColumnProfile::append_batch(NumericBatch values, bool are_timestamps) {
+  const auto add_batch = [this, are_timestamps](auto numbers) {
+    add_numbers(numbers, are_timestamps);
     visit_sampled_rows(numbers.size(),
                        [&](SampledRow row, size_t index) { label_sample_.add_number(row, numbers[index]); });
   };
@@ -54,7 +63,7 @@ void ColumnProfile::append_timestamps(std::span<const std::optional<Timestamp>> 
   std::vector<double> numbers(values.size());
   std::ranges::transform(values, numbers.begin(),
                          [](const std::optional<Timestamp>& time) { return time ? static_cast<double>(*time) : NAN; });
-  append_numbers(std::span<const double>(numbers));
+  append_batch(std::span<const double>(numbers), /*are_timestamps=*/true);
 }
 
 void ColumnProfile::add_example(uint64_t hash, std::string_view text) {
@@ -88,17 +97,28 @@ void ColumnProfile::append_indices(std::span<const uint32_t> indices) {
     } else {
       ++text_count_;
       invalid_text_count_ += parsed->is_invalid_utf8;
-      add_hash(parsed->hash, 0);
+      add_hash(parsed->hash, row_count_);
     }
     visit_sampled_rows(1, [&](SampledRow row, size_t /*index*/) {
-      parsed->number ? label_sample_.add_number(row, *parsed->number) : label_sample_.add_text(row, parsed->hash);
+      if (parsed->number) return label_sample_.add_number(row, *parsed->number);
+      const std::optional<Timestamp> time = parse_timestamp(trim_text(dictionary_[index]));
+      time ? label_sample_.add_number(row, static_cast<double>(*time)) : label_sample_.add_text(row, parsed->hash);
     });
   }
 }
 
+std::optional<LargeIntegerSink> ColumnProfile::create_large_integer_sink() {
+  if (is_large_integer_.empty()) return std::nullopt;
+  return LargeIntegerSink(is_large_integer_, [this](uint64_t row_offset, uint64_t hash, bool may_be_rounded) {
+    rounded_count_ += may_be_rounded;
+    add_hash(hash, row_offset);
+  });
+}
+
 Bytes ColumnProfile::encode_profile() const {
   ByteWriter writer;
-  for (const uint64_t count : {number_count_, fraction_count_, text_count_, invalid_text_count_, zero_padded_count_})
+  for (const uint64_t count :
+       {number_count_, fraction_count_, text_count_, invalid_text_count_, zero_padded_count_, rounded_count_})
     writer.write_varint(count);
   writer.write_fixed(minimum_);
   writer.write_fixed(maximum_);
@@ -115,7 +135,8 @@ Bytes ColumnProfile::encode_profile() const {
 
 void ColumnProfile::add_encoded_profile(ByteView encoded) {
   ByteReader reader(encoded);
-  for (uint64_t* count : {&number_count_, &fraction_count_, &text_count_, &invalid_text_count_, &zero_padded_count_})
+  for (uint64_t* count :
+       {&number_count_, &fraction_count_, &text_count_, &invalid_text_count_, &zero_padded_count_, &rounded_count_})
     *count += reader.read_varint();
   minimum_ = std::min(minimum_, reader.read_fixed<double>());
   maximum_ = std::max(maximum_, reader.read_fixed<double>());
@@ -142,6 +163,8 @@ nlohmann::json ColumnProfile::convert_to_json() const {
           {"invalid_text_count", invalid_text_count_},
           {"text_examples", std::multiset<std::string>(examples.begin(), examples.end())},
           {"has_leading_zeros", zero_padded_count_ > 0},
+          {"may_be_rounded", rounded_count_ > 0},
+          {"appears_sorted", label_sample_.is_sorted()},
           {"label_accuracy_percent", std::lround(100 * label_sample_.estimate_label_accuracy().value_or(0))},
           {"minimum", format_number(minimum_)},
           {"maximum", format_number(maximum_)},

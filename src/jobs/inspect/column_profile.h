@@ -9,6 +9,7 @@
 #include "common/bytes.h"
 #include "input/column_sink.h"
 #include "jobs/inspect/label_sample.h"
+#include "jobs/inspect/large_integer_sink.h"
 #include "jobs/inspect/repetition_sample.h"
 
 namespace exactsplit {
@@ -32,6 +33,10 @@ class ColumnProfile final : public ColumnSink {
   void set_dictionary(std::span<const std::string_view> texts, char decimal_separator) override;
   void append_indices(std::span<const uint32_t> indices) override;
 
+  // If a float64 may have rounded some of the appended numbers, the samples of values lack them until all cells are
+  // appended again, to the returned sink. The profile must outlive it.
+  [[nodiscard]] std::optional<LargeIntegerSink> create_large_integer_sink();
+
   [[nodiscard]] Bytes encode_profile() const;
   // Adds the result of encode_profile for other rows. Throws kInternal if it is malformed.
   void add_encoded_profile(ByteView encoded);
@@ -46,9 +51,10 @@ class ColumnProfile final : public ColumnSink {
   };
 
   template <typename Number>
-  void add_numbers(std::span<const Number> numbers);
-  // Adds the value of the row at `index` in the current batch to the samples of values.
-  void add_hash(uint64_t hash, size_t index);
+  void add_numbers(std::span<const Number> numbers, bool are_timestamps = false);
+  void append_batch(NumericBatch values, bool are_timestamps);
+  // Adds the value of a row to the samples of values.
+  void add_hash(uint64_t hash, uint64_t row_offset);
   ParsedText parse_text(std::string_view text);
   void add_example(uint64_t hash, std::string_view text);
   // Advances by a batch, and calls `visit` with each sampled row in it and its index in the batch.
@@ -64,7 +70,9 @@ class ColumnProfile final : public ColumnSink {
   uint64_t invalid_text_count_ = 0;
   double minimum_ = INFINITY;
   double maximum_ = -INFINITY;
-  uint64_t zero_padded_count_ = 0;  // Dictionary entries such as "02134".
+  uint64_t zero_padded_count_ = 0;      // Dictionary entries such as "02134".
+  uint64_t rounded_count_ = 0;          // Numbers beyond 2^53 that the files store as floats.
+  std::vector<bool> is_large_integer_;  // By row offset, up to the last such row.
   DistinctSample sample_{kDistinctSampleCapacity};
   RepetitionSample repetition_sample_;
   LabelSample label_sample_;

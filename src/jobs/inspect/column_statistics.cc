@@ -78,6 +78,11 @@ bool has_index_name(const std::string& name) {
   return pattern.matches_name(name);
 }
 
+bool has_serial_name(const std::string& name) {
+  static const NamePattern pattern(" (no|nr|nbr|num|number|ref|reference|serial|seq|sequence) $");
+  return pattern.matches_name(name);
+}
+
 bool has_code_name(const std::string& name) {
   static const NamePattern pattern(R"( (zip|zipcode|postcode|postal|post code|fips|naics|mcc)( code| cd| \d)? $)");
   return pattern.matches_name(name);
@@ -112,8 +117,8 @@ bool has_protected_name(const std::string& name) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnStatistics, name, number_count, fraction_count, text_count, invalid_text_count,
-                                   distinct_count, appears_unique, has_leading_zeros, minimum, maximum, text_examples,
-                                   label_accuracy_percent, repetition)
+                                   distinct_count, appears_unique, appears_sorted, has_leading_zeros, may_be_rounded,
+                                   minimum, maximum, text_examples, label_accuracy_percent, repetition)
 
 std::vector<ColumnStatistics> parse_column_statistics(const nlohmann::json& profile) { return profile.at("columns"); }
 
@@ -193,7 +198,11 @@ bool ColumnStatistics::has_unix_times() const {
   });
 }
 
-bool ColumnStatistics::is_quantity() const { return fraction_count > 0 || has_quantity_name(name); }
+bool ColumnStatistics::is_quantity() const {
+  // An identifier such as "190569044.1700144596" is read as a fraction.
+  if (has_identifier_name(name) || has_unit_identifier_name(name)) return false;
+  return fraction_count > 0 || has_quantity_name(name);
+}
 
 bool ColumnStatistics::may_record_offer() const {
   static const NamePattern pattern(
@@ -237,11 +246,7 @@ bool ColumnStatistics::has_height_name() const {
   return pattern.matches_name(name);
 }
 
-bool ColumnStatistics::is_named_unit_identifier() const {
-  // The profile reads numbers as float64, which may round distinct integers beyond this limit to one value.
-  const bool may_be_rounded = number_count > text_count && parse_formatted_number(maximum) > kMaxJsonInteger;
-  return has_unit_identifier_name(name) && !may_be_rounded;
-}
+bool ColumnStatistics::is_named_unit_identifier() const { return has_unit_identifier_name(name) && !may_be_rounded; }
 
 bool ColumnStatistics::may_identify_units() const {
   constexpr uint64_t kMinUnitCount = 16;
@@ -250,19 +255,30 @@ bool ColumnStatistics::may_identify_units() const {
 
 bool ColumnStatistics::has_row_identifiers() const {
   constexpr double kMaxRowsPerValue = 1.1;
+  // The numbering restarts for each treatment.
+  if (repetition.repeated_value_count > 0 && repetition.treatment_agreement == 0) return false;
   const bool is_unique = repetition.row_count <= kMaxRowsPerValue * repetition.value_count;
   return has_unit_identifier_name(name) || (is_unique && !has_dates());
 }
 
 bool ColumnStatistics::has_serial_numbers() const {
   if (fraction_count > 0 || text_count >= number_count || !has_row_identifiers()) return false;
-  return has_unit_identifier_name(name) || has_index_name(name) || is_integer_identifier();
+  return has_unit_identifier_name(name) || trim_text(name).empty() || has_index_name(name) || has_serial_name(name) ||
+         is_integer_identifier();
 }
 
 bool ColumnStatistics::has_text_serial_numbers() const {
   static const std::regex serial_pattern(R"(.*\d{3})");
   const auto is_serial = [](const std::string& text) { return std::regex_match(text, serial_pattern); };
   return text_count > number_count && has_row_identifiers() && std::ranges::all_of(text_examples, is_serial);
+}
+
+bool ColumnStatistics::has_close_large_integers() const {
+  constexpr double kMaxRelativeRange = 0x1p-40;  // A wider range has over 1,024 cell keys.
+  if (number_count == 0 || may_be_rounded || has_date_type) return false;
+  const double first = parse_formatted_number(minimum);
+  return std::abs(first) > kMaxJsonInteger &&
+         parse_formatted_number(maximum) - first < kMaxRelativeRange * std::abs(first);
 }
 
 bool ColumnStatistics::precedes_treatment() const {
@@ -283,8 +299,10 @@ bool ColumnStatistics::has_assignment_dates() const {
   return has_dates() && pattern.matches_name(name);
 }
 
+bool ColumnStatistics::nearly_determines_label() const { return label_accuracy_percent >= kMinLeakageAccuracyPercent; }
+
 bool ColumnStatistics::may_confound() const {
-  return (has_protected_name(name) || has_dates()) && label_accuracy_percent < kMinLeakageAccuracyPercent;
+  return (has_protected_name(name) || has_dates()) && !nearly_determines_label();
 }
 
 std::string ColumnStatistics::find_defect(uint64_t row_count) const {
@@ -302,7 +320,7 @@ std::string ColumnStatistics::find_exclusion_reason(uint64_t row_count) const {
       std::max((number_count + text_count) / 2, std::min(row_count / 2, kMinIdentifierCount));
   if (distinct_count > std::min(max_category_count, kMaxCategoryCount) && is_categorical())
     return fmt::format("it resembles an identifier, with about {} distinct values", distinct_count);
-  if (label_accuracy_percent < kMinLeakageAccuracyPercent) return "";
+  if (!nearly_determines_label()) return "";
   return fmt::format("it nearly determines the label (balanced accuracy {}%), so it may record the outcome",
                      label_accuracy_percent);
 }

@@ -18,7 +18,9 @@ struct ColumnStatistics {
   uint64_t invalid_text_count = 0;
   uint64_t distinct_count = 0;
   bool appears_unique = false;
+  bool appears_sorted = false;
   bool has_leading_zeros = false;
+  bool may_be_rounded = false;  // Whether distinct integers may have been stored as one float.
   std::string minimum;
   std::string maximum;
   std::vector<std::string> text_examples;
@@ -50,6 +52,7 @@ struct ColumnStatistics {
   // Returns whether the name is that of a person's or an account's identifier, and the profile tells its values apart.
   [[nodiscard]] bool is_named_unit_identifier() const;
 
+  [[nodiscard]] bool nearly_determines_label() const;
   // Returns whether the column holds dates or a protected attribute, and does not resemble a record of the outcome.
   [[nodiscard]] bool may_confound() const;
 
@@ -59,6 +62,8 @@ struct ColumnStatistics {
   // texts such as "L-0042".
   [[nodiscard]] bool has_serial_numbers() const;
   [[nodiscard]] bool has_text_serial_numbers() const;
+  // Returns whether the column has integers beyond 2^53 that are too close together to be ordered as float64.
+  [[nodiscard]] bool has_close_large_integers() const;
   // Returns whether the name rules out an effect of the treatment: a time of assignment, or an attribute such as age.
   [[nodiscard]] bool precedes_treatment() const;
   // Returns whether the column holds dates, and its name also rules out that only some treatments have a real one.

@@ -44,6 +44,8 @@ class ProfileStep final : public Step {
     const auto row_classes = get_classes_(shard);
     ColumnProfile profile(*sampled_rows, *row_classes);
     context_.dataset->read_cells(get_column_name(task), shard, profile);
+    if (auto sink = profile.create_large_integer_sink())
+      context_.dataset->read_cells(get_column_name(task), shard, *sink);
     return profile.encode_profile();
   }
 

@@ -58,6 +58,10 @@ CellKey convert_text(std::string_view text, char decimal_separator) {
 }
 
 CellKey convert_serial_text(std::string_view text) {
+  constexpr size_t kMaxDigitCount = 15;  // Such integers have distinct keys.
+  if (text.size() > kMaxDigitCount &&
+      text.find_first_not_of("0123456789", text.starts_with('-')) == std::string_view::npos)
+    text.remove_prefix(text.size() - kMaxDigitCount);
   return convert_text(text.substr(text.find_last_not_of("0123456789") + 1), '.');
 }
 
@@ -66,7 +70,8 @@ class CellKeySink final : public ColumnSink {
   CellKeySink(const CellKeyConsumer& consume, const NumericConsumer& consume_numbers, bool has_text_serials = false)
       : consume_(consume), consume_numbers_(consume_numbers), has_text_serials_(has_text_serials) {}
 
-  [[nodiscard]] bool is_numeric() const override { return true; }
+  [[nodiscard]] bool is_numeric() const override { return !has_text_serials_; }
+  [[nodiscard]] bool needs_decimal_texts() const override { return has_text_serials_; }
   [[nodiscard]] bool accepts_timestamps() const override { return true; }
 
   void append_timestamps(std::span<const std::optional<Timestamp>> values) override {
@@ -125,6 +130,8 @@ class CellKeySink final : public ColumnSink {
 };
 
 }  // namespace
+
+CellKey compute_text_key(std::string_view text) { return convert_text(text, '.'); }
 
 double decode_number_key(CellKey key) {
   const uint64_t ordered_bits = key << 2;

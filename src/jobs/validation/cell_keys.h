@@ -26,6 +26,9 @@ inline constexpr size_t kMaxCellKeyBatchRows = 1024;
 
 inline CellKind get_cell_kind(CellKey key) { return static_cast<CellKind>(key >> kCellKindShift); }
 
+// Returns the key of a cell with the trimmed `text`.
+CellKey compute_text_key(std::string_view text);
+
 // Returns the least number that has `key`.
 double decode_number_key(CellKey key);
 
@@ -41,7 +44,7 @@ using CellKeyConsumer = std::function<void(uint64_t offset, std::span<const Cell
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                     const CellKeyConsumer& consume, const NumericConsumer& consume_numbers = {});
 
-// The same, but a text has the key of the number that it ends with.
+// The same, but a text has the key of the number that it ends with, and a long integer that of its last 15 digits.
 void read_serial_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                       const CellKeyConsumer& consume);
 

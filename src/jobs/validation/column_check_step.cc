@@ -7,6 +7,7 @@
 #include "common/hash.h"
 #include "input/dataset.h"
 #include "jobs/validation/constant_allocation.h"
+#include "jobs/validation/placeholders.h"
 #include "model/job.h"
 #include "scoring/randomization/confounding.h"
 #include "shard/row_classes.h"
@@ -34,13 +35,8 @@ std::optional<Bytes> check_column(const std::string& column_name, const std::vec
 
 std::optional<Bytes> check_inferred_column(const std::string& column_name, const InferredColumn& column,
                                            std::vector<KeyBin> bins) {
-  // A cell that the treatment or the outcome creates is missing in the other rows.
-  constexpr uint64_t kMinRowsPerMissingCell = 100;
+  remove_placeholder_bins(bins);
   if (bins.empty()) return std::nullopt;
-  if (get_cell_kind(bins.front().first_key) == CellKind::kMissing) {
-    if (kMinRowsPerMissingCell * count_rows(bins.front().counters) > count_rows(sum_bins(bins))) return std::nullopt;
-    bins.erase(bins.begin());
-  }
   if (column.may_record_treatment && !has_randomized_ranges(bins, kRangeCount)) return std::nullopt;
   std::vector<ClassCounts> groups;
   for (KeyBin& range : merge_into_ranges(bins, kRangeCount)) groups.push_back(std::move(range.counters));
@@ -138,6 +134,7 @@ class ColumnCheckStep final : public Step {
     const auto classes = get_row_classes(context_, shard);
     const std::vector<uint8_t> stratum_indices = check_.list_stratum_indices(context_, shard);
     CellKeyHistogram histogram(counter_count_, max_bin_count_);
+    const bool is_inferred = check_.inferred_columns.contains(column_name);
     const CellKeyConsumer count_keys = [&](uint64_t offset, std::span<const CellKey> keys) {
       const uint8_t* row_classes = classes->data() + offset;
       const uint8_t* row_strata = stratum_indices.empty() ? nullptr : stratum_indices.data() + offset;
@@ -150,8 +147,8 @@ class ColumnCheckStep final : public Step {
         row_count += row_classes[row] != kFilteredRowClass;
       }
       for (const size_t row : std::span(rows).first(row_count)) {
-        ++histogram.get_counters(
-            keys[row])[(row_strata == nullptr ? 0 : row_strata[row] * class_count) + row_classes[row]];
+        const CellKey key = is_inferred ? normalize_placeholder(keys[row]) : keys[row];
+        ++histogram.get_counters(key)[(row_strata == nullptr ? 0 : row_strata[row] * class_count) + row_classes[row]];
       }
     };
     if (has_text_serials(column_name)) {

@@ -1,0 +1,47 @@
+# The inferred checks refused placeholders and missed some identifiers
+
+**Found by** an independent tester of the clients, in the [new checks](inferred-checks.md).
+
+| Find | Symptom | Cause | Fix |
+|---|---|---|---|
+| `outcome_date_refuses_evaluation` | Randomized rows were refused for a `signup_date` of 9999-12-31 in the negative rows, and for such a `contact_date` or a `wave` of 0 in uncontacted rows | Only missing cells exempted a column | Placeholder dates are left out of the check, and exempt the column if their presence is confounded. A number such as 0 is left out if it has treated rows, and one label or the whole control. A date that nearly determines the label is exempt |
+| `python_drops_identifier_column` | `evaluate_policy` accepted repeated UUID, bytes and dictionary ids | The client dropped those columns | It writes them, and other scalar objects as text |
+| `long_customer_id_unchecked` | Repeated 18-digit ids passed `init` and `evaluate` | The profile hashed their float64 | It reads the digits of numbers beyond 2^53 |
+| `dotted_client_id_unchecked` | Repeated ids such as `190569044.1700144596` passed | A fraction made the column a quantity | An identifier's name takes precedence |
+| `serial_ramp_up_unchecked` | A ramp-up along `application_no` with gaps, or along the unnamed index of `to_csv`, was certified | Neither counted as a serial number | Unique integers do, without a name or under one that ends like `no` or `ref` |
+
+A numbering that restarts for each treatment, as after `pd.concat`, is no longer a serial number.
+
+**Tests.** `tests/integration/test_inferred_checks.py`, with `-k "placeholder or identifiers or date or ramp_up or numbering or unnamed"`.
+
+## False refusals
+
+Each file has an unnamed index and an `application_no` with gaps, and most have 18-digit ids.
+
+| Input | Refused | By 0.4.1 |
+|---|---|---|
+| Randomized rows with amounts, outcomes and placeholders: 12 seeds in 12 orders, also sorted or concatenated by treatment | 0 of 144 | 0 |
+| The real credit defaults with a random treatment, in 4 orders | 0 of 16 | 0 |
+| The real loan offers from the second wave on: 6 treatments, 2 labels, 4 orders | 12 of 48 | 8 |
+
+The other four are right: `stripany` went to 100% of wave 2 and 61% of wave 3.
+
+A first version refused 11 of 12 files that were sorted by a date after the treatment. The unnamed index is now skipped
+if another column is sorted, or has dates or numbers in a notation that the profile cannot order. It also refused
+5 of 420 files (`EXACTSPLIT_SEED_COUNT=30`, `-k any_order`) whose 18-digit row numbers had one key for 256 rows, which hid
+the sorted blocks. Such numbers are now ordered by their last 15 digits, and none of those files is refused.
+
+## What cannot be told
+
+Each line is one table with two true histories.
+
+| Rows | The effect is false if | It is real if | Result |
+|---|---|---|---|
+| `wave` 0 has the whole control and some treated rows, and later waves only treated rows | An experiment in wave 0 preceded a full rollout | 0 means uncontacted | Certified, unless the job names `wave` |
+| The treated share and the label rise along unique integers `x` with gaps | `x` is a serial number | `x` is the later spending in cents | Certified, unless the job names `x` |
+| They rise along the unnamed index, and the rows are sorted by `x` | `x` is the time of assignment | `x` is an outcome | The same |
+| They rise along the unnamed index, and no column is sorted | The rows are in the order of assignment | They were sorted by an outcome, which was then dropped | Refused; `--exclude ''` |
+| `customer_id` is the float 4e17 in 64 rows | It is one customer | The writer rounded 64 ids | Treated as a column without an identifier's name |
+
+**Cost.** A column with numbers beyond 2^53 is read once more in each profile, which parses a CSV file again for each
+such column. The time was not measured.

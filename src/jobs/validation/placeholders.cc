@@ -1,0 +1,64 @@
+#include "jobs/validation/placeholders.h"
+
+#include <algorithm>
+#include <set>
+
+#include "jobs/validation/constant_allocation.h"
+#include "scoring/randomization/confounding.h"
+
+namespace exactsplit {
+namespace {
+
+// Of CellKind::kMissing, with the highest bit of the payload, so that its bin is not merged with that of missing cells.
+constexpr CellKey kPlaceholderKey = CellKey{1} << (kCellKindShift - 1);
+
+std::set<CellKey> convert_texts(std::initializer_list<std::string_view> texts) {
+  std::set<CellKey> keys;
+  for (const std::string_view text : texts) keys.insert(compute_text_key(text));
+  return keys;
+}
+
+// Such a number may also be a real wave or day, so only its rows can show that it is a placeholder.
+bool may_be_placeholder_number(CellKey key) {
+  static const std::set<CellKey> keys = convert_texts({"0", "-1", "-9", "-99", "-999", "-9999", "99", "999", "9999"});
+  return keys.contains(key);
+}
+
+// Returns whether `counts` has treated rows, and either all control rows of `totals` or only one label.
+bool records_treatment_or_label(CountSpan counts, CountSpan totals) {
+  const uint64_t control_row_count = count_treatment_rows(counts, 0);
+  if (control_row_count == count_rows(counts)) return false;
+  return control_row_count == count_treatment_rows(totals, 0) || count_positives(counts) == 0 ||
+         count_positives(counts) == count_rows(counts);
+}
+
+}  // namespace
+
+CellKey normalize_placeholder(CellKey key) {
+  static const CellKey first_time = compute_text_key("1901-01-02");
+  static const CellKey end_time = compute_text_key("2099-01-01");
+  static const std::set<CellKey> keys = convert_texts(
+      {"1970-01-01", "0000-00-00", "0000-00-00 00:00:00", "99991231", "12/31/9999", "31/12/9999", "31.12.9999",
+       "31DEC9999", "19000101", "1/1/1900", "01/01/1900", "01.01.1900", "01JAN1900", "never", "Never", "NEVER", "-"});
+  const bool is_out_of_range = get_cell_kind(key) == CellKind::kTime && (key < first_time || key >= end_time);
+  return is_out_of_range || keys.contains(key) ? kPlaceholderKey : key;
+}
+
+void remove_placeholder_bins(std::vector<KeyBin>& bins) {
+  constexpr uint64_t kMinRowsPerMissingCell = 100;
+  if (bins.empty()) return;
+  const ClassCounts totals = sum_bins(bins);
+  const auto is_missing = [](const KeyBin& bin) { return get_cell_kind(bin.first_key) == CellKind::kMissing; };
+  const auto exempts_column = [&](const KeyBin& bin) {
+    if (!is_missing(bin) || kMinRowsPerMissingCell * count_rows(bin.counters) <= count_rows(totals)) return false;
+    const std::vector<ClassCounts> groups = {bin.counters, subtract_counts(totals, bin.counters)};
+    return bin.first_key != kPlaceholderKey || compute_confounding_excess(groups).has_value();
+  };
+  if (std::ranges::any_of(bins, exempts_column)) return bins.clear();
+  std::erase_if(bins, [&](const KeyBin& bin) {
+    return is_missing(bin) ||
+           (may_be_placeholder_number(bin.first_key) && records_treatment_or_label(bin.counters, totals));
+  });
+}
+
+}  // namespace exactsplit
