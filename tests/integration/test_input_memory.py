@@ -110,3 +110,56 @@ def test_freed_text_keys_of_apply_do_not_stay_resident(deployment):
             output_directory = deployment.directory / f"decisions{index}"
             worker.run_job(job, kind="apply", parameters=parameters | {"output": str(output_directory)})
     assert pq.read_table(output_directory)["key"].combine_chunks() == keys
+
+
+def create_apply_submission(deployment, keys):
+    row_count = len(next(iter(keys.values())))
+    job = create_parquet_job(deployment, keys | {"x": np.arange(row_count) % 7}, {"features": ["x"]})
+    with deployment.start_checked_worker(512) as worker:
+        policy = json.loads(worker.run_job(job))
+    return job, {"policy": policy, "keys": list(keys)}
+
+
+def generate_numeric_keys(key_count, row_count):
+    random = np.random.default_rng(0)
+    return {f"key{index}": random.random(row_count) for index in range(key_count)}
+
+
+def check_named_apply_limit(deployment, job, parameters):
+    """Like check_named_limit, with a new output for each job. Returns the output directory."""
+    with deployment.start_checked_worker(96) as worker:
+        refused_parameters = parameters | {"output": str(deployment.directory / "refused")}
+        status = worker.wait_for_outcome(worker.submit_job(job, kind="apply", parameters=refused_parameters))
+    assert status["state"] == "refused", status
+    output_directory = deployment.directory / "decisions"
+    with deployment.start_checked_worker(parse_sufficient_limit(status["error"])) as worker:
+        worker.run_job(job, kind="apply", parameters=parameters | {"output": str(output_directory)})
+    return output_directory
+
+
+def test_numeric_keys_of_apply_wait_for_memory(deployment):
+    keys = generate_numeric_keys(20, 1_200_000)
+    job, parameters = create_apply_submission(deployment, keys)
+    output_directory = deployment.directory / "decisions"
+    deployment.thread_count = 4
+    with deployment.start_checked_worker(256) as worker:
+        worker.run_job(job, kind="apply", parameters=parameters | {"output": str(output_directory)})
+    assert pq.read_table(output_directory, columns=list(keys)) == pa.table(keys)
+
+
+def test_limit_named_for_numeric_keys_includes_text_keys(deployment):
+    row_count = 270_000
+    random = np.random.default_rng(0)
+    keys = generate_numeric_keys(20, row_count) | {"text": [random.bytes(50).hex() for _ in range(row_count)]}
+    output_directory = check_named_apply_limit(deployment, *create_apply_submission(deployment, keys))
+    assert pq.read_table(output_directory, columns=list(keys)) == pa.table(keys)
+
+
+def test_decision_columns_of_apply_are_charged(deployment):
+    row_count = 270_000
+    cutoff = {"score": "x", "select": "above", "objective": "volume", "min_selected_rows": 1}
+    members = {"features": ["x"], "cutoffs": [cutoff | {"name": f"c{index}"} for index in range(100)]}
+    job = create_parquet_job(deployment, {"x": np.arange(row_count) % 7}, members)
+    with deployment.start_checked_worker(512) as worker:
+        parameters = {"policy": json.loads(worker.run_job(job)), "keys": ["x"], "reasons": True}
+    assert pq.read_table(check_named_apply_limit(deployment, job, parameters), columns=["x"]).num_rows == row_count

@@ -1,7 +1,8 @@
 #include "jobs/apply/decision_file.h"
 
 #include <arrow/api.h>
-#include <arrow/io/memory.h>
+#include <arrow/io/interfaces.h>
+#include <arrow/util/byte_size.h>
 #include <parquet/arrow/writer.h>
 
 #include <unordered_map>
@@ -14,6 +15,26 @@
 
 namespace exactsplit {
 namespace {
+
+// Unlike arrow::io::BufferOutputStream, it leaves unused capacity untouched, and its result needs no copy.
+class BytesOutputStream final : public arrow::io::OutputStream {
+ public:
+  explicit BytesOutputStream(size_t capacity) { bytes_.reserve(capacity); }
+
+  Bytes take_bytes() { return std::move(bytes_); }
+
+  using OutputStream::Write;
+  arrow::Status Write(const void* data, int64_t size) override {
+    bytes_.append(static_cast<const char*>(data), size);
+    return arrow::Status::OK();
+  }
+  [[nodiscard]] arrow::Result<int64_t> Tell() const override { return std::ssize(bytes_); }
+  arrow::Status Close() override { return arrow::Status::OK(); }
+  [[nodiscard]] bool closed() const override { return false; }
+
+ private:
+  Bytes bytes_;
+};
 
 // Collects the columns of the rows that pass the filter.
 class DecisionTable {
@@ -81,12 +102,14 @@ class DecisionTable {
 
   Bytes encode_file() {
     const auto table = arrow::Table::Make(arrow::schema(fields_), arrays_);
-    PARQUET_ASSIGN_OR_THROW(const auto stream,
-                            arrow::io::BufferOutputStream::Create(/*initial_capacity=*/4096, get_arrow_pool()));
+    // The capacity includes headers and statistics, because a growing stream would hold the file twice.
+    constexpr size_t kColumnMetadataBytes = size_t{32} << 10;
+    const size_t array_bytes = arrow::util::TotalBufferSize(*table);
+    const auto stream =
+        std::make_shared<BytesOutputStream>(array_bytes + array_bytes / 16 + kColumnMetadataBytes * arrays_.size());
     PARQUET_THROW_NOT_OK(parquet::arrow::WriteTable(*table, get_arrow_pool(), stream,
                                                     parquet::DEFAULT_MAX_ROW_GROUP_LENGTH, properties_.build()));
-    PARQUET_ASSIGN_OR_THROW(const auto buffer, stream->Finish());
-    return buffer->ToString();
+    return stream->take_bytes();
   }
 
  private:
@@ -105,26 +128,54 @@ std::string describe_score_result(const CutoffSettings& cutoff, const PolicyCuto
   return lacks_score ? format_name(cutoff.score) + " is missing" : describe_rejection(cutoff, rule);
 }
 
-// Adds the keys to `table`, and returns the reservation of their text. If the text exceeds that of earlier files, it is
-// measured first, and read again.
-Reservation add_key_columns(const JobContext& context, const DecisionColumns& columns, RowRange rows,
-                            std::span<const uint8_t> classes, DecisionTable& table) {
-  // The array and the output stream, which both double as they grow, and the file.
-  constexpr uint64_t kTextCopyCount = 4;
-  const uint64_t uncharged_bytes = compute_thread_scratch_bytes(context.cluster.shard_rows) / kTextCopyCount;
+// Returns the size of one row in the arrays of a file, without text.
+uint64_t compute_bits_per_row(const Settings& settings, const DecisionColumns& columns) {
+  // Each includes a validity bit.
+  constexpr uint64_t kLeafBits = 65;
+  constexpr uint64_t kTextIndexBits = 33;
+  constexpr uint64_t kTreatmentBits = 9;
+  constexpr uint64_t kSelectionBits = 2;
+  const uint64_t reason_bits = columns.has_reasons ? kTextIndexBits : 0;
+  uint64_t bit_count = kLeafBits + kTreatmentBits + reason_bits + (settings.treatment.strata ? kTextIndexBits : 0);
+  for (const CutoffSettings& cutoff : settings.cutoffs)
+    bit_count += kSelectionBits + reason_bits + (cutoff.objective == Objective::kUplift ? kTreatmentBits : 0);
+  for (const KeyColumn& key : columns.keys) bit_count += key.get_bits_per_row();
+  return bit_count;
+}
+
+// Adds the keys to `table`, and returns the reservation of the whole file. If their text exceeds that of earlier files,
+// it is measured first, and read again.
+Reservation add_key_columns(const JobContext& context, const Settings& settings, const DecisionColumns& columns,
+                            RowRange rows, std::span<const uint8_t> classes, DecisionTable& table) {
+  // The array and the file. An array of text also doubles as it grows.
+  constexpr uint64_t kFixedWidthCopyCount = 2;
+  constexpr uint64_t kTextCopyCount = 3;
+  // The pages that are read and written take the rest of the scratch memory.
+  const uint64_t scratch_bytes = compute_thread_scratch_bytes(context.cluster.shard_rows) - kMaxUnchargedScratchBytes;
+  const uint64_t fixed_width_bytes = kFixedWidthCopyCount * rows.size() * compute_bits_per_row(settings, columns) / 8;
+  const uint64_t uncharged_text_bytes = (scratch_bytes - std::min(scratch_bytes, fixed_width_bytes)) / kTextCopyCount;
   // A worker with more memory writes more rows to each file.
   const double max_growth = static_cast<double>(std::min(kRoutingChunkRows, context.dataset->get_row_count())) /
                             static_cast<double>(rows.size());
-  for (KeyTextSize text_size;;) {
-    const uint64_t max_bytes = std::max({uncharged_bytes, columns.max_key_text_bytes.load(), text_size.size_bytes});
+  KeyTextSize text_size{.max_bytes = 0};
+  if (uncharged_text_bytes == 0 && columns.max_key_text_bytes == 0) {
+    // The first reservation may be refused, and the limit that it names must include the text.
+    for (const KeyColumn& key : columns.keys) {
+      if (key.is_text()) std::ignore = key.read_array(*context.dataset, rows, classes, text_size);
+    }
+  }
+  while (true) {
+    text_size.size_bytes += text_size.size_bytes / 16;  // Files differ slightly.
+    if (text_size.size_bytes > columns.max_key_text_bytes) columns.max_key_text_bytes = text_size.size_bytes;
+    const uint64_t max_bytes =
+        std::max({uncharged_text_bytes, columns.max_key_text_bytes.load(), text_size.size_bytes});
     Reservation reservation;
-    if (max_bytes > uncharged_bytes) {
+    if (const uint64_t size_bytes = fixed_width_bytes + kTextCopyCount * max_bytes; size_bytes > scratch_bytes) {
       reservation = context.cache->reserve_input_memory(
-          {.size_bytes = kTextCopyCount * (max_bytes - uncharged_bytes),
-           .max_size_bytes =
-               static_cast<uint64_t>(max_growth * static_cast<double>(kTextCopyCount * text_size.size_bytes)),
-           .subject = "text keys",
-           .remedy = "use fewer or shorter keys"});
+          {.size_bytes = size_bytes - scratch_bytes,
+           .max_size_bytes = static_cast<uint64_t>(max_growth * static_cast<double>(size_bytes)),
+           .subject = "decision columns, numeric keys and text keys",
+           .remedy = "use fewer or shorter keys, or omit the reasons"});
     }
     text_size = {.max_bytes = max_bytes};
     arrow::ArrayVector arrays;
@@ -134,8 +185,6 @@ Reservation add_key_columns(const JobContext& context, const DecisionColumns& co
       for (size_t index = 0; index < arrays.size(); ++index) table.add_key_column(columns.keys[index], arrays[index]);
       return reservation;
     }
-    text_size.size_bytes += text_size.size_bytes / 16;  // Files differ slightly.
-    columns.max_key_text_bytes = std::max(columns.max_key_text_bytes.load(), text_size.size_bytes);
   }
 }
 
@@ -159,7 +208,7 @@ DecisionFile encode_decision_file(const JobContext& context, const Policy& polic
   RowClasses classes(rows.size());
   mark_filtered_rows(context, rows, classes);
   DecisionTable table(policy.settings, classes);
-  Reservation reservation = add_key_columns(context, columns, rows, classes, table);
+  Reservation reservation = add_key_columns(context, policy.settings, columns, rows, classes, table);
 
   std::vector<uint64_t> category_match_counts(policy.nodes.size());
   const std::vector<uint32_t> leaves = router.route_rows(dataset, rows, classes, category_match_counts);

@@ -17,7 +17,7 @@ struct DecisionFile {
   // The rows of each leaf, by index in policy.nodes, and then the selected rows of each element of policy.cutoffs.
   std::vector<uint64_t> row_counts;
   std::vector<uint64_t> category_match_counts;  // As in PolicyRouter::route_rows.
-  Reservation reservation;  // Of the memory for long keys. Destroy it on the thread that has encoded the file.
+  Reservation reservation;  // Of a large file's memory. Destroy it on the thread that has encoded the file.
 };
 
 struct DecisionColumns {
@@ -30,8 +30,8 @@ struct DecisionColumns {
 std::vector<std::string> list_decision_columns(const Settings& settings, bool has_reasons);
 
 // Returns a Parquet file with the keys and decisions of those `rows` that pass input.filter, in input order. Its bytes
-// depend only on the arguments. `router` is that of `policy`. Throws as Dataset's reads do, and kRefused if the keys do
-// not fit in memory. Thread-safe.
+// depend only on the arguments. `router` is that of `policy`. Throws as Dataset's reads do, and kRefused if the file
+// does not fit in memory. Thread-safe.
 DecisionFile encode_decision_file(const JobContext& context, const Policy& policy, const PolicyRouter& router,
                                   const DecisionColumns& columns, RowRange rows);
 

@@ -106,7 +106,7 @@ class KeySink final : public ColumnSink {
     if constexpr (std::is_arithmetic_v<Value>) {
       return builder_.Append(static_cast<Value>(number));
     } else {
-      return builder_.Append(format_number(number));
+      return append_text(format_number(number));
     }
   }
 
@@ -141,6 +141,13 @@ class KeySink final : public ColumnSink {
 
 KeyColumn::KeyColumn(const std::string& name, const SchemaColumn& stored)
     : field_(arrow::field(name, select_output_type(name, stored))) {}
+
+bool KeyColumn::is_text() const { return field_->type()->id() == arrow::Type::STRING; }
+
+uint64_t KeyColumn::get_bits_per_row() const {
+  constexpr int kTextOffsetBits = 32;
+  return 1 + (is_text() ? kTextOffsetBits : field_->type()->bit_width());
+}
 
 std::shared_ptr<arrow::Array> KeyColumn::read_array(const Dataset& dataset, RowRange rows,
                                                     std::span<const uint8_t> classes, KeyTextSize& text_size) const {

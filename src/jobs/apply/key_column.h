@@ -24,6 +24,10 @@ class KeyColumn {
   KeyColumn(const std::string& name, const SchemaColumn& stored);
 
   [[nodiscard]] const std::shared_ptr<arrow::Field>& get_field() const { return field_; }
+  [[nodiscard]] bool is_text() const;
+
+  // Returns the size of an element of read_array's result, with its validity bit and without its text.
+  [[nodiscard]] uint64_t get_bits_per_row() const;
 
   // Returns the values of those `rows` whose element of `classes` is not kFilteredRowClass, and adds their text to
   // `text_size`. The result is incomplete if that exceeds its maximum. Throws as Dataset's reads do.
