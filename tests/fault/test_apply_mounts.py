@@ -1,5 +1,6 @@
 """A worker that lacks the mount of an `apply` output neither writes into the mount point nor ends the job."""
 
+import functools
 import json
 import os
 import signal
@@ -11,6 +12,7 @@ from support.program import UNSHARE, wait_until
 from test_apply_commit import ApplyScenario
 
 READ_ONLY_SCRIPT = "mount --bind volume mount; mount -o remount,bind,ro mount"
+READ_ONLY_CLIENT_SCRIPT = "mount --bind volume volume; mount -o remount,bind,ro volume"
 
 
 @pytest.fixture
@@ -169,7 +171,7 @@ def test_exporter_claims_the_volume_that_a_peer_reaches_through_a_link(scenario,
 
 @pytest.mark.parametrize("is_exporter_acceptor", [False, True])
 def test_volume_is_writable_if_only_its_exporter_can_write(scenario, tmp_path, is_exporter_acceptor):
-    client = start_namespace_worker(scenario, "mount --bind volume volume; mount -o remount,bind,ro volume")
+    client = start_namespace_worker(scenario, READ_ONLY_CLIENT_SCRIPT)
     if not is_exporter_acceptor:
         scenario.writer = client
     assert b"is_read_only" not in assert_job_uses_peer_volume(scenario, scenario.output, tmp_path / "volume")
@@ -180,3 +182,35 @@ def test_read_only_volume_is_refused_if_the_only_peer_lacks_it(scenario, tmp_pat
     wait_for_peer(scenario.writer)
     status = scenario.writer.wait_for_outcome(scenario.submit_job(output=tmp_path / "mount/output"))
     scenario.assert_state(status, "refused")
+
+
+def send_submission(scenario, worker, output):
+    job = {key: scenario.job[key] for key in ("input", "label")}
+    parameters = {"policy": scenario.policy, "keys": ["risk_score"], "output": str(output)}
+    return worker.send_request("POST", "/v1/jobs", {"kind": "apply", "job": job, "parameters": parameters})
+
+
+def test_only_writable_worker_is_found_among_many_read_only_ones(scenario):
+    acceptor = start_namespace_worker(scenario, READ_ONLY_CLIENT_SCRIPT)
+    scenario.deployment.memory_limit = "128MiB"
+    for _ in range(18):
+        start_namespace_worker(scenario, READ_ONLY_CLIENT_SCRIPT)
+
+    def try_submit_job(output):
+        response = send_submission(scenario, acceptor, output)
+        return response.status != 503 and response.document["id"]
+
+    for index in range(12):
+        job_id = wait_until(functools.partial(try_submit_job, scenario.output.with_name(f"output{index}")))
+        assert b"is_read_only" not in (scenario.deployment.store / "records" / job_id).read_bytes()
+
+
+def test_read_only_client_does_not_decide_for_a_paused_exporter(scenario):
+    scenario.writer.stop_process()
+    exporter = scenario.deployment.start_worker()
+    client = start_namespace_worker(scenario, READ_ONLY_CLIENT_SCRIPT)
+    exporter.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, exporter.process.pid, os.WSTOPPED)
+    response = send_submission(scenario, client, scenario.output)
+    has_lease = len(client.request_document("/v1/workers?max_age_ms=0")["workers"]) == 2
+    assert response.status == 503 or not has_lease

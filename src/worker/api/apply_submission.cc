@@ -1,6 +1,7 @@
 #include "worker/api/apply_submission.h"
 
 #include <algorithm>
+#include <atomic>
 #include <random>
 
 #include "common/io_task_runner.h"
@@ -55,21 +56,32 @@ bool may_lack_volume(const std::string& output, const Volume& volume) {
   return path != volume.mount_point && fs::is_empty(path, error);
 }
 
-std::vector<Volume> fetch_peer_volumes(ApiContext& context, const std::string& output, std::chrono::seconds timeout,
-                                       const Volume& required_volume = {}) {
+std::vector<WorkerIdentity> list_shuffled_peers(ApiContext& context) {
   std::vector<WorkerIdentity> workers = context.services.worker_directory.list_workers(std::chrono::seconds(0));
   std::erase(workers, context.options.identity);
   std::ranges::shuffle(workers, std::minstd_rand(std::random_device()()));
-  std::vector<Volume> volumes(std::min(workers.size(), kMaxAskedWorkerCount));
+  return workers;
+}
+
+// Returns nothing if `peer` is unavailable, and an unknown volume if it rejects the request, as earlier releases do.
+std::optional<Volume> fetch_peer_volume(ApiContext& context, const WorkerIdentity& peer, const std::string& output,
+                                        std::chrono::seconds timeout, const Volume& required_volume = {}) {
+  try {
+    const HttpRequest request{.path = kVolumeRoute,
+                              .query = {{"path", output}, {"required_volume", nlohmann::json(required_volume).dump()}}};
+    return nlohmann::json::parse(context.peer_client.send_request(peer, request, timeout)).get<Volume>();
+  } catch (const std::exception& error) {
+    log_debug({}, "cannot get the output's volume from worker={}: {}", peer.api_address, error.what());
+    if (convert_to_error(error).get_kind() == ErrorKind::kUnavailable) return std::nullopt;
+    return Volume();
+  }
+}
+
+std::vector<Volume> fetch_peer_volumes(ApiContext& context, const std::string& output, std::chrono::seconds timeout) {
+  const std::vector<WorkerIdentity> peers = list_shuffled_peers(context);
+  std::vector<Volume> volumes(std::min(peers.size(), kMaxAskedWorkerCount));
   IoTaskRunner().run_parallel(volumes.size(), [&](size_t index) {
-    try {
-      const HttpRequest request{
-          .path = kVolumeRoute,
-          .query = {{"path", output}, {"required_volume", nlohmann::json(required_volume).dump()}}};
-      nlohmann::json::parse(context.peer_client.send_request(workers[index], request, timeout)).get_to(volumes[index]);
-    } catch (const std::exception& error) {
-      log_debug({}, "cannot get the output's volume from worker={}: {}", workers[index].api_address, error.what());
-    }
+    volumes[index] = fetch_peer_volume(context, peers[index], output, timeout).value_or(Volume());
   });
   return volumes;
 }
@@ -88,11 +100,26 @@ HttpResponse get_volume(ApiContext& /*context*/, const HttpRequest& request) {
   return create_json_response(find_output_volume(path->second, required_volume));
 }
 
-// Returns whether a worker has `volume` writable under any mount point, as the machine that exports it may.
+// Returns whether a worker has `volume` writable under any mount point, as the machine that exports it may. Throws
+// kUnavailable instead of returning false if a leased worker does not answer.
 bool has_writable_worker(ApiContext& context, const std::string& output, const Volume& volume) {
   const auto is_writable = [](const Volume& other) { return !other.mount_point.empty() && !other.is_read_only; };
-  return is_writable(find_output_volume(output, volume)) ||
-         std::ranges::any_of(fetch_peer_volumes(context, output, kShortLookupTimeout, volume), is_writable);
+  if (is_writable(find_output_volume(output, volume))) return true;
+  const std::vector<WorkerIdentity> peers = list_shuffled_peers(context);
+  const auto deadline = std::chrono::steady_clock::now() + kLookupTimeout;
+  std::atomic<bool> is_found = false;
+  std::atomic<const WorkerIdentity*> unavailable_peer = nullptr;
+  IoTaskRunner().run_parallel(peers.size(), [&](size_t index) {
+    if (is_found || (unavailable_peer != nullptr && std::chrono::steady_clock::now() > deadline)) return;
+    const auto peer_volume = fetch_peer_volume(context, peers[index], output, kShortLookupTimeout, volume);
+    if (!peer_volume) unavailable_peer = &peers[index];
+    if (peer_volume && is_writable(*peer_volume)) is_found = true;
+  });
+  if (is_found || unavailable_peer == nullptr) return is_found;
+  throw_unavailable(
+      "cannot submit the job: the output {:?} is read-only, and worker={}, which may have write access, does not "
+      "answer; retry later",
+      output, unavailable_peer.load()->api_address);
 }
 
 }  // namespace
