@@ -13,3 +13,6 @@ every client gains, also with one address. An unreachable worker with a lease ma
 in `tests/integration/test_pool_memory.py`.
 
 **Cost.** Such a submission costs a listing and one request to each worker. A larger worker without a lease, as during its restart, is not considered.
+
+**Large bodies.** A tester of this fix (`small_acceptor_refuses_large_policy`) still got 400 for a policy of 1 MB, because the parsed document was reserved
+before the handler that forwards. That handler now reserves it. The test is `test_submission_too_large_to_parse_is_forwarded_and_repeatable`.

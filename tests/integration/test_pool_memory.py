@@ -3,6 +3,7 @@
 import contextlib
 import json
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -100,6 +101,75 @@ def test_small_acceptor_forwards_submission_to_largest_worker(deployment, file_d
             responses = [small_worker.send_request("POST", "/v1/jobs", submission) for _ in range(2)]
             assert [response.status for response in responses] == [201, 200]
             assert small_worker.wait_for_result("/v1/jobs/" + responses[0].document["id"]) == large_worker.run_job(job)
+
+
+def create_job_with_manifest(deployment, worker, feature_count=2000):
+    job = create_wide_job(deployment, 20_000, feature_count)
+    job["manifest"] = worker.wait_for_outcome(worker.submit_job(job, kind="freeze"))["details"]["manifest"]
+    del job["max_bins"]
+    return job
+
+
+def create_large_evaluation(deployment, worker):
+    """Returns a submission with a policy of about 1 MB, which a worker of 80 MiB cannot parse."""
+    job = deployment.generate_job(row_count=200_000)
+    job = {key: job[key] for key in ["input", "label", "features", "categorical"] if key in job}
+    policy = json.loads(worker.run_job(job | {"tree": {"max_depth": 18, "min_leaf_rows": 5}}))
+    return {"kind": "evaluate", "job": job, "parameters": {"policy": policy}}
+
+
+def test_repetition_does_not_load_cited_manifest(deployment):
+    with deployment.start_checked_worker(1024) as large_worker:
+        job = create_job_with_manifest(deployment, large_worker)
+        status = large_worker.wait_for_outcome(large_worker.submit_job(job, request_id="nightly"))
+    with deployment.start_checked_worker(80) as small_worker:
+        submission = {"job": job, "request_id": "nightly"}
+        assert small_worker.request_document("/v1/jobs", submission) == status | {"is_repeated": True}
+        response = small_worker.send_request("POST", "/v1/jobs", submission | {"worker_count": 2})
+        assert response.status == 400
+        assert "use a new request id" in response.document["error"]
+
+
+def test_submission_too_large_to_parse_is_forwarded_and_repeatable(deployment):
+    large_worker = deployment.start_worker()
+    submission = create_large_evaluation(deployment, large_worker) | {"request_id": 'a "quoted", {escaped} id\\'}
+    with deployment.start_checked_worker(80) as small_worker:
+        response = small_worker.send_request("POST", "/v1/jobs", submission)
+        assert response.status == 201, response.body
+        status = large_worker.wait_for_outcome("/v1/jobs/" + response.document["id"])
+        assert status["state"] == "succeeded"
+        large_worker.stop_process()
+        wait_until(lambda: large_worker.address not in small_worker.list_worker_addresses())
+        assert small_worker.request_document("/v1/jobs", submission) == status | {"is_repeated": True}
+        response = small_worker.send_request("POST", "/v1/jobs", json.dumps(submission, sort_keys=True))
+        assert response.status == 503
+        assert status["id"] in response.document["error"]
+        response = small_worker.send_request("POST", "/v1/jobs", submission | {"request_id": "new"})
+        assert response.status == 400
+        assert parse_sufficient_limit(response.document["error"]) > 80
+
+
+@pytest.mark.parametrize("feature_count", [300, 2000], ids=["loaded", "forwarded"])
+def test_submissions_do_not_hold_memory_while_waiting_for_manifest(deployment, feature_count):
+    large_worker = deployment.start_worker()
+    job = create_job_with_manifest(deployment, large_worker, feature_count)
+    # The manifest lacks this feature, so no job starts and competes for memory.
+    job["features"].append("absent")
+    # The padding makes each parsed document reserve over half of what a request may.
+    body = json.dumps({"job": job}) + " " * 600_000
+    with deployment.start_checked_worker(80) as small_worker, ThreadPoolExecutor(4) as executor:
+        for response in executor.map(lambda _: small_worker.send_request("POST", "/v1/jobs", body), range(4)):
+            assert response.status == 400, response.body
+            assert "absent" in response.document["error"]
+
+
+def test_submission_does_not_hold_memory_while_waiting_for_inventory(deployment, file_directories):
+    job = create_file_job(file_directories[:15])
+    with deployment.start_checked_worker(1024) as worker:
+        job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+    with deployment.start_checked_worker(256) as worker:
+        job_id = worker.request_document("/v1/jobs", json.dumps({"job": job}) + " " * 8_000_000)["id"]
+        assert get_row_count(worker, "/v1/jobs/" + job_id) == 30_000
 
 
 def test_submission_is_refused_only_if_no_larger_worker_has_a_lease(deployment, file_directories):

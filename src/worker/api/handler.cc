@@ -3,17 +3,17 @@
 #include <charconv>
 
 #include "common/canonical_json.h"
-#include "worker/api/request_memory.h"
 #include "worker/not_found_error.h"
 #include "worker/process/log.h"
 
 namespace exactsplit {
 
 std::function<HttpResponse(const HttpRequest&)> bind_handler(ApiContext& context, Handler handler,
-                                                             uint64_t body_copy_count) {
+                                                             std::optional<uint64_t> body_copy_count) {
   return [&context, handler, body_copy_count](const HttpRequest& request) {
     try {
-      const auto reservation = reserve_document_memory(context, request.body, body_copy_count);
+      const auto reservation =
+          body_copy_count ? reserve_document_memory(context, request.body, *body_copy_count) : nullptr;
       return handler(context, request);
     } catch (const NotFoundError& error) {
       // Without a path parameter, the request body cited the missing object.

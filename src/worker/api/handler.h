@@ -1,7 +1,9 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <optional>
 
+#include "worker/api/request_memory.h"
 #include "worker/api/routes.h"
 
 namespace exactsplit {
@@ -9,9 +11,9 @@ namespace exactsplit {
 using Handler = HttpResponse (*)(ApiContext&, const HttpRequest&);
 
 // Returns a route handler that calls `handler`, and responds to NotFoundError with 404. It first reserves
-// the memory of `body_copy_count` parsed copies of the request body.
-std::function<HttpResponse(const HttpRequest&)> bind_handler(ApiContext& context, Handler handler,
-                                                             uint64_t body_copy_count = 4);
+// the memory of `body_copy_count` parsed copies of the request body. With std::nullopt, that is left to `handler`.
+std::function<HttpResponse(const HttpRequest&)> bind_handler(
+    ApiContext& context, Handler handler, std::optional<uint64_t> body_copy_count = kDefaultBodyCopyCount);
 
 HttpResponse create_json_response(const nlohmann::json& document, int status = 200);
 

@@ -48,15 +48,12 @@ InventoryService::InventoryService(Store& store, JobStore& job_store, ObjectRela
       cache_bytes_(cache_bytes),
       inventories_(cache_bytes) {}
 
-void InventoryService::validate_input(const Job& job) {
+void InventoryService::validate_input(const Job& job, FileListMemory& memory) {
   check_absolute_paths(job.input);
   if (job.input.inventory) {
     // The caches outlive a restore of the store.
     if (!has_inventory(*job.input.inventory)) throw_not_found(*job.input.inventory);
-    FileListMemory memory = create_memory_();
-    memory.run_attempts(kHttpMemoryTimeout, [&] {
-      check_inventory_agreement(*load_inventory(*job.input.inventory, std::nullopt, memory), job.input);
-    });
+    check_inventory_agreement(*load_inventory(*job.input.inventory, std::nullopt, memory), job.input);
   } else if (std::ranges::any_of(job.input.paths, is_local_uri)) {
     throw_refused(
         "invalid job at $.input.inventory: it is required for local:// paths, because a worker that is down hides its "

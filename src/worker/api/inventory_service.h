@@ -34,7 +34,7 @@ class InventoryService {
 
   // Checks job.input without reading a file: its paths are absolute, and input.inventory fits them and is given if a
   // path is local://.
-  void validate_input(const Job& job);
+  void validate_input(const Job& job, FileListMemory& memory);
   [[nodiscard]] const FileInspector& get_file_inspector() const { return file_inspector_; }
   // Sets the source of validate_input's reservations. Call it before requests are served.
   void set_validation_memory(std::function<FileListMemory()> create_memory) {

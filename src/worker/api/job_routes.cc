@@ -52,21 +52,43 @@ JobRecord parse_submission(ByteView body) {
     record.worker_count = worker_count->get_integer(0, kMaxWorkerCount);
   }
   record.id = create_job_id(record.request_id);
+  if (!record.request_id.empty()) record.request_digest = compute_sha256(body);
   return record;
 }
 
+// Returns the request_id of a `body` that is too large to parse, or an empty string. Uses constant memory.
+std::string scan_request_id(ByteView body) {
+  constexpr size_t kMaxTokenSize = 6 * kMaxRequestIdSize + 2;  // With escape sequences and quotation marks.
+  int64_t depth = 0;
+  ByteView previous_token;
+  for (size_t index = 0; index < body.size(); ++index) {
+    const char character = body[index];
+    if (character == '{' || character == '[') ++depth;
+    if (character == '}' || character == ']') --depth;
+    if (character == ',') previous_token = {};
+    if (character != '"') continue;
+    const size_t begin = index++;
+    while (index < body.size() && body[index] != '"') index += body[index] == '\\' ? 2 : 1;
+    const ByteView token = body.substr(begin, index + 1 - begin);
+    if (depth == 1 && previous_token == R"("request_id")" && token.size() <= kMaxTokenSize)
+      return parse_strict_json(token, "request_id").get<std::string>();
+    previous_token = token;
+  }
+  return "";
+}
+
 // Throws kRefused for every error that can be found without reading the input. Sets record.output_volume.
-void validate_submission(ApiContext& context, JobRecord& record) {
+void validate_submission(ApiContext& context, JobRecord& record, SubmissionMemory& memory) {
   const Job job = parse_job(record.job_document);
   check_grouped_literals(record.job_document, job);
-  auto manifest =
-      job.manifest ? load_manifest_for_request(context, *job.manifest, ManifestContent::kWithoutEdges) : nullptr;
+  auto manifest = job.manifest ? memory.load_manifest(*job.manifest, ManifestContent::kWithoutEdges) : nullptr;
   validate_request(record.kind, record.parameters, job, manifest.get());
   manifest.reset();  // Releases its memory, which the policies' manifests may need.
-  check_submitted_policies(context, record.parameters);
+  check_submitted_policies(context, record.parameters, memory);
   if (record.kind == "apply")
     record.output_volume = validate_apply_output(context, job, record.parameters.at("output"));
-  context.services.inventory_service.validate_input(job);
+  memory.run_with_file_list(
+      [&](FileListMemory& list_memory) { context.services.inventory_service.validate_input(job, list_memory); });
 }
 
 std::shared_ptr<const JobRecord> find_record(ApiContext& context, const std::string& job_id,
@@ -102,35 +124,63 @@ nlohmann::json describe_listed_job(ApiContext& context, const std::string& job_i
   }
 }
 
-HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
-  check_serving(context);
-  check_queue_memory(context, request.body);
-  JobRecord record = parse_submission(request.body);
+HttpResponse create_repetition_response(ApiContext& context, const std::string& job_id) {
+  nlohmann::json status = describe_stored_job(context, job_id);
+  status["is_repeated"] = true;
+  return create_json_response(status);
+}
+
+HttpResponse accept_submission(ApiContext& context, ByteView body, SubmissionMemory& memory) {
+  JobStore& job_store = context.services.job_store;
+  JobRecord record = parse_submission(body);
   record.acceptor = context.options.identity.incarnation;
   record.submission_time_ms = get_unix_time_ms();
   record.release = get_release();
-  record.pool_id = context.services.job_store.get_pool_id();
-  try {
-    validate_submission(context, record);
-  } catch (const Error& error) {
-    if (error.get_cause() != ErrorCause::kMemoryLimit) throw;
-    if (std::optional<HttpResponse> response = forward_submission(context, request)) return std::move(*response);
-    throw;
-  }
-  if (context.services.job_store.submit_job(record)) {
-    ++context.accepted_job_count;
-    log_info(record.id, "accepted the job: kind={}", record.kind);
-    context.engine.start_job(record.id, compute_checksum(encode_job_record(record)), /*is_new=*/true);
-    return create_json_response(describe_job(record, nullptr), 201);
+  record.pool_id = job_store.get_pool_id();
+  // Validation depends on the worker and on the store's present content, so it does not apply to a repetition.
+  if (record.request_id.empty() || !job_store.repeat_submission(record)) {
+    check_queue_memory(context, body);
+    validate_submission(context, record, memory);
+    if (job_store.submit_job(record)) {
+      ++context.accepted_job_count;
+      log_info(record.id, "accepted the job: kind={}", record.kind);
+      context.engine.start_job(record.id, compute_checksum(encode_job_record(record)), /*is_new=*/true);
+      return create_json_response(describe_job(record, nullptr), 201);
+    }
   }
   // The client repeats a request when it got no response, so the first acceptor may have died before it made a plan.
   const auto stored = find_record(context, record.id);
-  if (!context.services.job_store.has_outcome(*stored) && context.engine.load_members(*stored).empty()) {
+  if (!job_store.has_outcome(*stored) && context.engine.load_members(*stored).empty()) {
     context.engine.start_job(record.id, stored->checksum, /*is_new=*/false);
   }
-  nlohmann::json status = describe_stored_job(context, record.id);
-  status["is_repeated"] = true;
-  return create_json_response(status);
+  return create_repetition_response(context, record.id);
+}
+
+// Handles a submission that exceeds this worker's memory, as `refusal` states.
+HttpResponse handle_oversized_submission(ApiContext& context, const HttpRequest& request, const Error& refusal) {
+  JobStore& job_store = context.services.job_store;
+  const std::string request_id = scan_request_id(request.body);
+  const auto stored =
+      request_id.empty() ? nullptr : job_store.load_record(create_job_id(request_id), RecordContent::kWithoutDocuments);
+  if (stored && stored->request_digest == compute_sha256(request.body)) {
+    job_store.complete_submission(*stored);
+    return create_repetition_response(context, stored->id);
+  }
+  if (std::optional<HttpResponse> response = forward_submission(context, request)) return std::move(*response);
+  if (!stored) throw Error(refusal);
+  throw_unavailable("cannot compare the submission with job_id={}, which has its request_id: {}", stored->id,
+                    refusal.what());
+}
+
+HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
+  check_serving(context);
+  try {
+    SubmissionMemory memory(context, request.body);
+    return memory.run_attempts([&] { return accept_submission(context, request.body, memory); });
+  } catch (const Error& error) {
+    if (error.get_cause() != ErrorCause::kMemoryLimit) throw;
+    return handle_oversized_submission(context, request, error);
+  }
 }
 
 // Returns the batch of `job_ids` that starts at `begin`, as a part of the listing's text.
@@ -223,7 +273,7 @@ void cancel_job(ApiContext& context, const std::string& job_id, const std::strin
 }
 
 void add_job_routes(HttpServer& server, ApiContext& context) {
-  server.add_route({"POST", "/v1/jobs", bind_handler(context, submit_job)});
+  server.add_route({"POST", "/v1/jobs", bind_handler(context, submit_job, /*body_copy_count=*/std::nullopt)});
   server.add_route({"GET", "/v1/jobs", bind_handler(context, list_jobs)});
   server.add_route({"GET", "/v1/jobs/:job_id", bind_handler(context, get_status)});
   server.add_route({"GET", "/v1/jobs/:job_id/result", bind_handler(context, get_result)});

@@ -17,6 +17,25 @@ uint64_t compute_cache_bytes(const EngineOptions& options) {
   return MemoryBudget(options.memory_limit, options.thread_count).get_cache_bytes();
 }
 
+class MemoryBusyError : public Error {
+ public:
+  explicit MemoryBusyError(uint64_t size_bytes)
+      : Error(ErrorKind::kUnavailable,
+              fmt::format(
+                  "cannot serve request: jobs and other requests use the {} bytes of memory that it needs; retry later",
+                  size_bytes)) {}
+};
+
+// Throws kRefused, with the cause kMemoryLimit, if the result can never fit.
+uint64_t compute_document_bytes(const ApiContext& context, ByteView body, uint64_t copy_count) {
+  const uint64_t size_bytes = copy_count * estimate_json_memory(body);
+  if (size_bytes + body.size() > compute_max_request_bytes(context)) {
+    throw_memory_refusal("cannot parse the request within the worker's memory: its {} bytes need --memory-limit {}MiB",
+                         body.size(), compute_sufficient_memory_limit(size_bytes + body.size()) / kMebibyte);
+  }
+  return size_bytes;
+}
+
 // Returns null as soon as `is_needed` is false.
 std::shared_ptr<void> wait_for_memory(ApiContext& context, uint64_t size_bytes,
                                       const std::function<bool()>& is_needed) {
@@ -25,9 +44,7 @@ std::shared_ptr<void> wait_for_memory(ApiContext& context, uint64_t size_bytes,
   while (is_needed()) {
     if (auto reservation = context.engine.try_reserve_request_memory(size_bytes)) return reservation;
     if (std::chrono::steady_clock::now() >= deadline || context.state == WorkerState::kStopping) {
-      throw_unavailable(
-          "cannot serve request: jobs and other requests use the {} bytes of memory that it needs; retry later",
-          size_bytes);
+      throw MemoryBusyError(size_bytes);
     }
     std::this_thread::sleep_for(kHttpMemoryRetryInterval);
   }
@@ -55,27 +72,68 @@ std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_
   return wait_for_memory(context, size_bytes, [] { return true; });
 }
 
-std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, const std::string& digest,
-                                                          ManifestContent content) {
+SubmissionMemory::SubmissionMemory(ApiContext& context, ByteView body)
+    : context_(context), document_bytes_(compute_document_bytes(context, body, kDefaultBodyCopyCount)) {}
+
+HttpResponse SubmissionMemory::run_attempts(const std::function<HttpResponse()>& attempt) {
+  const auto deadline = std::chrono::steady_clock::now() + kHttpMemoryTimeout;
+  while (true) {
+    std::shared_ptr<void> reservation = wait_for_memory(context_, document_bytes_ + object_bytes_, [this] {
+      return object_bytes_ != 0 &&
+             (manifest_digest_.empty() || !context_.services.object_relay.has_decoded_manifest(manifest_digest_));
+    });
+    if (!reservation) {
+      object_bytes_ = 0;
+      reservation = reserve_request_memory(context_, document_bytes_);
+    }
+    try {
+      return attempt();
+    } catch (const MemoryBusyError&) {
+      if (std::chrono::steady_clock::now() >= deadline) throw;
+    }
+  }
+}
+
+std::shared_ptr<const Manifest> SubmissionMemory::load_manifest(const std::string& digest, ManifestContent content) {
   // The stored bytes, and the edges that they decode to.
   constexpr uint64_t kBytesPerStoredByte = 4;
-  ObjectRelay& relay = context.services.object_relay;
-  const auto needs_decoding = [&] { return !relay.has_decoded_manifest(digest); };
+  ObjectRelay& relay = context_.services.object_relay;
   const uint64_t stored_size =
-      needs_decoding() ? get_content_object_size(context.services.store, get_manifest_key(digest)).value_or(0) : 0;
-  const std::shared_ptr<void> reservation = wait_for_memory(context, kBytesPerStoredByte * stored_size, needs_decoding);
+      relay.has_decoded_manifest(digest)
+          ? 0
+          : get_content_object_size(context_.services.store, get_manifest_key(digest)).value_or(0);
+  relay.check_manifest_size(digest, stored_size);
+  const std::shared_ptr<void> reservation = try_reserve_object(kBytesPerStoredByte * stored_size);
+  if (!reservation) abort_attempt(kBytesPerStoredByte * stored_size, digest);
   const auto manifest = relay.load_manifest(digest, std::nullopt, content);
   return {std::make_shared<std::pair<std::shared_ptr<void>, std::shared_ptr<const Manifest>>>(reservation, manifest),
           manifest.get()};
 }
 
-std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body, uint64_t copy_count) {
-  const uint64_t size_bytes = copy_count * estimate_json_memory(body);
-  if (size_bytes + body.size() > compute_max_request_bytes(context)) {
-    throw_refused("cannot parse the request within the worker's memory: its {} bytes need --memory-limit {}MiB",
-                  body.size(), compute_sufficient_memory_limit(size_bytes + body.size()) / kMebibyte);
+void SubmissionMemory::run_with_file_list(const std::function<void(FileListMemory&)>& load_list) {
+  FileListMemory memory(compute_cache_bytes(context_.options),
+                        std::bind_front(&SubmissionMemory::try_reserve_object, this));
+  try {
+    load_list(memory);
+  } catch (const FileListBusyError&) {
+    abort_attempt(memory.get_awaited_bytes(), "");
   }
-  return reserve_request_memory(context, size_bytes);
+}
+
+std::shared_ptr<void> SubmissionMemory::try_reserve_object(uint64_t size_bytes) {
+  size_bytes = std::min(size_bytes, compute_max_request_bytes(context_) - document_bytes_);
+  if (size_bytes <= std::max(object_bytes_, kMaxUnreservedRequestBytes)) return {this, [](void*) {}};
+  return context_.engine.try_reserve_request_memory(size_bytes - object_bytes_);
+}
+
+void SubmissionMemory::abort_attempt(uint64_t size_bytes, const std::string& manifest_digest) {
+  object_bytes_ = size_bytes;
+  manifest_digest_ = manifest_digest;
+  throw MemoryBusyError(size_bytes);
+}
+
+std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body, uint64_t copy_count) {
+  return reserve_request_memory(context, compute_document_bytes(context, body, copy_count));
 }
 
 FileListMemory create_file_list_memory(ApiContext& context) {

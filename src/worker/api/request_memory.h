@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -15,6 +16,9 @@ struct Manifest;
 
 // Part of a connection's own memory.
 inline constexpr uint64_t kMaxUnreservedRequestBytes = uint64_t{64} << 10;
+
+// The parsed copies of its body that a handler holds at once.
+inline constexpr uint64_t kDefaultBodyCopyCount = 4;
 
 // Returns the most memory that one request may reserve.
 uint64_t compute_max_request_bytes(const ApiContext& context);
@@ -44,9 +48,37 @@ std::shared_ptr<void> reserve_document_memory(ApiContext& context, ByteView body
 // stay readable.
 std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_bytes);
 
-// Calls ObjectRelay::load_manifest, with a reservation for the memory of decoding, which the result holds.
-std::shared_ptr<const Manifest> load_manifest_for_request(ApiContext& context, const std::string& digest,
-                                                          ManifestContent content = ManifestContent::kComplete);
+// The memory of a submission's parsed document, and of the objects that it cites. A submission that held the former
+// while it waited for the latter would block itself and others. Not thread-safe.
+class SubmissionMemory {
+ public:
+  // Throws as reserve_document_memory does if the document of `body` can never fit.
+  SubmissionMemory(ApiContext& context, ByteView body);
+
+  // Calls `attempt`, which parses the document, under its reservation. If no memory is free for an object, releases
+  // that reservation, waits for the sum of both, and calls `attempt` again.
+  HttpResponse run_attempts(const std::function<HttpResponse()>& attempt);
+
+  // Calls ObjectRelay::load_manifest, with a reservation for the memory of decoding. Call it within `attempt`, and
+  // destroy the result before the next call.
+  std::shared_ptr<const Manifest> load_manifest(const std::string& digest,
+                                                ManifestContent content = ManifestContent::kComplete);
+
+  // Calls `load_list`, which loads a cited inventory. Call it within `attempt`.
+  void run_with_file_list(const std::function<void(FileListMemory&)>& load_list);
+
+ private:
+  // Returns null if the memory is not free.
+  std::shared_ptr<void> try_reserve_object(uint64_t size_bytes);
+
+  // Makes run_attempts wait for `size_bytes`, or until a job has decoded the manifest of a nonempty `manifest_digest`.
+  [[noreturn]] void abort_attempt(uint64_t size_bytes, const std::string& manifest_digest);
+
+  ApiContext& context_;
+  uint64_t document_bytes_;
+  uint64_t object_bytes_ = 0;  // What run_attempts reserves beside document_bytes_.
+  std::string manifest_digest_;
+};
 
 // Returns an empty reservation for the file list of a request.
 FileListMemory create_file_list_memory(ApiContext& context);

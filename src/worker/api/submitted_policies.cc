@@ -111,14 +111,14 @@ HttpResponse get_policy_entries(ApiContext& context, const HttpRequest& request)
 
 }  // namespace
 
-void check_submitted_policies(ApiContext& context, const nlohmann::json& parameters) {
+void check_submitted_policies(ApiContext& context, const nlohmann::json& parameters, SubmissionMemory& memory) {
   for (const char* key : {"old_policy", "policy"}) {
     if (!parameters.contains(key)) continue;
     const Policy policy = parse_policy(parameters.at(key).dump());
     check_policy_counts(policy);
     const PolicyQuery query{compute_sha256(encode_policy(policy)), compute_counts_digest(policy), policy.manifest};
     check_policy_origin(policy, find_policy_entries(context, query), [&] {
-      return has_manifest(context, policy.manifest) ? load_manifest_for_request(context, policy.manifest) : nullptr;
+      return has_manifest(context, policy.manifest) ? memory.load_manifest(policy.manifest) : nullptr;
     });
   }
 }

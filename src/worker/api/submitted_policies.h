@@ -4,12 +4,13 @@
 
 namespace exactsplit {
 
+class SubmissionMemory;
 class HttpServer;
 struct ApiContext;
 
 // Throws kRefused if a policy in a job's validated `parameters` contradicts its counts, or the store's result with
 // those counts, or its manifest in the store. Jobs that are already stored are not checked again.
-void check_submitted_policies(ApiContext& context, const nlohmann::json& parameters);
+void check_submitted_policies(ApiContext& context, const nlohmann::json& parameters, SubmissionMemory& memory);
 
 // Adds the route that gives a client the same evidence.
 void add_policy_route(HttpServer& server, ApiContext& context);

@@ -107,6 +107,7 @@ Bytes encode_job_record(const JobRecord& record) {
   // Earlier releases ignore these keys, so their workers can still show and cancel the job.
   if (!record.release.empty()) document["release"] = record.release;
   if (!record.pool_id.empty()) document["pool_id"] = record.pool_id;
+  if (!record.request_digest.empty()) document["request_digest"] = record.request_digest;
   if (record.default_reader_version != 0) document["default_reader_version"] = record.default_reader_version;
   if (!record.output_volume.mount_point.empty()) document["output_volume"] = record.output_volume;
   return document.dump();
@@ -126,6 +127,7 @@ JobRecord decode_job_record(ByteView bytes, RecordContent content) {
     document.at("submission_time_ms").get_to(record.submission_time_ms);
     record.release = document.value("release", "");
     record.pool_id = document.value("pool_id", "");
+    record.request_digest = document.value("request_digest", "");
     record.default_reader_version = document.value("default_reader_version", 0U);
     record.output_volume = document.value("output_volume", Volume());
     if (content == RecordContent::kWithoutDocuments) record.job_document = record.parameters = nullptr;

@@ -24,6 +24,8 @@ enum class RecordContent { kComplete, kWithoutPolicies, kWithoutDocuments };
 struct JobRecord {
   std::string id;
   std::string request_id;  // Empty if the client gave none.
+  // The SHA-256 of the submission's body. Empty without a request_id, and in records of release 0.4.1 and earlier.
+  std::string request_digest;
   std::string kind;
   nlohmann::json job_document;      // The job file, with absolute input paths and the key "format".
   bool has_default_format = false;  // Whether set_job_document added that key. Not stored.

@@ -154,12 +154,23 @@ bool JobStore::submit_job(const JobRecord& record) {
     object_relay_.cache_object(append_checksum(key, checksum), bytes);
     return true;
   }
+  if (repeat_submission(record)) return false;
+  throw_unavailable("cannot read the record of job_id={}, which the store reports as present", record.id);
+}
+
+bool JobStore::repeat_submission(const JobRecord& record) {
   const auto stored = load_record(record.id);
-  if (!stored) throw_unavailable("cannot read the record of job_id={}, which the store reports as present", record.id);
+  if (!stored) return false;
+  check_outcome_is_readable(record);
   check_same_request(record, *stored);
-  put_submission_time(store_, stored->id, stored->submission_time_ms);
-  if (!has_outcome(*stored)) put_index_entry(pool_id_, *stored);
-  return false;
+  complete_submission(*stored);
+  return true;
+}
+
+void JobStore::complete_submission(const JobRecord& stored) {
+  std::ignore = store_.open_encoded_object(kRecordPrefix + stored.id, ReadBarrier::kDurable);
+  put_submission_time(store_, stored.id, stored.submission_time_ms);
+  if (!has_outcome(stored)) put_index_entry(pool_id_, stored);
 }
 
 void JobStore::put_index_entry(const std::string& pool_id, const JobRecord& record) {

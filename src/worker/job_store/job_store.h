@@ -45,6 +45,12 @@ class JobStore {
   // other unfinished jobs. Neither error has an effect on the store.
   bool submit_job(const JobRecord& record);
 
+  // Like submit_job for a request that was submitted before. Returns false, without any effect, if record.id is new.
+  bool repeat_submission(const JobRecord& record);
+
+  // Does what the submission of the `stored` record omitted if its acceptor died.
+  void complete_submission(const JobRecord& stored);
+
   // Reads the record from the store. Returns null for an unknown job.
   std::shared_ptr<const JobRecord> load_record(const std::string& job_id,
                                                RecordContent content = RecordContent::kComplete);

@@ -149,17 +149,21 @@ HttpResponse ObjectRelay::serve_object(const std::string& key) {
           }};
 }
 
+void ObjectRelay::check_manifest_size(const std::string& digest, uint64_t stored_size) const {
+  const uint64_t sufficient_limit = compute_sufficient_memory_limit(stored_size);
+  if (stored_size > memory_limit_ / kSmallManifestDivisor && sufficient_limit > memory_limit_) {
+    throw_memory_refusal("cannot load manifest={}: its {} bytes need --memory-limit {}MiB", digest, stored_size,
+                         sufficient_limit / kMebibyte);
+  }
+}
+
 std::shared_ptr<const Manifest> ObjectRelay::load_manifest(const std::string& digest,
                                                            const std::optional<WorkerIdentity>& upstream,
                                                            ManifestContent content) {
   const std::string key = get_manifest_key(digest);
   const std::optional<uint64_t> stored_size = upstream ? std::nullopt : get_content_object_size(store_, key);
   const bool is_stored = upstream || stored_size;  // The caches outlive a restore of the store.
-  if (const uint64_t size = stored_size.value_or(0);
-      size > memory_limit_ / kSmallManifestDivisor && compute_sufficient_memory_limit(size) > memory_limit_) {
-    throw_memory_refusal("cannot load manifest={}: its {} bytes need --memory-limit {}MiB", digest, size,
-                         compute_sufficient_memory_limit(size) / kMebibyte);
-  }
+  check_manifest_size(digest, stored_size.value_or(0));
   if (auto manifest = manifests_.find(key); manifest && is_stored) return manifest;
   // Without its edges a manifest has no digest to check, so cached bytes might be those of a repaired object.
   if (content != ManifestContent::kComplete) objects_.erase(key);

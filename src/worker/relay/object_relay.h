@@ -52,6 +52,9 @@ class ObjectRelay {
 
   void evict_object(const std::string& key) { objects_.erase(key); }
 
+  // Throws kRefused, with the cause kMemoryLimit, if `stored_size` is too large for `memory_limit`.
+  void check_manifest_size(const std::string& digest, uint64_t stored_size) const;
+
   // Returns the stored manifest, decoded once for all jobs. Throws kRefused if the store lacks it, or if it is too
   // large for `memory_limit`. With kWithoutEdges, the result may be either.
   std::shared_ptr<const Manifest> load_manifest(const std::string& digest,

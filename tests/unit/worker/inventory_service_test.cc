@@ -75,7 +75,8 @@ TEST_F(InventoryServiceTest, AcceptsInventoryOfPathThatIsSymbolicLink) {
   nlohmann::json& input = record_.job_document["input"];
   input["paths"] = {link.string() + "/./"};
   input["inventory"] = node_.service.create_inventory(record_.job_document, task_runner_, memory_)->digest;
-  EXPECT_NO_THROW(node_.service.validate_input(parse_job(record_.job_document)));
+  FileListMemory memory;
+  EXPECT_NO_THROW(node_.service.validate_input(parse_job(record_.job_document), memory));
 }
 
 TEST_F(InventoryServiceTest, SharesSlowInspectionAndRepeatsBatchOfFailedPeer) {
