@@ -8,9 +8,10 @@
 
 **Fix.** A part reserves all of its arrays and its file. Arrow's output stream doubled, zeroed its spare capacity and was copied, so charging it
 would have refused this job. The file is now written into one preallocated string: fixed-width values count twice, and text three times instead of four.
-The job above takes 163 MiB.
+The job above takes about 160 MiB. A first version left all scratch memory uncharged, and took 76 MiB under a limit of 64.
 
 **Test.** `test_numeric_keys_of_apply_wait_for_memory`, `test_limit_named_for_numeric_keys_includes_text_keys` and
 `test_decision_columns_of_apply_are_charged` in `tests/integration/test_input_memory.py`.
 
 **Cost.** Fewer threads may write wide parts at once. The reservation assumes no compression, so a part of many compressible columns can be refused although it would fit.
+It is also conservative at low limits: 8 float64 keys are refused at 128 MiB, where 9 took 101 MiB. One key at the least limit, 64 MiB, takes 63 to 64 MiB.

@@ -150,8 +150,11 @@ Reservation add_key_columns(const JobContext& context, const Settings& settings,
   // The array and the file. An array of text also doubles as it grows.
   constexpr uint64_t kFixedWidthCopyCount = 2;
   constexpr uint64_t kTextCopyCount = 3;
-  // The pages that are read and written take the rest of the scratch memory.
-  const uint64_t scratch_bytes = compute_thread_scratch_bytes(context.cluster.shard_rows) - kMaxUnchargedScratchBytes;
+  // The least memory limits have no room for the resident code of Arrow's writer beside a large file.
+  constexpr uint64_t kWriterCodeBytes = 4 * kMebibyte;
+  // The pages that are read and written take the constant part of the scratch memory.
+  const uint64_t scratch_bytes =
+      compute_thread_scratch_bytes(context.cluster.shard_rows) - compute_thread_scratch_bytes(0);
   const uint64_t fixed_width_bytes = kFixedWidthCopyCount * rows.size() * compute_bits_per_row(settings, columns) / 8;
   const uint64_t uncharged_text_bytes = (scratch_bytes - std::min(scratch_bytes, fixed_width_bytes)) / kTextCopyCount;
   // A worker with more memory writes more rows to each file.
@@ -172,7 +175,7 @@ Reservation add_key_columns(const JobContext& context, const Settings& settings,
     Reservation reservation;
     if (const uint64_t size_bytes = fixed_width_bytes + kTextCopyCount * max_bytes; size_bytes > scratch_bytes) {
       reservation = context.cache->reserve_input_memory(
-          {.size_bytes = size_bytes - scratch_bytes,
+          {.size_bytes = size_bytes - scratch_bytes + kWriterCodeBytes,
            .max_size_bytes = static_cast<uint64_t>(max_growth * static_cast<double>(size_bytes)),
            .subject = "decision columns, numeric keys and text keys",
            .remedy = "use fewer or shorter keys, or omit the reasons"});
