@@ -36,10 +36,6 @@ class InventoryService {
   // path is local://.
   void validate_input(const Job& job, FileListMemory& memory);
   [[nodiscard]] const FileInspector& get_file_inspector() const { return file_inspector_; }
-  // Sets the source of validate_input's reservations. Call it before requests are served.
-  void set_validation_memory(std::function<FileListMemory()> create_memory) {
-    create_memory_ = std::move(create_memory);
-  }
 
   // Returns the job's pinned inventory, which is durable: input.inventory, or else the first inventory of
   // input.paths that any worker has built for the job.
@@ -79,7 +75,6 @@ class InventoryService {
   JobStore& job_store_;
   ObjectRelay& object_relay_;
   const FileInspector& file_inspector_;
-  std::function<FileListMemory()> create_memory_ = [] { return FileListMemory(); };
   const uint64_t cache_bytes_;
   LruCache<Inventory> inventories_;
   std::mutex activity_mutex_;

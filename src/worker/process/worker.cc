@@ -95,9 +95,7 @@ class Worker {
       add_routes(server_, *api_);
     }
     object_relay_.add_routes(server_);
-    const auto create_memory = [this] { return create_file_list_memory(*api_); };
-    file_inspector_.add_routes(server_, create_memory);
-    inventory_service_.set_validation_memory(create_memory);
+    file_inspector_.add_routes(server_, [this] { return create_file_list_memory(*api_); });
     server_.start(create_server_limits(*api_));
     log_info({}, "started: release={} incarnation={} thread_count={} memory_limit={} disk_limit={}", get_release(),
              format_incarnation(options_.identity.incarnation), options_.thread_count, options_.memory_limit,
