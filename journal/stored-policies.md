@@ -20,6 +20,10 @@ that is corrupt or too large.
 Earlier releases wrote no entries. If a policy has none, the worker searches the newest
 10,000 jobs once, and stores the entries or a marker.
 
+At first any entry with the same counts prevented that search, so an unedited policy of 0.4.1 was refused once 0.5.0 had computed another
+with its counts (`old_policy_refused_as_edited`, from a tester of the operator's tools). A marker from before a rollback had the same effect.
+Now every refusal for another entry costs a search (`test_accepts_result_of_earlier_release_beside_entry_with_equal_counts`).
+
 The training files are those of every job with the digest, of any age if it has an entry. A draft or a bundle prefers
 jobs that `verify` did not run, and then those whose paths exist.
 

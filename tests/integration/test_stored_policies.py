@@ -137,6 +137,22 @@ def test_refuses_edited_result_of_earlier_release(tmp_path, release):
         run_command("export", tmp_path / "policy.json", "--sql", "--store", store, exit_code=exit_code)
 
 
+@pytest.mark.parametrize("has_search_marker", [False, True])
+def test_accepts_result_of_earlier_release_beside_entry_with_equal_counts(tmp_path, has_search_marker):
+    """The marker precedes the result if the earlier release ran the job after a rollback."""
+    store = shutil.copytree(STORES_DIRECTORY / "0.4.1", tmp_path / "store", copy_function=shutil.copyfile)
+    shutil.rmtree(store / "active")
+    (outcome_path,) = store.glob("outcomes/*")
+    (tmp_path / "policy.json").write_bytes(outcome_path.read_bytes().split(b"\n", 2)[2])
+    arguments = ["export", tmp_path / "policy.json", "--sql", "--store", store]
+    expected_sql = run_command(*arguments).stdout
+    (entry_path,) = store.glob("outcomes/objects/policies/*/*")
+    entry_path.rename(entry_path.with_name(f"{'0' * 64},{'0' * 24}"))
+    if has_search_marker:
+        shutil.copy(next(entry_path.parent.glob("0*")), entry_path.with_name("searched"))
+    assert run_command(*arguments).stdout == expected_sql
+
+
 def test_export_reports_absent_or_wrong_credentials(workspace):
     other_path = workspace.directory / "other-credentials"
     run_command("list", "--store", workspace.directory / "other-store", "--credentials", other_path)

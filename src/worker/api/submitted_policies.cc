@@ -1,5 +1,6 @@
 #include "worker/api/submitted_policies.h"
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <nlohmann/json.hpp>
@@ -90,7 +91,9 @@ bool has_manifest(ApiContext& context, const std::string& digest) {
 
 std::vector<PolicyEntry> find_policy_entries(ApiContext& context, const PolicyQuery& query) {
   PolicyListing listing = list_policy_entries(context.services.store, query.counts_digest);
-  if (!listing.entries.empty() || listing.has_search_marker) return std::move(listing.entries);
+  if (std::ranges::count(listing.entries, query.digest, &PolicyEntry::digest) > 0) return std::move(listing.entries);
+  // Other entries cause a refusal, for which the marker is insufficient: an earlier release may have run a job since.
+  if (listing.entries.empty() && listing.has_search_marker) return {};
   index_earlier_results(context, query);
   return list_policy_entries(context.services.store, query.counts_digest).entries;
 }
