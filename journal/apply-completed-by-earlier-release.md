@@ -10,9 +10,11 @@ refused even without one, because its `_SUCCESS` has fewer keys.
 **Fix.** That file has a digest of the request and the inventory. `legacy_request.cc` recomputes it in both encodings that were released. If it matches, the
 existing `_SUCCESS` is the job's commit and its result.
 
-A job without a pin has no digest: the `_SUCCESS` may then be from a lost job with the same request id on earlier input, and nothing tells the two apart.
-A cancellation before such a job has pinned its input still gives `cancelled`, which is safer than a stale result.
+A job without a pin has no digest: the `_SUCCESS` may then be from a lost job with the same request id on earlier input.
+Its cancellation therefore builds an inventory of the current input, as a resumed job would. If the input has changed, that `_SUCCESS` is not the job's result,
+and the job is cancelled. If the input or the store is unavailable, the cancellation gets 503. Storing that inventory as the pin failed for release 0.3.0,
+whose reader version only a worker of the job's pool knows, so both candidate versions are compared.
 
-**Test.** `tests/integration/test_old_apply_jobs.py`, on files that each release wrote. The case without a pin is an expected failure.
+**Test.** `tests/integration/test_old_apply_jobs.py`, on files that each release wrote.
 
-**Cost.** The cache key encodings of four releases stay in the source.
+**Cost.** The cache key encodings of four releases stay in the source. Such a cancellation inspects the input up to twice.

@@ -62,7 +62,10 @@ def test_cancellation_keeps_output_that_an_earlier_release_completed(job):
     job.assert_success(job.cancel_job())
 
 
-def test_cancellation_ignores_output_of_another_request_with_the_same_id(job):
+@pytest.mark.parametrize("has_pin", [True, False])
+def test_cancellation_ignores_output_of_another_request_with_the_same_id(job, has_pin):
+    if not has_pin:
+        job.pin_path.unlink()
     job.write_file("_JOB", json.dumps(json.loads(job.files["_JOB"]) | {"request_digest": "0" * 64}).encode())
     assert job.cancel_job().request_document(job.job_path)["state"] == "cancelled"
 
@@ -72,7 +75,7 @@ def test_cancellation_ignores_output_of_the_same_request_on_other_input(job):
     assert job.cancel_job().request_document(job.job_path)["state"] == "cancelled"
 
 
-@pytest.mark.xfail(strict=True, reason="without a pin, _SUCCESS may be from a lost job on earlier input")
+@pytest.mark.parametrize("job", RELEASES, indirect=True)
 def test_cancellation_keeps_output_of_earlier_release_before_the_job_has_a_pin(job):
     job.pin_path.unlink()
     job.assert_success(job.cancel_job())

@@ -96,7 +96,11 @@ Json OutputCommit::store_document(const Json& document) const {
 std::optional<Json> OutputCommit::find_commit(const OutputDirectory& output) const {
   const auto found = output.find_summary();
   if (!found) return std::nullopt;
-  const auto& [identity, summary] = *found;
+  return match_summary(output, found->first, found->second);
+}
+
+std::optional<Json> OutputCommit::match_summary(const OutputDirectory& output, const OutputIdentity& identity,
+                                                const Bytes& summary) const {
   if (identity.record_checksum != identity_.record_checksum &&
       !load_legacy_digests_().contains(identity.legacy_request_digest)) {
     return std::nullopt;
@@ -106,9 +110,15 @@ std::optional<Json> OutputCommit::find_commit(const OutputDirectory& output) con
 
 // A restore from a backup can remove a commit whose _SUCCESS exists, and releases up to 0.4.1 stored none.
 std::optional<Json> OutputCommit::recover_commit() const {
+  std::optional<std::pair<OutputIdentity, Bytes>> found;
   try {
-    return find_commit(OutputDirectory(output_uri_, identity_));
-  } catch (const Error&) {
+    const OutputDirectory output(output_uri_, identity_);
+    found = output.find_summary();
+    if (!found) return std::nullopt;
+    return match_summary(output, found->first, found->second);
+  } catch (const Error& error) {
+    // A retry may show that the _SUCCESS is this job's.
+    if (found && error.get_kind() == ErrorKind::kUnavailable) throw;
     return std::nullopt;  // A job whose output is unavailable must still be cancellable.
   }
 }

@@ -51,6 +51,9 @@ class OutputCommit {
   [[nodiscard]] std::optional<nlohmann::json> recover_commit() const;
   // Returns the commit that an existing _SUCCESS of this job implies.
   [[nodiscard]] std::optional<nlohmann::json> find_commit(const OutputDirectory& output) const;
+  // Returns the commit that `summary` implies if `identity` is that of this job.
+  [[nodiscard]] std::optional<nlohmann::json> match_summary(const OutputDirectory& output,
+                                                            const OutputIdentity& identity, const Bytes& summary) const;
   void write_summary(const OutputDirectory& output, const Bytes& summary) const;
   void complete_commit(const nlohmann::json& document) const;
 

@@ -267,7 +267,17 @@ void cancel_job(ApiContext& context, const std::string& job_id, const std::strin
   JobStore& job_store = context.services.job_store;
   if (!job_store.load_outcome(*record)) {
     const Outcome cancellation{.state = OutcomeState::kCancelled, .error = reason};
-    job_store.save_outcome(*record, resolve_outcome(context.services.store, job_store, *record, cancellation));
+    const auto build_inventory = [&](const nlohmann::json& job_document) {
+      IoTaskRunner task_runner;
+      FileListMemory memory = create_file_list_memory(context);
+      std::string digest;
+      memory.run_attempts(kHttpMemoryTimeout, [&] {
+        digest = context.services.inventory_service.create_inventory(job_document, task_runner, memory)->digest;
+      });
+      return digest;
+    };
+    job_store.save_outcome(*record,
+                           resolve_outcome(context.services.store, job_store, *record, cancellation, build_inventory));
   }
   context.engine.stop_job(*record);
 }

@@ -10,25 +10,38 @@
 namespace exactsplit {
 namespace {
 
-// Without a pin, a _SUCCESS may be from a lost job with the same request and earlier input, so there is no digest.
-std::set<std::string> load_legacy_request_digests(Store& store, JobStore& job_store, const JobRecord& record) {
+// Without a pin, a _SUCCESS may be from a lost job with the same request and earlier input.
+std::set<std::string> load_legacy_request_digests(Store& store, JobStore& job_store, const JobRecord& record,
+                                                  const InventoryBuilder& build_inventory) {
   const auto complete_record = job_store.load_record(record.id);  // With its policy.
   if (!complete_record || complete_record->checksum != record.checksum) return {};
-  const Job job = parse_job(job_store.complete_job_document(*complete_record));
+  nlohmann::json job_document = job_store.complete_job_document(*complete_record);
+  const Job job = parse_job(job_document);
   std::optional<std::string> inventory_digest = job.input.inventory;
   if (!inventory_digest) inventory_digest = store.get_without_barrier(get_pin_key(record));
   // The pin of release 0.2.0.
   if (!inventory_digest) inventory_digest = store.get_without_barrier(get_job_prefix(record.id) + "inventory");
-  if (!inventory_digest) return {};
-  return compute_legacy_request_digests(*inventory_digest, job.settings, complete_record->parameters);
+  const auto compute_digests = [&](const std::string& digest) {
+    return compute_legacy_request_digests(digest, job.settings, complete_record->parameters);
+  };
+  if (inventory_digest) return compute_digests(*inventory_digest);
+  if (!build_inventory) return {};
+  std::set<std::string> digests = compute_digests(build_inventory(job_document));
+  // Only a worker of the job's pool can tell a record of release 0.3.0, which implies reader version 2.
+  if (job.input.reader_version == 3 && !complete_record->job_document.at("input").contains("reader_version")) {
+    job_document["input"]["reader_version"] = 2;
+    digests.merge(compute_digests(build_inventory(job_document)));
+  }
+  return digests;
 }
 
 }  // namespace
 
-Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& record, Outcome outcome) {
+Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& record, Outcome outcome,
+                        const InventoryBuilder& build_inventory) {
   if (record.kind != "apply" || outcome.state == OutcomeState::kSucceeded) return outcome;
   const OutputCommit commit(store, record.id, record.checksum, record.parameters.at("output"),
-                            [&] { return load_legacy_request_digests(store, job_store, record); });
+                            [&] { return load_legacy_request_digests(store, job_store, record, build_inventory); });
   OutputCommit::Decision decision;
   try {
     decision = commit.abort_output(

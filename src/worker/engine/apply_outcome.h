@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <string>
+
 #include "worker/job_store/job_record.h"
 
 namespace exactsplit {
@@ -7,9 +10,14 @@ namespace exactsplit {
 class JobStore;
 class Store;
 
+// Returns the digest of an inventory of the current input of `job_document`.
+using InventoryBuilder = std::function<std::string(const nlohmann::json& job_document)>;
+
 // Returns the outcome to save instead of `outcome`. Call it before saving any outcome. They differ only if an apply job
 // is about to end without success and already has a decision at its commit point: after a commit, this writes _SUCCESS
 // and returns success. Blocks. Throws kUnavailable if the store, or after a commit the output, is unavailable.
-Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& record, Outcome outcome);
+// Calls `build_inventory`, if it is set, only to compare a job that has no pin with the _SUCCESS of an earlier release.
+Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& record, Outcome outcome,
+                        const InventoryBuilder& build_inventory = {});
 
 }  // namespace exactsplit
