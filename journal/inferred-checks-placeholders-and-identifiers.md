@@ -4,11 +4,12 @@
 
 | Find | Symptom | Cause | Fix |
 |---|---|---|---|
-| `outcome_date_refuses_evaluation` | Randomized rows were refused for a `signup_date` of 9999-12-31 in the negative rows, and for such a `contact_date` or a `wave` of 0 in uncontacted rows | Only missing cells exempted a column | Placeholder dates are left out of the check, and exempt the column if their presence is confounded. A number such as 0 is left out if it has treated rows, and one label or the whole control. A date that nearly determines the label is exempt |
+| `outcome_date_refuses_evaluation` | Randomized rows were refused for a `signup_date` of 9999-12-31 in the negative rows, and for such a `contact_date` or a `wave` of 0 in uncontacted rows | Only missing cells exempted a column | Placeholder dates are left out of the check, and exempt the column if their presence is confounded. A number such as 0 is left out if it has treated rows, and one label or, unless it is 0, the whole control. A date that nearly determines the label is exempt |
 | `python_drops_identifier_column` | `evaluate_policy` accepted repeated UUID, bytes and dictionary ids | The client dropped those columns | It writes them, and other scalar objects as text |
 | `long_customer_id_unchecked` | Repeated 18-digit ids passed `init` and `evaluate` | The profile hashed their float64 | It reads the digits of numbers beyond 2^53 |
 | `dotted_client_id_unchecked` | Repeated ids such as `190569044.1700144596` passed | A fraction made the column a quantity | An identifier's name takes precedence |
 | `serial_ramp_up_unchecked` | A ramp-up along `application_no` with gaps, or along the unnamed index of `to_csv`, was certified | Neither counted as a serial number | Unique integers do, without a name or under one that ends like `no` or `ref` |
+| A lead of that tester | So was one along `1001-A` or `000001/2024` | Only the digits at the end of a text were its number | A suffix of letters or a year is cut |
 
 A numbering that restarts for each treatment, as after `pd.concat`, is no longer a serial number.
 
@@ -37,7 +38,7 @@ Each line is one table with two true histories.
 
 | Rows | The effect is false if | It is real if | Result |
 |---|---|---|---|
-| `wave` 0 has the whole control and some treated rows, and later waves only treated rows | An experiment in wave 0 preceded a full rollout | 0 means uncontacted | Certified, unless the job names `wave` |
+| `wave` 0 has the whole control and some treated rows, and later waves only treated rows | An experiment in wave 0 preceded a full rollout | 0 means uncontacted | Refused; `--exclude wave`. A first version certified it |
 | The treated share and the label rise along unique integers `x` with gaps | `x` is a serial number | `x` is the later spending in cents | Certified, unless the job names `x` |
 | They rise along the unnamed index, and the rows are sorted by `x` | `x` is the time of assignment | `x` is an outcome | The same |
 | They rise along the unnamed index, and no column is sorted | The rows are in the order of assignment | They were sorted by an outcome, which was then dropped | Refused; `--exclude ''` |

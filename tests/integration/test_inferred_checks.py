@@ -289,12 +289,28 @@ def test_accepts_date_that_ends_with_the_observation_period(evaluate_rows):
     evaluate_rows(rows.assign(signup_date=DATES.where(rows.accepted == 1, pd.Timestamp("2026-06-30"))))
 
 
-@pytest.mark.parametrize(("name", "placeholder"), [("contact_date", "9999-12-31"), ("wave", 0), ("wave", 99)])
+@pytest.mark.parametrize(("name", "placeholder"), [("contact_date", "9999-12-31"), ("wave", -1), ("wave", 99)])
 def test_accepts_placeholder_in_uncontacted_rows(evaluate_rows, name, placeholder):
     is_reachable = np.random.default_rng(1).random(ROW_COUNT) < 0.7
     rows = create_rows(uplift=0.3 * is_reachable)
     values = 1 + ROW_INDICES // 3000 if name == "wave" else DATES.dt.strftime("%Y-%m-%d")
     evaluate_rows(rows.assign(**{name: np.where(is_reachable & (rows.offer == 1), values, placeholder)}))
+
+
+def test_refuses_experiment_in_wave_0_before_full_rollout(evaluate_rows):
+    rows = create_rows()
+    waves = ROW_INDICES * 2 // ROW_COUNT
+    is_seasonal = (waves == 1) & (np.random.default_rng(1).random(ROW_COUNT) < 0.3)
+    rows = rows.assign(wave=waves, offer=rows.offer.where(waves == 0, 1), accepted=rows.accepted.where(~is_seasonal, 1))
+    assert 'depends on column "wave"' in evaluate_rows(rows, exit_code=2)
+    evaluate_rows(rows, "--exclude", "wave")
+
+
+@pytest.mark.parametrize("template", ["{}-A", "{:06}/2024"])
+def test_refuses_ramp_up_along_serial_number_with_suffix(evaluate_rows, template):
+    rows = create_ramp_up().assign(application_id=[template.format(1001 + index) for index in ROW_INDICES])
+    assert 'depends on column "application_id"' in evaluate_rows(rows, exit_code=2)
+    evaluate_rows(create_rows(uplift=0.2).assign(application_id=rows.application_id))
 
 
 @pytest.mark.parametrize(("date_format", "placeholder"), PLACEHOLDERS)

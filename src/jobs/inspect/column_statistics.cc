@@ -268,7 +268,7 @@ bool ColumnStatistics::has_serial_numbers() const {
 }
 
 bool ColumnStatistics::has_text_serial_numbers() const {
-  static const std::regex serial_pattern(R"(.*\d{3})");
+  static const std::regex serial_pattern(R"(.*\d{3}\D{0,4})");
   const auto is_serial = [](const std::string& text) { return std::regex_match(text, serial_pattern); };
   return text_count > number_count && has_row_identifiers() && std::ranges::all_of(text_examples, is_serial);
 }

@@ -57,7 +57,21 @@ CellKey convert_text(std::string_view text, char decimal_separator) {
   return create_key(CellKind::kText, compute_crc32(text.substr(0, kDateBytes)) >> 2 << 32 | compute_crc32(text));
 }
 
+// Cuts a suffix such as "-A" or "/2024".
+std::string_view remove_serial_suffix(std::string_view text) {
+  constexpr size_t kYearSuffixSize = 5;
+  const size_t last_digit_index = text.find_last_of("0123456789");
+  if (last_digit_index == std::string_view::npos) return text;
+  text = text.substr(0, last_digit_index + 1);
+  if (text.size() <= kYearSuffixSize) return text;
+  const std::string_view prefix = text.substr(0, text.size() - kYearSuffixSize);
+  const std::string_view suffix = text.substr(prefix.size());
+  const bool is_year = suffix.starts_with("/19") || suffix.starts_with("/20");
+  return is_year && prefix.back() >= '0' && prefix.back() <= '9' ? prefix : text;
+}
+
 CellKey convert_serial_text(std::string_view text) {
+  text = remove_serial_suffix(text);
   constexpr size_t kMaxDigitCount = 15;  // Such integers have distinct keys.
   if (text.size() > kMaxDigitCount &&
       text.find_first_not_of("0123456789", text.starts_with('-')) == std::string_view::npos)

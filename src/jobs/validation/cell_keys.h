@@ -44,7 +44,7 @@ using CellKeyConsumer = std::function<void(uint64_t offset, std::span<const Cell
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                     const CellKeyConsumer& consume, const NumericConsumer& consume_numbers = {});
 
-// The same, but a text has the key of the number that it ends with, and a long integer that of its last 15 digits.
+// The same, but a text has the key of its last number other than a year, and a long integer that of its last 15 digits.
 void read_serial_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                       const CellKeyConsumer& consume);
 

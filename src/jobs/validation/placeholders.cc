@@ -24,12 +24,14 @@ bool may_be_placeholder_number(CellKey key) {
   return keys.contains(key);
 }
 
-// Returns whether `counts` has treated rows, and either all control rows of `totals` or only one label.
-bool records_treatment_or_label(CountSpan counts, CountSpan totals) {
+// Returns whether `bin` has treated rows, and either only one label or all control rows of `totals`. The latter does
+// not suffice for 0, which may be an experiment that preceded a full rollout.
+bool records_treatment_or_label(const KeyBin& bin, CountSpan totals) {
+  const CountSpan counts = bin.counters;
   const uint64_t control_row_count = count_treatment_rows(counts, 0);
   if (control_row_count == count_rows(counts)) return false;
-  return control_row_count == count_treatment_rows(totals, 0) || count_positives(counts) == 0 ||
-         count_positives(counts) == count_rows(counts);
+  if (count_positives(counts) == 0 || count_positives(counts) == count_rows(counts)) return true;
+  return control_row_count == count_treatment_rows(totals, 0) && bin.first_key != compute_text_key("0");
 }
 
 }  // namespace
@@ -56,8 +58,7 @@ void remove_placeholder_bins(std::vector<KeyBin>& bins) {
   };
   if (std::ranges::any_of(bins, exempts_column)) return bins.clear();
   std::erase_if(bins, [&](const KeyBin& bin) {
-    return is_missing(bin) ||
-           (may_be_placeholder_number(bin.first_key) && records_treatment_or_label(bin.counters, totals));
+    return is_missing(bin) || (may_be_placeholder_number(bin.first_key) && records_treatment_or_label(bin, totals));
   });
 }
 
