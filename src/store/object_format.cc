@@ -31,13 +31,11 @@ std::string format_first_line(ByteView payload, uint32_t format_version) {
   return format_first_line(compute_checksum(payload, get_checksum_seed(format_version)), format_version);
 }
 
-// The checksum depends on the version, so that of a known version shows that the version field is corrupt.
-bool is_later_version(uint32_t format_version, ByteView first_line, const PayloadChecksum& compute_payload_checksum) {
-  return format_version > kLatestFormatVersion &&
-         std::ranges::none_of(std::views::iota(1U, kLatestFormatVersion + 1), [&](uint32_t known_version) {
-           return first_line.ends_with(
-               format_checksum(compute_payload_checksum(first_line.size(), get_checksum_seed(known_version))));
-         });
+// Versions of one digit share the header's layout, so their checksum tells a later version from a corrupt one. A
+// corrupt separator can add digits to the version, but leaves the line's size.
+bool has_known_layout(uint32_t format_version, size_t line_size) {
+  constexpr uint32_t kMaxOneDigitVersion = 9;
+  return format_version <= kMaxOneDigitVersion || line_size == format_first_line(uint64_t{0}, 1).size();
 }
 
 }  // namespace
@@ -79,16 +77,17 @@ size_t check_object(const std::string& key, ByteView prefix, const PayloadChecks
       std::from_chars(prefix.data() + kMagic.size(), prefix.data() + line_size, version).ec != std::errc()) {
     throw_internal("cannot read store object \"{}\": its header is corrupt", key);
   }
-  if (is_later_version(version, prefix.substr(0, line_size), compute_payload_checksum)) {
+  if (has_known_layout(version, line_size) &&
+      !prefix.starts_with(
+          format_first_line(compute_payload_checksum(line_size, get_checksum_seed(version)), version))) {
+    throw_internal("cannot read store object \"{}\": its content does not match its checksum", key);
+  }
+  if (version > kLatestFormatVersion) {
     throw Error(
         ErrorKind::kRefused,
         fmt::format("cannot read store object \"{}\": format_version={}, expected at most {}; upgrade exactsplit", key,
                     version, kLatestFormatVersion),
         ErrorCause::kNewerFormat);
-  }
-  if (!prefix.starts_with(
-          format_first_line(compute_payload_checksum(line_size, get_checksum_seed(version)), version))) {
-    throw_internal("cannot read store object \"{}\": its content does not match its checksum", key);
   }
   return line_size;
 }

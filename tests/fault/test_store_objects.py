@@ -77,7 +77,9 @@ def test_misdirected_object_leaves_cache_when_store_is_repaired(tmp_path, direct
         assert worker.request_document(f"/v1/{directory_name}/{path.name}")
 
 
-@pytest.mark.parametrize("defect", ["version", "other_object", "invalid_name", "unreadable_plan", "unreadable_step"])
+@pytest.mark.parametrize(
+    "defect", ["version", "version_and_content", "other_object", "invalid_name", "unreadable_plan", "unreadable_step"]
+)
 def test_job_resumes_despite_defective_recovery_object(tmp_path, file_faults, defect):
     with Deployment(tmp_path) as deployment:
         worker = deployment.start_worker("--failure-timeout", "1s", launcher=file_faults.launcher)
@@ -92,6 +94,9 @@ def test_job_resumes_despite_defective_recovery_object(tmp_path, file_faults, de
         plan_path = max(deployment.store.glob("jobs/*/plans/0*"))
         if defect == "version":
             flip_bit(plan_path, len("exactsplit-object "))
+        elif defect == "version_and_content":
+            plan_path.write_bytes(plan_path.read_bytes().replace(b"exactsplit-object 1", b"exactsplit-object 3"))
+            flip_bit(plan_path)
         elif defect == "other_object":
             shutil.copyfile(deployment.store / "records" / get_job_id(job_path), plan_path)
         elif defect == "invalid_name":

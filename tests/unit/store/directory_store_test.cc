@@ -90,6 +90,22 @@ TEST_F(DirectoryStoreTest, ReportsEveryFlippedBitAsCorruption) {
   }
 }
 
+TEST_F(DirectoryStoreTest, ReportsCorruptVersionWithAnyOtherCorruptByteAsCorruption) {
+  for (const uint32_t format_version : {1, 2}) {
+    // With a payload of at most 8 bytes, one changed byte can cancel the seed, which gives a valid object of version 3.
+    const Bytes object = encode_object("content of more than 8 bytes", format_version);
+    for (size_t index = 0; index < object.size(); ++index) {
+      for (int value = 0; value < 256; ++value) {
+        Bytes corrupt = object;
+        corrupt[index] = static_cast<char>(value);
+        corrupt[object.find(' ') + 1] = '3';
+        ASSERT_THAT([&] { return decode_object("key", corrupt); }, throws_error(ErrorKind::kInternal, "key"))
+            << corrupt;
+      }
+    }
+  }
+}
+
 TEST_F(DirectoryStoreTest, ReportsOutageWhileRootIsMissing) {
   fs::rename(root_, root_ + ".moved");
   const auto is_unavailable = throws_error(ErrorKind::kUnavailable, root_);
