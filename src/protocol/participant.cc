@@ -109,6 +109,7 @@ void Participant::handle_tick(Seconds elapsed) {
   const Timeouts timeouts = state_.get_timeouts();
   elapsed = std::min(elapsed, timeouts.get_heartbeat_interval());
   state_.now += elapsed;
+  if (state_.options.is_store_available()) state_.store_uptime += elapsed;
   proposer_->advance_time();
   saver_.advance_time();
   handover_.advance_time();

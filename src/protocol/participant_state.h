@@ -24,6 +24,7 @@ struct ParticipantOptions {
   // Returns why this worker can never hold the job, as far as the summary shows that.
   std::function<std::optional<wire::MemoryRefusal>(const wire::JobSummary&)> find_memory_refusal =
       [](const wire::JobSummary&) { return std::nullopt; };
+  std::function<bool()> is_store_available = [] { return true; };
 };
 
 // The first and the last of consecutive attempts at a plan that have found no reader for some rows.
@@ -36,6 +37,9 @@ struct InputOutage {
 struct ParticipantState {
   ParticipantOptions options;
   Seconds now = 0;
+  // The part of `now` in which the store was available. Timeouts for a restarting worker use it, because a worker
+  // cannot start without the store.
+  Seconds store_uptime = 0;
   PlanPointer plan;  // The latest known plan, or null. This worker need not be a member.
   JobHistory history;
   EpochPricing pricing;

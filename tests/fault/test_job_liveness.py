@@ -8,8 +8,10 @@ import time
 from pathlib import Path
 
 import pytest
+from deployment import Deployment
 from fault_cluster import FaultCluster
 from faults import intercept_frames, pause_node, suspend_job
+from store_backup import copy_store, restore_store
 from support.program import wait_until
 
 
@@ -132,3 +134,23 @@ def test_job_resumes_although_lease_of_silent_member_is_from_the_future(tmp_path
                 cluster.add_nodes(1)
                 wait_until((cluster.store / "outcomes" / job.job_id).exists)
         assert cluster.wait_for_outcome(job)["state"] == "succeeded"
+
+
+@pytest.mark.parametrize("cause", ["cancellation", "restore"])
+def test_member_stops_job_within_long_step_without_notification(tmp_path, file_faults, cause):
+    with Deployment(tmp_path) as deployment:
+        backup_directory = copy_store(deployment)
+        member = deployment.start_worker("--failure-timeout", "1s")
+        job_path = member.submit_job(deployment.generate_long_job())
+        wait_until(lambda: member.request_document(job_path)["progress"]["phase"] == "validate")
+        step_count = member.request_document(job_path)["progress"]["step_index"]
+        wait_until(lambda: len(list(deployment.store.glob("jobs/*/steps/[!.]*"))) >= step_count)
+        if cause == "restore":
+            restore_store(deployment, backup_directory)
+        else:
+            canceller = deployment.start_worker("--pool", "other", launcher=file_faults.launcher)
+            lease_path = next(deployment.store.glob("leases/*.default,*"))
+            deployment.enter_context(file_faults.enable_fault("rejected_port", lease_path.name.rpartition(",")[2]))
+            assert canceller.request_document(job_path + "/cancel", b"")["state"] == "cancelled"
+            file_faults.wait_for_injection("rejected_port")
+        wait_until(lambda: member.request_document("/v1/workers/self")["active_job_count"] == 0, timeout=28)

@@ -155,3 +155,21 @@ def test_refused_save_is_retried_after_delay_and_keeps_result(tmp_path, near_tie
         assert count_attempts() <= (time.monotonic() - start_time) / 0.2
         unknown_object_path.unlink()
         assert worker.wait_for_result(job_path).decode() == near_tie_case.policy
+
+
+def test_worker_renews_lease_while_job_without_plan_cannot_be_saved(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker("--failure-timeout", "0.5s", launcher=file_faults.launcher)
+        job = deployment.generate_job("--files", 1)
+        next(tmp_path.glob("*/data/*.parquet")).write_text("invalid content" * 100)
+        with file_faults.enable_fault("blocked_read", "*.parquet"):
+            job_path = worker.submit_job(job)
+            file_faults.wait_for_injection("blocked_read")
+            outage_stack = deployment.enter_context(contextlib.ExitStack())
+            outage_stack.enter_context(file_faults.enable_fault("sync_error", "*/store/outcomes/*"))
+        file_faults.wait_for_injection("sync_error")
+        min_renewal_time = time.time() + 4  # A write is overdue after 4 failure timeouts.
+        wait_until(lambda: (deployment.store / "leases").stat().st_mtime > min_renewal_time, timeout=30)
+        outage_stack.close()
+        assert worker.wait_for_outcome(job_path)["state"] == "refused"
+        assert not any(deployment.store.glob("jobs/*/plans/*"))

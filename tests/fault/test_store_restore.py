@@ -1,15 +1,19 @@
 """The store is restored from an older backup under running workers, or some of its objects are unreadable."""
 
 import contextlib
+import itertools
 import shutil
 
 import pytest
 from deployment import Deployment
 from fault_cluster import PORTS, PUBLIC_HOST, FaultCluster
 from faults import pause_node
+from file_faults import FileFaults
 from promise_check.history import HistoryWriter
 from promise_check.load import LoadGenerator
 from promise_check.workload import load_cases
+from s3_fault_proxy import FaultHandler, run_fault_proxy
+from s3_servers import BUCKET
 from store_backup import copy_store, get_job_id, restore_store
 from support.program import wait_until
 
@@ -53,6 +57,48 @@ def test_job_that_is_unfinished_in_backup_finishes_again(tmp_path, near_tie_case
         assert (deployment.store / "outcomes" / get_job_id(job_path)).exists()
         assert (deployment.store / "inventories" / outcome["inventory"]).exists()
         assert (deployment.store / "manifests" / outcome["details"]["manifest"]).exists()
+
+
+def test_former_member_that_cannot_read_record_does_not_stop_restored_job(
+    tmp_path, near_tie_case, file_faults, file_fault_library
+):
+    with Deployment(tmp_path) as deployment:
+        member_faults = FileFaults(file_fault_library, tmp_path / "member_faults")
+        acceptor, member = (
+            deployment.start_worker(launcher=faults.launcher) for faults in (file_faults, member_faults)
+        )
+        with file_faults.enable_fault("blocked_read", "*.parquet"):
+            job_path = acceptor.submit_job(near_tie_case.job, worker_count=2)
+            file_faults.wait_for_injection("blocked_read")
+            backup_directory = copy_store(deployment)
+        acceptor.wait_for_result(job_path)
+        wait_until(lambda: member.request_document("/v1/workers/self")["active_job_count"] == 0)
+        (backup_directory / "leases").symlink_to(tmp_path / "lost/leases")  # The first poll must include the member.
+        with member_faults.enable_fault("bad_sector", "*/records/*"):
+            restore_store(deployment, backup_directory)
+            assert acceptor.wait_for_result(job_path).decode() == near_tie_case.policy
+
+
+def test_repeated_submission_is_not_refused_if_restore_removes_its_record(tmp_path):
+    def serve_request(handler):
+        if handler.operation == "GET" and "/records/" in handler.key and next(read_indexes) == removal_index:
+            proxy.file_system.delete_file(f"{BUCKET}/{handler.key}")
+        handler.forward_request()
+
+    with (
+        run_fault_proxy(tmp_path) as proxy,
+        Deployment(tmp_path, store=f"s3://{BUCKET}/store", variables=proxy.variables) as deployment,
+    ):
+        worker = deployment.start_worker()
+        job = deployment.generate_job()
+        for removal_index in range(4):
+            submission = {"job": job, "request_id": f"request{removal_index}"}
+            worker.run_job(**submission)
+            read_indexes = itertools.count()
+            proxy.serve_request = serve_request
+            response = worker.send_request("POST", "/v1/jobs", submission)
+            proxy.serve_request = FaultHandler.forward_request
+            assert response.status in (200, 201, 503), response.body
 
 
 def test_promises_hold_for_jobs_of_backup_that_is_restored_under_load(tmp_path, workload_directory):

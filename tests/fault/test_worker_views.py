@@ -4,11 +4,14 @@ import json
 import os
 import re
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 from deployment import Deployment, replace_input
+from faults import remove_store
 from file_faults import FileFaults
+from store_backup import kill_worker
 from support.program import wait_until
 
 # Each worker resolves this path in its own working directory, which stands for its machine's mounts.
@@ -84,6 +87,31 @@ def test_adopter_without_mount_waits_for_a_worker_that_has_it(deployment, job, f
         assert adopter.wait_for_result(job_path) == adopter.run_job(job)
     else:
         assert adopter.wait_for_outcome(job_path)["state"] == "refused"
+
+
+@pytest.mark.parametrize("missing_resource", ["mount", "memory"])
+def test_store_outage_does_not_count_toward_timeout_for_another_worker(deployment, file_faults, missing_resource):
+    job = deployment.generate_job(row_count=5000, feature_count=1000 if missing_resource == "memory" else 5)
+    acceptor, directory = start_machine(deployment, list_files(job), launcher=file_faults.launcher)
+    job = replace_input(job, paths=[MOUNT_PATH]) | {"tree": {"max_depth": 1}, "max_bins": 4096}
+    with file_faults.enable_fault("blocked_read", "*.parquet"):
+        job_path = acceptor.submit_job(job)
+        file_faults.wait_for_injection("blocked_read")
+        kill_worker(acceptor)
+    options = ("--failure-timeout", "1s")
+    if missing_resource == "mount":
+        adopter, _ = start_machine(deployment, [], *options)
+    else:
+        deployment.memory_limit = "64MiB"
+        adopter = start_on_machine(deployment, directory, *options)
+        deployment.memory_limit = Deployment.memory_limit
+    wait_for_detail(adopter, job_path, "waiting for a worker ")
+    time.sleep(2)  # The timeout for memory starts with the next poll.
+    with remove_store(deployment):
+        time.sleep(22)  # Exceeds 20 failure timeouts.
+    time.sleep(4)  # The adopter retries meanwhile.
+    start_on_machine(deployment, directory, *options)
+    adopter.wait_for_result(job_path)
 
 
 @pytest.mark.parametrize("file_format", ["parquet", "csv"])

@@ -249,8 +249,8 @@ void Proposer::fail_for_memory() {
     return survey.is_too_small(worker.incarnation) || state_.terminated_workers.contains(worker.incarnation);
   });
   if (workers.empty()) {
-    if (!memory_shortage_time_) memory_shortage_time_ = state_.now;
-    const bool has_waited = state_.now - *memory_shortage_time_ >= state_.get_timeouts().get_stall_timeout();
+    if (!memory_shortage_time_) memory_shortage_time_ = state_.store_uptime;
+    const bool has_waited = state_.store_uptime - *memory_shortage_time_ >= state_.get_timeouts().get_stall_timeout();
     return fail_attempt(
         {.kind = PlanBlocker::Kind::kWorkersTooSmall, .is_final = has_waited || !has_lost_larger_worker()});
   }

@@ -111,7 +111,7 @@ class Proposer {
   bool is_memory_survey_ = false;              // The last poll.
   bool needs_memory_survey_ = false;
   bool has_busy_replacement_ = false;
-  std::optional<Seconds> memory_shortage_time_;  // Since when all leased workers are too small.
+  std::optional<Seconds> memory_shortage_time_;  // The store_uptime since which all leased workers are too small.
   PlanBlocker blocker_;
   StoreSnapshot snapshot_;
   std::optional<WorkerPoll> poll_;

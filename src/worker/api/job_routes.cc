@@ -124,8 +124,8 @@ nlohmann::json describe_listed_job(ApiContext& context, const std::string& job_i
   }
 }
 
-HttpResponse create_repetition_response(ApiContext& context, const std::string& job_id) {
-  nlohmann::json status = describe_stored_job(context, job_id);
+HttpResponse create_repetition_response(ApiContext& context, const JobRecord& stored) {
+  nlohmann::json status = describe_job(stored, context.services.job_store.load_outcome(stored).get());
   status["is_repeated"] = true;
   return create_json_response(status);
 }
@@ -149,11 +149,12 @@ HttpResponse accept_submission(ApiContext& context, ByteView body, SubmissionMem
     }
   }
   // The client repeats a request when it got no response, so the first acceptor may have died before it made a plan.
-  const auto stored = find_record(context, record.id);
+  const auto stored = job_store.load_record(record.id, RecordContent::kWithoutDocuments);
+  if (!stored) throw_unavailable("cannot repeat job_id={}: a restore of the store has removed its record", record.id);
   if (!job_store.has_outcome(*stored) && context.engine.load_members(*stored).empty()) {
     context.engine.start_job(record.id, stored->checksum, /*is_new=*/false);
   }
-  return create_repetition_response(context, record.id);
+  return create_repetition_response(context, *stored);
 }
 
 // Handles a submission that exceeds this worker's memory, as `refusal` states.
@@ -164,7 +165,7 @@ HttpResponse handle_oversized_submission(ApiContext& context, const HttpRequest&
       request_id.empty() ? nullptr : job_store.load_record(create_job_id(request_id), RecordContent::kWithoutDocuments);
   if (stored && stored->request_digest == compute_sha256(request.body)) {
     job_store.complete_submission(*stored);
-    return create_repetition_response(context, stored->id);
+    return create_repetition_response(context, *stored);
   }
   if (std::optional<HttpResponse> response = forward_submission(context, request)) return std::move(*response);
   if (!stored) throw Error(refusal);

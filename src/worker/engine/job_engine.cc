@@ -111,7 +111,7 @@ class JobEngine::Implementation {
   uint64_t adopted_plan_count = 0;
 
  private:
-  enum class StoredState { kAbsent, kUnfinished, kFinished };
+  enum class StoredState { kUnknown, kUnfinished, kFinished };
 
   struct Restart {
     uint64_t epoch = 0;
@@ -148,8 +148,8 @@ class JobEngine::Implementation {
   }
 
   // The sender is late, or else the store was restored from a backup that lacks the outcome. If the store lacks the
-  // record, the sender may have another store, so this worker only declines its polls. Messages that arrive during the
-  // lookup share its result.
+  // record, the sender may have another store, so this worker only declines its polls, as it does if the lookup fails.
+  // Messages that arrive during the lookup share its result.
   void answer_for_finished_job(ReceivedMessage received) {
     const std::string job_id = received.message.job_id();
     std::vector<ReceivedMessage>& messages = late_messages_[job_id];
@@ -173,14 +173,14 @@ class JobEngine::Implementation {
     });
   }
 
-  // Blocks. Returns kFinished if the store is unavailable.
+  // Blocks. Returns kUnknown if the store lacks the record, or if a read fails.
   [[nodiscard]] StoredState load_stored_state(const std::string& job_id) const {
     try {
       const auto record = resources.services.job_store.load_record(job_id, RecordContent::kWithoutDocuments);
-      if (!record) return StoredState::kAbsent;
+      if (!record) return StoredState::kUnknown;
       return resources.services.job_store.has_outcome(*record) ? StoredState::kFinished : StoredState::kUnfinished;
     } catch (const Error&) {
-      return StoredState::kFinished;
+      return StoredState::kUnknown;
     }
   }
 

@@ -1,5 +1,7 @@
 #include "worker/engine/job_host.h"
 
+#include <limits>
+
 #include "common/hash.h"
 #include "common/release.h"
 #include "input/dataset.h"
@@ -45,6 +47,11 @@ int64_t get_queue_time(const Participant& participant, const JobRecord& record, 
   return state.is_suspended() && !is_restart_plan(*state.plan) ? adoption_time_ms : record.submission_time_ms;
 }
 
+Seconds compute_outcome_check_time(const ParticipantState& state) {
+  constexpr double kFailureTimeoutsPerCheck = 4;
+  return state.now + kFailureTimeoutsPerCheck * state.get_timeouts().failure;
+}
+
 // Without TLS, invalid content may come from a corrupt response instead of the object.
 bool may_have_corrupt_responses(const Dataset& dataset) {
   const auto is_s3_uri = [](const std::string& uri) { return uri.starts_with(kS3Scheme); };
@@ -75,20 +82,23 @@ JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, co
     : resources_(resources),
       handle_update_(std::move(handle_update)),
       loader_(std::make_shared<JobLoader>(resources, job_id)),
-      participant_({.job_id = job_id,
-                    .identity = resources.options.identity,
-                    .radix = resources.options.reduction_radix,
-                    .thread_count = resources.memory_budget.get_thread_count(),
-                    .shard_rows = resources.memory_budget.get_shard_rows(),
-                    .timeouts = {std::chrono::duration<double>(resources.options.failure_timeout).count()},
-                    .collect_statistics = [this] { return collect_statistics(); },
-                    .get_speed = [&resources] { return resources.speed_recorder.get_speed(); },
-                    .cache_bytes = resources.memory_budget.get_cache_bytes(),
-                    .find_memory_refusal = std::bind_front(find_memory_refusal, std::cref(resources.memory_budget))}),
+      participant_(
+          {.job_id = job_id,
+           .identity = resources.options.identity,
+           .radix = resources.options.reduction_radix,
+           .thread_count = resources.memory_budget.get_thread_count(),
+           .shard_rows = resources.memory_budget.get_shard_rows(),
+           .timeouts = {std::chrono::duration<double>(resources.options.failure_timeout).count()},
+           .collect_statistics = [this] { return collect_statistics(); },
+           .get_speed = [&resources] { return resources.speed_recorder.get_speed(); },
+           .cache_bytes = resources.memory_budget.get_cache_bytes(),
+           .find_memory_refusal = std::bind_front(find_memory_refusal, std::cref(resources.memory_budget)),
+           .is_store_available = [&resources] { return !resources.services.worker_directory.is_renewal_overdue(); }}),
       admission_(job_id, admission_queue, resources.memory_budget, loader_->get_cache(),
                  participant_.get_state().options.timeouts),
       error_policy_(job_id),
-      progress_(participant_, *loader_) {}
+      progress_(participant_, *loader_),
+      outcome_check_time_(compute_outcome_check_time(participant_.get_state())) {}
 
 JobHost::~JobHost() {
   if (executor_) executor_->cancel_tasks();
@@ -140,6 +150,7 @@ void JobHost::handle_tick(Seconds elapsed) {
   admission_.advance_time(std::min(elapsed, participant_.get_state().options.timeouts.get_heartbeat_interval()));
   if (scheduled_save_ && participant_.get_state().now >= save_retry_time_)
     perform_action(*std::exchange(scheduled_save_, std::nullopt));
+  if (participant_.get_state().is_root() && participant_.get_state().now >= outcome_check_time_) check_stored_outcome();
   update_participant([this, elapsed](Participant& participant) {
     loader_->update_blocked_uri();
     participant.handle_tick(elapsed);
@@ -158,6 +169,23 @@ std::optional<JobProgress> JobHost::get_progress() const {
   progress->detail = save_error_->what();
   progress->cause = save_error_->get_cause();
   return progress;
+}
+
+void JobHost::check_stored_outcome() {
+  outcome_check_time_ = std::numeric_limits<Seconds>::infinity();
+  call_store(
+      [this, &job_store = resources_.services.job_store](JobLoader& loader) -> Reply {
+        const auto record = job_store.load_record(loader.get_job_id(), RecordContent::kWithoutDocuments);
+        if (!record || !loader.bind_record(record->checksum) || job_store.has_outcome(*record))
+          return &Participant::finish_job;
+        return [this](Participant& participant) {
+          outcome_check_time_ = compute_outcome_check_time(participant.get_state());
+        };
+      },
+      [this](const Error& error) {
+        log_debug(get_job_id(), "outcome check skipped: {}", error.what());
+        outcome_check_time_ = compute_outcome_check_time(participant_.get_state());
+      });
 }
 
 void JobHost::check_changed_rows() {
@@ -305,7 +333,7 @@ void JobHost::perform_action(const LoadStoreSnapshot& action) {
   const ParticipantState& state = participant_.get_state();
   call_store(
       [action, this, worker = state.options.identity.incarnation,
-       may_wait = state.now < state.get_timeouts().get_stall_timeout()](JobLoader& loader) -> Reply {
+       may_wait = state.store_uptime < state.get_timeouts().get_stall_timeout()](JobLoader& loader) -> Reply {
         StoreSnapshot snapshot = load_snapshot(loader, action, worker, may_wait);
         if (snapshot.has_outcome) return &Participant::finish_job;
         return [this, snapshot = std::move(snapshot), record = loader.load_record()](Participant& participant) mutable {

@@ -70,6 +70,9 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   void perform_action(const StoreOutcome& action);
 
   void answer_poll();
+  // Finishes the job if the store has its outcome or has lost its record. JobFinished may have been lost, and the next
+  // checkpoint may be hours away.
+  void check_stored_outcome();
   // Refuses the job if a plan has failed for rows whose only copy has changed.
   void check_changed_rows();
   // Refuses the job if no worker of the pool has the memory for it.
@@ -97,6 +100,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   std::optional<StoreOutcome> scheduled_save_;
   Seconds save_retry_delay_ = 0;
   Seconds save_retry_time_ = 0;
+  Seconds outcome_check_time_;  // Of the next check_stored_outcome. Infinite while one runs.
   bool has_changed_rows_ = false;
   bool is_obsolete_ = false;
   uint64_t bytes_sent_ = 0;

@@ -44,6 +44,17 @@ OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, Jo
   return call_retriable([&] { return job_store.save_outcome(*record, std::move(outcome)); })->state;
 }
 
+// Throws kUnavailable unless the store takes a durable write. `plan` may be null.
+void check_store_is_writable(const PlanPointer& plan, const JobLoader& loader) {
+  if (plan) {
+    std::ignore = loader.get_recovery_store().store_plan(plan, /*needs_barrier=*/true);
+    return;
+  }
+  const std::string key = "checks/" + loader.get_job_id();
+  loader.get_store().put_if_absent(key, "");
+  loader.get_store().remove(key);
+}
+
 }  // namespace
 
 void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore& job_store) {
@@ -53,9 +64,8 @@ void write_outcome(const JobCompletion& completion, JobLoader& loader, JobStore&
     const OutcomeState state = save_outcome(completion, loader, job_store);
     log_info(loader.get_job_id(), "outcome is durable: {}", get_state_name(state));
   } catch (const std::exception&) {
-    // If the store accepts the plan again, the fault concerns only this job, and must not cost the worker its lease.
-    if (!completion.plan) throw;
-    std::ignore = loader.get_recovery_store().store_plan(completion.plan, /*needs_barrier=*/true);
+    // If the store accepts another write, the fault concerns only this job, and must not cost the worker its lease.
+    check_store_is_writable(completion.plan, loader);
     loader.set_write_pending(false);
     throw;
   }

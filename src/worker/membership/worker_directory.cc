@@ -137,6 +137,11 @@ bool WorkerDirectory::has_fresh_lease() const {
   return Clock::now() < lease_expiry_time_;
 }
 
+bool WorkerDirectory::is_renewal_overdue() const {
+  const std::scoped_lock lock(mutex_);
+  return renewal_deadline_ && Clock::now() > *renewal_deadline_;
+}
+
 void WorkerDirectory::mark_busy() {
   const Clock::time_point now = Clock::now();
   if (idle_time_.exchange(now + idle_delay_) <= now) renewal_task_.wake();

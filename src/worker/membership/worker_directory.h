@@ -36,6 +36,8 @@ class WorkerDirectory {
 
   // Returns false if renewals have failed or stalled for the expiry age of a busy worker's lease. Does not block.
   [[nodiscard]] bool has_fresh_lease() const;
+  // Returns whether the last successful renewal is older than the renewal interval. Does not block.
+  [[nodiscard]] bool is_renewal_overdue() const;
 
   // An idle worker renews its lease rarely. Neither method blocks.
   void mark_busy();
