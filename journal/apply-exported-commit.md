@@ -11,6 +11,6 @@ only if the deepest existing directory of its path has one of them.
 
 **Test.** `test_committed_job_waits_for_the_volume_that_its_committer_exports`.
 
-**Cost.** One more key in the commit. If the output or an ancestor is deleted and created again between the commit and the outcome, the job
+**Cost.** One more key in the commit. If the output or an ancestor is deleted and created again between the commit and the outcome, a worker on another file system
 waits, and `cancel` answers 503, until the new directory is removed or the output has a file. A worker that lacks even the mount point, below a
 directory with the same inode number as the exporter's (such as the root of ext4), still takes the output for deleted.

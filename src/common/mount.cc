@@ -1,15 +1,20 @@
 #include "common/mount.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <optional>
+
+#include "common/hash.h"
 
 namespace exactsplit {
 
@@ -38,6 +43,28 @@ uint64_t find_inode(const fs::path& path) {
 bool is_proper_descendant(const fs::path& path, const fs::path& ancestor) {
   const auto [name, ancestor_name] = std::ranges::mismatch(path, ancestor);
   return !ancestor.empty() && ancestor_name == ancestor.end() && name != path.end();
+}
+
+bool is_write_denied(const fs::path& directory) {
+  if (::access(directory.c_str(), R_OK | W_OK | X_OK) == 0) return false;
+  if (errno != ENOENT) return errno == EACCES;
+  const fs::path ancestor = find_existing_ancestor(directory);
+  return ::access(ancestor.c_str(), W_OK | X_OK) != 0 && errno == EACCES;
+}
+
+bool is_network_file_system(const fs::path& path) {
+  // NFS, CIFS, SMB2, Ceph, Lustre and GPFS.
+  constexpr std::array<uint32_t, 6> kTypes = {0x6969, 0xff534d42, 0xfe534d42, 0x00c36400, 0x0bd00bd0, 0x47504653};
+  struct statfs status{};
+  return ::statfs(path.c_str(), &status) == 0 && std::ranges::count(kTypes, static_cast<uint32_t>(status.f_type)) > 0;
+}
+
+// Returns "" if `path` is unreadable.
+std::string read_first_line(const char* path) {
+  std::ifstream stream(path);
+  std::string line;
+  std::getline(stream, line);
+  return line;
 }
 
 }  // namespace
@@ -77,6 +104,16 @@ std::vector<std::string> list_ancestor_inodes(const fs::path& directory) {
   }
 }
 
+std::string compute_file_system_id(const fs::path& directory) {
+  const fs::path mount_point = find_mount_point(directory);
+  std::string id = std::to_string(find_inode(mount_point));
+  if (const auto mount = identify_mount(mount_point); mount && !is_network_file_system(mount_point)) {
+    id += fmt::format(" {} {} {}", mount->first, read_first_line("/etc/machine-id"),
+                      read_first_line("/proc/sys/kernel/hostname"));
+  }
+  return compute_sha256(id);
+}
+
 void to_json(nlohmann::json& document, const Volume& volume) {
   document = {{"mount_point", volume.mount_point}, {"inode", std::to_string(volume.inode)}};
   if (volume.is_read_only) document["is_read_only"] = true;
@@ -89,10 +126,15 @@ void from_json(const nlohmann::json& document, Volume& volume) {
 }
 
 Volume find_volume(const fs::path& directory) {
-  const fs::path mount_point = find_mount_point(directory);
+  fs::path mount_point = find_mount_point(directory);
+  // A path below an inaccessible directory cannot be resolved.
+  for (fs::path path = directory; mount_point.empty() && path.has_relative_path();) {
+    path = path.parent_path();
+    mount_point = find_mount_point(path);
+  }
   struct statvfs status{};
   const bool is_read_only = ::statvfs(mount_point.c_str(), &status) == 0 && (status.f_flag & ST_RDONLY) != 0;
-  return {mount_point, find_inode(mount_point), is_read_only};
+  return {mount_point, find_inode(mount_point), is_read_only || is_write_denied(directory)};
 }
 
 bool is_mounted_below(const Volume& volume, const Volume& other) {

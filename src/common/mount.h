@@ -18,11 +18,15 @@ std::filesystem::path find_mount_point(const std::filesystem::path& directory);
 // Returns the inodes, in decimal, of find_existing_ancestor(directory) and its ancestors up to their mount point.
 std::vector<std::string> list_ancestor_inodes(const std::filesystem::path& directory);
 
+// Returns a digest that is equal for two processes if the same file system holds `directory`, or would hold it. It
+// tells apart the local disks of different machines, but not two network file systems.
+std::string compute_file_system_id(const std::filesystem::path& directory);
+
 // A mounted file system, as other machines that share it can recognize it.
 struct Volume {
-  std::string mount_point;  // Empty if it is unknown.
-  uint64_t inode = 0;       // Of its top directory.
-  bool is_read_only = false;
+  std::string mount_point;    // Empty if it is unknown.
+  uint64_t inode = 0;         // Of its top directory.
+  bool is_read_only = false;  // By its mount options, or by the permissions of the directory in question.
 };
 
 void to_json(nlohmann::json& document, const Volume& volume);

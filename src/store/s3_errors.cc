@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/error.h"
+#include "store/missing_bucket_error.h"
 
 namespace exactsplit {
 namespace {
@@ -70,9 +71,11 @@ void throw_request_error(const S3Error& error, std::string_view operation, const
         "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance "
         "credentials";
   }
-  throw Error(is_denied || is_transient(error) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
-              fmt::format("cannot {} \"s3://{}/{}\": {}{}{}", operation, location.bucket, location.key,
-                          status >= 300 ? fmt::format("HTTP status {}: ", status) : "", error.GetMessage(), remedy),
+  const std::string message =
+      fmt::format("cannot {} \"s3://{}/{}\": {}{}{}", operation, location.bucket, location.key,
+                  status >= 300 ? fmt::format("HTTP status {}: ", status) : "", error.GetMessage(), remedy);
+  if (error.GetErrorType() == Aws::S3::S3Errors::NO_SUCH_BUCKET) throw MissingBucketError(message);
+  throw Error(is_denied || is_transient(error) ? ErrorKind::kUnavailable : ErrorKind::kRefused, message,
               is_denied ? ErrorCause::kAccessDenied : ErrorCause::kUnspecified);
 }
 

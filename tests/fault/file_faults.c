@@ -91,7 +91,18 @@ int open(const char* path, int flags, ...) {
   const bool is_revalidated = strncmp(path, opened_directory, size) == 0 && strrchr(path, '/') == path + size;
   snprintf(opened_directory, PATH_MAX, "%s", flags & O_DIRECTORY ? path : "");
   if (!is_revalidated && match_path("cached_absence", path) != kNone) return return_error(ENOENT);
+  if (match_path("disconnected_mount", path) != kNone) return return_error(ENOTCONN);
   return openat(AT_FDCWD, path, flags, mode);
+}
+
+int mkdir(const char* path, mode_t mode) {
+  if (match_path("disconnected_mount", path) != kNone) return return_error(ENOTCONN);
+  if (match_path("denied_access", path) != kNone) return return_error(EACCES);
+  return syscall(SYS_mkdirat, AT_FDCWD, path, mode);
+}
+
+int unlink(const char* path) {
+  return match_path("unlink_error", path) != kNone ? return_error(EIO) : unlinkat(AT_FDCWD, path, 0);
 }
 
 int fsync(int descriptor) {

@@ -18,6 +18,7 @@ Json create_commit(const OutputDirectory& output, const OutputIdentity& identity
           {"identity", identity},
           {"mount_point", output.find_mount_point()},
           {"ancestor_inodes", output.list_ancestor_inodes()},
+          {"file_system_id", output.compute_file_system_id()},
           {"summary", summary}};
 }
 
@@ -61,11 +62,13 @@ void OutputCommit::write_summary(const OutputDirectory& output, const Bytes& sum
   });
 }
 
-OutputCommit::Decision OutputCommit::abort_output(const Json& reason) const {
+OutputCommit::Decision OutputCommit::abort_output(const Json& reason, const Volume& volume,
+                                                  bool requires_output) const {
   std::optional<Json> document = load_document();
   if (!document) {
-    document = store_document(
-        recover_commit().value_or(Json{{"format", kFormatVersion}, {"decision", "abort"}, {"reason", reason}}));
+    document =
+        store_document(recover_commit(volume, requires_output)
+                           .value_or(Json{{"format", kFormatVersion}, {"decision", "abort"}, {"reason", reason}}));
   }
   if (document->at("decision") != "commit") return {.abort_reason = document->at("reason")};
   complete_commit(*document);
@@ -109,16 +112,16 @@ std::optional<Json> OutputCommit::match_summary(const OutputDirectory& output, c
 }
 
 // A restore from a backup can remove a commit whose _SUCCESS exists, and releases up to 0.4.1 stored none.
-std::optional<Json> OutputCommit::recover_commit() const {
+std::optional<Json> OutputCommit::recover_commit(const Volume& volume, bool requires_output) const {
   std::optional<std::pair<OutputIdentity, Bytes>> found;
   try {
-    const OutputDirectory output(output_uri_, identity_);
+    const OutputDirectory output(output_uri_, identity_, volume);
     found = output.find_summary();
     if (!found) return std::nullopt;
     return match_summary(output, found->first, found->second);
   } catch (const Error& error) {
     // A retry may show that the _SUCCESS is this job's.
-    if (found && error.get_kind() == ErrorKind::kUnavailable) throw;
+    if ((found || requires_output) && error.get_kind() == ErrorKind::kUnavailable) throw;
     return std::nullopt;  // A job whose output is unavailable must still be cancellable.
   }
 }
@@ -135,7 +138,8 @@ void OutputCommit::complete_commit(const Json& document) const {
     const std::string mount_point = document.at("mount_point");
     if (output.find_mount_point() == mount_point) {
       // If the committer exports the volume, `mount_point` is that of its own disk, as on a worker without the volume.
-      output.check_ancestor_inodes(document.value("ancestor_inodes", std::vector<std::string>()));
+      if (output.compute_file_system_id() != document.value("file_system_id", ""))
+        output.check_ancestor_inodes(document.value("ancestor_inodes", std::vector<std::string>()));
       throw;
     }
     throw_unavailable("cannot complete the committed output {}: this worker has no volume mounted at {}",

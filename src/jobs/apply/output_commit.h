@@ -41,14 +41,15 @@ class OutputCommit {
   void commit_output(const OutputDirectory& output, const Bytes& summary) const;
 
   // Aborts unless the job has a decision, and returns the decision. After a commit, it first writes _SUCCESS, or
-  // throws kRefused if the directory was deleted or changed.
-  [[nodiscard]] Decision abort_output(const nlohmann::json& reason) const;
+  // throws kRefused if the directory was deleted or changed. If `requires_output`, it throws kUnavailable instead of
+  // aborting while it cannot look for _SUCCESS on `volume`.
+  [[nodiscard]] Decision abort_output(const nlohmann::json& reason, const Volume& volume, bool requires_output) const;
 
  private:
   [[nodiscard]] std::optional<nlohmann::json> load_document() const;
   // Returns the first document that was stored.
   [[nodiscard]] nlohmann::json store_document(const nlohmann::json& document) const;
-  [[nodiscard]] std::optional<nlohmann::json> recover_commit() const;
+  [[nodiscard]] std::optional<nlohmann::json> recover_commit(const Volume& volume, bool requires_output) const;
   // Returns the commit that an existing _SUCCESS of this job implies.
   [[nodiscard]] std::optional<nlohmann::json> find_commit(const OutputDirectory& output) const;
   // Returns the commit that `summary` implies if `identity` is that of this job.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <vector>
 
@@ -12,6 +13,7 @@
 #include "input/io/file_uri.h"
 #include "jobs/apply/output_timeout.h"
 #include "jobs/apply/part_comparison.h"
+#include "store/missing_bucket_error.h"
 #include "store/s3_client.h"
 
 namespace exactsplit {
@@ -47,8 +49,10 @@ bool is_format_1(const OutputIdentity& identity) { return identity.part_row_coun
 
 // Returns whether another worker, or a later attempt, may succeed in spite of `error_number`.
 bool is_retryable(int error_number, const Volume& volume) {
-  if (error_number == EROFS) return !volume.mount_point.empty() && !volume.is_read_only;
-  return error_number == EIO || error_number == ESTALE || error_number == ENOSPC || error_number == EDQUOT;
+  constexpr std::array kInvalidPathErrors = {EEXIST,       EILSEQ, EINVAL, EISDIR,  ELOOP,   EMLINK,
+                                             ENAMETOOLONG, ENOENT, ENOSYS, ENOTDIR, ENOTSUP, EPERM};
+  if (error_number == EROFS || error_number == EACCES) return !volume.mount_point.empty() && !volume.is_read_only;
+  return std::ranges::count(kInvalidPathErrors, error_number) == 0;
 }
 
 // Waiting would not make an invalid path writable, so this refuses what a later write reports as unavailable.
@@ -108,6 +112,9 @@ auto OutputDirectory::run_operation(std::chrono::milliseconds timeout, Function 
       });
       return Result(std::move(*result));
     }
+  } catch (const MissingBucketError& error) {
+    throw_unavailable("{}{}: {}; mount the server's volume, or create the bucket", kErrorPrefix, quote_text(prefix_),
+                      error.what());
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kUnavailable) throw;
     throw Error(error.get_kind(), fmt::format("{}{}: {}", kErrorPrefix, quote_text(prefix_), error.what()),
@@ -174,13 +181,21 @@ std::vector<std::string> OutputDirectory::list_ancestor_inodes() const {
                        [](const OutputDirectory& output) { return exactsplit::list_ancestor_inodes(output.prefix_); });
 }
 
+std::string OutputDirectory::compute_file_system_id() const {
+  if (is_s3()) return "";
+  return run_operation(kOperationTimeout, [](const OutputDirectory& output) {
+    return exactsplit::compute_file_system_id(output.prefix_);
+  });
+}
+
 void OutputDirectory::check_ancestor_inodes(const std::vector<std::string>& expected_inodes) const {
   if (expected_inodes.empty()) return;
   run_operation(kOperationTimeout, [expected_inodes](const OutputDirectory& output) {
     if (std::error_code error; !fs::is_empty(output.prefix_, error) && !error) return;
     if (std::ranges::count(expected_inodes, exactsplit::list_ancestor_inodes(output.prefix_).front()) > 0) return;
     throw_unavailable(
-        "this worker has no volume mounted at or below {}, or that directory was replaced after the commit",
+        "this worker has no volume mounted at or below {}, or that directory was replaced after the commit; if it was, "
+        "create the output directory with any file in it to end the job",
         quote_text(find_existing_ancestor(output.prefix_).string()));
   });
 }
@@ -214,7 +229,13 @@ uint64_t OutputDirectory::store_identity() const {
 }
 
 std::optional<std::pair<OutputIdentity, Bytes>> OutputDirectory::read_summary() const {
+  // No worker has written to a path that a claim refuses. ENOENT may be cached, which read_identity handles.
+  if (const std::string path = prefix_ + kIdentityName;
+      !is_s3() && ::access(path.c_str(), R_OK) != 0 && errno != ENOENT && !is_retryable(errno, volume_)) {
+    return std::nullopt;
+  }
   const std::optional<OutputIdentity> stored = read_identity();
+  if (!stored) check_volume();
   if (!stored || stored->job_id != identity_.job_id ||
       (!is_format_1(*stored) && stored->record_checksum != identity_.record_checksum)) {
     return std::nullopt;
@@ -337,9 +358,12 @@ std::optional<Bytes> OutputDirectory::read_object(const std::string& name) const
 
 void OutputDirectory::remove_object(const std::string& name) const {
   if (is_s3()) return get_s3_client().delete_object(parse_s3_uri(prefix_ + name));
-  if (::unlink((prefix_ + name).c_str()) == 0 || errno == ENOENT) return;
-  throw_refused("cannot remove {}: {}; name a new directory", quote_text(prefix_ + name),
-                std::generic_category().message(errno));
+  const std::string path = prefix_ + name;
+  if (::unlink(path.c_str()) == 0 || errno == ENOENT) return;
+  const std::error_code error(errno, std::generic_category());
+  if (is_retryable(error.value(), volume_))
+    throw_unavailable("cannot remove {}: {}", quote_text(path), error.message());
+  throw_refused("cannot remove {}: {}; name a new directory", quote_text(path), error.message());
 }
 
 void OutputDirectory::try_remove_object(const std::string& name) const {

@@ -33,8 +33,8 @@ void from_json(const nlohmann::json& document, OutputIdentity& identity);
 // file, then checks _JOB, and then links or copies that file. A claim removes the temporary files, so no write of an
 // earlier job can follow it.
 //
-// Const methods are thread-safe. They throw kUnavailable for an I/O error or a timeout, and kRefused if the directory
-// has content that is not this job's.
+// Const methods are thread-safe. They throw kUnavailable for an I/O error, a missing bucket or a timeout, and kRefused
+// if the directory has content that is not this job's.
 class OutputDirectory {
  public:
   // Performs no I/O. On a machine that lacks `volume`, the directory is unavailable.
@@ -68,6 +68,9 @@ class OutputDirectory {
 
   // Returns the inodes of the directory and its ancestors on the same volume, or none on S3.
   [[nodiscard]] std::vector<std::string> list_ancestor_inodes() const;
+
+  // Returns the id of the directory's file system, or "" on S3.
+  [[nodiscard]] std::string compute_file_system_id() const;
 
   // Tells a deleted directory from one on a volume that this machine lacks. If the directory is absent or empty, throws
   // kUnavailable unless the deepest existing directory of its path has one of `expected_inodes`, or there are none.

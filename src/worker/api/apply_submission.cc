@@ -8,6 +8,8 @@
 #include "input/inventory/output_overlap.h"
 #include "input/io/file_uri.h"
 #include "jobs/apply/output_timeout.h"
+#include "store/missing_bucket_error.h"
+#include "store/s3_client.h"
 #include "worker/api/handler.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
@@ -46,6 +48,19 @@ void check_output_overlap(const std::string& output, const std::vector<std::stri
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kUnavailable) throw;
     throw_unavailable("cannot compare the output {:?} with input.paths: {}", output, error.what());
+  }
+}
+
+// An accepted job takes a missing bucket for an outage. If the server does not answer, the job waits for it.
+void check_output_bucket(const std::string& output) {
+  try {
+    run_output_operation("bucket of " + output, kShortLookupTimeout, [output] {
+      get_s3_client().check_bucket(parse_s3_uri(output.ends_with('/') ? output : output + '/'));
+    });
+  } catch (const MissingBucketError&) {
+    throw;
+  } catch (const Error& error) {
+    log_debug({}, "cannot check the bucket of output={}: {}", output, error.what());
   }
 }
 
@@ -127,6 +142,7 @@ bool has_writable_worker(ApiContext& context, const std::string& output, const V
 Volume validate_apply_output(ApiContext& context, const Job& job, const std::string& output) {
   Volume volume = is_uri(output) ? Volume() : find_output_volume(output);
   check_output_overlap(output, resolve_local_paths(job.input.paths, context.options.data_directory));
+  if (output.starts_with(kS3Scheme)) check_output_bucket(output);
   if (is_uri(output)) return volume;
   // A mount point may also be absent or hold files, so only other workers can tell that this one lacks the volume.
   const auto timeout = may_lack_volume(output, volume) ? kLookupTimeout : kShortLookupTimeout;

@@ -38,14 +38,15 @@ std::set<std::string> load_legacy_request_digests(Store& store, JobStore& job_st
 }  // namespace
 
 Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& record, Outcome outcome,
-                        const InventoryBuilder& build_inventory) {
+                        const InventoryBuilder& build_inventory, bool requires_output) {
   if (record.kind != "apply" || outcome.state == OutcomeState::kSucceeded) return outcome;
   const OutputCommit commit(store, record.id, record.checksum, record.parameters.at("output"),
                             [&] { return load_legacy_request_digests(store, job_store, record, build_inventory); });
   OutputCommit::Decision decision;
   try {
     decision = commit.abort_output(
-        {{"state", get_state_name(outcome.state)}, {"error", outcome.error}, {"cause", outcome.cause}});
+        {{"state", get_state_name(outcome.state)}, {"error", outcome.error}, {"cause", outcome.cause}},
+        record.output_volume, requires_output);
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;
     return {.state = OutcomeState::kRefused, .error = error.what()};

@@ -17,7 +17,8 @@ using InventoryBuilder = std::function<std::string(const nlohmann::json& job_doc
 // is about to end without success and already has a decision at its commit point: after a commit, this writes _SUCCESS
 // and returns success. Blocks. Throws kUnavailable if the store, or after a commit the output, is unavailable.
 // Calls `build_inventory`, if it is set, only to compare a job that has no pin with the _SUCCESS of an earlier release.
+// Set `requires_output` if a restore may have removed the commit. An unavailable output then throws without one too.
 Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& record, Outcome outcome,
-                        const InventoryBuilder& build_inventory = {});
+                        const InventoryBuilder& build_inventory = {}, bool requires_output = false);
 
 }  // namespace exactsplit

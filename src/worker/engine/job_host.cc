@@ -7,6 +7,7 @@
 #include "input/dataset.h"
 #include "input/inventory/blocked_paths.h"
 #include "input/io/file_uri.h"
+#include "jobs/apply/output_directory.h"
 #include "net/peer/transport.h"
 #include "protocol/membership/plan_builder.h"
 #include "shard/shard_history.h"
@@ -390,13 +391,16 @@ void JobHost::perform_action(const RecordStatistics& action) { progress_.record_
 void JobHost::perform_action(const StoreOutcome& action) {
   get_executor();
   call_store(
-      [completion = JobCompletion{action.error, executor_, participant_.get_state().plan, progress_.get_report()},
+      [completion = JobCompletion{action.error, executor_, participant_.get_state().plan, progress_.get_report(),
+                                  resources_.options.identity.incarnation},
        &job_store = resources_.services.job_store](JobLoader& loader) -> Reply {
         write_outcome(completion, loader, job_store);
         return &Participant::finish_job;
       },
       [action, this](const Error& error) {
         if (!record_error(error) && !action.error) return;
+        if (is_output_error(error) && resources_.services.worker_directory.get_worker_count() > 1)
+          std::ignore = participant_.try_withdraw(error);
         // Each attempt with an outcome that is too large fills the store for a moment.
         const ParticipantState& state = participant_.get_state();
         save_error_ = error;

@@ -35,8 +35,11 @@ OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, Jo
   const auto record = loader.load_record();
   loader.evict_encoded_manifest();
   loader.restore_inventory();
-  Outcome outcome =
-      resolve_outcome(loader.get_store(), job_store, *record, create_outcome(*completion.executor, completion.error));
+  // After a restore, a job that has written _SUCCESS runs in another process or in a later epoch.
+  const bool may_be_restored =
+      record->acceptor != completion.worker || (completion.plan && completion.plan->get_epoch() > 1);
+  Outcome outcome = resolve_outcome(loader.get_store(), job_store, *record,
+                                    create_outcome(*completion.executor, completion.error), {}, may_be_restored);
   if (completion.plan && outcome.inventory_digest.empty())
     outcome.inventory_digest = completion.plan->get_content().job().inventory_digest();
   outcome.run_report.update(

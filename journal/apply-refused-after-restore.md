@@ -1,0 +1,15 @@
+# A restored apply job was refused beside its _SUCCESS
+
+**Found by** an independent tester of the core: `restored_apply_refused_beside_success`.
+
+**Symptom.** After a restore, the input had changed and the output gave EIO. The job was refused although its output was complete.
+
+**Cause.** Every abort took an unavailable output for one without `_SUCCESS`, which only cancellations need.
+
+**Fix.** A refusal or failure waits until it can look for `_SUCCESS`, and its worker withdraws so that another can. The acceptor's process
+does not wait before its second epoch, so invalid input is still refused promptly there. Nor does a path that a claim refuses.
+
+**Test.** `test_refusal_of_restored_job_waits_for_its_output` and `test_new_job_with_invalid_input_is_refused_without_its_output`.
+
+**Cost.** Other refusals wait for the output, and remain cancellable. Only one worker of a job can withdraw, and only from a plan. The
+acceptor's process cannot tell a live restore to before the first plan from the job's first run.

@@ -1,0 +1,106 @@
+"""An outage of an `apply` job's output delays the job, and only a permanent error refuses it."""
+
+import shutil
+import threading
+
+import pytest
+import test_apply_commit
+from support.program import wait_until
+from test_apply_commit import list_s3_names
+from test_apply_mounts import send_submission, wait_for_missing_volume
+
+scenario, s3_scenario = test_apply_commit.scenario, test_apply_commit.s3_scenario
+
+
+def overwrite_input(scenario):
+    for path in scenario.deployment.directory.glob("loans*/data/*"):
+        path.write_bytes(b"overwritten")
+
+
+@pytest.mark.parametrize("key_prefix", ["_JOB", ".tmp-part", ".tmp-barrier"])
+def test_job_waits_for_s3_server_without_its_volume(s3_scenario, key_prefix):
+    has_failed, has_recovered = threading.Event(), threading.Event()
+
+    def serve_request(handler):
+        if handler.operation == "PUT" and handler.key.startswith(f"output/{key_prefix}"):
+            has_failed.set()
+        if not has_failed.is_set() or has_recovered.is_set():
+            return handler.forward_request()
+        body = b"" if handler.command == "HEAD" else b"<Error><Code>NoSuchBucket</Code></Error>"
+        return handler.wfile.write(b"HTTP/1.1 404 Not Found\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+    s3_scenario.proxy.serve_request = serve_request
+    job_path = s3_scenario.submit_job()
+    wait_for_missing_volume(s3_scenario.writer, job_path, "create the bucket")
+    has_recovered.set()
+    assert s3_scenario.writer.wait_for_outcome(job_path)["state"] == "succeeded"
+    assert "_SUCCESS" in list_s3_names(s3_scenario.proxy)
+
+
+def test_submission_refuses_missing_bucket(s3_scenario):
+    def is_refused():  # A submission is accepted if the server takes over 2 s.
+        response = send_submission(s3_scenario, s3_scenario.writer, "s3://absent/output")
+        return response.status == 400 and "bucket does not exist" in str(response.document)
+
+    wait_until(is_refused)
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_detail"),
+    [
+        ("disconnected_mount", "not connected"),
+        ("denied_access", "Permission denied"),
+        ("unlink_error", "cannot remove"),
+    ],
+)
+def test_job_moves_from_a_worker_that_cannot_claim_the_output(scenario, fault, expected_detail):
+    with scenario.file_faults.enable_fault(fault, f"{scenario.output}*"):
+        job_path = scenario.submit_job()
+        wait_for_missing_volume(scenario.writer, job_path, expected_detail)
+        scenario.assert_state(scenario.start_worker().wait_for_outcome(job_path), "succeeded")
+
+
+@pytest.mark.parametrize("mode", [0o000, 0o500])
+@pytest.mark.parametrize("output", ["private", "private/a/output"])
+def test_output_is_refused_if_no_worker_has_permission(scenario, tmp_path, mode, output):
+    scenario.writer.stop_process()
+    (tmp_path / "private").mkdir(mode)
+    worker = scenario.start_worker(launcher=["unshare", "--user"])  # Drops the capabilities of root.
+    status = worker.wait_for_outcome(scenario.submit_job(worker, output=tmp_path / output))
+    assert status["state"] == "refused"
+    assert "Permission denied" in status["error"]
+
+
+@pytest.mark.parametrize("has_healthy_peer", [False, True])
+@pytest.mark.parametrize("expected_state", ["succeeded", "refused"])
+def test_refusal_of_restored_job_waits_for_its_output(scenario, tmp_path, expected_state, has_healthy_peer):
+    job_path = scenario.submit_and_stop("stop_before_link", "*/output/_JOB")
+    shutil.copytree(scenario.deployment.store, tmp_path / "backup")
+    if expected_state == "succeeded":
+        scenario.resume_writer()
+        scenario.writer.wait_for_result(job_path)
+    scenario.kill_writer()
+    shutil.rmtree(scenario.deployment.store)
+    (tmp_path / "backup").rename(scenario.deployment.store)
+    overwrite_input(scenario)
+    with scenario.file_faults.enable_fault("disconnected_mount", f"{scenario.output}*"):
+        worker = scenario.start_worker(launcher=scenario.file_faults.launcher)
+        wait_for_missing_volume(worker, job_path, "not connected")
+        if has_healthy_peer:
+            scenario.start_worker().wait_for_outcome(job_path)
+    scenario.assert_state(worker.wait_for_outcome(job_path), expected_state)
+
+
+def test_new_job_with_invalid_input_is_refused_without_its_output(scenario):
+    overwrite_input(scenario)
+    with scenario.file_faults.enable_fault("disconnected_mount", f"{scenario.output}*"):
+        scenario.assert_state(scenario.writer.wait_for_outcome(scenario.submit_job()), "refused")
+
+
+def test_committed_job_is_refused_if_its_parent_directory_is_replaced(scenario, tmp_path):
+    scenario.output = tmp_path / "today/output"
+    job_path = scenario.submit_and_stop("stop_before_link", "*/output/_SUCCESS")
+    scenario.kill_writer()
+    (tmp_path / "today").rename(tmp_path / "yesterday")
+    (tmp_path / "today").mkdir()
+    scenario.assert_state(scenario.start_worker().wait_for_outcome(job_path), "refused")
