@@ -6,10 +6,11 @@
 
 **Cause.** Every abort took an unavailable output for one without `_SUCCESS`, which only cancellations need.
 
-**Fix.** A refusal or failure waits until it can look for `_SUCCESS`, and its worker withdraws so that another can. The acceptor's process
-does not wait before its second epoch, so invalid input is still refused promptly there. Nor does a path that a claim refuses.
+**Fix.** A refusal or failure waits until it can look for `_SUCCESS`, and its worker withdraws so that another can. The acceptor
+does not wait in the first epoch of its first run, so invalid input is still refused promptly there. Nor does a path that a claim refuses.
 
 **Test.** `test_refusal_of_restored_job_waits_for_its_output` and `test_new_job_with_invalid_input_is_refused_without_its_output`.
 
-**Cost.** Other refusals wait for the output, and remain cancellable. Only one worker of a job can withdraw, and only from a plan. The
-acceptor's process cannot tell a live restore to before the first plan from the job's first run.
+**Cost.** Other refusals wait for the output, and remain cancellable. Only one worker of a job can withdraw, and only from a plan.
+
+**Tried.** Exempting the acceptor's whole process failed `test_refusal_after_live_restore_waits_for_the_output`.

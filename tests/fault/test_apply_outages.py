@@ -104,3 +104,16 @@ def test_committed_job_is_refused_if_its_parent_directory_is_replaced(scenario, 
     (tmp_path / "today").rename(tmp_path / "yesterday")
     (tmp_path / "today").mkdir()
     scenario.assert_state(scenario.start_worker().wait_for_outcome(job_path), "refused")
+
+
+def test_refusal_after_live_restore_waits_for_the_output(scenario, tmp_path):
+    job_path = scenario.submit_and_stop("stop_before_link", "*/output/_JOB")
+    shutil.copytree(scenario.deployment.store, tmp_path / "backup", ignore=shutil.ignore_patterns("plans", "steps"))
+    scenario.resume_writer()
+    scenario.writer.wait_for_result(job_path)
+    overwrite_input(scenario)
+    with scenario.file_faults.enable_fault("disconnected_mount", f"{scenario.output}*"):
+        scenario.deployment.store.rename(tmp_path / "lost")
+        (tmp_path / "backup").rename(scenario.deployment.store)
+        scenario.file_faults.wait_for_injection("disconnected_mount")
+    scenario.assert_state(scenario.start_observer().wait_for_outcome(job_path), "succeeded")

@@ -391,8 +391,8 @@ void JobHost::perform_action(const RecordStatistics& action) { progress_.record_
 void JobHost::perform_action(const StoreOutcome& action) {
   get_executor();
   call_store(
-      [completion = JobCompletion{action.error, executor_, participant_.get_state().plan, progress_.get_report(),
-                                  resources_.options.identity.incarnation},
+      [completion =
+           JobCompletion{action.error, executor_, participant_.get_state().plan, progress_.get_report(), is_first_run_},
        &job_store = resources_.services.job_store](JobLoader& loader) -> Reply {
         write_outcome(completion, loader, job_store);
         return &Participant::finish_job;

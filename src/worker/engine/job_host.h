@@ -29,7 +29,10 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
 
   // See JobLoader::bind_record.
   bool bind_record(uint64_t record_checksum) { return loader_->bind_record(record_checksum); }
-  void bind_new_record(uint64_t record_checksum) { loader_->bind_new_record(record_checksum); }
+  void bind_new_record(uint64_t record_checksum) {
+    loader_->bind_new_record(record_checksum);
+    is_first_run_ = true;
+  }
 
   [[nodiscard]] const std::string& get_job_id() const { return loader_->get_job_id(); }
   [[nodiscard]] Participant::Status get_status() const {
@@ -103,6 +106,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   Seconds outcome_check_time_;  // Of the next check_stored_outcome. Infinite while one runs.
   bool has_changed_rows_ = false;
   bool is_obsolete_ = false;
+  bool is_first_run_ = false;
   uint64_t bytes_sent_ = 0;
   uint64_t messages_sent_ = 0;
   int64_t start_time_ms_ = get_unix_time_ms();

@@ -35,9 +35,8 @@ OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, Jo
   const auto record = loader.load_record();
   loader.evict_encoded_manifest();
   loader.restore_inventory();
-  // After a restore, a job that has written _SUCCESS runs in another process or in a later epoch.
-  const bool may_be_restored =
-      record->acceptor != completion.worker || (completion.plan && completion.plan->get_epoch() > 1);
+  // After a restore, a job that has written _SUCCESS has a new host or a later epoch.
+  const bool may_be_restored = !completion.is_first_run || (completion.plan && completion.plan->get_epoch() > 1);
   Outcome outcome = resolve_outcome(loader.get_store(), job_store, *record,
                                     create_outcome(*completion.executor, completion.error), {}, may_be_restored);
   if (completion.plan && outcome.inventory_digest.empty())

@@ -13,7 +13,7 @@ struct JobCompletion {
   std::shared_ptr<StepExecutor> executor;
   PlanPointer plan;  // Null if the job ends before its first plan.
   RunReport report;
-  Incarnation worker = 0;
+  bool is_first_run = false;  // Whether this worker has hosted the job since it accepted it.
 };
 
 // Makes one attempt to store the job's outcome, unless it has one or the store has lost the job. Blocks. Throws the
