@@ -53,7 +53,7 @@ uint64_t estimate_freeze_bytes(const JobSize& size, const MemoryDemand& demand) 
 
 uint64_t estimate_state_bytes(const JobSize& size, const MemoryDemand& demand) {
   const Settings& settings = size.job.settings;
-  const uint64_t copy_count = size.kind == "evaluate" ? kEvaluationCopyCount : kParameterCopyCount;
+  const uint64_t copy_count = get_parameter_copy_count(size.kind);
   const uint64_t column_count = std::max<uint64_t>(size.job.columns.size(), kUnchargedColumnCount);
   return copy_count * estimate_json_memory(size.parameters.dump()) + demand.edge_count * kBytesPerEdge +
          (column_count - kUnchargedColumnCount) * kBytesPerColumn +
@@ -111,6 +111,14 @@ uint64_t estimate_category_memory(uint64_t category_count, uint64_t text_bytes) 
   // The manifest, the decision, the encoded manifest and the store's object.
   constexpr uint64_t kTextCopyCount = 4;
   return category_count * kBytesPerCategory + heap_overhead_bytes + text_bytes * kTextCopyCount;
+}
+
+uint64_t get_parameter_copy_count(const std::string& kind) {
+  return kind == "evaluate" ? kEvaluationCopyCount : kParameterCopyCount;
+}
+
+uint64_t compute_max_policy_bytes(uint64_t cache_bytes) {
+  return std::max(compute_max_state_bytes(cache_bytes), kMebibyte) / kParameterCopyCount;
 }
 
 MemoryDemand create_initial_demand(const std::string& kind, const Job& job) {

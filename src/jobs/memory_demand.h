@@ -54,4 +54,9 @@ void reserve_tree_memory(const JobContext& context, const Manifest& manifest, ui
 // Charges the manifest and the whole policy of a finished tree.
 void reserve_policy_memory(const JobContext& context, const Manifest& manifest, uint64_t node_count);
 
+// Returns how many times a job's state includes the estimate_json_memory of its parameters.
+uint64_t get_parameter_copy_count(const std::string& kind);
+// Returns the estimate_json_memory of policies above which no job fits in a cache of `cache_bytes`.
+uint64_t compute_max_policy_bytes(uint64_t cache_bytes);
+
 }  // namespace exactsplit

@@ -70,12 +70,16 @@ class DirectoryStore final : public Store {
     return std::nullopt;
   }
 
-  std::vector<StoreEntry> list(const std::string& prefix) override {
+  void visit_entries(const std::string& prefix, bool /*is_probe*/, const EntryVisitor& visit_entry) override {
     validate_key_prefix(prefix);
     revalidate_directories(prefix);
-    std::vector<StoreEntry> entries;
-    collect_entries(prefix.substr(0, prefix.rfind('/') + 1), prefix, entries);
+    visit_directory(prefix.substr(0, prefix.rfind('/') + 1), prefix, visit_entry);
     check_root();
+  }
+
+  std::vector<StoreEntry> list(const std::string& prefix) override {
+    std::vector<StoreEntry> entries;
+    visit_entries(prefix, /*is_probe=*/false, [&](const StoreEntry& entry) { entries.push_back(entry); });
     std::ranges::sort(entries, {}, &StoreEntry::key);
     // A directory scan can return a concurrently replaced file twice.
     entries.erase(std::ranges::unique(entries, {}, &StoreEntry::key).begin(), entries.end());
@@ -166,8 +170,8 @@ class DirectoryStore final : public Store {
   }
 
   // `directory_key` is empty or ends with '/'.
-  void collect_entries(const std::string& directory_key, const std::string& prefix,
-                       std::vector<StoreEntry>& entries) const {
+  void visit_directory(const std::string& directory_key, const std::string& prefix,
+                       const EntryVisitor& visit_entry) const {
     std::error_code error;
     for (fs::directory_iterator file(root_ / directory_key, error); !error && file != fs::directory_iterator();
          file.increment(error)) {
@@ -176,9 +180,9 @@ class DirectoryStore final : public Store {
       if (!is_valid_key(key) || !key.starts_with(prefix)) continue;
       std::error_code file_error;
       if (file->is_directory(file_error)) {
-        collect_entries(key + '/', prefix, entries);
+        visit_directory(key + '/', prefix, visit_entry);
       } else if (const auto time = file->last_write_time(file_error); !file_error) {
-        entries.push_back({key, std::chrono::file_clock::to_sys(time)});
+        visit_entry({key, std::chrono::file_clock::to_sys(time)});
       }
       check_error(file_error, "stat", key);
     }

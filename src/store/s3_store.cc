@@ -81,6 +81,17 @@ class S3Store final : public Store {
     return entries;
   }
 
+  void visit_entries(const std::string& prefix, bool is_probe, const EntryVisitor& visit_entry) override {
+    validate_key_prefix(prefix);
+    if (!is_probe) check_marker();
+    call_client(&S3Client::list_objects, append_to_root(prefix), [&](const S3ObjectInfo& object) {
+      const StoreEntry entry{object.key.substr(root_.key.size()), object.modification_time};
+      if (is_valid_key(entry.key)) visit_entry(entry);
+      return true;
+    });
+    if (!is_probe) check_marker();
+  }
+
   void overwrite(const std::string& key, ByteView bytes) override {
     call_client(&S3Client::put_object, get_location(key), encode_object(bytes));
   }

@@ -10,6 +10,10 @@ bool Store::put_if_absent(const std::string& key, ByteView bytes) {
   return put_encoded_object(key, encode_object(bytes), PutMode::kIfAbsent);
 }
 
+void Store::visit_entries(const std::string& prefix, bool is_probe, const EntryVisitor& visit_entry) {
+  for (const StoreEntry& entry : is_probe ? probe_prefix(prefix) : list(prefix)) visit_entry(entry);
+}
+
 std::optional<std::string> parse_store_directory(const std::string& uri) {
   constexpr std::string_view kFileScheme = "file://";
   if (uri.starts_with("s3://")) return std::nullopt;

@@ -80,6 +80,11 @@ class Store {
   [[nodiscard]] virtual bool probe_object(const std::string& key) { return contains(key); }
   [[nodiscard]] virtual std::vector<StoreEntry> probe_prefix(const std::string& prefix) { return list(prefix); }
 
+  // Like list, or like probe_prefix if `is_probe`, but holds no more than a page of entries. Their order is arbitrary.
+  // They may include a concurrently replaced object twice, and the empty objects by which S3 tools mark directories.
+  using EntryVisitor = std::function<void(const StoreEntry&)>;
+  virtual void visit_entries(const std::string& prefix, bool is_probe, const EntryVisitor& visit_entry);
+
   // Atomically creates or replaces an object, such as a lease. After a power loss it may be absent, older or corrupt.
   virtual void overwrite(const std::string& key, ByteView bytes) = 0;
 

@@ -6,7 +6,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from deployment import Deployment
+from deployment import Deployment, parse_sufficient_limit
 from support.program import wait_until
 from worker_memory import MEBIBYTE, create_deep_job, create_job, start_checked_worker
 
@@ -67,6 +67,40 @@ def test_status_and_cancellation_do_not_parse_large_policy(deployment):
         with start_checked_worker(deployment, 80) as small_worker:
             assert small_worker.request_document(job_path)["state"] == "running"
             assert small_worker.request_document(job_path + "/cancel", b"")["state"] == "cancelled"
+
+
+def test_scanner_does_not_parse_large_policy_and_named_limit_suffices(deployment):
+    with start_checked_worker(deployment, 4096) as worker:
+        job = create_deep_job(deployment, 20_000, 64, 6, 120)
+        parameters = {"policy": json.loads(worker.run_job(job))}
+        long_job = job | {"input": {"paths": [f"synthetic://loans?rows={10**11}&features=6&treatments=64"]}}
+        job_path = worker.submit_job(long_job, kind="evaluate", parameters=parameters)
+        wait_until(lambda: worker.request_document(job_path)["progress"]["activity_count"] > 0)
+    with deployment.start_checked_worker(64, "--failure-timeout", "1s") as worker:
+        status = worker.wait_for_outcome(job_path)
+    assert status["state"] == "refused"
+    with start_checked_worker(deployment, parse_sufficient_limit(status["error"])) as worker:
+        worker.run_job(job, kind="evaluate", parameters=parameters)
+
+
+def test_many_stored_jobs_are_listed_and_indexed_within_limit(deployment):
+    job = deployment.generate_job("--job-only", row_count=200, feature_count=1)
+    with start_checked_worker(deployment, 256) as worker:
+        status = worker.wait_for_outcome(worker.submit_job(job, kind="freeze"))
+    store = deployment.directory / "store"
+    for index in range(60_000):
+        job_id = f"{index:024x}"
+        (record_path := store / "records" / job_id).touch()
+        for key in [f"submissions/{index},{job_id}", f"outcomes/{job_id}", f"outcomes/objects/saves/{job_id},0"]:
+            (store / key).hardlink_to(record_path)
+    # The last step of an index rebuild removes this checkpoint, whose job has no record.
+    checkpoint_path = store / "jobs" / ("f" * 24) / "steps" / "0"
+    checkpoint_path.parent.mkdir(parents=True)
+    checkpoint_path.touch()
+    with start_checked_worker(deployment, 64) as worker, ThreadPoolExecutor(4) as executor:
+        for body in executor.map(lambda _: fetch_body(worker, "/v1/jobs?limit=1"), range(4)):
+            assert json.loads(body) == {"jobs": [status]}
+        wait_until(lambda: not checkpoint_path.exists())
 
 
 def test_saved_objects_are_served_beside_job_that_reserves_all_memory(deployment):

@@ -49,6 +49,19 @@ JobLoader::Upstream find_manifest_upstream(const Plan& plan, Slot slot, Incarnat
   return !parent && acceptor_slot ? plan.get_identity(*acceptor_slot) : parent;
 }
 
+// Returns the largest state of a job whose row count is not known yet.
+uint64_t estimate_unpinned_state_bytes(const JobRecord& record, const Job& job) {
+  constexpr uint64_t kAssumedRowCount = uint64_t{1} << 32;
+  return get_parameter_copy_count(record.kind) * record.omitted_policy_bytes +
+         estimate_max_state_bytes(record.kind, record.parameters, job,
+                                  job.input.expected_row_count.value_or(kAssumedRowCount));
+}
+
+std::shared_ptr<const JobRecord> load_record_within_limit(EngineResources& resources, const std::string& job_id) {
+  return resources.services.job_store.load_record(job_id, RecordContent::kComplete,
+                                                  compute_max_policy_bytes(resources.memory_budget.get_cache_bytes()));
+}
+
 }  // namespace
 
 JobLoader::JobLoader(EngineResources& resources, std::string job_id)
@@ -66,9 +79,13 @@ bool JobLoader::bind_record(uint64_t record_checksum) {
 }
 
 bool JobLoader::is_record_stored() {
+  std::unique_lock lock(mutex_);
+  const bool has_record = record_ != nullptr;
+  lock.unlock();
   std::shared_ptr<const JobRecord> record;
   try {
-    record = resources_.services.job_store.load_record(job_id_);
+    record = has_record ? resources_.services.job_store.load_record(job_id_, RecordContent::kWithoutDocuments)
+                        : load_record_within_limit(resources_, job_id_);
   } catch (const Error& error) {
     // The job waits for the repair of a corrupt record.
     throw Error(ErrorKind::kUnavailable, error.what(), error.get_cause());
@@ -81,7 +98,7 @@ bool JobLoader::is_record_stored() {
 std::shared_ptr<const JobRecord> JobLoader::load_record(const Upstream& upstream) {
   if (const std::lock_guard lock(mutex_); record_) return record_;
   JobStore& job_store = resources_.services.job_store;
-  const auto record = record_checksum_ == 0 ? job_store.load_record(job_id_)
+  const auto record = record_checksum_ == 0 ? load_record_within_limit(resources_, job_id_)
                                             : job_store.fetch_record(job_id_, record_checksum_, upstream);
   if (!record || !bind_record(record->checksum)) {
     throw_unavailable("cannot load job {}: the store has no record of it", job_id_);
@@ -103,6 +120,10 @@ std::shared_ptr<const Job> JobLoader::load_job(const Upstream& upstream) {
   const auto record = load_record(upstream);
   if (const std::lock_guard lock(mutex_); job_) return job_;
   const nlohmann::json document = resources_.services.job_store.complete_job_document(*record);
+  if (record->omitted_policy_bytes != 0) {
+    throw create_state_refusal(estimate_unpinned_state_bytes(*record, parse_job(document)), {}, "policy",
+                               "use a smaller policy");
+  }
   if (const std::lock_guard lock(mutex_); !job_) job_ = std::make_shared<const Job>(parse_job(document));
   update_blocked_uri();  // Precedes the job's first task.
   return job_;
@@ -124,7 +145,6 @@ std::optional<std::string> JobLoader::get_blocked_uri() const {
 
 void JobLoader::run_with_file_list(const std::function<void(FileListMemory&)>& attempt) {
   constexpr std::chrono::seconds kMemoryTimeout{1};
-  static constexpr uint64_t kAssumedRowCount = uint64_t{1} << 32;
   const auto reserve_memory = [this](uint64_t size_bytes) -> std::shared_ptr<void> {
     if (!is_admitted_)
       return resources_.memory_budget.try_reserve_memory(size_bytes, resources_.cache, /*is_short_lived=*/true);
@@ -132,12 +152,7 @@ void JobLoader::run_with_file_list(const std::function<void(FileListMemory&)>& a
     reservation->resize_state_reservation(size_bytes);
     return reservation;
   };
-  const auto estimate_state_bytes = [this] {
-    const auto record = load_record();
-    const auto job = load_job();
-    return estimate_max_state_bytes(record->kind, record->parameters, *job,
-                                    job->input.expected_row_count.value_or(kAssumedRowCount));
-  };
+  const auto estimate_state_bytes = [this] { return estimate_unpinned_state_bytes(*load_record(), *load_job()); };
   FileListMemory memory(resources_.memory_budget.get_cache_bytes(), reserve_memory, estimate_state_bytes,
                         awaited_file_list_bytes_.exchange(0));
   try {

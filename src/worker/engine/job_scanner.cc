@@ -4,6 +4,7 @@
 #include <bit>
 #include <condition_variable>
 
+#include "jobs/memory_demand.h"
 #include "model/job.h"
 #include "step/job_context.h"
 #include "worker/api/job_status.h"
@@ -71,6 +72,7 @@ void JobScanner::scan_jobs() {
 // The acceptor has validated the job. If this worker cannot, it has another release, and must not refuse the job.
 void JobScanner::check_job_is_supported(const JobRecord& record) const {
   const Job job = parse_job(record.job_document);
+  if (record.omitted_policy_bytes != 0) return;  // This worker only looks for a larger one.
   std::shared_ptr<const Manifest> manifest;
   try {
     if (job.manifest) manifest = services_.object_relay.load_manifest(*job.manifest, std::nullopt);
@@ -104,7 +106,7 @@ bool JobScanner::is_running_epoch(const WorkerIdentity& member, const std::strin
 }
 
 void JobScanner::scan_job(const std::string& job_id, size_t scan_count) {
-  const auto record = services_.job_store.load_record(job_id);
+  auto record = services_.job_store.load_record(job_id, RecordContent::kWithoutDocuments);
   if (!record) return;
   const auto workers = services_.worker_directory.list_workers(std::chrono::seconds(1 + rank_ * rank_));
   const PlanPointer plan = RecoveryStore(services_.store, job_id, record->checksum).load_latest_plan();
@@ -123,6 +125,9 @@ void JobScanner::scan_job(const std::string& job_id, size_t scan_count) {
       (plan ? is_running_epoch(*responsible, job_id, plan->get_epoch()) : is_healthy(*responsible))) {
     return;
   }
+  record = services_.job_store.load_record(job_id, RecordContent::kComplete,
+                                           compute_max_policy_bytes(memory_budget_.get_cache_bytes()));
+  if (!record) return;
   // The jobs of many lost workers may not fit together. Those that do not stay in the store until a later scan.
   const uint64_t size_bytes = estimate_record_memory(*record);
   if (size_bytes > kMaxSmallRecordBytes && memory_budget_.is_queue_full()) return;

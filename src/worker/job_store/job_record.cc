@@ -2,6 +2,7 @@
 
 #include <array>
 #include <chrono>
+#include <istream>
 
 #include "common/error_json.h"
 #include "common/hash.h"
@@ -12,11 +13,34 @@ namespace exactsplit {
 namespace {
 
 constexpr uint64_t kFormatVersion = 1;
-constexpr size_t kJobIdSize = 24;
 constexpr auto kStateNames = std::to_array<std::string_view>({"succeeded", "refused", "cancelled", "failed"});
 
+// Passes an object to the JSON parser, and sums the estimate_json_memory of its chunks.
+class JsonStreamBuffer : public std::streambuf {
+ public:
+  JsonStreamBuffer(Store& store, const VerifiedObject& object, size_t chunk_size)
+      : reader_(store, object, chunk_size) {}
+
+  [[nodiscard]] uint64_t get_estimated_bytes() const { return estimated_bytes_; }
+
+ protected:
+  int_type underflow() override {
+    constexpr uint64_t kBufferSize = uint64_t{64} << 10;
+    if (reader_.get_remaining_size() == 0) return traits_type::eof();
+    buffer_ = reader_.read_bytes(std::min(kBufferSize, reader_.get_remaining_size()));
+    estimated_bytes_ += estimate_json_memory(buffer_);
+    setg(buffer_.data(), buffer_.data(), buffer_.data() + buffer_.size());
+    return traits_type::to_int_type(buffer_.front());
+  }
+
+ private:
+  ObjectReader reader_;
+  Bytes buffer_;
+  uint64_t estimated_bytes_ = 0;
+};
+
 // Omits members of the objects "job" and "parameters", without allocating their content.
-nlohmann::json parse_content(ByteView text, RecordContent content) {
+nlohmann::json parse_content(auto& text, RecordContent content) {
   std::string parent_key;
   return nlohmann::json::parse(text, [&](int depth, nlohmann::json::parse_event_t event, const nlohmann::json& key) {
     if (event != nlohmann::json::parse_event_t::key) return true;
@@ -133,6 +157,28 @@ JobRecord decode_job_record(ByteView bytes, RecordContent content) {
     if (content == RecordContent::kWithoutDocuments) record.job_document = record.parameters = nullptr;
     return record;
   });
+}
+
+JobRecord read_job_record(Store& store, const VerifiedObject& object, size_t chunk_size, RecordContent content,
+                          uint64_t max_policy_bytes) {
+  JsonStreamBuffer buffer(store, object, chunk_size);
+  std::istream stream(&buffer);
+  Bytes text;
+  try {
+    text =
+        parse_content(stream, content == RecordContent::kComplete ? RecordContent::kWithoutPolicies : content).dump();
+  } catch (const nlohmann::json::exception& error) {
+    throw_internal("cannot decode the stored job record: {}", error.what());
+  }
+  const uint64_t total_bytes = buffer.get_estimated_bytes();
+  const uint64_t omitted_bytes = total_bytes - std::min(total_bytes, estimate_json_memory(text));
+  const bool is_too_large = omitted_bytes > max_policy_bytes;
+  if (content == RecordContent::kComplete && !is_too_large)
+    text = ObjectReader(store, object, chunk_size).read_bytes(object.size);
+  JobRecord record = decode_job_record(text, content);
+  record.checksum = object.checksum;
+  if (is_too_large) record.omitted_policy_bytes = omitted_bytes;
+  return record;
 }
 
 Bytes encode_outcome(const Outcome& outcome) {

@@ -15,6 +15,7 @@
 namespace exactsplit {
 
 inline const std::string kRecordPrefix = "records/";
+inline constexpr size_t kJobIdSize = 24;
 
 // A record's job_document and parameters may be large, and a status needs neither. A cancellation does not need the
 // policies among the parameters.
@@ -41,6 +42,8 @@ struct JobRecord {
   // Of the stored bytes; set by decode_job_record. It distinguishes two jobs with one id, of which the first was lost
   // when the store was restored from a backup.
   uint64_t checksum = 0;
+  // The estimate_json_memory of the policies that `parameters` lacks because they are too large. Not stored.
+  uint64_t omitted_policy_bytes = 0;
 };
 
 enum class OutcomeState { kSucceeded, kRefused, kCancelled, kFailed };
@@ -100,6 +103,11 @@ Bytes encode_job_record(const JobRecord& record);
 JobRecord decode_job_record(ByteView bytes, RecordContent content = RecordContent::kComplete);
 Bytes encode_outcome(const Outcome& outcome);
 Outcome decode_outcome(Bytes bytes, RecordContent content = RecordContent::kComplete);
+
+// Like decode_job_record, but holds only a chunk of the stored bytes. Also omits policies whose estimate_json_memory
+// exceeds `max_policy_bytes`. Throws as the store does.
+JobRecord read_job_record(Store& store, const VerifiedObject& object, size_t chunk_size, RecordContent content,
+                          uint64_t max_policy_bytes);
 
 // Returns the memory of the parsed documents, and as much again for the Job and the Dataset that are built from them.
 uint64_t estimate_record_memory(const JobRecord& record);

@@ -15,6 +15,7 @@
 #include "store/content_object.h"
 #include "store/object_format.h"
 #include "store/unreadable_object.h"
+#include "worker/job_store/job_batch.h"
 #include "worker/job_store/job_index.h"
 #include "worker/job_store/job_reservation.h"
 #include "worker/job_store/store_check.h"
@@ -28,6 +29,11 @@ namespace {
 constexpr uint64_t kCacheBytes = uint64_t{2} << 20;
 // Of a stored record or outcome that is read concurrently with others.
 constexpr uint64_t kMaxSmallObjectSize = uint64_t{128} << 10;
+constexpr size_t kChunkSize = size_t{1} << 20;
+constexpr uint64_t kMaxJsonMemoryPerByte = 32;
+// The process's part of the memory limit covers one batch of list_jobs and one of rebuild_index.
+constexpr uint64_t kBatchMemoryDivisor = 64;
+constexpr std::chrono::seconds kListingWaitTimeout{20};
 constexpr std::chrono::hours kIdleInterval{1};
 const std::string kOutcomePrefix = "outcomes/";
 const std::string kJobPrefix = "jobs/";
@@ -57,7 +63,7 @@ uint64_t estimate_outcome_memory(ByteView bytes) {
 }
 
 void check_same_request(const JobRecord& record, const JobRecord& stored) {
-  if (have_same_request(record, stored)) return;
+  if (stored.omitted_policy_bytes == 0 && have_same_request(record, stored)) return;
   throw_refused(
       "cannot submit the job: request_id={} belongs to job_id={}, which has another kind, job, parameters or "
       "worker_count; use a new request id",
@@ -85,10 +91,11 @@ std::string get_pin_key(const JobRecord& record) {
                      record.release.empty() ? "inventory" : "pin");
 }
 
-JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& pool_id)
+JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& pool_id, uint64_t memory_limit)
     : store_(store),
       object_relay_(object_relay),
       pool_id_(pool_id),
+      max_batch_size_(std::max<uint64_t>(memory_limit / kBatchMemoryDivisor / sizeof(ListedJob), 1)),
       outcomes_(kCacheBytes),
       small_keys_(kCacheBytes / 8),
       scans_until_rebuild_(kScansUntilFirstRebuild),
@@ -159,7 +166,8 @@ bool JobStore::submit_job(const JobRecord& record) {
 }
 
 bool JobStore::repeat_submission(const JobRecord& record) {
-  const auto stored = load_record(record.id);
+  // Far larger policies than the request's cannot equal them, and may not fit in memory.
+  const auto stored = load_record(record.id, RecordContent::kComplete, estimate_record_memory(record));
   if (!stored) return false;
   check_outcome_is_readable(record);
   check_same_request(record, *stored);
@@ -191,13 +199,19 @@ void JobStore::record_object_size(const std::string& key, uint64_t object_size) 
   if (object_size <= kMaxSmallObjectSize) small_keys_.insert(key, std::make_shared<std::monostate>(), 0);
 }
 
-std::shared_ptr<const JobRecord> JobStore::load_record(const std::string& job_id, RecordContent content) {
+std::shared_ptr<const JobRecord> JobStore::load_record(const std::string& job_id, RecordContent content,
+                                                       uint64_t max_policy_bytes) {
   if (!is_job_id(job_id)) return nullptr;
   const std::string key = kRecordPrefix + job_id;
   const std::optional<uint64_t> size = small_keys_.find(key) ? kMaxSmallObjectSize : store_.get_size(key);
   if (!size) return nullptr;
   record_object_size(key, *size);
   const auto lock = lock_if_large(*size);
+  if (*size > kChunkSize || (lock && *size * kMaxJsonMemoryPerByte > max_policy_bytes)) {
+    const std::optional<VerifiedObject> object = verify_object(store_, key, kChunkSize, ReadBarrier::kNone);
+    if (!object) return nullptr;
+    return std::make_shared<JobRecord>(read_job_record(store_, *object, kChunkSize, content, max_policy_bytes));
+  }
   const std::optional<Bytes> bytes = store_.get_without_barrier(key);
   if (!bytes) return nullptr;
   return std::make_shared<JobRecord>(decode_job_record(*bytes, content));
@@ -277,7 +291,6 @@ std::shared_ptr<const Outcome> JobStore::read_outcome(const std::string& key) {
 }
 
 std::shared_ptr<const Outcome> JobStore::read_large_outcome(const std::string& key, uint64_t object_size) {
-  constexpr size_t kChunkSize = size_t{1} << 20;
   std::optional<VerifiedObject> object;
   std::optional<Bytes> bytes;
   if (object_size <= kChunkSize) {  // Saves requests.
@@ -311,7 +324,11 @@ bool JobStore::has_outcome(const JobRecord& record) {
 }
 
 std::vector<std::string> JobStore::list_jobs(size_t limit) {
-  return list_latest_jobs(store_, limit, [this](const std::string& job_id) -> std::optional<int64_t> {
+  // ThreadSanitizer may not intercept a timed lock with the steady clock.
+  const std::unique_lock lock(listing_mutex_, std::chrono::system_clock::now() + kListingWaitTimeout);
+  if (!lock)
+    throw_unavailable("cannot list the jobs: other listings took over {} s; retry later", kListingWaitTimeout.count());
+  return list_latest_jobs(store_, limit, max_batch_size_, [this](const std::string& job_id) -> std::optional<int64_t> {
     try {
       const auto record =
           read_unless_defective(store_, [&] { return load_record(job_id, RecordContent::kWithoutDocuments); });
@@ -355,9 +372,10 @@ bool JobStore::is_entry_of(const IndexEntry& entry, const JobRecord& record) {
   if (entry.record_checksum) return entry.record_checksum == record.checksum;
   // An earlier release wrote the entry for any request with the job's id, even if it then refused the request.
   try {
-    const auto complete_record = load_record(record.id);
     const std::optional<Bytes> bytes = store_.get_without_barrier(entry.key);
-    if (!complete_record || !bytes || compute_checksum(*bytes) == record.checksum) return true;
+    if (!bytes || compute_checksum(*bytes) == record.checksum) return true;
+    const auto complete_record = load_record(record.id);
+    if (!complete_record) return true;
     JobRecord request = decode_job_record(*bytes);
     request.job_document["format"] = complete_record->job_document.at("format");  // Each release has its default.
     return have_same_request(request, *complete_record);
@@ -398,28 +416,27 @@ nlohmann::json JobStore::complete_job_document(const JobRecord& record) {
 }
 
 // A parallel backup can hold an outcome with neither its save marker nor the job's index entry.
-std::vector<std::string> JobStore::find_ineffective_outcomes(const std::set<std::string>& job_ids, size_t limit) {
-  std::vector<std::pair<int64_t, std::string>> jobs;
-  for (const std::string& job_id : job_ids) {
-    if (!checked_job_checksums_.contains(compute_checksum(job_id))) jobs.emplace_back(0, job_id);
-  }
-  if (jobs.size() > limit) {
-    const std::multimap<std::string, int64_t> times = list_submission_times(store_);
-    for (auto& [time_ms, job_id] : jobs) {
-      if (const auto time = times.find(job_id); time != times.end()) time_ms = time->second;
-    }
-    std::ranges::sort(jobs, std::greater());
+std::vector<std::string> JobStore::find_ineffective_outcomes(JobBatch batch, size_t limit) {
+  std::ranges::sort(checked_job_checksums_);
+  std::erase_if(batch.jobs, [this](const ListedJob& job) {
+    return job.is_indexed || !job.has_outcome_object || job.has_save_marker ||
+           std::ranges::binary_search(checked_job_checksums_, compute_checksum(job.get_id()));
+  });
+  if (batch.jobs.size() > limit) {
+    load_submission_times(store_, batch);
+    keep_latest_jobs(batch.jobs, limit);
   }
   std::vector<std::string> ineffective_ids;
-  for (const std::string& job_id : jobs | std::views::take(limit) | std::views::values) {
+  for (const ListedJob& job : batch.jobs) {
+    const std::string job_id(job.get_id());
     try {
       const auto record = load_record(job_id, RecordContent::kWithoutDocuments);
       const auto outcome = record ? load_outcome(*record) : nullptr;
       if (!outcome) ineffective_ids.push_back(job_id);
       // A later restore may remove the marker of an outcome that has one.
-      if (outcome && outcome->save_id.empty()) checked_job_checksums_.insert(compute_checksum(job_id));
+      if (outcome && outcome->save_id.empty()) checked_job_checksums_.push_back(compute_checksum(job_id));
     } catch (const Error& error) {
-      if (error.get_kind() != ErrorKind::kUnavailable) checked_job_checksums_.insert(compute_checksum(job_id));
+      if (error.get_kind() != ErrorKind::kUnavailable) checked_job_checksums_.push_back(compute_checksum(job_id));
       log_debug(job_id, "outcome skipped: {}", error.what());
     }
   }
@@ -427,25 +444,40 @@ std::vector<std::string> JobStore::find_ineffective_outcomes(const std::set<std:
 }
 
 void JobStore::rebuild_index() {
+  const auto compute_scan_count = [](size_t job_count) {
+    return std::max(kMinScansPerRebuild, static_cast<int64_t>(job_count) / kRebuiltRecordsPerScan);
+  };
+  size_t listed_record_count = 0;
+  visit_job_batches(store_, max_batch_size_, [&](JobBatch& batch) {
+    listed_record_count += batch.total_job_count;
+    const size_t max_checked_outcome_count = compute_scan_count(batch.jobs.size());
+    rebuild_index_entries(std::move(batch), max_checked_outcome_count);
+  });
+  scans_until_rebuild_ = compute_scan_count(listed_record_count);
+  schedule_checkpoint_cleanup();
+}
+
+void JobStore::rebuild_index_entries(JobBatch batch, size_t max_checked_outcome_count) {
   // An entry is removed after its outcome is stored, so this order of listings finds one of them for a finished job.
-  std::set<std::string> job_ids;
-  for (const StoreEntry& entry : store_.list(kRecordPrefix)) job_ids.insert(entry.key.substr(kRecordPrefix.size()));
-  const int64_t scan_count = std::max(kMinScansPerRebuild, std::ssize(job_ids) / kRebuiltRecordsPerScan);
   std::set<std::string> indexed_ids;
   for (const IndexEntry& entry : list_index_entries(store_, "")) {
-    if (entry.pool_id == pool_id_) job_ids.erase(entry.job_id);
+    if (ListedJob* job = batch.find_job(entry.job_id)) job->is_indexed |= entry.pool_id == pool_id_;
     indexed_ids.insert(entry.job_id);
   }
-  std::set<std::string> unmarked_ids;
-  const std::vector<StoreEntry> outcome_entries = store_.list(kOutcomePrefix);
-  for (const StoreEntry& entry : outcome_entries)
-    unmarked_ids.insert(job_ids.extract(entry.key.substr(kOutcomePrefix.size())));
   const std::string save_prefix = get_save_prefix();
-  for (const StoreEntry& entry : outcome_entries) {
-    if (entry.key.starts_with(save_prefix))
-      unmarked_ids.erase(entry.key.substr(save_prefix.size(), entry.key.find(',') - save_prefix.size()));
+  store_.visit_entries(kOutcomePrefix, /*is_probe=*/false, [&](const StoreEntry& entry) {
+    const std::string_view key = entry.key;
+    if (ListedJob* job = batch.find_job(key.substr(kOutcomePrefix.size()))) job->has_outcome_object = true;
+    if (!key.starts_with(save_prefix)) return;
+    if (ListedJob* job = batch.find_job(key.substr(save_prefix.size(), key.find(',') - save_prefix.size())))
+      job->has_save_marker = true;
+  });
+  std::vector<std::string> job_ids;
+  for (const ListedJob& job : batch.jobs) {
+    if (!job.is_indexed && !job.has_outcome_object) job_ids.emplace_back(job.get_id());
   }
-  for (std::string& job_id : find_ineffective_outcomes(unmarked_ids, scan_count)) job_ids.insert(std::move(job_id));
+  for (std::string& job_id : find_ineffective_outcomes(std::move(batch), max_checked_outcome_count))
+    job_ids.push_back(std::move(job_id));
   for (const std::string& job_id : job_ids) {
     try {
       const auto record = load_record(job_id, RecordContent::kWithoutDocuments);
@@ -460,18 +492,16 @@ void JobStore::rebuild_index() {
       log_debug(job_id, "record skipped: {}", error.what());
     }
   }
-  scans_until_rebuild_ = scan_count;
-  schedule_checkpoint_cleanup();
 }
 
 // A member may store a checkpoint after the job's cleanup and then crash, and a live backup may hold a job's
 // checkpoints and its outcome without its entry. The pool of a remaining entry may never have a worker again.
 void JobStore::schedule_checkpoint_cleanup() {
-  for (const StoreEntry& entry : store_.probe_prefix(kJobPrefix)) {
+  store_.visit_entries(kJobPrefix, /*is_probe=*/true, [this](const StoreEntry& entry) {
     const std::string job_id =
         entry.key.substr(kJobPrefix.size(), entry.key.find('/', kJobPrefix.size()) - kJobPrefix.size());
     if (entry.key.starts_with(get_job_prefix(job_id) + "steps/")) schedule_cleanup(job_id);
-  }
+  });
 }
 
 void JobStore::schedule_cleanup(const std::string& job_id) {

@@ -7,7 +7,6 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <unordered_set>
 #include <variant>
 #include <vector>
 
@@ -21,6 +20,7 @@ class JobReservation;
 class ObjectRelay;
 class Store;
 struct IndexEntry;
+struct JobBatch;
 
 inline constexpr size_t kMaxUnfinishedJobCount = 256;
 
@@ -35,8 +35,8 @@ std::string get_pin_key(const JobRecord& record);
 // Thread-safe. Methods block on the store and throw kUnavailable if it is unreachable; all are safe to retry.
 class JobStore {
  public:
-  // `store` and `object_relay` must outlive the JobStore.
-  JobStore(Store& store, ObjectRelay& object_relay, const std::string& pool_id);
+  // `store` and `object_relay` must outlive the JobStore. Listings take a small part of `memory_limit`.
+  JobStore(Store& store, ObjectRelay& object_relay, const std::string& pool_id, uint64_t memory_limit = UINT64_MAX);
 
   [[nodiscard]] const std::string& get_pool_id() const { return pool_id_; }
 
@@ -51,9 +51,10 @@ class JobStore {
   // Does what the submission of the `stored` record omitted if its acceptor died.
   void complete_submission(const JobRecord& stored);
 
-  // Reads the record from the store. Returns null for an unknown job.
+  // Reads the record from the store. Returns null for an unknown job. See JobRecord::omitted_policy_bytes.
   std::shared_ptr<const JobRecord> load_record(const std::string& job_id,
-                                               RecordContent content = RecordContent::kComplete);
+                                               RecordContent content = RecordContent::kComplete,
+                                               uint64_t max_policy_bytes = UINT64_MAX);
 
   // Returns the record that has `checksum` from a cache, `upstream` or the store, or null if none has it.
   std::shared_ptr<const JobRecord> fetch_record(const std::string& job_id, uint64_t checksum,
@@ -71,7 +72,8 @@ class JobStore {
   // client.
   bool has_outcome(const JobRecord& record);
 
-  // Returns the ids of the `limit` jobs of all pools with the latest submission_time_ms, the latest first.
+  // Returns the ids of the `limit` jobs of all pools with the latest submission_time_ms, the latest first. Calls run
+  // one at a time.
   std::vector<std::string> list_jobs(size_t limit);
 
   // Returns the ids of the pool's jobs that have a record and no outcome, the oldest first. Costs one listing and two
@@ -115,9 +117,10 @@ class JobStore {
   // Retains the objects of the job's bundle, and then stores the marker of `outcome`.
   void mark_save(const JobRecord& record, Outcome& outcome);
   bool is_save_complete(const JobRecord& record, const Outcome& outcome);
-  // Of `job_ids`, which have an object at their first outcome key and no save marker, returns those whose object is no
-  // outcome in effect. Checks at most `limit` that earlier calls have not, the latest first.
-  std::vector<std::string> find_ineffective_outcomes(const std::set<std::string>& job_ids, size_t limit);
+  // Of the jobs in `batch` that have an object at their first outcome key and no save marker, returns those whose
+  // object is no outcome in effect. Checks at most `limit` that earlier calls have not, the latest first.
+  std::vector<std::string> find_ineffective_outcomes(JobBatch batch, size_t limit);
+  void rebuild_index_entries(JobBatch batch, size_t max_checked_outcome_count);
   void schedule_checkpoint_cleanup();
   void clean_up_job(const std::string& job_id);
   void clean_up_jobs();
@@ -128,16 +131,18 @@ class JobStore {
   Store& store_;
   ObjectRelay& object_relay_;
   const std::string pool_id_;
+  const size_t max_batch_size_;
   LruCache<Outcome> outcomes_;  // Known to be durable. The key is the SHA-256 of the stored bytes.
   // The keys of records and outcomes that are known to be small. Reading them needs no request for their size.
   LruCache<std::monostate> small_keys_;
   std::array<std::atomic<uint64_t>, 4> saved_counts_{};
   std::mutex large_object_mutex_;
+  std::timed_mutex listing_mutex_;
   std::mutex cleanup_mutex_;
   std::set<std::string> cleanup_job_ids_;
   std::atomic<int64_t> scans_until_rebuild_;
   // The checksums of the job ids that find_ineffective_outcomes need not check again. Only rebuild_index uses it.
-  std::unordered_set<uint64_t> checked_job_checksums_;
+  std::vector<uint64_t> checked_job_checksums_;
   // Declared last, so that they stop first.
   PeriodicTask cleanup_task_;
   PeriodicTask rebuild_task_;

@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <atomic>
 #include <charconv>
-#include <map>
 #include <ranges>
 
 #include "common/io_task_runner.h"
 #include "store/store.h"
-#include "worker/job_store/job_record.h"
+#include "worker/job_store/job_batch.h"
 #include "worker/process/log.h"
 
 namespace exactsplit {
@@ -22,15 +21,15 @@ std::string get_submission_key(const std::string& job_id, int64_t submission_tim
 
 }  // namespace
 
-std::multimap<std::string, int64_t> list_submission_times(Store& store) {
-  std::multimap<std::string, int64_t> times;
-  for (const StoreEntry& entry : store.probe_prefix(kSubmissionPrefix)) {
+void load_submission_times(Store& store, JobBatch& batch) {
+  store.visit_entries(kSubmissionPrefix, /*is_probe=*/true, [&](const StoreEntry& entry) {
     const std::string_view name = std::string_view(entry.key).substr(kSubmissionPrefix.size());
     int64_t time_ms = 0;
     const auto [end, error] = std::from_chars(name.begin(), name.end(), time_ms);
-    if (error == std::errc() && end != name.end()) times.emplace(std::string(end + 1, name.end()), time_ms);
-  }
-  return times;
+    if (error != std::errc() || end == name.end()) return;
+    if (ListedJob* job = batch.find_job({end + 1, name.end()}))
+      job->time_ms = job->cached_time_count++ == 0 ? time_ms : std::max(job->time_ms, time_ms);
+  });
 }
 
 void put_submission_time(Store& store, const std::string& job_id, int64_t submission_time_ms) {
@@ -38,30 +37,32 @@ void put_submission_time(Store& store, const std::string& job_id, int64_t submis
 }
 
 std::vector<std::string> list_latest_jobs(
-    Store& store, size_t limit, const std::function<std::optional<int64_t>(const std::string&)>& read_submission_time) {
-  std::vector<std::pair<int64_t, std::string>> jobs;
-  for (const StoreEntry& entry : store.list(kRecordPrefix)) {
-    if (std::string job_id = entry.key.substr(kRecordPrefix.size()); is_job_id(job_id))
-      jobs.emplace_back(entry.modification_time.time_since_epoch() / std::chrono::milliseconds(1), std::move(job_id));
-  }
-  const std::multimap<std::string, int64_t> cached_times = list_submission_times(store);
+    Store& store, size_t limit, size_t max_batch_size,
+    const std::function<std::optional<int64_t>(const std::string&)>& read_submission_time) {
+  std::deque<ListedJob> latest_jobs;
   std::atomic<bool> is_writable = true;
-  IoTaskRunner().run_parallel(jobs.size(), [&](size_t index) {
-    auto& [time_ms, job_id] = jobs[index];
-    if (cached_times.count(job_id) == 1) {
-      time_ms = cached_times.find(job_id)->second;
-    } else if (const std::optional<int64_t> stored_time_ms = read_submission_time(job_id)) {
-      time_ms = *stored_time_ms;
+  visit_job_batches(store, max_batch_size, [&](JobBatch& batch) {
+    load_submission_times(store, batch);
+    IoTaskRunner().run_parallel(batch.jobs.size(), [&](size_t index) {
+      ListedJob& job = batch.jobs[index];
+      if (job.cached_time_count == 1) return;
+      const std::string job_id(job.get_id());
+      const std::optional<int64_t> stored_time_ms = read_submission_time(job_id);
+      if (!stored_time_ms) return;
+      job.time_ms = *stored_time_ms;
       try {
-        if (is_writable && !cached_times.contains(job_id)) put_submission_time(store, job_id, time_ms);
+        if (is_writable && job.cached_time_count == 0) put_submission_time(store, job_id, job.time_ms);
       } catch (const Error& error) {
         is_writable = false;
         log_debug(job_id, "cannot cache submission_time_ms: {}", error.what());
       }
-    }
+    });
+    keep_latest_jobs(batch.jobs, limit);
+    latest_jobs.insert(latest_jobs.end(), batch.jobs.begin(), batch.jobs.end());
+    keep_latest_jobs(latest_jobs, limit);
   });
-  std::ranges::sort(jobs, std::greater());
-  const auto job_ids = jobs | std::views::take(limit) | std::views::values;
+  const auto job_ids =
+      latest_jobs | std::views::transform([](const ListedJob& job) { return std::string(job.get_id()); });
   return {job_ids.begin(), job_ids.end()};
 }
 

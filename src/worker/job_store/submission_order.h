@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,16 +10,19 @@
 namespace exactsplit {
 
 class Store;
+struct JobBatch;
 
 void put_submission_time(Store& store, const std::string& job_id, int64_t submission_time_ms);
 
-// Returns the cached times by job id. A job has several if it reuses the id of a job whose record a restore has lost.
-std::multimap<std::string, int64_t> list_submission_times(Store& store);
+// Sets time_ms and cached_time_count. A job has several times if it reuses the id of a job whose record a restore has
+// lost.
+void load_submission_times(Store& store, JobBatch& batch);
 
 // Returns the ids of the `limit` latest records, the latest first. Calls `read_submission_time` concurrently for the
 // jobs without exactly one cached time, and caches its results. That function returns nothing for an unreadable
-// record, which is ordered by its modification time.
+// record, which is ordered by its latest cached time, or else by its modification time.
 std::vector<std::string> list_latest_jobs(
-    Store& store, size_t limit, const std::function<std::optional<int64_t>(const std::string&)>& read_submission_time);
+    Store& store, size_t limit, size_t max_batch_size,
+    const std::function<std::optional<int64_t>(const std::string&)>& read_submission_time);
 
 }  // namespace exactsplit

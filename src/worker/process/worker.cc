@@ -61,7 +61,7 @@ class Worker {
         options_(resolve_options(options, server_.get_port(), transport_.get_port())),
         peer_client_(credentials_, options_.failure_timeout),
         object_relay_(*store_, peer_client_, options_.memory_limit / kServiceCacheDivisor, options_.memory_limit),
-        job_store_(*store_, object_relay_, pool_id_),
+        job_store_(*store_, object_relay_, pool_id_, options_.memory_limit),
         worker_directory_(*store_, pool_id_, options_.identity),
         file_inspector_(worker_directory_, peer_client_, options_.data_directory),
         inventory_service_(*store_, job_store_, object_relay_, file_inspector_,

@@ -156,6 +156,41 @@ TEST_F(JobStoreTest, RemovesCheckpointsOfFinishedAndLostJobsWithoutIndexEntry) {
   EXPECT_TRUE(node_.store->contains(get_job_prefix(unfinished_id) + "steps/0"));
 }
 
+TEST_F(JobStoreTest, ListsAndIndexesJobsInBatchesOfAnySize) {
+  std::vector<std::string> job_ids;
+  for (int index = 0; index < 12; ++index) {
+    JobRecord record = create_record(std::to_string(index));
+    record.submission_time_ms -= index;
+    job_ids.push_back(submit_current_job(record)->id);
+  }
+  for (const uint64_t memory_limit : {0, 8000, 14000, 1000000}) {
+    for (const char* prefix : {"active/", "submissions/"}) {
+      for (const StoreEntry& entry : node_.store->list(prefix)) node_.store->remove(entry.key);
+    }
+    JobStore job_store(*node_.store, node_.relay, "pool", memory_limit);
+    EXPECT_EQ(job_store.list_jobs(100), job_ids);
+    EXPECT_THAT(job_store.list_jobs(2), ElementsAre(job_ids[0], job_ids[1]));
+    job_store.rebuild_index();
+    EXPECT_THAT(job_store.list_unfinished_jobs(), testing::UnorderedElementsAreArray(job_ids));
+  }
+}
+
+TEST_F(JobStoreTest, OmitsOnlyPoliciesAboveMaxPolicyBytes) {
+  record_.parameters = {{"output", "/decisions"}, {"policy", std::string(3'000'000, 'x')}};
+  job_store_.submit_job(record_);
+  const auto complete = job_store_.load_record(record_.id, RecordContent::kComplete, 7'000'000);
+  EXPECT_EQ(complete->parameters, record_.parameters);
+  EXPECT_EQ(complete->checksum, compute_checksum(encode_job_record(record_)));
+  EXPECT_EQ(complete->omitted_policy_bytes, 0);
+  const auto partial = job_store_.load_record(record_.id, RecordContent::kComplete, 5'000'000);
+  EXPECT_EQ(partial->parameters.dump(), R"({"output":"/decisions"})");
+  EXPECT_EQ(partial->checksum, complete->checksum);
+  EXPECT_GE(partial->omitted_policy_bytes, 6'000'000);
+  EXPECT_TRUE(job_store_.repeat_submission(record_));
+  record_.parameters.erase("policy");
+  EXPECT_THROW(job_store_.repeat_submission(record_), Error);
+}
+
 TEST_F(JobStoreTest, KeepsJobOfBackupThatIsRestoredDuringItsCleanup) {
   job_store_.submit_job(record_);
   RestoredStore store(*node_.store);
