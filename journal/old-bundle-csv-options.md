@@ -8,7 +8,8 @@ Found by independent testers of the input fixes (`old_bundle_with_other_csv_opti
 **Cause.** The job had read the inventory's byte offsets, but `verify` took a new inventory with the job's options.
 
 **Fix.** `verify` sends the offsets with its request for an inventory, as `input.csv.pinned_layouts`. The worker that inspects a file of a
-pinned size converts them to lines (`apply_pinned_csv_layout`). Among files of one size with different offsets, the most similar URI decides.
+pinned size converts them to lines (`apply_pinned_csv_layout`). Among files of one size with different offsets, the offsets that the job's own
+options detect decide, and then the most similar URI. The URI alone failed for renamed copies (`verify_renamed_equal_size_csv`, found by a tester of this fix).
 
 A first fix converted the offsets in the client. It needed `--csv` if only the workers could read the files, and forced the inventory's
 delimiter on an export of equal size that had another. It also paired files by index, which failed if renamed files sorted

@@ -77,20 +77,37 @@ def test_golden_bundle_with_omitted_csv_options_replays_on_local_files(tmp_path)
         deployment.read_output("verify", GOLDEN_DIRECTORY / "omitted_csv_options.bundle", *arguments)
 
 
-def test_replay_distinguishes_csv_files_of_equal_size(cluster, tmp_path):
-    """The footer of a.csv begins at the offset of the last row of b.csv."""
-    (tmp_path / "data").mkdir()
-    rows = "x,y\n" + "1,0\n2,1\n" * 5
-    (tmp_path / "data/a.csv").write_text(rows + "the end\n")
-    (tmp_path / "data/b.csv").write_text(rows + "3,1\nend\n")
-    job_input = {"paths": [str(tmp_path / "data")], "csv": {"footer_line_count": 1}, "reader_version": 3}
+EQUAL_SIZE_ROWS = "x,y\n" + "1,0\n2,1\n" * 5
+
+
+@pytest.mark.parametrize(
+    ("texts", "footer_line_count"),
+    [
+        # The footer of a.csv begins at the offset of the last row of b.csv.
+        ([EQUAL_SIZE_ROWS + "the end\n", EQUAL_SIZE_ROWS + "3,1\nend\n"], 1),
+        # The title, the header and each row have equal sizes.
+        (["May\n" + EQUAL_SIZE_ROWS, EQUAL_SIZE_ROWS + "3,1\n"], 0),
+    ],
+    ids=["footer", "title"],
+)
+def test_replay_distinguishes_csv_files_of_equal_size(cluster, tmp_path, texts, footer_line_count):
+    names_by_directory = {"data": "ab", "copy": "ab", "renamed": "cd", "swapped": "ba"}
+    for directory, names in names_by_directory.items():
+        (tmp_path / directory).mkdir()
+        for name, text in zip(names, texts, strict=True):
+            (tmp_path / directory / f"{name}.csv").write_text(text)
+    job_input = {
+        "paths": [str(tmp_path / "data")],
+        "csv": {"footer_line_count": footer_line_count},
+        "reader_version": 3,
+    }
     job = {"input": job_input, "label": {"column": "y"}, "features": ["x"], "tree": {}}
     job_input["inventory"] = run_command(
         "inventory", "/dev/stdin", *cluster.arguments, input=json.dumps(job)
     ).stdout.strip()
     run_command("run", "/dev/stdin", "--output", tmp_path / "policy.json", *cluster.arguments, input=json.dumps(job))
     run_command("export", tmp_path / "policy.json", "--bundle", "--output", tmp_path / "bundle", *cluster.arguments)
-    for options in ([], ["--input", shutil.copytree(tmp_path / "data", tmp_path / "copy")]):
+    for options in ([], *(["--input", tmp_path / directory] for directory in names_by_directory)):
         assert "the same 21 rows" in run_command("verify", tmp_path / "bundle", *options, *cluster.arguments).stdout
 
 

@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "common/error.h"
+#include "input/csv/csv_header.h"
 #include "input/csv/csv_limits.h"
 
 namespace exactsplit {
@@ -36,14 +38,32 @@ nlohmann::json encode_layout(uint64_t file_size_bytes, const CsvLayout& layout) 
           std::string(1, layout.dialect.delimiter)};
 }
 
-// Returns the layouts of the file's size: first the one whose URI ends most like the file's, and then the longest.
-std::vector<const PinnedCsvLayout*> rank_layouts(const FileReader& reader, const CsvOptions& options) {
+// Returns the offsets of the header and the footer under `options`, or nothing if they refuse `content`.
+std::optional<std::pair<uint64_t, uint64_t>> detect_table_offsets(const CsvContent& content,
+                                                                  const CsvOptions& options) {
+  try {
+    const CsvContent table = remove_footer(content, options.footer_line_count);
+    return std::pair(detect_csv_header(table, options).layout.header_offset, table.get_size());
+  } catch (const Error& error) {
+    if (error.get_cause() != ErrorCause::kInputContent) throw;
+    return std::nullopt;
+  }
+}
+
+// Returns the layouts of the file's size: first those with the detected offsets, then the one whose URI ends most like
+// the file's, and then the longest. The URI outranks an explicit header_line, which may differ from the inventory's.
+std::vector<const PinnedCsvLayout*> rank_layouts(const CsvContent& content, const CsvOptions& options) {
   std::vector<const PinnedCsvLayout*> layouts;
-  for (const PinnedCsvLayout& layout : options.find_pinned_layouts(reader.get_size())) layouts.push_back(&layout);
-  const std::string& uri = reader.get_uri();
+  for (const PinnedCsvLayout& layout : options.find_pinned_layouts(content.reader.get_size()))
+    layouts.push_back(&layout);
+  if (layouts.size() < 2) return layouts;
+  const auto detected_offsets = detect_table_offsets(content, options);
+  const std::string& uri = content.reader.get_uri();
   std::ranges::stable_sort(layouts, std::greater(), [&](const PinnedCsvLayout* layout) {
+    const bool is_detected = detected_offsets == std::pair(layout->header_offset, layout->footer_offset);
     const auto suffix_end = std::mismatch(uri.rbegin(), uri.rend(), layout->uri.rbegin(), layout->uri.rend()).first;
-    return std::pair(suffix_end - uri.rbegin(), layout->footer_offset);
+    return std::tuple(is_detected && !options.header_line, suffix_end - uri.rbegin(), is_detected,
+                      layout->footer_offset);
   });
   return layouts;
 }
@@ -66,7 +86,7 @@ nlohmann::json encode_pinned_csv_layouts(const Inventory& inventory) {
 }
 
 CsvOptions apply_pinned_csv_layout(const CsvContent& content, CsvOptions options) {
-  for (const PinnedCsvLayout* layout : rank_layouts(content.reader, options)) {
+  for (const PinnedCsvLayout* layout : rank_layouts(content, options)) {
     const uint64_t header_end = layout->header_offset + layout->header_size;
     if (header_end > std::min(content.get_size(), kMaxCsvRecordBytes)) continue;
     const Bytes prefix = content.read_bytes(0, header_end);
