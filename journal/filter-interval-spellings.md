@@ -27,6 +27,9 @@ A tester of those fixes found two bugs that they had caused:
 | `interval_ordering_keeps_wrong_rows`: `>= "(10.0, 25.0]"` kept `(2.5, 10.0]` | Without `.0`, the texts differed in more than integers, so their byte order was no longer refused. That check had always missed `inf` and signs | Two intervals are ordered by their bounds. Filters are disjoint only if that order and the byte order agree |
 | `python_merges_texts_beside_interval`: `plan (v1.0)` became `plan (v1)` | The rule applied to any cell in Python, and elsewhere to any text that began with a bracket | It applies only to two numbers in brackets |
 
+A later tester noticed that `>= "(5, 10]"` still dropped `(10.0, Infinity]`, because such texts and `[10,)` were no intervals and had byte order.
+A bound may now be `inf` or `infinity` in any case, or empty.
+
 **Open.** A policy that took its spelling from a cited manifest is refused on its training file (`interval_policy_refuses_training_file`). Routing
 both spellings alike would change the decisions of a policy whose training rows had both as two categories. Its test is expected to fail.
 

@@ -16,7 +16,7 @@ from .jobs import get_settings
 
 Column: TypeAlias = pa.Array | pa.ChunkedArray
 
-BOUND_PATTERN = r"[-+]?([0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?|[iI]nf)"
+BOUND_PATTERN = r"([-+]?([0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?|(?ai:inf|infinity)))?"
 INTERVAL_PATTERN = re.compile(rf"[(\[]{BOUND_PATTERN}, ?{BOUND_PATTERN}[)\]]")
 WHOLE_BOUND_PATTERN = r"\.0([,)\]])"
 

@@ -19,8 +19,9 @@ std::string_view remove_sign(std::string_view text) {
 
 bool is_interval_bound(std::string_view text) {
   constexpr std::string_view kDigits = "0123456789";
+  if (text.empty()) return true;
   text = remove_sign(text);
-  if (text == "inf" || text == "Inf") return true;
+  if (const std::string word = convert_to_lower_case(text); word == "inf" || word == "infinity") return true;
   if (const size_t exponent_index = text.find_first_of("eE"); exponent_index != std::string_view::npos) {
     if (!consists_of(remove_sign(text.substr(exponent_index + 1)), kDigits)) return false;
     text = text.substr(0, exponent_index);

@@ -22,6 +22,7 @@ std::string convert_to_lower_case(std::string_view text);
 std::string normalize_class_text(std::string_view text);
 
 // Returns the two bounds of a numeric interval such as "(0.0, inf]" or "[0,1e+03)", and nothing for another text.
+// An omitted bound, as in "[10,)", is empty.
 std::optional<std::array<std::string_view, 2>> split_interval_bounds(std::string_view text);
 
 inline bool is_interval(std::string_view text) { return split_interval_bounds(text).has_value(); }

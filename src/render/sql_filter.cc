@@ -50,9 +50,10 @@ constexpr std::string_view kIntegerListFormat =
     R"(list_transform(regexp_extract_all({}, '\.?\d+'), lambda digits: if(digits[1] = '.', digits, repeat('0', 400 - length(digits)) || digits)))";
 
 // These follow split_interval_bounds and compare_intervals.
-constexpr std::string_view kIntervalBoundPattern = R"([-+]?(\d+(\.\d+)?([eE][-+]?\d+)?|[iI]nf))";
+constexpr std::string_view kIntervalBoundPattern = R"(([-+]?(\d+(\.\d+)?([eE][-+]?\d+)?|(?i:inf|infinity)))?)";
 constexpr std::string_view kIntervalKeyFormat =
-    R"(row(TRY_CAST(split_part({0}[2:-2], ',', 1) AS DOUBLE), TRY_CAST(split_part({0}[2:-2], ',', 2) AS DOUBLE),
+    R"(row(coalesce(TRY_CAST(split_part({0}[2:-2], ',', 1) AS DOUBLE), CAST('-inf' AS DOUBLE)),
+        coalesce(TRY_CAST(split_part({0}[2:-2], ',', 2) AS DOUBLE), CAST('inf' AS DOUBLE)),
         encode(regexp_replace({0}, '\.0([,)\]])', '\1', 'g'))))";
 
 // Two numbers with one float64 are equal if these are.

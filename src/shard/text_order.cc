@@ -22,8 +22,9 @@ std::string mask_integers(std::string text) {
 std::optional<std::tuple<double, double, std::string>> parse_interval_key(std::string_view text) {
   const auto bounds = split_interval_bounds(text);
   if (!bounds) return std::nullopt;
-  return std::tuple(parse_number((*bounds)[0]).value(), parse_number((*bounds)[1]).value(),
-                    shorten_interval_bounds(text));
+  const auto [lower, upper] = *bounds;
+  return std::tuple(parse_number(lower.empty() ? "-inf" : lower).value(),
+                    parse_number(upper.empty() ? "inf" : upper).value(), shorten_interval_bounds(text));
 }
 
 }  // namespace

@@ -124,9 +124,9 @@ def normalize_class(text: str) -> str:
 
 def parse_interval(text: str) -> list[float] | None:
     """Return the bounds of a numeric interval."""
-    bound = r"([-+]?(?:[0-9]+(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+)?|[iI]nf))"
+    bound = r"([-+]?(?:[0-9]+(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+)?|(?ai:inf|infinity)))?"
     match = re.fullmatch(rf"[(\[]{bound}, ?{bound}[)\]]", text)
-    return list(map(float, match.groups())) if match else None
+    return [float(match[1] or "-inf"), float(match[2] or "inf")] if match else None
 
 
 def shorten_interval(text: str) -> str:
