@@ -4,20 +4,33 @@
 
 | Find | Symptom | Cause | Fix |
 |---|---|---|---|
-| `outcome_date_refuses_evaluation` | Randomized rows were refused for a `signup_date` of 9999-12-31 in the negative rows, and for such a `contact_date` or a `wave` of 0 in uncontacted rows | Only missing cells exempted a column | Placeholder dates are left out of the check, and exempt the column if their presence is confounded. A number such as 0 is left out if it has treated rows, and one label or, unless it is 0, the whole control. A date that nearly determines the label is exempt |
+| `outcome_date_refuses_evaluation` | Randomized rows were refused for a `signup_date` of 9999-12-31 in the negative rows, and for such a `contact_date` or a `wave` of 0 in uncontacted rows | Only missing cells exempted a column | Placeholder dates are left out of the check. A number such as 0 is left out if it has treated rows, and one label or, unless it is 0, the whole control. A date that nearly determines the label is exempt |
 | `python_drops_identifier_column` | `evaluate_policy` accepted repeated UUID, bytes and dictionary ids | The client dropped those columns | It writes them, and other scalar objects as text |
 | `long_customer_id_unchecked` | Repeated 18-digit ids passed `init` and `evaluate` | The profile hashed their float64 | It reads the digits of numbers beyond 2^53 |
 | `dotted_client_id_unchecked` | Repeated ids such as `190569044.1700144596` passed | A fraction made the column a quantity | An identifier's name takes precedence |
-| `serial_ramp_up_unchecked` | A ramp-up along `application_no` with gaps, or along the unnamed index of `to_csv`, was certified | Neither counted as a serial number | Unique integers do, without a name or under one that ends like `no` or `ref` |
+| `serial_ramp_up_unchecked` | A ramp-up along `application_no` with gaps, or along the unnamed index of `to_csv`, was certified | Neither counted as a serial number | Unique integers do under a name that ends like `no` or `ref`. The check of the unnamed index was undone (see below) |
 | A lead of that tester | So was one along `1001-A` or `000001/2024` | Only the digits at the end of a text were its number | A suffix of letters or a year is cut |
 
 A numbering that restarts for each treatment, as after `pd.concat`, is no longer a serial number.
 
 **Tests.** `tests/integration/test_inferred_checks.py`, with `-k "placeholder or identifiers or date or ramp_up or numbering or unnamed"`.
 
+## Regressions of those fixes
+
+A second independent tester found these.
+
+| Find | Symptom | Cause | Fix |
+|---|---|---|---|
+| `duplicate_id_disables_ramp_up_check` | A ramp-up was certified if 0.1% of the customers returned | One value with two treatments counted as a numbering that restarts | Such values must exceed 5% of the rows outside the most frequent treatment. A share of all rows would miss a restart with a small control |
+| `placeholder_date_exempts_ramp_up` | So was one whose first dates were 1900-01-01, or whose year was 2568 | Confounded placeholders exempted the column, and all years outside 1901 to 2098 were placeholders | The other rows are always checked, and only listed dates are placeholders |
+| `index_of_text_sorted_file_refused` | Randomized rows were refused if sorted by a text outcome, or sampled after a sort | The search for a sorted column missed both | The unnamed index is no longer checked. The search and `--exclude ''` are removed |
+| `amount_with_unit_refused_as_serial` | So were rows with an outcome such as `442413 KRW` or `$442413` | The unit counted as a serial number's suffix or prefix | A suffix or a currency symbol needs the name of an identifier or a serial number, and a quantity's name exempts the column |
+
+**Tests.** The same file, with `-k "returning or begins_with or distant or unnamed or a_unit"`.
+
 ## False refusals
 
-Each file has an unnamed index and an `application_no` with gaps, and most have 18-digit ids.
+These were measured before the regressions were fixed. Each file has an unnamed index and an `application_no` with gaps, and most have 18-digit ids.
 
 | Input | Refused | By 0.4.1 |
 |---|---|---|
@@ -27,8 +40,7 @@ Each file has an unnamed index and an `application_no` with gaps, and most have 
 
 The other four are right: `stripany` went to 100% of wave 2 and 61% of wave 3.
 
-A first version refused 11 of 12 files that were sorted by a date after the treatment. The unnamed index is now skipped
-if another column is sorted, or has dates or numbers in a notation that the profile cannot order. It also refused
+A first version refused 11 of 12 files that were sorted by a date after the treatment. It also refused
 5 of 420 files (`EXACTSPLIT_SEED_COUNT=30`, `-k any_order`) whose 18-digit row numbers had one key for 256 rows, which hid
 the sorted blocks. Such numbers are now ordered by their last 15 digits, and none of those files is refused.
 
@@ -40,8 +52,8 @@ Each line is one table with two true histories.
 |---|---|---|---|
 | `wave` 0 has the whole control and some treated rows, and later waves only treated rows | An experiment in wave 0 preceded a full rollout | 0 means uncontacted | Refused; `--exclude wave`. A first version certified it |
 | The treated share and the label rise along unique integers `x` with gaps | `x` is a serial number | `x` is the later spending in cents | Certified, unless the job names `x` |
-| They rise along the unnamed index, and the rows are sorted by `x` | `x` is the time of assignment | `x` is an outcome | The same |
-| They rise along the unnamed index, and no column is sorted | The rows are in the order of assignment | They were sorted by an outcome, which was then dropped | Refused; `--exclude ''` |
+| They rise along the unnamed index | The rows are in the order of assignment | They were sorted by an outcome, which may since have been dropped | Certified, unless the index is given a name such as `row_number`. A check refused ordinary files |
+| They rise along `date`, and its placeholders are confounded too | The first dates of a ramp-up were lost | `date` is an outcome that some rows lack | Refused; `--exclude date` |
 | `customer_id` is the float 4e17 in 64 rows | It is one customer | The writer rounded 64 ids | Treated as a column without an identifier's name |
 
 **Cost.** A column with numbers beyond 2^53 is read once more in each profile, which parses a CSV file again for each

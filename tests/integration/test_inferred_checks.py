@@ -234,7 +234,7 @@ ORDER_COLUMNS = {
     "loan_id": 5_000_000 + 3 * ROW_INDICES,
     "nummer": ROW_INDICES,
     "application_no": 100_000 + 7 * ROW_INDICES,
-    "": ROW_INDICES,
+    "row_number": ROW_INDICES,
     "token": 4 * 10**18 + ROW_INDICES,
     "Unnamed: 0": ROW_INDICES,
     "reference": [f"L-{index:06}" for index in ROW_INDICES],
@@ -325,7 +325,9 @@ def test_accepts_numbering_that_restarts_for_each_treatment(evaluate_rows, name)
     evaluate_rows(rows.assign(**{name: rows.groupby("offer").cumcount()}), file_argument="csv_tables")
 
 
-@pytest.mark.parametrize("template", ["{number:.2f}", "${number:.2f}", "{date:%Y-%m-%d}", "{date:%m/%d/%Y}"])
+@pytest.mark.parametrize(
+    "template", ["{number:.2f}", "${number:.2f}", "{date:%Y-%m-%d}", "{date:%m/%d/%Y}", "tier {number:02.0f}"]
+)
 @pytest.mark.parametrize("is_ascending", [True, False])
 def test_accepts_unnamed_index_of_rows_sorted_by_an_outcome(evaluate_rows, is_ascending, template):
     rows = create_rows(uplift=0.2)
@@ -334,7 +336,37 @@ def test_accepts_unnamed_index_of_rows_sorted_by_an_outcome(evaluate_rows, is_as
     rows["outcome"] = [
         template.format(number=value, date=DATES[0] + pd.Timedelta(days=10 * value)) for value in rows.outcome
     ]
-    evaluate_rows(rows.assign(**{"": ROW_INDICES}), file_argument="csv_tables")
+    rows[""] = ROW_INDICES
+    evaluate_rows(rows, file_argument="csv_tables")
+    evaluate_rows(rows.sample(frac=1, random_state=0), file_argument="csv_tables")
+
+
+@pytest.mark.parametrize(
+    ("name", "template"), [("spend", "{} KRW"), ("delay", "{} ms"), ("spend", "${}"), ("revenue", "Rp{}")]
+)
+def test_accepts_outcome_with_a_unit(evaluate_rows, name, template):
+    rows = create_rows(uplift=0.2)
+    amounts = np.exp(14 + np.random.default_rng(2).normal(size=ROW_COUNT) + rows.accepted + rows.offer)
+    evaluate_rows(rows.assign(**{name: amounts.astype(int).map(template.format)}))
+
+
+def test_refuses_ramp_up_with_returning_customers(evaluate_rows):
+    rows = create_ramp_up().assign(customer_id=ROW_INDICES)
+    returning_rows = rows[rows.holdout == 1][::150]
+    rows = pd.concat([rows, returning_rows.assign(offer=1 - returning_rows.offer)])
+    assert 'depends on column "customer_id"' in evaluate_rows(rows, exit_code=2)
+
+
+@pytest.mark.parametrize("placeholder", ["1900-01-01", "1970-01-01"])
+def test_refuses_ramp_up_that_begins_with_placeholders(evaluate_rows, placeholder):
+    dates = DATES.dt.strftime("%Y-%m-%d").where(ROW_INDICES > ROW_COUNT // 5, placeholder)
+    assert 'depends on column "date"' in evaluate_rows(create_ramp_up().assign(date=dates), exit_code=2)
+
+
+@pytest.mark.parametrize("year", [1404, 2100, 2568])
+def test_refuses_ramp_up_in_distant_year(evaluate_rows, year):
+    rows = create_ramp_up().assign(date=DATES.dt.strftime(f"{year}-%m-%d"))
+    assert 'depends on column "date"' in evaluate_rows(rows, exit_code=2)
 
 
 SORT_KEYS = [[], ["offer"], ["accepted"], ["offer", "accepted"], ["accepted", "offer"], ["amount"]]

@@ -4,12 +4,12 @@
 
 #include "common/canonical_json.h"
 #include "input/dataset.h"
-#include "input/date_text.h"
 #include "jobs/evaluate/disjoint_filters.h"
 #include "jobs/inspect/profile_program.h"
 #include "jobs/inspect/repeated_rows.h"
 #include "model/job.h"
 #include "model/json_field.h"
+#include "model/settings_fields.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -20,15 +20,6 @@ std::vector<ColumnStatistics> read_statistics(const ResultEntries& decision,
   std::vector<ColumnStatistics> columns = parse_column_statistics({{"columns", read_profile_decision(decision)}});
   for (ColumnStatistics& column : columns) column.has_date_type = date_typed_columns.contains(column.name);
   return columns;
-}
-
-bool may_be_sort_column(const ColumnStatistics& column) {
-  // The profile orders only plain numbers and ISO dates.
-  const auto is_other_date = [](const std::string& text) { return resembles_date(text) && !parse_timestamp(text); };
-  const bool has_unknown_order =
-      std::ranges::any_of(column.text_examples, is_other_date) || !column.list_formatted_numbers().empty();
-  return (column.appears_sorted || has_unknown_order) && column.repetition.value_count > 1 &&
-         !trim_text(column.name).empty();
 }
 
 [[noreturn]] void throw_dependent_rows(std::string_view finding, std::string_view remedy) {
@@ -49,11 +40,7 @@ InferredChecks::Options InferredChecks::parse_options(const nlohmann::json& para
   Options options;
   if (const auto member = field.find_member("independent_rows")) options.has_independent_rows = member->get_boolean();
   if (const auto member = field.find_member("excluded_columns")) {
-    for (const JsonField& element : member->list_elements(0)) {
-      // A row index may have an empty name, which get_string refuses.
-      const bool is_empty = element.get_json() == nlohmann::json("");
-      options.excluded_columns.insert(is_empty ? "" : element.get_string());
-    }
+    for (std::string& name : parse_distinct_strings(*member, 0)) options.excluded_columns.insert(std::move(name));
   }
   return options;
 }
@@ -69,7 +56,8 @@ std::unique_ptr<Step> InferredChecks::create_profile_step(const InputSchema& sch
   std::vector<std::string> names;
   for (const auto& [name, column] : schema) {
     const std::string_view trimmed_name = trim_text(name);  // As in a CSV header.
-    if (trimmed_name == trim_text(settings.label.column) ||
+    // A column without a name is the row order, which may result from a sort by an outcome.
+    if (trimmed_name.empty() || trimmed_name == trim_text(settings.label.column) ||
         trimmed_name == trim_text(settings.treatment.column.value()) || options_.excluded_columns.contains(name) ||
         column.file_count != file_count || !column.has_cell_keys() || !context_.dataset->is_column_unambiguous(name))
       continue;
@@ -82,12 +70,7 @@ std::unique_ptr<Step> InferredChecks::create_profile_step(const InputSchema& sch
 
 void InferredChecks::apply_profile_decision(const ResultEntries& decision) {
   std::vector<ColumnStatistics> possible_identifiers;
-  std::vector<ColumnStatistics> columns = read_statistics(decision, date_typed_columns_);
-  const bool has_sort_column = std::ranges::any_of(columns, may_be_sort_column);
-  for (ColumnStatistics& column : columns) {
-    // The row index of a sorted file only ranks the sort column, which may be an outcome.
-    const bool is_row_index = trim_text(column.name).empty();
-    if (is_row_index && has_sort_column) continue;
+  for (ColumnStatistics& column : read_statistics(decision, date_typed_columns_)) {
     if (column.name == policy_.settings.treatment.strata) {
       stratum_agreement_ = column.repetition.treatment_agreement;
       continue;
@@ -101,8 +84,7 @@ void InferredChecks::apply_profile_decision(const ResultEntries& decision) {
       allocation_check_.inferred_columns[column.name] = {.may_record_treatment = !column.has_assignment_dates(),
                                                          .has_text_serials = has_text_serials};
     }
-    if (is_row_index || options_.has_independent_rows) continue;
-    if ((is_named || !column.may_record_offer()) && column.may_identify_units())
+    if (!options_.has_independent_rows && (is_named || !column.may_record_offer()) && column.may_identify_units())
       possible_identifiers.push_back(std::move(column));
   }
   if (const ColumnStatistics* column = find_correlated_units(possible_identifiers, stratum_agreement_)) {

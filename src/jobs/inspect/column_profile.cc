@@ -8,7 +8,6 @@
 #include "common/canonical_json.h"
 #include "common/hash.h"
 #include "input/csv/formatted_number.h"
-#include "input/date_text.h"
 #include "input/value_text.h"
 #include "model/json_field.h"
 #include "model/text.h"
@@ -100,9 +99,7 @@ void ColumnProfile::append_indices(std::span<const uint32_t> indices) {
       add_hash(parsed->hash, row_count_);
     }
     visit_sampled_rows(1, [&](SampledRow row, size_t /*index*/) {
-      if (parsed->number) return label_sample_.add_number(row, *parsed->number);
-      const std::optional<Timestamp> time = parse_timestamp(trim_text(dictionary_[index]));
-      time ? label_sample_.add_number(row, static_cast<double>(*time)) : label_sample_.add_text(row, parsed->hash);
+      parsed->number ? label_sample_.add_number(row, *parsed->number) : label_sample_.add_text(row, parsed->hash);
     });
   }
 }
@@ -164,7 +161,6 @@ nlohmann::json ColumnProfile::convert_to_json() const {
           {"text_examples", std::multiset<std::string>(examples.begin(), examples.end())},
           {"has_leading_zeros", zero_padded_count_ > 0},
           {"may_be_rounded", rounded_count_ > 0},
-          {"appears_sorted", label_sample_.is_sorted()},
           {"label_accuracy_percent", std::lround(100 * label_sample_.estimate_label_accuracy().value_or(0))},
           {"minimum", format_number(minimum_)},
           {"maximum", format_number(maximum_)},

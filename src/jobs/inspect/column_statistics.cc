@@ -114,11 +114,17 @@ bool has_protected_name(const std::string& name) {
   return pattern.matches_name(name) || (age_pattern.matches_name(name) && !object_pattern.matches_name(name));
 }
 
+// Digit groups alone may be those of a phone number.
+bool has_number_symbol(const std::string& text) {
+  const std::optional<NumberFormat> format = suggest_number_format({&text, 1});
+  return format && !format->symbols.empty();
+}
+
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnStatistics, name, number_count, fraction_count, text_count, invalid_text_count,
-                                   distinct_count, appears_unique, appears_sorted, has_leading_zeros, may_be_rounded,
-                                   minimum, maximum, text_examples, label_accuracy_percent, repetition)
+                                   distinct_count, appears_unique, has_leading_zeros, may_be_rounded, minimum, maximum,
+                                   text_examples, label_accuracy_percent, repetition)
 
 std::vector<ColumnStatistics> parse_column_statistics(const nlohmann::json& profile) { return profile.at("columns"); }
 
@@ -209,14 +215,9 @@ bool ColumnStatistics::may_record_offer() const {
       " (offer|offered|treatment|variant|arm|creative|promo|promotion|coupon|voucher|product|plan|tier|terms?|rate|apr"
       "|apy|bps|pct|percent|interest|instal+ment|fee|discount|premium|price|bonus|cashback) ");
   if (is_quantity()) return true;
-  // Digit groups alone may be those of a phone number.
-  const auto has_symbol = [](const std::string& text) {
-    const std::optional<NumberFormat> format = suggest_number_format({&text, 1});
-    return format && !format->symbols.empty();
-  };
   static const NamePattern person_pattern(" (customer|client|holder|member|user) ");
   if (has_unit_identifier_name(name) || person_pattern.matches_name(name)) return false;
-  return pattern.matches_name(name) || std::ranges::any_of(text_examples, has_symbol);
+  return pattern.matches_name(name) || std::ranges::any_of(text_examples, has_number_symbol);
 }
 
 bool ColumnStatistics::has_day_numbers() const {
@@ -255,21 +256,30 @@ bool ColumnStatistics::may_identify_units() const {
 
 bool ColumnStatistics::has_row_identifiers() const {
   constexpr double kMaxRowsPerValue = 1.1;
-  // The numbering restarts for each treatment.
-  if (repetition.repeated_value_count > 0 && repetition.treatment_agreement == 0) return false;
+  // A numbering that restarts for each treatment repeats the value of each minority row, unless the filter drops the
+  // other row. The ratio allows for a holdout of 5%.
+  constexpr uint64_t kMaxMinorityRowsPerRepetition = 20;
+  if (repetition.treatment_agreement == 0 &&
+      repetition.minority_row_count < kMaxMinorityRowsPerRepetition * repetition.repeated_value_count)
+    return false;
   const bool is_unique = repetition.row_count <= kMaxRowsPerValue * repetition.value_count;
   return has_unit_identifier_name(name) || (is_unique && !has_dates());
 }
 
 bool ColumnStatistics::has_serial_numbers() const {
   if (fraction_count > 0 || text_count >= number_count || !has_row_identifiers()) return false;
-  return has_unit_identifier_name(name) || trim_text(name).empty() || has_index_name(name) || has_serial_name(name) ||
-         is_integer_identifier();
+  return has_unit_identifier_name(name) || has_index_name(name) || has_serial_name(name) || is_integer_identifier();
 }
 
 bool ColumnStatistics::has_text_serial_numbers() const {
-  static const std::regex serial_pattern(R"(.*\d{3}\D{0,4})");
-  const auto is_serial = [](const std::string& text) { return std::regex_match(text, serial_pattern); };
+  static const std::regex serial_pattern(R"(.*\d{3})");
+  static const std::regex suffixed_pattern(R"(.*\d{3}\D{0,4})");
+  // Only the name distinguishes the suffix of "1001-A" from the unit of "1001 KRW".
+  const bool is_named = has_identifier_name(name) || has_unit_identifier_name(name) || has_serial_name(name);
+  if (!is_named && (has_quantity_name(name) || std::ranges::any_of(text_examples, has_number_symbol))) return false;
+  const auto is_serial = [is_named](const std::string& text) {
+    return std::regex_match(text, is_named ? suffixed_pattern : serial_pattern);
+  };
   return text_count > number_count && has_row_identifiers() && std::ranges::all_of(text_examples, is_serial);
 }
 

@@ -18,7 +18,6 @@ struct ColumnStatistics {
   uint64_t invalid_text_count = 0;
   uint64_t distinct_count = 0;
   bool appears_unique = false;
-  bool appears_sorted = false;
   bool has_leading_zeros = false;
   bool may_be_rounded = false;  // Whether distinct integers may have been stored as one float.
   std::string minimum;

@@ -5,7 +5,6 @@
 #include <cmath>
 #include <map>
 #include <queue>
-#include <ranges>
 
 #include "common/hash.h"
 #include "model/settings.h"
@@ -62,25 +61,25 @@ std::vector<SampledRow> LabelSample::select_rows(const TextColumn& labels, const
   std::vector<SampledRow> rows;
   for (const uint8_t label : {0, 1}) {
     for (auto& heap = heaps[label]; !heap.empty(); heap.pop())
-      rows.push_back({heap.top().second, first_row + heap.top().second, label});
+      rows.push_back({heap.top().second, heap.top().first, label});
   }
   std::ranges::sort(rows, {}, &SampledRow::offset);
   return rows;
 }
 
 void LabelSample::add_number(SampledRow row, double number) {
-  entries_[row.label].push_back({row.row_index, std::isnan(number) ? kMissingCell : std::bit_cast<uint64_t>(number)});
+  entries_[row.label].push_back({row.priority, std::isnan(number) ? kMissingCell : std::bit_cast<uint64_t>(number)});
 }
 
 void LabelSample::add_text(SampledRow row, uint64_t text_hash) {
-  entries_[row.label].push_back({row.row_index, kMissingCell | text_hash});
+  entries_[row.label].push_back({row.priority, kMissingCell | text_hash});
 }
 
 void LabelSample::encode_sample(ByteWriter& writer) const {
   for (const std::vector<Entry>& entries : entries_) {
     writer.write_varint(entries.size());
     for (const Entry& entry : entries) {
-      writer.write_fixed(entry.row_index);
+      writer.write_fixed(entry.priority);
       writer.write_fixed(entry.cell);
     }
   }
@@ -91,20 +90,9 @@ void LabelSample::add_encoded_sample(ByteReader& reader) {
     for (uint64_t remaining_count = reader.read_varint(); remaining_count > 0; --remaining_count)
       entries.push_back({reader.read_fixed<uint64_t>(), reader.read_fixed<uint64_t>()});
     if (entries.size() <= kCapacity) continue;
-    std::ranges::nth_element(entries, entries.begin() + kCapacity, {},
-                             [](const Entry& entry) { return mix_bits(entry.row_index); });
+    std::ranges::nth_element(entries, entries.begin() + kCapacity);
     entries.resize(kCapacity);
   }
-}
-
-bool LabelSample::is_sorted() const {
-  std::map<uint64_t, double> numbers_by_row;
-  for (const Entry& entry : entries_ | std::views::join) {
-    const auto number = std::bit_cast<double>(entry.cell);
-    if (!std::isnan(number)) numbers_by_row[entry.row_index] = number;
-  }
-  const auto numbers = std::views::values(numbers_by_row);
-  return std::ranges::is_sorted(numbers) != std::ranges::is_sorted(numbers, std::greater());
 }
 
 std::optional<double> LabelSample::estimate_label_accuracy() const {

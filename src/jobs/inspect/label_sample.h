@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <compare>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -13,8 +14,8 @@ namespace exactsplit {
 struct LabelSettings;
 
 struct SampledRow {
-  uint32_t offset = 0;     // From the first row of the shard.
-  uint64_t row_index = 0;  // In the input. Its hash is the row's priority.
+  uint32_t offset = 0;    // From the first row of the shard.
+  uint64_t priority = 0;  // A hash of the row's index in the input.
   uint8_t label = 0;
 };
 
@@ -40,13 +41,12 @@ class LabelSample {
   // label. It is near 0.5 for an unrelated column. Returns nothing if a label has too few rows for an estimate.
   [[nodiscard]] std::optional<double> estimate_label_accuracy() const;
 
-  // Returns whether the numbers differ, and only ascend or only descend with the row index.
-  [[nodiscard]] bool is_sorted() const;
-
  private:
   struct Entry {
-    uint64_t row_index = 0;
+    uint64_t priority = 0;
     uint64_t cell = 0;  // The bits of a float64. A text is a NaN whose payload is its hash.
+
+    auto operator<=>(const Entry&) const = default;
   };
 
   std::array<std::vector<Entry>, 2> entries_;  // By label.

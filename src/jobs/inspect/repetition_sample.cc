@@ -1,5 +1,6 @@
 #include "jobs/inspect/repetition_sample.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <map>
@@ -12,6 +13,12 @@ namespace {
 
 // The rows of one value, by treatment and then label.
 using ValueCounts = std::map<uint32_t, std::array<double, 2>>;
+
+uint64_t count_majority_rows(const std::vector<ValueCounts>& values) {
+  std::array<double, kMaxTreatmentCount> row_counts{};
+  for (const auto& [treatment, counts] : values | std::views::join) row_counts[treatment] += counts[0] + counts[1];
+  return static_cast<uint64_t>(std::ranges::max(row_counts));
+}
 
 void add_treatment_statistics(const std::vector<ValueCounts>& values, RepetitionStatistics& statistics) {
   std::array<double, kMaxTreatmentCount> share_sums{};
@@ -83,6 +90,7 @@ RepetitionStatistics RepetitionSample::compute_statistics() const {
 
   RepetitionStatistics statistics{.value_count = values.size()};
   add_treatment_statistics(values, statistics);
+  statistics.minority_row_count = statistics.row_count - count_majority_rows(values);
   add_label_statistics(values, statistics);
   return statistics;
 }

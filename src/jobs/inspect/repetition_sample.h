@@ -12,6 +12,7 @@ namespace exactsplit {
 struct RepetitionStatistics {
   uint64_t value_count = 0;
   uint64_t row_count = 0;
+  uint64_t minority_row_count = 0;  // Rows outside the most frequent treatment.
   uint64_t repeated_value_count = 0;
   // The probability that two rows of one repeated value have the same treatment, with equal weight on each value.
   double treatment_agreement = 0;
@@ -23,9 +24,9 @@ struct RepetitionStatistics {
   double design_effect = 1;  // The factor by which that correlation multiplies the variance of a positive rate.
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepetitionStatistics, value_count, row_count, repeated_value_count,
-                                   treatment_agreement, expected_agreement, control_value_count, label_z_score,
-                                   design_effect)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepetitionStatistics, value_count, row_count, minority_row_count,
+                                   repeated_value_count, treatment_agreement, expected_agreement, control_value_count,
+                                   label_z_score, design_effect)
 
 // A uniform sample of one column's values, each with its exact row count for each class. Not thread-safe.
 class RepetitionSample {

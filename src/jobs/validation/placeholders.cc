@@ -4,7 +4,7 @@
 #include <set>
 
 #include "jobs/validation/constant_allocation.h"
-#include "scoring/randomization/confounding.h"
+#include "scoring/class_counts.h"
 
 namespace exactsplit {
 namespace {
@@ -16,6 +16,17 @@ std::set<CellKey> convert_texts(std::initializer_list<std::string_view> texts) {
   std::set<CellKey> keys;
   for (const std::string_view text : texts) keys.insert(compute_text_key(text));
   return keys;
+}
+
+// Other distant dates may be shifted or of another calendar. A time zone moves a date by at most one day.
+bool is_sentinel_time(CellKey key) {
+  constexpr CellKey kKeysPerDay = CellKey{1} << kHourBitCount;
+  static const std::set<CellKey> keys =
+      convert_texts({"0001-01-01", "1000-01-01", "1601-01-01", "1677-09-21", "1753-01-01", "1800-01-01", "1899-12-30",
+                     "1900-01-01", "1901-01-01", "2099-01-01", "2099-12-31", "2100-12-31", "2199-12-31", "2262-04-11",
+                     "2999-01-01", "2999-12-31", "3000-12-31", "4712-12-31", "9999-01-01", "9999-09-09", "9999-12-31"});
+  const auto sentinel = keys.upper_bound(key - 2 * kKeysPerDay);
+  return sentinel != keys.end() && *sentinel <= key + kKeysPerDay;
 }
 
 // Such a number may also be a real wave or day, so only its rows can show that it is a placeholder.
@@ -37,13 +48,10 @@ bool records_treatment_or_label(const KeyBin& bin, CountSpan totals) {
 }  // namespace
 
 CellKey normalize_placeholder(CellKey key) {
-  static const CellKey first_time = compute_text_key("1901-01-02");
-  static const CellKey end_time = compute_text_key("2099-01-01");
   static const std::set<CellKey> keys = convert_texts(
       {"1970-01-01", "0000-00-00", "0000-00-00 00:00:00", "99991231", "12/31/9999", "31/12/9999", "31.12.9999",
        "31DEC9999", "19000101", "1/1/1900", "01/01/1900", "01.01.1900", "01JAN1900", "never", "Never", "NEVER", "-"});
-  const bool is_out_of_range = get_cell_kind(key) == CellKind::kTime && (key < first_time || key >= end_time);
-  return is_out_of_range || keys.contains(key) ? kPlaceholderKey : key;
+  return (get_cell_kind(key) == CellKind::kTime && is_sentinel_time(key)) || keys.contains(key) ? kPlaceholderKey : key;
 }
 
 void remove_placeholder_bins(std::vector<KeyBin>& bins) {
@@ -52,9 +60,8 @@ void remove_placeholder_bins(std::vector<KeyBin>& bins) {
   const ClassCounts totals = sum_bins(bins);
   const auto is_missing = [](const KeyBin& bin) { return get_cell_kind(bin.first_key) == CellKind::kMissing; };
   const auto exempts_column = [&](const KeyBin& bin) {
-    if (!is_missing(bin) || kMinRowsPerMissingCell * count_rows(bin.counters) <= count_rows(totals)) return false;
-    const std::vector<ClassCounts> groups = {bin.counters, subtract_counts(totals, bin.counters)};
-    return bin.first_key != kPlaceholderKey || compute_confounding_excess(groups).has_value();
+    return is_missing(bin) && bin.first_key != kPlaceholderKey &&
+           kMinRowsPerMissingCell * count_rows(bin.counters) > count_rows(totals);
   };
   if (std::ranges::any_of(bins, exempts_column)) return bins.clear();
   std::erase_if(bins, [&](const KeyBin& bin) {

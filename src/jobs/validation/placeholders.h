@@ -11,7 +11,7 @@ namespace exactsplit {
 CellKey normalize_placeholder(CellKey key);
 
 // Removes the bins of missing cells and of placeholders from the `bins` of keys that normalize_placeholder returned.
-// Their counters are class counts. Removes all bins if those cells suggest that the treatment or the outcome creates
+// Their counters are class counts. Removes all bins if missing cells suggest that the treatment or the outcome creates
 // the column's values.
 void remove_placeholder_bins(std::vector<KeyBin>& bins);
 
