@@ -10,6 +10,7 @@ from fault_cluster import FAILURE_TIMEOUT, FaultCluster
 from faults import stop_nodes
 from promise_check.checker import group_jobs
 from promise_check.history import read_events
+from promise_check.load import audit_jobs
 from promise_check.revision_preparation import prepare_revisions
 from promise_check.revisions import ChangingInput
 from promise_check.workload import create_team_cases, load_cases
@@ -20,6 +21,7 @@ CASE_NAMES = ["even_files", "strata_with_guess", "wide_with_ties", "synthetic_wi
 CONFIGURATIONS = [("proxy", "shared"), ("direct", "local"), ("tls", "s3")]
 JOB_COUNT = 120  # For each configuration.
 REUSING_JOB_COUNT = 5
+MAX_JOB_COUNT = 600  # About one job in 30 finds most of its bins cached, by chance.
 
 
 @pytest.fixture(scope="module")
@@ -50,9 +52,17 @@ def count_reusing_jobs(cluster, part_bytes):
     """Counts the jobs on changing files that read at least one file but less than three."""
     jobs = group_jobs(read_events(cluster.history_path)).values()
     reports = [
-        report for job in jobs if "manifest" in job.expected["submission"]["job"] for report in job.list_reports()
+        report for job in jobs if "manifest" in job.expected["submission"]["job"] for report in job.list_reports()[:1]
     ]
     return sum(0.9 * part_bytes < report["input_bytes_read"] < 3 * part_bytes for report in reports)
+
+
+def needs_more_jobs(cluster, part_bytes):
+    job_count = len(cluster.load.final_responses)
+    if job_count < JOB_COUNT:
+        return True
+    audit_jobs(cluster.client)  # Records the reports.
+    return job_count < MAX_JOB_COUNT and count_reusing_jobs(cluster, part_bytes) < REUSING_JOB_COUNT
 
 
 @pytest.mark.parametrize(
@@ -63,6 +73,7 @@ def test_promises_hold_while_files_and_workers_change(
     tmp_path, workload_directory, revision_directory, seed, network, input_kind
 ):
     generator = random.Random(seed)
+    part_bytes = (revision_directory / "0.parquet").stat().st_size
     with contextlib.ExitStack() as stack:
         variables = stack.enter_context(run_minio(tmp_path / "minio")) if input_kind == "s3" else {}
         cluster = stack.enter_context(FaultCluster(tmp_path, network, variables=variables))
@@ -79,13 +90,13 @@ def test_promises_hold_while_files_and_workers_change(
         faults["rolling_restart"] = lambda: restart_nodes_in_turn(nodes)
         faults["lost_plans"] = lambda: lose_plans(cluster)
         faults["join"] = lambda: stop_nodes(generator.sample(nodes, WORKER_COUNT - 1), signal.SIGTERM)
-        while len(cluster.load.final_responses) < JOB_COUNT:
+        while needs_more_jobs(cluster, part_bytes):
             for name in generator.sample(list(faults), len(faults)):
                 time.sleep(generator.uniform(0, 2 * FAILURE_TIMEOUT))
                 with faults[name]():
                     cluster.client.history.append_event("fault", name=name)
                     time.sleep(generator.uniform(0, 2 * FAILURE_TIMEOUT))
                 cluster.wait_for_overdue_jobs()
-    reusing_job_count = count_reusing_jobs(cluster, (revision_directory / "0.parquet").stat().st_size)
+    reusing_job_count = count_reusing_jobs(cluster, part_bytes)
     print(f"reusing_job_count={reusing_job_count}")
     assert reusing_job_count >= REUSING_JOB_COUNT

@@ -5,6 +5,7 @@ import json
 import re
 import threading
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pytest
@@ -48,6 +49,31 @@ def encode_csv(table):
     stream = pa.BufferOutputStream()
     pyarrow.csv.write_csv(table, stream)
     return stream.getvalue().to_pybytes()
+
+
+def test_job_reads_only_changed_object(proxy, worker):
+    def put_part(index, seed):
+        random = np.random.default_rng(seed)
+        table = create_table(3001, seed, **{name: random.random(3001) for name in features})
+        proxy.put_table(f"table/input/{index}.parquet", table)
+
+    def count_read_bytes():
+        job_path = worker.submit_job(job)
+        worker.wait_for_result(job_path)
+        return worker.request_document(f"{job_path}/report")["input_bytes_read"]
+
+    features = [f"f{index}" for index in range(20)]
+    for index in range(10):
+        put_part(index, index)
+    job = JOB | {"features": ["x", "channel", *features]}
+    job["manifest"] = worker.wait_for_outcome(worker.submit_job(job))["details"]["manifest"]
+    job.pop("max_bins", None)
+    count_read_bytes()
+    assert count_read_bytes() == 0
+    part_bytes = proxy.file_system.get_file_info(f"{BUCKET}/table/input/0.parquet").size
+    for index in (0, 4, 10):
+        put_part(index, 100 + index)
+        assert 0.9 * part_bytes < count_read_bytes() < 3 * part_bytes
 
 
 def test_reads_unusual_keys_on_several_pages(proxy, worker):
