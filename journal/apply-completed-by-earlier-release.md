@@ -15,6 +15,16 @@ Its cancellation therefore builds an inventory of the current input, as a resume
 and the job is cancelled. If the input or the store is unavailable, the cancellation gets 503. Storing that inventory as the pin failed for release 0.3.0,
 whose reader version only a worker of the job's pool knows, so both candidate versions are compared.
 
+**Follow-up.** A tester of that fix found `old_apply_cancelled_without_input_mount`: an absent path is a refusal, which counted as changed input. A resumed job was
+likewise refused beside its `_SUCCESS` after the stall timeout. Now refusals compare the input too, and only invalid content or another digest shows a change.
+
+The tester's `waiting_apply_cannot_be_cancelled` got 503 for a job of this release. Its reader version is 4, which no earlier release can have pinned, so that `_SUCCESS`
+is another job's, and the cancellation reads no input.
+
+For reader versions up to 3, the 503 is unavoidable. This job's `_SUCCESS` and a lost job's differ only in the inventory, and without a pin only the input gives that.
+`cancelled` would be wrong in one case, and `succeeded` in the other. The error names both remedies: readable input, or moving the output directory.
+
 **Test.** `tests/integration/test_old_apply_jobs.py`, on files that each release wrote.
 
-**Cost.** The cache key encodings of four releases stay in the source. Such a cancellation inspects the input up to twice.
+**Cost.** The cache key encodings of four releases stay in the source. Such a cancellation or refusal inspects the input up to twice.
+If the input was deleted, or contradicts `expected_row_count`, the job waits until its output is moved.

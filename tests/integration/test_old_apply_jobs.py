@@ -8,14 +8,16 @@ import pytest
 from deployment import Deployment
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET
+from support.program import wait_until
+from test_old_defaults import write_object
 
 APPLIED_DIRECTORY = Path(__file__).parent.parent / "golden/applied"
 RELEASES = ["0.2.0", "0.3.0", "0.4.0", "0.4.1"]
 
 
 class CompletedJob:
-    def __init__(self, deployment, file_system, release):
-        self.deployment, self.file_system = deployment, file_system
+    def __init__(self, deployment, proxy, release):
+        self.deployment, self.proxy, self.file_system = deployment, proxy, proxy.file_system
         shutil.copytree(APPLIED_DIRECTORY / release / "store", deployment.store, dirs_exist_ok=True)
         (self.record_path,) = deployment.store.glob("records/*")
         (self.pin_path,) = deployment.store.glob("jobs/**/inventory")
@@ -28,12 +30,23 @@ class CompletedJob:
         with self.file_system.open_output_stream(f"{BUCKET}/output/{name}") as stream:
             stream.write(content)
 
-    def resume_job(self):
+    def replace_input(self, path, **record_members):
+        """Removes the pin, and sets input.paths to `path`."""
+        self.pin_path.unlink()
+        record = json.loads(self.record_path.read_bytes().partition(b"\n")[2])
+        record["job"]["input"]["paths"] = [str(path)]
+        write_object(self.record_path, record | record_members)
+
+    def delete_output(self):
+        for name in self.files:
+            self.file_system.delete_file(f"{BUCKET}/output/{name}")
+
+    def resume_job(self, *options):
         (cluster_path,) = self.deployment.store.glob("clusters/*")
         entry_path = self.deployment.store / f"active/{cluster_path.name}.default,{self.record_path.name}"
         entry_path.parent.mkdir()
         shutil.copyfile(self.record_path, entry_path)
-        return self.deployment.start_worker()
+        return self.deployment.start_worker(*options)
 
     def cancel_job(self):
         worker = self.deployment.start_worker("--pool", "other")  # It does not resume the job.
@@ -49,7 +62,7 @@ class CompletedJob:
 @pytest.fixture
 def job(tmp_path, request):
     with run_fault_proxy(tmp_path) as proxy, Deployment(tmp_path, variables=proxy.variables) as deployment:
-        yield CompletedJob(deployment, proxy.file_system, getattr(request, "param", RELEASES[-1]))
+        yield CompletedJob(deployment, proxy, getattr(request, "param", RELEASES[-1]))
 
 
 @pytest.mark.parametrize("job", RELEASES, indirect=True)
@@ -79,3 +92,35 @@ def test_cancellation_ignores_output_of_the_same_request_on_other_input(job):
 def test_cancellation_keeps_output_of_earlier_release_before_the_job_has_a_pin(job):
     job.pin_path.unlink()
     job.assert_success(job.cancel_job())
+
+
+def test_cancellation_without_pin_and_input_waits_until_the_output_is_removed(job, tmp_path):
+    job.replace_input(tmp_path / "unmounted")
+    worker = job.deployment.start_worker("--pool", "other")
+    response = worker.send_request("POST", job.job_path + "/cancel", {})
+    assert response.status == 503
+    assert "move the output directory" in response.document["error"] and "unmounted" in response.document["error"]
+    job.delete_output()
+    assert worker.request_document(job.job_path + "/cancel", {})["state"] == "cancelled"
+
+
+def test_refusal_without_pin_and_input_waits_until_the_output_is_removed(job, tmp_path):
+    job.replace_input(tmp_path / "unmounted")
+    worker = job.resume_job("--failure-timeout", "1s")
+
+    def get_state():
+        return worker.request_document(job.job_path)["state"]
+
+    wait_until(lambda: "move the output directory" in worker.log_path.read_text() or get_state() == "refused")
+    assert get_state() != "refused"
+    job.delete_output()
+    assert worker.wait_for_outcome(job.job_path)["state"] == "refused"
+
+
+def test_job_of_this_release_is_cancelled_while_its_input_is_denied(job):
+    def deny_input(handler):
+        (handler.deny_request if "denied" in handler.path else handler.forward_request)()
+
+    job.proxy.serve_request = deny_input
+    job.replace_input(f"s3://{BUCKET}/denied", default_reader_version=4)
+    assert job.cancel_job().request_document(job.job_path)["state"] == "cancelled"

@@ -10,6 +10,20 @@
 namespace exactsplit {
 namespace {
 
+// Only invalid content shows that the input has changed. Any other error, such as an absent path, may be temporary.
+std::string build_current_inventory(const InventoryBuilder& build_inventory, const nlohmann::json& job_document,
+                                    const std::string& output) {
+  try {
+    return build_inventory(job_document);
+  } catch (const Error& error) {
+    if (error.get_cause() == ErrorCause::kInputContent) throw;
+    throw_unavailable(
+        "cannot end the job: the output {:?} has a _SUCCESS of release 0.4.1 or earlier, which is this job's if its "
+        "input is unchanged; make the input readable, or move the output directory, and retry: {}",
+        output, error.what());
+  }
+}
+
 // Without a pin, a _SUCCESS may be from a lost job with the same request and earlier input.
 std::set<std::string> load_legacy_request_digests(Store& store, JobStore& job_store, const JobRecord& record,
                                                   const InventoryBuilder& build_inventory) {
@@ -25,12 +39,14 @@ std::set<std::string> load_legacy_request_digests(Store& store, JobStore& job_st
     return compute_legacy_request_digests(digest, job.settings, complete_record->parameters);
   };
   if (inventory_digest) return compute_digests(*inventory_digest);
-  if (!build_inventory) return {};
-  std::set<std::string> digests = compute_digests(build_inventory(job_document));
+  // The inventory's digest covers its reader version, and releases up to 0.4.1 lack version 4.
+  if (job.input.reader_version >= 4) return {};
+  const std::string output = record.parameters.at("output");
+  std::set<std::string> digests = compute_digests(build_current_inventory(build_inventory, job_document, output));
   // Only a worker of the job's pool can tell a record of release 0.3.0, which implies reader version 2.
   if (job.input.reader_version == 3 && !complete_record->job_document.at("input").contains("reader_version")) {
     job_document["input"]["reader_version"] = 2;
-    digests.merge(compute_digests(build_inventory(job_document)));
+    digests.merge(compute_digests(build_current_inventory(build_inventory, job_document, output)));
   }
   return digests;
 }

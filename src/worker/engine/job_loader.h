@@ -11,6 +11,7 @@
 #include "model/job.h"
 #include "protocol/actions.h"
 #include "step/job_context.h"
+#include "worker/api/inventory_service.h"
 #include "worker/engine/engine_resources.h"
 #include "worker/engine/recovery_store.h"
 #include "worker/job_store/job_record.h"
@@ -59,6 +60,14 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
 
   // Stores the inventory again if a restore from a backup has removed it, or if it is corrupt.
   void restore_inventory();
+  // Returns the digest of an inventory of the current input of `job_document`, without pinning it.
+  std::string create_inventory(const nlohmann::json& job_document) {
+    std::string digest;
+    run_with_file_list([&](FileListMemory& memory) {
+      digest = resources_.services.inventory_service.create_inventory(job_document, task_queue_, memory)->digest;
+    });
+    return digest;
+  }
   // Frees the cached bytes of the cited manifest, whose memory a save needs to verify the stored ones.
   void evict_encoded_manifest();
 
