@@ -13,6 +13,10 @@ read does not suffice. Over plain HTTP, a member that finds invalid content now 
 lineage, so all members discard their hosts and no checkpoint applies. The next members change the objects' generations first. The second
 refusal is final. Late plans and handovers of the first run are dropped.
 
+**Pinned header.** A tester of the restart found `corrupt_csv_header_is_pinned`: the inventory took a corrupt header for a title, and the restart kept that layout.
+Over plain HTTP, a second response must now confirm a header that is not at offset 0 or implies an unnamed field. A difference repeats the inventory.
+That costs one request for each such object. Indexing every object twice would double the traffic. The test is `test_corrupt_csv_header_is_not_pinned_as_a_title`.
+
 **Limit.** A corrupt response that leaves valid data goes unnoticed, which TLS prevents. The restart keeps the pinned inventory and the parts that `apply`
 has written, so it cannot undo such a response in either of them.
 

@@ -217,6 +217,22 @@ def test_invalid_object_is_refused_without_a_failure_timeout(proxy, deployment, 
         assert status["state"] == "refused" and "invalid" in status["error"]
 
 
+@pytest.mark.parametrize("title", [b"", b"Monthly export\n"])
+def test_corrupt_csv_header_is_not_pinned_as_a_title(proxy, worker, title):
+    corruptions = iter([True])
+
+    def corrupt_first_header(handler):
+        response = handler.fetch_response()
+        if b'"channel",' in response and next(corruptions, False):
+            response = response.replace(b'"channel",', b'"channel"<', 1)
+        handler.wfile.write(response)
+
+    proxy.put_object("table/input/a.csv", title + encode_csv(create_table(id=np.arange(1200))))
+    proxy.serve_request = corrupt_first_header
+    assert count_rows(worker) == 1200
+    assert not list(corruptions)
+
+
 def test_inventory_repeats_corrupt_response(proxy, worker):
     corruptions = iter([True])
 

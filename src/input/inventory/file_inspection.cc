@@ -18,6 +18,7 @@
 #include "input/partition_columns.h"
 #include "input/synthetic/synthetic_table.h"
 #include "input/value_text.h"
+#include "store/s3_client.h"
 
 namespace exactsplit {
 namespace {
@@ -27,6 +28,32 @@ InputFile inspect_synthetic(const std::string& uri) {
   InputFile file{.uri = uri, .version = "1", .row_count = parameters.row_count};
   if (file.row_count == 0) file.column_names = create_synthetic_table(parameters)->get_column_names();
   return file;
+}
+
+// Returns whether a new response has the first `size_bytes` that `reader` has cached of its S3 object.
+bool matches_refetched_prefix(const FileReader& reader, uint64_t size_bytes) {
+  Bytes prefix(std::min(size_bytes, reader.get_size()), '\0');
+  const std::string etag = is_provisional_version(reader.get_version()) ? "" : reader.get_version();
+  return get_s3_client().read_range(parse_s3_uri(reader.get_uri()), etag, 0, prefix) &&
+         prefix == reader.read_bytes(0, prefix.size());
+}
+
+// Without TLS, a corrupt header can pass for a title, or for one with an unnamed field. A job's restart keeps the
+// pinned layout, so a second response must confirm it.
+void confirm_csv_header(const CsvContent& content, const CsvOptions& options, const CsvLayout& layout) {
+  const FileReader& reader = content.reader;
+  const bool is_plain = layout.header_offset == 0 && layout.dialect.unnamed_field == UnnamedField::kNone;
+  if (is_plain || !reader.is_remote() || !get_configured_endpoint().starts_with("http://")) return;
+  // A character has up to 4 encoded bytes, and depends on its whole compressed block.
+  constexpr uint64_t kCompressedBlockBytes = 128 << 10;
+  const uint64_t header_end = layout.header_offset + layout.header_size;
+  if (matches_refetched_prefix(reader, content.decoded ? 4 * header_end + kCompressedBlockBytes : header_end)) {
+    // The cache may not have kept the first response.
+    const CsvLayout repeated = detect_csv_header(remove_footer(content, options.footer_line_count), options).layout;
+    if (repeated.header_offset == layout.header_offset && repeated.dialect == layout.dialect) return;
+  }
+  invalidate_cached_content(reader.get_uri());
+  throw_unavailable("cannot read file {}: two responses have different CSV headers", quote_text(reader.get_uri()));
 }
 
 InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_options, TaskRunner& task_runner) {
@@ -40,7 +67,9 @@ InputFile inspect_content(const FileReader& reader, const CsvOptions& csv_option
   }
   const CsvContent content = open_csv_content(reader, csv_options.syntax.encoding);
   if (is_blank_content(content)) return file;
-  file.csv = index_csv(content, apply_pinned_csv_layout(content, csv_options), task_runner);
+  const CsvOptions options = apply_pinned_csv_layout(content, csv_options);
+  file.csv = index_csv(content, options, task_runner);
+  confirm_csv_header(content, options, *file.csv);
   for (const CsvBlock& block : file.csv->blocks) file.row_count += block.row_count;
   if (file.row_count == 0) file.column_names = read_csv_names(content, *file.csv);
   return file;
