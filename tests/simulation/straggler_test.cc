@@ -143,6 +143,14 @@ TEST(EvictionTest, EvictsASecondMemberThatSendsSlowlyAfterTheFirst) {
   EXPECT_EQ(cluster.get_latest_plan()->get_member_count(), 4);
 }
 
+// The healthy member cannot tell this from its own slow link, so it marks itself slow.
+TEST(EvictionTest, RarelyReplansIfTwoOfThreeMembersSendSlowly) {
+  SimulatedCluster cluster(create_options(3));
+  for (const size_t machine : {1, 2}) cluster.workers[machine]->bulk_message_seconds = 3;
+  cluster.run_until_outcome(60);
+  EXPECT_LE(cluster.store.plans.size(), 2);
+}
+
 // The slowest senders queue a whole credit window, and the queues of the others drain.
 TEST(EvictionTest, KeepsMembersWhoseSaturatedLinksAreSlightlySlower) {
   for (const size_t machine_count : {4, 6, 9}) {

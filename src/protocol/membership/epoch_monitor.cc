@@ -86,7 +86,7 @@ void EpochMonitor::check_speed(bool has_pending_task) {
 
 bool EpochMonitor::has_recovered() const {
   const wire::Member& member = state_.plan->get_member(links_.get_slot());
-  return member.is_slow() &&
+  return member.is_slow() && !links_.has_recently_received_slowly(state_.now) &&
          state_.is_worth_epoch({.saved_fraction = 1 / static_cast<double>(state_.plan->get_member_count()),
                                 .waiting_time = state_.now - pace_monitor_.get_slow_time(),
                                 .backoff_exponent = std::max(member.demotion_count(), 1U) - 1});

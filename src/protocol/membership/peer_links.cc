@@ -275,4 +275,10 @@ bool PeerLinks::is_receiving_slowly() const {
          !do_peers_report_congestion();
 }
 
+bool PeerLinks::has_recently_received_slowly(Seconds now) const {
+  return is_member_majority(std::ranges::count_if(links_ | std::views::values, [&](const Link& link) {
+    return now - link.delay_time < timeouts_.get_stall_timeout();
+  }));
+}
+
 }  // namespace exactsplit

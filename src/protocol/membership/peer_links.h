@@ -49,6 +49,9 @@ class PeerLinks {
   [[nodiscard]] std::vector<wire::Failure> list_failures(Seconds now) const;
   // True if the messages of most peers arrive late, and the peers report no congestion.
   [[nodiscard]] bool is_receiving_slowly() const;
+  // True if the messages of most members were delayed within the stall timeout. A member that is marked slow receives
+  // no partial sums, so its idle links do not show a recovery.
+  [[nodiscard]] bool has_recently_received_slowly(Seconds now) const;
 
   // The activity count is a logical clock. A member increments it after completing tasks, and adopts any greater count
   // from a heartbeat. So it grows on all members for as long as one of them completes tasks.
