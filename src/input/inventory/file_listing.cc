@@ -390,7 +390,8 @@ std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
   } catch (const fs::filesystem_error& error) {
     throw Error(
         is_permanent(error) ? ErrorKind::kRefused : ErrorKind::kUnavailable,
-        fmt::format("cannot list input path {}: {}", quote_text(error.path1().string()), error.code().message()));
+        fmt::format("cannot list input path {}: {}", quote_text(error.path1().string()), error.code().message()),
+        error.code().value() == EACCES ? ErrorCause::kAccessDenied : ErrorCause::kUnspecified);
   }
   return lister.list_uris();
 }

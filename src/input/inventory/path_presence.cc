@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "common/error.h"
+#include "input/inventory/file_listing.h"
 #include "input/inventory/path_pattern.h"
 #include "input/io/file_operation.h"
 #include "input/io/file_uri.h"
@@ -40,6 +42,18 @@ bool has_files_at_paths(const std::vector<std::string>& paths) {
     const FileOperationScope scope(path);
     return is_uri(path) || has_file(path);
   });
+}
+
+bool has_read_permission(std::vector<std::string> paths, uint32_t reader_version, FileListMemory& memory) {
+  std::erase_if(paths, is_uri);
+  try {
+    for (const std::string& uri : list_input_files(paths, {}, reader_version, nullptr, &memory))
+      check_read_permission(uri, {});
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kRefused) throw;
+    return error.get_cause() != ErrorCause::kAccessDenied;
+  }
+  return true;
 }
 
 }  // namespace exactsplit

@@ -254,8 +254,10 @@ void check_read_permission(const std::string& uri, const std::filesystem::path& 
   if (uri.starts_with(kS3Scheme)) return;
   const std::filesystem::path path = resolve_file_path(uri, data_directory);
   const FileOperationScope scope(uri);
-  if (::access(path.c_str(), R_OK) != 0 && errno == EACCES)
-    throw_refused("cannot read file {}: Permission denied", quote_text(uri));
+  if (::access(path.c_str(), R_OK) != 0 && errno == EACCES) {
+    throw Error(ErrorKind::kRefused, fmt::format("cannot read file {}: Permission denied", quote_text(uri)),
+                ErrorCause::kAccessDenied);
+  }
 }
 
 FileStatus fetch_file_status(const std::string& uri, const std::filesystem::path& data_directory) {

@@ -163,7 +163,8 @@ Inventory FileInspector::build_inventory(const nlohmann::json& job_document, Tas
   try {
     return build_own_inventory(versioned_document, task_runner, memory);
   } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kRefused || has_files_at_paths(input.paths)) throw;
+    if (error.get_kind() != ErrorKind::kRefused) throw;
+    if (error.get_cause() != ErrorCause::kAccessDenied && has_files_at_paths(input.paths)) throw;
     return delegate_inventory(versioned_document, error, memory);
   }
 }
@@ -173,7 +174,10 @@ Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, 
   std::vector<WorkerIdentity> peers = worker_directory_.list_workers(milliseconds(0));
   std::erase(peers, worker_directory_.get_identity());
   // An earlier release takes the request for one to inspect no files.
-  const nlohmann::json request{{"job", job_document}, {"uris", nlohmann::json::array()}, {"finds_paths", true}};
+  const nlohmann::json request{{"job", job_document},
+                               {"uris", nlohmann::json::array()},
+                               {"finds_paths", true},
+                               {"checks_permission", refusal.get_cause() == ErrorCause::kAccessDenied}};
   std::atomic<const WorkerIdentity*> holder = nullptr;
   std::atomic<bool> has_unreachable_worker = false;
   IoTaskRunner(kMaxRequestCount).run_parallel(peers.size(), [&](size_t index) {
@@ -445,8 +449,13 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
 }
 
 nlohmann::json FileInspector::answer_request(const nlohmann::json& request, FileListMemory& memory) const {
-  if (request.contains("finds_paths"))
-    return {{"has_paths", has_files_at_paths(parse_job(request.at("job")).input.paths)}};
+  if (request.contains("finds_paths")) {
+    const JobInput input = parse_job(request.at("job")).input;
+    bool has_paths = has_files_at_paths(input.paths);
+    if (has_paths && request.value("checks_permission", false))
+      has_paths = has_read_permission(input.paths, input.reader_version, memory);
+    return {{"has_paths", has_paths}};
+  }
   if (request.contains("finds_literal_paths"))
     return {{"literal_paths", list_literal_paths(parse_job(request.at("job")).input, data_directory_)}};
   if (!request.contains("builds_inventory")) return inspect_requested_files(request, memory);
