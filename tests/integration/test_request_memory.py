@@ -83,6 +83,28 @@ def test_scanner_does_not_parse_large_policy_and_named_limit_suffices(deployment
         worker.run_job(job, kind="evaluate", parameters=parameters)
 
 
+def fetch_limit_for_submission(deployment, **submission):
+    with start_checked_worker(deployment, 160) as worker:
+        response = worker.send_request("POST", "/v1/jobs", submission)
+    assert b"cannot parse the request" in response.body
+    return parse_sufficient_limit(response.body.decode())
+
+
+def test_limit_named_for_unparsed_policy_suffices_for_its_job(deployment):
+    with start_checked_worker(deployment, 4096) as worker:
+        job = create_deep_job(deployment, 20_000, 64, 6, 20)
+        submission = {"job": job, "kind": "evaluate", "parameters": {"policy": json.loads(worker.run_job(job))}}
+    with start_checked_worker(deployment, fetch_limit_for_submission(deployment, **submission)) as worker:
+        worker.run_job(**submission)
+
+
+@pytest.mark.xfail(strict=True, reason="the refusal of an unparsed request omits the state that depends on the rows")
+def test_limit_named_for_unparsed_job_suffices_for_training(deployment):
+    job = create_deep_job(deployment, 20_000, 64, 6, 12_000)
+    with start_checked_worker(deployment, fetch_limit_for_submission(deployment, job=job)) as worker:
+        worker.run_job(job)
+
+
 def test_many_stored_jobs_are_listed_and_indexed_within_limit(deployment):
     job = deployment.generate_job("--job-only", row_count=200, feature_count=1)
     with start_checked_worker(deployment, 256) as worker:

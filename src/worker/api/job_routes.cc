@@ -3,6 +3,7 @@
 #include "common/hash.h"
 #include "common/io_task_runner.h"
 #include "common/release.h"
+#include "jobs/memory_demand.h"
 #include "model/job.h"
 #include "model/json_field.h"
 #include "model/json_memory.h"
@@ -56,8 +57,9 @@ JobRecord parse_submission(ByteView body) {
   return record;
 }
 
-// Returns the request_id of a `body` that is too large to parse, or an empty string. Uses constant memory.
-std::string scan_request_id(ByteView body) {
+// Returns the short string at `key` of a `body` that may be too large to parse, or else "". Uses constant memory.
+std::string scan_string_member(ByteView body, std::string_view key) {
+  const std::string key_token = fmt::format(R"("{}")", key);
   constexpr size_t kMaxTokenSize = 6 * kMaxRequestIdSize + 2;  // With escape sequences and quotation marks.
   int64_t depth = 0;
   ByteView previous_token;
@@ -70,8 +72,8 @@ std::string scan_request_id(ByteView body) {
     const size_t begin = index++;
     while (index < body.size() && body[index] != '"') index += body[index] == '\\' ? 2 : 1;
     const ByteView token = body.substr(begin, index + 1 - begin);
-    if (depth == 1 && previous_token == R"("request_id")" && token.size() <= kMaxTokenSize)
-      return parse_strict_json(token, "request_id").get<std::string>();
+    if (depth == 1 && previous_token == key_token && token.size() <= kMaxTokenSize)
+      return parse_strict_json(token, key).get<std::string>();
     previous_token = token;
   }
   return "";
@@ -160,7 +162,7 @@ HttpResponse accept_submission(ApiContext& context, ByteView body, SubmissionMem
 // Handles a submission that exceeds this worker's memory, as `refusal` states.
 HttpResponse handle_oversized_submission(ApiContext& context, const HttpRequest& request, const Error& refusal) {
   JobStore& job_store = context.services.job_store;
-  const std::string request_id = scan_request_id(request.body);
+  const std::string request_id = scan_string_member(request.body, "request_id");
   const auto stored =
       request_id.empty() ? nullptr : job_store.load_record(create_job_id(request_id), RecordContent::kWithoutDocuments);
   if (stored && stored->request_digest == compute_sha256(request.body)) {
@@ -176,7 +178,7 @@ HttpResponse handle_oversized_submission(ApiContext& context, const HttpRequest&
 HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
   check_serving(context);
   try {
-    SubmissionMemory memory(context, request.body);
+    SubmissionMemory memory(context, request.body, get_parameter_copy_count(scan_string_member(request.body, "kind")));
     return memory.run_attempts([&] { return accept_submission(context, request.body, memory); });
   } catch (const Error& error) {
     if (error.get_cause() != ErrorCause::kMemoryLimit) throw;

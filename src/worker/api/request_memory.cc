@@ -27,11 +27,14 @@ class MemoryBusyError : public Error {
 };
 
 // Throws kRefused, with the cause kMemoryLimit, if the result can never fit.
-uint64_t compute_document_bytes(const ApiContext& context, ByteView body, uint64_t copy_count) {
-  const uint64_t size_bytes = copy_count * estimate_json_memory(body);
+uint64_t compute_document_bytes(const ApiContext& context, ByteView body, uint64_t copy_count,
+                                uint64_t job_copy_count = 0) {
+  const uint64_t copy_bytes = estimate_json_memory(body);
+  const uint64_t size_bytes = copy_count * copy_bytes;
   if (size_bytes + body.size() > compute_max_request_bytes(context)) {
+    const uint64_t peak_bytes = std::max(copy_count, job_copy_count) * copy_bytes + body.size();
     throw_memory_refusal("cannot parse the request within the worker's memory: its {} bytes need --memory-limit {}MiB",
-                         body.size(), compute_sufficient_memory_limit(size_bytes + body.size()) / kMebibyte);
+                         body.size(), compute_sufficient_memory_limit(peak_bytes) / kMebibyte);
   }
   return size_bytes;
 }
@@ -72,8 +75,9 @@ std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_
   return wait_for_memory(context, size_bytes, [] { return true; });
 }
 
-SubmissionMemory::SubmissionMemory(ApiContext& context, ByteView body)
-    : context_(context), document_bytes_(compute_document_bytes(context, body, kDefaultBodyCopyCount)) {}
+SubmissionMemory::SubmissionMemory(ApiContext& context, ByteView body, uint64_t job_copy_count)
+    : context_(context),
+      document_bytes_(compute_document_bytes(context, body, kDefaultBodyCopyCount, job_copy_count)) {}
 
 HttpResponse SubmissionMemory::run_attempts(const std::function<HttpResponse()>& attempt) {
   const auto deadline = std::chrono::steady_clock::now() + kHttpMemoryTimeout;

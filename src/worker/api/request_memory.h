@@ -52,8 +52,9 @@ std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_
 // while it waited for the latter would block itself and others. Not thread-safe.
 class SubmissionMemory {
  public:
-  // Throws as reserve_document_memory does if the document of `body` can never fit.
-  SubmissionMemory(ApiContext& context, ByteView body);
+  // Throws as reserve_document_memory does if the document of `body` can never fit. The limit that the error names
+  // also holds the `job_copy_count` parsed copies of the running job.
+  SubmissionMemory(ApiContext& context, ByteView body, uint64_t job_copy_count);
 
   // Calls `attempt`, which parses the document, under its reservation. If no memory is free for an object, releases
   // that reservation, waits for the sum of both, and calls `attempt` again.
