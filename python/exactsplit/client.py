@@ -14,7 +14,7 @@ import pandas as pd
 from .credentials import load_credentials
 from .errors import ExactsplitError, RefusedError, UnavailableError
 from .jobs import JobArgument, PathArgument, load_job
-from .outputs import list_input_paths
+from .outputs import LOCAL_SCHEME, PinnedInput, list_input_paths
 from .results import JobResult, JobStatus, Policy
 from .transport import Transport
 
@@ -80,7 +80,8 @@ class Client:
         outcome = self._transport.request_json(_get_job_path(job_id, "/outcome"))
         input_paths = list_input_paths(outcome["job"], None, self._transport.fetch_local_data_directories)
         input_paths += self._job_file_paths.get(job_id, ())
-        return JobResult(job_id, Policy(content, input_paths), outcome["report"])
+        policy = Policy(content, input_paths, self._fetch_pinned_input(outcome["job"]))
+        return JobResult(job_id, policy, outcome["report"])
 
     def get_status(self, job_id: str) -> JobStatus:
         return self._request_status(_get_job_path(job_id))
@@ -99,6 +100,17 @@ class Client:
         addresses = [worker["address"] for worker in self._transport.request_json("/v1/workers")["workers"]]
         self._transport.add_addresses(addresses)
         return addresses
+
+    def _fetch_pinned_input(self, job: dict[str, Any]) -> PinnedInput | None:
+        if not any(path.startswith(LOCAL_SCHEME) for path in job["input"]["paths"]):
+            return None
+        try:
+            inventory = self._transport.request_json(f"/v1/inventories/{job['input']['inventory']}")
+        except UnavailableError:
+            raise
+        except ExactsplitError:
+            return None  # A lost inventory must not hide a stored result.
+        return PinnedInput(job, inventory["files"])
 
     def _request_status(self, path: str, body: Any = None) -> JobStatus:
         return JobStatus(*map(self._transport.request_json(path, body).get, STATUS_KEYS))

@@ -4,6 +4,7 @@ import fnmatch
 import os
 import re
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,20 @@ CHARACTER_CLASSES = {
     "upper": "A-Z",
     "xdigit": "0-9A-Fa-f",
 }
+
+
+@dataclass(frozen=True)
+class PinnedInput:
+    """A job and its inventory's files, which locate local:// input without a response from the worker that holds it."""
+
+    job: Mapping[str, Any]
+    files: Sequence[Mapping[str, Any]]
+
+    def resolve_for_output(self, output_path: PathArgument) -> tuple[str, ...]:
+        """Returns the job's input paths, taking each ancestor that holds a pinned file for a data directory."""
+        ancestors = {*Path(output_path).absolute().parents, *Path(os.path.realpath(output_path)).parents}
+        directories = [str(path) for path in ancestors if any(_has_pinned_file(path, file) for file in self.files)]
+        return list_input_paths(self.job, None, lambda: directories)
 
 
 def list_input_paths(
@@ -66,6 +81,18 @@ def parse_path_options(options: Sequence[str], names: Collection[str]) -> dict[s
         if name in names and (path := value or next_argument):
             paths[name] = path
     return paths
+
+
+def _has_pinned_file(directory: Path, file: Mapping[str, Any]) -> bool:
+    """Returns whether `directory` holds the local:// inventory entry `file`, with its size and any pinned inode."""
+    if not file["uri"].startswith(LOCAL_SCHEME):
+        return False
+    try:
+        status = (directory / file["uri"].removeprefix(LOCAL_SCHEME)).stat()
+    except OSError:
+        return False
+    match = re.search(r",inode=(\d+),", file["version"])
+    return status.st_size == file["size_bytes"] and (not match or int(match[1]) in (0, status.st_ino))
 
 
 def _find_identity(path: PathArgument) -> tuple[int, int] | None:

@@ -12,7 +12,7 @@ import pandas as pd
 
 from .errors import RefusedError
 from .jobs import PathArgument
-from .outputs import check_output_path
+from .outputs import PinnedInput, check_output_path
 
 COUNT_TYPES = {"row_count": "int64", "positive_count": "int64"}
 SPLIT_TYPES = {
@@ -48,13 +48,15 @@ class Policy:
     content: bytes
     # The job file and the input paths of the job that returned the policy.
     _input_paths: tuple[str, ...] = field(default=(), compare=False)
+    _pinned_input: PinnedInput | None = field(default=None, compare=False)
 
     def __repr__(self) -> str:
         return f"Policy(digest={self.digest!r})"
 
     def write_file(self, path: PathArgument) -> None:
         """Raises RefusedError if `path` is an input of the policy's job, or if later jobs would read it as data."""
-        check_output_path(path, self._input_paths)
+        pinned_paths = self._pinned_input.resolve_for_output(path) if self._pinned_input else ()
+        check_output_path(path, self._input_paths + pinned_paths)
         Path(path).write_bytes(self.content)
 
     @property

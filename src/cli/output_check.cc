@@ -1,5 +1,6 @@
 #include "cli/output_check.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -7,24 +8,76 @@
 #include <cstring>
 
 #include "cli/client/cluster_client.h"
+#include "common/hash.h"
+#include "input/inventory/content_digest.h"
 #include "input/inventory/output_overlap.h"
 #include "input/io/file_uri.h"
 #include "model/job.h"
 
 namespace exactsplit {
+namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<std::string> list_input_paths(const ClusterOptions& cluster, const std::vector<fs::path>& file_paths,
-                                          const nlohmann::json& job_input) {
+// Returns no files if the cluster refuses to serve the inventory, which must not hide a stored result.
+nlohmann::json fetch_pinned_files(const ClusterOptions& cluster, const std::string& digest) {
+  try {
+    return nlohmann::json::parse(ClusterClient(cluster).send_long_request({.path = "/v1/inventories/" + digest}))
+        .at("files");
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kUnavailable) throw;
+    return nlohmann::json::array();
+  }
+}
+
+// Returns whether `path` has the size of the inventory entry `file`, and its inode if that is pinned.
+bool matches_pinned_file(const fs::path& path, const nlohmann::json& file) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0 || file.at("size_bytes") != status.st_size) return false;
+  const std::string version = file.at("version");
+  const auto has_inode = [&](ino_t inode) {
+    return version.find(fmt::format(",inode={},", inode)) != std::string::npos;
+  };
+  return is_content_digest(version) || has_inode(0) || has_inode(status.st_ino);
+}
+
+}  // namespace
+
+std::vector<std::string> InputPaths::resolve_for_output(const fs::path& output) const {
+  if (!pinned_files.valid() || is_uri(output.native())) return paths;
+  std::set<fs::path> ancestors;
+  std::error_code error;
+  for (fs::path path : {fs::absolute(output), fs::weakly_canonical(fs::absolute(output), error)}) {
+    while (path.has_relative_path()) ancestors.insert(path = path.parent_path());
+  }
+  std::vector<std::string> resolved_paths = paths;
+  for (const fs::path& directory : ancestors) {
+    const auto is_in_directory = [&](const nlohmann::json& file) {
+      const std::string uri = file.at("uri");
+      return is_local_uri(uri) && matches_pinned_file(resolve_file_path(uri, directory), file);
+    };
+    if (std::ranges::any_of(pinned_files.get(), is_in_directory))
+      std::ranges::move(resolve_local_paths(local_uris, directory), std::back_inserter(resolved_paths));
+  }
+  return resolved_paths;
+}
+
+InputPaths list_input_paths(const ClusterOptions& cluster, const std::vector<fs::path>& file_paths,
+                            const nlohmann::json& job_input) {
   std::vector<std::string> paths;
   if (!job_input.is_null()) job_input.at("paths").get_to(paths);
-  if (!cluster.addresses.empty() && std::ranges::any_of(paths, is_local_uri)) {
-    std::vector<std::string> local_uris;
-    std::ranges::copy_if(paths, std::back_inserter(local_uris), is_local_uri);
-    // The other options would repeat the warnings of the command's own client.
-    ClusterClient client(
-        {.addresses = cluster.addresses, .credentials = cluster.credentials, .timeout = cluster.timeout});
+  std::vector<std::string> local_uris;
+  std::ranges::copy_if(paths, std::back_inserter(local_uris), is_local_uri);
+  ClusterOptions options = cluster;
+  options.worker_count = 0;
+  // These options would repeat the warnings of the command's own client.
+  if (!options.addresses.empty())
+    options = {.addresses = cluster.addresses, .credentials = cluster.credentials, .timeout = cluster.timeout};
+  std::shared_future<nlohmann::json> pinned_files;
+  if (!local_uris.empty() && is_digest(job_input.value("inventory", "")))
+    pinned_files = std::async(std::launch::deferred, fetch_pinned_files, options, job_input.value("inventory", ""));
+  if (!cluster.addresses.empty() && !local_uris.empty()) {
+    ClusterClient client(options);
     for (const std::string& directory : client.fetch_local_data_directories())
       std::ranges::move(resolve_local_paths(local_uris, directory), std::back_inserter(paths));
   }
@@ -33,12 +86,12 @@ std::vector<std::string> list_input_paths(const ClusterOptions& cluster, const s
   for (const fs::path& path : file_paths) {
     if (!path.empty()) paths.push_back(path);
   }
-  return paths;
+  return {std::move(paths), std::move(local_uris), std::move(pinned_files)};
 }
 
-void check_output_path(const fs::path& path, const std::vector<std::string>& input_paths) {
+void check_output_path(const fs::path& path, const InputPaths& input_paths) {
   if (path.empty() || fs::is_other(path)) return;
-  check_output_outside_inputs(path.string(), input_paths, /*is_directory=*/false);
+  check_output_outside_inputs(path.string(), input_paths.resolve_for_output(path), /*is_directory=*/false);
   if (fs::is_directory(path)) throw_refused("cannot write {}: it is a directory", path.string());
   const fs::path directory = fs::weakly_canonical(fs::absolute(path)).parent_path();
   if (access(directory.c_str(), W_OK | X_OK) != 0) {

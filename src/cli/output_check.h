@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -11,15 +12,24 @@ namespace exactsplit {
 
 struct ClusterOptions;
 
+struct InputPaths {
+  // Returns `paths`, and the local:// input that the inventory shows at or around `output`. That needs no response from
+  // the worker that holds it.
+  [[nodiscard]] std::vector<std::string> resolve_for_output(const std::filesystem::path& output) const;
+
+  std::vector<std::string> paths;
+  std::vector<std::string> local_uris;
+  std::shared_future<nlohmann::json> pinned_files;  // Deferred. Valid if a local:// input cites an inventory.
+};
+
 // Returns all that a command reads: its credentials, `file_paths` such as the job and the policy, and the paths of
 // `job_input`, which is the `input` object of a job or null. For local:// paths, it asks the cluster's workers on this
 // machine.
-std::vector<std::string> list_input_paths(const ClusterOptions& cluster,
-                                          const std::vector<std::filesystem::path>& file_paths = {},
-                                          const nlohmann::json& job_input = {});
+InputPaths list_input_paths(const ClusterOptions& cluster, const std::vector<std::filesystem::path>& file_paths = {},
+                            const nlohmann::json& job_input = {});
 
 // Throws kRefused if write_output cannot write to `path`, and as check_output_outside_inputs does.
-void check_output_path(const std::filesystem::path& path, const std::vector<std::string>& input_paths);
+void check_output_path(const std::filesystem::path& path, const InputPaths& input_paths);
 
 struct NamedOutput {
   std::filesystem::path path;  // Empty if the output is not written.

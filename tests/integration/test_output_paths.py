@@ -3,6 +3,8 @@
 import contextlib
 import json
 import os
+import shutil
+import signal
 import subprocess
 
 import exactsplit
@@ -192,6 +194,42 @@ def test_clients_keep_local_input_of_workers_on_their_machine(tmp_path, client_n
             with pytest.raises(exactsplit.RefusedError, match="cannot write"):
                 result.policy.write_file(data_path)
             result.policy.write_file(other_path)
+    assert data_path.read_bytes() == expected_content
+
+
+@pytest.mark.parametrize("has_replica", [False, True])
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_clients_keep_local_input_of_unreachable_worker(tmp_path, signal_number, has_replica):
+    write_job(tmp_path / "disk", {}, [create_table()])
+    write_job(tmp_path / "other_disk", {}, [create_table()] * has_replica)
+    data_path, job_path = tmp_path / "disk/data/part0.parquet", tmp_path / "job.json"
+    expected_content = data_path.read_bytes()
+    (link_path := tmp_path / "link").symlink_to(data_path)
+    unrelated_path = shutil.copytree(data_path.parent, tmp_path / "data") / data_path.name
+    if has_replica:
+        unrelated_path.write_text("other content")
+    job = create_job(input={"paths": ["local://data/"], "expected_row_count": 1200})
+    with Deployment(tmp_path) as deployment:
+        holder = deployment.start_worker("--data-directory", tmp_path / "disk")
+        worker = deployment.start_worker("--data-directory", tmp_path / "other_disk")
+        job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+        job_path.write_text(json.dumps(job))
+        job_id = worker.wait_for_outcome(worker.submit_job(job))["id"]
+        holder.process.send_signal(signal_number)
+        credentials = ["--credentials", deployment.credentials_path]
+        options = ["--cluster", worker.address, *credentials]
+        policy = exactsplit.Client(worker.address, credentials=deployment.credentials_path).wait_for_job(job_id).policy
+        for arguments, path in [
+            (["result", job_id, *options], data_path),
+            (["run", job_path, *options], data_path.with_name("new.parquet")),
+            (["result", job_id, "--store", deployment.store, *credentials], link_path),
+        ]:
+            assert "cannot write" in run_command(*arguments, "--output", path, exit_code=2).stderr
+            with pytest.raises(exactsplit.RefusedError, match="cannot write"):
+                policy.write_file(path)
+        run_command("result", job_id, "--output", unrelated_path, *options)
+        policy.write_file(unrelated_path)
+        policy.write_file(tmp_path / "disk/policy.json")
     assert data_path.read_bytes() == expected_content
 
 

@@ -138,7 +138,7 @@ void ResultFiles::add_options(CommandLine command) {
   command.add_option("--trace", trace_path, "Write each worker's tasks and waits to this file, which Perfetto opens");
 }
 
-void ResultFiles::check_paths(const std::vector<std::string>& input_paths) const {
+void ResultFiles::check_paths(const InputPaths& input_paths) const {
   for (const std::filesystem::path& path : {output_path, report_path, trace_path}) check_output_path(path, input_paths);
   check_distinct_outputs(
       {output_path.empty() ? NamedOutput{"/dev/stdout", "standard output"} : NamedOutput{output_path, "--output"},

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cli/client/cluster_client.h"
+#include "cli/output_check.h"
 
 namespace exactsplit {
 
@@ -53,7 +54,7 @@ struct ResultFiles {
 
   void add_options(CommandLine command);
   // Throws kRefused if a file cannot be written, or would overwrite another or one of `input_paths`.
-  void check_paths(const std::vector<std::string>& input_paths) const;
+  void check_paths(const InputPaths& input_paths) const;
   // Writes the result, the run report and the trace of the succeeded job that has this `status`.
   void write_files(ClusterClient& client, const nlohmann::json& status) const;
 };

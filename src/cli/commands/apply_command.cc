@@ -30,7 +30,8 @@ void apply_policy(const ApplyOptions& options) {
       is_uri(options.output) ? options.output : fs::weakly_canonical(fs::absolute(options.output)).string();
   check_output_outside_inputs(
       output,
-      list_input_paths(options.cluster, {options.policy_path, options.input.job_path}, job.request.job.at("input")),
+      list_input_paths(options.cluster, {options.policy_path, options.input.job_path}, job.request.job.at("input"))
+          .resolve_for_output(output),
       /*is_directory=*/true);
   job.request.parameters.update({{"keys", options.keys}, {"output", output}});
   job.request.parameters.update(options.monitoring.build_parameters());
