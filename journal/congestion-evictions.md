@@ -52,3 +52,18 @@ and `EvictionTest.KeepsMembersWhoseSaturatedLinksAreSlightlySlower`. With 6 real
 of the job as long as one that stalled.
 
 **Limit.** Slow members stay if they are the majority, as two of three: no idle link then distinguishes them from congestion.
+
+## Two slow senders of three
+
+**Found by** an independent tester of the fix above.
+
+**Symptom.** The healthy member alternated between "is slow" and "has recovered". The job still ran after 130 s and 14 epochs.
+
+**Cause.** The member cannot tell two slow senders from its own slow link. Once marked, it merges nothing, so its links were idle, which
+counted as a recovery. Each epoch discarded the partial sums in flight.
+
+**Fix.** A member does not recover within the stall timeout after most members' messages to it were delayed.
+
+**Test.** `EvictionTest.RarelyReplansIfTwoOfThreeMembersSendSlowly`. The tester's job takes 63 s and 2 epochs, and 77 s if all three send slowly (one run each).
+
+**Cost.** The healthy member is still marked once, and a member whose link recovers stays marked for up to 20 failure timeouts.

@@ -28,5 +28,17 @@ Refusing every output whose path ends like the `local://` path would need no req
 
 **Cost.** A command with an output file lists its local input directories once more, as does the worker that accepts an `apply` job, and `result` also downloads the outcome.
 A command can protect only what it knows: `export POLICY --sql` and `manifest export` know no data files, and `result` no job file.
-With `local://` paths, a client sends one request to each worker on its machine, and waits 3 s for a paused one. It cannot learn the
-directory of a worker that is down, in another network namespace, or of release 0.4.1.
+With `local://` paths, a client sends one request to each worker on its machine, and waits 3 s for a paused one.
+
+## Unreachable workers
+
+**Symptom.** The author of that fix noted that a paused or stopped worker names no directory. `result --output` then replaced its file.
+
+**Fix.** Both clients also download the cited inventory. An ancestor of the output counts as a data directory if it holds one of the
+inventory's files at its relative path, with the pinned size and inode.
+
+**Test.** `test_clients_keep_local_input_of_unreachable_worker`.
+
+**Cost.** One download, and a `stat` for each file and ancestor. Without `--cluster`, the download starts a temporary worker. A replica has
+no pinned inode, so a user's copy with its relative path and size is protected too. The inventory does not show a link that leads out of
+the data directory, so the target's own path is protected only while the worker responds.
