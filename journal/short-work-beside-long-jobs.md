@@ -26,13 +26,13 @@ column did not fit beside that job's bin edges. A cited manifest did not lower t
 **Fix.** If the full estimate has no room beside a long job, a small job is admitted provisionally, for 256 categories in each column.
 `JobCache::reserve_state` enforces that size. A member that is denied more reports it in its poll reply, and the proposer stores a
 suspended plan with twice the denied size. All members then free the job's memory, and it is queued again. It loads no checkpoints,
-because a queued job would hold their categories without a reservation. A worker that joins a running job gives no provisional
+because a queued job would hold their categories without a reservation. An optional worker that joins a running job gives no provisional
 admission. Members now also reserve the categories of a decision before they copy them.
 
 **Rejected by reasoning.** A bound from the file sizes is loose for CSV and for compressed pages. Counting categories before
 admission fails for `local://` files. Waiting for memory inside a running job can deadlock.
 
-**Test.** In `test_memory_overcommit.py`: the last two cases of `test_small_categorical_job_passes_long_job`,
+**Test.** In `test_memory_overcommit.py`: `test_small_categorical_job_passes_wide_long_job`, the last case of `test_small_categorical_job_passes_long_job`,
 `test_job_that_exceeds_provisional_admission_is_admitted_again` and `test_jobs_whose_categories_do_not_fit_beside_long_job_wait_within_limit`
 (a peak of 352 to 388 MiB at a limit of 512). Also `AdmissionTicketTest.LimitsTheStateOfAProvisionalAdmissionAndGivesNoneToARunningJob`.
 

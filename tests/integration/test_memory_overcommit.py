@@ -52,7 +52,6 @@ def check_job_passes_long_job(deployment, limit_mib, job, feature_count, max_dep
         (1024, 5, 20, 20),
         (256, 10, 20, 3),
         (2048, 100, 2000, 10),
-        (1024, 40, 2000, 10),
         (256, 200, 200, 10),
     ],
 )
@@ -61,6 +60,16 @@ def test_small_categorical_job_passes_long_job(deployment, limit_mib, categorica
         deployment, {f"c{index}": np.arange(100_000) % 4 for index in range(categorical_count)}
     )
     check_job_passes_long_job(deployment, limit_mib, job, feature_count, max_depth)
+
+
+def test_small_categorical_job_passes_wide_long_job(deployment):
+    job = create_categorical_job(deployment, {f"c{index}": np.arange(100_000) % 4 for index in range(40)})
+    with deployment.start_checked_worker(1024) as worker:
+        long_job_path = start_long_job(deployment, worker, 2000, 10)
+        state = worker.request_document(worker.submit_job(job) + "?wait_ms=5000")["state"]
+        assert worker.request_document(long_job_path)["state"] == "running"
+        worker.request_document(long_job_path + "/cancel", b"")
+    assert state == "succeeded"
 
 
 def create_wide_categorical_job(deployment, large_column_count):

@@ -254,7 +254,9 @@ class PlanBuilder {
       for (const RowRange& range : previous_->list_rows(slot)) lost_rows.insert(range);
       record_eviction(worker);
     }
-    *plan_.mutable_lost_rows() = encode_range_set(lost_rows);
+    // The slot of a suspended plan has no shard state, so no member may wait for a handover from it.
+    *plan_.mutable_lost_rows() =
+        previous_->is_suspended() ? previous_->get_content().lost_rows() : encode_range_set(lost_rows);
     if (assessment_.has_blocked_majority && !lost_rows.empty())
       plan_.set_stall_backoff_exponent(plan_.stall_backoff_exponent() + 1);
     if (!assessment_.has_bottleneck) return;

@@ -163,6 +163,7 @@ void Proposer::start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnat
   request.set_poll_id(mix_bits(std::bit_cast<uint64_t>(state_.now) + mix_bits(state_.options.identity.incarnation)) +
                       state_.get_epoch());
   *request.mutable_job() = snapshot_.job;
+  request.mutable_job()->set_needs_other_workers(needs_other_workers());
   if (state_.is_recent_poll(poll_end_time_)) request.set_stalled_address(stalled_address_);
   poll_.emplace(std::move(request),
                 group_poll_targets(std::move(targets), state_.plan.get(), state_.options.identity.incarnation,

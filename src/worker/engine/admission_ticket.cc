@@ -12,8 +12,10 @@ AdmissionTicket::AdmissionTicket(std::string job_id, AdmissionQueue& queue, Memo
 
 void AdmissionTicket::request_admission(const wire::JobSummary& job, size_t worker_count) {
   requested_job_ = job;
-  // A worker that joins must not make a running job restart.
-  if (job.queue_time_ms() == kRunningJobQueueTime) requested_job_->clear_provisional_state_bytes();
+  submission_time_ms_ = job.submission_time_ms();
+  // An optional worker must not make a running job restart.
+  if (job.queue_time_ms() == kRunningJobQueueTime && !job.needs_other_workers())
+    requested_job_->clear_provisional_state_bytes();
   worker_count_ = worker_count;
   set_queue_time(job.queue_time_ms());
   decision_deadline_ = now_ + (is_queued() ? timeouts_.get_busy_reply_delay() : 0);
@@ -34,6 +36,7 @@ bool AdmissionTicket::take_decision() {
 
 void AdmissionTicket::force_admission(const wire::JobSummary& job) {
   is_member_ = true;
+  submission_time_ms_ = job.submission_time_ms();
   if (!admission_)
     admission_ = budget_.admit_job(job, cache_, /*is_forced=*/true, /*is_small_pool_only=*/false, worker_count_);
   set_queue_time(kRunningJobQueueTime);
@@ -42,7 +45,11 @@ void AdmissionTicket::force_admission(const wire::JobSummary& job) {
 void AdmissionTicket::release_admission() {
   requested_job_.reset();
   admission_.reset();
-  set_queue_time(position_.first);
+  reserve_position(position_.first);
+}
+
+void AdmissionTicket::reserve_position(int64_t queue_time_ms) {
+  set_queue_time(queue_time_ms);
   expiry_time_ = now_ + timeouts_.failure;
 }
 
@@ -58,9 +65,15 @@ bool AdmissionTicket::has_predecessor() const {
 }
 
 void AdmissionTicket::set_queue_time(int64_t queue_time_ms) {
-  queue_.erase(position_);
-  position_.first = queue_time_ms;
-  if (is_queued() && !admission_) queue_.insert(position_);
+  leave_queue();
+  const bool is_provisional = admission_ && admission_->is_provisional;
+  position_.first = is_provisional ? submission_time_ms_ : queue_time_ms;
+  if (is_queued() && (!admission_ || is_provisional)) queue_entry_ = queue_.insert(position_);
+}
+
+void AdmissionTicket::leave_queue() {
+  if (queue_entry_) queue_.erase(*queue_entry_);
+  queue_entry_.reset();
 }
 
 }  // namespace exactsplit

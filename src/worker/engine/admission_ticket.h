@@ -11,8 +11,8 @@ namespace exactsplit {
 
 // The jobs that wait for one worker's memory, by JobSummary::queue_time_ms and job id. A job that has found busy
 // workers polls with its submission time, so all workers see one order. Other polls have one of the two values below,
-// and do not enter the queue.
-using AdmissionQueue = std::set<std::pair<int64_t, std::string>>;
+// and do not enter the queue. A job has two equal entries while its ticket is replaced.
+using AdmissionQueue = std::multiset<std::pair<int64_t, std::string>>;
 
 inline constexpr int64_t kNewJobQueueTime = 0;  // Follows all queued jobs.
 // Precedes all queued jobs, which may be waiting for the memory that this job holds on other workers.
@@ -26,7 +26,7 @@ class AdmissionTicket {
   AdmissionTicket(std::string job_id, AdmissionQueue& queue, MemoryBudget& budget, JobCache& cache, Timeouts timeouts);
   AdmissionTicket(const AdmissionTicket&) = delete;
   AdmissionTicket& operator=(const AdmissionTicket&) = delete;
-  ~AdmissionTicket() { queue_.erase(position_); }
+  ~AdmissionTicket() { leave_queue(); }
 
   // Handles a poll of at most `worker_count` workers. Unless a plan or another poll follows, its effects expire.
   void request_admission(const wire::JobSummary& job, size_t worker_count);
@@ -36,25 +36,33 @@ class AdmissionTicket {
   void force_admission(const wire::JobSummary& job);
   // Handles a cancelled poll. A queued job keeps its position until its next poll.
   void release_admission();
+  // Queues the job at `queue_time_ms` until its next poll, for at most the failure timeout.
+  void reserve_position(int64_t queue_time_ms);
   void advance_time(Seconds elapsed);
 
   // Returns nothing unless the job is admitted.
   [[nodiscard]] std::optional<wire::Capacity> get_capacity() const {
     return admission_ ? std::optional(admission_->capacity) : std::nullopt;
   }
+  // Returns whether force_admission has been called.
+  [[nodiscard]] bool is_member() const { return is_member_; }
 
  private:
   [[nodiscard]] bool is_queued() const { return position_.first > kNewJobQueueTime; }
   [[nodiscard]] bool has_predecessor() const;
-  // Keeps the job in the queue exactly while it is queued and not admitted.
+  // Keeps the job in the queue while it is queued and not admitted. A provisionally admitted job stays there at its
+  // submission time, because it may need more memory, which a later job must not take.
   void set_queue_time(int64_t queue_time_ms);
+  void leave_queue();
 
   AdmissionQueue& queue_;
   MemoryBudget& budget_;
   JobCache& cache_;
   Timeouts timeouts_;
   AdmissionQueue::value_type position_;
+  std::optional<AdmissionQueue::iterator> queue_entry_;
   std::optional<wire::JobSummary> requested_job_;  // Empty after a cancellation.
+  int64_t submission_time_ms_ = 0;
   size_t worker_count_ = 1;
   std::optional<JobAdmission> admission_;
   bool is_member_ = false;

@@ -28,6 +28,7 @@ class JobEngine::Implementation {
     TemporaryFilePool::get_instance().set_disk_limit(resources.options.disk_limit);
     resources.event_loop.start([this](double elapsed) {
       resources.blocked_input_monitor.handle_tick();
+      expire_reserved_positions();
       if (!hosts_.empty()) resources.services.worker_directory.mark_busy();
       for (auto entry = hosts_.begin(); entry != hosts_.end();) (entry++)->second->handle_tick(elapsed);
     });
@@ -118,6 +119,12 @@ class JobEngine::Implementation {
     Stopwatch age;
   };
 
+  // An entry of admission_queue_ whose job has no host between two runs.
+  struct ReservedPosition {
+    AdmissionQueue::iterator position;
+    Stopwatch age;
+  };
+
   static constexpr size_t kMaxFinishedJobCount = 1024;
 
   static wire::Message create_declining_reply(uint64_t poll_id) {
@@ -137,12 +144,23 @@ class JobEngine::Implementation {
     return std::ranges::find(finished_job_ids_, job_id) != finished_job_ids_.end();
   }
 
+  [[nodiscard]] bool exceeds_failure_timeout(const Stopwatch& age) const {
+    return age.get_seconds() > std::chrono::duration<double>(resources.options.failure_timeout).count();
+  }
+
+  void expire_reserved_positions() {
+    std::erase_if(reserved_positions_by_job_, [this](const auto& entry) {
+      if (!exceeds_failure_timeout(entry.second.age)) return false;
+      admission_queue_.erase(entry.second.position);
+      return true;
+    });
+  }
+
   // Such a plan would make a new host a member of an epoch that has ended. A restart is remembered only for the failure
   // timeout, because epochs repeat after a restore of the store.
   bool has_plan_before_restart(const wire::Message& message) {
     if (!message.has_sync() && !message.has_plan_announcement()) return false;
-    const double max_age = std::chrono::duration<double>(resources.options.failure_timeout).count();
-    std::erase_if(restarts_by_job_, [&](const auto& entry) { return entry.second.age.get_seconds() > max_age; });
+    std::erase_if(restarts_by_job_, [&](const auto& entry) { return exceeds_failure_timeout(entry.second.age); });
     const auto entry = restarts_by_job_.find(message.job_id());
     return entry != restarts_by_job_.end() && message.epoch() < entry->second.epoch;
   }
@@ -196,6 +214,10 @@ class JobEngine::Implementation {
     if (is_finished(job_id)) return publish_progress(job_id, std::nullopt);
     hosts_[job_id] = std::make_shared<JobHost>(resources, admission_queue_, job_id,
                                                [this](const JobHost& host) { handle_update(host); });
+    if (const auto entry = reserved_positions_by_job_.extract(job_id)) {
+      hosts_[job_id]->reserve_queue_position(entry.mapped().position->first);
+      admission_queue_.erase(entry.mapped().position);
+    }
     hosts_[job_id]->update_participant([&](Participant& participant) {
       event(participant);
       if (is_draining_) participant.drain_worker();
@@ -206,6 +228,7 @@ class JobEngine::Implementation {
   void admit_queued_jobs() {
     while (!admission_queue_.empty()) {
       const auto position = *admission_queue_.begin();
+      if (reserved_positions_by_job_.contains(position.second)) return;
       hosts_.at(position.second)->update_participant([](Participant&) {});
       if (admission_queue_.contains(position)) return;
     }
@@ -219,8 +242,12 @@ class JobEngine::Implementation {
     if (!is_active) resources.event_loop.post_event([this] { admit_queued_jobs(); });
     if (host.get_status() == Participant::Status::kDetached && host.needs_adoption())
       adopt_job(host.get_job_id(), /*record_checksum=*/0, /*is_new=*/false);
-    if (is_active || hosts_.erase(host.get_job_id()) == 0 || host.get_status() != Participant::Status::kFinished)
-      return;
+    if (is_active || hosts_.erase(host.get_job_id()) == 0) return;
+    if (const std::optional<int64_t> queue_time_ms = host.find_successor_queue_time()) {
+      reserved_positions_by_job_[host.get_job_id()] = {.position =
+                                                           admission_queue_.emplace(*queue_time_ms, host.get_job_id())};
+    }
+    if (host.get_status() != Participant::Status::kFinished) return;
     finished_job_ids_.push_front(host.get_job_id());
     if (finished_job_ids_.size() > kMaxFinishedJobCount) finished_job_ids_.pop_back();
   }
@@ -251,6 +278,7 @@ class JobEngine::Implementation {
   std::deque<std::string> finished_job_ids_;  // The latest first. Late messages must not revive these jobs.
   std::map<std::string, std::vector<ReceivedMessage>> late_messages_;
   std::map<std::string, Restart> restarts_by_job_;
+  std::map<std::string, ReservedPosition> reserved_positions_by_job_;
   bool is_draining_ = false;
   const int64_t start_time_ms_ = get_unix_time_ms();
   CrashReporter crash_reporter_;

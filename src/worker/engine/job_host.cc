@@ -37,15 +37,20 @@ bool is_first_round(const wire::Message& message) {
          (message.has_start() && !message.start().has_summary());
 }
 
-bool is_restart_plan(const Plan& plan) { return plan.get_epoch() == plan.get_content().job().restart_epoch(); }
+// Returns whether `plan` suspends the job only to run it again from its first step.
+bool keeps_queue_position(const PlanPointer& plan) {
+  return plan && (plan->get_content().is_requeued() || plan->get_epoch() == plan->get_content().job().restart_epoch());
+}
 
-// A suspended job enters the queue at `adoption_time_ms`, so that jobs without input do not take turns ahead of others.
-int64_t get_queue_time(const Participant& participant, const JobRecord& record, int64_t adoption_time_ms) {
+// Other suspended jobs enter the queue at `adoption_time_ms`, so that jobs without input do not take turns ahead of
+// others.
+int64_t get_queue_time(const Participant& participant, const PlanPointer& latest_plan, const JobRecord& record,
+                       int64_t adoption_time_ms) {
   if (participant.get_state().is_member()) return kRunningJobQueueTime;
+  if (keeps_queue_position(latest_plan)) return record.submission_time_ms;
   const bool is_queued = participant.get_proposer().get_blocker().kind == PlanBlocker::Kind::kWorkersBusy;
   if (!is_queued) return kNewJobQueueTime;
-  const ParticipantState& state = participant.get_state();
-  return state.is_suspended() && !is_restart_plan(*state.plan) ? adoption_time_ms : record.submission_time_ms;
+  return participant.get_state().is_suspended() ? adoption_time_ms : record.submission_time_ms;
 }
 
 Seconds compute_outcome_check_time(const ParticipantState& state) {
@@ -156,6 +161,13 @@ void JobHost::handle_tick(Seconds elapsed) {
     loader_->update_blocked_uri();
     participant.handle_tick(elapsed);
   });
+}
+
+std::optional<int64_t> JobHost::find_successor_queue_time() const {
+  const PlanPointer& plan = participant_.get_state().plan;
+  if (get_status() != Participant::Status::kDetached || !admission_.is_member() || !keeps_queue_position(plan))
+    return std::nullopt;
+  return plan->get_content().job().submission_time_ms();
 }
 
 std::optional<JobProgress> JobHost::get_progress() const {
@@ -338,7 +350,7 @@ void JobHost::perform_action(const LoadStoreSnapshot& action) {
         StoreSnapshot snapshot = load_snapshot(loader, action, worker, may_wait);
         if (snapshot.has_outcome) return &Participant::finish_job;
         return [this, snapshot = std::move(snapshot), record = loader.load_record()](Participant& participant) mutable {
-          snapshot.job.set_queue_time_ms(get_queue_time(participant, *record, start_time_ms_));
+          snapshot.job.set_queue_time_ms(get_queue_time(participant, snapshot.latest_plan, *record, start_time_ms_));
           progress_.begin_planning();
           participant.handle_snapshot(snapshot);
         };

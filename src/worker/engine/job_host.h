@@ -26,6 +26,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
 
   void adopt_earlier_history(ByteView history) { progress_.adopt_earlier_history(history); }
   void handle_tick(Seconds elapsed);
+  void reserve_queue_position(int64_t queue_time_ms) { admission_.reserve_position(queue_time_ms); }
 
   // See JobLoader::bind_record.
   bool bind_record(uint64_t record_checksum) { return loader_->bind_record(record_checksum); }
@@ -44,6 +45,8 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   }
   // Returns JobSummary::restart_epoch of the latest known plan, or 0.
   [[nodiscard]] uint64_t get_restart_epoch() const { return participant_.get_state().get_restart_epoch(); }
+  // Returns the queue time of the job's next host, if this member has detached because the job runs again.
+  [[nodiscard]] std::optional<int64_t> find_successor_queue_time() const;
   // Returns nothing if this worker neither plans the job nor is a member.
   [[nodiscard]] std::optional<JobProgress> get_progress() const;
 

@@ -331,6 +331,7 @@ wire::JobSummary JobLoader::create_summary(const std::shared_ptr<const Inventory
       compute_file_list_state_bytes(summary.file_list_bytes()) +
       std::max(manifest_bytes, estimate_min_state_bytes(record->kind, record->parameters, *job, inventory->row_count)));
   summary.set_record_checksum(record->checksum);
+  summary.set_submission_time_ms(record->submission_time_ms);
   summary.set_row_count(inventory->row_count);
   summary.set_column_count(job->columns.size());
   summary.set_class_count(job->settings.get_class_count());

@@ -18,6 +18,7 @@ namespace exactsplit {
 struct JobAdmission {
   wire::Capacity capacity;
   std::shared_ptr<void> charge;
+  bool is_provisional = false;
 };
 
 // Returns the size by which jobs are compared.
