@@ -15,3 +15,7 @@ partition name with a leading dot. If the union selects any of them, a second re
 `test_partition_with_leading_dot_is_inspected_unless_it_is_staged` covers that request.
 
 **Cost.** Workers list `local://` input twice as often if it has a real partition column with a leading dot.
+
+**Named partition.** A tester of the follow-up found `named_staged_partition_reached_twice`: with the paths `local://table` and `local://table/.day=2.tmp`, a holder
+without `day=1` refused the file as reached twice. Its listing now accepts a repeated URI that may be staged, and `assemble_inventory` counts the paths that select it
+among all workers' files. The test is `test_named_partition_is_reached_twice_unless_it_is_staged`.

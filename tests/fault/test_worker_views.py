@@ -189,6 +189,23 @@ def test_staged_partition_is_skipped_if_another_worker_has_its_sibling(
     assert worker.request_document("/v1/inventories", {"job": job})["row_count"] == row_count
 
 
+@pytest.mark.parametrize("path", ["local://mount", "local://mount/*/*.parquet"])
+@pytest.mark.parametrize("sibling_name", ["day=1", "month=1"])
+def test_named_partition_is_reached_twice_unless_it_is_staged(deployment, job, path, sibling_name):
+    for name, file_path in zip([sibling_name, ".day=2.tmp"], list_files(job), strict=False):
+        worker, directory = start_machine(deployment, [])
+        (directory / name).mkdir()
+        shutil.copy(file_path, directory / name)
+    paths = [path, "local://mount/.day=2.tmp"]
+    for ordered_paths in (paths, paths[::-1]):
+        job = replace_input(job, paths=ordered_paths, expected_row_count=20_000)
+        response = worker.send_request("POST", "/v1/inventories", {"job": job})
+        if sibling_name == "day=1":
+            assert response.document.get("row_count") == 20_000, response.body
+        else:
+            assert response.status == 400 and "reached twice" in response.document["error"]
+
+
 def test_partition_with_leading_dot_is_inspected_unless_it_is_staged(deployment, job):
     for name, path in zip(["day=1", ".day=2.tmp", ".batch=1"], list_files(job), strict=False):
         worker, directory = start_machine(deployment, [])

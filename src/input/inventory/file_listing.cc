@@ -143,6 +143,8 @@ class FileLister {
     if (is_only_counting_) return used_directories_.clear();
     const auto [entry, is_new] = uris_by_identity_.emplace(identity, uri);
     if (!is_new) {
+      // Another worker's files may make it staged for one of the paths, so assemble_inventory checks it.
+      if (reader_version_ >= 4 && entry->second == uri && is_local_uri(uri) && may_be_staged(uri)) return;
       throw_refused("cannot list input.paths: one file is reached twice, as {} and as {}", quote_text(entry->second),
                     quote_text(uri));
     }

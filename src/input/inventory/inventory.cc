@@ -7,6 +7,8 @@
 
 #include "common/canonical_json.h"
 #include "common/hash.h"
+#include "input/inventory/path_index.h"
+#include "input/inventory/staged_partitions.h"
 #include "input/io/file_uri.h"
 #include "model/json_field.h"
 
@@ -42,6 +44,18 @@ void check_distinct_contents(const std::vector<InputFile>& files) {
   }
 }
 
+// A worker's listing accepts two paths to a file that may be staged, because only all workers' files show whether it
+// is.
+void check_staged_files_reached_once(const std::vector<InputFile>& files, const JobInput& input) {
+  const auto is_candidate = [](const InputFile& file) { return is_local_uri(file.uri) && may_be_staged(file.uri); };
+  if (input.reader_version < 4 || std::ranges::none_of(files, is_candidate)) return;
+  const std::vector<size_t> path_counts = PathIndex(input.paths, input.reader_version).count_selecting_paths(files);
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (path_counts[index] > 1 && is_candidate(files[index]))
+      throw_refused("cannot build inventory: file {} is reached twice", quote_text(files[index].uri));
+  }
+}
+
 bool has_csv_file(const std::vector<InputFile>& files) {
   return std::ranges::any_of(files, [](const InputFile& file) { return file.csv.has_value(); });
 }
@@ -67,6 +81,7 @@ nlohmann::json encode_selection(const InventorySelection& selection) {
 
 Inventory assemble_inventory(std::vector<InputFile> files, const JobInput& input,
                              std::vector<std::string> column_order) {
+  check_staged_files_reached_once(files, input);
   for (InputFile& file : files) file.partial_checksum = 0;
   std::ranges::sort(files, {}, [](const InputFile& file) { return std::tie(file.uri, file.version); });
   remove_replicas(files);

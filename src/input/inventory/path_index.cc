@@ -43,6 +43,11 @@ bool PathIndex::covers_path(const std::string& path) const {
 }
 
 std::vector<bool> PathIndex::find_selected_files(const std::vector<InputFile>& files) const {
+  const std::vector<size_t> path_counts = count_selecting_paths(files);
+  return {path_counts.begin(), path_counts.end()};
+}
+
+std::vector<size_t> PathIndex::count_selecting_paths(const std::vector<InputFile>& files) const {
   std::map<size_t, std::vector<size_t>> file_indices_by_path;
   for (size_t file_index = 0; file_index < files.size(); ++file_index) {
     const std::vector<size_t> indices = find_literal_paths(files[file_index].uri, /*is_directory=*/false);
@@ -51,18 +56,19 @@ std::vector<bool> PathIndex::find_selected_files(const std::vector<InputFile>& f
     if (!indices.empty() && !may_be_staged(files[file_index].uri)) continue;
     const std::string uri = normalize_uri(files[file_index].uri);
     for (const auto& [index, pattern] : patterns_by_index_) {
-      if (pattern.selects(uri)) file_indices_by_path[index].push_back(file_index);
+      if (pattern.selects(uri) && std::ranges::find(indices, index) == indices.end())
+        file_indices_by_path[index].push_back(file_index);
     }
   }
-  std::vector<bool> is_selected(files.size());
+  std::vector<size_t> path_counts(files.size());
   for (const std::vector<size_t>& file_indices : std::views::values(file_indices_by_path)) {
     StagedPartitions partitions;
     for (const size_t index : file_indices) partitions.add_file(files[index].uri);
     for (const size_t index : file_indices) {
-      if (reader_version_ < 4 || !partitions.is_staged(files[index].uri)) is_selected[index] = true;
+      if (reader_version_ < 4 || !partitions.is_staged(files[index].uri)) ++path_counts[index];
     }
   }
-  return is_selected;
+  return path_counts;
 }
 
 std::optional<std::string> PathIndex::find_path_without_files(const std::vector<InputFile>& files) const {

@@ -26,6 +26,9 @@ class PathIndex {
   // Returns for each of `files` whether some path selects it, if the paths have no other files.
   [[nodiscard]] std::vector<bool> find_selected_files(const std::vector<InputFile>& files) const;
 
+  // Returns for each of `files` the number of paths that select it, under the same condition.
+  [[nodiscard]] std::vector<size_t> count_selecting_paths(const std::vector<InputFile>& files) const;
+
   // Returns the first path that selects none of `files`.
   [[nodiscard]] std::optional<std::string> find_path_without_files(const std::vector<InputFile>& files) const;
 
