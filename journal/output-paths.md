@@ -42,3 +42,15 @@ inventory's files at its relative path, with the pinned size and inode.
 **Cost.** One download, and a `stat` for each file and ancestor. Without `--cluster`, the download starts a temporary worker. A replica has
 no pinned inode, so a user's copy with its relative path and size is protected too. The inventory does not show a link that leads out of
 the data directory, so the target's own path is protected only while the worker responds.
+
+## Links out of an unreachable worker's data directory (open)
+
+**Found by** the author of the fix above, from its design.
+
+**Symptom.** With that worker stopped, `result --output` with the target's own path replaces the job's `local://` file.
+
+**Cause.** No ancestor of that path holds the file at the inventory's relative path, so none counts as a data directory.
+
+**Fix.** None has been tried, for lack of time. Write outputs outside the targets of such links.
+
+**Test.** `test_result_keeps_linked_local_input_of_unreachable_worker` is expected to fail.

@@ -5,6 +5,7 @@ import threading
 
 import pytest
 import test_apply_commit
+from s3_servers import BUCKET
 from support.program import wait_until
 from test_apply_commit import list_s3_names
 from test_apply_mounts import send_submission, wait_for_missing_volume
@@ -117,3 +118,52 @@ def test_refusal_after_live_restore_waits_for_the_output(scenario, tmp_path):
         (tmp_path / "backup").rename(scenario.deployment.store)
         scenario.file_faults.wait_for_injection("disconnected_mount")
     scenario.assert_state(scenario.start_observer().wait_for_outcome(job_path), "succeeded")
+
+
+@pytest.mark.xfail(strict=True, reason="nothing removes the _JOB that a cancelled job writes late")
+def test_late_claim_of_cancelled_job_does_not_refuse_next_job(s3_scenario):
+    has_claim, is_released, is_forwarded = threading.Event(), threading.Event(), threading.Event()
+
+    def serve_request(handler):
+        if handler.operation == "PUT" and handler.key == "output/_JOB":
+            has_claim.set()
+            is_released.wait(120)
+            try:
+                handler.forward_request()
+            finally:
+                is_forwarded.set()
+        else:
+            handler.forward_request()
+
+    worker, proxy = s3_scenario.writer, s3_scenario.proxy
+    proxy.serve_request = serve_request
+    job_path = s3_scenario.submit_job()
+    wait_until(has_claim.is_set)
+    assert worker.request_document(job_path + "/cancel", {})["state"] == "cancelled"
+    proxy.file_system.delete_dir_contents(BUCKET)
+    is_released.set()
+    wait_until(is_forwarded.is_set)
+    s3_scenario.wait_for_idle_writer()
+    status = worker.wait_for_outcome(s3_scenario.submit_job())
+    assert status["state"] == "succeeded", status["error"]
+
+
+@pytest.mark.xfail(strict=True, reason="only one worker of a job can withdraw")
+def test_refusal_moves_from_second_worker_without_the_output(scenario):
+    def start_worker(**members):  # The stall timeout, 200 s, exceeds every timeout of this test.
+        return scenario.deployment.start_worker("--failure-timeout", "10s", **members)
+
+    scenario.writer.stop_process()
+    scenario.writer = start_worker(launcher=scenario.file_faults.launcher)
+    job_path = scenario.submit_and_stop("stop_before_link", "*/output/_JOB")
+    scenario.kill_writer()
+    overwrite_input(scenario)
+    with scenario.file_faults.enable_fault("disconnected_mount", f"{scenario.output}*"):
+        first_worker = start_worker(launcher=scenario.file_faults.launcher)
+        wait_for_missing_volume(first_worker, job_path, "not connected")
+        first_epoch = first_worker.request_document(job_path)["progress"]["epoch"]
+        second_worker = start_worker(launcher=scenario.file_faults.launcher)
+        wait_until(lambda: second_worker.request_document(job_path)["progress"]["epoch"] > first_epoch)
+        wait_for_missing_volume(second_worker, job_path, "not connected")
+        healthy_worker = start_worker()
+        wait_until(lambda: healthy_worker.request_document(job_path)["state"] == "refused", timeout=20)

@@ -163,3 +163,15 @@ def test_decision_columns_of_apply_are_charged(deployment):
     with deployment.start_checked_worker(512) as worker:
         parameters = {"policy": json.loads(worker.run_job(job)), "keys": ["x"], "reasons": True}
     assert pq.read_table(check_named_apply_limit(deployment, job, parameters), columns=["x"]).num_rows == row_count
+
+
+@pytest.mark.xfail(strict=True, reason="the reservation for a part overestimates its memory at low limits")
+@pytest.mark.parametrize("key_names", [["code"], ["id", "branch"]])
+def test_narrow_keys_of_apply_fit_the_minimum_limit(deployment, key_names):
+    ids = np.arange(800_000)
+    columns = {"id": ids, "branch": ids % 1000, "code": create_texts(ids, 10)}
+    job, parameters = create_apply_submission(deployment, {name: columns[name] for name in key_names})
+    parameters["output"] = str(deployment.directory / "decisions")
+    with deployment.start_checked_worker(64) as worker:
+        status = worker.wait_for_outcome(worker.submit_job(job, kind="apply", parameters=parameters))
+        assert status["state"] == "succeeded", status["error"]

@@ -233,6 +233,27 @@ def test_clients_keep_local_input_of_unreachable_worker(tmp_path, signal_number,
     assert data_path.read_bytes() == expected_content
 
 
+@pytest.mark.xfail(strict=True, reason="an inventory does not show a symbolic link out of the data directory")
+def test_result_keeps_linked_local_input_of_unreachable_worker(tmp_path):
+    write_job(tmp_path / "volume", {}, [create_table()])
+    data_path = tmp_path / "volume/data/part0.parquet"
+    expected_content = data_path.read_bytes()
+    (tmp_path / "disk").mkdir()
+    (tmp_path / "disk/current").symlink_to(data_path.parent)
+    job = create_job(input={"paths": ["local://current/"], "expected_row_count": 1200})
+    with Deployment(tmp_path) as deployment:
+        holder = deployment.start_worker("--data-directory", tmp_path / "disk")
+        job = replace_input(job, inventory=holder.request_document("/v1/inventories", {"job": job})["digest"])
+        job_id = holder.wait_for_outcome(holder.submit_job(job))["id"]
+        arguments = ["result", job_id, "--output", data_path, "--credentials", deployment.credentials_path]
+        assert "cannot write" in run_command(*arguments, "--cluster", holder.address, exit_code=2).stderr
+        holder.stop_process()
+        worker = deployment.start_worker()
+        process = subprocess.run([PROGRAM, *arguments, "--cluster", worker.address], capture_output=True, text=True)
+    assert data_path.read_bytes() == expected_content
+    assert "cannot write" in process.stderr
+
+
 @pytest.mark.parametrize("output", ["../february/job.json", "link/../job.json", "../january/job.json", "./job.json"])
 def test_drafted_job_reads_the_input_of_init(cluster, tmp_path, output):
     for name, row_count in [("january", 1200), ("february", 900)]:
