@@ -14,3 +14,8 @@ without a save marker that it has checked.
 and `JobStoreTest.ListsAndIndexesJobsInBatchesOfAnySize`.
 
 **Cost.** The keys are listed again for each batch: 26,000 jobs at 64 MiB, and 419,000 at 1 GiB. A listing that waits 20 s for others gets 503.
+
+**Follow-up.** An independent tester of this fix found that 100 concurrent listings of one job on S3 took 20 s instead of 1.1 s, and that some got 503
+(`listings_are_serialized`). Waiting listings now share the result of a search that began after they arrived. A stalled search still delays them all.
+That tester's load also showed a job that a restore removed during a listing as `unreadable` (`listing_during_restore`), because an absent record
+counted as a defective one. Such a listing now gets 503. Both have a test in `tests/integration/test_job_listing.py`.

@@ -118,6 +118,8 @@ nlohmann::json describe_stored_job(ApiContext& context, const std::string& job_i
 nlohmann::json describe_listed_job(ApiContext& context, const std::string& job_id) {
   try {
     return read_unless_defective(context.services.store, [&] { return describe_stored_job(context, job_id); });
+  } catch (const NotFoundError&) {
+    throw_unavailable("cannot list the jobs: job_id={} was removed during the listing; retry", job_id);
   } catch (const Error& error) {
     if (error.get_kind() == ErrorKind::kUnavailable) throw;
     nlohmann::json status = describe_job({.id = job_id}, nullptr);

@@ -324,10 +324,21 @@ bool JobStore::has_outcome(const JobRecord& record) {
 }
 
 std::vector<std::string> JobStore::list_jobs(size_t limit) {
+  const uint64_t earlier_search_count = search_count_;
   // ThreadSanitizer may not intercept a timed lock with the steady clock.
   const std::unique_lock lock(listing_mutex_, std::chrono::system_clock::now() + kListingWaitTimeout);
   if (!lock)
     throw_unavailable("cannot list the jobs: other listings took over {} s; retry later", kListingWaitTimeout.count());
+  // A search that began after this call has seen every job that was acknowledged before it.
+  if (last_search_.number <= earlier_search_count || last_search_.limit < limit) {
+    const uint64_t number = ++search_count_;
+    last_search_ = {.number = number, .limit = limit, .job_ids = search_jobs(limit)};
+  }
+  const auto job_ids = last_search_.job_ids | std::views::take(limit);
+  return {job_ids.begin(), job_ids.end()};
+}
+
+std::vector<std::string> JobStore::search_jobs(size_t limit) {
   return list_latest_jobs(store_, limit, max_batch_size_, [this](const std::string& job_id) -> std::optional<int64_t> {
     try {
       const auto record =

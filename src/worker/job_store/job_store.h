@@ -99,6 +99,13 @@ class JobStore {
   [[nodiscard]] uint64_t get_saved_count(OutcomeState state) const { return saved_counts_[static_cast<size_t>(state)]; }
 
  private:
+  struct JobSearch {
+    uint64_t number = 0;
+    size_t limit = 0;
+    std::vector<std::string> job_ids;
+  };
+
+  std::vector<std::string> search_jobs(size_t limit);
   // Copies the entry to the job's record if that is absent. Returns false if the entry is gone.
   bool restore_record(const IndexEntry& entry);
   // Returns the submission time of the entry's job, or nothing if this pool must not run the job.
@@ -138,6 +145,8 @@ class JobStore {
   std::array<std::atomic<uint64_t>, 4> saved_counts_{};
   std::mutex large_object_mutex_;
   std::timed_mutex listing_mutex_;
+  std::atomic<uint64_t> search_count_ = 0;
+  JobSearch last_search_;  // Guarded by listing_mutex_.
   std::mutex cleanup_mutex_;
   std::set<std::string> cleanup_job_ids_;
   std::atomic<int64_t> scans_until_rebuild_;
