@@ -50,7 +50,8 @@ def lose_plans(cluster):
 
 def count_reusing_jobs(cluster, part_bytes):
     """Counts the jobs on changing files that read at least one file but less than three."""
-    jobs = group_jobs(read_events(cluster.history_path)).values()
+    with cluster.client.history.lock:
+        jobs = group_jobs(read_events(cluster.history_path)).values()
     reports = [
         report for job in jobs if "manifest" in job.expected["submission"]["job"] for report in job.list_reports()[:1]
     ]

@@ -48,8 +48,8 @@ class HistoryWriter:
 
 
 def read_events(path):
-    """Omits an event that another thread is still appending."""
-    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+    with path.open() as file:
+        return [json.loads(line) for line in file]
 
 
 def get_state(response):

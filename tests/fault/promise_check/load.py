@@ -108,7 +108,8 @@ def audit_jobs(client):
                 client.retry_request("report", job)
             client.retry_request("result", job)
 
-    events = read_events(client.history.path)
+    with client.history.lock:
+        events = read_events(client.history.path)
     for event in events:
         if event.get("submission", {}).get("kind") == "apply":
             client.output_paths[event["request_id"]] = event["submission"]["parameters"]["output"]
