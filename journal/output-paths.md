@@ -43,7 +43,7 @@ inventory's files at its relative path, with the pinned size and inode.
 no pinned inode, so a user's copy with its relative path and size is protected too. The inventory does not show a link that leads out of
 the data directory, so the target's own path is protected only while the worker responds.
 
-## Links out of an unreachable worker's data directory (open)
+## Links out of an unreachable worker's data directory
 
 **Found by** the author of the fix above, from its design.
 
@@ -51,6 +51,7 @@ the data directory, so the target's own path is protected only while the worker 
 
 **Cause.** No ancestor of that path holds the file at the inventory's relative path, so none counts as a data directory.
 
-**Fix.** None has been tried, for lack of time. Write outputs outside the targets of such links.
+**Fix.** Both clients also refuse an existing output with the extension, the size and any pinned inode of a `local://` file. A new file beside
+the target is still accepted while the worker is unreachable; it replaces nothing.
 
-**Test.** `test_result_keeps_linked_local_input_of_unreachable_worker` is expected to fail.
+**Test.** `test_result_keeps_linked_local_input_of_unreachable_worker`.

@@ -39,9 +39,22 @@ class PinnedInput:
 
     def resolve_for_output(self, output_path: PathArgument) -> tuple[str, ...]:
         """Returns the job's input paths, taking each ancestor that holds a pinned file for a data directory."""
-        ancestors = {*Path(output_path).absolute().parents, *Path(os.path.realpath(output_path)).parents}
-        directories = [str(path) for path in ancestors if any(_has_pinned_file(path, file) for file in self.files)]
-        return list_input_paths(self.job, None, lambda: directories)
+        target = Path(os.path.realpath(output_path))
+        files = [
+            (file["uri"].removeprefix(LOCAL_SCHEME), file)
+            for file in self.files
+            if file["uri"].startswith(LOCAL_SCHEME)
+        ]
+        directories = [
+            str(path)
+            for path in {*Path(output_path).absolute().parents, *target.parents}
+            if any(_matches_pinned_file(path / name, file) for name, file in files)
+        ]
+        paths = list_input_paths(self.job, None, lambda: directories)
+        # No ancestor is the data directory if that reaches the file through a symbolic link.
+        if any(Path(name).suffix == target.suffix and _matches_pinned_file(target, file) for name, file in files):
+            return (*paths, str(target))
+        return paths
 
 
 def list_input_paths(
@@ -83,12 +96,10 @@ def parse_path_options(options: Sequence[str], names: Collection[str]) -> dict[s
     return paths
 
 
-def _has_pinned_file(directory: Path, file: Mapping[str, Any]) -> bool:
-    """Returns whether `directory` holds the local:// inventory entry `file`, with its size and any pinned inode."""
-    if not file["uri"].startswith(LOCAL_SCHEME):
-        return False
+def _matches_pinned_file(path: Path, file: Mapping[str, Any]) -> bool:
+    """Returns whether `path` has the size of the inventory entry `file`, and its inode if that is pinned."""
     try:
-        status = (directory / file["uri"].removeprefix(LOCAL_SCHEME)).stat()
+        status = path.stat()
     except OSError:
         return False
     match = re.search(r",inode=(\d+),", file["version"])

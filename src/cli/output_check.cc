@@ -59,6 +59,13 @@ std::vector<std::string> InputPaths::resolve_for_output(const fs::path& output) 
     if (std::ranges::any_of(pinned_files.get(), is_in_directory))
       std::ranges::move(resolve_local_paths(local_uris, directory), std::back_inserter(resolved_paths));
   }
+  // No ancestor is the data directory if that reaches the file through a symbolic link.
+  const fs::path target = fs::canonical(output, error);
+  const auto is_target = [&](const nlohmann::json& file) {
+    const std::string uri = file.at("uri");
+    return is_local_uri(uri) && fs::path(uri).extension() == target.extension() && matches_pinned_file(target, file);
+  };
+  if (!error && std::ranges::any_of(pinned_files.get(), is_target)) resolved_paths.push_back(target);
   return resolved_paths;
 }
 

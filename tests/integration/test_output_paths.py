@@ -233,7 +233,6 @@ def test_clients_keep_local_input_of_unreachable_worker(tmp_path, signal_number,
     assert data_path.read_bytes() == expected_content
 
 
-@pytest.mark.xfail(strict=True, reason="an inventory does not show a symbolic link out of the data directory")
 def test_result_keeps_linked_local_input_of_unreachable_worker(tmp_path):
     write_job(tmp_path / "volume", {}, [create_table()])
     data_path = tmp_path / "volume/data/part0.parquet"
@@ -250,6 +249,11 @@ def test_result_keeps_linked_local_input_of_unreachable_worker(tmp_path):
         holder.stop_process()
         worker = deployment.start_worker()
         process = subprocess.run([PROGRAM, *arguments, "--cluster", worker.address], capture_output=True, text=True)
+        policy = exactsplit.Client(worker.address, credentials=deployment.credentials_path).wait_for_job(job_id).policy
+        with pytest.raises(exactsplit.RefusedError, match="cannot write"):
+            policy.write_file(data_path)
+        for _ in range(2):
+            run_command(*arguments[:3], tmp_path / "policy.json", *arguments[4:], "--cluster", worker.address)
     assert data_path.read_bytes() == expected_content
     assert "cannot write" in process.stderr
 
