@@ -62,7 +62,24 @@ def block_requests(proxy):
     return release_event
 
 
-@pytest.mark.parametrize("is_requeued_before_cancellation", [True, False])
+def test_small_job_passes_provisionally_admitted_job(proxy, deployment):
+    worker = deployment.start_worker()
+    job = upload_categorical_job(proxy, deployment, worker, 0)
+    job["categorical"] = job["categorical"][:40]
+    long_job_path = start_long_job(deployment, worker, 2000, 10)
+    release_event = block_requests(proxy)
+    worker.wait_for_worker_count(worker.submit_job(job), 1)
+    worker.request_document(long_job_path + "/cancel", b"")
+    later_job_path = worker.submit_job(deployment.generate_job("--job-only"))
+    state = worker.request_document(later_job_path + "?wait_ms=8000")["state"]
+    release_event.set()
+    assert state == "succeeded"
+
+
+TAKES_FREED_MEMORY = pytest.mark.xfail(strict=True, reason="a provisionally admitted job has no queue position")
+
+
+@pytest.mark.parametrize("is_requeued_before_cancellation", [True, pytest.param(False, marks=TAKES_FREED_MEMORY)])
 def test_requeued_job_precedes_later_long_job(proxy, deployment, is_requeued_before_cancellation):
     worker = deployment.start_worker()
     job = upload_categorical_job(proxy, deployment, worker, 14)
@@ -75,7 +92,10 @@ def test_requeued_job_precedes_later_long_job(proxy, deployment, is_requeued_bef
         release_event.set()
         wait_until(lambda: worker.request_document(job_path)["state"] == "queued")
     worker.request_document(long_job_path + "/cancel", b"")
-    release_event.set()
+    if not is_requeued_before_cancellation:
+        worker.request_document(later_job_path + "?wait_ms=8000")  # Gives it the time to take the memory.
+        release_event.set()
+        assert worker.request_document(job_path + "?wait_ms=20000")["state"] == "succeeded"
     worker.wait_for_result(job_path)
     worker.wait_for_worker_count(later_job_path, 1)
 

@@ -12,7 +12,6 @@ AdmissionTicket::AdmissionTicket(std::string job_id, AdmissionQueue& queue, Memo
 
 void AdmissionTicket::request_admission(const wire::JobSummary& job, size_t worker_count) {
   requested_job_ = job;
-  submission_time_ms_ = job.submission_time_ms();
   // An optional worker must not make a running job restart.
   if (job.queue_time_ms() == kRunningJobQueueTime && !job.needs_other_workers())
     requested_job_->clear_provisional_state_bytes();
@@ -36,7 +35,6 @@ bool AdmissionTicket::take_decision() {
 
 void AdmissionTicket::force_admission(const wire::JobSummary& job) {
   is_member_ = true;
-  submission_time_ms_ = job.submission_time_ms();
   if (!admission_)
     admission_ = budget_.admit_job(job, cache_, /*is_forced=*/true, /*is_small_pool_only=*/false, worker_count_);
   set_queue_time(kRunningJobQueueTime);
@@ -66,9 +64,8 @@ bool AdmissionTicket::has_predecessor() const {
 
 void AdmissionTicket::set_queue_time(int64_t queue_time_ms) {
   leave_queue();
-  const bool is_provisional = admission_ && admission_->is_provisional;
-  position_.first = is_provisional ? submission_time_ms_ : queue_time_ms;
-  if (is_queued() && (!admission_ || is_provisional)) queue_entry_ = queue_.insert(position_);
+  position_.first = queue_time_ms;
+  if (is_queued() && !admission_) queue_entry_ = queue_.insert(position_);
 }
 
 void AdmissionTicket::leave_queue() {

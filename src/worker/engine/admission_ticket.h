@@ -50,8 +50,7 @@ class AdmissionTicket {
  private:
   [[nodiscard]] bool is_queued() const { return position_.first > kNewJobQueueTime; }
   [[nodiscard]] bool has_predecessor() const;
-  // Keeps the job in the queue while it is queued and not admitted. A provisionally admitted job stays there at its
-  // submission time, because it may need more memory, which a later job must not take.
+  // Keeps the job in the queue while it is queued and not admitted.
   void set_queue_time(int64_t queue_time_ms);
   void leave_queue();
 
@@ -62,7 +61,6 @@ class AdmissionTicket {
   AdmissionQueue::value_type position_;
   std::optional<AdmissionQueue::iterator> queue_entry_;
   std::optional<wire::JobSummary> requested_job_;  // Empty after a cancellation.
-  int64_t submission_time_ms_ = 0;
   size_t worker_count_ = 1;
   std::optional<JobAdmission> admission_;
   bool is_member_ = false;

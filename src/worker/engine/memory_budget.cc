@@ -112,9 +112,7 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
   const uint64_t limit_bytes = std::max(job.provisional_state_bytes(), job.min_state_bytes());
   if (limit_bytes >= job.max_state_bytes()) return std::nullopt;
   cache.set_state_limit(limit_bytes);
-  auto admission = try_admit_job(job, limit_bytes, cache, is_forced, is_small_pool_only, worker_count);
-  if (admission) admission->is_provisional = true;
-  return admission;
+  return try_admit_job(job, limit_bytes, cache, is_forced, is_small_pool_only, worker_count);
 }
 
 std::optional<JobAdmission> MemoryBudget::try_admit_job(const wire::JobSummary& job, uint64_t max_state_bytes,

@@ -18,7 +18,6 @@ namespace exactsplit {
 struct JobAdmission {
   wire::Capacity capacity;
   std::shared_ptr<void> charge;
-  bool is_provisional = false;
 };
 
 // Returns the size by which jobs are compared.
