@@ -19,3 +19,6 @@ differently (`verify_renamed_csv_files`, from a tester of the operator's tools).
 
 **Cost.** The request grows by about 30 bytes for each CSV file. Past 8 MiB the offsets are omitted, and the job's own options apply.
 No stored format changes: the rerun's job cites the new inventory, and lacks the key.
+
+**Follow-up.** A further independent tester found that `verify` reported other rows for unchanged files, if the header detected in one had the offset of
+another of equal size (`verify_prefers_other_files_layout`). An identical URI now ranks first: `test_replay_prefers_layout_of_identical_uri_to_detected_offsets`.

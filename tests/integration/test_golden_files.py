@@ -111,6 +111,18 @@ def test_replay_distinguishes_csv_files_of_equal_size(cluster, tmp_path, texts, 
         assert "the same 21 rows" in run_command("verify", tmp_path / "bundle", *options, *cluster.arguments).stdout
 
 
+def test_replay_prefers_layout_of_identical_uri_to_detected_offsets(cluster, tmp_path):
+    paths = [tmp_path / "a.csv", tmp_path / "b.csv"]
+    paths[0].write_text("May\nc,d\n" + EQUAL_SIZE_ROWS)
+    paths[1].write_text("a\nb\n" + EQUAL_SIZE_ROWS + "3,1\n")
+    size = paths[0].stat().st_size
+    layouts = [[size, offset, 4, size, ",", str(path)] for path, offset in zip(paths, [8, 4], strict=True)]
+    job_input = {"paths": [*map(str, paths)], "reader_version": 3, "replay": True, "csv": {"pinned_layouts": layouts}}
+    job = {"input": job_input, "label": {"column": "y"}, "features": ["x"], "tree": {}}
+    policy = run_command("run", "/dev/stdin", *cluster.arguments, input=json.dumps(job)).stdout
+    assert json.loads(policy)["row_count"] == 21
+
+
 def test_golden_bundle_replays_on_renamed_files_in_other_order(tmp_path):
     """The job of release 0.4.1 omitted the footer_line_count of its inventory of month-10.csv and month-9.csv."""
     (tmp_path / "archive").mkdir()

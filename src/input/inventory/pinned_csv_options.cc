@@ -50,8 +50,9 @@ std::optional<std::pair<uint64_t, uint64_t>> detect_table_offsets(const CsvConte
   }
 }
 
-// Returns the layouts of the file's size: first those with the detected offsets, then the one whose URI ends most like
-// the file's, and then the longest. The URI outranks an explicit header_line, which may differ from the inventory's.
+// Returns the layouts of the file's size: first the one with its URI, then those with the detected offsets, then the
+// one whose URI ends most like the file's, and then the longest. The URI outranks an explicit header_line, which may
+// differ from the inventory's.
 std::vector<const PinnedCsvLayout*> rank_layouts(const CsvContent& content, const CsvOptions& options) {
   std::vector<const PinnedCsvLayout*> layouts;
   for (const PinnedCsvLayout& layout : options.find_pinned_layouts(content.reader.get_size()))
@@ -62,7 +63,7 @@ std::vector<const PinnedCsvLayout*> rank_layouts(const CsvContent& content, cons
   std::ranges::stable_sort(layouts, std::greater(), [&](const PinnedCsvLayout* layout) {
     const bool is_detected = detected_offsets == std::pair(layout->header_offset, layout->footer_offset);
     const auto suffix_end = std::mismatch(uri.rbegin(), uri.rend(), layout->uri.rbegin(), layout->uri.rend()).first;
-    return std::tuple(is_detected && !options.header_line, suffix_end - uri.rbegin(), is_detected,
+    return std::tuple(layout->uri == uri, is_detected && !options.header_line, suffix_end - uri.rbegin(), is_detected,
                       layout->footer_offset);
   });
   return layouts;
