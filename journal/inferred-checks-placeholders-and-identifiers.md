@@ -58,3 +58,11 @@ Each line is one table with two true histories.
 
 **Cost.** A column with numbers beyond 2^53 is read once more in each profile, which parses a CSV file again for each
 such column. The time was not measured.
+
+## Finds of a third independent tester
+
+| Find | Cause | Fix | Test (`-k`) |
+|---|---|---|---|
+| A ramp-up along `100001-A` was certified under the name `applicationid` | A suffix needed a name whose last word is like `id` | A suffix after a hyphen is no unit, and needs none | `hyphenated` |
+| The placeholders 9999-12-01 and 1899-01-01 refused randomized rows | Truncation to months or years had moved them | They and the whole year 9999 are placeholders | `uncontacted` |
+| A numbering that restarts for each treatment is refused in a holdout of 3% | Repetitions are counted after the filter | Open; none tried | `small_holdout`, expected to fail |

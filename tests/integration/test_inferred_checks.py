@@ -289,7 +289,10 @@ def test_accepts_date_that_ends_with_the_observation_period(evaluate_rows):
     evaluate_rows(rows.assign(signup_date=DATES.where(rows.accepted == 1, pd.Timestamp("2026-06-30"))))
 
 
-@pytest.mark.parametrize(("name", "placeholder"), [("contact_date", "9999-12-31"), ("wave", -1), ("wave", 99)])
+@pytest.mark.parametrize(
+    ("name", "placeholder"),
+    [*(("contact_date", date) for date in ["9999-12-31", "9999-12-01", "1899-01-01"]), ("wave", -1), ("wave", 99)],
+)
 def test_accepts_placeholder_in_uncontacted_rows(evaluate_rows, name, placeholder):
     is_reachable = np.random.default_rng(1).random(ROW_COUNT) < 0.7
     rows = create_rows(uplift=0.3 * is_reachable)
@@ -311,6 +314,20 @@ def test_refuses_ramp_up_along_serial_number_with_suffix(evaluate_rows, template
     rows = create_ramp_up().assign(application_id=[template.format(1001 + index) for index in ROW_INDICES])
     assert 'depends on column "application_id"' in evaluate_rows(rows, exit_code=2)
     evaluate_rows(create_rows(uplift=0.2).assign(application_id=rows.application_id))
+
+
+@pytest.mark.parametrize("name", ["applicationid", "application_code"])
+def test_refuses_ramp_up_along_hyphenated_serial_number_under_any_name(evaluate_rows, name):
+    column = {name: [f"{100_001 + index}-A" for index in ROW_INDICES]}
+    assert f'depends on column "{name}"' in evaluate_rows(create_ramp_up().assign(**column), exit_code=2)
+    evaluate_rows(create_rows(uplift=0.2).assign(**column))
+
+
+@pytest.mark.xfail(strict=True, reason="a filter that keeps under 5% of the rows hides the restart of a numbering")
+def test_accepts_restarted_numbering_in_small_holdout(evaluate_rows):
+    rows = create_rows(0.8, 0.1, 0.3, row_count=60_000).sort_values("offer", kind="stable")
+    is_holdout = np.random.default_rng(9).random(len(rows)) < 0.03
+    evaluate_rows(rows.assign(holdout=is_holdout.astype(int), id=rows.groupby("offer").cumcount()))
 
 
 @pytest.mark.parametrize(("date_format", "placeholder"), PLACEHOLDERS)

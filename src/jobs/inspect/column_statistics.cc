@@ -272,9 +272,9 @@ bool ColumnStatistics::has_serial_numbers() const {
 }
 
 bool ColumnStatistics::has_text_serial_numbers() const {
-  static const std::regex serial_pattern(R"(.*\d{3})");
+  static const std::regex serial_pattern(R"(.*\d{3}(-[A-Za-z]{1,3})?)");
   static const std::regex suffixed_pattern(R"(.*\d{3}\D{0,4})");
-  // Only the name distinguishes the suffix of "1001-A" from the unit of "1001 KRW".
+  // Only the name distinguishes the suffix of "1001 A" from the unit of "1001 KRW".
   const bool is_named = has_identifier_name(name) || has_unit_identifier_name(name) || has_serial_name(name);
   if (!is_named && (has_quantity_name(name) || std::ranges::any_of(text_examples, has_number_symbol))) return false;
   const auto is_serial = [is_named](const std::string& text) {

@@ -22,9 +22,11 @@ std::set<CellKey> convert_texts(std::initializer_list<std::string_view> texts) {
 bool is_sentinel_time(CellKey key) {
   constexpr CellKey kKeysPerDay = CellKey{1} << kHourBitCount;
   static const std::set<CellKey> keys =
-      convert_texts({"0001-01-01", "1000-01-01", "1601-01-01", "1677-09-21", "1753-01-01", "1800-01-01", "1899-12-30",
-                     "1900-01-01", "1901-01-01", "2099-01-01", "2099-12-31", "2100-12-31", "2199-12-31", "2262-04-11",
-                     "2999-01-01", "2999-12-31", "3000-12-31", "4712-12-31", "9999-01-01", "9999-09-09", "9999-12-31"});
+      convert_texts({"0001-01-01", "1000-01-01", "1601-01-01", "1677-09-21", "1753-01-01", "1800-01-01", "1899-01-01",
+                     "1899-12-01", "1899-12-30", "1900-01-01", "1901-01-01", "2099-01-01", "2099-12-31", "2100-12-31",
+                     "2199-12-31", "2262-04-11", "2999-01-01", "2999-12-31", "3000-12-31", "4712-12-31"});
+  static const CellKey last_year_key = compute_text_key("9998-12-31");
+  if (key >= last_year_key) return true;
   const auto sentinel = keys.upper_bound(key - 2 * kKeysPerDay);
   return sentinel != keys.end() && *sentinel <= key + kKeysPerDay;
 }
