@@ -55,3 +55,9 @@ the data directory, so the target's own path is protected only while the worker 
 the target is still accepted while the worker is unreachable; it replaces nothing.
 
 **Test.** `test_result_keeps_linked_local_input_of_unreachable_worker`.
+
+## A copy of a replica (open)
+
+An independent tester of these fixes found that a user's copy of a replicated file makes its directory count as a data directory, because a replica pins only
+its size. With the input `local://`, outputs in that whole tree are refused. No fix has been tried, and the guard stays, because a replaced file is worse.
+`test_output_is_written_beside_copy_of_replica` is expected to fail.

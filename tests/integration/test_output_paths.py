@@ -233,6 +233,20 @@ def test_clients_keep_local_input_of_unreachable_worker(tmp_path, signal_number,
     assert data_path.read_bytes() == expected_content
 
 
+@pytest.mark.xfail(strict=True, reason="a directory with a copy of a replica counts as a data directory")
+def test_output_is_written_beside_copy_of_replica(tmp_path):
+    for name in ("first", "second", "project"):
+        write_job(tmp_path / name, {}, [create_table()]).unlink()
+    job = create_job(input={"paths": ["local://"], "expected_row_count": 1200})
+    with Deployment(tmp_path) as deployment:
+        worker, _ = [deployment.start_worker("--data-directory", tmp_path / name) for name in ["first", "second"]]
+        job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+        (job_path := tmp_path / "job.json").write_text(json.dumps(job))
+        output_path = tmp_path / "project/policy.json"
+        deployment.read_output("run", job_path, "--cluster", worker.address, "--output", output_path)
+    assert json.loads(output_path.read_text())["row_count"] == 1200
+
+
 def test_result_keeps_linked_local_input_of_unreachable_worker(tmp_path):
     write_job(tmp_path / "volume", {}, [create_table()])
     data_path = tmp_path / "volume/data/part0.parquet"
