@@ -18,7 +18,6 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::string_view kDigestPrefix = "sha256:";
 constexpr std::string_view kHolderPrefix = ",holder=";
 
 // Returns "inode=NUMBER" from the version of a file.
@@ -148,8 +147,6 @@ bool is_changed_copy(const std::string& pinned_version, const FileStatus& status
   // Releases up to 0.4.1 named no holder.
   return find_inode(status.version) != "inode=0" && find_inode(status.version) == find_inode(pinned_version);
 }
-
-bool is_content_digest(std::string_view version) { return version.starts_with(kDigestPrefix); }
 
 bool try_sync_file(const std::filesystem::path& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);

@@ -7,6 +7,8 @@
 
 namespace exactsplit {
 
+inline constexpr std::string_view kDigestPrefix = "sha256:";
+
 // Makes this process record digests under `cache_directory`, and use the records of earlier processes. Thread-safe.
 void set_digest_cache_directory(const std::filesystem::path& cache_directory);
 
@@ -37,7 +39,7 @@ bool is_changed_copy(const std::string& pinned_version, const FileStatus& status
                      const std::filesystem::path& data_directory);
 
 // Returns whether `version` is a result of compute_content_digest.
-bool is_content_digest(std::string_view version);
+inline bool is_content_digest(std::string_view version) { return version.starts_with(kDigestPrefix); }
 
 // Returns whether the file's content is now durable. After a power loss, a file that was not synced may have the same
 // status and other content.
