@@ -100,6 +100,17 @@ TEST(StealingTest, StealsNothingWhileInputIsThrottledOrCachesFill) {
   }
 }
 
+TEST(StealingTest, StealsNothingAfterAReaderHasCrashed) {
+  for (const bool has_crashed_reader : {false, true}) {
+    SimulationOptions options = create_options(25);
+    options.has_crashed_reader = has_crashed_reader;
+    SimulatedCluster cluster(options);
+    cluster.workers[3]->slowdown = 2;
+    measure_job(cluster);
+    EXPECT_EQ(cluster.stolen_task_count == 0, has_crashed_reader);
+  }
+}
+
 TEST(StealingTest, BalancesAMemberOfHalfTheSpeedWithoutANewPlan) {
   for (const size_t replica_count : {0, 3}) {
     SimulationOptions options = create_options(25);

@@ -32,6 +32,7 @@ struct SimulationOptions {
   Seconds table_seconds = 0;           // For each task, however few rows it has.
   size_t member_count = 0;             // That the job can use. 0 means all machines.
   Seconds shared_link_seconds = 0;     // For each bulk message, on a congested link that all machines share.
+  bool has_crashed_reader = false;
 };
 
 struct NetworkConditions {

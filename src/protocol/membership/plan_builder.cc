@@ -122,6 +122,7 @@ class PlanBuilder {
     plan_.clear_lost_rows();
     plan_.clear_is_suspended();
     plan_.clear_is_requeued();
+    plan_.set_has_crashed_reader(request_.has_crashed_reader);
     if (previous_ != nullptr && previous_->is_suspended()) reasons_.emplace_back("the suspended job resumes");
     if (previous_ != nullptr) record_departures();
     std::ranges::copy(assessment_.failures, std::back_inserter(reasons_));

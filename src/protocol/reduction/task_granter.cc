@@ -112,7 +112,8 @@ void TaskGranter::handle_request(Slot thief, const wire::StealRequest& request) 
   if (!is_new_request(last_request_ids_[thief], request.request_id())) return;
   last_request_ids_[thief] = request.request_id();
   const RangeSet rows = select_rows(request);
-  const std::vector<CountingTask> tasks = select_tasks(request, rows);
+  std::vector<CountingTask> tasks;
+  if (!schedule_.links.get_plan().get_content().has_crashed_reader()) tasks = select_tasks(request, rows);
   tasks_.remove_tasks(tasks);
   wire::Message message;
   wire::StealReply& reply = *message.mutable_steal_reply();
