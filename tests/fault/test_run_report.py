@@ -38,3 +38,18 @@ def test_report_keeps_phases_and_plans_when_all_members_are_replaced(tmp_path, n
         report = new_worker.request_document(job_path + "/report")
         assert [plan["worker_count"] for plan in report["plans"]] == [1, 2, 1]
         assert sum(phase["seconds"] for phase in report["phases"]) > report["plans"][1]["begin_seconds"] > 0
+
+
+def test_report_keeps_plans_of_member_that_only_announces_the_next_plan(tmp_path, near_tie_case, file_faults):
+    with Deployment(tmp_path) as deployment, file_faults.enable_fault("blocked_read", "*.parquet"):
+        old_worker = deployment.start_worker(launcher=file_faults.launcher)
+        inspector = deployment.start_worker("--pool", "inventory")
+        inventory = inspector.request_document("/v1/inventories", {"job": near_tie_case.job})["digest"]
+        job_path = old_worker.submit_job(replace_input(near_tie_case.job, inventory=inventory), worker_count=1)
+        file_faults.wait_for_injection("blocked_read")
+        new_worker = deployment.start_worker()
+        old_worker.process.terminate()
+        assert new_worker.wait_for_result(job_path).decode() == near_tie_case.policy
+        report = new_worker.request_document(job_path + "/report")
+        assert report["epochs"] >= 2
+        assert [plan["epoch"] for plan in report["plans"]] == list(range(1, report["epochs"] + 1))

@@ -262,7 +262,11 @@ void JobHost::perform_action(SendMessage action) {
     create_reply_poster()([received](Participant& participant) { participant.handle_message(received); });
     return;
   }
-  if (is_first_round(action.message) && action.message.epoch() > 1) {
+  // The announcement may be the last message of the only worker that knows the earlier epochs.
+  const uint64_t epoch = action.message.epoch();
+  const bool announces_next_plan =
+      action.message.has_plan_announcement() && progress_.get_report().get_epoch() + 1 >= epoch;
+  if (epoch > 1 && (announces_next_plan || is_first_round(action.message))) {
     action.message.set_run_history(progress_.get_report().encode_history());
   }
   action.message.set_release(get_release());

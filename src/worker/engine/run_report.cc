@@ -45,6 +45,7 @@ void RunReport::adopt_earlier_history(ByteView bytes) {
   initial_seconds_ = history.at("seconds").get<double>() - stopwatch_.get_seconds();
   history.at("phases").get_to(phases_);
   plans_ = std::move(history.at("plans"));
+  if (plan_) record_plan(plan_);  // The sender may have left before this epoch.
 }
 
 nlohmann::json RunReport::build_document(double total_seconds) const {
@@ -92,7 +93,7 @@ nlohmann::json RunReport::build_document(double total_seconds) const {
   }
   // Only the root knows `workers_`, which includes former members.
   return {{"worker_count", plan_ ? plan_->get_member_count() : 0},
-          {"epochs", plan_ ? plan_->get_epoch() : 0},
+          {"epochs", get_epoch()},
           {"total_seconds", total_seconds},
           {"bytes_sent", std::max(bytes_sent, last_summary_.bytes_sent())},
           {"input_bytes_read", std::max(input_bytes_read, last_summary_.input_bytes_read())},

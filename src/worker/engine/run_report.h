@@ -19,6 +19,8 @@ class RunReport {
   [[nodiscard]] const std::string& get_phase() const { return phases_.back().name; }
 
   [[nodiscard]] bool has_plan() const { return !plans_.empty(); }
+  // Returns the last epoch in which this worker was a member, or 0.
+  [[nodiscard]] uint64_t get_epoch() const { return plan_ ? plan_->get_epoch() : 0; }
   void record_plan(const PlanPointer& plan);
   // Takes the statistics at the end of a step. `members` is empty, or has those of the current plan's members.
   void record_statistics(const wire::StepSummary& summary, const std::vector<wire::MemberStatistics>& members);

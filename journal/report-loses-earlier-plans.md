@@ -1,0 +1,14 @@
+# The run report lost the epochs before a handover
+
+Found by CI, once: `test_report_keeps_phases_and_plans_when_all_members_are_replaced` got plans of 2 and 1 workers, without the first.
+It repeated in 1 of 120 runs under load.
+
+**Cause.** Earlier phases and plans travelled only in an epoch's first round. If the joining worker is the root, it learns the plan from the
+announcement, and the history one round trip later. The old member was killed in between. A member that drains and leaves no survivor takes
+no part in that round, so its history was always lost. The first guess, that the test's fault came before the first plan, was wrong.
+
+**Fix.** The announcement carries the history, if its sender was a member of that epoch or the previous one.
+
+**Test.** `test_report_keeps_plans_of_member_that_only_announces_the_next_plan`. The test that failed is unchanged.
+
+**Cost.** The history's bytes in each announcement.
