@@ -65,4 +65,4 @@ such column. The time was not measured.
 |---|---|---|---|
 | A ramp-up along `100001-A` was certified under the name `applicationid` | A suffix needed a name whose last word is like `id` | A suffix after a hyphen is no unit, and needs none | `hyphenated` |
 | The placeholders 9999-12-01 and 1899-01-01 refused randomized rows | Truncation to months or years had moved them | They and the whole year 9999 are placeholders | `uncontacted` |
-| A numbering that restarts for each treatment is refused in a holdout of 3% | Repetitions are counted after the filter | Open; none tried | `small_holdout`, expected to fail |
+| A numbering that restarts for each treatment is refused in a holdout of 3% | Repetitions are counted after the filter | [The whole input is tested](restarted-numbering.md) | `small_holdout` |

@@ -18,7 +18,7 @@
 namespace exactsplit {
 namespace {
 
-constexpr uint8_t kUnknownIndex = 255;
+constexpr uint8_t kUnknownIndex = kFilteredRowClass;
 
 struct ClassifiedShard {
   RowClasses classes;
@@ -165,6 +165,12 @@ std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, Row
                         shard.end - 1, classified->summary.invalid_row_count);
   }
   return {classified, &classified->classes};
+}
+
+std::vector<uint8_t> read_treatment_indices(const JobContext& context, RowRange rows) {
+  const TreatmentSettings& treatment = context.job->settings.treatment;
+  const RowClasses classes(rows.size(), kFilteredRowClass);  // So that no cell is validated.
+  return read_class_column(*context.dataset, treatment.column.value(), treatment.values, rows, classes).value_indices;
 }
 
 Bytes summarize_row_classes(const JobContext& context, RowRange shard) {

@@ -34,6 +34,10 @@ void mark_filtered_rows(const JobContext& context, RowRange rows, std::span<uint
 // unknown label or treatment throws kRefused without the totals of the other shards. Thread-safe.
 std::shared_ptr<const RowClasses> get_row_classes(const JobContext& context, RowRange shard);
 
+// Returns the treatment index of each of `rows`, whatever the filter is, or kFilteredRowClass for an unknown or invalid
+// cell. Requires treatment.column. Thread-safe.
+std::vector<uint8_t> read_treatment_indices(const JobContext& context, RowRange rows);
+
 // Returns the encoded ClassSummary of `shard`, and leaves its row classes in the cache. Thread-safe.
 Bytes summarize_row_classes(const JobContext& context, RowRange shard);
 

@@ -323,7 +323,6 @@ def test_refuses_ramp_up_along_hyphenated_serial_number_under_any_name(evaluate_
     evaluate_rows(create_rows(uplift=0.2).assign(**column))
 
 
-@pytest.mark.xfail(strict=True, reason="a filter that keeps under 5% of the rows hides the restart of a numbering")
 def test_accepts_restarted_numbering_in_small_holdout(evaluate_rows):
     rows = create_rows(0.8, 0.1, 0.3, row_count=60_000).sort_values("offer", kind="stable")
     is_holdout = np.random.default_rng(9).random(len(rows)) < 0.03
@@ -372,6 +371,59 @@ def test_refuses_ramp_up_with_returning_customers(evaluate_rows):
     returning_rows = rows[rows.holdout == 1][::150]
     rows = pd.concat([rows, returning_rows.assign(offer=1 - returning_rows.offer)])
     assert 'depends on column "customer_id"' in evaluate_rows(rows, exit_code=2)
+
+
+@pytest.mark.parametrize("return_interval", [15, 3])
+@pytest.mark.parametrize(("template", "increment"), [("{}", 1), ("{}", 4), ("{}", 1000), ("C-{:06}", 1)])
+def test_refuses_ramp_up_whose_customers_often_return_with_the_other_treatment(
+    evaluate_rows, template, increment, return_interval
+):
+    rows = create_ramp_up().assign(customer_id=[template.format(increment * index) for index in ROW_INDICES])
+    returning_rows = rows[::return_interval]
+    rows = pd.concat([rows, returning_rows.assign(offer=1 - returning_rows.offer)])
+    assert 'depends on column "customer_id"' in evaluate_rows(rows, exit_code=2)
+
+
+@pytest.mark.parametrize("name", ["kunde", "application_no"])
+def test_refuses_ramp_up_with_returning_customers_under_any_name(evaluate_rows, name):
+    rows = create_ramp_up().assign(**{name: ROW_INDICES})
+    rows = pd.concat([rows, rows[::15].assign(offer=1 - rows.offer)])
+    assert f'depends on column "{name}"' in evaluate_rows(rows, exit_code=2)
+
+
+def test_refuses_full_rollout_in_which_control_customers_return(evaluate_rows):
+    is_late = ROW_INDICES >= ROW_COUNT // 2
+    rows = create_rows(np.where(is_late, 1, 0.5), np.where(is_late, 0.5, 0.2)).assign(customer_id=ROW_INDICES)
+    rows = pd.concat([rows, rows[rows.offer == 0][::8].assign(offer=1)])
+    assert 'depends on column "customer_id"' in evaluate_rows(rows, exit_code=2)
+
+
+@pytest.mark.parametrize("selection", ["sampled file", "late rows", "rising share", "second campaign"])
+@pytest.mark.parametrize("template", ["{number}", "{offer}-{number:06}"])
+def test_accepts_restarted_numbering_in_any_selection_of_rows(evaluate_rows, template, selection):
+    progress = ROW_INDICES / ROW_COUNT
+    rows = create_rows(0.65, 0.1 + 0.2 * progress, 0.4)
+    if selection != "sampled file":
+        threshold = np.random.default_rng(1).random(ROW_COUNT) if selection == "rising share" else 0.3
+        rows["holdout"] = (progress > threshold).astype(int)
+    numbers = rows.groupby(["offer", "holdout"] if selection == "second campaign" else "offer").cumcount()
+    rows["id"] = [
+        template.format(offer=offer, number=number) for offer, number in zip(rows.offer, numbers, strict=True)
+    ]
+    evaluate_rows(rows.sample(frac=0.3, random_state=0) if selection == "sampled file" else rows)
+
+
+@pytest.mark.parametrize("column", ["accepted", "offer", "customer_id"])
+def test_ignores_invalid_utf8_in_filtered_row(cluster, tmp_path, column):
+    rows = create_rows().assign(customer_id=ROW_INDICES).astype(str)
+    rows.loc[5, [column, "holdout"]] = ["ung\u00fcltig", "2"]
+    job_path = write_job(tmp_path, JOB)
+    rows.to_csv(tmp_path / "data/rows.csv", index=False, encoding="latin-1")
+    (tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
+    arguments = [tmp_path / "data", "--filter=holdout == 1", *cluster.arguments]
+    evaluation = read_json("evaluate", tmp_path / "policy.json", *arguments, "--json")
+    assert evaluation["row_count"] == (rows.holdout == "1").sum()
+    run_command("init", *arguments, "--label=accepted", "--treatment=offer", "--control=0")
 
 
 @pytest.mark.parametrize("placeholder", ["1900-01-01", "1970-01-01"])

@@ -5,6 +5,7 @@
 #include "common/canonical_json.h"
 #include "input/dataset.h"
 #include "jobs/evaluate/disjoint_filters.h"
+#include "jobs/evaluate/restarted_numbering.h"
 #include "jobs/inspect/profile_program.h"
 #include "jobs/inspect/repeated_rows.h"
 #include "model/job.h"
@@ -83,6 +84,8 @@ void InferredChecks::apply_profile_decision(const ResultEntries& decision) {
       allocation_check_.column_names.push_back(column.name);
       allocation_check_.inferred_columns[column.name] = {.may_record_treatment = !column.has_assignment_dates(),
                                                          .has_text_serials = has_text_serials};
+      if (!precedes_treatment && column.repetition.treatment_agreement == 0)
+        numbering_columns_[column.name] = allocation_check_.inferred_columns[column.name];
     }
     if (!options_.has_independent_rows && (is_named || !column.may_record_offer()) && column.may_identify_units())
       possible_identifiers.push_back(std::move(column));
@@ -94,6 +97,17 @@ void InferredChecks::apply_profile_decision(const ResultEntries& decision) {
   }
   for (const ColumnStatistics& column : possible_identifiers) {
     if (!column.appears_unique) holdout_columns_.push_back(column.name);
+  }
+}
+
+std::unique_ptr<Step> InferredChecks::create_numbering_step(ProgressRange progress) const {
+  return create_restarted_numbering_step(context_, numbering_columns_, progress);
+}
+
+void InferredChecks::apply_numbering_decision(const ResultEntries& decision) {
+  for (const auto& [index, name] : decision) {
+    std::erase(allocation_check_.column_names, name);
+    allocation_check_.inferred_columns.erase(name);
   }
 }
 

@@ -30,6 +30,10 @@ class InferredChecks {
                                             ProgressRange progress);
   void apply_profile_decision(const ResultEntries& decision);
 
+  // Exempts the serial numbers that restart for each treatment from the allocation step.
+  [[nodiscard]] std::unique_ptr<Step> create_numbering_step(ProgressRange progress) const;
+  void apply_numbering_decision(const ResultEntries& decision);
+
   [[nodiscard]] std::unique_ptr<Step> create_allocation_step(ProgressRange progress) const;
   void apply_allocation_decision(const ResultEntries& decision) const;
 
@@ -56,6 +60,8 @@ class InferredChecks {
   std::set<std::string> date_typed_columns_;
   double stratum_agreement_ = 0;
   ColumnCheck allocation_check_;
+  // The serial numbers of allocation_check_ that repeat within no treatment.
+  std::map<std::string, InferredColumn> numbering_columns_;
   std::vector<std::string> holdout_columns_;  // Possible identifiers that repeat in the whole input.
   JobContext training_context_;               // With the policy's filter.
 };

@@ -54,6 +54,8 @@ void LabeledProgram::add_balance_stages(SpellingVariants spelling_variants) {
                                            {kJointCheckProgress, kBalanceProgress});
       },
       std::bind_front(&InferredChecks::apply_profile_decision, checks));
+  add_stage([=] { return checks->create_numbering_step(kFinalProgress); },
+            std::bind_front(&InferredChecks::apply_numbering_decision, checks));
   add_stage([=] { return checks->create_allocation_step(kFinalProgress); },
             std::bind_front(&InferredChecks::apply_allocation_decision, checks));
   add_stage([=] { return checks->create_training_count_step(kFinalProgress); },

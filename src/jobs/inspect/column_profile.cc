@@ -153,6 +153,8 @@ nlohmann::json ColumnProfile::convert_to_json() const {
     const double estimate = (entries.size() - 1) / std::ldexp(entries.back().first, -64);
     distinct_count = std::max<double>(entries.size(), std::min<double>(estimate, number_count_ + text_count_));
   }
+  uint64_t sampled_row_count = 0;
+  for (const auto& [hash, row_count] : entries) sampled_row_count += row_count;
   const auto examples = std::views::values(text_examples_);
   return {{"number_count", number_count_},
           {"fraction_count", fraction_count_},
@@ -166,7 +168,8 @@ nlohmann::json ColumnProfile::convert_to_json() const {
           {"maximum", format_number(maximum_)},
           {"distinct_count", distinct_count},
           {"repetition", repetition_sample_.compute_statistics()},
-          {"appears_unique", std::ranges::all_of(entries, [](const auto& entry) { return entry.second == 1; })}};
+          {"appears_unique", sampled_row_count == entries.size()},
+          {"appears_nearly_unique", sampled_row_count <= kMaxRowsPerIdentifier * entries.size()}};
 }
 
 }  // namespace exactsplit

@@ -19,6 +19,7 @@ class ColumnProfile final : public ColumnSink {
  public:
   static constexpr size_t kMaxExampleCount = 32;
   static constexpr size_t kDistinctSampleCapacity = 256;
+  static constexpr double kMaxRowsPerIdentifier = 1.1;
 
   // `sampled_rows` are ordered by offset. Without `row_classes`, all rows pass the filter and have one treatment. Both
   // must outlive the profile.

@@ -123,8 +123,8 @@ bool has_number_symbol(const std::string& text) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ColumnStatistics, name, number_count, fraction_count, text_count, invalid_text_count,
-                                   distinct_count, appears_unique, has_leading_zeros, may_be_rounded, minimum, maximum,
-                                   text_examples, label_accuracy_percent, repetition)
+                                   distinct_count, appears_unique, appears_nearly_unique, has_leading_zeros,
+                                   may_be_rounded, minimum, maximum, text_examples, label_accuracy_percent, repetition)
 
 std::vector<ColumnStatistics> parse_column_statistics(const nlohmann::json& profile) { return profile.at("columns"); }
 
@@ -178,8 +178,12 @@ bool ColumnStatistics::is_integer_identifier() const {
   // Tested first, because such integers may differ only in digits that a float64 lacks.
   if (parse_formatted_number(maximum) >= kMinHashMagnitude) return true;
   if (has_identifier_name(name)) return appears_unique || distinct_count >= kMinIdentifierCount;
+  return appears_unique && has_dense_numbers();
+}
+
+bool ColumnStatistics::has_dense_numbers() const {
   const double range = parse_formatted_number(maximum) - parse_formatted_number(minimum);
-  return appears_unique && number_count > 1 && number_count >= kMinSerialDensity * range;
+  return number_count > 1 && number_count >= kMinSerialDensity * range;
 }
 
 bool ColumnStatistics::has_dates() const {
@@ -255,20 +259,14 @@ bool ColumnStatistics::may_identify_units() const {
 }
 
 bool ColumnStatistics::has_row_identifiers() const {
-  constexpr double kMaxRowsPerValue = 1.1;
-  // A numbering that restarts for each treatment repeats the value of each minority row, unless the filter drops the
-  // other row. The ratio allows for a holdout of 5%.
-  constexpr uint64_t kMaxMinorityRowsPerRepetition = 20;
-  if (repetition.treatment_agreement == 0 &&
-      repetition.minority_row_count < kMaxMinorityRowsPerRepetition * repetition.repeated_value_count)
-    return false;
-  const bool is_unique = repetition.row_count <= kMaxRowsPerValue * repetition.value_count;
+  const bool is_unique = repetition.row_count <= ColumnProfile::kMaxRowsPerIdentifier * repetition.value_count;
   return has_unit_identifier_name(name) || (is_unique && !has_dates());
 }
 
 bool ColumnStatistics::has_serial_numbers() const {
   if (fraction_count > 0 || text_count >= number_count || !has_row_identifiers()) return false;
-  return has_unit_identifier_name(name) || has_index_name(name) || has_serial_name(name) || is_integer_identifier();
+  return has_unit_identifier_name(name) || has_index_name(name) || has_serial_name(name) || is_integer_identifier() ||
+         (appears_nearly_unique && distinct_count >= kMinIdentifierCount && has_dense_numbers());
 }
 
 bool ColumnStatistics::has_text_serial_numbers() const {

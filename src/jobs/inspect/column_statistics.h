@@ -18,6 +18,7 @@ struct ColumnStatistics {
   uint64_t invalid_text_count = 0;
   uint64_t distinct_count = 0;
   bool appears_unique = false;
+  bool appears_nearly_unique = false;
   bool has_leading_zeros = false;
   bool may_be_rounded = false;  // Whether distinct integers may have been stored as one float.
   std::string minimum;
@@ -76,6 +77,7 @@ struct ColumnStatistics {
  private:
   [[nodiscard]] bool has_row_identifiers() const;
   [[nodiscard]] bool is_integer_identifier() const;
+  [[nodiscard]] bool has_dense_numbers() const;
   [[nodiscard]] bool has_day_numbers() const;
   [[nodiscard]] bool has_unix_times() const;
 };

@@ -71,8 +71,9 @@ class ProfileStep final : public Step {
         fmt::format("label-sample/{}/{}-{}", compute_row_class_digest(context_), shard.begin, shard.end)};
     return context_.cache->find_or_create_object<SampledRows>(key, [&] {
       const LabelSettings& label = context_.job->settings.label;
-      const auto rows = std::make_shared<SampledRows>(
-          LabelSample::select_rows(context_.dataset->read_texts(label.column, shard), label, shard.begin));
+      const TextColumn labels =
+          context_.dataset->read_texts(label.column, shard, ignore_filtered_rows(context_, shard, shard));
+      const auto rows = std::make_shared<SampledRows>(LabelSample::select_rows(labels, label, shard.begin));
       return SizedObject<SampledRows>{rows, std::span(*rows).size_bytes()};
     });
   }

@@ -151,8 +151,8 @@ class ColumnCheckStep final : public Step {
         ++histogram.get_counters(key)[(row_strata == nullptr ? 0 : row_strata[row] * class_count) + row_classes[row]];
       }
     };
-    if (has_text_serials(column_name)) {
-      read_serial_keys(*context_.dataset, column_name, shard, count_keys);
+    if (is_inferred) {
+      check_.inferred_columns.at(column_name).read_keys(*context_.dataset, column_name, shard, count_keys);
     } else {
       read_cell_keys(*context_.dataset, column_name, shard, count_keys);
     }
@@ -176,6 +176,12 @@ class ColumnCheckStep final : public Step {
 };
 
 }  // namespace
+
+void InferredColumn::read_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
+                               const CellKeyConsumer& consume) const {
+  if (has_text_serials) return read_serial_keys(dataset, column_name, rows, consume);
+  read_cell_keys(dataset, column_name, rows, consume);
+}
 
 std::unique_ptr<Step> ColumnCheck::create_step(const JobContext& context, ProgressRange progress) const {
   return column_names.empty() ? nullptr : std::make_unique<ColumnCheckStep>(context, *this, progress);

@@ -17,6 +17,9 @@ namespace exactsplit {
 struct InferredColumn {
   bool may_record_treatment = true;  // As row numbers do that were given after sorting by the treatment or the label.
   bool has_text_serials = false;     // Its cells are read by read_serial_keys.
+
+  void read_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
+                 const CellKeyConsumer& consume) const;
 };
 
 // The confounding check of columns that have no manifest, and whose cells may have any type.
