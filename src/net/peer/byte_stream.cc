@@ -2,6 +2,8 @@
 
 #include <openssl/err.h>
 
+#include <asio/as_tuple.hpp>
+#include <asio/cancel_after.hpp>
 #include <asio/use_awaitable.hpp>
 #include <asio/write.hpp>
 
@@ -36,7 +38,11 @@ asio::awaitable<void> ByteStream::read_bytes(std::span<char> destination) {
     size_t size = read_buffered(destination);
     if (size == 0) {
       // Waiting before every receive lets the thread's other connections run.
-      co_await socket_.async_wait(TcpSocket::wait_read);
+      if (session_ && SSL_has_pending(session_.get()) != 0) {
+        co_await wait_for_record_bytes();
+      } else {
+        co_await socket_.async_wait(TcpSocket::wait_read);
+      }
       if (session_ || destination.size() < kDirectReadSize) {
         fill_input();
       } else {
@@ -45,6 +51,14 @@ asio::awaitable<void> ByteStream::read_bytes(std::span<char> destination) {
     }
     destination = destination.subspan(size);
   }
+}
+
+// TLS authenticates a record's length only once that many bytes have arrived, which a corrupt length may prevent.
+asio::awaitable<void> ByteStream::wait_for_record_bytes() {
+  const auto [error] = co_await socket_.async_wait(
+      TcpSocket::wait_read, asio::cancel_after(record_timeout_, asio::as_tuple(asio::use_awaitable)));
+  // The timer also expires while this process is paused.
+  if (error && socket_.available() == 0) throw std::system_error(error, "the TLS record is incomplete");
 }
 
 asio::awaitable<void> ByteStream::write_buffers(std::span<const asio::const_buffer> buffers) {

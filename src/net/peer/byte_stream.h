@@ -13,7 +13,8 @@ namespace exactsplit {
 // stream. One read and one write may be pending at a time, on the socket's thread.
 class ByteStream {
  public:
-  explicit ByteStream(TcpSocket socket) : socket_(std::move(socket)) {}
+  ByteStream(TcpSocket socket, std::chrono::milliseconds record_timeout)
+      : socket_(std::move(socket)), record_timeout_(record_timeout) {}
   ByteStream(const ByteStream&) = delete;
   ByteStream& operator=(const ByteStream&) = delete;
 
@@ -32,6 +33,7 @@ class ByteStream {
   void close();
 
  private:
+  asio::awaitable<void> wait_for_record_bytes();
   // Returns 0 if the socket has no bytes.
   size_t receive_available(std::span<char> destination);
   // Returns 0 if `input_` must be filled first.
@@ -42,6 +44,7 @@ class ByteStream {
   void check_tls_error(int result, int expected_error);
 
   TcpSocket socket_;
+  std::chrono::milliseconds record_timeout_;
   StreamBuffer input_;
   StreamBuffer output_;
   TlsSession session_;

@@ -7,7 +7,8 @@
 
 namespace exactsplit {
 
-Connection::Connection(TransportState& state, TcpSocket socket) : state_(state), stream_(std::move(socket)) {
+Connection::Connection(TransportState& state, TcpSocket socket)
+    : state_(state), stream_(std::move(socket), state.options.record_timeout) {
   const std::lock_guard lock(state_.statistics_mutex);
   TransportStatistics& statistics = state_.statistics;
   statistics.peak_connection_count = std::max(statistics.peak_connection_count, ++statistics.open_connection_count);

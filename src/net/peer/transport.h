@@ -22,6 +22,7 @@ struct TransportOptions {
   std::chrono::milliseconds connect_timeout{20000};  // For each attempt at DNS, TCP, TLS and the handshake.
   std::chrono::milliseconds send_timeout{30000};     // TCP_USER_TIMEOUT: how long data may stay unacknowledged.
   std::chrono::milliseconds idle_timeout{300000};    // The sender closes a connection that is unused for this long.
+  std::chrono::milliseconds record_timeout{30000};   // How long a partly received TLS record may get no further byte.
   bool requires_tls = false;                         // Use and demand TLS on loopback too.
 };
 

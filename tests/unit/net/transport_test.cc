@@ -1,10 +1,13 @@
+#include <asio/co_spawn.hpp>
 #include <future>
 #include <list>
 #include <random>
 #include <thread>
 
 #include "common/hash.h"
+#include "net/peer/byte_stream.h"
 #include "net/peer/frame_queue.h"
+#include "net/tls/tls_context.h"
 #include "unit/error_matcher.h"
 #include "unit/net/test_peer.h"
 
@@ -192,6 +195,32 @@ TEST(TransportInputTest, ClosesConnectionWhenAnyByteIsCorrupt) {
     EXPECT_EQ(receiver.frames.pop().second.payload, "payload");
     EXPECT_TRUE(receiver.frames.empty()) << index;
   }
+}
+
+TEST(TransportInputTest, ClosesConnectionWhenTlsRecordStaysIncomplete) {
+  const TestPeer receiver(1, {.record_timeout = 50ms});
+  TlsContext tls_context(get_test_credentials());
+  asio::io_context context;
+  ByteStream stream(TcpSocket(context), 1h);
+  stream.get_socket().connect({asio::ip::address_v4::loopback(), receiver.transport.get_port()});
+  const auto run_coroutine = [&](asio::awaitable<void> coroutine) {
+    asio::co_spawn(context, std::move(coroutine), [](const std::exception_ptr& exception) {
+      if (exception) std::rethrow_exception(exception);
+    });
+    context.restart();
+    context.run_for(30s);
+  };
+  run_coroutine(stream.start_tls(tls_context.create_session(TlsRole::kClient)));
+  const Bytes hello = encode_frame(encode_hello({{2, "", ""}, 1, Channel::kBulk}, get_test_credentials().token, ""));
+  const asio::const_buffer buffer = asio::buffer(hello);
+  run_coroutine(stream.write_buffers({&buffer, 1}));
+  std::this_thread::sleep_for(200ms);
+  EXPECT_EQ(receiver.transport.get_statistics().open_connection_count, 1);
+
+  // An application data record whose header announces 0x2020 bytes.
+  asio::write(stream.get_socket(), asio::buffer(Bytes("\x17\x03\x03\x20\x20") + Bytes(0x20, 'x')));
+  Bytes reply(1 << 16, '\0');
+  EXPECT_THROW(run_coroutine(stream.read_bytes(reply)), std::system_error);
 }
 
 TEST(TransportInputTest, ClosesConnectionOnMalformedOrOversizedHello) {
