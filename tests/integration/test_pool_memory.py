@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deployment import Deployment, parse_sufficient_limit, replace_input
-from support.program import wait_until
+from support.program import UNSHARE, wait_until
 
 
 @pytest.fixture
@@ -83,6 +83,22 @@ def test_small_acceptor_passes_large_file_list_to_larger_worker(deployment, file
         small_worker, *_ = start_checked_pool(stack, deployment, 80, 80, 400)
         job_path = small_worker.submit_job(create_file_job(file_directories[:15]))
         assert get_row_count(small_worker, job_path) == 30_000
+
+
+def test_worker_without_path_tries_all_holders_of_large_file_list(deployment, file_directories):
+    job = create_file_job(file_directories[:4])
+    script = 'mount -t tmpfs none "$1"; shift; exec "$@"'
+    launcher = [*UNSHARE, "--mount", "sh", "-ec", script, "sh", file_directories[0].parent]
+    worker = deployment.start_worker(launcher=launcher)
+    deployment.memory_limit = "64MiB"
+    for _ in range(5):
+        deployment.start_worker()
+    error = worker.wait_for_outcome(worker.submit_job(job))["error"]
+    deployment.memory_limit = f"{parse_sufficient_limit(error)}MiB"
+    deployment.start_worker()
+    assert get_row_count(worker, worker.submit_job(job)) == 8000
+    for _ in range(5):  # The holders reply in any order.
+        assert worker.request_document("/v1/inventories", {"job": job})["row_count"] == 8000
 
 
 @pytest.mark.parametrize("cited_object", ["inventory", "manifest"])

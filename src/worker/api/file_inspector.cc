@@ -53,6 +53,11 @@ struct EarlierReleaseError : Error {
               "it runs an earlier release, which lacks the job's input.reader_version; finish the upgrade") {}
 };
 
+// It lacks the cause kMemoryLimit, with which it would count as a shortage of this worker's memory.
+struct PeerMemoryRefusal : Error {
+  explicit PeerMemoryRefusal(const std::string& message) : Error(ErrorKind::kRefused, message) {}
+};
+
 std::vector<std::string> select_paths(const Job& job, bool is_local) {
   std::vector<std::string> paths = job.input.paths;
   std::erase_if(paths, [&](const std::string& path) { return is_local_uri(path) != is_local; });
@@ -131,7 +136,10 @@ Bytes encode_response(const nlohmann::json& response) {
 }
 
 nlohmann::json encode_error(const Error& error) {
-  return {{"error", error.what()}, {"kind", error.get_kind()}, {"cause", error.get_cause()}};
+  return {{"error", error.what()},
+          {"kind", error.get_kind()},
+          {"cause", error.get_cause()},
+          {"is_memory_refusal", error.get_cause() == ErrorCause::kMemoryLimit}};
 }
 
 }  // namespace
@@ -178,22 +186,35 @@ Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, 
                                {"uris", nlohmann::json::array()},
                                {"finds_paths", true},
                                {"checks_permission", refusal.get_cause() == ErrorCause::kAccessDenied}};
-  std::atomic<const WorkerIdentity*> holder = nullptr;
   std::atomic<bool> has_unreachable_worker = false;
-  IoTaskRunner(kMaxRequestCount).run_parallel(peers.size(), [&](size_t index) {
+  const auto find_holder = [&] {
+    std::atomic<const WorkerIdentity*> holder = nullptr;
+    IoTaskRunner(kMaxRequestCount).run_parallel(peers.size(), [&](size_t index) {
+      try {
+        if (holder == nullptr && send_request(peers[index], request).value("has_paths", false)) holder = &peers[index];
+      } catch (const Error& error) {
+        log_info({}, "cannot ask worker={} for the input paths: {}", peers[index].api_address, error.what());
+        if (error.get_kind() == ErrorKind::kUnavailable) has_unreachable_worker = true;
+      }
+    });
+    return holder != nullptr ? std::optional(*holder) : std::nullopt;
+  };
+  Error last_refusal = refusal;
+  while (const std::optional<WorkerIdentity> holder = find_holder()) {
+    log_info({}, "worker={} builds an inventory, because this one lacks a path: {}", holder->api_address,
+             refusal.what());
+    Bytes bytes;
     try {
-      if (holder == nullptr && send_request(peers[index], request).value("has_paths", false)) holder = &peers[index];
-    } catch (const Error& error) {
-      log_info({}, "cannot ask worker={} for the input paths: {}", peers[index].api_address, error.what());
-      if (error.get_kind() == ErrorKind::kUnavailable) has_unreachable_worker = true;
+      bytes = send_request(*holder, {{"job", job_document}, {"builds_inventory", true}}).at("inventory");
+    } catch (const PeerMemoryRefusal& error) {
+      last_refusal = Error(ErrorKind::kRefused, fmt::format("worker={}: {}", holder->api_address, error.what()));
+      std::erase(peers, *holder);
+      continue;
     }
-  });
-  if (holder == nullptr) throw AbsentPathError(refusal, has_unreachable_worker);
-  log_info({}, "worker={} builds an inventory, because this one lacks a path: {}", holder.load()->api_address,
-           refusal.what());
-  const Bytes bytes = send_request(*holder, {{"job", job_document}, {"builds_inventory", true}}).at("inventory");
-  memory.reserve_bytes(estimate_encoded_file_list_memory(bytes));
-  return decode_inventory(bytes);
+    memory.reserve_bytes(estimate_encoded_file_list_memory(bytes));
+    return decode_inventory(bytes);
+  }
+  throw AbsentPathError(last_refusal, has_unreachable_worker);
 }
 
 Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
@@ -402,6 +423,7 @@ nlohmann::json FileInspector::send_request(const WorkerIdentity& peer, const nlo
   // This worker has accepted the same field.
   if (response.at("error").get_ref<const std::string&>().starts_with("invalid job at $.input.reader_version:"))
     throw EarlierReleaseError();
+  if (response.value("is_memory_refusal", false)) throw PeerMemoryRefusal(response.at("error"));
   throw Error(response.at("kind").get<ErrorKind>(), response.at("error"),
               response.value("cause", ErrorCause::kUnspecified));
 }

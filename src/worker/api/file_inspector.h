@@ -52,7 +52,7 @@ class FileInspector {
 
   [[nodiscard]] Inventory build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
                                               FileListMemory& memory) const;
-  // Throws AbsentPathError with `refusal` if no other worker has the paths.
+  // Throws AbsentPathError with `refusal` if no other worker has the paths, or with their refusal if they lack memory.
   [[nodiscard]] Inventory delegate_inventory(const nlohmann::json& job_document, const Error& refusal,
                                              FileListMemory& memory) const;
   [[nodiscard]] std::vector<InputFile> inspect_shared_files(Inspection& inspection, TaskRunner& task_runner) const;
