@@ -5,11 +5,12 @@ import shutil
 from pathlib import Path
 
 import pytest
-from deployment import Deployment
+from deployment import Deployment, parse_sufficient_limit
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET
 from support.program import wait_until
 from test_old_defaults import write_object
+from worker_memory import create_deep_job
 
 APPLIED_DIRECTORY = Path(__file__).parent.parent / "golden/applied"
 RELEASES = ["0.2.0", "0.3.0", "0.4.0", "0.4.1"]
@@ -92,6 +93,22 @@ def test_cancellation_ignores_output_of_the_same_request_on_other_input(job):
 def test_cancellation_keeps_output_of_earlier_release_before_the_job_has_a_pin(job):
     job.pin_path.unlink()
     job.assert_success(job.cancel_job())
+
+
+def test_cancellation_compares_large_policy_within_memory_limit(job):
+    record = json.loads(job.record_path.read_bytes().partition(b"\n")[2])
+    (directory := job.deployment.directory / "training").mkdir()
+    with Deployment(directory) as deployment:
+        policy = deployment.start_worker().run_job(create_deep_job(deployment, 20_000, 64, 6, 120))
+    record["parameters"]["policy"] = json.loads(policy)
+    write_object(job.record_path, record)
+    with job.deployment.start_checked_worker(96, "--pool", "other") as worker:
+        response = worker.send_request("POST", job.job_path + "/cancel", {})
+    assert response.status == 503
+    limit_mib = parse_sufficient_limit(response.document["error"])
+    with job.deployment.start_checked_worker(limit_mib, "--pool", "other") as worker:
+        response = worker.send_request("POST", job.job_path + "/cancel", {})
+    assert response.document["state"] == "cancelled"
 
 
 def test_cancellation_without_pin_and_input_waits_until_the_output_is_removed(job, tmp_path):

@@ -100,6 +100,17 @@ std::shared_ptr<const JobRecord> find_record(ApiContext& context, const std::str
   return record;
 }
 
+// A RecordLoader for resolve_outcome.
+std::shared_ptr<const JobRecord> load_reserved_record(ApiContext& context, const JobRecord& record) {
+  JobStore& job_store = context.services.job_store;
+  auto stored = job_store.load_record(record.id, RecordContent::kComplete, /*max_policy_bytes=*/0);
+  const uint64_t size_bytes = stored ? get_parameter_copy_count(record.kind) * stored->omitted_policy_bytes : 0;
+  if (size_bytes == 0 || size_bytes > compute_max_request_bytes(context)) return stored;
+  const std::shared_ptr<void> reservation = reserve_request_memory(context, size_bytes);
+  stored = job_store.load_record(record.id);
+  return {stored.get(), [stored, reservation](const JobRecord*) {}};
+}
+
 const std::string& get_job_id(const HttpRequest& request) { return request.path_parameters.at("job_id"); }
 
 std::shared_ptr<const Outcome> find_outcome(ApiContext& context, const HttpRequest& request) {
@@ -281,8 +292,9 @@ void cancel_job(ApiContext& context, const std::string& job_id, const std::strin
       });
       return digest;
     };
-    job_store.save_outcome(*record,
-                           resolve_outcome(context.services.store, job_store, *record, cancellation, build_inventory));
+    job_store.save_outcome(*record, resolve_outcome(
+                                        context.services.store, job_store, *record, cancellation,
+                                        [&] { return load_reserved_record(context, *record); }, build_inventory));
   }
   context.engine.stop_job(*record);
 }

@@ -1,9 +1,11 @@
 #include "worker/engine/apply_outcome.h"
 
+#include "cache/memory_limit.h"
 #include "common/error_json.h"
 #include "jobs/apply/apply_program.h"
 #include "jobs/apply/legacy_request.h"
 #include "jobs/apply/output_commit.h"
+#include "jobs/memory_demand.h"
 #include "store/store.h"
 #include "worker/job_store/job_store.h"
 
@@ -26,9 +28,16 @@ std::string build_current_inventory(const InventoryBuilder& build_inventory, con
 
 // Without a pin, a _SUCCESS may be from a lost job with the same request and earlier input.
 std::set<std::string> load_legacy_request_digests(Store& store, JobStore& job_store, const JobRecord& record,
+                                                  const RecordLoader& load_record,
                                                   const InventoryBuilder& build_inventory) {
-  const auto complete_record = job_store.load_record(record.id);  // With its policy.
+  const auto complete_record = load_record();
   if (!complete_record || complete_record->checksum != record.checksum) return {};
+  if (const uint64_t policy_bytes = complete_record->omitted_policy_bytes; policy_bytes != 0) {
+    throw_unavailable(
+        "cannot end the job: the output has a _SUCCESS of release 0.4.1 or earlier, and comparing it with the job's "
+        "policy may need --memory-limit {}MiB; retry on such a worker, or move the output directory",
+        compute_sufficient_memory_limit(get_parameter_copy_count(record.kind) * policy_bytes) / kMebibyte);
+  }
   nlohmann::json job_document = job_store.complete_job_document(*complete_record);
   const Job job = parse_job(job_document);
   std::optional<std::string> inventory_digest = job.input.inventory;
@@ -54,10 +63,12 @@ std::set<std::string> load_legacy_request_digests(Store& store, JobStore& job_st
 }  // namespace
 
 Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& record, Outcome outcome,
-                        const InventoryBuilder& build_inventory, bool requires_output) {
+                        const RecordLoader& load_record, const InventoryBuilder& build_inventory,
+                        bool requires_output) {
   if (record.kind != "apply" || outcome.state == OutcomeState::kSucceeded) return outcome;
-  const OutputCommit commit(store, record.id, record.checksum, record.parameters.at("output"),
-                            [&] { return load_legacy_request_digests(store, job_store, record, build_inventory); });
+  const OutputCommit commit(store, record.id, record.checksum, record.parameters.at("output"), [&] {
+    return load_legacy_request_digests(store, job_store, record, load_record, build_inventory);
+  });
   OutputCommit::Decision decision;
   try {
     decision = commit.abort_output(

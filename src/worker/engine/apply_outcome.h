@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "worker/job_store/job_record.h"
@@ -12,13 +13,17 @@ class Store;
 
 // Returns the digest of an inventory of the current input of `job_document`.
 using InventoryBuilder = std::function<std::string(const nlohmann::json& job_document)>;
+// Returns the job's record, with a reservation of its memory. It has the policy unless the worker cannot hold that.
+using RecordLoader = std::function<std::shared_ptr<const JobRecord>()>;
 
 // Returns the outcome to save instead of `outcome`. Call it before saving any outcome. They differ only if an apply job
 // is about to end without success and already has a decision at its commit point: after a commit, this writes _SUCCESS
 // and returns success. Blocks. Throws kUnavailable if the store, or after a commit the output, is unavailable.
-// Calls `build_inventory` only to compare a job that has no pin with the _SUCCESS of an earlier release.
+// Calls `load_record` only to compare the job with the _SUCCESS of an earlier release, and `build_inventory` only if
+// that job has no pin.
 // Set `requires_output` if a restore may have removed the commit. An unavailable output then throws without one too.
 Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& record, Outcome outcome,
-                        const InventoryBuilder& build_inventory, bool requires_output = false);
+                        const RecordLoader& load_record, const InventoryBuilder& build_inventory,
+                        bool requires_output = false);
 
 }  // namespace exactsplit

@@ -37,9 +37,10 @@ OutcomeState save_outcome(const JobCompletion& completion, JobLoader& loader, Jo
   loader.restore_inventory();
   // After a restore, a job that has written _SUCCESS has a new host or a later epoch.
   const bool may_be_restored = !completion.is_first_run || (completion.plan && completion.plan->get_epoch() > 1);
-  Outcome outcome =
-      resolve_outcome(loader.get_store(), job_store, *record, create_outcome(*completion.executor, completion.error),
-                      std::bind_front(&JobLoader::create_inventory, &loader), may_be_restored);
+  Outcome outcome = resolve_outcome(
+      loader.get_store(), job_store, *record, create_outcome(*completion.executor, completion.error),
+      [&loader] { return loader.load_record(); }, std::bind_front(&JobLoader::create_inventory, &loader),
+      may_be_restored);
   if (completion.plan && outcome.inventory_digest.empty())
     outcome.inventory_digest = completion.plan->get_content().job().inventory_digest();
   outcome.run_report.update(
