@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <condition_variable>
 #include <future>
 #include <mutex>
 #include <unordered_map>
@@ -22,6 +23,9 @@ namespace {
 constexpr uint64_t kEntryOverheadBytes = 384;
 // Each thread has one S3 request in flight.
 constexpr size_t kBackgroundThreadCount = 64;
+constexpr uint64_t kMaxIgnoredOvercommitBytes = kMebibyte;
+// A blocked read or a slow client can hold overcommitted memory indefinitely.
+constexpr std::chrono::seconds kRevocationTimeout{10};
 
 // The sum of the calling thread's results of reserve_input_memory.
 thread_local uint64_t held_input_bytes = 0;
@@ -66,12 +70,30 @@ struct Cache::Implementation {
     promise.set_value(std::move(object));
   }
 
+  // Requires state_mutex. The last eighth remains for partial sums.
+  [[nodiscard]] bool has_room_for_state(uint64_t size_bytes) const {
+    return total_state_bytes + size_bytes <= memory_bytes / 8 * 7;
+  }
+
+  void revoke_overcommitted_states() {
+    std::unique_lock lock(state_mutex);
+    ++revoking_thread_count;
+    state_change.wait_for(lock, kRevocationTimeout,
+                          [this] { return total_overcommitted_bytes == 0 || has_room_for_state(0); });
+    --revoking_thread_count;
+  }
+
   const uint64_t memory_bytes;
   PagePool page_pool;
   EntryTable memory;
   DiskTier disk;
   ScratchLimiter scratch_limiter{memory_bytes / 4};
   ScratchLimiter input_limiter{memory_bytes / 2};
+  std::mutex state_mutex;
+  std::condition_variable state_change;
+  uint64_t total_state_bytes = 0;
+  uint64_t total_overcommitted_bytes = 0;
+  size_t revoking_thread_count = 0;
   AdaptiveMutex creation_mutex;
   // The objects that are being created, by key. A failed creation yields null.
   std::unordered_map<std::string, std::shared_future<std::shared_ptr<void>>> creations;
@@ -106,7 +128,7 @@ JobCache::JobCache(Cache& cache) : cache_(*cache.implementation_), job_number_(+
 JobCache::~JobCache() {
   erase_entries_with_prefix({"", CacheScope::kJob});
   trim_heap(state_bytes_, cache_.memory_bytes);
-  cache_.memory.resize_reservation(job_number_, state_bytes_, 0);
+  resize_state_reservation(0);
   cache_.memory.finish_job(job_number_);
   cache_.disk.get_table().finish_job(job_number_);
 }
@@ -195,8 +217,33 @@ std::optional<Reservation> JobCache::try_charge_buffer(const Buffer& buffer) {
   return cache_.reserve_memory(job_number_, buffer.capacity());
 }
 
-void JobCache::resize_state_reservation(uint64_t size_bytes) {
+void JobCache::resize_state_reservation(uint64_t size_bytes, uint64_t overcommitted_bytes) {
+  std::unique_lock lock(cache_.state_mutex);
+  const uint64_t previous_bytes = exchange_state_bytes(size_bytes, overcommitted_bytes);
+  lock.unlock();
+  resize_state_charge(previous_bytes, size_bytes);
+}
+
+bool JobCache::has_room_for_state(uint64_t size_bytes) const {
+  const std::lock_guard lock(cache_.state_mutex);
+  return cache_.has_room_for_state(size_bytes);
+}
+
+uint64_t JobCache::get_revoked_state_bytes() const {
+  const std::lock_guard lock(cache_.state_mutex);
+  if (cache_.revoking_thread_count == 0 || overcommitted_bytes_ == 0) return 0;
+  return guaranteed_state_bytes_ + overcommitted_bytes_;
+}
+
+uint64_t JobCache::exchange_state_bytes(uint64_t size_bytes, uint64_t overcommitted_bytes) {
   const uint64_t previous_bytes = state_bytes_.exchange(size_bytes);
+  cache_.total_state_bytes += size_bytes - previous_bytes;
+  cache_.total_overcommitted_bytes += overcommitted_bytes - overcommitted_bytes_.exchange(overcommitted_bytes);
+  cache_.state_change.notify_all();
+  return previous_bytes;
+}
+
+void JobCache::resize_state_charge(uint64_t previous_bytes, uint64_t size_bytes) {
   cache_.memory.resize_reservation(job_number_, previous_bytes, size_bytes);
   if (size_bytes <= previous_bytes) return;
   cache_.spill_evicted_buffers(job_number_);
@@ -215,16 +262,25 @@ void JobCache::reserve_state(uint64_t size_bytes, uint64_t max_size_bytes) {
   max_state_bytes_ = std::max(size_bytes, max_size_bytes + overhead.file_list_bytes);
   if (!can_hold_state(cache_.memory_bytes, size_bytes, overhead))
     throw create_state_refusal(max_state_bytes_, overhead);
-  if (const uint64_t requested_bytes = size_bytes - overhead.file_list_bytes; requested_bytes > state_limit_bytes_) {
+  const uint64_t requested_bytes = size_bytes - overhead.file_list_bytes;
+  const uint64_t excess_bytes = requested_bytes - std::min(requested_bytes, guaranteed_state_bytes_.load());
+  const bool is_overcommitted = excess_bytes > kMaxIgnoredOvercommitBytes;
+  const uint64_t charged_bytes = size_bytes + overhead.worker_bytes;
+  std::unique_lock cache_lock(cache_.state_mutex);
+  const bool has_room = charged_bytes <= state_bytes_ || cache_.has_room_for_state(charged_bytes - state_bytes_);
+  if (requested_bytes > state_limit_bytes_ || (is_overcommitted && !has_room)) {
     denied_state_bytes_ = std::max(denied_state_bytes_.load(), requested_bytes);
     throw Error(ErrorKind::kRefused,
                 fmt::format("cannot reserve a state of {} bytes: the job is admitted with {}", requested_bytes,
-                            state_limit_bytes_.load()),
+                            std::min(state_limit_bytes_.load(), guaranteed_state_bytes_.load())),
                 ErrorCause::kMemoryLimit);
   }
   current_state_bytes_ = size_bytes;
+  const uint64_t previous_bytes = exchange_state_bytes(charged_bytes, is_overcommitted ? excess_bytes : 0);
+  cache_lock.unlock();
   lock.unlock();
-  resize_state_reservation(size_bytes + overhead.worker_bytes);
+  resize_state_charge(previous_bytes, charged_bytes);
+  if (!has_room && requested_bytes > kMaxIgnoredOvercommitBytes) cache_.revoke_overcommitted_states();
 }
 
 void JobCache::check_input_memory(const InputMemoryRequest& request) {

@@ -165,8 +165,12 @@ class JobCache {
   [[nodiscard]] std::optional<Reservation> try_charge_buffer(const Buffer& buffer);
 
   // Replaces the charge for memory that the job cannot do without. It evicts any unreferenced entry, and exceeds the
-  // capacity if that is not enough. The charge ends with the JobCache.
-  void resize_state_reservation(uint64_t size_bytes);
+  // capacity if that is not enough. The charge ends with the JobCache. `overcommitted_bytes` is the part that other
+  // jobs may have been admitted for.
+  void resize_state_reservation(uint64_t size_bytes, uint64_t overcommitted_bytes = 0);
+
+  // Returns whether `size_bytes` fit beside the present states of all jobs and requests.
+  [[nodiscard]] bool has_room_for_state(uint64_t size_bytes) const;
 
   // Call it before reserve_state.
   void set_state_overhead(const StateOverhead& overhead);
@@ -177,7 +181,12 @@ class JobCache {
 
   // Makes reserve_state throw an error with the cause kMemoryLimit if its `size_bytes` exceed `limit_bytes`.
   void set_state_limit(uint64_t limit_bytes) { state_limit_bytes_ = limit_bytes; }
-  // Returns the greatest size that has exceeded that limit, or 0.
+  // Makes a state beyond `size_bytes` overcommitted. If the states have no room, reserve_state denies overcommitted
+  // growth as it does beyond the state limit. Other growth blocks for some seconds, until overcommitted states end.
+  void set_guaranteed_state_bytes(uint64_t size_bytes) { guaranteed_state_bytes_ = size_bytes; }
+  // Returns the size of this job's state if it is overcommitted and blocks the growth of another, or else 0.
+  [[nodiscard]] uint64_t get_revoked_state_bytes() const;
+  // Returns the greatest size that reserve_state has denied, or 0.
   [[nodiscard]] uint64_t get_denied_state_bytes() const { return denied_state_bytes_; }
 
   // Throws create_state_refusal if the cache cannot hold the request beside the job's state.
@@ -194,11 +203,16 @@ class JobCache {
   std::shared_ptr<void> find_untyped(const CacheKey& key);
   std::shared_ptr<void> find_or_create_untyped(const CacheKey& key, const std::function<SizedObject<void>()>& create);
   [[nodiscard]] std::string qualify_key(const CacheKey& key) const;
+  // Returns the previous size. Requires the Cache's state_mutex.
+  uint64_t exchange_state_bytes(uint64_t size_bytes, uint64_t overcommitted_bytes);
+  void resize_state_charge(uint64_t previous_bytes, uint64_t size_bytes);
 
   Cache::Implementation& cache_;
   uint64_t job_number_;
   std::atomic<uint64_t> state_bytes_ = 0;
   std::atomic<uint64_t> state_limit_bytes_ = UINT64_MAX;
+  std::atomic<uint64_t> guaranteed_state_bytes_ = UINT64_MAX;
+  std::atomic<uint64_t> overcommitted_bytes_ = 0;
   std::atomic<uint64_t> denied_state_bytes_ = 0;
   mutable std::mutex state_mutex_;
   StateOverhead overhead_;

@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from deployment import Deployment
+from deployment import FINAL_STATES, Deployment, replace_input
 from support.program import wait_until
 
 
@@ -146,3 +146,27 @@ def test_smallest_worker_serves_categorical_manifest(deployment):
     with deployment.start_checked_worker(64) as worker:
         for suffix in ["", "/encoded"]:
             assert worker.send_request("GET", f"/v1/manifests/{digest}{suffix}").status == 200
+
+
+def test_concurrent_jobs_with_long_categories_stay_within_limit(deployment):
+    column = pa.array([f"{index:0300}" for index in range(20_000)])
+    job = create_categorical_job(deployment, {f"c{index}": column for index in range(3)})
+    with deployment.start_checked_worker(256) as worker:
+        job_paths = [worker.submit_job(job) for _ in range(6)]
+        assert len({worker.wait_for_result(job_path) for job_path in job_paths}) == 1
+
+
+@pytest.mark.parametrize("small_job_count", [1, 4])
+def test_overcommitted_jobs_stay_within_limit_beside_long_job_with_large_state(deployment, small_job_count):
+    column = pa.array([f"{index:0300}" for index in range(60_000)])
+    job = create_categorical_job(deployment, {f"c{index}": column for index in range(3)})
+    constant_column = pa.DictionaryArray.from_arrays(np.zeros(2**22, np.int8), ["0"])
+    table = pa.table(dict.fromkeys([*job["features"], "y"], constant_column))
+    pq.write_table(pa.concat_tables([table] * 16), path := deployment.directory / "constant.parquet")
+    long_job = replace_input(job, paths=[*job["input"]["paths"], str(path)]) | {"tree": {"max_depth": 20}}
+    with deployment.start_checked_worker(512) as worker:
+        long_job_path = worker.submit_job(long_job)
+        while worker.request_document(long_job_path)["state"] not in FINAL_STATES:
+            for job_path in [worker.submit_job(job) for _ in range(small_job_count)]:
+                worker.wait_for_result(job_path)
+        worker.wait_for_result(long_job_path)

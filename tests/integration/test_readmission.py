@@ -76,10 +76,7 @@ def test_small_job_passes_provisionally_admitted_job(proxy, deployment):
     assert state == "succeeded"
 
 
-TAKES_FREED_MEMORY = pytest.mark.xfail(strict=True, reason="a provisionally admitted job has no queue position")
-
-
-@pytest.mark.parametrize("is_requeued_before_cancellation", [True, pytest.param(False, marks=TAKES_FREED_MEMORY)])
+@pytest.mark.parametrize("is_requeued_before_cancellation", [True, False])
 def test_requeued_job_precedes_later_long_job(proxy, deployment, is_requeued_before_cancellation):
     worker = deployment.start_worker()
     job = upload_categorical_job(proxy, deployment, worker, 14)

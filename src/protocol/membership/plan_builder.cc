@@ -344,6 +344,8 @@ PlanPointer build_requeued_plan(const Plan& previous, const WorkerIdentity& prop
   plan.set_reason("the job's categories need more memory than it was admitted with");
   plan.mutable_job()->set_provisional_state_bytes(
       std::max(plan.job().provisional_state_bytes(), 2 * denied_state_bytes));
+  if (denied_state_bytes > plan.job().max_state_bytes())
+    plan.mutable_job()->set_max_state_bytes(2 * denied_state_bytes);
   return std::make_shared<const Plan>(plan.SerializeAsString());
 }
 

@@ -24,8 +24,9 @@ void AdmissionTicket::request_admission(const wire::JobSummary& job, size_t work
 bool AdmissionTicket::take_decision() {
   if (!decision_deadline_) return false;
   if (!admission_ && requested_job_) {
-    admission_ = budget_.admit_job(*requested_job_, cache_, /*is_forced=*/false,
-                                   /*is_small_pool_only=*/has_predecessor(), worker_count_);
+    const bool is_small_pool_only = has_predecessor() || (position_.first != kRunningJobQueueTime &&
+                                                          !budget_.try_upgrade_earlier_admissions(*requested_job_));
+    admission_ = budget_.admit_job(*requested_job_, cache_, /*is_forced=*/false, is_small_pool_only, worker_count_);
     if (!admission_ && now_ < *decision_deadline_) return false;
     set_queue_time(position_.first);
   }

@@ -159,6 +159,11 @@ void JobHost::handle_tick(Seconds elapsed) {
   if (participant_.get_state().is_root() && participant_.get_state().now >= outcome_check_time_) check_stored_outcome();
   update_participant([this, elapsed](Participant& participant) {
     loader_->update_blocked_uri();
+    const uint64_t revoked_bytes = loader_->get_cache().get_revoked_state_bytes();
+    if (revoked_bytes != 0 && participant.get_state().denied_state_bytes == 0) {
+      log_info(get_job_id(), "queuing the job again, because another needs its overcommitted memory");
+      participant.requeue_job(revoked_bytes);
+    }
     participant.handle_tick(elapsed);
   });
 }

@@ -132,12 +132,15 @@ std::optional<JobAdmission> MemoryBudget::try_admit_job(const wire::JobSummary& 
   const uint64_t shard_list_bytes = estimate_shard_list_bytes(division_, job.row_count());
   const uint64_t unpooled_bytes = std::min(
       shard_list_bytes, std::min(kMaxUnpooledShardListBytes, 2 * division_.cache_bytes) - unpooled_shard_list_bytes_);
-  const uint64_t state_bytes =
-      std::min(estimate_admitted_state_bytes(job, max_state_bytes) + shard_list_bytes - unpooled_bytes,
-               compute_max_state_bytes(division_.cache_bytes));
+  const auto compute_charged_bytes = [&](uint64_t limit_bytes) {
+    return std::min(estimate_admitted_state_bytes(job, limit_bytes) + shard_list_bytes - unpooled_bytes,
+                    compute_max_state_bytes(division_.cache_bytes));
+  };
+  const uint64_t state_bytes = compute_charged_bytes(max_state_bytes);
   std::shared_ptr<void> pool_charge = try_charge(size_bytes + state_bytes, is_forced, is_small_pool_only);
   const bool is_overcommitted = !pool_charge && is_small;
-  if (is_overcommitted) pool_charge = try_overcommit_memory(size_bytes + state_bytes);
+  if (is_overcommitted && cache.has_room_for_state(state_bytes))
+    pool_charge = try_overcommit_memory(size_bytes + state_bytes);
   if (!pool_charge) return std::nullopt;
   const auto total_bytes = static_cast<uint64_t>(
       std::min<double>(cache_bytes, size_bytes + state_bytes + estimate_data_bytes(job, worker_count)));
@@ -152,13 +155,24 @@ std::optional<JobAdmission> MemoryBudget::try_admit_job(const wire::JobSummary& 
   unpooled_shard_list_bytes_ += unpooled_bytes;
   const uint64_t speculative_bytes = is_overcommitted ? 0 : estimate_speculative_bytes(job, state_bytes);
   speculative_bytes_ += speculative_bytes;
+  cache.set_guaranteed_state_bytes(is_overcommitted ? 0 : max_state_bytes);
+  std::shared_ptr<void> upgrade;
+  if (max_state_bytes < job.max_state_bytes()) {
+    const uint64_t upgraded_bytes = compute_charged_bytes(job.max_state_bytes());
+    upgrade =
+        register_upgrade(job.submission_time_ms(),
+                         {.cache = &cache,
+                          .size_bytes = upgraded_bytes - state_bytes,
+                          .speculative_bytes = estimate_speculative_bytes(job, upgraded_bytes) - speculative_bytes,
+                          .max_state_bytes = job.max_state_bytes()});
+  }
   JobAdmission admission;
-  admission.charge = {
-      nullptr, [this, size_bytes, unpooled_bytes, speculative_bytes, reservation, pool_charge, registration](void*) {
-        admitted_bytes_ -= size_bytes;
-        unpooled_shard_list_bytes_ -= unpooled_bytes;
-        speculative_bytes_ -= speculative_bytes;
-      }};
+  admission.charge = {nullptr, [this, size_bytes, unpooled_bytes, speculative_bytes, reservation, pool_charge,
+                                registration, upgrade](void*) {
+                        admitted_bytes_ -= size_bytes;
+                        unpooled_shard_list_bytes_ -= unpooled_bytes;
+                        speculative_bytes_ -= speculative_bytes;
+                      }};
   admission.capacity.set_thread_count(division_.thread_count);
   admission.capacity.set_shard_rows(division_.shard_rows);
   admission.capacity.set_cache_bytes(cache_bytes);
@@ -166,13 +180,37 @@ std::optional<JobAdmission> MemoryBudget::try_admit_job(const wire::JobSummary& 
   return admission;
 }
 
+std::shared_ptr<void> MemoryBudget::register_upgrade(int64_t submission_time_ms, AdmissionUpgrade upgrade) {
+  const std::lock_guard lock(upgrade_mutex_);
+  return {this, [this, entry = upgrades_by_submission_time_.emplace(submission_time_ms, std::move(upgrade))](void*) {
+            const std::lock_guard lock(upgrade_mutex_);
+            if (entry->second.pool_charge) speculative_bytes_ -= entry->second.speculative_bytes;
+            upgrades_by_submission_time_.erase(entry);
+          }};
+}
+
+bool MemoryBudget::try_upgrade_earlier_admissions(const wire::JobSummary& job) {
+  if (count_cells(job) < kMinLongJobCellCount || is_small_beside_admitted_jobs(job)) return true;
+  const std::lock_guard lock(upgrade_mutex_);
+  for (auto& [submission_time_ms, upgrade] : upgrades_by_submission_time_) {
+    if (submission_time_ms >= job.submission_time_ms() || upgrade.pool_charge) continue;
+    upgrade.pool_charge = try_charge(upgrade.size_bytes);
+    if (!upgrade.pool_charge) return false;
+    speculative_bytes_ += upgrade.speculative_bytes;
+    upgrade.cache->set_guaranteed_state_bytes(upgrade.max_state_bytes);
+    upgrade.cache->set_state_limit(UINT64_MAX);
+  }
+  return true;
+}
+
 std::shared_ptr<void> MemoryBudget::try_reserve_memory(uint64_t size_bytes, Cache& cache, bool is_short_lived) {
   size_bytes = std::min(size_bytes, compute_max_state_bytes(division_.cache_bytes));
   std::shared_ptr<void> pool_charge = try_charge(size_bytes);
-  if (!pool_charge && is_short_lived) pool_charge = try_overcommit_memory(size_bytes);
+  const bool is_overcommitted = !pool_charge && is_short_lived;
+  if (is_overcommitted) pool_charge = try_overcommit_memory(size_bytes);
   if (!pool_charge) return nullptr;
   const auto reservation = std::make_shared<std::pair<std::shared_ptr<void>, JobCache>>(std::move(pool_charge), cache);
-  reservation->second.resize_state_reservation(size_bytes);
+  reservation->second.resize_state_reservation(size_bytes, is_overcommitted ? size_bytes : 0);
   return reservation;
 }
 

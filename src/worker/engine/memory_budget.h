@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -58,6 +59,11 @@ class MemoryBudget {
   std::optional<JobAdmission> admit_job(const wire::JobSummary& job, JobCache& cache, bool is_forced,
                                         bool is_small_pool_only = false, size_t worker_count = 1);
 
+  // Call it before admit_job. If `job` is long, and not small beside the admitted jobs, this gives earlier
+  // provisionally admitted jobs their max_state_bytes, because they might otherwise wait for its end. Returns false if
+  // one has no room.
+  bool try_upgrade_earlier_admissions(const wire::JobSummary& job);
+
   // Charges memory that is no job's, such as an HTTP request's, up to compute_max_state_bytes, to the budget and to
   // `cache`. Returns null if there is no room. If `is_short_lived`, it may overcommit the pools beside a long job.
   std::shared_ptr<void> try_reserve_memory(uint64_t size_bytes, Cache& cache, bool is_short_lived = false);
@@ -71,6 +77,17 @@ class MemoryBudget {
   [[nodiscard]] bool is_queue_full() const { return queued_record_bytes_ > division_.cache_bytes / 8; }
 
  private:
+  // What a provisional admission lacks.
+  struct AdmissionUpgrade {
+    JobCache* cache = nullptr;
+    uint64_t size_bytes = 0;
+    uint64_t speculative_bytes = 0;
+    uint64_t max_state_bytes = 0;
+    std::shared_ptr<void> pool_charge;  // Null until the upgrade.
+  };
+
+  // Offers `upgrade` to try_upgrade_earlier_admissions. Destroying the result withdraws or releases it.
+  std::shared_ptr<void> register_upgrade(int64_t submission_time_ms, AdmissionUpgrade upgrade);
   // Like admit_job, for a state of at most `max_state_bytes`.
   std::optional<JobAdmission> try_admit_job(const wire::JobSummary& job, uint64_t max_state_bytes, JobCache& cache,
                                             bool is_forced, bool is_small_pool_only, size_t worker_count);
@@ -97,6 +114,8 @@ class MemoryBudget {
   std::atomic<uint64_t> idle_file_list_bytes_ = 0;
   std::atomic<uint64_t> admitted_bytes_ = 0;  // Of partial sums.
   std::atomic<uint64_t> queued_record_bytes_ = 0;
+  std::mutex upgrade_mutex_;  // Is locked before pool_mutex_.
+  std::multimap<int64_t, AdmissionUpgrade> upgrades_by_submission_time_;
   // The most that the admitted jobs and requests may use. The cache keeps entries in what they do not use.
   std::mutex pool_mutex_;
   uint64_t small_pool_bytes_ = 0;

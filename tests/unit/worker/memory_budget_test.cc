@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+
 namespace exactsplit {
 namespace {
 
@@ -75,6 +77,42 @@ TEST(MemoryBudgetTest, OvercommitsOnlyUnusedMemoryOfLongJobsForShortWork) {
   reserved_bytes = size_bytes + kMebibyte;
   EXPECT_FALSE(admit_job(1000, size_bytes));
   EXPECT_FALSE(reserve_request());
+}
+
+class OvercommittedJobTest : public testing::Test {
+ protected:
+  JobAdmission admit_job(uint64_t row_count, uint64_t state_bytes, JobCache& job_cache) {
+    wire::JobSummary job = create_job(row_count, 20);
+    job.set_max_state_bytes(state_bytes);
+    return budget_.admit_job(job, job_cache, false).value();
+  }
+
+  MemoryBudget budget_{uint64_t{1} << 30, 2};
+  const uint64_t state_bytes_ = budget_.get_cache_bytes() / 8 * 5;
+  Cache cache_{{.memory_bytes = budget_.get_cache_bytes()}};
+  JobCache long_job_cache_{cache_};
+  std::unique_ptr<JobCache> small_job_cache_ = std::make_unique<JobCache>(cache_);
+  JobAdmission long_admission_ = admit_job(1'000'000'000, UINT64_MAX, long_job_cache_);
+  JobAdmission small_admission_ = admit_job(1000, state_bytes_, *small_job_cache_);
+};
+
+TEST_F(OvercommittedJobTest, CannotGrowIntoMemoryThatTheLongJobUses) {
+  long_job_cache_.reserve_state(state_bytes_, state_bytes_);
+  EXPECT_THROW(small_job_cache_->reserve_state(state_bytes_, state_bytes_), Error);
+  EXPECT_EQ(small_job_cache_->get_denied_state_bytes(), state_bytes_);
+}
+
+TEST_F(OvercommittedJobTest, IsRevokedBeforeTheLongJobGrows) {
+  small_job_cache_->reserve_state(state_bytes_, state_bytes_);
+  long_job_cache_.reserve_state(state_bytes_ / 5, state_bytes_);
+  EXPECT_EQ(small_job_cache_->get_revoked_state_bytes(), 0);
+  auto growth = std::async(std::launch::async, [this] { long_job_cache_.reserve_state(state_bytes_, state_bytes_); });
+  while (small_job_cache_->get_revoked_state_bytes() != state_bytes_)
+    ASSERT_EQ(growth.wait_for(std::chrono::milliseconds(1)), std::future_status::timeout);
+  EXPECT_EQ(long_job_cache_.get_revoked_state_bytes(), 0);
+  small_admission_ = {};
+  small_job_cache_.reset();
+  growth.get();
 }
 
 TEST(MemoryBudgetTest, LeavesHalfOfTheCacheToALargeJobBesideAnyNumberOfSmallOnes) {
