@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "store/object_format.h"
+#include "store/unreadable_object.h"
 
 namespace exactsplit {
 namespace {
@@ -25,10 +26,8 @@ void fetch_range(const EncodedObject& source, const std::string& key, uint64_t o
   if (size != 0 && !source.read_range(offset, buffer)) throw_changed(key);
 }
 
-}  // namespace
-
-std::optional<VerifiedObject> verify_object(Store& store, const std::string& key, size_t chunk_size,
-                                            ReadBarrier barrier) {
+std::optional<VerifiedObject> verify_object_once(Store& store, const std::string& key, size_t chunk_size,
+                                                 ReadBarrier barrier) {
   const std::optional<EncodedObject> source = store.open_encoded_object(key, barrier);
   if (!source) return std::nullopt;
   Bytes first_chunk;
@@ -46,6 +45,13 @@ std::optional<VerifiedObject> verify_object(Store& store, const std::string& key
     return object.checksum;
   });
   return object;
+}
+
+}  // namespace
+
+std::optional<VerifiedObject> verify_object(Store& store, const std::string& key, size_t chunk_size,
+                                            ReadBarrier barrier) {
+  return repeat_read_if_corrupt([&] { return verify_object_once(store, key, chunk_size, barrier); });
 }
 
 ObjectReader::ObjectReader(Store& store, VerifiedObject object, size_t chunk_size)

@@ -39,6 +39,7 @@ constexpr int kMaxDenialCount = 3;
 constexpr int kDenialConfirmationCount = 12;
 constexpr std::chrono::milliseconds kListingDenialConfirmationTime{3000};
 constexpr size_t kMaxConfirmedDenialCount = 100'000;
+constexpr int kMaxComparedResponseCount = 6;
 constexpr std::chrono::seconds kThrottlingDuration{10};
 constexpr const char* kWriterMetadataName = "exactsplit-writer";
 
@@ -149,6 +150,20 @@ S3ObjectInfo convert_head_result(const std::string& key, const s3::HeadObjectRes
           result.GetLastModified().UnderlyingTimestamp()};
 }
 
+uint64_t compute_head_checksum(const s3::HeadObjectResult& result) {
+  return compute_checksum(result.GetETag(), result.GetContentLength());
+}
+
+// Omits the continuation token, which may differ between equal pages.
+uint64_t compute_page_checksum(const s3::ListObjectsV2Result& page) {
+  uint64_t checksum = page.GetIsTruncated() ? 1 : 0;
+  for (const s3::Object& object : page.GetContents()) {
+    checksum = compute_checksum(decode_key(page, object), checksum + object.GetSize());
+    checksum = compute_checksum(object.GetETag(), checksum);
+  }
+  return checksum;
+}
+
 }  // namespace
 
 class S3Client::Implementation {
@@ -189,6 +204,36 @@ class S3Client::Implementation {
       std::random_device random_device;
       std::this_thread::sleep_for(backoff * std::uniform_real_distribution(0.5, 1.0)(random_device));
       pacer.wait_to_send();
+    }
+  }
+
+  bool needs_confirmation() {
+    if (!options_.confirms_responses) return false;
+    std::call_once(scheme_flag_, [this] {
+      const std::string url = options_.endpoint_url.empty() ? get_configured_endpoint() : options_.endpoint_url;
+      uses_plain_http_ = Aws::Utils::StringUtils::ToLower(url.c_str()).starts_with("http://");
+    });
+    return uses_plain_http_;
+  }
+
+  // Returns the last outcome of `send_request`. See S3Options::confirms_responses. Two outcomes agree if their results
+  // have the same `compute_result_checksum`, or their errors the same status.
+  template <typename Function, typename Checksum>
+  std::invoke_result_t<Function> send_until_confirmed(const Function& send_request,
+                                                      const Checksum& compute_result_checksum) {
+    if (!needs_confirmation()) return send_request();
+    std::optional<uint64_t> previous_checksum;
+    for (int response_count = 1;; ++response_count) {
+      auto outcome = send_request();
+      if (!outcome.IsSuccess() && (is_transient(outcome.GetError()) || is_denial(outcome.GetError()))) return outcome;
+      const uint64_t checksum = outcome.IsSuccess() ? compute_result_checksum(outcome.GetResult())
+                                                    : static_cast<uint64_t>(outcome.GetError().GetResponseCode());
+      if (std::exchange(previous_checksum, checksum) == checksum) return outcome;
+      if (response_count < kMaxComparedResponseCount) continue;
+      if (std::is_same_v<decltype(outcome), s3::ListObjectsV2Outcome>) return outcome;
+      return create_response_error(fmt::format(
+          "no two consecutive of {} responses agree, so they may be corrupted in transit; use an https:// endpoint",
+          response_count));
     }
   }
 
@@ -252,7 +297,9 @@ class S3Client::Implementation {
 
   std::optional<s3::HeadObjectResult> send_head(const S3Location& location) {
     const auto request = create_request<s3::HeadObjectRequest>(location);
-    auto outcome = send_with_retries(request.GetBucket(), [&](auto& client) { return client.HeadObject(request); });
+    const auto send_attempt = [&](auto& client) { return client.HeadObject(request); };
+    auto outcome =
+        send_until_confirmed([&] { return send_with_retries(location.bucket, send_attempt); }, compute_head_checksum);
     if (is_object_absent(outcome)) return std::nullopt;
     check_outcome(outcome, "stat", location);
     return outcome.GetResultWithOwnership();
@@ -266,7 +313,9 @@ class S3Client::Implementation {
   }
 
   s3::ListObjectsV2Outcome send_list(const s3::ListObjectsV2Request& request) {
-    return send_with_retries(request.GetBucket(), [&](auto& client) { return request_page(client, request); });
+    const auto send_attempt = [&](auto& client) { return request_page(client, request); };
+    return send_until_confirmed([&] { return send_with_retries(request.GetBucket(), send_attempt); },
+                                compute_page_checksum);
   }
 
  private:
@@ -287,6 +336,8 @@ class S3Client::Implementation {
   }
 
   const S3Options options_;
+  std::once_flag scheme_flag_;
+  bool uses_plain_http_ = false;  // Set under scheme_flag_.
   std::atomic<std::chrono::steady_clock::time_point> throttling_end_time_;
   std::atomic<uint64_t> success_count_ = 0;
   std::mutex mutex_;
@@ -320,9 +371,12 @@ std::vector<S3ObjectInfo> S3Client::probe_prefix(const S3Location& prefix, const
                                                  ProbeExtent extent) {
   auto request = create_list_request(prefix);
   if (extent == ProbeExtent::kAllChildren) request.SetDelimiter("/");
-  auto outcome = implementation_->send_probe(fmt::format("list {}/{}", prefix.bucket, prefix.key),
-                                             {prefix.bucket, allowed_prefix}, kListingDenialConfirmationTime,
-                                             [&](auto& client) { return request_page(client, request); });
+  const auto send_request = [&] {
+    return implementation_->send_probe(fmt::format("list {}/{}", prefix.bucket, prefix.key),
+                                       {prefix.bucket, allowed_prefix}, kListingDenialConfirmationTime,
+                                       [&](auto& client) { return request_page(client, request); });
+  };
+  auto outcome = implementation_->send_until_confirmed(send_request, compute_page_checksum);
   if (is_forbidden(outcome)) return {};
   return implementation_->collect_pages(request, std::move(outcome),
                                         extent == ProbeExtent::kAllChildren ? SIZE_MAX : 1);
@@ -330,9 +384,12 @@ std::vector<S3ObjectInfo> S3Client::probe_prefix(const S3Location& prefix, const
 
 std::optional<S3ObjectInfo> S3Client::probe_object(const S3Location& location) {
   const auto request = create_request<s3::HeadObjectRequest>(location);
-  const auto outcome = implementation_->send_probe(fmt::format("stat {}/{}", location.bucket, location.key),
-                                                   {location.bucket, location.key + '/'}, {},
-                                                   [&](auto& client) { return client.HeadObject(request); });
+  const auto send_request = [&] {
+    return implementation_->send_probe(fmt::format("stat {}/{}", location.bucket, location.key),
+                                       {location.bucket, location.key + '/'}, {},
+                                       [&](auto& client) { return client.HeadObject(request); });
+  };
+  const auto outcome = implementation_->send_until_confirmed(send_request, compute_head_checksum);
   if (is_object_absent(outcome) || is_forbidden(outcome)) return std::nullopt;
   check_outcome(outcome, "stat", location);
   return convert_head_result(location.key, outcome.GetResult());
@@ -340,17 +397,24 @@ std::optional<S3ObjectInfo> S3Client::probe_object(const S3Location& location) {
 
 std::optional<Bytes> S3Client::get_object(const S3Location& location) {
   const auto request = create_request<s3::GetObjectRequest>(location);
+  Bytes bytes;
+  const auto send_request = [&] {
+    auto outcome =
+        implementation_->send_with_retries(location.bucket, [&](auto& client) { return client.GetObject(request); });
+    std::ostringstream body;
+    if (outcome.IsSuccess()) body << outcome.GetResult().GetBody().rdbuf();
+    bytes = std::move(body).str();
+    return outcome;
+  };
   const auto outcome =
-      implementation_->send_with_retries(location.bucket, [&](auto& client) { return client.GetObject(request); });
+      implementation_->send_until_confirmed(send_request, [&](const auto&) { return compute_checksum(bytes); });
   if (is_object_absent(outcome)) return std::nullopt;
   check_outcome(outcome, "read", location);
-  std::ostringstream bytes;
-  bytes << outcome.GetResult().GetBody().rdbuf();
-  return std::move(bytes).str();
+  return bytes;
 }
 
 bool S3Client::read_range(const S3Location& location, const std::string& etag, uint64_t offset,
-                          std::span<char> destination) {
+                          std::span<char> destination, const std::function<void()>& count_response) {
   if (destination.empty()) {  // HTTP has no empty range.
     const auto object = head_object(location);
     return object && object->etag == etag;
@@ -361,9 +425,17 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
   // A smaller destination might not hold an error's body.
   const bool is_in_place = destination.size() >= size_t{16} << 10;
   if (is_in_place) request.SetResponseStreamFactory([destination] { return Aws::New<SpanStream>("", destination); });
-  const auto outcome = implementation_->send_with_retries(
-      location.bucket, [&](auto& client) { return request_range(client, request, offset, destination, is_in_place); },
-      kMaxDenialCount, destination.size());
+  const auto send_request = [&] {
+    auto outcome = implementation_->send_with_retries(
+        location.bucket, [&](auto& client) { return request_range(client, request, offset, destination, is_in_place); },
+        kMaxDenialCount, destination.size());
+    if (outcome.IsSuccess() && count_response) count_response();
+    return outcome;
+  };
+  const auto outcome = implementation_->send_until_confirmed(send_request, [&](const s3::GetObjectResult& result) {
+    return compute_checksum(result.GetETag() + result.GetContentRange(),
+                            compute_checksum({destination.data(), destination.size()}));
+  });
   // A server may check the range of a shorter replacement before its ETag.
   if (has_error_status(outcome, HttpResponseCode::NOT_FOUND) ||
       has_error_status(outcome, HttpResponseCode::PRECONDITION_FAILED) ||
@@ -431,11 +503,13 @@ double S3Client::get_rate_limit(const std::string& bucket) {
 
 bool S3Client::is_throttled() const { return implementation_->is_throttled(); }
 
+uint32_t S3Client::get_requests_per_read() { return implementation_->needs_confirmation() ? 2 : 1; }
+
 uint64_t S3Client::get_success_count() const { return implementation_->get_success_count(); }
 
 S3Client& get_s3_client() {
   // Never destroyed: the SDK's static state may be destroyed first, and other threads may have requests in progress.
-  static auto* const client = new S3Client();
+  static auto* const client = new S3Client({.confirms_responses = true});
   return *client;
 }
 

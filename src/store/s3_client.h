@@ -46,6 +46,9 @@ struct S3Options {
   std::chrono::milliseconds stall_timeout{
       10000};  // Aborts a connection attempt, or a transfer below the minimum speed.
   std::chrono::milliseconds credential_process_timeout{30000};
+  // Whether a read over plain HTTP is repeated until two consecutive responses agree. It throws kUnavailable if none
+  // do, except for a listing, whose objects may keep changing.
+  bool confirms_responses = false;
 };
 
 // An S3 client configured by the standard AWS_* variables and profile files. It contacts the instance or container
@@ -81,9 +84,9 @@ class S3Client {
   [[nodiscard]] std::optional<Bytes> get_object(const S3Location& location);
 
   // Fills `destination` from `offset` on. The range must lie inside the object. Returns false if the object is absent
-  // or its ETag differs from `etag`.
+  // or its ETag differs from `etag`. Calls `count_response`, if it is set, after each successful request.
   [[nodiscard]] bool read_range(const S3Location& location, const std::string& etag, uint64_t offset,
-                                std::span<char> destination);
+                                std::span<char> destination, const std::function<void()>& count_response = {});
 
   void put_object(const S3Location& location, ByteView bytes);
 
@@ -102,6 +105,9 @@ class S3Client {
   // Returns whether any bucket has throttled a paced request in the last 10 s.
   [[nodiscard]] bool is_throttled() const;
 
+  // Returns the number of successful requests that one read needs at least: 2 if it is confirmed, else 1.
+  [[nodiscard]] uint32_t get_requests_per_read();
+
   // Returns the number of successful requests.
   [[nodiscard]] uint64_t get_success_count() const;
 
@@ -110,7 +116,7 @@ class S3Client {
   std::unique_ptr<Implementation> implementation_;
 };
 
-// Returns the process-wide client with default options.
+// Returns the process-wide client of input and output, which confirms responses.
 S3Client& get_s3_client();
 
 // Returns the process-wide client of stores. It is not paced, so a lease never waits behind reads of input.

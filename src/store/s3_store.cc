@@ -4,6 +4,7 @@
 
 #include "common/hash.h"
 #include "store/object_format.h"
+#include "store/unreadable_object.h"
 
 namespace exactsplit {
 namespace {
@@ -38,9 +39,11 @@ class S3Store final : public Store {
   }
 
   std::optional<Bytes> get_without_barrier(const std::string& key) override {
-    std::optional<Bytes> object = look_up_object(&S3Client::get_object, key);
-    if (!object) return std::nullopt;
-    return decode_object(key, std::move(*object));
+    return repeat_read_if_corrupt([&]() -> std::optional<Bytes> {
+      std::optional<Bytes> object = look_up_object(&S3Client::get_object, key);
+      if (!object) return std::nullopt;
+      return decode_object(key, std::move(*object));
+    });
   }
 
   std::optional<EncodedObject> open_encoded_object(const std::string& key, ReadBarrier barrier) override {
@@ -48,7 +51,8 @@ class S3Store final : public Store {
     if (!object) return std::nullopt;
     if (barrier == ReadBarrier::kDurable) run_barrier();
     return EncodedObject{object->size, [this, key, etag = object->etag](uint64_t offset, std::span<char> destination) {
-                           return call_client(&S3Client::read_range, get_location(key), etag, offset, destination);
+                           return call_client(&S3Client::read_range, get_location(key), etag, offset, destination,
+                                              nullptr);
                          }};
   }
 

@@ -14,7 +14,7 @@ from promise_check.load import audit_jobs
 from promise_check.revision_preparation import prepare_revisions
 from promise_check.revisions import ChangingInput
 from promise_check.workload import create_team_cases, load_cases
-from s3_servers import BUCKET, run_minio
+from s3_servers import BUCKET, REQUESTS_PER_READ, run_minio
 from test_random_faults import FIRST_SEED, WORKER_COUNT, create_faults
 
 CASE_NAMES = ["even_files", "strata_with_guess", "wide_with_ties", "synthetic_wide", "synthetic_wide_with_guess"]
@@ -74,7 +74,7 @@ def test_promises_hold_while_files_and_workers_change(
     tmp_path, workload_directory, revision_directory, seed, network, input_kind
 ):
     generator = random.Random(seed)
-    part_bytes = (revision_directory / "0.parquet").stat().st_size
+    part_bytes = (revision_directory / "0.parquet").stat().st_size * (REQUESTS_PER_READ if input_kind == "s3" else 1)
     with contextlib.ExitStack() as stack:
         variables = stack.enter_context(run_minio(tmp_path / "minio")) if input_kind == "s3" else {}
         cluster = stack.enter_context(FaultCluster(tmp_path, network, variables=variables))

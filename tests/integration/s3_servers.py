@@ -14,6 +14,7 @@ from support.program import wait_until
 
 BUCKET = "test-bucket"
 ACCESS_KEY = "exactsplit-test"
+REQUESTS_PER_READ = 2  # Over plain HTTP, a second response confirms each read of input.
 
 
 def get_client_variables(address):

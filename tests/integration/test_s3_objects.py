@@ -11,7 +11,7 @@ import pyarrow.csv
 import pytest
 from deployment import Deployment, replace_input
 from s3_fault_proxy import FaultHandler, run_fault_proxy
-from s3_servers import BUCKET
+from s3_servers import BUCKET, REQUESTS_PER_READ
 from support.jobs import create_job, create_table
 from support.program import run_command, wait_until
 
@@ -60,7 +60,7 @@ def test_job_reads_only_changed_object(proxy, worker):
     def count_read_bytes():
         job_path = worker.submit_job(job)
         worker.wait_for_result(job_path)
-        return worker.request_document(f"{job_path}/report")["input_bytes_read"]
+        return worker.request_document(f"{job_path}/report")["input_bytes_read"] / REQUESTS_PER_READ
 
     features = [f"f{index}" for index in range(20)]
     for index in range(10):
@@ -179,7 +179,7 @@ def test_corrupt_response_does_not_affect_later_job(proxy, worker, name, old_byt
     assert count_rows(worker) == 1200
 
 
-@pytest.mark.parametrize("worker_count", [1, 3])
+@pytest.mark.parametrize(("worker_count", "response_count"), [(1, 1), (1, REQUESTS_PER_READ), (3, REQUESTS_PER_READ)])
 @pytest.mark.parametrize(
     ("name", "old_bytes", "new_bytes"),
     [
@@ -190,8 +190,8 @@ def test_corrupt_response_does_not_affect_later_job(proxy, worker, name, old_byt
         ("a.csv", b"\n0.", b"x0."),
     ],
 )
-def test_job_survives_one_corrupt_response(proxy, deployment, worker_count, name, old_bytes, new_bytes):
-    corruptions = iter([True])
+def test_job_survives_one_corrupt_response(proxy, deployment, worker_count, response_count, name, old_bytes, new_bytes):
+    corruptions = iter([True] * response_count)
 
     def corrupt_first_match(handler):
         response = handler.fetch_response()
@@ -219,7 +219,7 @@ def test_invalid_object_is_refused_without_a_failure_timeout(proxy, deployment, 
 
 @pytest.mark.parametrize("title", [b"", b"Monthly export\n"])
 def test_corrupt_csv_header_is_not_pinned_as_a_title(proxy, worker, title):
-    corruptions = iter([True])
+    corruptions = iter([True] * REQUESTS_PER_READ)
 
     def corrupt_first_header(handler):
         response = handler.fetch_response()
@@ -234,7 +234,7 @@ def test_corrupt_csv_header_is_not_pinned_as_a_title(proxy, worker, title):
 
 
 def test_inventory_repeats_corrupt_response(proxy, worker):
-    corruptions = iter([True])
+    corruptions = iter([True] * REQUESTS_PER_READ)
 
     def corrupt_first_response(handler):
         response = bytearray(handler.fetch_response())

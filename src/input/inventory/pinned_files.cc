@@ -12,6 +12,7 @@
 #include "input/io/cache_generation.h"
 #include "input/io/file_uri.h"
 #include "input/synthetic/synthetic_uri.h"
+#include "store/s3_client.h"
 
 namespace exactsplit {
 namespace {
@@ -67,7 +68,7 @@ void PinnedFiles::check_version(size_t file_index) {
   if (!file.uri.starts_with(kSyntheticScheme)) std::ignore = fetch_checked_status(file);
   if (!file.uri.starts_with(kS3Scheme)) return;
   slots_[file_index].is_version_confirmed = true;
-  ++counters_->request_count;
+  counters_->request_count += get_s3_client().get_requests_per_read();
 }
 
 bool PinnedFiles::is_version_confirmed(size_t file_index) {

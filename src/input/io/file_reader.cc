@@ -180,12 +180,11 @@ class S3ObjectReader final : public FileReader {
 
   void fetch_range(uint64_t offset, std::span<char> destination) const {
     const std::string etag = is_provisional_version(get_version()) ? "" : get_version();
-    if (!get_s3_client().read_range(location_, etag, offset, destination)) {
+    if (!get_s3_client().read_range(location_, etag, offset, destination, [&] { count_request(destination.size()); })) {
       check_same_version(get_uri(), fetch_file_status(get_uri(), {}).version, get_version());
       throw_unreachable(get_uri(), EAGAIN);
     }
     has_confirmed_version_ = true;
-    count_request(destination.size());
   }
 
   S3Location location_;
