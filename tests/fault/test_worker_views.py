@@ -114,13 +114,23 @@ def test_store_outage_does_not_count_toward_timeout_for_another_worker(deploymen
     adopter.wait_for_result(job_path)
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("file_format", ["parquet", "csv"])
-def test_replica_that_is_corrupt_without_a_new_status_is_not_read(tmp_path, deployment, file_faults, file_format):
-    job = deployment.generate_job("--files", 4, "--format", file_format, row_count=40_000)
-    faulty, _ = start_machine(deployment, list_files(job), launcher=file_faults.launcher)
+def test_replica_that_is_corrupt_without_a_new_status_is_not_read(
+    tmp_path, deployment, file_faults, file_format, is_restarted
+):
+    # A restarted worker has no block checksums, but the recorded digests of files over 1 MiB.
+    job = deployment.generate_job(
+        "--files", 4, "--format", file_format, row_count=40_000, feature_count=80 if is_restarted else 5
+    )
+    options = ("--cache-directory", tmp_path / "cache")
+    faulty, faulty_directory = start_machine(deployment, list_files(job), *options, launcher=file_faults.launcher)
     healthy, directory = start_machine(deployment, list_files(job))
     local_job = pin_local_files(healthy, job)
     assert healthy.stop_process() == 0
+    if is_restarted:
+        assert faulty.stop_process() == 0
+        faulty = start_on_machine(deployment, faulty_directory, *options, launcher=file_faults.launcher)
     with file_faults.enable_fault("flipped_bit", "*/mount/*"):
         job_path = faulty.submit_job(local_job)
         wait_for_detail(faulty, job_path, "replica is corrupt")
@@ -132,10 +142,21 @@ def count_read_bytes(worker):
     return int(re.search(r"rchar: (\d+)", Path(f"/proc/{worker.process.pid}/io").read_text())[1])
 
 
-HASHES_CACHED_FILES = pytest.mark.xfail(strict=True, reason="reading a changed shard's labels hashes all of its files")
+def test_report_counts_hashed_bytes_of_replicas(deployment, job):
+    paths = list_files(job)
+    workers = [start_machine(deployment, paths)[0] for _ in range(2)]
+    local_job = pin_local_files(workers[0], job)
+    assert [worker.stop_process() for worker in workers] == [0, 0]
+    worker, _ = start_machine(deployment, paths)
+    initial_byte_count = count_read_bytes(worker)
+    job_path = worker.submit_job(local_job)
+    worker.wait_for_result(job_path)
+    byte_count = count_read_bytes(worker) - initial_byte_count
+    unreported_byte_count = byte_count - worker.request_document(job_path + "/report")["input_bytes_read"]
+    assert 0 <= unreported_byte_count < sum(path.stat().st_size for path in paths)
 
 
-@pytest.mark.parametrize("source", ["report", pytest.param("kernel", marks=HASHES_CACHED_FILES)])
+@pytest.mark.parametrize("source", ["report", "kernel"])
 def test_job_reuses_cached_bins_of_replicas(deployment, job, source):
     paths = list_files(job)
     worker, _ = start_machine(deployment, paths)
@@ -159,7 +180,12 @@ def test_job_reuses_cached_bins_of_replicas(deployment, job, source):
         for job in (earlier_job, local_job)
     )
     run_job(earlier_job)
+    # The kernel also counts the reads of the store, which are all that a job with only cached bins has.
     initial_byte_count = count_read_bytes(worker)
+    assert run_job(earlier_job, "/report")["input_bytes_read"] == 0
+    store_byte_count = count_read_bytes(worker) - initial_byte_count
+    assert store_byte_count < sum(path.stat().st_size for path in paths[:3])
+    initial_byte_count = count_read_bytes(worker) + store_byte_count
     report = run_job(local_job, "/report")
     byte_count = report["input_bytes_read"] if source == "report" else count_read_bytes(worker) - initial_byte_count
     assert 0.9 < byte_count / paths[3].stat().st_size < 3

@@ -11,6 +11,7 @@
 
 #include "common/file.h"
 #include "common/hash.h"
+#include "input/inventory/block_checksums.h"
 #include "input/io/file_memo.h"
 #include "input/io/file_uri.h"
 #include "input/io/sequential_read.h"
@@ -82,12 +83,49 @@ std::string load_or_hash_content(const FileReader& reader, const std::filesystem
   return digest;
 }
 
+std::string load_content_digest(const std::string& uri, const FileStatus& status,
+                                const std::filesystem::path& data_directory,
+                                const std::shared_ptr<ReadCounters>& counters) {
+  static FileMemo<std::string> memo;
+  return memo.find_or_compute(
+      uri, status, data_directory, "",
+      [&](const FileReader& reader) {
+        return reader.is_remote() ? hash_content(reader)
+                                  : load_or_hash_content(reader, resolve_file_path(uri, data_directory));
+      },
+      counters);
+}
+
+uint64_t load_sample_checksum(const std::string& uri, const FileStatus& status,
+                              const std::filesystem::path& data_directory,
+                              const std::shared_ptr<ReadCounters>& counters) {
+  static FileMemo<uint64_t> memo;
+  return memo.find_or_compute(
+      uri, status, data_directory, "",
+      [](const FileReader& reader) {
+        const uint64_t size = std::min(reader.get_size(), uint64_t{64} << 10);
+        const uint64_t last_offset = reader.get_size() - size;
+        const uint64_t checksum = compute_checksum(reader.read_bytes(last_offset, size));
+        return last_offset == 0 ? checksum : compute_checksum(reader.read_bytes(last_offset / 2, size), checksum);
+      },
+      counters);
+}
+
+std::string load_copy_version(const std::string& uri, const FileStatus& status,
+                              const std::filesystem::path& data_directory,
+                              const std::shared_ptr<ReadCounters>& counters) {
+  return fmt::format("{},sample={:016x}", status.version, load_sample_checksum(uri, status, data_directory, counters));
+}
+
 }  // namespace
 
 std::string hash_content(const FileReader& reader) {
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   bool is_successful = context && EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr) == 1;
+  const bool is_local = is_local_uri(reader.get_uri());
+  Bytes checksums;
   read_sequentially(reader, [&](ByteView part) {
+    if (is_local) BlockChecksums::append_checksums(part, reader.get_size(), checksums);
     is_successful = is_successful && EVP_DigestUpdate(context.get(), part.data(), part.size()) == 1;
   });
   Bytes digest(32, '\0');
@@ -95,7 +133,9 @@ std::string hash_content(const FileReader& reader) {
       EVP_DigestFinal_ex(context.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr) != 1) {
     throw_internal("cannot compute the SHA-256 of {}: OpenSSL failed", reader.get_uri());
   }
-  return std::string(kDigestPrefix) + encode_hex(digest);
+  std::string text = std::string(kDigestPrefix) + encode_hex(digest);
+  if (is_local) BlockChecksums::cache_checksums(text, std::move(checksums));
+  return text;
 }
 
 void set_digest_cache_directory(const std::filesystem::path& cache_directory) {
@@ -105,27 +145,24 @@ void set_digest_cache_directory(const std::filesystem::path& cache_directory) {
 
 std::string compute_content_digest(const std::string& uri, const FileStatus& status,
                                    const std::filesystem::path& data_directory) {
-  static FileMemo<std::string> memo;
-  return memo.find_or_compute(uri, status, data_directory, "", [&](const FileReader& reader) {
-    return reader.is_remote() ? hash_content(reader)
-                              : load_or_hash_content(reader, resolve_file_path(uri, data_directory));
-  });
+  return load_content_digest(uri, status, data_directory, nullptr);
 }
 
 uint64_t compute_sample_checksum(const std::string& uri, const FileStatus& status,
                                  const std::filesystem::path& data_directory) {
-  static FileMemo<uint64_t> memo;
-  return memo.find_or_compute(uri, status, data_directory, "", [](const FileReader& reader) {
-    const uint64_t size = std::min(reader.get_size(), uint64_t{64} << 10);
-    const uint64_t last_offset = reader.get_size() - size;
-    const uint64_t checksum = compute_checksum(reader.read_bytes(last_offset, size));
-    return last_offset == 0 ? checksum : compute_checksum(reader.read_bytes(last_offset / 2, size), checksum);
-  });
+  return load_sample_checksum(uri, status, data_directory, nullptr);
 }
 
 std::string compute_copy_version(const std::string& uri, const FileStatus& status,
                                  const std::filesystem::path& data_directory) {
-  return fmt::format("{},sample={:016x}", status.version, compute_sample_checksum(uri, status, data_directory));
+  return load_copy_version(uri, status, data_directory, nullptr);
+}
+
+std::string compute_comparable_version(const std::string& pinned_version, const std::string& uri,
+                                       const FileStatus& status, const std::filesystem::path& data_directory,
+                                       const std::shared_ptr<ReadCounters>& counters) {
+  const auto load_version = is_content_digest(pinned_version) ? load_content_digest : load_copy_version;
+  return load_version(uri, status, data_directory, counters);
 }
 
 std::string format_holder_suffix(const std::filesystem::path& data_directory) {

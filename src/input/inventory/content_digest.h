@@ -12,7 +12,7 @@ inline constexpr std::string_view kDigestPrefix = "sha256:";
 // Makes this process record digests under `cache_directory`, and use the records of earlier processes. Thread-safe.
 void set_digest_cache_directory(const std::filesystem::path& cache_directory);
 
-// Reads the whole file, and returns "sha256:HEX".
+// Reads the whole file, and returns "sha256:HEX". Caches the BlockChecksums of a local:// file.
 std::string hash_content(const FileReader& reader);
 
 // Returns hash_content for the version of a file that `status` describes. Each version is hashed once.
@@ -28,6 +28,12 @@ uint64_t compute_sample_checksum(const std::string& uri, const FileStatus& statu
 // machines can give different files the same status.
 std::string compute_copy_version(const std::string& uri, const FileStatus& status,
                                  const std::filesystem::path& data_directory);
+
+// Returns compute_content_digest or compute_copy_version, whichever `pinned_version` is a result of. Adds its reads to
+// `counters`.
+std::string compute_comparable_version(const std::string& pinned_version, const std::string& uri,
+                                       const FileStatus& status, const std::filesystem::path& data_directory,
+                                       const std::shared_ptr<ReadCounters>& counters);
 
 // Returns a suffix for a pinned copy version that names this machine and `data_directory`. Comparisons ignore it, so a
 // disk may move to another machine.

@@ -93,31 +93,15 @@ bool PinnedFiles::has_recent_failure(size_t file_index) const {
          std::chrono::steady_clock::now() - kMaxAge < slots_[file_index].failure_time.load();
 }
 
-void PinnedFiles::verify_replica(size_t file_index, bool is_forced) {
-  const InputFile& file = inventory_.files[file_index];
-  if (!is_local_uri(file.uri) || !is_content_digest(file.version)) return;
-  ReaderSlot& slot = slots_[file_index];
-  const std::lock_guard lock(slot.verification_mutex);
-  if (slot.is_content_verified && !is_forced) return;
-  slot.is_content_verified = false;
-  // Like the hashing for an inventory or a pin, this is not counted as a task's read.
-  const std::unique_ptr<FileReader> reader = open_file(file.uri, fetch_checked_status(file), data_directory_);
-  std::string digest;
-  reader->run_with_version_check([&] { digest = hash_content(*reader); });
-  if (digest != file.version) {
-    throw_unavailable("cannot read file {}: this worker's replica is corrupt: it has {}, expected {}",
-                      quote_text(file.uri), digest, file.version);
-  }
-  slot.is_content_verified = true;
-}
-
 void PinnedFiles::read_verified_file(size_t file_index, const std::function<void(const FileReader&)>& read) {
   const std::shared_ptr<const FileReader> reader = get_reader(file_index);
-  verify_replica(file_index, /*is_forced=*/false);
   try {
     reader->run_with_version_check([&] { read(*reader); });
   } catch (const Error& error) {
-    if (error.get_kind() != ErrorKind::kUnavailable) verify_replica(file_index, /*is_forced=*/true);
+    const std::shared_ptr<ReplicaVerifier>& verifier = slots_[file_index].verifier;
+    if (!verifier || error.get_kind() == ErrorKind::kUnavailable) throw;
+    verifier->reset_verification();
+    verifier->verify_content(*open_counted_file(inventory_.files[file_index]));
     throw;
   }
 }
@@ -148,10 +132,20 @@ std::shared_ptr<const FileReader> PinnedFiles::find_prefetch_reader(size_t file_
 FileStatus PinnedFiles::fetch_checked_status(const InputFile& file) const {
   FileStatus status = fetch_file_status(file.uri, data_directory_);
   const bool may_be_copy = is_local_uri(file.uri) && status.size_bytes == file.size_bytes;
-  const auto compute_version = is_content_digest(file.version) ? compute_content_digest : compute_copy_version;
-  check_same_version(file.uri, may_be_copy ? compute_version(file.uri, status, data_directory_) : status.version,
+  check_same_version(file.uri,
+                     may_be_copy
+                         ? compute_comparable_version(file.version, file.uri, status, data_directory_, counters_)
+                         : status.version,
                      is_local_uri(file.uri) ? remove_holder_suffix(file.version) : file.version);
   return status;
+}
+
+std::unique_ptr<FileReader> PinnedFiles::open_counted_file(const InputFile& file) const {
+  const FileStatus status =
+      is_local_uri(file.uri) ? fetch_checked_status(file) : FileStatus{file.version, file.size_bytes};
+  std::unique_ptr<FileReader> reader = open_file(file.uri, status, data_directory_);
+  reader->set_counters(counters_);
+  return reader;
 }
 
 std::shared_ptr<const FileReader> PinnedFiles::get_reader(size_t file_index) {
@@ -160,10 +154,11 @@ std::shared_ptr<const FileReader> PinnedFiles::get_reader(size_t file_index) {
   if (slot.reader) return slot.reader;
   std::call_once(first_open_, grow_descriptor_table, slots_.size());
   const InputFile& file = inventory_.files[file_index];
-  const FileStatus status =
-      is_local_uri(file.uri) ? fetch_checked_status(file) : FileStatus{file.version, file.size_bytes};
-  const std::shared_ptr<FileReader> reader = open_file(file.uri, status, data_directory_);
-  reader->set_counters(counters_);
+  std::unique_ptr<FileReader> source = open_counted_file(file);
+  if (!slot.verifier && is_local_uri(file.uri) && is_content_digest(file.version))
+    slot.verifier = std::make_shared<ReplicaVerifier>(file.version);
+  const std::shared_ptr<const FileReader> reader =
+      slot.verifier ? create_replica_reader(std::move(source), slot.verifier) : std::move(source);
   if (reader->is_remote() || try_reserve_descriptor()) slot.reader = reader;
   return reader;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "input/inventory/inventory.h"
+#include "input/inventory/replica_reader.h"
 #include "input/io/file_reader.h"
 
 namespace exactsplit {
@@ -38,8 +39,8 @@ class PinnedFiles {
   // Returns whether the file is a local:// one whose read has just failed. Does not block.
   [[nodiscard]] bool has_recent_failure(size_t file_index) const;
 
-  // Calls `read` with the file's reader, and then checks the version. A replica is hashed before its first read and
-  // after a refusal, because a disk can corrupt it without changing its status. A corrupt one is unavailable.
+  // Calls `read` with the file's reader, and then checks the version. The reads of a replica are verified, and it is
+  // hashed after a refusal. A corrupt one is unavailable.
   void read_file(size_t file_index, const std::function<void(const FileReader&)>& read);
 
   // Returns a reader for background reads. Null if the file is in memory, or if the descriptor limit does not allow its
@@ -54,12 +55,11 @@ class PinnedFiles {
     std::once_flag identity_flag;
     std::string identity;
     std::atomic<std::chrono::steady_clock::time_point> failure_time = std::chrono::steady_clock::time_point::min();
-    std::mutex verification_mutex;
-    bool is_content_verified = false;  // Guarded by verification_mutex.
+    std::shared_ptr<ReplicaVerifier> verifier;  // Only for a replica. Constant after the first call of get_reader.
   };
 
   [[nodiscard]] FileStatus fetch_checked_status(const InputFile& file) const;
-  void verify_replica(size_t file_index, bool is_forced);
+  [[nodiscard]] std::unique_ptr<FileReader> open_counted_file(const InputFile& file) const;
   void read_verified_file(size_t file_index, const std::function<void(const FileReader&)>& read);
   std::shared_ptr<const FileReader> get_reader(size_t file_index);
 

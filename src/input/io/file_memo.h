@@ -19,8 +19,10 @@ class FileMemo {
  public:
   // Returns the value for the version in `status`. Concurrent callers wait for one call of `compute`, whose result may
   // depend only on the file and on `options_key`. If it refuses a remote file, it is called again with refetched bytes.
+  // Its reads are added to `counters`, if that is set.
   Value find_or_compute(const std::string& uri, const FileStatus& status, const std::filesystem::path& data_directory,
-                        std::string_view options_key, const std::function<Value(const FileReader&)>& compute) {
+                        std::string_view options_key, const std::function<Value(const FileReader&)>& compute,
+                        const std::shared_ptr<ReadCounters>& counters = {}) {
     const std::shared_ptr<Entry> entry =
         get_entry(fmt::format("{}\n{}\n{}", options_key, data_directory.string(), uri));
     const std::lock_guard lock(entry->mutex);
@@ -28,6 +30,7 @@ class FileMemo {
       entry->version.reset();
       wait_for_next_timestamp(status.change_time);
       const std::unique_ptr<FileReader> reader = open_file(uri, status, data_directory);
+      reader->set_counters(counters);
       const auto compute_value = [&] {
         entry->generation = get_cache_generation(uri);
         reader->run_with_version_check([&] { entry->value = compute(*reader); });

@@ -54,17 +54,24 @@ ObjectChunkCache::~ObjectChunkCache() {
 
 Bytes ObjectChunkCache::find_or_fetch(const FileReader& reader, std::string_view name,
                                       const std::function<Bytes()>& fetch) {
-  const CacheKey key{fmt::format("object-part/{}\n{}", name, identify_content(reader))};
-  if (const std::shared_lock lock(instance_mutex); instance != nullptr) {
-    if (const auto bytes = JobCache(instance->cache_).find_object<const Bytes>(key)) return *bytes;
-  }
+  const std::string key_name = fmt::format("object-part/{}\n{}", name, identify_content(reader));
+  if (const auto bytes = find_bytes(key_name)) return *bytes;
   const auto bytes = std::make_shared<const Bytes>(fetch());
-  if (const std::shared_lock lock(instance_mutex); instance != nullptr) {
-    JobCache cache(instance->cache_);
-    const auto get_bytes = [&] { return SizedObject<const Bytes>{bytes, bytes->capacity()}; };
-    if (cache.can_keep_in_memory(bytes->capacity())) cache.find_or_create_object<const Bytes>(key, get_bytes);
-  }
+  keep_bytes(key_name, bytes);
   return *bytes;
+}
+
+void ObjectChunkCache::keep_bytes(const std::string& key_name, const std::shared_ptr<const Bytes>& bytes) {
+  const std::shared_lock lock(instance_mutex);
+  if (instance == nullptr) return;
+  JobCache cache(instance->cache_);
+  const auto get_bytes = [&] { return SizedObject<const Bytes>{bytes, bytes->capacity()}; };
+  if (cache.can_keep_in_memory(bytes->capacity())) cache.find_or_create_object<const Bytes>({key_name}, get_bytes);
+}
+
+std::shared_ptr<const Bytes> ObjectChunkCache::find_bytes(const std::string& key_name) {
+  const std::shared_lock lock(instance_mutex);
+  return instance == nullptr ? nullptr : JobCache(instance->cache_).find_object<const Bytes>({key_name});
 }
 
 void ObjectChunkCache::read_range(const FileReader& reader, uint64_t offset, std::span<char> destination,

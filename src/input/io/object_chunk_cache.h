@@ -30,6 +30,10 @@ class ObjectChunkCache {
   // Returns the result of `fetch`, which may depend only on the reader's object. It is cached under `name`.
   static Bytes find_or_fetch(const FileReader& reader, std::string_view name, const std::function<Bytes()>& fetch);
 
+  // For other data of readers. `key_name` must determine the bytes. find_bytes returns null if they are not cached.
+  static void keep_bytes(const std::string& key_name, const std::shared_ptr<const Bytes>& bytes);
+  static std::shared_ptr<const Bytes> find_bytes(const std::string& key_name);
+
  private:
   Cache& cache_;
 };

@@ -9,25 +9,24 @@
 namespace exactsplit {
 namespace {
 
-constexpr size_t kPartBytes = size_t{512} << 10;
 constexpr size_t kFirstCallSlotCount = 12;
 
 // The alignment lets direct I/O fill the bytes without a copy.
 struct alignas(4096) Slot {
-  std::array<char, kPartBytes> bytes;
+  std::array<char, kSequentialPartBytes> bytes;
   std::future<ByteView> content;
 };
 
 ByteView read_part(const FileReader& reader, uint64_t part_index, Slot& slot) {
-  const size_t size = std::min(kPartBytes, reader.get_size() - part_index * kPartBytes);
-  reader.read_into(part_index * kPartBytes, {slot.bytes.data(), size});
+  const size_t size = std::min(kSequentialPartBytes, reader.get_size() - part_index * kSequentialPartBytes);
+  reader.read_into(part_index * kSequentialPartBytes, {slot.bytes.data(), size});
   return {slot.bytes.data(), size};
 }
 
 }  // namespace
 
 void read_sequentially(const FileReader& reader, const std::function<void(ByteView)>& consume) {
-  const uint64_t part_count = (reader.get_size() + kPartBytes - 1) / kPartBytes;
+  const uint64_t part_count = (reader.get_size() + kSequentialPartBytes - 1) / kSequentialPartBytes;
   if (part_count <= 1 || reader.is_in_memory()) {
     const auto slot = std::make_unique_for_overwrite<Slot>();
     for (uint64_t index = 0; index < part_count; ++index) consume(read_part(reader, index, *slot));
