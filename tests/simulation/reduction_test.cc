@@ -111,6 +111,17 @@ TEST(StealingTest, StealsNothingAfterAReaderHasCrashed) {
   }
 }
 
+TEST(StealingTest, FormsNoTeamsAfterAReaderHasCrashed) {
+  const auto count_prepared_shards = [](uint32_t team_size) {
+    SimulationOptions options = create_options(25, team_size);
+    options.has_crashed_reader = true;
+    SimulatedCluster cluster(options);
+    measure_job(cluster);
+    return cluster.prepared_shard_count;
+  };
+  EXPECT_EQ(count_prepared_shards(2), count_prepared_shards(1));
+}
+
 TEST(StealingTest, BalancesAMemberOfHalfTheSpeedWithoutANewPlan) {
   for (const size_t replica_count : {0, 3}) {
     SimulationOptions options = create_options(25);

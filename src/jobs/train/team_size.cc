@@ -28,6 +28,8 @@ constexpr double kExchangeByteDelay = 16;
 constexpr double kMaxStatelessShare = 0.25;
 
 constexpr uint32_t kMaxTeamSize = 8;
+// A file that crashes its reader crashes a whole team at once.
+constexpr uint32_t kMaxFileTeamSize = 2;
 // Teams must save this part of the step's time, because a lost member also costs its teammates' row sums.
 constexpr double kMinSaving = 0.15;
 // Teammates balance their work only if each has this many tiles for each thread.
@@ -106,13 +108,15 @@ void choose_team_size(const TeamInput& input, ColumnSpan columns, std::span<cons
            kTableByteTime * estimate_table_bytes(input, columns, node_sets, team_size) / team_size;
   };
   double best_time = (1 - kMinSaving) * estimate_tile_time(1);
-  for (uint32_t team_size = 2; team_size <= compute_max_team_size(input, layout.tiles.size()); ++team_size) {
+  const uint32_t max_reader_count = input.input_bytes_per_cell > 0 ? kMaxFileTeamSize : UINT32_MAX;
+  const uint32_t max_team_size = std::min(max_reader_count, compute_max_team_size(input, layout.tiles.size()));
+  for (uint32_t team_size = 2; team_size <= max_team_size; ++team_size) {
     const double time = estimate_tile_time(team_size) + (team_size - 1) * setup_time;
     if (time >= best_time) continue;
     best_time = time;
     layout.team_size = team_size;
   }
-  layout.team_size = input.forced_team_size.value_or(layout.team_size);
+  layout.team_size = std::min(max_reader_count, input.forced_team_size.value_or(layout.team_size));
   layout.shard_setup_cost =
       setup_time / estimate_tile_time(layout.team_size) * static_cast<double>(layout.tiles.size());
   layout.team_setup_seconds = 1e-9 * (layout.team_size - 1) * setup_time / input.cluster.thread_count;

@@ -50,9 +50,18 @@ Seconds TaskGranter::estimate_backlog() const {
   return backlog < schedule_.links.get_timeouts().get_min_stealable_backlog() ? 0 : backlog;
 }
 
+bool TaskGranter::may_read_shard(Slot thief, RowRange shard) const {
+  const wire::Plan& plan = schedule_.links.get_plan().get_content();
+  if (plan.has_crashed_reader()) return false;
+  if (!plan.job().reads_files()) return true;
+  if (schedule_.team.get_members().size() > 1) return schedule_.team.contains(thief);
+  const auto entry = thieves_by_shard_.find(shard);
+  return entry == thieves_by_shard_.end() || entry->second == thief;
+}
+
 // A task with all of its shards costs no further table, so a thief prepares as many as the backlog pays for. If this
 // member refuses further thieves, they steal from the earlier ones.
-RangeSet TaskGranter::select_rows(const wire::StealRequest& request) {
+RangeSet TaskGranter::select_rows(Slot thief, const wire::StealRequest& request) {
   const Seconds lag = estimate_duration(request.end_position());
   if (lag < request.min_lag_seconds()) return {};
   const RangeSet prepared_rows = decode_range_set(request.prepared_rows());
@@ -68,7 +77,7 @@ RangeSet TaskGranter::select_rows(const wire::StealRequest& request) {
   for (size_t offset = 0; offset < shards.size() && prepared_shard_count + new_shard_count < kMaxStolenShardCount;
        ++offset) {
     const RowRange shard = shards[(first_shard_index_ + granted_shard_count_ + offset) % shards.size()];
-    if (shard.size() > request.max_shard_rows()) continue;
+    if (shard.size() > request.max_shard_rows() || !may_read_shard(thief, shard)) continue;
     const Seconds shard_time = request.setup_seconds_per_row() * static_cast<double>(shard.size());
     if (RangeSet(shard).compute_difference(prepared_rows).empty()) {
       rows.insert(shard);
@@ -111,9 +120,8 @@ std::vector<CountingTask> TaskGranter::select_tasks(const wire::StealRequest& re
 void TaskGranter::handle_request(Slot thief, const wire::StealRequest& request) {
   if (!is_new_request(last_request_ids_[thief], request.request_id())) return;
   last_request_ids_[thief] = request.request_id();
-  const RangeSet rows = select_rows(request);
-  std::vector<CountingTask> tasks;
-  if (!schedule_.links.get_plan().get_content().has_crashed_reader()) tasks = select_tasks(request, rows);
+  const RangeSet rows = select_rows(thief, request);
+  const std::vector<CountingTask> tasks = select_tasks(request, rows);
   tasks_.remove_tasks(tasks);
   wire::Message message;
   wire::StealReply& reply = *message.mutable_steal_reply();
@@ -124,7 +132,10 @@ void TaskGranter::handle_request(Slot thief, const wire::StealRequest& request) 
     *encoded.mutable_rows() = encode_range_set(task.rows);
   }
   if (!tasks.empty()) {
-    for (const RowRange shard : select_shards(tasks_.get_shards(), rows)) *reply.add_shards() = encode_range(shard);
+    for (const RowRange shard : select_shards(tasks_.get_shards(), rows)) {
+      *reply.add_shards() = encode_range(shard);
+      if (schedule_.links.get_plan().get_content().job().reads_files()) thieves_by_shard_[shard] = thief;
+    }
   }
   schedule_.send_message(thief, std::move(message));
 }

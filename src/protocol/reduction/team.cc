@@ -11,7 +11,8 @@ Team::Team(const Plan& plan, Slot slot, uint32_t team_size) {
     RangeSet& rows = member_rows_[other];
     for (const RowRange& range : plan.list_rows(other)) rows.insert(range);
     grid_row_input_.insert(rows);
-    const bool can_share = plan.get_member(slot).reads_all_rows() && plan.get_member(other).reads_all_rows();
+    const bool can_share = !plan.get_content().has_crashed_reader() && plan.get_member(slot).reads_all_rows() &&
+                           plan.get_member(other).reads_all_rows();
     if (other == slot || (can_share && topology.find_first_team_slot(other, team_size) == first_slot))
       members_.push_back(other);
   }

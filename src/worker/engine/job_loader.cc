@@ -340,6 +340,7 @@ wire::JobSummary JobLoader::create_summary(const std::shared_ptr<const Inventory
       estimate_provisional_state_bytes(record->kind, record->parameters, *job, inventory->row_count, manifest_bytes));
   summary.set_requested_worker_count(record->worker_count);
   summary.set_location_checksum(compute_location_checksum(*dataset));
+  summary.set_reads_files(dataset->get_stored_bytes() != 0);
   summary.set_cites_manifest(job->manifest.has_value());
   summary.set_has_local_input(
       std::ranges::any_of(job->input.paths, [](const std::string& path) { return path.starts_with("local://"); }));
