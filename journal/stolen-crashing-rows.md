@@ -9,4 +9,18 @@ epoch. The logs do not show grants, but members read each other's rows by steali
 
 **Test.** `StealingTest.StealsNothingAfterAReaderHasCrashed`.
 
-**Cost.** One protocol field, and no stealing for the rest of such a job. Tasks granted before the first crash, and teams, still share the rows.
+**Cost.** One protocol field, and no stealing for the rest of such a job.
+
+## Teams, and tasks stolen before the first crash
+
+**Found by** a reader of the source. One shard crashed all 6 members of a team, and several thieves of a blocked member, before any plan knew of a crash.
+
+**Fix.** Concurrent readers cannot be warned, so their number is limited. On files, a team has at most two members and grants tasks to no other.
+Without a team, each shard goes to one thief in a step. After a crash, no teams form. Generated rows keep their teams and thieves.
+
+**Test.** `tests/fault/test_reader_crashes.py`, and `StealingTest.FormsNoTeamsAfterAReaderHasCrashed`.
+
+**Limit.** A third worker gets the rows if the next plan precedes the record of the second crash. The bound is for one shard: a file that is divided
+among many members can crash each, and preventing that would leave a job on one file two workers.
+
+**Cost.** One protocol field. Uncached passes over a shared mount may send more tables, and a member with one shard gets help from only one other. Neither was timed.

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 from deployment import Deployment, replace_input
 from s3_fault_proxy import run_fault_proxy
-from s3_servers import BUCKET
+from s3_servers import BUCKET, REQUESTS_PER_READ
 from support.jobs import create_job, create_table
 from support.program import wait_until
 from test_memory_overcommit import create_wide_categorical_job, start_long_job
@@ -128,7 +128,7 @@ def test_restarted_job_precedes_later_long_job(proxy, deployment, worker_count):
 
 
 def test_restarted_job_succeeds_without_a_failure_timeout(proxy, deployment):
-    corruptions = iter([True])
+    corruptions = iter([True] * REQUESTS_PER_READ)
 
     def corrupt_first_match(handler):
         response = handler.fetch_response()
