@@ -9,6 +9,10 @@ numeric, label or treatment column that the command read.
 **Fix.** From reader version 4, the index refuses a record that holds at least two, and more than half, of the header's
 non-numeric names, in any order and case, and no other field that begins with a digit.
 
+**Regression.** A tester found that this refused a file of checkboxes, whose cells repeat their column's name or are empty. A record that lacks
+some name is now a row if each of its names is in its own column, and that column has only names and nulls in the first 4 MiB. Those are read
+again only if such a record occurs. So a second header passes if it renames all other columns. Test: `-k checkbox`.
+
 **Limit.** A header that shares at most half of its names with the first equals a row of text.
 
 **Test.** `test_csv_structure.py`, also with valid rows whose values are column names.

@@ -1,6 +1,7 @@
 """A CSV file with two readings gives the right one, or a refusal. Files that only resemble one are read."""
 
 import csv
+import itertools
 import json
 
 import pyarrow.parquet
@@ -71,6 +72,34 @@ def test_refuses_second_header(cluster, tmp_path, header, row_index):
 )
 def test_values_that_are_column_names_are_rows(cluster, tmp_path, text):
     assert count_rows(cluster, tmp_path, text) == 2
+
+
+def format_checkbox_table(null_text=""):
+    choices = itertools.product(*([name, null_text] for name in ("Email", "SMS", "Phone", "Post")))
+    rows = [[f"L{index}", *cells, "yes" if index % 3 else "no"] for index, cells in enumerate(choices)]
+    return format_unquoted([["id", "email", "sms", "phone", "post", "accepted"], *rows * 2000], ",")
+
+
+def write_checkbox_job(directory, text):
+    job_path = write_label_job(directory, text)
+    label = {"column": "accepted", "negative": "no", "positive": "yes"}
+    job_path.write_text(json.dumps(json.loads(job_path.read_text()) | {"label": label}))
+    return job_path
+
+
+@pytest.mark.parametrize("null_text", ["", "NA"])
+def test_cells_that_repeat_the_name_of_their_checkbox_column_are_rows(cluster, tmp_path, null_text):
+    job_path = write_checkbox_job(tmp_path, format_checkbox_table(null_text))
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 32_000
+
+
+@pytest.mark.parametrize(
+    "header", ["id,email,sms,phone,post,accepted", "key,email,sms,phone,post,accepted", "key,sms,email,phone,post,y"]
+)
+def test_refuses_second_header_among_checkbox_rows(cluster, tmp_path, header):
+    message = cluster.read_refusal(write_checkbox_job(tmp_path, f"{format_checkbox_table()}{header}\n"))
+    assert "row_index=32000," in message
+    assert "is a second header" in message
 
 
 @pytest.mark.parametrize("delimiter", [",", ";", "\t", "|"])

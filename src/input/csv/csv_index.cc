@@ -187,7 +187,7 @@ CsvLayout index_csv(const CsvContent& whole_content, const CsvOptions& options, 
   CsvLayout layout = header.layout;
   const std::vector<std::string> names = read_csv_names(content, layout);
   const size_t field_count = names.size();
-  const HeaderMatcher header_matcher(names);
+  const HeaderMatcher header_matcher(names, content, layout);
   check_footer(whole_content, content.get_size(), layout.dialect, field_count);
   const uint64_t stride = select_block_stride(content);
   const uint64_t data_offset = layout.header_offset + layout.header_size;

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
+#include <map>
 #include <set>
 
+#include "input/csv/csv_limits.h"
 #include "input/csv/formatted_number.h"
 #include "input/value_text.h"
+#include "model/null_tokens.h"
 #include "model/text.h"
 
 namespace exactsplit {
@@ -50,21 +53,42 @@ bool holds_rows(const CsvTokenizer& tokenizer, size_t field_index, const CsvDial
 
 }  // namespace
 
-HeaderMatcher::HeaderMatcher(std::span<const std::string> names) {
+HeaderMatcher::HeaderMatcher(std::span<const std::string> names, const CsvContent& content, const CsvLayout& layout)
+    : content_(content), dialect_(layout.dialect), data_offset_(layout.header_offset + layout.header_size) {
   std::set<std::string> distinct_names;
   for (const std::string& name : names) {
+    column_names_.push_back(convert_to_lower_case(name));
     if (name.empty()) continue;
-    distinct_names.insert(convert_to_lower_case(name));
+    distinct_names.insert(column_names_.back());
     const auto character = static_cast<unsigned char>(name.front());
     first_characters_.set(std::tolower(character)).set(std::toupper(character));
   }
   names_.assign(distinct_names.begin(), distinct_names.end());
-  const size_t text_count = std::ranges::count_if(names_, [](const std::string& name) { return !parse_number(name); });
-  min_match_count_ = std::max<size_t>(2, text_count / 2 + 1);
+  text_name_count_ = std::ranges::count_if(names_, [](const std::string& name) { return !parse_number(name); });
+  min_match_count_ = std::max<size_t>(2, text_name_count_ / 2 + 1);
+}
+
+const std::vector<std::string>& HeaderMatcher::load_checkbox_names() const {
+  const std::lock_guard lock(mutex_);
+  if (checkbox_names_) return *checkbox_names_;
+  std::vector<std::string> names = column_names_;
+  const Bytes rows = content_.read_bytes(data_offset_, kMaxCsvRecordBytes);
+  CsvTokenizer tokenizer(rows, dialect_, data_offset_ + rows.size() == content_.get_size());
+  for (CsvToken token = tokenizer.read_token(); token != CsvToken::kEnd; token = tokenizer.read_token()) {
+    if (token != CsvToken::kRecord || tokenizer.get_field_count() != names.size()) continue;
+    for (size_t index = 0; index < names.size(); ++index) {
+      if (names[index].empty()) continue;
+      const std::string text = tokenizer.get_field_text(index);
+      if (!text.empty() && std::ranges::count(kNullTokens, text) == 0 &&
+          !std::ranges::binary_search(names_, convert_to_lower_case(text)))
+        names[index].clear();
+    }
+  }
+  return checkbox_names_.emplace(std::move(names));
 }
 
 bool HeaderMatcher::is_header(const CsvTokenizer& tokenizer) const {
-  std::set<std::string> matches;
+  std::map<std::string, size_t> matches;  // The first field index of each name.
   const size_t field_count = tokenizer.get_field_count();
   for (size_t index = 0; index < field_count && matches.size() + field_count - index >= min_match_count_; ++index) {
     const std::string_view text = trim_text(strip_quotes(tokenizer.get_raw_field(index)));
@@ -73,13 +97,16 @@ bool HeaderMatcher::is_header(const CsvTokenizer& tokenizer) const {
     if (first_characters_[character]) {
       std::string name = convert_to_lower_case(tokenizer.get_field_text(index));
       if (std::ranges::binary_search(names_, name)) {
-        if (!parse_number(name)) matches.insert(std::move(name));
+        if (!parse_number(name)) matches.emplace(std::move(name), index);
         continue;
       }
     }
     if (std::isdigit(character) != 0) return false;
   }
-  return matches.size() >= min_match_count_;
+  if (matches.size() < min_match_count_) return false;
+  if (matches.size() == text_name_count_ || field_count != column_names_.size()) return true;
+  const std::vector<std::string>& checkbox_names = load_checkbox_names();
+  return std::ranges::any_of(matches, [&](const auto& match) { return checkbox_names[match.second] != match.first; });
 }
 
 bool resembles_merged_rows(const CsvTokenizer& tokenizer, const CsvDialect& dialect) {
