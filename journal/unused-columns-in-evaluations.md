@@ -9,5 +9,13 @@
 
 **Tests.** `test_ignores_unused_column_that_cannot_be_read` and `test_reads_wide_csv_file_a_bounded_number_of_times`.
 
-**Cost.** Those fields take space in the cache. An unused text column with large Parquet pages raises the memory that an evaluation needs
-(`unused_text_column_exceeds_memory_limit`). Skipping it would make the checks depend on the limit, so the refusal names the limit instead.
+**Cost.** Those fields take space in the cache.
+
+## Long text
+
+An unused text column with large Parquet pages refused an evaluation that 0.4.1 ran (`unused_text_column_exceeds_memory_limit`). At 128 MiB, that
+happened for DuckDB's files with cells of 1,000 bytes, and for pyarrow's with 50,000. CSV was unaffected. Skipping a column that does not fit would make
+the checks depend on the limit. So the footer decides: a column with over 160 bytes a row, in a chunk of over 2 MiB, is no identifier unless it is named like one.
+Repeated customers that only such a column reveals now pass. Test: `test_input_memory.py -k unused`.
+
+**Open.** Shorter cells may be identifiers, so they are read even from one page of 100 MB. The refusal names the limit instead.

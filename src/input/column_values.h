@@ -60,6 +60,7 @@ enum class ValueType : uint8_t {
 struct ColumnDescription {
   std::string name;
   ValueType type = ValueType::kFloat;
+  bool has_long_values = false;  // As in ParquetChunk, for any row group.
 
   bool operator==(const ColumnDescription&) const = default;
 };

@@ -386,8 +386,8 @@ StoredType Dataset::find_stored_type(const std::string& column_name, uint64_t ro
   const size_t file_index = implementation_->split_rows({row, row + 1}).front().file_index;
   StoredType stored{.end_row = implementation_->first_rows_[file_index + 1]};
   if (implementation_->inventory_->files[file_index].csv) return stored;
-  for (const auto& [name, type] : describe_file(row)) {
-    if (name == column_name && type != ValueType::kNumericText) stored.type = type;
+  for (const ColumnDescription& column : describe_file(row)) {
+    if (column.name == column_name && column.type != ValueType::kNumericText) stored.type = column.type;
   }
   // The result is cached under the pinned version.
   implementation_->files_.check_version(file_index);

@@ -62,6 +62,10 @@ std::unique_ptr<Step> InferredChecks::create_profile_step(const InputSchema& sch
         trimmed_name == trim_text(settings.treatment.column.value()) || options_.excluded_columns.contains(name) ||
         column.file_count != file_count || !column.has_cell_keys() || !context_.dataset->is_column_unambiguous(name))
       continue;
+    // Free text is no identifier or time, and its Parquet pages may need more memory than the rest of the job.
+    if (column.has_long_values && !named_columns_.contains(name) && name != settings.treatment.strata &&
+        !ColumnStatistics{.name = name}.is_named_identifier())
+      continue;
     names.push_back(name);
     if (column.has_temporal_type()) date_typed_columns_.insert(name);
   }

@@ -208,6 +208,10 @@ bool ColumnStatistics::has_unix_times() const {
   });
 }
 
+bool ColumnStatistics::is_named_identifier() const {
+  return has_identifier_name(name) || has_unit_identifier_name(name) || has_serial_name(name);
+}
+
 bool ColumnStatistics::is_quantity() const {
   // An identifier such as "190569044.1700144596" is read as a fraction.
   if (has_identifier_name(name) || has_unit_identifier_name(name)) return false;
@@ -273,7 +277,7 @@ bool ColumnStatistics::has_text_serial_numbers() const {
   static const std::regex serial_pattern(R"(.*\d{3}(-[A-Za-z]{1,3})?)");
   static const std::regex suffixed_pattern(R"(.*\d{3}\D{0,4})");
   // Only the name distinguishes the suffix of "1001 A" from the unit of "1001 KRW".
-  const bool is_named = has_identifier_name(name) || has_unit_identifier_name(name) || has_serial_name(name);
+  const bool is_named = is_named_identifier();
   if (!is_named && (has_quantity_name(name) || std::ranges::any_of(text_examples, has_number_symbol))) return false;
   const auto is_serial = [is_named](const std::string& text) {
     return std::regex_match(text, is_named ? suffixed_pattern : serial_pattern);

@@ -42,6 +42,8 @@ struct ColumnStatistics {
   [[nodiscard]] bool is_categorical() const;
 
   [[nodiscard]] bool has_dates() const;
+  // Returns whether the name is that of an identifier or a serial number.
+  [[nodiscard]] bool is_named_identifier() const;
   // Returns whether fractions or the name rule out an identifier.
   [[nodiscard]] bool is_quantity() const;
   // Returns whether the column may hold the terms of the offer, whose values share their treatment by design.
