@@ -30,8 +30,14 @@ A tester of those fixes found two bugs that they had caused:
 A later tester noticed that `>= "(5, 10]"` still dropped `(10.0, Infinity]`, because such texts and `[10,)` were no intervals and had byte order.
 A bound may now be `inf` or `infinity` in any case, or empty.
 
-**Open.** A policy that took its spelling from a cited manifest is refused on its training file (`interval_policy_refuses_training_file`). Routing
-both spellings alike would change the decisions of a policy whose training rows had both as two categories. Its test is expected to fail.
+A policy that took its spelling from a cited manifest was refused on its training file (`interval_policy_refuses_training_file`), and
+`compare_policies` refused two policies with different spellings. Routing both alike would change the decisions of a policy whose training rows
+had both as two categories, and only its manifest shows that. So `IntervalMatcher` reads the manifest when a respelled cell occurs, and gives the cell
+the category that training would. Without the manifest, and in SQL, the cell is still refused. No policy changes.
+Tests: `test_changed_columns.py -k respelled_interval`, which replace a case that expected the refusal, and the two that were expected to fail.
+
+**Open.** A policy names the digest of its own columns. If it cited a manifest with more, the store has no such manifest, so the refusal stays.
+Its test is expected to fail.
 
 **Tried and undone.** All spellings shared one bin, and a policy that split on an interval had a new key, which routing and SQL followed. That
 removed this refusal and the one of `compare_policies`. But it changed the digest of every correct policy on a `pd.cut` column, added a key to a

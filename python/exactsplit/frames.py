@@ -22,7 +22,11 @@ FILE_ROW_COUNT = 250_000
 
 
 def convert_frame(
-    data: pd.DataFrame, column_names: Collection[str], documents: Sequence[Mapping[str, Any]]
+    data: pd.DataFrame,
+    column_names: Collection[str],
+    documents: Sequence[Mapping[str, Any]],
+    *,
+    has_distinct_spellings: bool = False,
 ) -> dict[str, Column]:
     """Returns the columns whose names, as text, are in `column_names`.
 
@@ -42,7 +46,7 @@ def convert_frame(
         except (pa.ArrowException, TypeError, ValueError) as error:
             raise RefusedError(f"cannot convert column {name!r} of the DataFrame: {error}") from error
         if has_intervals(data.iloc[:, index]):
-            values = match_document_spellings(values, name, documents)
+            values = match_document_spellings(values, name, documents, has_distinct_spellings=has_distinct_spellings)
         columns[name] = values.cast(pa.int8()) if name in indicator_names and values.type == pa.bool_() else values
     return columns
 

@@ -29,12 +29,26 @@ def has_intervals(column: pd.Series) -> bool:
     return isinstance(values.dtype, pd.IntervalDtype)
 
 
-def match_document_spellings(values: Column, column_name: str, documents: Collection[Mapping[str, Any]]) -> Column:
-    """Spells each interval of a column as the jobs or policies in `documents` do."""
+def match_document_spellings(
+    values: Column, column_name: str, documents: Collection[Mapping[str, Any]], *, has_distinct_spellings: bool
+) -> Column:
+    """Spells each interval of a column as the jobs or policies in `documents` do.
+
+    Unless `has_distinct_spellings` is set, the program matches a split's category in another document's spelling, or
+    refuses the rows.
+    """
     spellings: dict[str, str] = {}
+    category_spellings: dict[str, str] = {}
     for document in documents:
-        for text in _iterate_document_texts(document, column_name):
-            if (other_text := spellings.setdefault(_shorten_bounds(text), text)) != text:
+        document_spellings: dict[str, str] = {}
+        for key, text in _iterate_document_texts(document, column_name):
+            short_text = _shorten_bounds(text)
+            other_text = document_spellings.setdefault(short_text, text)
+            if key == "category" and not has_distinct_spellings:
+                category_spellings.setdefault(short_text, text)
+            elif other_text == text:
+                other_text = spellings.setdefault(short_text, text)
+            if other_text != text:
                 raise RefusedError(
                     f"one interval of column {column_name!r} is spelled both {other_text!r} and {text!r} in the job or "
                     "the policies; use one spelling, or train the policies on the same kind of bounds"
@@ -45,7 +59,7 @@ def match_document_spellings(values: Column, column_name: str, documents: Collec
     has_two_spellings = len(short_texts.unique()) < len(texts)
     if has_two_spellings or any(_has_earlier_reader(document) for document in documents):
         values = short_values
-    for short_text, text in spellings.items():
+    for short_text, text in (category_spellings | spellings).items():
         is_match = pyarrow.compute.equal(short_values, short_text)
         values = pyarrow.compute.if_else(is_match, pa.scalar(text, values.type), values)
     return values
@@ -63,14 +77,15 @@ def _shorten_bounds(text: str) -> str:
     return re.sub(WHOLE_BOUND_PATTERN, r"\1", text) if INTERVAL_PATTERN.fullmatch(text) else text
 
 
-def _iterate_document_texts(document: Mapping[str, Any], column_name: str) -> Iterator[str]:
-    """Yields the categories, strata, declared classes and missing values of one column in a job or a policy."""
+def _iterate_document_texts(document: Mapping[str, Any], column_name: str) -> Iterator[tuple[str, str]]:
+    """Yields the key and text of each category, stratum, declared class and missing value of one column."""
     settings = get_settings(document)
     match settings.get("missing_values"):
         case dict(entries):
             lists = [texts for key in (column_name, "*") if isinstance(texts := entries.get(key), list)]
             # Of two spellings that are both missing, either serves.
-            yield from {_shorten_bounds(str(text)): str(text) for texts in lists for text in texts}.values()
+            spellings = {_shorten_bounds(str(text)): str(text) for texts in lists for text in texts}
+            yield from (("missing_values", text) for text in spellings.values())
     treatment = settings.get("treatment")
     is_strata_column = isinstance(treatment, dict) and treatment.get("strata") == column_name
     for member in _iterate_objects(document):
@@ -80,8 +95,8 @@ def _iterate_document_texts(document: Mapping[str, Any], column_name: str) -> It
         if member.get("column") == column_name:
             keys += ["negative", "positive"]
             if isinstance(declared_values := member.get("values"), list):
-                yield from (text for text in declared_values if isinstance(text, str))
-        yield from (member[key] for key in keys if isinstance(member.get(key), str))
+                yield from (("values", text) for text in declared_values if isinstance(text, str))
+        yield from ((key, member[key]) for key in keys if isinstance(member.get(key), str))
 
 
 def _iterate_objects(value: object) -> Iterator[dict[str, Any]]:

@@ -18,7 +18,7 @@ import pyarrow.parquet
 from .errors import RefusedError
 from .frames import convert_frame, convert_other_columns, write_columns
 from .jobs import JobArgument, PathArgument, iterate_column_names, load_job
-from .outputs import check_output_path, list_input_paths, parse_path_options
+from .outputs import check_output_path, is_stream_path, list_input_paths, parse_path_options, remove_path_option
 from .program import run_program
 from .results import Comparison, Evaluation, JobResult, Policy, load_policy
 
@@ -52,6 +52,9 @@ def run_local_job(
     output_paths = parse_path_options(options, ["--output", "--report", "--trace"])
     for path in output_paths.values():
         check_output_path(path, input_paths)  # The program reads a copy of the job file.
+    stream_path = output_paths["--output"] if is_stream_path(output_paths.get("--output", "")) else None
+    if stream_path:  # The policy cannot be read back from it.
+        options = remove_path_option(options, "--output")
     with _create_directory() as directory:
         job_path, data_path, report_path = (directory / name for name in ("job.json", "data", "report.json"))
         if data is not None:
@@ -65,6 +68,9 @@ def run_local_job(
         process = run_program(program, [*arguments, *options])
         job_id = SUMMARY_PATTERN.findall(process.stderr)[-1].decode()
         content = process.stdout or Path(output_paths["--output"]).read_bytes()
+        if stream_path:
+            with Path(stream_path).open("ab") as stream:
+                stream.write(content)
         return JobResult(job_id, Policy(content, input_paths), json.loads(report_path.read_bytes()))
 
 
@@ -190,7 +196,7 @@ def _write_inputs(
         policy.write_file(path)
     names = list(map(str, getattr(data, "columns", [])))
     column_names.update(name for name in names if any(_has_column_name(option, name) for option in options))
-    columns = convert_frame(data, column_names, documents)
+    columns = convert_frame(data, column_names, documents, has_distinct_spellings="--distinct-spellings" in options)
     if has_all_columns:
         columns |= convert_other_columns(data, columns)
     else:  # An evaluation would check the row index as a serial number.

@@ -1,6 +1,7 @@
 """Keeps the files that the client writes apart from a job's inputs, by the rules of the command line."""
 
 import fnmatch
+import itertools
 import os
 import re
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
@@ -11,6 +12,7 @@ from typing import Any
 from .errors import RefusedError
 from .jobs import URI_PATTERN, JobArgument, PathArgument
 
+DESCRIPTOR_PREFIXES = ("/dev/std", "/dev/fd/", "/proc/self/fd/")
 LOCAL_SCHEME = "local://"
 WILDCARD_PATTERN = re.compile(r"[*?\[]")
 BRACKET_PATTERN = re.compile(r"\[([!^]?+)(\]?+(?:\[:\w+:\]|[^\]])*)\]")
@@ -94,6 +96,21 @@ def parse_path_options(options: Sequence[str], names: Collection[str]) -> dict[s
         if name in names and (path := value or next_argument):
             paths[name] = path
     return paths
+
+
+def remove_path_option(options: Sequence[str], name: str) -> list[str]:
+    """Returns the command-line `options` without the option `name` and its value."""
+    arguments = list(map(str, options))
+    return [
+        argument
+        for previous_argument, argument in itertools.pairwise(["", *arguments])
+        if name not in (previous_argument.removesuffix("="), argument.partition("=")[0])
+    ]
+
+
+def is_stream_path(path: str) -> bool:
+    """Returns whether `path` names a device, a pipe or a descriptor of this process, as /dev/stderr does."""
+    return path.startswith(DESCRIPTOR_PREFIXES) or Path(path).is_char_device() or Path(path).is_fifo()
 
 
 def _matches_pinned_file(path: Path, file: Mapping[str, Any]) -> bool:

@@ -7,6 +7,7 @@
 #include "common/canonical_json.h"
 #include "input/text_batches.h"
 #include "input/value_text.h"
+#include "jobs/interval_matcher.h"
 #include "model/category_spelling.h"
 #include "model/null_tokens.h"
 #include "shard/row_classes.h"
@@ -164,8 +165,10 @@ SpellingVariants parse_spelling_variants(const JsonField& parameters) {
   return field && field->get_boolean() ? SpellingVariants::kDistinct : SpellingVariants::kRefuse;
 }
 
-PolicyRouter::PolicyRouter(const Policy& policy, SpellingVariants spelling_variants)
-    : policy_(policy), spelling_variants_(spelling_variants) {
+PolicyRouter::PolicyRouter(const Policy& policy, SpellingVariants spelling_variants, Store& store)
+    : policy_(policy),
+      spelling_variants_(spelling_variants),
+      interval_matcher_(std::make_shared<IntervalMatcher>(policy, store)) {
   for (uint32_t index = 0; index < policy.nodes.size(); ++index) {
     const PolicyNode& node = policy.nodes[index];
     root_indices_.push_back(node.id == 1 ? index : root_indices_.back());
@@ -228,12 +231,14 @@ std::vector<uint32_t> PolicyRouter::route_rows(const Dataset& dataset, RowRange 
       partitions.push_back({&policy_.nodes[index], std::exchange(rows_by_node[index], {})});
     }
     if (is_categorical) {
-      const auto partition_batch = [&](uint64_t offset, const TextColumn& batch) {
-        if (spelling_variants_ == SpellingVariants::kRefuse) {
-          const SpellingCheck check(dataset, rows, offset, batch, partitions);
-          check.check_categories();
-          check.check_nulls(unknown_null_tokens_.at(feature));
-        }
+      const auto partition_batch = [&](uint64_t offset, const TextColumn& stored_batch) {
+        if (spelling_variants_ == SpellingVariants::kDistinct)
+          return partition_by_category(offset, stored_batch, partitions);
+        const std::optional<TextColumn> respelled_batch = interval_matcher_->respell_batch(feature, stored_batch);
+        const TextColumn& batch = respelled_batch ? *respelled_batch : stored_batch;
+        const SpellingCheck check(dataset, rows, offset, batch, partitions);
+        check.check_categories();
+        check.check_nulls(unknown_null_tokens_.at(feature));
         partition_by_category(offset, batch, partitions);
       };
       read_text_batches(dataset, feature, rows, partition_batch, ignore_filtered_rows(classes));

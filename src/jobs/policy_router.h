@@ -3,6 +3,7 @@
 #include <cmath>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <tuple>
@@ -14,6 +15,8 @@
 #include "shard/row_classes.h"
 
 namespace exactsplit {
+
+class IntervalMatcher;
 
 // How to read a text that may be another spelling of a split's category, or of a null.
 enum class SpellingVariants { kRefuse, kDistinct };
@@ -30,8 +33,8 @@ enum class ScoreResult : uint8_t { kNotSelected, kSelected, kMissing };
 // Thread-safe.
 class PolicyRouter {
  public:
-  // `policy` comes from parse_policy, and must outlive the router.
-  PolicyRouter(const Policy& policy, SpellingVariants spelling_variants);
+  // `policy` comes from parse_policy. It and `store` must outlive the router.
+  PolicyRouter(const Policy& policy, SpellingVariants spelling_variants, Store& store);
 
   // Returns the node index of the root of each of `rows`, or 0 if it is filtered. Throws kRefused for a stratum that
   // the policy lacks. Requires treatment.strata.
@@ -69,6 +72,7 @@ class PolicyRouter {
 
   const Policy& policy_;
   SpellingVariants spelling_variants_;
+  std::shared_ptr<IntervalMatcher> interval_matcher_;
   std::map<PassKey, std::vector<uint32_t>> nodes_by_pass_;
   std::map<std::string, std::vector<std::string_view>> unknown_null_tokens_;  // By categorical feature.
   std::vector<std::vector<uint32_t>> rule_indices_;

@@ -85,7 +85,6 @@ def saved_policy(cluster, tmp_path):
         ("Βόλος", ["ΒΌΛΟΣ"]),
         ("Diyarbak\u0131r", ["DİYARBAKIR"]),
         ("İzmir", ["İzmir".lower()]),
-        ("(180, inf]", ["(180.0, inf]"]),
         ("(-Inf,1e+03]", ["(-inf, 1000.0]"]),
         ("[-0.0, 0.50)", ["[0,.5)"]),
         ("1.1", ["1.10"]),
@@ -95,6 +94,23 @@ def saved_policy(cluster, tmp_path):
 def test_refuses_category_in_other_type(saved_policy, category, variant):
     saved_policy.train_policy([category, "b", "c"], [1, 0, 0])
     saved_policy.assert_spelling_refused(variant)
+
+
+def test_matches_respelled_interval_only_by_the_manifest(saved_policy):
+    policy = saved_policy.train_policy(["(180, inf]", "b", "c"], [1, 0, 0])
+    saved_policy.write_batch(["(180.0, inf]", "b", "(180, inf]", "(18.0, inf]"])
+    assert saved_policy.apply_policy() == [2, 3, 2, 3]
+    with pytest.raises(duckdb.Error, match=r"column x has the value.*--distinct-spellings"):
+        saved_policy.query_leaves()
+    assert saved_policy.apply_policy("--distinct-spellings") == saved_policy.query_leaves("--distinct-spellings")
+    saved_policy.policy_path.write_text(json.dumps(policy | {"manifest": "0" * 64}))
+    saved_policy.assert_spelling_refused(["(180.0, inf]"])
+
+
+@pytest.mark.parametrize(("cell", "members"), [("(180.0, inf]", {}), ("(0, 5]", {"missing_values": {"x": ["(0, 5]"]}})])
+def test_refuses_respelled_interval_if_training_distinguishes_spellings(saved_policy, cell, members):
+    saved_policy.train_policy(["(180, inf]", cell, "b", "c"], [1, 0, 0, 0], **members)
+    saved_policy.assert_spelling_refused(["(180.0, inf]"])
 
 
 @pytest.mark.parametrize("token", ["\\N", "NULL", "NA", "<NA>", "None", "nan"])

@@ -290,14 +290,20 @@ def test_respelled_filter_is_no_holdout(cluster, tmp_path, cells, operands):
     assert evaluation["training_overlap"] == "shared_files"
 
 
-@pytest.mark.xfail(strict=True, reason="a split has the manifest's spelling, and routing compares bytes")
-def test_policy_on_manifest_with_other_interval_spelling_applies_to_its_training_file(cluster, tmp_path):
+LACKS_MANIFEST = pytest.mark.xfail(strict=True, reason="the policy names a subset of the manifest, which is not stored")
+
+
+@pytest.mark.parametrize("frozen_features", [["band"], pytest.param(["band", "x"], marks=LACKS_MANIFEST)])
+def test_policy_on_manifest_with_other_interval_spelling_applies_to_its_training_file(
+    cluster, tmp_path, frozen_features
+):
     def write_band_job(name, bands, **members):
-        table = pa.table({"band": bands * 200, "accepted": [0, 1] * 200})
+        table = pa.table({"band": bands * 200, "accepted": [0, 1] * 200, "x": range(400)})
         job = {"label": {"column": "accepted"}, "features": ["band"], "categorical": ["band"], "tree": {}}
         return write_job(tmp_path / name, job | members, [table])
 
-    manifest = json.loads(cluster.compute_policy(write_band_job("short", ["(0, 5]", "(5, 9]"])))["manifest"]
+    job_path = write_band_job("short", ["(0, 5]", "(5, 9]"], features=frozen_features)
+    manifest = json.loads(cluster.compute_policy(job_path))["manifest"]
     job_path = write_band_job("long", ["(0.0, 5.0]", "(5.0, 9.0]"], manifest=manifest)
     (tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
     options = ["--key=band", "--output", tmp_path / "output", *cluster.arguments]

@@ -160,11 +160,19 @@ def test_intervals_match_strata_of_a_policy(interval_frames):
     pd.testing.assert_frame_equal(*(compute_decisions(policy, rows) for rows in interval_frames))
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedError, reason="both policies read one column, and compare its bytes")
 def test_compares_policies_with_two_spellings_of_an_interval(interval_frames):
     policies = [train_policy(rows, features=["channel"]) for rows in interval_frames]
     comparison = compare_policies(*policies, interval_frames[0], program=PROGRAM, options=OPTIONS)
     assert comparison.document["changed_row_count"] == 0
+
+
+def test_refuses_to_compare_policies_with_two_spellings_of_a_missing_interval(interval_frames):
+    policies = [
+        train_policy(interval_frames[0], features=["channel"], missing_values={"channel": [text]})
+        for text in ("(0, 9]", "(0.0, 9.0]")
+    ]
+    with pytest.raises(RefusedError, match="one interval of column 'channel' is spelled both"):
+        compare_policies(*policies, interval_frames[0], program=PROGRAM, options=OPTIONS)
 
 
 def test_refuses_to_compare_policies_with_two_spellings_of_an_interval(interval_frames):
@@ -220,6 +228,12 @@ def test_integer_keys_with_a_missing_value_stay_exact(data, policy, key_type):
 def test_policy_is_returned_although_options_write_it_to_a_file(data, policy, tmp_path):
     options = [*OPTIONS, "--output", str(tmp_path / "policy.json")]
     assert run_local_job(create_job(), data, program=PROGRAM, options=options).policy == policy
+
+
+@pytest.mark.parametrize("options", [["--output", "/dev/null"], ["--output=/dev/null"], ["--output=/dev/stderr"]])
+def test_policy_is_returned_although_options_write_it_to_a_stream(data, policy, options, capfd):
+    assert run_local_job(create_job(), data, program=PROGRAM, options=[*options, *OPTIONS]).policy == policy
+    assert (policy.content.decode() in capfd.readouterr().err) == options[-1].endswith("stderr")
 
 
 def test_integer_column_names_are_text(data):

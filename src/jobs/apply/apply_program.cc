@@ -83,7 +83,7 @@ class ApplyProgram final : public StagedProgram {
   explicit ApplyProgram(const JobContext& context)
       : context_(context),
         parameters_(parse_parameters(context.parameters)),
-        router_(parameters_.policy, parameters_.spelling_variants),
+        router_(parameters_.policy, parameters_.spelling_variants, *context.store),
         output_(parameters_.output,
                 {context.job_id, context.record_checksum, context.dataset->get_inventory_digest(),
                  std::min(kRoutingChunkRows, context.cluster.shard_rows)},

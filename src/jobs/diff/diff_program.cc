@@ -90,10 +90,10 @@ DiffParameters parse_parameters(const Json& document) {
 // Makes the decisions of one of the two policies, reading cells by its own rules. Thread-safe.
 class PolicyDecider {
  public:
-  PolicyDecider(const Policy& policy, const DiffParameters& parameters, const Dataset& dataset)
+  PolicyDecider(const Policy& policy, const DiffParameters& parameters, const JobContext& context)
       : settings_(policy.settings),
-        dataset_(dataset, policy.settings),
-        counter_(policy, parameters.spelling_variants, {}),
+        dataset_(*context.dataset, policy.settings),
+        counter_(policy, parameters.spelling_variants, *context.store, {}),
         router_(counter_.get_router()) {
     const std::vector<std::string>& names = settings_.treatment.values;
     for (const PolicyNode& node : policy.nodes)
@@ -147,8 +147,8 @@ class DiffProgram final : public LabeledProgram {
   explicit DiffProgram(const JobContext& context)
       : LabeledProgram(context),
         parameters_(parse_parameters(context.parameters)),
-        old_decider_(parameters_.old_policy, parameters_, *context.dataset),
-        new_decider_(parameters_.new_policy, parameters_, *context.dataset),
+        old_decider_(parameters_.old_policy, parameters_, context),
+        new_decider_(parameters_.new_policy, parameters_, context),
         difference_(parameters_.get_base_policy()) {
     if (parameters_.has_value) {
       context_.dataset = &(is_base_policy_old() ? old_decider_ : new_decider_).get_dataset();

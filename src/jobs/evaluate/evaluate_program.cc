@@ -124,7 +124,7 @@ class EvaluateProgram final : public LabeledProgram {
   }
 
   std::unique_ptr<Step> create_counting_step() {
-    counter_.emplace(parameters_.policy, parameters_.spelling_variants, curve_edges_);
+    counter_.emplace(parameters_.policy, parameters_.spelling_variants, *context_.store, curve_edges_);
     return std::make_unique<CounterStep>("evaluate", ProgressRange{kBalanceProgress, kCountingProgress},
                                          [this](RowRange shard) { return counter_->count_shard(context_, shard); });
   }

@@ -38,7 +38,7 @@ EvaluationBalance::EvaluationBalance(const JobContext& context, const Policy& po
 std::unique_ptr<Step> EvaluationBalance::create_stratum_step(SpellingVariants spelling_variants,
                                                              ProgressRange progress) const {
   if (!policy_.settings.treatment.strata) return nullptr;
-  const PolicyRouter router(policy_, spelling_variants);
+  const PolicyRouter router(policy_, spelling_variants, *context_.store);
   return std::make_unique<CounterStep>("strata", progress, [this, router](RowRange shard) {
     visit_classified_chunks(context_, shard, {&policy_.settings.treatment.strata.value(), 1},
                             [&](RowRange rows, std::span<const uint8_t> classes) {

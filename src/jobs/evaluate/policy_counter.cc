@@ -19,9 +19,10 @@ size_t find_bin(std::span<const double> edges, double value) {
 
 }  // namespace
 
-PolicyCounter::PolicyCounter(const Policy& policy, SpellingVariants spelling_variants, const Manifest& curve_edges)
+PolicyCounter::PolicyCounter(const Policy& policy, SpellingVariants spelling_variants, Store& store,
+                             const Manifest& curve_edges)
     : policy_(policy),
-      router_(policy, spelling_variants),
+      router_(policy, spelling_variants, store),
       class_count_(policy.settings.get_class_count()),
       counter_count_(policy.nodes.size() * class_count_) {
   for (const PolicyCutoff& rule : policy.cutoffs) {

@@ -15,8 +15,8 @@ namespace exactsplit {
 // edges are the `curve_edges` of its score, if any, and its own threshold. Missing scores are in no bin. Thread-safe.
 class PolicyCounter {
  public:
-  // `policy` must outlive the counter.
-  PolicyCounter(const Policy& policy, SpellingVariants spelling_variants, const Manifest& curve_edges);
+  // `policy` and `store` must outlive the counter.
+  PolicyCounter(const Policy& policy, SpellingVariants spelling_variants, Store& store, const Manifest& curve_edges);
 
   // Returns an upper bound on the size of count_shard's result if each score has at most `bin_count` bins.
   static uint64_t compute_max_counter_count(const Policy& policy, uint32_t bin_count);
