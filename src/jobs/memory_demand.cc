@@ -85,6 +85,11 @@ MemoryDemand project_final_demand(const JobSize& size, MemoryDemand demand) {
   return demand;
 }
 
+MemoryDemand create_column_demand(const std::string& kind, uint64_t column_count, uint64_t categorical_count) {
+  if (kind != "train" && kind != "freeze") return {};
+  return {.unfrozen_column_count = column_count, .unfrozen_categorical_count = categorical_count};
+}
+
 void reserve_with_manifest(const JobContext& context, const Manifest& manifest, MemoryDemand demand) {
   for (const ManifestColumn* column : manifest.select_columns(context.job->columns)) demand.add_column(*column);
   reserve_job_memory(context, demand);
@@ -122,9 +127,8 @@ uint64_t compute_max_policy_bytes(uint64_t cache_bytes) {
 }
 
 MemoryDemand create_initial_demand(const std::string& kind, const Job& job) {
-  if (kind != "train" && kind != "freeze") return {};
   const uint64_t categorical_count = std::ranges::count(job.columns, ColumnKind::kCategorical, &JobColumn::kind);
-  return {.unfrozen_column_count = job.columns.size(), .unfrozen_categorical_count = categorical_count};
+  return create_column_demand(kind, job.columns.size(), categorical_count);
 }
 
 uint64_t estimate_min_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
@@ -153,6 +157,22 @@ uint64_t estimate_provisional_state_bytes(const std::string& kind, const nlohman
   demand.category_count += manifest_bytes / kEncodedCategoryBytes;
   demand.category_text_bytes += manifest_bytes;
   return estimate_state_bytes(size, demand);
+}
+
+uint64_t estimate_bounded_state_bytes(const std::string& kind, const JobBounds& bounds) {
+  const nlohmann::json parameters;
+  const JobSize size{kind, parameters, bounds.job, bounds.row_count};
+  const MemoryDemand demand =
+      project_final_demand(size, create_column_demand(kind, bounds.column_count, bounds.categorical_count));
+  const uint64_t size_bytes = estimate_state_bytes(size, demand) + bounds.column_count * kBytesPerColumn;
+  if (!demand.has_cutoffs) return size_bytes;
+  const auto estimate_one_cutoff = [&](Scope scope) {
+    Settings settings = bounds.job.settings;
+    settings.cutoffs.at(0).scope = scope;
+    return estimate_cutoff_memory(settings, bounds.row_count, demand.node_count);
+  };
+  return size_bytes + bounds.cutoff_count * estimate_one_cutoff(Scope::kGlobal) +
+         bounds.leaf_cutoff_count * estimate_one_cutoff(Scope::kLeaf);
 }
 
 void reserve_job_memory(const JobContext& context, const MemoryDemand& demand) {

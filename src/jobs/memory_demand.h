@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/job.h"
 #include "model/manifest.h"
 #include "step/job_context.h"
 
@@ -45,6 +46,22 @@ uint64_t estimate_max_state_bytes(const std::string& kind, const nlohmann::json&
 // manifest, or 0.
 uint64_t estimate_provisional_state_bytes(const std::string& kind, const nlohmann::json& parameters, const Job& job,
                                           uint64_t row_count, uint64_t manifest_bytes);
+
+// The row count that is assumed for input that has not been pinned.
+inline constexpr uint64_t kAssumedRowCount = uint64_t{1} << 32;
+
+// Describes a job whose lists are too long to hold.
+struct JobBounds {
+  Job job;  // Has only the feature and the cutoff with the longest names, and no columns.
+  uint64_t row_count = kAssumedRowCount;
+  uint64_t column_count = 0;
+  uint64_t categorical_count = 0;
+  uint64_t cutoff_count = 0;
+  uint64_t leaf_cutoff_count = 0;  // The part of cutoff_count.
+};
+
+// Bounds the estimate_max_state_bytes of such a job, without its parameters.
+uint64_t estimate_bounded_state_bytes(const std::string& kind, const JobBounds& bounds);
 
 // Each of these replaces the job's charge to the cache, which lasts until the job ends. They throw kRefused, naming a
 // sufficient --memory-limit, if the state does not fit in this worker's cache.

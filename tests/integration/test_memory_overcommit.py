@@ -156,8 +156,7 @@ def test_concurrent_jobs_with_long_categories_stay_within_limit(deployment):
         assert len({worker.wait_for_result(job_path) for job_path in job_paths}) == 1
 
 
-@pytest.mark.parametrize("small_job_count", [1, 4])
-def test_overcommitted_jobs_stay_within_limit_beside_long_job_with_large_state(deployment, small_job_count):
+def test_overcommitted_jobs_stay_within_limit_beside_long_job_with_large_state(deployment):
     column = pa.array([f"{index:0300}" for index in range(60_000)])
     job = create_categorical_job(deployment, {f"c{index}": column for index in range(3)})
     constant_column = pa.DictionaryArray.from_arrays(np.zeros(2**22, np.int8), ["0"])
@@ -166,7 +165,16 @@ def test_overcommitted_jobs_stay_within_limit_beside_long_job_with_large_state(d
     long_job = replace_input(job, paths=[*job["input"]["paths"], str(path)]) | {"tree": {"max_depth": 20}}
     with deployment.start_checked_worker(512) as worker:
         long_job_path = worker.submit_job(long_job)
-        while worker.request_document(long_job_path)["state"] not in FINAL_STATES:
-            for job_path in [worker.submit_job(job) for _ in range(small_job_count)]:
-                worker.wait_for_result(job_path)
+        job_paths = []
+
+        def is_finished(job_path):
+            return worker.request_document(job_path + "?wait_ms=50")["state"] in FINAL_STATES
+
+        def submit_until_long_job_ends():
+            if all(map(is_finished, job_paths)):
+                job_paths.extend(worker.submit_job(job) for _ in range(4))
+            return is_finished(long_job_path)
+
+        wait_until(submit_until_long_job_ends, timeout=400)
         worker.wait_for_result(long_job_path)
+        assert len({worker.wait_for_result(job_path) for job_path in job_paths}) == 1

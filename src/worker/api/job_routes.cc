@@ -16,6 +16,7 @@
 #include "worker/api/request_memory.h"
 #include "worker/api/streamed_response.h"
 #include "worker/api/submission_forwarding.h"
+#include "worker/api/submission_scan.h"
 #include "worker/api/submitted_policies.h"
 #include "worker/engine/apply_outcome.h"
 #include "worker/job_store/job_store.h"
@@ -25,7 +26,6 @@
 namespace exactsplit {
 namespace {
 
-constexpr size_t kMaxRequestIdSize = 256;
 constexpr uint64_t kMaxWorkerCount = 65536;
 constexpr size_t kListingBatchSize = 128;
 constexpr IntegerParameter kWaitParameter{"wait_ms", 0, 0, 60000};
@@ -55,28 +55,6 @@ JobRecord parse_submission(ByteView body) {
   record.id = create_job_id(record.request_id);
   if (!record.request_id.empty()) record.request_digest = compute_sha256(body);
   return record;
-}
-
-// Returns the short string at `key` of a `body` that may be too large to parse, or else "". Uses constant memory.
-std::string scan_string_member(ByteView body, std::string_view key) {
-  const std::string key_token = fmt::format(R"("{}")", key);
-  constexpr size_t kMaxTokenSize = 6 * kMaxRequestIdSize + 2;  // With escape sequences and quotation marks.
-  int64_t depth = 0;
-  ByteView previous_token;
-  for (size_t index = 0; index < body.size(); ++index) {
-    const char character = body[index];
-    if (character == '{' || character == '[') ++depth;
-    if (character == '}' || character == ']') --depth;
-    if (character == ',') previous_token = {};
-    if (character != '"') continue;
-    const size_t begin = index++;
-    while (index < body.size() && body[index] != '"') index += body[index] == '\\' ? 2 : 1;
-    const ByteView token = body.substr(begin, index + 1 - begin);
-    if (depth == 1 && previous_token == key_token && token.size() <= kMaxTokenSize)
-      return parse_strict_json(token, key).get<std::string>();
-    previous_token = token;
-  }
-  return "";
 }
 
 // Throws kRefused for every error that can be found without reading the input. Sets record.output_volume.
@@ -191,7 +169,7 @@ HttpResponse handle_oversized_submission(ApiContext& context, const HttpRequest&
 HttpResponse submit_job(ApiContext& context, const HttpRequest& request) {
   check_serving(context);
   try {
-    SubmissionMemory memory(context, request.body, get_parameter_copy_count(scan_string_member(request.body, "kind")));
+    SubmissionMemory memory(context, request.body);
     return memory.run_attempts([&] { return accept_submission(context, request.body, memory); });
   } catch (const Error& error) {
     if (error.get_cause() != ErrorCause::kMemoryLimit) throw;

@@ -4,9 +4,11 @@
 #include <thread>
 
 #include "common/descriptor_budget.h"
+#include "jobs/memory_demand.h"
 #include "model/json_memory.h"
 #include "model/manifest.h"
 #include "store/content_object.h"
+#include "worker/api/submission_scan.h"
 #include "worker/engine/memory_budget.h"
 #include "worker/relay/object_relay.h"
 
@@ -28,13 +30,22 @@ class MemoryBusyError : public Error {
 
 // Throws kRefused, with the cause kMemoryLimit, if the result can never fit.
 uint64_t compute_document_bytes(const ApiContext& context, ByteView body, uint64_t copy_count,
-                                uint64_t job_copy_count = 0) {
+                                bool is_submission = false) {
   const uint64_t copy_bytes = estimate_json_memory(body);
   const uint64_t size_bytes = copy_count * copy_bytes;
   if (size_bytes + body.size() > compute_max_request_bytes(context)) {
-    const uint64_t peak_bytes = std::max(copy_count, job_copy_count) * copy_bytes + body.size();
+    const uint64_t parsing_limit = compute_sufficient_memory_limit(size_bytes + body.size());
+    if (is_submission) {
+      const uint64_t job_bytes =
+          get_parameter_copy_count(scan_string_member(body, "kind")) * copy_bytes + estimate_unparsed_state_bytes(body);
+      throw_memory_refusal(
+          "cannot parse the request within the worker's memory: its job may need --memory-limit {}MiB, and parsing its "
+          "{} bytes takes {}MiB",
+          compute_sufficient_memory_limit(std::max(size_bytes, job_bytes) + body.size()) / kMebibyte, body.size(),
+          parsing_limit / kMebibyte);
+    }
     throw_memory_refusal("cannot parse the request within the worker's memory: its {} bytes need --memory-limit {}MiB",
-                         body.size(), compute_sufficient_memory_limit(peak_bytes) / kMebibyte);
+                         body.size(), parsing_limit / kMebibyte);
   }
   return size_bytes;
 }
@@ -75,9 +86,9 @@ std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_
   return wait_for_memory(context, size_bytes, [] { return true; });
 }
 
-SubmissionMemory::SubmissionMemory(ApiContext& context, ByteView body, uint64_t job_copy_count)
+SubmissionMemory::SubmissionMemory(ApiContext& context, ByteView body)
     : context_(context),
-      document_bytes_(compute_document_bytes(context, body, kDefaultBodyCopyCount, job_copy_count)) {}
+      document_bytes_(compute_document_bytes(context, body, kDefaultBodyCopyCount, /*is_submission=*/true)) {}
 
 HttpResponse SubmissionMemory::run_attempts(const std::function<HttpResponse()>& attempt) {
   const auto deadline = std::chrono::steady_clock::now() + kHttpMemoryTimeout;

@@ -53,8 +53,8 @@ std::shared_ptr<void> reserve_request_memory(ApiContext& context, uint64_t size_
 class SubmissionMemory {
  public:
   // Throws as reserve_document_memory does if the document of `body` can never fit. The limit that the error names
-  // also holds the `job_copy_count` parsed copies of the running job.
-  SubmissionMemory(ApiContext& context, ByteView body, uint64_t job_copy_count);
+  // also holds the state of the running job.
+  SubmissionMemory(ApiContext& context, ByteView body);
 
   // Calls `attempt`, which parses the document, under its reservation. If no memory is free for an object, releases
   // that reservation, waits for the sum of both, and calls `attempt` again.

@@ -51,7 +51,6 @@ JobLoader::Upstream find_manifest_upstream(const Plan& plan, Slot slot, Incarnat
 
 // Returns the largest state of a job whose row count is not known yet.
 uint64_t estimate_unpinned_state_bytes(const JobRecord& record, const Job& job) {
-  constexpr uint64_t kAssumedRowCount = uint64_t{1} << 32;
   return get_parameter_copy_count(record.kind) * record.omitted_policy_bytes +
          estimate_max_state_bytes(record.kind, record.parameters, job,
                                   job.input.expected_row_count.value_or(kAssumedRowCount));
