@@ -49,9 +49,13 @@ bool has_error_status(const Outcome& outcome, HttpResponseCode status) {
 }
 
 template <typename Outcome>
+bool has_not_found_code(const Outcome& outcome) {
+  return has_error_status(outcome, HttpResponseCode::NOT_FOUND) && !is_unexplained_not_found(outcome.GetError());
+}
+
+template <typename Outcome>
 bool is_object_absent(const Outcome& outcome) {
-  return has_error_status(outcome, HttpResponseCode::NOT_FOUND) &&
-         outcome.GetError().GetErrorType() != Aws::S3::S3Errors::NO_SUCH_BUCKET;
+  return has_not_found_code(outcome) && outcome.GetError().GetErrorType() != Aws::S3::S3Errors::NO_SUCH_BUCKET;
 }
 
 template <typename Outcome>
@@ -143,6 +147,23 @@ s3::GetObjectOutcome request_range(const Aws::S3::S3Client& client, const s3::Ge
                                           : result.GetBody().read(destination.data(), std::ssize(destination)).gcount();
   if (size == std::ssize(destination)) return outcome;
   return create_response_error(fmt::format("received {} bytes, expected {}", size, destination.size()));
+}
+
+// The response to a HEAD request has no error code. So a 404 without the request id of an S3 server may come from a
+// gateway, and counts as an absence only if the response to a GET request has such a code.
+s3::HeadObjectOutcome request_head(const Aws::S3::S3Client& client, const s3::HeadObjectRequest& request) {
+  s3::HeadObjectOutcome outcome = client.HeadObject(request);
+  if (outcome.IsSuccess() || !is_unexplained_not_found(outcome.GetError())) return outcome;
+  S3Error error = outcome.GetError();
+  if (!error.ResponseHeaderExists("x-amz-request-id")) {
+    const s3::GetObjectOutcome confirmation = client.GetObject(
+        s3::GetObjectRequest().WithBucket(request.GetBucket()).WithKey(request.GetKey()).WithRange("bytes=0-0"));
+    if (confirmation.IsSuccess() || has_error_status(confirmation, HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE))
+      return create_response_error("HEAD gives the status 404 for an object that GET finds");
+    if (!has_not_found_code(confirmation)) return confirmation.GetError();
+  }
+  error.SetExceptionName("NotFound");
+  return error;
 }
 
 S3ObjectInfo convert_head_result(const std::string& key, const s3::HeadObjectResult& result) {
@@ -297,7 +318,7 @@ class S3Client::Implementation {
 
   std::optional<s3::HeadObjectResult> send_head(const S3Location& location) {
     const auto request = create_request<s3::HeadObjectRequest>(location);
-    const auto send_attempt = [&](auto& client) { return client.HeadObject(request); };
+    const auto send_attempt = [&](auto& client) { return request_head(client, request); };
     auto outcome =
         send_until_confirmed([&] { return send_with_retries(location.bucket, send_attempt); }, compute_head_checksum);
     if (is_object_absent(outcome)) return std::nullopt;
@@ -387,7 +408,7 @@ std::optional<S3ObjectInfo> S3Client::probe_object(const S3Location& location) {
   const auto send_request = [&] {
     return implementation_->send_probe(fmt::format("stat {}/{}", location.bucket, location.key),
                                        {location.bucket, location.key + '/'}, {},
-                                       [&](auto& client) { return client.HeadObject(request); });
+                                       [&](auto& client) { return request_head(client, request); });
   };
   const auto outcome = implementation_->send_until_confirmed(send_request, compute_head_checksum);
   if (is_object_absent(outcome) || is_forbidden(outcome)) return std::nullopt;
@@ -437,8 +458,7 @@ bool S3Client::read_range(const S3Location& location, const std::string& etag, u
                             compute_checksum({destination.data(), destination.size()}));
   });
   // A server may check the range of a shorter replacement before its ETag.
-  if (has_error_status(outcome, HttpResponseCode::NOT_FOUND) ||
-      has_error_status(outcome, HttpResponseCode::PRECONDITION_FAILED) ||
+  if (has_not_found_code(outcome) || has_error_status(outcome, HttpResponseCode::PRECONDITION_FAILED) ||
       has_error_status(outcome, HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE)) {
     return false;
   }

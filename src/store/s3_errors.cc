@@ -29,12 +29,17 @@ bool is_throttling(const S3Error& error) {
          error.GetErrorType() == Aws::S3::S3Errors::SLOW_DOWN;
 }
 
+bool is_unexplained_not_found(const S3Error& error) {
+  return error.GetResponseCode() == Aws::Http::HttpResponseCode::NOT_FOUND && error.GetExceptionName().empty();
+}
+
 bool is_transient(const S3Error& error) {
   const int status = static_cast<int>(error.GetResponseCode());
   if (status == 501) return false;
   // Below 300, the connection failed or the response is incomplete. 409 reports a concurrent conditional write.
   return status < 300 || status >= 500 || status == 307 || status == 408 || status == 409 || status == 499 ||
-         error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT || is_throttling(error);
+         error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT || is_throttling(error) ||
+         is_unexplained_not_found(error);
 }
 
 S3Error create_response_error(const std::string& message) {
@@ -66,6 +71,8 @@ void throw_request_error(const S3Error& error, std::string_view operation, const
   const int status = static_cast<int>(error.GetResponseCode());
   const bool is_denied = is_denial(error);
   std::string_view remedy = is_archived(error) ? "; the object is archived: restore it, or exclude it" : "";
+  if (is_unexplained_not_found(error))
+    remedy = "; the response has no S3 error code: check AWS_ENDPOINT_URL and its gateway";
   if (is_denied) {
     remedy =
         "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance "

@@ -11,6 +11,9 @@ namespace exactsplit {
 
 bool is_throttling(const Aws::S3::S3Error& error);
 
+// Returns whether the response has the status 404 and no S3 error code, as that of a gateway without a route has.
+bool is_unexplained_not_found(const Aws::S3::S3Error& error);
+
 bool is_transient(const Aws::S3::S3Error& error);
 
 // Returns whether the server rejected the credentials or their permissions.

@@ -106,3 +106,34 @@ def test_cut_responses_change_no_result(tmp_path, cluster, uses_tls):
             if not cutter.list_unfinished_kinds():
                 break
         assert not cutter.list_unfinished_kinds()
+
+
+def test_gateway_404_changes_no_result(tmp_path, cluster):
+    tables = [create_table(seed=seed) for seed in range(2)]
+    expected_policy = cluster.compute_policy(write_job(tmp_path, create_job(), tables))
+    lock, request_counts = threading.Lock(), Counter()
+
+    def serve_request(handler):
+        kind = (handler.operation, handler.key.split("/")[0])
+        with lock:
+            request_counts[kind] += 1
+            has_route = request_counts[kind] > 4
+        if has_route:
+            return handler.forward_request()
+        body = b"" if handler.command == "HEAD" else b"404 page not found\n"
+        return handler.wfile.write(b"HTTP/1.1 404 Not Found\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+    with (
+        run_fault_proxy(tmp_path) as proxy,
+        Deployment(tmp_path, f"s3://{BUCKET}/store", proxy.variables) as deployment,
+    ):
+        worker = deployment.start_worker()
+        for name, table in zip(["a.parquet", "parts/b.parquet"], tables, strict=True):
+            proxy.put_table(f"input/{name}", table)
+        proxy.serve_request = serve_request
+        job = create_job(input={"paths": [f"s3://{BUCKET}/input/{name}" for name in ("a.parquet", "parts")]})
+        assert worker.run_job(job).decode() == expected_policy
+        parameters = {"policy": json.loads(expected_policy), "keys": ["x"], "output": f"s3://{BUCKET}/output"}
+        worker.wait_for_result(worker.submit_job(job, kind="apply", parameters=parameters))
+        decisions = pyarrow.parquet.read_table(f"{BUCKET}/output", filesystem=proxy.file_system)
+        assert decisions.num_rows == sum(map(len, tables))

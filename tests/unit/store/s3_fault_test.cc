@@ -36,6 +36,9 @@ struct ScriptedResponse {
 };
 
 const ScriptedResponse kAccessDenied{403, "<Error><Code>AccessDenied</Code></Error>"};
+const ScriptedResponse kAbsentHead{.status = 404, .headers = {{"x-amz-request-id", "1"}}};
+const ScriptedResponse kNoSuchKey{404, "<Error><Code>NoSuchKey</Code></Error>"};
+const ScriptedResponse kGatewayNotFound{404, "404 page not found\n"};
 
 // Runs the client against a server that returns scripted responses, and then 503.
 class S3FaultTest : public testing::Test {
@@ -98,6 +101,37 @@ TEST_F(S3FaultTest, RetriesConflictAndServerError) {
   EXPECT_EQ(take_requests().size(), 3);
 }
 
+TEST_F(S3FaultTest, RetriesNotFoundWithoutErrorCode) {
+  start_server({kGatewayNotFound,
+                {404, "<html><body>Not Found</body></html>"},
+                {404},
+                {200, "value"},
+                kGatewayNotFound,
+                {204},
+                kGatewayNotFound,
+                {200}});
+  EXPECT_EQ(client_->get_object({"bucket", "key"}), "value");
+  client_->delete_object({"bucket", "key"});
+  client_->put_object({"bucket", "key"}, "value");
+  EXPECT_EQ(take_requests().size(), 8);
+}
+
+TEST_F(S3FaultTest, ConfirmsAbsenceIfHeadResponseLacksRequestId) {
+  start_server({{404}, kGatewayNotFound, {404}, {200, "v"}, {200, "value"}, {404}, kNoSuchKey});
+  EXPECT_TRUE(client_->head_object({"bucket", "key"}));
+  EXPECT_FALSE(client_->head_object({"bucket", "key"}));
+  EXPECT_EQ(take_requests().size(), 7);
+}
+
+TEST_F(S3FaultTest, ReportsAbsentRangeOnlyWithErrorCode) {
+  start_server({kGatewayNotFound, kNoSuchKey, kGatewayNotFound, kNoSuchKey});
+  for (const size_t size : {1, 1 << 20}) {
+    Bytes destination(size, '<');
+    EXPECT_FALSE(client_->read_range({"bucket", "key"}, "etag", 0, destination));
+    EXPECT_EQ(take_requests().size(), 2);
+  }
+}
+
 TEST_F(S3FaultTest, IdentifiesWinnerAfterAmbiguousAttempt) {
   start_server({{504}, {412}, {.status = 200, .has_writer_id = true}, {504}, {412}, {200}});
   EXPECT_TRUE(client_->put_object_if_absent({"bucket", "key"}, "value"));
@@ -110,7 +144,7 @@ TEST_F(S3FaultTest, IdentifiesWinnerWhenHttpLibraryRepeatedRequest) {
 }
 
 TEST_F(S3FaultTest, RunsBarrierForWinnerLoserAndReader) {
-  start_server({{404}, {200}, {200}, {404}, {412}, {200}, {200}, {200, encode_object("value")}, {200}});
+  start_server({kAbsentHead, {200}, {200}, kAbsentHead, {412}, {200}, {200}, {200, encode_object("value")}, {200}});
   const auto barrier = StartsWith("PUT /bucket/root/.barriers/");
   const std::string lookup = "HEAD /bucket/root/key";
   EXPECT_TRUE(store_->put_if_absent("key", "value"));

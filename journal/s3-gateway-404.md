@@ -1,0 +1,15 @@
+# A gateway's 404 refused a job
+
+**Found by** an independent tester of the core: `gateway_404_refuses_job`.
+
+**Symptom.** For 1 s, a gateway before MinIO answered `404 page not found`. A job was refused during its inventory, and `apply` while it wrote.
+
+**Cause.** Every 404 counted as a permanent error or as an absent object. The latter could also hide a table's marker or a store object, or
+pass for a successful deletion.
+
+**Fix.** In the one S3 client of input, outputs and the store, a 404 without an S3 error code is transient. The response to HEAD has no code, so it
+needs `x-amz-request-id`, or else a GET of one byte that gives a code. Requiring that header would exclude the servers that omit it.
+
+**Tests.** `test_gateway_404_changes_no_result`, and three cases of `S3FaultTest`.
+
+**Cost.** One GET for each absent key on a server without that header. With an endpoint that is no S3 server, a job waits instead of being refused.
