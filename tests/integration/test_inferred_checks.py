@@ -323,6 +323,72 @@ def test_refuses_ramp_up_along_hyphenated_serial_number_under_any_name(evaluate_
     evaluate_rows(create_rows(uplift=0.2).assign(**column))
 
 
+@pytest.mark.parametrize("name", ["application_id", "antrag"])
+@pytest.mark.parametrize("suffix", ["-01", "-001", "-A1", "-2024", "/24", "-AUTO", "-NY-A", " B", "-0{}"])
+def test_refuses_ramp_up_along_the_number_that_varies(evaluate_rows, name, suffix):
+    column = {name: [f"{100_001 + index}{suffix.format(index % 3)}" for index in ROW_INDICES]}
+    assert f'depends on column "{name}"' in evaluate_rows(create_ramp_up().assign(**column), exit_code=2)
+    evaluate_rows(create_rows(uplift=0.2).assign(**column))
+
+
+@pytest.mark.parametrize(("template", "increment"), [("{}-A", 7), ("L-{}-A", 100), ("{:08}-A", 100), ("L{}", 100)])
+def test_refuses_ramp_up_along_text_with_gaps_under_any_name(evaluate_rows, template, increment):
+    rows = create_ramp_up().assign(antrag=[template.format(100_001 + increment * index) for index in ROW_INDICES])
+    assert 'depends on column "antrag"' in evaluate_rows(rows, exit_code=2)
+
+
+@pytest.mark.parametrize("template", ["{}-KRW", "{}-pts", "{:,} pts", "{}.50 pts", "spent {} pts"])
+@pytest.mark.parametrize("scale", [3000, 10_000, 100_000])
+def test_accepts_outcome_with_any_suffix(evaluate_rows, template, scale):
+    rows = create_rows(uplift=0.2)
+    amounts = np.random.default_rng(1).integers(scale, 9 * scale, ROW_COUNT) + 4 * scale * rows.accepted
+    evaluate_rows(rows.assign(spend=amounts.map(template.format)))
+
+
+@pytest.mark.parametrize(
+    ("date_format", "placeholder"),
+    [
+        *(("%Y-%m-%d", text) for text in ["2049-12-01", "2262-04-01", "1677-09-01", "1969-12-31", "not yet"]),
+        ("%Y-%m", "9999-12"),
+        ("%Y-%m", "1900-01"),
+        ("%Y%m", "999912"),
+        ("%Y%m%d", "20991201"),
+        ("%Y%m%d", "0"),
+        ("%Y/%m/%d", "9999/12/31"),
+        ("%d.%m.%Y", "31.12.4712"),
+        ("%b %Y", "Dec 9999"),
+        ("%s", "253402214400"),
+    ],
+)
+def test_ignores_distant_value_in_any_notation(evaluate_rows, date_format, placeholder):
+    is_reachable = np.random.default_rng(1).random(ROW_COUNT) < 0.7
+    rows = create_rows(uplift=0.3 * is_reachable)
+    dates = DATES.dt.strftime(date_format)
+    evaluate_rows(rows.assign(contact_month=dates.where(is_reachable & (rows.offer == 1), placeholder)))
+    rows = create_ramp_up().assign(contact_month=dates.where(is_reachable, placeholder))
+    assert 'depends on column "contact_month"' in evaluate_rows(rows, exit_code=2)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["2025-01-01", "2026-03-01", "2026-03-02", "2026-03-03"],
+        [20251201, 20260301, 20260302, 20260303],
+        ["2025-01", "2026-03", "2026-04", "2026-05"],
+        ["pilot", "W1", "W2", "W3"],
+        ["B-1001", "B-2001", "B-2002", "B-2003"],
+        [1, 60, 61, 62],
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("late_share", [0.9, 1])
+def test_refuses_pilot_with_one_value_before_rollout(evaluate_rows, values, late_share):
+    is_late = ROW_INDICES >= ROW_COUNT // 2
+    rows = create_rows(np.where(is_late, late_share, 0.5), np.where(is_late, 0.5, 0.2))
+    rows["period"] = np.array(values)[is_late * (1 + ROW_INDICES % 3)]
+    assert 'depends on column "period"' in evaluate_rows(rows, exit_code=2)
+
+
 def test_accepts_restarted_numbering_in_small_holdout(evaluate_rows):
     rows = create_rows(0.8, 0.1, 0.3, row_count=60_000).sort_values("offer", kind="stable")
     is_holdout = np.random.default_rng(9).random(len(rows)) < 0.03

@@ -81,13 +81,13 @@ void InferredChecks::apply_profile_decision(const ResultEntries& decision) {
       continue;
     }
     const bool is_named = named_columns_.contains(column.name);
-    const bool has_text_serials =
-        column.has_text_serial_numbers() || (column.has_serial_numbers() && column.has_close_large_integers());
+    const std::optional<int> serial_run_index =
+        column.has_serial_numbers() && column.has_close_large_integers() ? -1 : column.find_serial_run_index();
     const bool precedes_treatment = column.precedes_treatment() && !column.nearly_determines_label();
-    if (has_text_serials || (!is_named && (column.has_serial_numbers() || precedes_treatment))) {
+    if (serial_run_index || (!is_named && (column.has_serial_numbers() || precedes_treatment))) {
       allocation_check_.column_names.push_back(column.name);
       allocation_check_.inferred_columns[column.name] = {.may_record_treatment = !column.has_assignment_dates(),
-                                                         .has_text_serials = has_text_serials};
+                                                         .serial_run_index = serial_run_index};
       if (!precedes_treatment && column.repetition.treatment_agreement == 0)
         numbering_columns_[column.name] = allocation_check_.inferred_columns[column.name];
     }

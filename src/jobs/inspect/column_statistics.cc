@@ -4,11 +4,13 @@
 #include <array>
 #include <nlohmann/json.hpp>
 #include <regex>
+#include <set>
 
 #include "common/canonical_json.h"
 #include "common/error.h"
 #include "input/csv/formatted_number.h"
 #include "input/date_text.h"
+#include "input/digit_runs.h"
 #include "jobs/inspect/column_profile.h"
 #include "model/json_field.h"
 #include "model/text.h"
@@ -118,6 +120,32 @@ bool has_protected_name(const std::string& name) {
 bool has_number_symbol(const std::string& text) {
   const std::optional<NumberFormat> format = suggest_number_format({&text, 1});
   return format && !format->symbols.empty();
+}
+
+// Returns the index of the digit run with the most distinct values, among those with three digits in most `texts`.
+std::optional<int> find_varying_run_index(const std::vector<std::string>& texts) {
+  constexpr size_t kMinDigitCount = 3;
+  std::optional<int> best_index;
+  size_t max_value_count = 1;
+  for (const int index : {-1, -2, -3, -4, 0, 1, 2, 3}) {
+    std::set<std::string_view> values;
+    size_t match_count = 0;
+    for (const std::string& text : texts) {
+      const std::string_view digits = find_digit_run(text, index);
+      if (digits.size() < kMinDigitCount) continue;
+      values.insert(digits);
+      ++match_count;
+    }
+    if (4 * match_count < 3 * texts.size() || values.size() <= max_value_count) continue;
+    max_value_count = values.size();
+    best_index = index;
+  }
+  return best_index;
+}
+
+std::pair<std::string_view, std::string_view> split_around_run(std::string_view text, int run_index) {
+  const std::string_view digits = find_digit_run(text, run_index);
+  return {{text.begin(), digits.begin()}, {digits.end(), text.end()}};
 }
 
 }  // namespace
@@ -273,16 +301,36 @@ bool ColumnStatistics::has_serial_numbers() const {
          (appears_nearly_unique && distinct_count >= kMinIdentifierCount && has_dense_numbers());
 }
 
-bool ColumnStatistics::has_text_serial_numbers() const {
-  static const std::regex serial_pattern(R"(.*\d{3}(-[A-Za-z]{1,3})?)");
-  static const std::regex suffixed_pattern(R"(.*\d{3}\D{0,4})");
-  // Only the name distinguishes the suffix of "1001 A" from the unit of "1001 KRW".
-  const bool is_named = is_named_identifier();
-  if (!is_named && (has_quantity_name(name) || std::ranges::any_of(text_examples, has_number_symbol))) return false;
-  const auto is_serial = [is_named](const std::string& text) {
-    return std::regex_match(text, is_named ? suffixed_pattern : serial_pattern);
-  };
-  return text_count > number_count && has_row_identifiers() && std::ranges::all_of(text_examples, is_serial);
+// Independent amounts that fill a share of their range repeat in half that share of the rows. Serial numbers do not.
+bool ColumnStatistics::has_dense_text_numbers(int run_index) const {
+  constexpr double kMinUniqueDensity = 0.08;  // The profile's sample of such amounts has 10 repetitions on average.
+  std::set<double> numbers;
+  std::set<std::pair<std::string_view, std::string_view>> affixes;
+  for (const std::string& text : text_examples) {
+    const std::string digits(find_digit_run(text, run_index));
+    if (digits.empty()) continue;
+    numbers.insert(std::stod(digits));
+    affixes.insert(split_around_run(text, run_index));
+  }
+  if (2 * affixes.size() > numbers.size()) return false;  // The column may have many other affixes.
+  const double density =
+      static_cast<double>(text_count) / ((*numbers.rbegin() - *numbers.begin()) * static_cast<double>(affixes.size()));
+  return appears_unique ? density >= kMinUniqueDensity : appears_nearly_unique && density >= kMinSerialDensity;
+}
+
+std::optional<int> ColumnStatistics::find_serial_run_index() const {
+  if (text_count <= number_count || !has_row_identifiers()) return std::nullopt;
+  const std::optional<int> run_index = find_varying_run_index(text_examples);
+  if (!run_index || is_named_identifier()) return run_index;
+  if (has_quantity_name(name) || std::ranges::any_of(text_examples, has_number_symbol)) return std::nullopt;
+  bool may_have_unit = false;
+  for (const std::string& text : text_examples) {
+    const auto [prefix, suffix] = split_around_run(text, *run_index);
+    const bool is_zero_padded = prefix.empty() && text.starts_with('0') && text.size() > suffix.size() + 1;
+    if (is_zero_padded) return run_index;
+    may_have_unit |= !suffix.empty() && !(prefix.ends_with('-') && suffix.starts_with('-'));
+  }
+  return !may_have_unit || has_dense_text_numbers(*run_index) ? run_index : std::nullopt;
 }
 
 bool ColumnStatistics::has_close_large_integers() const {

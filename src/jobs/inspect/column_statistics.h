@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -60,10 +61,10 @@ struct ColumnStatistics {
 
   // Returns whether the column has enough values for units of randomization, and holds no dates.
   [[nodiscard]] bool may_identify_units() const;
-  // Return whether the rows that pass the filter have identifiers that may follow the order of assignment: integers, or
-  // texts such as "L-0042".
+  // Returns whether the rows that pass the filter have integer identifiers that may follow the order of assignment.
   [[nodiscard]] bool has_serial_numbers() const;
-  [[nodiscard]] bool has_text_serial_numbers() const;
+  // If they have such numbers within texts, as in "L-0042-01", returns their index for find_digit_run.
+  [[nodiscard]] std::optional<int> find_serial_run_index() const;
   // Returns whether the column has integers beyond 2^53 that are too close together to be ordered as float64.
   [[nodiscard]] bool has_close_large_integers() const;
   // Returns whether the name rules out an effect of the treatment: a time of assignment, or an attribute such as age.
@@ -80,6 +81,7 @@ struct ColumnStatistics {
   [[nodiscard]] bool has_row_identifiers() const;
   [[nodiscard]] bool is_integer_identifier() const;
   [[nodiscard]] bool has_dense_numbers() const;
+  [[nodiscard]] bool has_dense_text_numbers(int run_index) const;
   [[nodiscard]] bool has_day_numbers() const;
   [[nodiscard]] bool has_unix_times() const;
 };

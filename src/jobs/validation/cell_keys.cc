@@ -11,6 +11,7 @@
 #include "input/column_sink.h"
 #include "input/dataset.h"
 #include "input/date_text.h"
+#include "input/digit_runs.h"
 #include "input/value_text.h"
 #include "model/text.h"
 
@@ -21,6 +22,8 @@ constexpr CellKey kMissingKey = 0;
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 constexpr int64_t kDayOffset = int64_t{1} << 40;  // Exceeds the days of any stored date, so that keys are positive.
 constexpr int64_t kHoursPerDay = 24;
+constexpr int kYearBitCount = 14;
+constexpr int kTextYearShift = kCellKindShift - kYearBitCount;
 
 constexpr CellKey create_key(CellKind kind, uint64_t payload) {
   return static_cast<uint64_t>(kind) << kCellKindShift | payload;
@@ -57,35 +60,46 @@ CellKey convert_text(std::string_view text, char decimal_separator) {
   return create_key(CellKind::kText, compute_crc32(text.substr(0, kDateBytes)) >> 2 << 32 | compute_crc32(text));
 }
 
-// Cuts a suffix such as "-A" or "/2024".
-std::string_view remove_serial_suffix(std::string_view text) {
-  constexpr size_t kYearSuffixSize = 5;
-  const size_t last_digit_index = text.find_last_of("0123456789");
-  if (last_digit_index == std::string_view::npos) return text;
-  text = text.substr(0, last_digit_index + 1);
-  if (text.size() <= kYearSuffixSize) return text;
-  const std::string_view prefix = text.substr(0, text.size() - kYearSuffixSize);
-  const std::string_view suffix = text.substr(prefix.size());
-  const bool is_year = suffix.starts_with("/19") || suffix.starts_with("/20");
-  return is_year && prefix.back() >= '0' && prefix.back() <= '9' ? prefix : text;
+// Returns the first number of four digits in a text such as "2024-01", "Q1 2024" or "31DEC9999".
+std::optional<uint64_t> find_text_year(std::string_view text) {
+  constexpr size_t kYearDigitCount = 4;
+  for (const int index : {0, 1, 2, -1}) {
+    const std::string_view digits = find_digit_run(text, index);
+    if (digits.size() != kYearDigitCount) continue;
+    const bool has_one_number = find_digit_run(text, 0).begin() == find_digit_run(text, -1).begin();
+    if (has_one_number && !resembles_date(std::string(text))) break;
+    return std::stoul(std::string(digits));
+  }
+  return std::nullopt;
 }
 
-CellKey convert_serial_text(std::string_view text) {
-  text = remove_serial_suffix(text);
+CellKey convert_dated_text(std::string_view text, char decimal_separator) {
+  const CellKey key = convert_text(text, decimal_separator);
+  if (get_cell_kind(key) != CellKind::kText) return key;
+  const uint64_t hash = (key - create_key(CellKind::kText, 0)) >> kYearBitCount;
+  return create_key(CellKind::kText, find_text_year(text).value_or(0) << kTextYearShift | hash);
+}
+
+CellKey convert_serial_text(std::string_view text, int run_index) {
   constexpr size_t kMaxDigitCount = 15;  // Such integers have distinct keys.
-  if (text.size() > kMaxDigitCount &&
-      text.find_first_not_of("0123456789", text.starts_with('-')) == std::string_view::npos)
-    text.remove_prefix(text.size() - kMaxDigitCount);
-  return convert_text(text.substr(text.find_last_not_of("0123456789") + 1), '.');
+  const std::string_view digits = find_digit_run(text, run_index);
+  return convert_text(digits.substr(digits.size() - std::min(digits.size(), kMaxDigitCount)), '.');
 }
 
 class CellKeySink final : public ColumnSink {
  public:
-  CellKeySink(const CellKeyConsumer& consume, const NumericConsumer& consume_numbers, bool has_text_serials = false)
-      : consume_(consume), consume_numbers_(consume_numbers), has_text_serials_(has_text_serials) {}
+  using TextConversion = std::function<CellKey(std::string_view text, char decimal_separator)>;
 
-  [[nodiscard]] bool is_numeric() const override { return !has_text_serials_; }
-  [[nodiscard]] bool needs_decimal_texts() const override { return has_text_serials_; }
+  // Unless `is_numeric`, `convert` also gets the cells that are stored as numbers.
+  CellKeySink(const CellKeyConsumer& consume, NumericConsumer consume_numbers, TextConversion convert,
+              bool is_numeric = true)
+      : consume_(consume),
+        consume_numbers_(std::move(consume_numbers)),
+        convert_(std::move(convert)),
+        is_numeric_(is_numeric) {}
+
+  [[nodiscard]] bool is_numeric() const override { return is_numeric_; }
+  [[nodiscard]] bool needs_decimal_texts() const override { return !is_numeric_; }
   [[nodiscard]] bool accepts_timestamps() const override { return true; }
 
   void append_timestamps(std::span<const std::optional<Timestamp>> values) override {
@@ -113,10 +127,7 @@ class CellKeySink final : public ColumnSink {
   void append_indices(std::span<const uint32_t> indices) override {
     append_cells(indices, [this](uint32_t index) {
       std::optional<CellKey>& key = dictionary_keys_[index];
-      if (!key) {
-        const std::string_view text = trim_text(dictionary_[index]);
-        key = has_text_serials_ ? convert_serial_text(text) : convert_text(text, decimal_separator_);
-      }
+      if (!key) key = convert_(trim_text(dictionary_[index]), decimal_separator_);
       return *key;
     });
   }
@@ -134,8 +145,9 @@ class CellKeySink final : public ColumnSink {
   }
 
   const CellKeyConsumer& consume_;
-  const NumericConsumer& consume_numbers_;
-  bool has_text_serials_;
+  NumericConsumer consume_numbers_;
+  TextConversion convert_;
+  bool is_numeric_;
   uint64_t row_offset_ = 0;
   std::array<CellKey, kMaxCellKeyBatchRows> keys_{};
   std::span<const std::string_view> dictionary_;
@@ -145,7 +157,33 @@ class CellKeySink final : public ColumnSink {
 
 }  // namespace
 
-CellKey compute_text_key(std::string_view text) { return convert_text(text, '.'); }
+CellKey compute_text_key(std::string_view text) { return convert_dated_text(text, '.'); }
+
+std::optional<double> find_key_year(CellKey key) {
+  constexpr double kDaysPerYear = 365.2425;
+  constexpr double kSecondsPerYear = 86400 * kDaysPerYear;
+  const CellKind kind = get_cell_kind(key);
+  const uint64_t payload = key - create_key(kind, 0);
+  if (kind == CellKind::kTime)
+    return 1970 + (static_cast<double>(payload >> kHourBitCount) - kDayOffset) / kDaysPerYear;
+  if (kind == CellKind::kText && payload >> kTextYearShift != 0) return payload >> kTextYearShift;
+  if (kind != CellKind::kNumber) return std::nullopt;
+  // The year of 0 and the units per year: of YYYY to YYYYMMDDhhmmss, of spreadsheet days, and of Unix times.
+  constexpr auto kScales = std::to_array<std::pair<double, double>>({{0, 1},
+                                                                     {0, 1e2},
+                                                                     {0, 1e4},
+                                                                     {0, 1e10},
+                                                                     {1900, kDaysPerYear},
+                                                                     {1970, kSecondsPerYear},
+                                                                     {1970, 1e3 * kSecondsPerYear},
+                                                                     {1970, 1e6 * kSecondsPerYear},
+                                                                     {1970, 1e9 * kSecondsPerYear}});
+  for (const auto& [epoch_year, units_per_year] : kScales) {
+    const double year = epoch_year + decode_number_key(key) / units_per_year;
+    if (is_recent_year(year)) return year;
+  }
+  return std::nullopt;
+}
 
 double decode_number_key(CellKey key) {
   const uint64_t ordered_bits = key << 2;
@@ -163,14 +201,22 @@ std::string format_cell_key(CellKey key) {
 
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                     const CellKeyConsumer& consume, const NumericConsumer& consume_numbers) {
-  CellKeySink sink(consume, consume_numbers);
+  CellKeySink sink(consume, consume_numbers, convert_text);
   dataset.read_cells(column_name, rows, sink);
 }
 
-void read_serial_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
+void read_dated_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
+                     const CellKeyConsumer& consume) {
+  CellKeySink sink(consume, {}, convert_dated_text);
+  dataset.read_cells(column_name, rows, sink);
+}
+
+void read_serial_keys(const Dataset& dataset, const std::string& column_name, RowRange rows, int run_index,
                       const CellKeyConsumer& consume) {
-  const NumericConsumer consume_numbers;
-  CellKeySink sink(consume, consume_numbers, /*has_text_serials=*/true);
+  const auto convert = [run_index](std::string_view text, char /*decimal_separator*/) {
+    return convert_serial_text(text, run_index);
+  };
+  CellKeySink sink(consume, {}, convert, /*is_numeric=*/false);
   dataset.read_cells(column_name, rows, sink);
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -26,8 +27,13 @@ inline constexpr size_t kMaxCellKeyBatchRows = 1024;
 
 inline CellKind get_cell_kind(CellKey key) { return static_cast<CellKind>(key >> kCellKindShift); }
 
-// Returns the key of a cell with the trimmed `text`.
+// Returns the key that read_dated_keys gives to a cell with the trimmed `text`.
 CellKey compute_text_key(std::string_view text);
+
+inline bool is_recent_year(double year) { return year >= 1990 && year < 2040; }
+
+// Returns the approximate year of a key of read_dated_keys. A number has one only if it encodes a recent date.
+std::optional<double> find_key_year(CellKey key);
 
 // Returns the least number that has `key`.
 double decode_number_key(CellKey key);
@@ -44,8 +50,12 @@ using CellKeyConsumer = std::function<void(uint64_t offset, std::span<const Cell
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                     const CellKeyConsumer& consume, const NumericConsumer& consume_numbers = {});
 
-// The same, but a text has the key of its last number other than a year, and a long integer that of its last 15 digits.
-void read_serial_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
+// The same, but the key of a text such as "12/31/2024" has the year in its highest bits.
+void read_dated_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
+                     const CellKeyConsumer& consume);
+
+// The same, but a cell has the key of the last 15 digits of find_digit_run(text, run_index).
+void read_serial_keys(const Dataset& dataset, const std::string& column_name, RowRange rows, int run_index,
                       const CellKeyConsumer& consume);
 
 }  // namespace exactsplit

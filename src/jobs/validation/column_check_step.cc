@@ -43,7 +43,7 @@ std::optional<Bytes> check_inferred_column(const std::string& column_name, const
   if (!compute_confounding_excess(groups)) return std::nullopt;
   // No filter can select a range of the numbers within texts.
   return create_confounding_entry(
-      column_name, groups, column.has_text_serials ? RangeAdvice() : find_constant_allocation(column_name, bins));
+      column_name, groups, column.serial_run_index ? RangeAdvice() : find_constant_allocation(column_name, bins));
 }
 
 // One tile for each column. Its partial sums are CellKeyHistograms with a counter for each stratum and class.
@@ -120,13 +120,15 @@ class ColumnCheckStep final : public Step {
     return check_.column_names[column_indices_[tile_index]];
   }
 
-  [[nodiscard]] bool has_text_serials(const std::string& column_name) const {
+  [[nodiscard]] std::string describe_key_conversion(const std::string& column_name) const {
     const auto column = check_.inferred_columns.find(column_name);
-    return column != check_.inferred_columns.end() && column->second.has_text_serials;
+    if (column == check_.inferred_columns.end()) return "named";
+    const std::optional<int> run_index = column->second.serial_run_index;
+    return run_index ? std::to_string(*run_index) : "dated";
   }
 
   [[nodiscard]] CacheKey get_cache_key(uint32_t tile_index, RowRange shard) const {
-    return {fmt::format("{}/{}/{}/{}", cache_prefix_, has_text_serials(get_column_name(tile_index)),
+    return {fmt::format("{}/{}/{}/{}", cache_prefix_, describe_key_conversion(get_column_name(tile_index)),
                         context_.dataset->identify_rows(shard)->digest, get_column_name(tile_index))};
   }
 
@@ -179,8 +181,8 @@ class ColumnCheckStep final : public Step {
 
 void InferredColumn::read_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                                const CellKeyConsumer& consume) const {
-  if (has_text_serials) return read_serial_keys(dataset, column_name, rows, consume);
-  read_cell_keys(dataset, column_name, rows, consume);
+  if (serial_run_index) return read_serial_keys(dataset, column_name, rows, *serial_run_index, consume);
+  read_dated_keys(dataset, column_name, rows, consume);
 }
 
 std::unique_ptr<Step> ColumnCheck::create_step(const JobContext& context, ProgressRange progress) const {

@@ -16,7 +16,7 @@ namespace exactsplit {
 // A column that is checked although the user did not name it, so only a finding without another explanation counts.
 struct InferredColumn {
   bool may_record_treatment = true;  // As row numbers do that were given after sorting by the treatment or the label.
-  bool has_text_serials = false;     // Its cells are read by read_serial_keys.
+  std::optional<int> serial_run_index;  // If set, its cells are read by read_serial_keys.
 
   void read_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                  const CellKeyConsumer& consume) const;

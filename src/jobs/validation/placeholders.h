@@ -6,8 +6,7 @@
 
 namespace exactsplit {
 
-// Returns one key for all cells that stand for an absent date, such as 9999-12-31, and `key` for any other.
-// Thread-safe.
+// Returns one key for the words that stand for an absent value, and `key` for any other. Thread-safe.
 CellKey normalize_placeholder(CellKey key);
 
 // Removes the bins of missing cells and of placeholders from the `bins` of keys that normalize_placeholder returned.
