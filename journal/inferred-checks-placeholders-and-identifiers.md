@@ -66,3 +66,26 @@ such column. The time was not measured.
 | A ramp-up along `100001-A` was certified under the name `applicationid` | A suffix needed a name whose last word is like `id` | A suffix after a hyphen is no unit, and needs none | `hyphenated` |
 | The placeholders 9999-12-01 and 1899-01-01 refused randomized rows | Truncation to months or years had moved them | They and the whole year 9999 are placeholders | `uncontacted` |
 | A numbering that restarts for each treatment is refused in a holdout of 3% | Repetitions are counted after the filter | [The whole input is tested](restarted-numbering.md) | `small_holdout` |
+
+## Rules instead of lists of spellings
+
+A fourth independent tester showed that the extended lists still missed cases, and matched too much.
+
+| Find | Cause | Fix | Test (`-k`) |
+|---|---|---|---|
+| A ramp-up along `100001-01` was certified | Only listed suffixes were cut | The serial number is the run of digits with the most values among the profile's 32 examples | `that_varies` |
+| An outcome such as `442413-KRW` was refused | Any short hyphenated suffix made a serial number | A number that may have a unit must fill 8% of its range without repeating, which independent amounts do not | `any_suffix` |
+| The placeholders `9999-12`, `99991201` and others refused randomized rows | They were not listed | Dates are split at gaps of over 10 years, and the four most frequent values outside the main period are left out | `any_notation` |
+
+Leaving out any one distant value would certify a pilot on one day that precedes a rollout (`-k pilot`). So a placeholder within
+10 years of the dates is checked as a date, and may need `--exclude`. The words `never` and `-` remain listed, because the rows do not
+distinguish them from `pilot`. If two runs of digits differ in all examples, only the last is checked.
+
+| Input | Refused before | Now |
+|---|---|---|
+| Randomized rows (`EXACTSPLIT_SEED_COUNT=30`, `-k any_order`) | Not rerun | 0 of 420 |
+| The real loan offers from the second wave on: 6 treatments, 2 labels | 2 of 12 | 2, for the feature `dormancy` |
+| The same with added suffixed ids, hexadecimal ids, amounts and placeholders | 12 of 12 | The same 2 |
+| The real credit defaults with a random treatment, without and with those columns | 0 and 12 of 12 | 0 and 0 |
+
+**Cost.** Each text of such a date column is searched for a year. The time was not measured.
