@@ -9,6 +9,7 @@ import pytest
 from deployment import Deployment, replace_input
 from file_faults import FileFaults
 from s3_servers import ACCESS_KEY, BUCKET, run_minio
+from support.program import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -51,3 +52,19 @@ def test_jobs_succeed_after_thread_limit(tmp_path, deployment, library_path, spa
             worker.send_request("GET", f"/v1/jobs/{response.document['id']}?wait_ms=3000")
     result = worker.wait_for_result(worker.submit_job(**submission))
     assert result == worker.run_job(job) == worker.run_job(local_job)
+
+
+@pytest.mark.parametrize("spare_thread_count", [0, 1, 2])
+def test_jobs_succeed_beside_worker_at_thread_limit(tmp_path, library_path, spare_thread_count):
+    faults = FileFaults(library_path, tmp_path / "faults")
+    with Deployment(tmp_path) as deployment:
+        # The path decides which worker a job prefers.
+        jobs = [deployment.generate_job(row_count=3000 + index) for index in range(24)]
+        limited_worker = deployment.start_worker("--failure-timeout", "1s", launcher=faults.launcher)
+        thread_count = len(os.listdir(f"/proc/{limited_worker.process.pid}/task"))
+        (faults.directory / "thread_limit").symlink_to(str(thread_count + spare_thread_count))
+        worker = deployment.start_worker("--failure-timeout", "1s")
+        for job_path in [worker.submit_job(job, worker_count=1) for job in jobs]:
+            worker.wait_for_result(job_path)
+        faults.reset_faults()
+        wait_until(lambda: limited_worker.address in worker.list_worker_addresses())

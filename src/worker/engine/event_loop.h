@@ -24,6 +24,8 @@ class EventLoop {
   // Runs `call` on a new thread, so that a stalled store call delays nothing else. At the process's thread limit, it
   // waits for a later tick. Call it from the loop's thread.
   void run_blocking(std::function<void()> call);
+  // Returns whether a call waits for a thread. Call it from the loop's thread.
+  [[nodiscard]] bool has_waiting_call() const { return !waiting_calls_.empty(); }
 
   // Runs the posted events, stops the thread, and waits for the blocking calls.
   void stop();

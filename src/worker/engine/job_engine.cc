@@ -30,6 +30,7 @@ class JobEngine::Implementation {
       resources.blocked_input_monitor.handle_tick();
       expire_reserved_positions();
       if (!hosts_.empty()) resources.services.worker_directory.mark_busy();
+      if (resources.event_loop.has_waiting_call()) resources.services.worker_directory.request_self_check();
       for (auto entry = hosts_.begin(); entry != hosts_.end();) (entry++)->second->handle_tick(elapsed);
     });
   }
@@ -255,6 +256,7 @@ class JobEngine::Implementation {
   void publish_progress(const std::string& job_id, std::optional<JobProgress> progress) {
     const std::lock_guard lock(progress_mutex);
     if (progress) {
+      if (progress->needs_self_check) resources.services.worker_directory.request_self_check();
       JobProgress& published = progress_by_job[job_id];
       if (progress->epoch != published.epoch) ++adopted_plan_count;
       published = std::move(*progress);

@@ -73,10 +73,13 @@ std::optional<JobProgress> ProgressTracker::get_progress(const std::optional<Err
                        .worker_count = state.plan ? state.plan->get_member_count() : 0,
                        .row_count = state.plan ? state.plan->get_content().job().row_count() : 0};
   const PlanBlocker& blocker = participant_.get_proposer().get_blocker();
+  const std::string stalled_address = participant_.find_stalled_member();
+  progress.needs_self_check =
+      blocker.kind == PlanBlocker::Kind::kStoreUnavailable || stalled_address == state.options.identity.api_address;
   switch (blocker.kind) {
     case PlanBlocker::Kind::kNone:
-      if (const std::string address = participant_.find_stalled_member(); !address.empty()) {
-        progress.detail = fmt::format("worker {} has completed no task for over {:g} s", address,
+      if (!stalled_address.empty()) {
+        progress.detail = fmt::format("worker {} has completed no task for over {:g} s", stalled_address,
                                       state.get_timeouts().get_stall_timeout());
       }
       return progress;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <random>
+#include <thread>
 
 #include "worker/process/log.h"
 
@@ -93,13 +94,27 @@ bool WorkerDirectory::has_overdue_write() {
   });
 }
 
+void WorkerDirectory::run_self_check() {
+  constexpr size_t kThreadsPerProposal = 4;
+  store_.check_readable();
+  std::ignore = store_.probe_prefix(key_prefix_ + format_incarnation(identity_.incarnation));
+  std::mutex exit_mutex;
+  std::array<std::jthread, kThreadsPerProposal> threads;
+  const std::scoped_lock lock(exit_mutex);
+  for (std::jthread& thread : threads) thread = std::jthread([&] { const std::scoped_lock exit_lock(exit_mutex); });
+  needs_self_check_ = false;
+}
+
 milliseconds WorkerDirectory::renew_lease() {
   if (has_overdue_write()) return kOverdueWriteCheckInterval;
+  // An idle lease is replaced first, because it expires only after minutes.
+  if (needs_self_check_ && !has_idle_key_) run_self_check();
   const Lease busy_lease{identity_, compute_renewal_interval(worker_count_, put_latency_)};
   const Lease idle_lease{identity_, compute_idle_renewal_interval(worker_count_)};
   const Lease& lease = is_idle() && idle_lease.renewal_interval > busy_lease.renewal_interval ? idle_lease : busy_lease;
   const std::string key = key_prefix_ + encode_lease_name(lease);
   own_keys_.insert(key);
+  has_idle_key_ |= lease != busy_lease;
   const Clock::time_point start_time = Clock::now();
   // A worker that was idle must notice a store outage as early as a busy one.
   if (const std::scoped_lock lock(mutex_); renewal_deadline_)
@@ -109,6 +124,7 @@ milliseconds WorkerDirectory::renew_lease() {
   record_renewal(lease, busy_lease);
   // A listing is not atomic, so the key of an earlier interval stays until the second renewal of its successor.
   if (std::exchange(last_key_, key) == key) {
+    has_idle_key_ = lease != busy_lease;
     for (const std::string& own_key : own_keys_) {
       if (own_key != key) store_.remove(own_key);
     }

@@ -55,6 +55,10 @@ class WorkerDirectory {
   // than `timeout`, the lease is not renewed, so that other workers resume this worker's jobs. Does not block.
   [[nodiscard]] std::shared_ptr<const void> register_pending_write(std::chrono::milliseconds timeout);
 
+  // Suspends the renewals until this worker has read and listed the store, and started as many threads as a proposal
+  // needs. If it cannot, other workers resume its jobs, and new plans omit it. Does not block.
+  void request_self_check() { needs_self_check_ = true; }
+
   // Returns the live workers in order of api_address, from a listing that began at most `max_age` before the call.
   // Includes this worker while it holds its lease. Concurrent calls share a listing, which is expensive in a large
   // cluster: idle callers should scale `max_age` with get_worker_count(). Throws kUnavailable.
@@ -87,6 +91,8 @@ class WorkerDirectory {
   std::chrono::milliseconds maintain_leases();
 
   bool has_overdue_write();
+  // Throws if the check fails.
+  void run_self_check();
   void record_renewal(const Lease& lease, const Lease& busy_lease);
   [[nodiscard]] std::chrono::milliseconds get_outage_allowance() const;
   [[nodiscard]] bool has_listing(Clock::time_point call_time, std::chrono::milliseconds max_age) const;
@@ -106,11 +112,13 @@ class WorkerDirectory {
   std::atomic<Clock::time_point> failed_probe_time_ = Clock::time_point::min();
   std::atomic<size_t> worker_count_ = 1;
   std::atomic<bool> holds_lease_ = false;
+  std::atomic<bool> needs_self_check_ = false;
 
   // Used by one thread at a time: the renewal thread while it runs.
   std::chrono::milliseconds put_latency_{0};
   std::set<std::string> own_keys_;
   std::string last_key_;
+  bool has_idle_key_ = false;  // Until the first attempt to remove it.
 
   std::mutex listing_mutex_;                  // Held during a listing. Acquired before mutex_.
   Clock::time_point next_idle_listing_time_;  // Used by the maintenance thread.
