@@ -4,8 +4,12 @@
 #include <netinet/tcp.h>
 #include <sys/resource.h>
 
+#include <algorithm>
+#include <asio/as_tuple.hpp>
+#include <asio/steady_timer.hpp>
+#include <list>
+
 #include "common/error.h"
-#include "net/address.h"
 
 namespace exactsplit {
 namespace {
@@ -34,6 +38,12 @@ asio::ip::address resolve_listen_host(asio::io_context& context, const std::stri
   return entries.begin()->endpoint().address();
 }
 
+struct ProbeState {
+  asio::steady_timer timer;  // Cancelled when a probe succeeds, or none is pending.
+  std::optional<size_t> connected_index;
+  size_t pending_count = 0;
+};
+
 }  // namespace
 
 std::optional<asio::ip::address> parse_ip_address(const std::string& host) {
@@ -48,6 +58,36 @@ bool is_loopback_ip_address(const asio::ip::address& ip_address) {
     return asio::ip::make_address_v4(asio::ip::v4_mapped, ip_address.to_v6()).is_loopback();
   }
   return ip_address.is_loopback();
+}
+
+asio::awaitable<std::vector<asio::ip::address>> resolve_server(NetworkAddress server) {
+  constexpr std::chrono::milliseconds kProbeInterval{250};
+  constexpr std::chrono::milliseconds kProbeTimeout{2000};
+  if (const auto ip_address = parse_ip_address(server.host)) co_return std::vector(1, *ip_address);
+  const auto executor = co_await asio::this_coro::executor;
+  asio::ip::tcp::resolver resolver(executor);
+  const auto entries = co_await resolver.async_resolve(server.host, "");
+  std::vector<asio::ip::address> ip_addresses;
+  for (const auto& entry : entries) ip_addresses.push_back(entry.endpoint().address());
+  if (ip_addresses.size() < 2) co_return ip_addresses;
+
+  const auto state = std::make_shared<ProbeState>(asio::steady_timer(executor));
+  const auto deadline = std::chrono::steady_clock::now() + kProbeTimeout;
+  const std::chrono::milliseconds interval = std::min(kProbeInterval, kProbeTimeout / (2 * std::ssize(ip_addresses)));
+  std::list<TcpSocket> sockets;
+  for (size_t index = 0; index < ip_addresses.size() && !state->connected_index; ++index) {
+    sockets.emplace_back(executor).async_connect({ip_addresses[index], server.port},
+                                                 [state, index](const std::error_code& error) {
+                                                   if (!error && !state->connected_index)
+                                                     state->connected_index = index;
+                                                   if (--state->pending_count == 0 || !error) state->timer.cancel();
+                                                 });
+    ++state->pending_count;
+    state->timer.expires_at(index + 1 < ip_addresses.size() ? std::chrono::steady_clock::now() + interval : deadline);
+    co_await state->timer.async_wait(asio::as_tuple);
+  }
+  std::swap(ip_addresses.front(), ip_addresses[state->connected_index.value_or(0)]);
+  co_return ip_addresses;
 }
 
 bool is_host_of_this_machine(const std::string& host) {

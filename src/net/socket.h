@@ -1,10 +1,14 @@
 #pragma once
 
+#include <asio/awaitable.hpp>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <chrono>
 #include <optional>
 #include <string>
+#include <vector>
+
+#include "net/address.h"
 
 // Socket set-up that the transport and the HTTP server share.
 namespace exactsplit {
@@ -19,6 +23,10 @@ constexpr std::chrono::milliseconds kAcceptRetryInterval{20};
 std::optional<asio::ip::address> parse_ip_address(const std::string& host);
 
 bool is_loopback_ip_address(const asio::ip::address& ip_address);
+
+// Returns the IP addresses of the host. If there are several, probes them for up to 2 s, and moves the first that
+// accepts a connection to the front. Throws std::system_error. The executor must have one thread.
+asio::awaitable<std::vector<asio::ip::address>> resolve_server(NetworkAddress server);
 
 // Returns whether `host`, a name or an IP address, belongs to this machine.
 bool is_host_of_this_machine(const std::string& host);

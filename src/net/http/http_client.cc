@@ -2,9 +2,12 @@
 
 #include <httplib.h>
 
+#include <asio/co_spawn.hpp>
+#include <asio/use_future.hpp>
 #include <csignal>
 
 #include "net/address.h"
+#include "net/socket.h"
 #include "net/tls/tls_context.h"
 
 namespace exactsplit {
@@ -18,6 +21,20 @@ std::unique_ptr<httplib::ClientImpl> create_tls_client(const NetworkAddress& add
   // The cluster's CA has signed only the cluster's certificate, which all its hosts share.
   client->enable_server_hostname_verification(false);
   return client;
+}
+
+// httplib tries no further address after a connection timeout.
+void select_ip_address(httplib::ClientImpl& client) {
+  if (parse_ip_address(client.host())) return;
+  try {
+    asio::io_context context;
+    auto result = asio::co_spawn(context, resolve_server({client.host(), static_cast<uint16_t>(client.port())}),
+                                 asio::use_future);
+    context.run();
+    client.set_hostname_addr_map({{client.host(), result.get().at(0).to_string()}});
+  } catch (const std::system_error& error) {
+    throw_unavailable("cannot resolve host {}: {}", client.host(), error.what());
+  }
 }
 
 httplib::Request convert_request(const HttpRequest& source) {
@@ -66,6 +83,7 @@ HttpResponse HttpClient::download_response(const HttpRequest& request, const std
   httplib::ClientImpl& client = *implementation_->client;
   // Reconnects instead of racing with the server's idle timeout.
   if (std::chrono::steady_clock::now() - implementation_->last_response_time > kHttpIdleTimeout / 2) client.stop();
+  if (client.is_socket_open() == 0) select_ip_address(client);
   client.set_read_timeout(timeout);
   client.set_write_timeout(timeout);
 

@@ -127,7 +127,7 @@ class ConnectionPool::OutboundConnection final : public Connection {
 
   // The peer is terminated only if every address of its host refuses the connection.
   asio::awaitable<void> connect_socket(const NetworkAddress& address) {
-    const std::vector<asio::ip::address> ip_addresses = co_await resolve_host(address.host);
+    const std::vector<asio::ip::address> ip_addresses = co_await resolve_server(address);
     std::error_code failure = asio::error::connection_refused;
     for (const asio::ip::address& ip_address : ip_addresses) {
       if (is_closed_) break;
@@ -138,15 +138,6 @@ class ConnectionPool::OutboundConnection final : public Connection {
     }
     is_peer_terminated_ = failure == asio::error::connection_refused;
     throw std::system_error(failure, "connect");
-  }
-
-  asio::awaitable<std::vector<asio::ip::address>> resolve_host(const std::string& host) {
-    if (const auto ip_address = parse_ip_address(host)) co_return std::vector(1, *ip_address);
-    asio::ip::tcp::resolver resolver(pool_.context_);
-    const auto entries = co_await resolver.async_resolve(host, "");
-    std::vector<asio::ip::address> ip_addresses;
-    for (const auto& entry : entries) ip_addresses.push_back(entry.endpoint().address());
-    co_return ip_addresses;
   }
 
   ConnectionPool& pool_;
