@@ -55,7 +55,11 @@ nlohmann::json submit_job(ClusterClient& client, const JobRequest& request) {
       {"parameters", request.parameters},
       {"request_id", request.request_id.empty() ? encode_hex(generate_random_bytes(12)) : request.request_id},
       {"worker_count", client.get_requested_worker_count()}};
-  nlohmann::json status = client.request_json({.method = "POST", .path = "/v1/jobs", .body = body.dump()});
+  // The worker may search the store for the policy, and a retry at another worker would repeat that search.
+  constexpr std::chrono::milliseconds kMaxSearchTime{60000};
+  const auto search_time = request.parameters.contains("policy") ? std::min(client.get_timeout() / 4, kMaxSearchTime)
+                                                                 : std::chrono::milliseconds(0);
+  nlohmann::json status = client.request_json({.method = "POST", .path = "/v1/jobs", .body = body.dump()}, search_time);
   if (!request.request_id.empty() && status.value("is_repeated", false)) {
     const std::chrono::sys_seconds time(std::chrono::seconds(status.at("submission_time_ms").get<int64_t>() / 1000));
     fmt::println(stderr,

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <future>
+#include <map>
+#include <mutex>
 
 #include "net/http/http_server.h"
 #include "worker/engine/job_engine.h"
@@ -21,6 +24,8 @@ struct ApiContext {
   const PeerClient& peer_client;
   std::atomic<WorkerState> state = WorkerState::kServing;
   std::atomic<uint64_t> accepted_job_count = 0;
+  std::mutex policy_search_mutex;
+  std::map<std::string, std::shared_future<void>> policy_searches;  // Those that are running, by their query.
 };
 
 // Each adds one group of the routes in docs/api.md.

@@ -85,6 +85,23 @@ void index_earlier_results(ApiContext& context, const PolicyQuery& query) {
   }
 }
 
+// Calls index_earlier_results, or waits for a running call with the same `query`, as a retried request finds one.
+void run_shared_search(ApiContext& context, const PolicyQuery& query) {
+  const std::string key = query.digest + query.counts_digest + query.manifest_digest;
+  std::packaged_task<void()> search([&] { index_earlier_results(context, query); });
+  std::unique_lock lock(context.policy_search_mutex);
+  const auto [entry, is_new] = context.policy_searches.try_emplace(key, search.get_future());
+  const std::shared_future<void> result = entry->second;
+  if (is_new) {
+    lock.unlock();
+    search();
+    lock.lock();
+    context.policy_searches.erase(entry);
+  }
+  lock.unlock();
+  result.get();
+}
+
 bool has_manifest(ApiContext& context, const std::string& digest) {
   return get_content_object_size(context.services.store, get_manifest_key(digest)).has_value();
 }
@@ -94,7 +111,7 @@ std::vector<PolicyEntry> find_policy_entries(ApiContext& context, const PolicyQu
   if (std::ranges::count(listing.entries, query.digest, &PolicyEntry::digest) > 0) return std::move(listing.entries);
   // Other entries cause a refusal, for which the marker is insufficient: an earlier release may have run a job since.
   if (listing.entries.empty() && listing.has_search_marker) return {};
-  index_earlier_results(context, query);
+  run_shared_search(context, query);
   return list_policy_entries(context.services.store, query.counts_digest).entries;
 }
 
