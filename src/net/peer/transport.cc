@@ -18,7 +18,10 @@ namespace {
 
 // The event loop of one channel.
 struct ChannelLoop {
-  ChannelLoop(TransportState& state, Channel channel) : pool(state, context, channel) {}
+  ChannelLoop(TransportState& state, Channel channel) : pool(state, context, channel) {
+    // asio opens the reactor's descriptors with the first socket object. A failure in a handler would end the process.
+    const TcpSocket socket(context);
+  }
 
   void start_thread(const char* name) {
     thread = std::thread([this, name] {

@@ -1,4 +1,5 @@
 #include <asio/co_spawn.hpp>
+#include <filesystem>
 #include <future>
 #include <list>
 #include <random>
@@ -221,6 +222,20 @@ TEST(TransportInputTest, ClosesConnectionWhenTlsRecordStaysIncomplete) {
   asio::write(stream.get_socket(), asio::buffer(Bytes("\x17\x03\x03\x20\x20") + Bytes(0x20, 'x')));
   Bytes reply(1 << 16, '\0');
   EXPECT_THROW(run_coroutine(stream.read_bytes(reply)), std::system_error);
+}
+
+TEST(TransportInputTest, FirstConnectionOfAChannelNeedsOnlyItsOwnDescriptor) {
+  TestPeer sender(1);
+  TestPeer receiver(2, {.connect_timeout = 1h});
+  const Bytes hello = encode_frame(encode_hello({{3, "", ""}, 2, Channel::kBulk}, get_test_credentials().token, ""));
+  RawClient client(receiver.transport.get_port());
+  while (receiver.transport.get_statistics().open_connection_count == 0) std::this_thread::sleep_for(1ms);
+  const auto count_descriptors = [] { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); };
+  const auto descriptor_count = count_descriptors();
+  client.write_bytes(hello + encode_frame({"header", "payload"}));
+  receiver.frames.pop();
+  expect_delivery(sender, receiver, Channel::kSmallJobs);
+  EXPECT_EQ(count_descriptors(), descriptor_count + 2);
 }
 
 TEST(TransportInputTest, ClosesConnectionOnMalformedOrOversizedHello) {
