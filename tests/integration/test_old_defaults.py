@@ -13,10 +13,10 @@ JOB_ID = "0" * 24
 
 
 def write_object(path, document):
-    content = json.dumps(document).encode()
+    content = document if isinstance(document, bytes) else json.dumps(document).encode()
     compute_checksum = ctypes.CDLL(f"{sys.prefix}/lib/libxxhash.so").XXH3_64bits
     compute_checksum.restype = ctypes.c_uint64
-    path.parent.mkdir(exist_ok=True)
+    path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(
         b"exactsplit-object 1 %016x\n" % compute_checksum(content, ctypes.c_size_t(len(content))) + content
     )
@@ -71,3 +71,39 @@ def test_release_0_4_cannot_pin_a_new_job_once_its_record_exists(tmp_path):
         assert (header.split()[1], content) == ("2", "")
         assert old_pin_path.parent.name == record_path.read_text().split()[2]
         assert old_pin_path.stat().st_mtime_ns <= record_path.stat().st_mtime_ns
+
+
+@pytest.mark.parametrize("is_pin_of_lost_job", [False, True])
+def test_resumed_job_of_release_0_2_0_keeps_its_pinned_files(tmp_path, is_pin_of_lost_job):
+    for name in ["data", "lost"]:
+        (tmp_path / name).mkdir()
+        pyarrow.parquet.write_table(create_table(), tmp_path / name / "0.parquet")
+    job = create_job(input={"paths": [str(tmp_path / "data")]})
+    pinned_job = replace_input(
+        job, reader_version=1, paths=[str(tmp_path / ("lost" if is_pin_of_lost_job else "data"))]
+    )
+    with Deployment(tmp_path) as deployment:
+        inspector = deployment.start_worker("--pool", "inventory")
+        digest = inspector.request_document("/v1/inventories", {"job": pinned_job})["digest"]
+        write_job_of_release(deployment.store, job, "")
+        write_object(deployment.store / "jobs" / JOB_ID / "inventory", digest.encode())
+        pyarrow.parquet.write_table(create_table(seed=1), tmp_path / "data/1.parquet")
+        policy = json.loads(deployment.start_worker().wait_for_result(f"/v1/jobs/{JOB_ID}"))
+        assert policy["row_count"] == (2400 if is_pin_of_lost_job else 1200)
+
+
+@pytest.mark.parametrize(("delay_ms", "expected_state"), [(1, "cancelled"), (-1, "succeeded")])
+def test_cancellation_by_release_0_2_0_ends_only_an_earlier_submission(tmp_path, delay_ms, expected_state):
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker()
+        job_path = worker.submit_job(deployment.generate_job("--job-only"))
+        status = worker.wait_for_outcome(job_path)
+        worker.stop_process()
+        outcome_path = deployment.store / "outcomes" / status["id"]
+        outcome = json.loads(outcome_path.read_bytes().split(b"\n")[1])
+        del outcome["record_checksum"], outcome["save_id"]
+        outcome |= {"state": "cancelled", "error": "cancelled", "release": "0.2.0", "result_digest": ""}
+        outcome["completion_time_ms"] = status["submission_time_ms"] + delay_ms
+        outcome_path.unlink()
+        write_object(outcome_path, json.dumps(outcome).encode() + b"\n")
+        assert deployment.start_worker().wait_for_outcome(job_path)["state"] == expected_state

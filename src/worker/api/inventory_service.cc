@@ -37,6 +37,16 @@ void check_absolute_paths(const JobInput& input) {
   }
 }
 
+bool is_in_agreement(const Inventory& inventory, JobInput input) {
+  input.is_replay = false;  // A replay's paths are not compared.
+  try {
+    check_inventory_agreement(inventory, input);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 InventoryService::InventoryService(Store& store, JobStore& job_store, ObjectRelay& object_relay,
@@ -72,7 +82,14 @@ std::shared_ptr<const Inventory> InventoryService::pin_inventory(const JobRecord
   if (job.input.inventory) return load_pinned_inventory(*job.input.inventory);
   const std::string key = get_pin_key(record);
   if (std::optional<Bytes> digest = is_new_job ? std::nullopt : store_.get(key)) return load_pinned_inventory(*digest);
-  auto inventory = create_job_inventory(record, task_runner, memory);
+  std::shared_ptr<const Inventory> inventory;
+  if (const auto digest =
+          record.has_default_format && !is_new_job ? store_.get(get_pin_key_of_release_0_2_0(record)) : std::nullopt) {
+    inventory = load_pinned_inventory(*digest);
+    // That key does not name the record, so a job that a restore has lost may have written it.
+    if (!is_in_agreement(*inventory, job.input)) inventory.reset();
+  }
+  if (!inventory) inventory = create_job_inventory(record, task_runner, memory);
   // A job that loses its pin and its plans starts again.
   if (store_.put_without_barrier(key, inventory->digest)) return inventory;
   inventory.reset();

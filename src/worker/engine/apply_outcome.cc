@@ -42,8 +42,7 @@ std::set<std::string> load_legacy_request_digests(Store& store, JobStore& job_st
   const Job job = parse_job(job_document);
   std::optional<std::string> inventory_digest = job.input.inventory;
   if (!inventory_digest) inventory_digest = store.get_without_barrier(get_pin_key(record));
-  // The pin of release 0.2.0.
-  if (!inventory_digest) inventory_digest = store.get_without_barrier(get_job_prefix(record.id) + "inventory");
+  if (!inventory_digest) inventory_digest = store.get_without_barrier(get_pin_key_of_release_0_2_0(record));
   const auto compute_digests = [&](const std::string& digest) {
     return compute_legacy_request_digests(digest, job.settings, complete_record->parameters);
   };

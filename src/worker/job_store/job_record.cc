@@ -80,7 +80,10 @@ bool have_same_request(const JobRecord& first, const JobRecord& second) {
 }
 
 bool is_outcome_of(const Outcome& outcome, const JobRecord& record) {
-  return outcome.record_checksum == record.checksum || (outcome.record_checksum == 0 && record.release.empty());
+  if (outcome.record_checksum != 0) return outcome.record_checksum == record.checksum;
+  // Release 0.2.0 cannot run the job of a later release, but it can cancel it.
+  return record.release.empty() ||
+         (outcome.state == OutcomeState::kCancelled && outcome.completion_time_ms >= record.submission_time_ms);
 }
 
 std::string create_job_id(const std::string& request_id) {

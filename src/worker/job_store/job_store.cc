@@ -91,6 +91,8 @@ std::string get_pin_key(const JobRecord& record) {
                      record.release.empty() ? "inventory" : "pin");
 }
 
+std::string get_pin_key_of_release_0_2_0(const JobRecord& record) { return get_job_prefix(record.id) + "inventory"; }
+
 JobStore::JobStore(Store& store, ObjectRelay& object_relay, const std::string& pool_id, uint64_t memory_limit)
     : store_(store),
       object_relay_(object_relay),

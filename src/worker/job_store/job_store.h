@@ -29,6 +29,7 @@ std::string get_job_prefix(const std::string& job_id);
 
 // Returns the key of the object that holds the digest of the job's inventory.
 std::string get_pin_key(const JobRecord& record);
+std::string get_pin_key_of_release_0_2_0(const JobRecord& record);
 
 // The durable state of jobs: records, outcomes and one pool's index of unfinished jobs. Every answer comes from
 // the store, which may have been restored from a backup since the last call.
