@@ -197,3 +197,23 @@ def test_draft_and_bundle_ignore_jobs_of_verify_and_of_deleted_copies(workspace)
     workspace.run_command(*export_arguments)
     assert bundle_path.read_bytes() == bundle
     assert workspace.run_command("init", "--from", workspace.policy_path).stdout == draft
+
+
+def test_local_training_files_are_recognized_on_another_holder(workspace):
+    def pin_files(path, row_count, data_directory):
+        workspace.worker.stop_process()
+        workspace.worker = workspace.deployment.start_worker("--data-directory", data_directory)
+        job = create_job(input={"paths": [path], "expected_row_count": row_count})
+        job["input"]["inventory"] = workspace.worker.request_document("/v1/inventories", {"job": job})["digest"]
+        return job
+
+    job = pin_files("local://data", 4000, workspace.directory)
+    workspace.policy_path.write_bytes(workspace.worker.run_job(job))
+    (workspace.directory / "disk").symlink_to(workspace.directory)
+    job_path = write_job(
+        workspace.directory, pin_files("local://data/part1.parquet", 2000, workspace.directory / "disk")
+    )
+    evaluation = json.loads(
+        workspace.run_command("evaluate", workspace.policy_path, "--job", job_path, "--json").stdout
+    )
+    assert evaluation["training_overlap"] == "shared_files"

@@ -6,6 +6,7 @@
 
 #include "cli/client/job_client.h"
 #include "common/hash.h"
+#include "input/inventory/content_digest.h"
 #include "model/manifest_encoding.h"
 #include "scoring/policy_check.h"
 
@@ -79,7 +80,8 @@ std::set<Json> list_file_identities(ClusterClient& client, const std::string& in
   std::set<Json> identities;
   for (const Json& file : inventory.at("files")) {
     if (file.at("row_count") == 0) continue;
-    identities.insert(Json::array({file.at("version"), file.at(file.at("size_bytes") == 0 ? "uri" : "size_bytes")}));
+    identities.insert(Json::array(
+        {remove_holder_suffix(file.at("version")), file.at(file.at("size_bytes") == 0 ? "uri" : "size_bytes")}));
   }
   return identities;
 }

@@ -8,6 +8,7 @@
 #include <array>
 #include <climits>
 #include <fstream>
+#include <sstream>
 
 #include "common/file.h"
 #include "common/hash.h"
@@ -19,12 +20,22 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::string_view kHolderPrefix = ",holder=";
-
 // Returns "inode=NUMBER" from the version of a file.
 std::string_view find_inode(std::string_view version) {
   version.remove_prefix(std::min(version.size(), version.find("inode=")));
   return version.substr(0, version.find(','));
+}
+
+// Volumes that were filled alike have equal inode numbers. Returns false if the file system records no creation time.
+bool is_created_before_version(const std::filesystem::path& path, const std::string& version) {
+  constexpr std::string_view kPrefix = "ctime=";
+  std::istringstream stream(version.substr(std::min(version.size(), version.find(kPrefix))));
+  std::pair<int64_t, uint32_t> change_time;
+  char separator = 0;
+  struct statx status{};
+  return stream.ignore(kPrefix.size()) >> change_time.first >> separator >> change_time.second &&
+         ::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) == 0 && (status.stx_mask & STATX_BTIME) != 0 &&
+         std::pair<int64_t, uint32_t>(status.stx_btime.tv_sec, status.stx_btime.tv_nsec) <= change_time;
 }
 
 std::string read_machine_name() {
@@ -172,9 +183,7 @@ std::string format_holder_suffix(const std::filesystem::path& data_directory) {
       compute_checksum(std::filesystem::absolute(data_directory).native(), compute_checksum(machine_name)));
 }
 
-std::string remove_holder_suffix(const std::string& version) { return version.substr(0, version.find(kHolderPrefix)); }
-
-bool is_changed_copy(const std::string& pinned_version, const FileStatus& status,
+bool is_changed_copy(const std::string& pinned_version, const std::string& uri, const FileStatus& status,
                      const std::filesystem::path& data_directory) {
   if (is_content_digest(pinned_version) ||
       is_same_version(status.version, pinned_version.substr(0, pinned_version.find(",sample="))))
@@ -182,7 +191,8 @@ bool is_changed_copy(const std::string& pinned_version, const FileStatus& status
   if (pinned_version.find(kHolderPrefix) != std::string::npos)
     return pinned_version.ends_with(format_holder_suffix(data_directory));
   // Releases up to 0.4.1 named no holder.
-  return find_inode(status.version) != "inode=0" && find_inode(status.version) == find_inode(pinned_version);
+  return find_inode(status.version) != "inode=0" && find_inode(status.version) == find_inode(pinned_version) &&
+         is_created_before_version(resolve_file_path(uri, data_directory), pinned_version);
 }
 
 bool try_sync_file(const std::filesystem::path& path) {

@@ -8,6 +8,7 @@
 namespace exactsplit {
 
 inline constexpr std::string_view kDigestPrefix = "sha256:";
+inline constexpr std::string_view kHolderPrefix = ",holder=";
 
 // Makes this process record digests under `cache_directory`, and use the records of earlier processes. Thread-safe.
 void set_digest_cache_directory(const std::filesystem::path& cache_directory);
@@ -38,10 +39,12 @@ std::string compute_comparable_version(const std::string& pinned_version, const 
 // Returns a suffix for a pinned copy version that names this machine and `data_directory`. Comparisons ignore it, so a
 // disk may move to another machine.
 std::string format_holder_suffix(const std::filesystem::path& data_directory);
-std::string remove_holder_suffix(const std::string& version);
+inline std::string remove_holder_suffix(const std::string& version) {
+  return version.substr(0, version.find(kHolderPrefix));
+}
 
 // Returns whether `status` shows that the copy with `pinned_version` was here, and has been changed or replaced.
-bool is_changed_copy(const std::string& pinned_version, const FileStatus& status,
+bool is_changed_copy(const std::string& pinned_version, const std::string& uri, const FileStatus& status,
                      const std::filesystem::path& data_directory);
 
 // Returns whether `version` is a result of compute_content_digest.

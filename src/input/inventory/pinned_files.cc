@@ -81,7 +81,7 @@ bool PinnedFiles::has_changed_copy(size_t file_index) const {
   const InputFile& file = inventory_.files[file_index];
   try {
     return is_local_uri(file.uri) &&
-           is_changed_copy(file.version, fetch_file_status(file.uri, data_directory_), data_directory_);
+           is_changed_copy(file.version, file.uri, fetch_file_status(file.uri, data_directory_), data_directory_);
   } catch (const Error&) {
     return false;  // An absent file may return with its mount.
   }

@@ -104,6 +104,16 @@ TEST_F(DatasetTest, ReadsOnlyLocalReplicasWithThePinnedContent) {
   EXPECT_EQ(read_numbers(dataset, "x", RowRange{1, 3}), (Numbers{1, 2}));
 }
 
+TEST_F(DatasetTest, DoesNotTakeALaterCopyWithThePinnedInodeNumberForAChangedFile) {
+  job_.input.paths = {"local://"};
+  write_file("0", encode_x("[0]"));
+  Inventory inventory = pin_input();
+  // Release 0.4.1 named no holder. Its file was pinned before this one was created.
+  std::string& version = inventory.files[0].version;
+  version = version.substr(0, version.find("mtime=")) + "mtime=1.000000000,ctime=1.000000000,sample=0000000000000000";
+  EXPECT_TRUE(open_dataset(inventory).find_changed_rows(RangeSet({0, 1})).empty());
+}
+
 TEST_F(DatasetTest, ReadsOnlyThePinnedCopyOfALocalFileWithoutReplicas) {
   job_.input.paths = {"local://"};
   for (const int value : {0, 1, 2}) write_file(std::to_string(value), encode_x(fmt::format("[{}]", value)));
