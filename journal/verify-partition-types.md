@@ -11,3 +11,13 @@ any job, a directory now also equals a filter's string that is spelled like it.
 **Test.** `test_filter_values.py`, with the column as a filter and as a feature.
 
 **Cost.** One more key in the job. Workers of earlier releases refuse it.
+
+## The reverse case
+
+**Found by** another independent tester of operations. The input had `rate=1.50/` and `rate=2.25/`, and later gained `rate=3.125/` in a month
+that the filter removes. The column became text, and `verify --input` exited with 4.
+
+**Fix.** With `--input` and a filter, `verify` names the columns whose type changed a spelling in `input.typed_partitions`. If their values have
+no common type, each has its own.
+
+**Test.** `test_verify_ignores_type_of_partition_that_the_filter_removes`.

@@ -67,7 +67,7 @@ class Dataset::Implementation {
         parquet_source_(files_, pipeline_, cache, task_runner, !job.input.is_replay),
         csv_source_(files_, pipeline_, job, settings, cache, task_runner),
         synthetic_source_(*inventory_),
-        partition_values_(*inventory_, job.input.text_partitions),
+        partition_values_(*inventory_, job.input.text_partitions, job.input.typed_partitions),
         column_order_(inventory_->column_order) {
     csv_options_.reader_version = inventory_->reader_version;
     std::set<std::vector<std::string>> empty_schemas;

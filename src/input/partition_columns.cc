@@ -93,7 +93,8 @@ std::vector<PartitionColumn> parse_partition_columns(std::string_view uri) {
   return columns;
 }
 
-PartitionValues::PartitionValues(const Inventory& inventory, std::span<const std::string> text_names)
+PartitionValues::PartitionValues(const Inventory& inventory, std::span<const std::string> text_names,
+                                 std::span<const std::string> typed_names)
     : reader_version_(inventory.reader_version) {
   std::set<std::pair<std::string, std::string>> values;
   for (const InputFile& file : inventory.files) {
@@ -117,7 +118,15 @@ PartitionValues::PartitionValues(const Inventory& inventory, std::span<const std
     types.is_float =
         has_printed_exponent(text) && (first_text == text || parse_rational(first_text) == parse_rational(text));
   }
+  for (const std::string& name : typed_names) {
+    PossibleTypes& types = types_by_name_[name];
+    types.has_individual_types = !types.is_boolean && !types.is_float && !types.decimal_scale;
+  }
   for (const std::string& name : text_names) types_by_name_[name] = {.is_boolean = false, .is_float = false};
+  for (const auto& [name, text] : values) {
+    if ((respelled_names_.empty() || respelled_names_.back() != name) && normalize_text(name, text) != text)
+      respelled_names_.push_back(name);
+  }
 }
 
 std::vector<std::string> PartitionValues::list_mixed_columns() const {
@@ -151,7 +160,13 @@ Bytes PartitionValues::encode_texts(const std::string& uri) const {
 std::string PartitionValues::normalize_text(const std::string& column_name, const std::string& text) const {
   if (reader_version_ == 1) return text;
   if (is_null(text, reader_version_)) return "";
-  const PossibleTypes& types = types_by_name_.at(column_name);
+  PossibleTypes types = types_by_name_.at(column_name);
+  if (types.has_individual_types) {
+    types = {.is_boolean = is_boolean(text),
+             .is_float = is_float(text) && has_printed_exponent(text),
+             .decimal_scale = find_decimal_scale(text, reader_version_),
+             .is_integer = is_integer(text)};
+  }
   if (types.is_boolean) return parse_number(text) == 1 ? "true" : "false";
   const bool is_scientific_float = types.is_float && text.find('E') != std::string::npos;
   if (types.decimal_scale && reader_version_ >= 3 && !is_scientific_float)

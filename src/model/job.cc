@@ -23,8 +23,8 @@ std::string parse_digest(const JsonField& field) {
 }
 
 JobInput parse_input(const JsonField& field) {
-  field.check_keys(
-      {"paths", "expected_row_count", "inventory", "filter", "csv", "text_partitions", "reader_version", "replay"});
+  field.check_keys({"paths", "expected_row_count", "inventory", "filter", "csv", "text_partitions", "typed_partitions",
+                    "reader_version", "replay"});
   const JsonField paths = field.get_member("paths");
   JobInput input{.paths = parse_distinct_strings(paths, 1)};
   for (const JsonField& path : paths.list_elements()) {
@@ -34,6 +34,8 @@ JobInput parse_input(const JsonField& field) {
   if (const auto member = field.find_member("inventory")) input.inventory = parse_digest(*member);
   if (const auto member = field.find_member("csv")) input.csv = parse_csv_options(*member);
   if (const auto member = field.find_member("text_partitions")) input.text_partitions = parse_distinct_strings(*member);
+  if (const auto member = field.find_member("typed_partitions"))
+    input.typed_partitions = parse_distinct_strings(*member);
   if (const auto member = field.find_member("reader_version")) {
     input.reader_version = member->get_integer(1, kLatestReaderVersion);
     input.csv.reader_version = input.reader_version;

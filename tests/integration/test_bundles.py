@@ -177,3 +177,31 @@ def test_verify_reads_given_input_although_the_bundles_job_is_large(cluster, tmp
     arguments = ["verify", tmp_path / "bundle", *cluster.arguments]
     assert "the data differs" in run_command(*arguments, "--input", tmp_path / "data/0.csv", exit_code=4).stderr
     run_command(*arguments)
+
+
+def test_verify_keeps_unnamed_field_of_job_that_cites_an_inventory(tmp_path):
+    job = create_job(treatment=None, features=["x"], categorical=None, cutoffs=None)
+    job["input"] = {"reader_version": 3, "csv": {"unnamed_field": "first"}}
+    job_path = write_job(tmp_path, job)
+    rows = "".join(f"{index + 1},{index % 50},{int(index % 3 == 0)},{int(index % 50 > 30)},\n" for index in range(600))
+    (tmp_path / "data/rows.csv").write_text("x,is_owner,accepted,note\n" + rows)
+    job["input"]["inventory"] = read_line("inventory", job_path)
+    assert "verified" in run_command("verify", export_local_run(tmp_path, job)).stdout
+
+
+@pytest.mark.parametrize(
+    ("values", "later_value"), [(["1.50", "2.25"], "3.125"), (["1.50", "2.25"], "unknown"), (["1e-07", "2.5"], "n")]
+)
+def test_verify_ignores_type_of_partition_that_the_filter_removes(tmp_path, values, later_value):
+    def write_partition(month, value):
+        (directory := tmp_path / f"data/month={month}/rate={value}").mkdir(parents=True)
+        pq.write_table(create_table(seed=month), directory / "0.parquet")
+
+    for month, value in enumerate(values):
+        write_partition(month, value)
+    job = create_job(features=["x", "rate"], categorical=["rate"])
+    bundle_path = export_local_run(tmp_path, job | {"input": {"filter": [{"column": "month", "op": "<=", "value": 6}]}})
+    write_partition(7, later_value)
+    assert "the same 2400 rows" in run_command("verify", bundle_path, "--input", tmp_path / "data").stdout
+    (tmp_path / f"data/month=0/rate={values[0]}").rename(tmp_path / f"data/month=0/rate={later_value}")
+    run_command("verify", bundle_path, "--input", tmp_path / "data", exit_code=4)

@@ -36,7 +36,7 @@ void copy_csv_dialect(const Inventory& inventory, bool has_other_files, nlohmann
   if (file == inventory.files.end()) return;
   nlohmann::json csv = encode_csv_syntax(file->csv->dialect.syntax);
   const nlohmann::json original_csv = input.value("csv", nlohmann::json::object());
-  for (const char* key : {"header_line", "footer_line_count"}) {
+  for (const char* key : {"header_line", "footer_line_count", "unnamed_field"}) {
     if (original_csv.contains(key)) csv[key] = original_csv.at(key);
   }
   // The paths may take the other half of a job.
@@ -63,11 +63,20 @@ nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory&
   input["reader_version"] = inventory.reader_version;
   const bool is_replay = inventory.reader_version <= kMaxReplayReaderVersion;
   if (is_replay) input["replay"] = true;
-  // Other files may lack the directories that kept a column from being read as numbers.
-  for (const std::string& name : PartitionValues(inventory).list_mixed_columns()) {
-    nlohmann::json& names = input["text_partitions"];
-    if (std::ranges::find(names, nlohmann::json(name)) == names.end()) names.push_back(name);
-  }
+  // Other files may lack or add directories that keep a column from being read as numbers.
+  const PartitionValues partitions(inventory);
+  const JobInput original_input = parse_job(original.job_document).input;
+  const auto add_partitions = [&](const char* key, const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      if (std::ranges::count(original_input.text_partitions, name) +
+              std::ranges::count(original_input.typed_partitions, name) ==
+          0)
+        input[key].push_back(name);
+    }
+  };
+  add_partitions("text_partitions", partitions.list_mixed_columns());
+  if (!options.input_paths.empty() && input.contains("filter"))
+    add_partitions("typed_partitions", partitions.list_respelled_columns());
   nlohmann::json original_paths = std::exchange(input.at("paths"), options.input_paths);
   if (options.input_paths.empty()) {
     for (const InputFile& file : inventory.files) input.at("paths").push_back(file.uri);
