@@ -399,3 +399,19 @@ def test_command_that_times_out_cancels_its_job(tmp_path):
         environment = os.environ | variables | {"AWS_SECRET_ACCESS_KEY": "expired"}
         run_command("run", job_path, *options, "--threads", 1, "--timeout", "2s", exit_code=3, env=environment)
     assert [job["state"] for job in read_json("list", *options)["jobs"]] == ["cancelled"]
+
+
+def test_store_may_move_and_leave_an_empty_mount_point(create_cluster, job_path, tmp_path):
+    cluster = create_cluster("cluster")
+    options = cluster.options
+    cluster.options = (*options, "--store", tmp_path / "old")
+    with cluster:
+        job_id = save_result(cluster, job_path)
+    (tmp_path / "old").rename(tmp_path / "new")
+    for name in ["old", "empty"]:
+        (tmp_path / name).mkdir()
+    process = run_command("cluster", "up", "--directory", cluster.directory, "--store", tmp_path / "empty", exit_code=2)
+    assert "store" in process.stderr and not any((tmp_path / "empty").iterdir())
+    cluster.options = (*options, "--store", tmp_path / "new")
+    cluster.start_workers()
+    assert list_job_ids(cluster) == {job_id}

@@ -233,7 +233,10 @@ void LocalCluster::merge_arguments(const WorkerArguments& arguments) {
       value = resolve_argument(value, directory);
       if (arguments_.contains(name) && resolve_location(arguments_[name]) != resolve_location(value)) {
         // A store may have been moved, and credentials are elsewhere on another machine.
-        if (const auto path = parse_store_directory(arguments_[name]); !path || std::filesystem::exists(*path)) {
+        const auto path = parse_store_directory(arguments_[name]);
+        std::error_code error;  // An unreadable directory does not count as empty.
+        if (!path ||
+            (std::filesystem::exists(*path) && !(name == "--store" && std::filesystem::is_empty(*path, error)))) {
           throw_refused("invalid {} {}: the cluster in {} uses {}", name, value, directory_.string(), arguments_[name]);
         }
         has_relocated_paths_ |= name == "--store";
