@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "jobs/memory_demand.h"
+
 namespace exactsplit {
 namespace {
 
@@ -173,6 +175,27 @@ TEST(MemoryBudgetTest, LetsATinyJobPassWhileOneSmallJobWaitsForAnother) {
   ASSERT_TRUE(small_admission);
   EXPECT_FALSE(budget.admit_job(create_job(1'000'000, 30), job_cache, false));
   EXPECT_TRUE(budget.admit_job(create_job(400'000, 2), job_cache, false, /*is_small_pool_only=*/true));
+}
+
+TEST(MemoryBudgetTest, HoldsTheLargestStateOfTheFullJobOn600WorkersAtItsDocumentedLimit) {
+  Job job{.columns = std::vector<JobColumn>(2000), .max_bins = 4096};
+  job.settings.tree.emplace();
+  job.settings.treatment.values.resize(8);
+  wire::JobSummary summary = create_job(4'000'000'000, job.columns.size());
+  summary.set_class_count(job.settings.get_class_count());
+  summary.set_min_state_bytes(estimate_min_state_bytes("train", {}, job, summary.row_count()));
+  summary.set_max_state_bytes(estimate_max_state_bytes("train", {}, job, summary.row_count()));
+  for (const uint32_t thread_count : {1, 2, 3, 4, 64}) {
+    SCOPED_TRACE(thread_count);
+    MemoryBudget budget(330 * kMebibyte, thread_count);
+    Cache cache({.memory_bytes = budget.get_cache_bytes()});
+    JobCache job_cache(cache);
+    EXPECT_FALSE(budget.find_refusal(summary));
+    const auto admission = budget.admit_job(summary, job_cache, false, false, /*worker_count=*/600);
+    EXPECT_TRUE(admission);
+    job_cache.set_state_overhead(budget.compute_state_overhead(summary));
+    EXPECT_NO_THROW(job_cache.reserve_state(summary.max_state_bytes(), summary.max_state_bytes()));
+  }
 }
 
 TEST(MemoryBudgetTest, GivesMoreCreditForMoreClasses) {
