@@ -58,6 +58,12 @@ def test_concurrent_file_lists_wait_for_memory(deployment, file_directories):
         assert {get_row_count(worker, job_path) for job_path in job_paths} == {10_000}
 
 
+def test_files_of_earlier_inventories_do_not_accumulate(deployment, file_directories):
+    with deployment.start_checked_worker(80) as worker:
+        for directory in file_directories:
+            worker.request_document("/v1/inventories", {"job": create_file_job([directory])})
+
+
 def test_file_list_is_refused_while_it_is_listed_and_named_limit_suffices(deployment, file_directories):
     job = create_file_job(file_directories)
     with deployment.start_checked_worker(64) as worker:

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -12,6 +14,9 @@
 #include "input/io/file_reader.h"
 
 namespace exactsplit {
+
+// The process's --memory-limit, which bounds the entries of each FileMemo.
+inline std::atomic<uint64_t> file_memo_memory_limit = UINT64_MAX;
 
 // Remembers a value that is computed from a file, for the file's latest version. Thread-safe.
 template <typename Value>
@@ -48,6 +53,8 @@ class FileMemo {
 
  private:
   static constexpr size_t kMaxEntryCount = 100'000;
+  // For strings, that is about one entry for each file that a job can have, because a digest's miss reads a whole file.
+  static constexpr uint64_t kLimitBytesPerEntry = uint64_t{std::is_same_v<Value, std::string> ? 8 : 64} << 10;
 
   struct Entry {
     std::mutex mutex;
@@ -68,12 +75,18 @@ class FileMemo {
   std::shared_ptr<Entry> get_entry(const std::string& key) {
     const std::lock_guard lock(mutex_);
     if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
-    if (entries_.size() == kMaxEntryCount) entries_.erase(entries_.begin());
-    return entries_[key] = std::make_shared<Entry>();
+    if (entries_.size() >= std::min(kMaxEntryCount, file_memo_memory_limit / kLimitBytesPerEntry + 1)) {
+      entries_.erase(entries_.find(*keys_by_age_.front()));
+      keys_by_age_.pop_front();
+    }
+    const auto entry = entries_.emplace(key, std::make_shared<Entry>()).first;
+    keys_by_age_.push_back(&entry->first);
+    return entry->second;
   }
 
   std::mutex mutex_;
   std::unordered_map<std::string, std::shared_ptr<Entry>> entries_;
+  std::deque<const std::string*> keys_by_age_;
 };
 
 }  // namespace exactsplit

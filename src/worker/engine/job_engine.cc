@@ -7,6 +7,7 @@
 #include "common/release.h"
 #include "common/stopwatch.h"
 #include "input/csv/temporary_file_pool.h"
+#include "input/io/file_memo.h"
 #include "net/peer/transport.h"
 #include "worker/engine/crash_reporter.h"
 #include "worker/engine/job_host.h"
@@ -26,6 +27,7 @@ class JobEngine::Implementation {
         scanner_(services, resources.options.identity, resources.memory_budget,
                  [this](const JobRecord& record) { adopt_job(record.id, record.checksum, /*is_new=*/false); }) {
     TemporaryFilePool::get_instance().set_disk_limit(resources.options.disk_limit);
+    file_memo_memory_limit = resources.options.memory_limit;
     resources.event_loop.start([this](double elapsed) {
       resources.blocked_input_monitor.handle_tick();
       expire_reserved_positions();
