@@ -13,6 +13,7 @@
 #include "shard/class_summary.h"
 #include "shard/date_filter.h"
 #include "shard/numeric_filter.h"
+#include "shard/shard_history.h"
 #include "shard/text_filter.h"
 
 namespace exactsplit {
@@ -117,22 +118,43 @@ std::string compute_class_digest(const std::string& input_digest, const Settings
   return compute_sha256(writer.take_bytes());
 }
 
+CacheKey create_class_key(const JobContext& context, const RowIdentity& identity) {
+  return {fmt::format("classes/{}/{}", compute_class_rules_digest(context), identity.digest)};
+}
+
+// Copies the classes of the rows that `shard` shares with cached shards without invalid rows, and adds them to
+// `summary`. Returns the other rows.
+RangeSet copy_cached_classes(const JobContext& context, RowRange shard, std::span<uint8_t> classes,
+                             ClassSummary& summary) {
+  return copy_overlapping_rows(context, shard, [&](const ShardOverlap& overlap) {
+    const auto source = context.cache->find_object<const ClassifiedShard>(create_class_key(context, *overlap.source));
+    if (!source || source->summary.invalid_row_count > 0) return false;
+    const auto source_classes = std::span(source->classes).subspan(overlap.source_offset, overlap.rows.size());
+    std::ranges::copy(source_classes, classes.subspan(overlap.rows.begin - shard.begin).begin());
+    for (const uint8_t row_class : source_classes)
+      ++(row_class == kFilteredRowClass ? summary.filtered_row_count : summary.class_counts[row_class]);
+    return true;
+  });
+}
+
 SizedObject<const ClassifiedShard> classify_shard(const JobContext& context, RowRange shard) {
   RowClasses classes(shard.size());
   ClassSummary summary(context.job->settings.get_class_count());
-  const std::vector<Bytes> chunk_summaries =
-      read_in_chunks(context, list_class_columns(context.job->settings), shard, [&](RowRange rows) {
-        return classify_chunk(context, rows, std::span(classes).subspan(rows.begin - shard.begin, rows.size()))
-            .encode_summary();
-      });
-  for (const Bytes& encoded : chunk_summaries) summary.add_encoded_summary(encoded);
+  const RangeSet missing_rows = copy_cached_classes(context, shard, classes, summary);
+  for (const RowRange range : missing_rows.get_ranges()) {
+    const std::vector<Bytes> chunk_summaries =
+        read_in_chunks(context, list_class_columns(context.job->settings), range, [&](RowRange rows) {
+          return classify_chunk(context, rows, std::span(classes).subspan(rows.begin - shard.begin, rows.size()))
+              .encode_summary();
+        });
+    for (const Bytes& encoded : chunk_summaries) summary.add_encoded_summary(encoded);
+  }
   const uint64_t size_bytes = classes.size() + summary.encode_summary().size();
   return {std::make_shared<ClassifiedShard>(std::move(classes), std::move(summary), shard.begin), size_bytes};
 }
 
 std::shared_ptr<const ClassifiedShard> get_classified_shard(const JobContext& context, RowRange shard) {
-  const CacheKey key{
-      fmt::format("classes/{}/{}", compute_class_rules_digest(context), context.dataset->identify_rows(shard)->digest)};
+  const CacheKey key = create_class_key(context, *context.dataset->identify_rows(shard));
   return context.cache->find_or_create_object<const ClassifiedShard>(key,
                                                                      [&] { return classify_shard(context, shard); });
 }

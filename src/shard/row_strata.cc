@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <mutex>
 #include <ranges>
 
 #include "cache/cache.h"
@@ -9,6 +11,7 @@
 #include "model/job.h"
 #include "shard/chunked_read.h"
 #include "shard/row_classes.h"
+#include "shard/shard_history.h"
 
 namespace exactsplit {
 namespace {
@@ -38,11 +41,8 @@ std::vector<uint32_t> list_summarized_codes(const TextColumn& column, std::span<
   return codes;
 }
 
-StrataChunk read_chunk(const JobContext& context, RowRange rows, std::span<const uint8_t> classes) {
-  const Settings& settings = context.job->settings;
-  const TextColumn column =
-      context.dataset->read_texts(settings.treatment.strata.value(), rows, ignore_filtered_rows(classes));
-  StrataChunk chunk{.codes = std::vector<uint8_t>(rows.size())};
+StrataChunk create_chunk(const Settings& settings, const TextColumn& column, std::span<const uint8_t> classes) {
+  StrataChunk chunk{.codes = std::vector<uint8_t>(classes.size())};
   StrataSummary summary{settings.get_class_count()};
   std::vector<uint8_t> chunk_codes(column.texts.size());
   std::vector<uint64_t*> code_counts(column.texts.size());
@@ -60,21 +60,64 @@ StrataChunk read_chunk(const JobContext& context, RowRange rows, std::span<const
   return chunk;
 }
 
+CacheKey create_strata_key(const JobContext& context, const RowIdentity& identity) {
+  return {fmt::format("strata/{}/{}/{}", compute_class_rules_digest(context), identity.digest,
+                      context.job->settings.treatment.strata.value())};
+}
+
+// Calls `consume` with each part of `rows` and its strata, which begin at `source_offset` in `source`.
+void copy_strata(const StrataChunks& source, uint64_t source_offset, RowRange rows,
+                 const std::function<void(RowRange, const TextColumn&)>& consume) {
+  for (const StrataChunk& chunk : source) {
+    const size_t skipped_count = std::min<size_t>(source_offset, chunk.codes.size());
+    source_offset -= skipped_count;
+    const auto codes = std::span(chunk.codes)
+                           .subspan(skipped_count, std::min<size_t>(rows.size(), chunk.codes.size() - skipped_count));
+    if (codes.empty()) continue;
+    TextColumn column;
+    column.codes.assign(codes.begin(), codes.end());
+    column.texts = chunk.texts;
+    if (column.texts.empty()) column.texts.emplace_back();  // Filtered rows have the code 0.
+    consume({rows.begin, rows.begin + codes.size()}, column);
+    rows.begin += codes.size();
+  }
+}
+
 SizedObject<const StrataChunks> read_chunks(const JobContext& context, RowRange shard) {
+  const Settings& settings = context.job->settings;
+  const std::string& column_name = settings.treatment.strata.value();
   const std::shared_ptr<const RowClasses> classes = get_row_classes(context, shard);
-  const auto chunks = std::make_shared<StrataChunks>(
-      read_in_chunks(context, {&context.job->settings.treatment.strata.value(), 1}, shard, [&](RowRange rows) {
-        return read_chunk(context, rows, std::span(*classes).subspan(rows.begin - shard.begin, rows.size()));
-      }));
+  const auto select_classes = [&](RowRange rows) {
+    return std::span(*classes).subspan(rows.begin - shard.begin, rows.size());
+  };
+  std::mutex mutex;
+  std::map<RowRange, StrataChunk> chunks_by_rows;
+  const auto add_chunk = [&](RowRange rows, const TextColumn& column) {
+    StrataChunk chunk = create_chunk(settings, column, select_classes(rows));
+    const std::lock_guard lock(mutex);
+    chunks_by_rows.emplace(rows, std::move(chunk));
+  };
+  const RangeSet missing_rows = copy_overlapping_rows(context, shard, [&](const ShardOverlap& overlap) {
+    const auto source = context.cache->find_object<const StrataChunks>(create_strata_key(context, *overlap.source));
+    const auto has_codes = [](const StrataChunk& chunk) { return chunk.texts.size() <= kMaxStratumCount; };
+    if (!source || !std::ranges::all_of(*source, has_codes)) return false;
+    copy_strata(*source, overlap.source_offset, overlap.rows, add_chunk);
+    return true;
+  });
+  for (const RowRange range : missing_rows.get_ranges()) {
+    read_in_chunks(context, {&column_name, 1}, range, [&](RowRange rows) {
+      add_chunk(rows, context.dataset->read_texts(column_name, rows, ignore_filtered_rows(select_classes(rows))));
+    });
+  }
+  const auto chunks = std::make_shared<StrataChunks>();
+  for (auto& [rows, chunk] : chunks_by_rows) chunks->push_back(std::move(chunk));
   uint64_t size_bytes = shard.size();
   for (const StrataChunk& chunk : *chunks) size_bytes += 2 * chunk.summary.size() + std::span(chunk.texts).size_bytes();
   return {chunks, size_bytes};
 }
 
 std::shared_ptr<const StrataChunks> get_chunks(const JobContext& context, RowRange shard) {
-  const CacheKey key{fmt::format("strata/{}/{}/{}", compute_class_rules_digest(context),
-                                 context.dataset->identify_rows(shard)->digest,
-                                 context.job->settings.treatment.strata.value())};
+  const CacheKey key = create_strata_key(context, *context.dataset->identify_rows(shard));
   return context.cache->find_or_create_object<const StrataChunks>(key, [&] { return read_chunks(context, shard); });
 }
 

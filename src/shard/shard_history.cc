@@ -130,4 +130,21 @@ std::shared_ptr<const std::vector<ShardOverlap>> get_shard_overlaps(const JobCon
   });
 }
 
+RangeSet copy_overlapping_rows(const JobContext& context, RowRange shard,
+                               const std::function<bool(const ShardOverlap&)>& try_copy) {
+  RangeSet missing_rows(shard);
+  const auto history = ShardHistory::find_instance(*context.cache);
+  if (!history) return missing_rows;
+  for (const ShardOverlap& overlap : history->find_overlaps(context, shard)) {
+    const RangeSet rows = missing_rows.compute_intersection(RangeSet(overlap.rows));
+    for (const RowRange range : rows.get_ranges()) {
+      ShardOverlap part = overlap;
+      part.rows = range;
+      part.source_offset += range.begin - overlap.rows.begin;
+      if (try_copy(part)) missing_rows = missing_rows.compute_difference(RangeSet(range));
+    }
+  }
+  return missing_rows;
+}
+
 }  // namespace exactsplit

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -56,5 +57,10 @@ class ShardHistory {
 
 // Returns the result of ShardHistory::find_overlaps, which it calls once for each job and shard.
 std::shared_ptr<const std::vector<ShardOverlap>> get_shard_overlaps(const JobContext& context, RowRange shard);
+
+// Calls `try_copy` for overlaps of `shard`, without the rows for which it has already returned true. Returns the rows
+// that remain.
+RangeSet copy_overlapping_rows(const JobContext& context, RowRange shard,
+                               const std::function<bool(const ShardOverlap&)>& try_copy);
 
 }  // namespace exactsplit

@@ -62,6 +62,30 @@ def test_job_reads_only_new_files_and_rows_of_new_worker(tmp_path, suffix):
             assert check_job(cluster, job_path) <= 0.1
 
 
+READS_CHECKED_COLUMNS = pytest.mark.xfail(strict=True, reason="a checked column is cached as a whole shard's histogram")
+
+
+@pytest.mark.parametrize(
+    "treatment", [{}, {"strata": "region"}, pytest.param({"check_columns": ["age"]}, marks=READS_CHECKED_COLUMNS)]
+)
+def test_changed_shard_reads_no_column_of_its_unchanged_files(tmp_path, treatment):
+    paths = [tmp_path / f"data/{index}.parquet" for index in range(10)]
+    for seed, path in enumerate(paths):
+        random = np.random.default_rng(100 + seed)
+        write_file(
+            path, seed, region=random.choice(["north", f"region{seed}"], 3001), age=random.integers(80, size=3001)
+        )
+    job_input = {"filter": [{"column": "f0", "op": ">", "value": 0.2}]}
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        job_path = freeze_job(cluster, tmp_path, input=job_input, treatment=create_job()["treatment"] | treatment)
+        check_job(cluster, job_path)
+        for index in (4, 0):
+            paths[index].rename(tmp_path / "removed.parquet")
+            assert check_job(cluster, job_path) == 0
+        (tmp_path / "removed.parquet").rename(paths[4])
+        assert check_job(cluster, job_path) < 0.15
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_policy_follows_files_that_change_move_and_swap(cluster, tmp_path, seed):
     random = np.random.default_rng(seed)
