@@ -154,3 +154,26 @@ def test_member_stops_job_within_long_step_without_notification(tmp_path, file_f
             assert canceller.request_document(job_path + "/cancel", b"")["state"] == "cancelled"
             file_faults.wait_for_injection("rejected_port")
         wait_until(lambda: member.request_document("/v1/workers/self")["active_job_count"] == 0, timeout=28)
+
+
+def test_cancelled_job_stops_although_its_root_cannot_read_the_record(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        options = ("--failure-timeout", "2s")
+        # The lowest address has the first slot.
+        root = deployment.start_worker(*options, "--listen", "127.0.0.1:0", launcher=file_faults.launcher)
+        members = [root, deployment.start_worker(*options, "--listen", "127.0.0.2:0")]
+        job_path = root.submit_job(deployment.generate_long_job(), worker_count=2)
+        root.wait_for_worker_count(job_path, 2)
+        wait_until(lambda: root.request_document(job_path)["progress"]["phase"] == "validate")
+        step_count = root.request_document(job_path)["progress"]["step_index"]
+        wait_until(lambda: len(list(deployment.store.glob("jobs/*/steps/[!.]*"))) >= step_count)
+        deployment.enter_context(file_faults.enable_fault("disconnected_mount", "*/records/*"))
+        file_faults.wait_for_injection("disconnected_mount")
+        # Without a plan, the canceller notifies no member.
+        shutil.rmtree(next(deployment.store.glob("jobs/*/plans")))
+        canceller = deployment.start_worker("--pool", "other")
+        assert canceller.request_document(job_path + "/cancel", b"")["state"] == "cancelled"
+        wait_until(
+            lambda: not any(member.request_document("/v1/workers/self")["active_job_count"] for member in members),
+            timeout=60,
+        )

@@ -329,6 +329,31 @@ def test_job_is_refused_once_the_only_copy_of_a_local_file_has_changed(deploymen
     assert re.findall(r"local://mount/([\w.-]+)", status["error"]) == [paths[3].name]
 
 
+@pytest.mark.parametrize("is_replica", [False, True])
+def test_waiting_job_reports_that_its_file_returned_changed(deployment, file_faults, is_replica):
+    job = deployment.generate_job("--files", 1, row_count=40_000)
+    (path,) = list_files(job)
+    worker, directory = start_machine(deployment, [path], launcher=file_faults.launcher)
+    other_worker, _ = start_machine(deployment, [path])
+    if is_replica:
+        job = pin_local_files(worker, job)
+    else:
+        job = replace_input(job, paths=[str(directory)])
+        job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+    assert other_worker.stop_process() == 0
+    with file_faults.enable_fault("blocked_read", "*.parquet"):
+        job_path = worker.submit_job(job)
+        file_faults.wait_for_injection("blocked_read")
+        moved_directory = directory.rename(directory.with_name("unmounted"))
+    wait_for_detail(worker, job_path, "No such file")
+    os.truncate(moved_directory / path.name, 100)
+    moved_directory.rename(directory)
+    if is_replica:
+        wait_until(lambda: "it changed" in worker.request_document(job_path)["progress"]["detail"], timeout=60)
+    else:
+        assert "it changed" in worker.wait_for_outcome(job_path)["error"]
+
+
 def test_small_job_reaches_a_third_worker_after_two_slow_failures(tmp_path, deployment, job, file_fault_library):
     all_faults = {}
     for index in range(3):

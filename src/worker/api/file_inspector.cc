@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <future>
+#include <map>
 #include <numeric>
 #include <set>
 #include <unordered_set>
@@ -91,6 +92,40 @@ constexpr const char* kUninspectedVersion = "uninspected";
 
 bool is_uninspected(const InputFile& file) { return is_local_uri(file.uri) && file.version == kUninspectedVersion; }
 
+// A holder also reports only the URI of a file that it may not read, because another worker may have a replica.
+constexpr const char* kDeniedVersion = "denied";
+
+bool is_denied(const InputFile& file) { return is_local_uri(file.uri) && file.version == kDeniedVersion; }
+
+bool may_read_file(const std::string& uri, const std::filesystem::path& data_directory) {
+  try {
+    check_read_permission(uri, data_directory);
+  } catch (const Error& error) {
+    if (error.get_cause() != ErrorCause::kAccessDenied) throw;
+    return false;
+  }
+  return true;
+}
+
+// Returns the message of a denial for which `files` has no readable replica, or "". `listing_denial` is the message of
+// a denied directory, if any. It hides files as an unreachable worker does, so only the row count shows their absence.
+std::string find_denial_without_replica(const JobInput& input, const std::vector<InputFile>& files,
+                                        const std::string& listing_denial,
+                                        const std::function<std::string(size_t file_index)>& get_holder_address) {
+  if (listing_denial.empty() && std::ranges::none_of(files, is_denied)) return "";
+  std::unordered_set<std::string_view> readable_uris;
+  uint64_t row_count = 0;
+  for (const InputFile& file : files) {
+    if (!is_denied(file) && readable_uris.insert(file.uri).second) row_count += file.row_count;
+  }
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (readable_uris.contains(files[index].uri)) continue;
+    return fmt::format("worker={}: cannot read file {}: Permission denied", get_holder_address(index),
+                       quote_text(files[index].uri));
+  }
+  return row_count == input.expected_row_count ? "" : listing_denial;
+}
+
 // Returns the URIs of the uninspected `files` that are staged, or nothing if all of them are.
 std::optional<std::set<std::string>> find_partially_staged_uris(const JobInput& input,
                                                                 const std::vector<InputFile>& files) {
@@ -129,6 +164,10 @@ uint64_t estimate_collected_memory(const std::vector<InputFile>& files) {
   for (const InputFile& file : files)
     size_bytes += estimate_file_memory(file.uri) / (uris.insert(file.uri).second ? 1 : kEntriesPerFile);
   return size_bytes;
+}
+
+[[noreturn]] void throw_unreachable_holders(std::string_view refusal, const std::vector<std::string>& addresses) {
+  throw_unavailable("{}; cannot get the local:// files of workers [{}]", refusal, fmt::join(addresses, ", "));
 }
 
 Bytes encode_response(const nlohmann::json& response) {
@@ -237,8 +276,7 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
     return assemble_inventory(std::move(files), job.input, std::move(column_order));
   } catch (const Error& error) {
     if (unreachable_addresses.empty()) throw;
-    throw_unavailable("{}; cannot get the local:// files of workers [{}]", error.what(),
-                      fmt::join(unreachable_addresses, ", "));
+    throw_unreachable_holders(error.what(), unreachable_addresses);
   }
 }
 
@@ -320,11 +358,17 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
   const std::vector<WorkerIdentity> workers = worker_directory_.list_workers(milliseconds(0));
   std::vector<std::string> unreachable_addresses;
   std::mutex mutex;
-  // Returns an empty result for an unreachable worker.
+  std::string listing_denial;
+  // Returns an empty result for an unreachable worker, or one that may not list a directory.
   const auto call_worker = [&](const WorkerIdentity& worker, const auto& send) {
     try {
       return send();
     } catch (const Error& error) {
+      if (error.get_cause() == ErrorCause::kAccessDenied) {
+        const std::scoped_lock lock(mutex);
+        listing_denial = fmt::format("worker={}: {}", worker.api_address, error.what());
+        return decltype(send())();
+      }
       if (error.get_kind() == ErrorKind::kRefused) throw_refused("worker={}: {}", worker.api_address, error.what());
       log_warning({}, "cannot get the local:// files of worker={}: {}", worker.api_address, error.what());
       const std::scoped_lock lock(mutex);
@@ -353,6 +397,7 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
   nlohmann::json listing_request = {{"job", job_document},
                                     {"pins_copies", get_default_pin(input) == LocalPin::kCopy},
                                     {"literal_paths", literal_paths},
+                                    {"reports_denied_files", true},
                                     {"defers_staged_files", input.reader_version >= 4}};
   std::vector<size_t> holder_indices;  // For each file.
   const auto collect_files = [&, shared_file_count = files.size()] {
@@ -382,11 +427,18 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
     listing_request.update({{"defers_staged_files", false}, {"staged_uris", *staged_uris}});
     collect_files();
   }
+  const std::string denial = find_denial_without_replica(
+      input, files, listing_denial, [&](size_t index) { return workers[holder_indices[index]].api_address; });
+  if (!denial.empty()) {
+    if (unreachable_addresses.empty()) throw_refused("{}", denial);
+    throw_unreachable_holders(denial, unreachable_addresses);
+  }
+  const auto is_unpinned = [](const InputFile& file) { return is_uninspected(file) || is_denied(file); };
   for (size_t index = 0; index < files.size(); ++index) {
-    if (is_uninspected(files[index])) holder_indices[index] = SIZE_MAX;
+    if (is_unpinned(files[index])) holder_indices[index] = SIZE_MAX;
   }
   std::erase(holder_indices, SIZE_MAX);
-  std::erase_if(files, is_uninspected);
+  std::erase_if(files, is_unpinned);
 
   std::vector<std::vector<size_t>> indices_to_hash(workers.size());
   for (const size_t index : select_files_to_hash(files, input.reader_version))
@@ -454,17 +506,20 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
   std::erase_if(paths, [&](const std::string& path) { return absent_paths.contains(path); });
   const bool defers_staged_files = request.value("defers_staged_files", false);
   const auto staged_uris = request.value("staged_uris", std::set<std::string>());
-  std::set<std::string> deferred_uris;
+  const bool reports_denied_files = request.value("reports_denied_files", false);
+  std::map<std::string, const char*> omitted_versions_by_uri;
   const auto is_omitted = [&](const std::string& uri) {
-    if (!defers_staged_files || !may_be_staged(uri)) return staged_uris.contains(uri);
-    deferred_uris.insert(uri);
+    if (staged_uris.contains(uri)) return true;
+    const bool is_deferred = defers_staged_files && may_be_staged(uri);
+    if (!is_deferred && (!reports_denied_files || may_read_file(uri, data_directory_))) return false;
+    omitted_versions_by_uri[uri] = is_deferred ? kUninspectedVersion : kDeniedVersion;
     return true;
   };
   std::vector<InputFile> files =
       request.contains("uris")
           ? pin_files(request.at("uris").get<std::vector<std::string>>(), {})
           : pin_input_snapshot(paths, data_directory_, job.input.reader_version, pin_files, &memory, is_omitted);
-  for (const std::string& uri : deferred_uris) files.push_back({.uri = uri, .version = kUninspectedVersion});
+  for (const auto& [uri, version] : omitted_versions_by_uri) files.push_back({.uri = uri, .version = version});
   nlohmann::json response = {{"files", files}, {"checksums", nlohmann::json::array()}};
   for (const InputFile& file : files) response["checksums"].push_back(file.partial_checksum);
   return response;

@@ -18,6 +18,7 @@ constexpr double kMaxAvoidanceSeconds = 1800;
 
 bool ErrorPolicy::record_error(const Error& error) {
   last_error_ = error;
+  is_last_error_from_file_check_ = false;
   if (!is_job_refusal(error)) log_warning(job_id_, "{}", error.what());
   if (error.get_kind() == ErrorKind::kInternal) return ++internal_error_count_ < kMaxInternalErrorCount;
   return is_unavailability(error);
@@ -31,10 +32,13 @@ bool ErrorPolicy::record_failed_epoch(uint64_t epoch) {
 void ErrorPolicy::begin_epoch(const std::vector<RowRange>& shards) {
   since_epoch_start_.restart();
   awaits_plan_ = false;
-  if (avoided_rows_.empty()) return;
-  RangeSet rows;
-  for (const RowRange shard : shards) rows.insert(shard);
-  avoided_rows_ = avoided_rows_.compute_difference(rows);
+  assigned_rows_ = {};
+  for (const RowRange shard : shards) assigned_rows_.insert(shard);
+  avoided_rows_ = avoided_rows_.compute_difference(assigned_rows_);
+}
+
+void ErrorPolicy::record_file_check(const std::optional<Error>& error) {
+  if (std::exchange(is_last_error_from_file_check_, error.has_value()) || error) last_error_ = error;
 }
 
 void ErrorPolicy::record_read_failure(RowRange shard, const RangeSet& failed_rows) {

@@ -32,7 +32,11 @@ class ErrorPolicy {
   void begin_epoch(const std::vector<RowRange>& shards);
   // `failed_rows` are those of `shard` that caused its task's failure.
   void record_read_failure(RowRange shard, const RangeSet& failed_rows);
+  // Updates the last error with the current one of an assigned local:// file. `error` is empty if all are present.
+  void record_file_check(const std::optional<Error>& error);
 
+  // Returns the rows of the latest begin_epoch.
+  [[nodiscard]] const RangeSet& get_assigned_rows() const { return assigned_rows_; }
   // Returns the rows that this worker failed to read, unless the last failure is several seconds old.
   const RangeSet& get_unreadable_rows();
   // Returns the rows that other workers should try first. They include the unreadable ones, and last longer: at
@@ -42,6 +46,7 @@ class ErrorPolicy {
 
  private:
   std::string job_id_;
+  RangeSet assigned_rows_;
   RangeSet unreadable_rows_;
   RangeSet avoided_rows_;
   double avoidance_seconds_ = 0;
@@ -50,6 +55,7 @@ class ErrorPolicy {
   uint32_t internal_error_count_ = 0;
   uint64_t failed_epoch_ = 0;
   bool awaits_plan_ = false;
+  bool is_last_error_from_file_check_ = false;
   std::optional<Error> last_error_;
 };
 

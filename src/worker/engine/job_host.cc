@@ -65,6 +65,18 @@ bool may_have_corrupt_responses(const Dataset& dataset) {
          get_configured_endpoint().starts_with("http://");
 }
 
+// Returns why the file of the first of `rows` is not present in its pinned version.
+std::optional<Error> find_version_error(const Dataset& dataset, const RangeSet& rows) {
+  if (rows.empty()) return std::nullopt;
+  const uint64_t row = rows.get_ranges().front().begin;
+  try {
+    dataset.check_versions({row, row + 1});
+  } catch (const Error& error) {
+    return error;
+  }
+  return std::nullopt;
+}
+
 std::optional<wire::MemoryRefusal> find_memory_refusal(const MemoryBudget& budget, const wire::JobSummary& job) {
   const std::optional<Error> error = budget.find_refusal(job);
   return error ? std::optional(budget.encode_refusal(*error, job)) : std::nullopt;
@@ -156,7 +168,8 @@ void JobHost::handle_tick(Seconds elapsed) {
   admission_.advance_time(std::min(elapsed, participant_.get_state().options.timeouts.get_heartbeat_interval()));
   if (scheduled_save_ && participant_.get_state().now >= save_retry_time_)
     perform_action(*std::exchange(scheduled_save_, std::nullopt));
-  if (participant_.get_state().is_root() && participant_.get_state().now >= outcome_check_time_) check_stored_outcome();
+  if (participant_.get_state().is_member() && participant_.get_state().now >= outcome_check_time_)
+    check_stored_outcome();
   update_participant([this, elapsed](Participant& participant) {
     loader_->update_blocked_uri();
     const uint64_t revoked_bytes = loader_->get_cache().get_revoked_state_bytes();
@@ -190,12 +203,18 @@ std::optional<JobProgress> JobHost::get_progress() const {
 }
 
 void JobHost::check_stored_outcome() {
+  const ParticipantState& state = participant_.get_state();
+  if (!state.is_root() && ++outcome_check_count_ % state.plan->get_content().slots_size() != state.find_own_slot()) {
+    outcome_check_time_ = compute_outcome_check_time(state);
+    return;
+  }
   outcome_check_time_ = std::numeric_limits<Seconds>::infinity();
   call_store(
-      [this, &job_store = resources_.services.job_store](JobLoader& loader) -> Reply {
+      [this, &job_store = resources_.services.job_store, is_root = state.is_root()](JobLoader& loader) -> Reply {
         const auto record = job_store.load_record(loader.get_job_id(), RecordContent::kWithoutDocuments);
-        if (!record || !loader.bind_record(record->checksum) || job_store.has_outcome(*record))
-          return &Participant::finish_job;
+        // A member that lacks the record may have another store, so only the root ends the job for that.
+        const bool has_record = record && loader.bind_record(record->checksum);
+        if (has_record ? job_store.has_outcome(*record) : is_root) return &Participant::finish_job;
         return [this](Participant& participant) {
           outcome_check_time_ = compute_outcome_check_time(participant.get_state());
         };
@@ -337,11 +356,17 @@ void JobHost::answer_poll() {
   if ((!is_local && !searches_history) || !admission_.get_capacity())
     return create_reply_poster()(create_reply(all_rows, cached_rows));
   call_store(
-      [=, digest = polled_job_.inventory_digest()](JobLoader& loader) {
+      [=, this, digest = polled_job_.inventory_digest(),
+       assigned_rows = error_policy_.get_assigned_rows()](JobLoader& loader) -> Reply {
         const std::shared_ptr<const Dataset> dataset = loader.load_dataset(digest);
         const RangeSet rows = dataset->find_readable_rows();
-        return create_reply(rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows,
-                            dataset->find_changed_rows(all_rows.compute_difference(rows)));
+        const Reply reply = create_reply(rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows,
+                                         dataset->find_changed_rows(all_rows.compute_difference(rows)));
+        return [this, reply, error = find_version_error(*dataset, assigned_rows.compute_difference(rows))](
+                   Participant& participant) {
+          error_policy_.record_file_check(error);
+          reply(participant);
+        };
       },
       [=, this](const Error& error) {
         if (is_local) record_error(error);

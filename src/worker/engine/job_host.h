@@ -77,7 +77,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
 
   void answer_poll();
   // Finishes the job if the store has its outcome or has lost its record. JobFinished may have been lost, and the next
-  // checkpoint may be hours away.
+  // checkpoint may be hours away. The root always checks. It may lack the store, so the other members take turns.
   void check_stored_outcome();
   // Refuses the job if a plan has failed for rows whose only copy has changed.
   void check_changed_rows();
@@ -106,7 +106,8 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   std::optional<StoreOutcome> scheduled_save_;
   Seconds save_retry_delay_ = 0;
   Seconds save_retry_time_ = 0;
-  Seconds outcome_check_time_;  // Of the next check_stored_outcome. Infinite while one runs.
+  Seconds outcome_check_time_;        // Of the next check_stored_outcome. Infinite while one runs.
+  uint64_t outcome_check_count_ = 0;  // Includes the checks that were left to other members.
   bool has_changed_rows_ = false;
   bool is_obsolete_ = false;
   bool is_first_run_ = false;

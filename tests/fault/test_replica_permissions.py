@@ -1,0 +1,28 @@
+"""An inventory is refused for the permissions of a local:// file only if no worker may read a replica."""
+
+import os
+import re
+
+import pytest
+from deployment import Deployment, replace_input
+from support.jobs import create_job, create_table, write_job
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root reads a file with mode 0")
+@pytest.mark.parametrize("denied_path", ["data", "data/part0.parquet"])
+def test_inventory_uses_readable_replica(tmp_path, denied_path):
+    # A worker that may not read one file also has the only copy of another.
+    tables = [create_table(seed=seed) for seed in range(2)]
+    write_job(tmp_path / "first", {}, tables)
+    write_job(tmp_path / "second", {}, tables if denied_path == "data" else tables[:1])
+    (tmp_path / "first" / denied_path).chmod(0)
+    job = create_job(input={"paths": ["local://data"], "expected_row_count": 2400})
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker("--data-directory", tmp_path / "first", launcher=["unshare", "--user"])
+        response = worker.send_request("POST", "/v1/inventories", {"job": job})
+        assert response.status == 400
+        assert re.search(f"{worker.address}.*{denied_path}.*Permission denied", response.document["error"])
+        privileged_worker = deployment.start_worker("--data-directory", tmp_path / "second")
+        digest = worker.request_document("/v1/inventories", {"job": job})["digest"]
+        expected_policy = privileged_worker.run_job(replace_input(job, paths=[str(tmp_path / "first/data")]))
+        assert worker.run_job(replace_input(job, inventory=digest)) == expected_policy
