@@ -13,3 +13,13 @@ heartbeats. Repeating the message would not cover a canceller that crashes.
 **Test.** `test_member_stops_job_within_long_step_without_notification` in `tests/fault/test_job_liveness.py`.
 
 **Cost.** One read of the record and one lookup for each running job, every 12 s by default, whatever the number of members.
+
+## A root that cannot read the store
+
+**Found by** a reader of the source, and reproduced: if the root could not read the record, both members still ran the cancelled job after 30 failure timeouts.
+
+**Fix.** The other members take turns at the same lookup. They end the job only for an outcome, because one that lacks the record may have another store.
+
+**Test.** `test_cancelled_job_stops_although_its_root_cannot_read_the_record`.
+
+**Cost.** At most twice those requests.

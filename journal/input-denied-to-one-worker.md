@@ -10,5 +10,16 @@
 
 **Test.** `tests/fault/test_input_permissions.py`.
 
-**Cost.** Before such a refusal, every worker lists the input. Its `cause` is now `access_denied`. `inventory` still refuses a `local://` file
-that its holder may not read, and names that worker.
+**Cost.** Before such a refusal, every worker lists the input. Its `cause` is now `access_denied`.
+
+## A denied `local://` replica
+
+**Found by** a reader of the source, and reproduced: `inventory` was refused for one worker's file or directory, although another worker could read a replica.
+
+**Fix.** A holder reports a denied file by its URI, and the inventory is refused only if no other worker has that URI. A denied directory hides the worker's
+files, so it is refused unless the others' files have `expected_row_count` rows. While a worker is unreachable, either error is temporary.
+
+**Test.** `tests/fault/test_replica_permissions.py`.
+
+**Cost.** One more `access` call for each file in a listing. A denied copy cannot be compared with its replica, so only `expected_row_count` reveals that it
+has other rows, as for a worker that is down.
