@@ -17,3 +17,4 @@
 That load has 35 jobs on many files, categories, large pages and many features, beside a job of 10^11 rows and depth 20. In its second run, 26 jobs
 made no progress for the last 5 minutes, and one worker ran none of them. The cause is unknown, so no test shows it yet. The long job's
 reservations on that worker may have left no room for the first queued job, which the others cannot pass.
+A third run, with this fix, stalled too, after 18 jobs. No run preceded [the checks of overcommitted states](overcommitted-states.md), so they may be the cause.
