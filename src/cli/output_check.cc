@@ -13,50 +13,76 @@
 #include "input/inventory/output_overlap.h"
 #include "input/io/file_uri.h"
 #include "model/job.h"
+#include "net/socket.h"
 
 namespace exactsplit {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Returns no files if the cluster refuses to serve the inventory, which must not hide a stored result.
-nlohmann::json fetch_pinned_files(const ClusterOptions& cluster, const std::string& digest) {
+// Returns an empty array if the cluster refuses the request, which must not hide a stored result.
+nlohmann::json fetch_array(ClusterClient& client, const HttpRequest& request, const char* member_name) {
   try {
-    return nlohmann::json::parse(ClusterClient(cluster).send_long_request({.path = "/v1/inventories/" + digest}))
-        .at("files");
+    return nlohmann::json::parse(client.send_long_request(request)).at(member_name);
   } catch (const Error& error) {
     if (error.get_kind() == ErrorKind::kUnavailable) throw;
     return nlohmann::json::array();
   }
 }
 
+PinnedInput fetch_pinned_input(const ClusterOptions& cluster, const std::string& digest) {
+  ClusterClient client(cluster);
+  PinnedInput input{.files = fetch_array(client, {.path = "/v1/inventories/" + digest}, "files")};
+  for (const nlohmann::json& record : fetch_array(client, {.path = "/v1/data-directories"}, "data_directories")) {
+    const fs::path directory = record.at("path").get<std::string>();
+    std::error_code error;
+    const auto is_in_directory = [&](const nlohmann::json& file) {
+      const std::string uri = file.at("uri");
+      return is_local_uri(uri) && fs::exists(fs::symlink_status(resolve_file_path(uri, directory), error));
+    };
+    if (fs::is_directory(directory, error) && is_host_of_this_machine(record.at("host")) &&
+        (input.files.empty() || std::ranges::any_of(input.files, is_in_directory))) {
+      input.data_directories.push_back(directory);
+    }
+  }
+  return input;
+}
+
+bool has_inode(const nlohmann::json& file, ino_t inode) {
+  return file.at("version").get<std::string>().find(fmt::format(",inode={},", inode)) != std::string::npos;
+}
+
+bool is_inode_pinned(const nlohmann::json& file) {
+  return !is_content_digest(file.at("version").get<std::string>()) && !has_inode(file, 0);
+}
+
 // Returns whether `path` has the size of the inventory entry `file`, and its inode if that is pinned.
 bool matches_pinned_file(const fs::path& path, const nlohmann::json& file) {
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0 || file.at("size_bytes") != status.st_size) return false;
-  const std::string version = file.at("version");
-  const auto has_inode = [&](ino_t inode) {
-    return version.find(fmt::format(",inode={},", inode)) != std::string::npos;
-  };
-  return is_content_digest(version) || has_inode(0) || has_inode(status.st_ino);
+  return !is_inode_pinned(file) || has_inode(file, status.st_ino);
 }
 
 }  // namespace
 
 std::vector<std::string> InputPaths::resolve_for_output(const fs::path& output) const {
-  if (!pinned_files.valid() || is_uri(output.native())) return paths;
+  if (!pinned_input.valid() || is_uri(output.native())) return paths;
   std::set<fs::path> ancestors;
   std::error_code error;
   for (fs::path path : {fs::absolute(output), fs::weakly_canonical(fs::absolute(output), error)}) {
     while (path.has_relative_path()) ancestors.insert(path = path.parent_path());
   }
   std::vector<std::string> resolved_paths = paths;
+  const PinnedInput& input = pinned_input.get();
+  for (const fs::path& directory : input.data_directories)
+    std::ranges::move(resolve_local_paths(local_uris, directory), std::back_inserter(resolved_paths));
+  // No record names a moved directory, a container's volume, or the directory of a worker of release 0.4.1.
   for (const fs::path& directory : ancestors) {
     const auto is_in_directory = [&](const nlohmann::json& file) {
       const std::string uri = file.at("uri");
-      return is_local_uri(uri) && matches_pinned_file(resolve_file_path(uri, directory), file);
+      return is_local_uri(uri) && is_inode_pinned(file) && matches_pinned_file(resolve_file_path(uri, directory), file);
     };
-    if (std::ranges::any_of(pinned_files.get(), is_in_directory))
+    if (std::ranges::any_of(input.files, is_in_directory))
       std::ranges::move(resolve_local_paths(local_uris, directory), std::back_inserter(resolved_paths));
   }
   // No ancestor is the data directory if that reaches the file through a symbolic link.
@@ -65,7 +91,7 @@ std::vector<std::string> InputPaths::resolve_for_output(const fs::path& output) 
     const std::string uri = file.at("uri");
     return is_local_uri(uri) && fs::path(uri).extension() == target.extension() && matches_pinned_file(target, file);
   };
-  if (!error && std::ranges::any_of(pinned_files.get(), is_target)) resolved_paths.push_back(target);
+  if (!error && std::ranges::any_of(input.files, is_target)) resolved_paths.push_back(target);
   return resolved_paths;
 }
 
@@ -80,9 +106,9 @@ InputPaths list_input_paths(const ClusterOptions& cluster, const std::vector<fs:
   // These options would repeat the warnings of the command's own client.
   if (!options.addresses.empty())
     options = {.addresses = cluster.addresses, .credentials = cluster.credentials, .timeout = cluster.timeout};
-  std::shared_future<nlohmann::json> pinned_files;
+  std::shared_future<PinnedInput> pinned_input;
   if (!local_uris.empty() && is_digest(job_input.value("inventory", "")))
-    pinned_files = std::async(std::launch::deferred, fetch_pinned_files, options, job_input.value("inventory", ""));
+    pinned_input = std::async(std::launch::deferred, fetch_pinned_input, options, job_input.value("inventory", ""));
   if (!cluster.addresses.empty() && !local_uris.empty()) {
     ClusterClient client(options);
     for (const std::string& directory : client.fetch_local_data_directories())
@@ -93,7 +119,7 @@ InputPaths list_input_paths(const ClusterOptions& cluster, const std::vector<fs:
   for (const fs::path& path : file_paths) {
     if (!path.empty()) paths.push_back(path);
   }
-  return {std::move(paths), std::move(local_uris), std::move(pinned_files)};
+  return {std::move(paths), std::move(local_uris), std::move(pinned_input)};
 }
 
 void check_output_path(const fs::path& path, const InputPaths& input_paths) {

@@ -12,14 +12,20 @@ namespace exactsplit {
 
 struct ClusterOptions;
 
+struct PinnedInput {
+  nlohmann::json files;  // Of the inventory.
+  // Those that workers on this machine have recorded, and that have the path of one of `files`.
+  std::vector<std::filesystem::path> data_directories;
+};
+
 struct InputPaths {
-  // Returns `paths`, and the local:// input that the inventory shows at or around `output`. That needs no response from
-  // the worker that holds it.
+  // Returns `paths`, and the local:// input below recorded data directories and below ancestors of `output` that hold a
+  // pinned inode. That needs no response from the worker that holds it.
   [[nodiscard]] std::vector<std::string> resolve_for_output(const std::filesystem::path& output) const;
 
   std::vector<std::string> paths;
   std::vector<std::string> local_uris;
-  std::shared_future<nlohmann::json> pinned_files;  // Deferred. Valid if a local:// input cites an inventory.
+  std::shared_future<PinnedInput> pinned_input;  // Deferred. Valid if a local:// input cites an inventory.
 };
 
 // Returns all that a command reads: its credentials, `file_paths` such as the job and the policy, and the paths of

@@ -233,7 +233,6 @@ def test_clients_keep_local_input_of_unreachable_worker(tmp_path, signal_number,
     assert data_path.read_bytes() == expected_content
 
 
-@pytest.mark.xfail(strict=True, reason="a directory with a copy of a replica counts as a data directory")
 def test_output_is_written_beside_copy_of_replica(tmp_path):
     for name in ("first", "second", "project"):
         write_job(tmp_path / name, {}, [create_table()]).unlink()
@@ -245,6 +244,36 @@ def test_output_is_written_beside_copy_of_replica(tmp_path):
         output_path = tmp_path / "project/policy.json"
         deployment.read_output("run", job_path, "--cluster", worker.address, "--output", output_path)
     assert json.loads(output_path.read_text())["row_count"] == 1200
+
+
+@pytest.mark.parametrize("has_link", [False, True])
+def test_clients_keep_replaced_local_input_of_stopped_worker(tmp_path, has_link):
+    directory = tmp_path / ("volume" if has_link else "disk")
+    write_job(directory, {}, [create_table()])
+    data_path = directory / "data/part0.parquet"
+    if has_link:
+        (tmp_path / "disk").mkdir()
+        (tmp_path / "disk/data").symlink_to(data_path.parent)
+    (unrelated_directory := tmp_path / "unrelated_disk/data").mkdir(parents=True)
+    job = create_job(input={"paths": ["local://data/"], "expected_row_count": 1200})
+    with Deployment(tmp_path) as deployment:
+        deployment.start_worker("--data-directory", unrelated_directory.parent).stop_process()
+        holder = deployment.start_worker("--data-directory", tmp_path / "disk")
+        job = replace_input(job, inventory=holder.request_document("/v1/inventories", {"job": job})["digest"])
+        job_id = holder.wait_for_outcome(holder.submit_job(job))["id"]
+        holder.stop_process()
+        pyarrow.parquet.write_table(create_table(900), tmp_path / "new.parquet")
+        expected_content = (tmp_path / "new.parquet").replace(data_path).read_bytes()
+        worker = deployment.start_worker()
+        for options in [["--cluster", worker.address], ["--store", deployment.store]]:
+            arguments = ["result", job_id, *options, "--credentials", deployment.credentials_path, "--output"]
+            assert "cannot write" in run_command(*arguments, data_path, exit_code=2).stderr
+            run_command(*arguments, unrelated_directory / "policy.json")
+        policy = exactsplit.Client(worker.address, credentials=deployment.credentials_path).wait_for_job(job_id).policy
+    with pytest.raises(exactsplit.RefusedError, match="cannot write"):
+        policy.write_file(data_path)
+    policy.write_file(unrelated_directory / "policy.json")
+    assert data_path.read_bytes() == expected_content
 
 
 def test_result_keeps_linked_local_input_of_unreachable_worker(tmp_path):

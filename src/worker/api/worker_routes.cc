@@ -4,6 +4,7 @@
 #include "input/value_text.h"
 #include "worker/api/handler.h"
 #include "worker/job_store/store_check.h"
+#include "worker/membership/data_directories.h"
 #include "worker/membership/worker_directory.h"
 
 namespace exactsplit {
@@ -37,6 +38,10 @@ HttpResponse describe_self(ApiContext& context, const HttpRequest& /*request*/) 
   return create_json_response(worker);
 }
 
+HttpResponse get_data_directories(ApiContext& context, const HttpRequest& /*request*/) {
+  return create_json_response({{"data_directories", list_data_directories(context.services.store)}});
+}
+
 bool can_use_store(const ApiContext& context, bool is_trusted) {
   try {
     // The lease comes first, because a request to an unresponsive store blocks. An untrusted client must
@@ -61,6 +66,7 @@ HttpResponse check_health(ApiContext& context, const HttpRequest& request) {
 void add_worker_routes(HttpServer& server, ApiContext& context) {
   server.add_route({"GET", "/v1/workers", bind_handler(context, list_workers)});
   server.add_route({"GET", "/v1/workers/self", bind_handler(context, describe_self)});
+  server.add_route({"GET", "/v1/data-directories", bind_handler(context, get_data_directories)});
   server.add_route({"GET", "/healthz", bind_handler(context, check_health), /*max_body_size=*/0,
                     /*requires_token=*/false});
 }

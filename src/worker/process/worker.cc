@@ -19,6 +19,7 @@
 #include "worker/engine/speed_recorder.h"
 #include "worker/job_store/job_store.h"
 #include "worker/job_store/store_check.h"
+#include "worker/membership/data_directories.h"
 #include "worker/membership/lease_monitor.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/exit_deadline.h"
@@ -36,6 +37,8 @@ constexpr std::chrono::seconds kLeaseReleaseTimeout{1};
 constexpr std::chrono::seconds kStopTimeout{2};
 constexpr std::chrono::milliseconds kStartCheckInterval{250};
 constexpr timespec kParentCheckInterval{.tv_sec = 0, .tv_nsec = 250'000'000};
+// A restore of the store may remove the record.
+constexpr std::chrono::milliseconds kDataDirectoryRecordInterval = std::chrono::minutes(1);
 // Each cache of the services gets this fraction of --memory-limit.
 constexpr uint64_t kServiceCacheDivisor = 64;
 
@@ -71,6 +74,8 @@ class Worker {
     heap_trimmer_.start({});
     set_digest_cache_directory(options_.cache_directory);
     configure_logging(options.log_level, options_.identity.api_address);
+    record_data_directory(*store_, options_.identity, options_.data_directory);
+    if (!options_.data_directory.empty()) data_directory_recorder_.start(kDataDirectoryRecordInterval);
     worker_directory_.acquire_lease();
     const EngineServices services{*store_,    job_store_,  worker_directory_, object_relay_, inventory_service_,
                                   transport_, peer_client_};
@@ -142,6 +147,10 @@ class Worker {
   const FileInspector file_inspector_;
   InventoryService inventory_service_;
   PeriodicTask heap_trimmer_{"trim the heap", std::bind_front(trim_worker_heap, options_.memory_limit)};
+  PeriodicTask data_directory_recorder_{"record the data directory", [this] {
+                                          record_data_directory(*store_, options_.identity, options_.data_directory);
+                                          return kDataDirectoryRecordInterval;
+                                        }};
   std::unique_ptr<JobEngine> engine_;
   std::unique_ptr<ApiContext> api_;
   std::future<void> lease_release_;
