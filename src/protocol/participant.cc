@@ -62,7 +62,12 @@ bool Participant::try_withdraw(const Error& error) {
     return eviction.is_faulty() && eviction.api_address() != state_.options.identity.api_address;
   };
   if (state_.is_faulty) return true;
-  if (!links_ || std::ranges::any_of(state_.plan->get_content().evictions(), is_other_faulty_worker)) return false;
+  if (!links_) return false;
+  // An internal error of a second worker fails the job. Unavailability never does, so any number of workers may leave.
+  if (error.get_kind() != ErrorKind::kUnavailable &&
+      std::ranges::any_of(state_.plan->get_content().evictions(), is_other_faulty_worker)) {
+    return false;
+  }
   state_.is_faulty = true;
   withdrawal_error_ = error;
   withdrawal_deadline_ = state_.now + 3 * state_.get_timeouts().get_poll_timeout(state_.plan->get_member_count());

@@ -41,7 +41,8 @@ class Participant {
   void restart_epoch(const Error& error);
   // Asks for a plan without this member, whose machine may be the cause of `error`, and calls fail_job if none comes.
   // Suspends the job instead if only busy workers could replace the member.
-  // Returns false, and does nothing, if this worker is no member or another one has withdrawn before.
+  // Returns false, and does nothing, if this worker is no member, or if another one has withdrawn before and `error`
+  // is not kUnavailable.
   bool try_withdraw(const Error& error);
   // Stores a suspended plan with JobSummary::restart_epoch, after which the hosts replace their participants. Returns
   // false, and does nothing, if the job has no plan or has restarted before.

@@ -148,7 +148,6 @@ def test_late_claim_of_cancelled_job_does_not_refuse_next_job(s3_scenario):
     assert status["state"] == "succeeded", status["error"]
 
 
-@pytest.mark.xfail(strict=True, reason="only one worker of a job can withdraw")
 def test_refusal_moves_from_second_worker_without_the_output(scenario):
     def start_worker(**members):  # The stall timeout, 200 s, exceeds every timeout of this test.
         return scenario.deployment.start_worker("--failure-timeout", "10s", **members)
