@@ -56,8 +56,20 @@ the target is still accepted while the worker is unreachable; it replaces nothin
 
 **Test.** `test_result_keeps_linked_local_input_of_unreachable_worker`.
 
-## A copy of a replica (open)
+## A replaced file, and a copy of a replica
 
-An independent tester of these fixes found that a user's copy of a replicated file makes its directory count as a data directory, because a replica pins only
-its size. With the input `local://`, outputs in that whole tree are refused. No fix has been tried, and the guard stays, because a replaced file is worse.
-`test_output_is_written_beside_copy_of_replica` is expected to fail.
+**Found by** independent testers of these fixes.
+
+**Symptom.** With its holder stopped, `result --output` overwrote a `local://` file that had been replaced since the job. And a user's copy of a
+replica made its directory count as a data directory, so outputs in that tree were refused.
+
+**Cause.** The clients inferred data directories from sizes and inodes. A replaced file has neither, and a replica pins no inode.
+
+**Fix.** A worker records its host and data directory in the store before it takes a lease, and checks the record each minute, because a restore may remove it.
+Both clients protect each recorded directory of their machine that has a path of the inventory. Without that condition, one
+`run --data-directory ~` would restrict later outputs for ever. An ancestor of the output now counts only by a pinned inode.
+
+**Test.** `test_clients_keep_replaced_local_input_of_stopped_worker` and `test_output_is_written_beside_copy_of_replica`.
+
+**Cost.** One more request, for which a worker reads every record. No record names a directory that was moved, that has another path in the
+client's container, or that only releases up to 0.4.1 used. There, only files that still match the inventory show the directory.

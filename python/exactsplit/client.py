@@ -109,8 +109,8 @@ class Client:
         except UnavailableError:
             raise
         except ExactsplitError:
-            return None  # A lost inventory must not hide a stored result.
-        return PinnedInput(job, inventory["files"])
+            inventory = {"files": []}  # A lost inventory must not hide a stored result.
+        return PinnedInput(job, inventory["files"], self._transport.fetch_recorded_data_directories())
 
     def _request_status(self, path: str, body: Any = None) -> JobStatus:
         return JobStatus(*map(self._transport.request_json(path, body).get, STATUS_KEYS))

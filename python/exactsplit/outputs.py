@@ -38,9 +38,10 @@ class PinnedInput:
 
     job: Mapping[str, Any]
     files: Sequence[Mapping[str, Any]]
+    data_directories: Collection[str]  # Those that workers on this machine have recorded.
 
     def resolve_for_output(self, output_path: PathArgument) -> tuple[str, ...]:
-        """Returns the job's input paths, taking each ancestor that holds a pinned file for a data directory."""
+        """Returns the job's input paths, with local:// paths below each directory that has held a pinned file."""
         target = Path(os.path.realpath(output_path))
         files = [
             (file["uri"].removeprefix(LOCAL_SCHEME), file)
@@ -50,7 +51,12 @@ class PinnedInput:
         directories = [
             str(path)
             for path in {*Path(output_path).absolute().parents, *target.parents}
-            if any(_matches_pinned_file(path / name, file) for name, file in files)
+            if any(_parse_inode(file) and _matches_pinned_file(path / name, file) for name, file in files)
+        ]
+        directories += [
+            directory
+            for directory in self.data_directories
+            if not files or any(os.path.lexists(Path(directory, name)) for name, _ in files)
         ]
         paths = list_input_paths(self.job, None, lambda: directories)
         # No ancestor is the data directory if that reaches the file through a symbolic link.
@@ -113,14 +119,19 @@ def is_stream_path(path: str) -> bool:
     return path.startswith(DESCRIPTOR_PREFIXES) or Path(path).is_char_device() or Path(path).is_fifo()
 
 
+def _parse_inode(file: Mapping[str, Any]) -> int:
+    """Returns 0 if the inventory entry `file` pins no inode."""
+    match = re.search(r",inode=(\d+),", file["version"])
+    return int(match[1]) if match else 0
+
+
 def _matches_pinned_file(path: Path, file: Mapping[str, Any]) -> bool:
     """Returns whether `path` has the size of the inventory entry `file`, and its inode if that is pinned."""
     try:
         status = path.stat()
     except OSError:
         return False
-    match = re.search(r",inode=(\d+),", file["version"])
-    return status.st_size == file["size_bytes"] and (not match or int(match[1]) in (0, status.st_ino))
+    return status.st_size == file["size_bytes"] and _parse_inode(file) in (0, status.st_ino)
 
 
 def _find_identity(path: PathArgument) -> tuple[int, int] | None:

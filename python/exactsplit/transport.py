@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import ipaddress
 import json
+import os
 import re
 import socket
 import time
@@ -74,6 +75,18 @@ class Transport:
                     directories.add(worker.get("data_directory", ""))
             self._addresses.rotate(-1)
         return directories - {""}
+
+    def fetch_recorded_data_directories(self) -> set[str]:
+        """Returns each existing directory that a worker on this machine has had as its --data-directory."""
+        try:
+            records = self.request_json("/v1/data-directories")["data_directories"]
+        except RefusedError:
+            return set()  # Releases up to 0.4.1 lack the route.
+        return {
+            entry["path"]
+            for entry in records
+            if os.path.isdir(entry["path"]) and _is_host_of_this_machine(entry["host"])
+        }
 
     def _send_request(self, path: str, body: Any, timeout: float) -> bytes:
         headers = {"Authorization": f"Bearer {self._credentials.token}", "Content-Type": "application/json"}
