@@ -14,7 +14,9 @@
 
 ## Open: a stalled queue
 
-That load has 35 jobs on many files, categories, large pages and many features, beside a job of 10^11 rows and depth 20. In its second run, 26 jobs
-made no progress for the last 5 minutes, and one worker ran none of them. The cause is unknown, so no test shows it yet. The long job's
-reservations on that worker may have left no room for the first queued job, which the others cannot pass.
-A third run, with this fix, stalled too, after 18 jobs. No run preceded [the checks of overcommitted states](overcommitted-states.md), so they may be the cause.
+That load has 35 jobs on many files, categories, large pages and many features, beside a job of 10^11 rows and depth 20. In two of three runs,
+many of them stayed queued for minutes. In the last, the first queued job had 60,000 categories of 300 bytes. Others finished once it was
+cancelled, and all did within 12 s of the long job's cancellation. So one job that has no room beside the long one blocks those behind it.
+
+[Admission for twice a denied size](overcommitted-states.md) probably makes that more frequent. No run preceded that change, and no test shows the
+stall yet. Untried: a smaller margin in `build_requeued_plan`, or letting jobs pass one that waits for a long job's end.
