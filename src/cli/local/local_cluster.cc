@@ -298,7 +298,26 @@ void LocalCluster::start_stopped_workers(WorkerArguments arguments) {
 
 void LocalCluster::stop_workers(size_t first_index) const {
   const auto processes = workers_ | std::views::drop(first_index) | std::views::transform(&Worker::process);
-  stop_processes(std::vector(processes.begin(), processes.end()), kStopGracePeriod);
+  std::vector<ProcessIdentity> stopped_processes = find_unlisted_workers();
+  stopped_processes.insert(stopped_processes.end(), processes.begin(), processes.end());
+  stop_processes(stopped_processes, kStopGracePeriod);
+}
+
+std::vector<ProcessIdentity> LocalCluster::find_unlisted_workers() const {
+  const std::string& store = arguments_.at("--store");
+  const bool has_external_store = !find_relative_path(store, directory_);
+  std::vector<ProcessIdentity> processes = find_worker_processes(directory_, store);
+  std::erase_if(processes, [&](const ProcessIdentity& process) {
+    const auto is_listed = [&](const Worker& worker) {
+      return worker.process.pid == process.pid && worker.process.start_time == process.start_time;
+    };
+    // A cluster that was moved from this path keeps the workers of an external store.
+    const std::filesystem::path log_directory = process.find_log_path().parent_path();
+    return std::ranges::any_of(workers_, is_listed) ||
+           (has_external_store && is_other_cluster(log_directory, directory_) &&
+            has_worker(read_other_state(log_directory), process));
+  });
+  return processes;
 }
 
 std::string LocalCluster::format_addresses() const {

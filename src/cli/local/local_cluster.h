@@ -27,7 +27,7 @@ class LocalCluster {
   // if that is free. `arguments` override those of earlier calls, for workers that start from now on.
   void start_workers(uint32_t worker_count, const WorkerArguments& arguments);
 
-  // Stops the workers from `first_index` on.
+  // Stops the workers from `first_index` on, and those that a restored cluster.json does not list.
   void stop_workers(size_t first_index = 0) const;
 
   // Returns the value of --cluster.
@@ -49,6 +49,7 @@ class LocalCluster {
   void save_state() const;
   void merge_arguments(const WorkerArguments& arguments);
   void start_stopped_workers(WorkerArguments arguments);
+  [[nodiscard]] std::vector<ProcessIdentity> find_unlisted_workers() const;
   [[nodiscard]] std::filesystem::path get_log_path(size_t index) const;
 
   std::filesystem::path directory_;

@@ -26,6 +26,16 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using namespace std::chrono_literals;
 
+// The start of an entry in the environment of each worker with a log. The resolved directory of the log follows.
+constexpr std::string_view kDirectoryVariablePrefix = "EXACTSPLIT_OWNER_DIRECTORY=";
+
+std::vector<std::string> read_null_terminated_strings(const std::filesystem::path& path) {
+  std::ifstream stream(path);
+  std::vector<std::string> strings;
+  for (std::string text; std::getline(stream, text, '\0');) strings.push_back(text);
+  return strings;
+}
+
 std::string read_first_line(const std::string& path) {
   std::string line;
   std::getline(std::ifstream(path), line);
@@ -66,6 +76,16 @@ int spawn_program(std::vector<std::string> arguments, int output_descriptor, con
                   pid_t& pid) {
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
+  std::string directory_variable(kDirectoryVariablePrefix);
+  std::vector<char*> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (!std::string_view(*variable).starts_with(kDirectoryVariablePrefix)) variables.push_back(*variable);
+  }
+  if (!log_path.empty()) {
+    directory_variable += std::filesystem::weakly_canonical(log_path.parent_path());
+    variables.push_back(directory_variable.data());
+  }
+  variables.push_back(nullptr);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, output_descriptor, STDOUT_FILENO);
@@ -82,7 +102,7 @@ int spawn_program(std::vector<std::string> arguments, int output_descriptor, con
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  const int error = posix_spawn(&pid, pointers[0], &actions, &attributes, pointers.data(), environ);
+  const int error = posix_spawn(&pid, pointers[0], &actions, &attributes, pointers.data(), variables.data());
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   return error;
@@ -97,6 +117,26 @@ bool ProcessIdentity::is_running() const {
 std::filesystem::path ProcessIdentity::find_log_path() const {
   std::error_code error;
   return is_running() ? std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", pid, STDERR_FILENO), error) : "";
+}
+
+std::vector<ProcessIdentity> find_worker_processes(const std::filesystem::path& directory, const std::string& store) {
+  const std::array<std::string, 2> store_option = {"--store", store};
+  std::vector<ProcessIdentity> processes;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
+    const std::string name = entry.path().filename();
+    if (name.find_first_not_of("0123456789") != std::string::npos) continue;
+    const std::vector<std::string> command = read_null_terminated_strings(entry.path() / "cmdline");
+    if (command.size() < 2 || command[1] != "worker" || std::ranges::search(command, store_option).empty()) continue;
+    const ProcessIdentity process{std::stoi(name), read_start_time(std::stoi(name))};
+    for (const std::string& variable : read_null_terminated_strings(entry.path() / "environ")) {
+      if (!variable.starts_with(kDirectoryVariablePrefix)) continue;
+      // In another mount namespace, the same path may name a copy.
+      const std::string path = entry.path() / ("root" + variable.substr(kDirectoryVariablePrefix.size()));
+      if (std::filesystem::equivalent(path, directory, error)) processes.push_back(process);
+    }
+  }
+  return processes;
 }
 
 void stop_processes(std::span<const ProcessIdentity> processes, std::chrono::milliseconds grace_period,

@@ -8,6 +8,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "common/error.h"
 
@@ -29,6 +30,10 @@ struct ProcessIdentity {
   // Returns the current path of the process's standard error, which follows a rename. Empty if it is unknown.
   [[nodiscard]] std::filesystem::path find_log_path() const;
 };
+
+// Returns the running workers of `store` that a WorkerProcess started with a log in `directory`, even if that directory
+// has since been replaced. Workers that release 0.4.1 or earlier started are not found.
+std::vector<ProcessIdentity> find_worker_processes(const std::filesystem::path& directory, const std::string& store);
 
 // Sends `signal_number` to the running `processes`, and SIGKILL to those that still run after `grace_period`. Returns
 // when all have exited. Reaps those that are children of this process.
