@@ -389,6 +389,18 @@ def test_refuses_pilot_with_one_value_before_rollout(evaluate_rows, values, late
     assert 'depends on column "period"' in evaluate_rows(rows, exit_code=2)
 
 
+@pytest.mark.xfail(strict=True, reason="the same column may result from an outcome")
+@pytest.mark.parametrize(("name", "template"), [("", "{}"), ("antrag", "{}00-A")])
+def test_refuses_ramp_up_along_ambiguous_column(evaluate_rows, name, template):
+    rows = create_ramp_up().assign(**{name: [template.format(1001 + index) for index in ROW_INDICES]})
+    evaluate_rows(rows, exit_code=2, file_argument="csv_tables")
+
+
+@pytest.mark.xfail(strict=True, reason="a date within 10 years of the others may be real")
+def test_accepts_placeholder_near_the_dates(evaluate_rows):
+    test_accepts_placeholder_in_uncontacted_rows(evaluate_rows, "contact_date", "2030-12-31")
+
+
 def test_accepts_restarted_numbering_in_small_holdout(evaluate_rows):
     rows = create_rows(0.8, 0.1, 0.3, row_count=60_000).sort_values("offer", kind="stable")
     is_holdout = np.random.default_rng(9).random(len(rows)) < 0.03
