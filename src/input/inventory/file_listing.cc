@@ -51,11 +51,13 @@ bool may_hold_rows(std::string_view name, uint64_t size_bytes) { return size_byt
 
 class FileLister {
  public:
-  FileLister(fs::path data_directory, uint32_t reader_version, ListedStatuses* statuses, FileListMemory& memory)
+  FileLister(fs::path data_directory, uint32_t reader_version, ListedStatuses* statuses, FileListMemory& memory,
+             AbsentPaths* absent_paths)
       : data_directory_(std::move(data_directory)),
         reader_version_(reader_version),
         statuses_(statuses),
-        memory_(memory) {}
+        memory_(memory),
+        absent_paths_(absent_paths) {}
 
   // Call before add_path. Requests run in parallel, because `paths` may name every file of a table.
   void probe_s3_objects(const std::vector<std::string>& paths) {
@@ -238,6 +240,7 @@ class FileLister {
                     quote_text(selection.root_uri + relative_path));
     }
     ancestors_.push_back(canonical_path);
+    const size_t previous_entry_count = entry_count_;
     for (const fs::directory_entry& child : fs::directory_iterator(canonical_path)) {
       FileOperationScope::record_progress();
       std::error_code error;  // A broken link is reported below, if it is selected.
@@ -253,6 +256,10 @@ class FileLister {
       if (++entry_count_ > kMaxListedEntryCount) {
         throw_refused("cannot list input.paths: more than {} files and directories", kMaxListedEntryCount);
       }
+      if (error) {
+        if (absent_paths_ != nullptr) absent_paths_->add_path(selection.root_uri + child_path);
+        throw fs::filesystem_error("status", child.path(), error);
+      }
       const fs::directory_entry target = child.is_symlink() ? fs::directory_entry(fs::canonical(child)) : child;
       if (is_directory) {
         if (child.is_symlink()) probe_ancestors(target);
@@ -265,6 +272,9 @@ class FileLister {
       }
     }
     ancestors_.pop_back();
+    if (absent_paths_ == nullptr || entry_count_ != previous_entry_count) return;
+    if (const std::string path = selection.root_uri + relative_path; !is_path_present(path))
+      absent_paths_->add_path(path);
   }
 
   // Lists the directories that would mark an ancestor of `root`, except those that an earlier call listed.
@@ -360,6 +370,7 @@ class FileLister {
   uint32_t reader_version_;
   ListedStatuses* statuses_;
   FileListMemory& memory_;
+  AbsentPaths* absent_paths_;
   uint64_t file_bytes_ = 0;     // The memory of the selected files.
   uint64_t object_bytes_ = 0;   // That of the longest S3 listing.
   uint64_t omitted_bytes_ = 0;  // That of the S3 objects that were not kept, if all are selected.
@@ -381,9 +392,11 @@ class FileLister {
 }  // namespace
 
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const fs::path& data_directory,
-                                          uint32_t reader_version, ListedStatuses* statuses, FileListMemory* memory) {
+                                          uint32_t reader_version, ListedStatuses* statuses, FileListMemory* memory,
+                                          AbsentPaths* absent_paths) {
   FileListMemory unlimited_memory;
-  FileLister lister(data_directory, reader_version, statuses, memory != nullptr ? *memory : unlimited_memory);
+  FileLister lister(data_directory, reader_version, statuses, memory != nullptr ? *memory : unlimited_memory,
+                    absent_paths);
   try {
     lister.probe_s3_objects(paths);
     for (const std::string& path : paths) lister.add_path(path);

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "input/inventory/absent_paths.h"
 #include "input/inventory/file_list_memory.h"
 #include "input/io/file_reader.h"
 #include "model/job.h"
@@ -21,9 +22,11 @@ using ListedStatuses = std::unordered_map<std::string, FileStatus>;
 //     that DirectoryMarkers recognizes.
 //   kUnavailable: an I/O error or an S3 outage.
 // If `memory` has no room for the files, it counts the rest without keeping them, and calls throw_shortage.
+// `absent_paths` is also filled before an error.
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
                                           const std::filesystem::path& data_directory,
                                           uint32_t reader_version = kLatestReaderVersion,
-                                          ListedStatuses* statuses = nullptr, FileListMemory* memory = nullptr);
+                                          ListedStatuses* statuses = nullptr, FileListMemory* memory = nullptr,
+                                          AbsentPaths* absent_paths = nullptr);
 
 }  // namespace exactsplit

@@ -24,6 +24,7 @@
 #include "input/io/file_uri.h"
 #include "model/json_field.h"
 #include "protocol/timeouts.h"
+#include "worker/api/missing_mounts.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
 
@@ -209,6 +210,8 @@ Inventory FileInspector::build_inventory(const nlohmann::json& job_document, Tas
   versioned_document["input"]["reader_version"] = input.reader_version;
   try {
     return build_own_inventory(versioned_document, task_runner, memory);
+  } catch (const MissingMountError& error) {
+    return delegate_inventory(versioned_document, error, memory, error.paths);
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;
     if (error.get_cause() != ErrorCause::kAccessDenied && has_files_at_paths(input.paths)) throw;
@@ -217,16 +220,17 @@ Inventory FileInspector::build_inventory(const nlohmann::json& job_document, Tas
 }
 
 Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, const Error& refusal,
-                                            FileListMemory& memory) const {
+                                            FileListMemory& memory, PathSet required_paths) const {
   std::vector<WorkerIdentity> peers = worker_directory_.list_workers(milliseconds(0));
   std::erase(peers, worker_directory_.get_identity());
   // An earlier release takes the request for one to inspect no files.
-  const nlohmann::json request{{"job", job_document},
-                               {"uris", nlohmann::json::array()},
-                               {"finds_paths", true},
-                               {"checks_permission", refusal.get_cause() == ErrorCause::kAccessDenied}};
+  nlohmann::json request{{"job", job_document},
+                         {"uris", nlohmann::json::array()},
+                         {"finds_paths", true},
+                         {"checks_permission", refusal.get_cause() == ErrorCause::kAccessDenied}};
   std::atomic<bool> has_unreachable_worker = false;
   const auto find_holder = [&] {
+    request["required_paths"] = required_paths;
     std::atomic<const WorkerIdentity*> holder = nullptr;
     IoTaskRunner(kMaxRequestCount).run_parallel(peers.size(), [&](size_t index) {
       try {
@@ -245,6 +249,10 @@ Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, 
     Bytes bytes;
     try {
       bytes = send_request(*holder, {{"job", job_document}, {"builds_inventory", true}}).at("inventory");
+    } catch (const MissingMountError& error) {
+      required_paths.insert(error.paths.begin(), error.paths.end());
+      std::erase(peers, *holder);
+      continue;
     } catch (const PeerMemoryRefusal& error) {
       last_refusal = Error(ErrorKind::kRefused, fmt::format("worker={}: {}", holder->api_address, error.what()));
       std::erase(peers, *holder);
@@ -263,8 +271,25 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
     Inspection inspection{job_document, job.input.csv, uris, statuses};
     return inspect_shared_files(inspection, task_runner);
   };
-  std::vector<InputFile> files =
-      pin_input_snapshot(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, pin_files, &memory);
+  AbsentPaths absent_paths;
+  const auto check_mounts = [&] {
+    const PathSet paths = absent_paths.list_paths();
+    check_absent_paths(paths, worker_directory_, [&](const WorkerIdentity& peer) {
+      // An earlier release takes the request for one to inspect no files.
+      const nlohmann::json request{
+          {"job", job_document}, {"uris", nlohmann::json::array()}, {"finds_paths", true}, {"absent_paths", paths}};
+      return send_request(peer, request).value("present_paths", PathSet());
+    });
+  };
+  std::vector<InputFile> files;
+  try {
+    files = pin_input_snapshot(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, pin_files, &memory,
+                               {}, &absent_paths);
+  } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kRefused) check_mounts();
+    throw;
+  }
+  check_mounts();
   std::vector<std::string> column_order = read_column_order(files, job.input);
   std::vector<std::string> unreachable_addresses;
   if (std::ranges::any_of(job.input.paths, is_local_uri))
@@ -471,6 +496,7 @@ nlohmann::json FileInspector::send_request(const WorkerIdentity& peer, const nlo
   peer_client_.download_response(peer, {.method = "POST", .path = kRoute, .body = request.dump()}, append_chunk,
                                  kKeepAliveInterval);
   auto response = nlohmann::json::parse(body);
+  if (response.contains("missing_paths")) throw MissingMountError(peer, response.at("missing_paths").get<PathSet>());
   if (!response.contains("error")) return response;
   // This worker has accepted the same field.
   if (response.at("error").get_ref<const std::string&>().starts_with("invalid job at $.input.reader_version:"))
@@ -526,9 +552,15 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
 }
 
 nlohmann::json FileInspector::answer_request(const nlohmann::json& request, FileListMemory& memory) const {
+  if (request.contains("absent_paths")) {
+    auto paths = request.at("absent_paths").get<PathSet>();
+    std::erase_if(paths, std::not_fn(is_path_present));
+    return {{"present_paths", paths}};
+  }
   if (request.contains("finds_paths")) {
     const JobInput input = parse_job(request.at("job")).input;
-    bool has_paths = has_files_at_paths(input.paths);
+    bool has_paths = has_files_at_paths(input.paths) &&
+                     std::ranges::all_of(request.value("required_paths", PathSet()), is_path_present);
     if (has_paths && request.value("checks_permission", false))
       has_paths = has_read_permission(input.paths, input.reader_version, memory);
     return {{"has_paths", has_paths}};
@@ -548,6 +580,9 @@ Bytes FileInspector::serve_inspection(const nlohmann::json& request, const Memor
     const bool is_optional = request.value("is_shared_batch", false);
     memory.run_attempts(is_optional ? milliseconds(0) : kHttpMemoryTimeout,
                         [&] { response = answer_request(request, memory); });
+  } catch (const MissingMountError& error) {
+    response = encode_error(error);
+    response["missing_paths"] = error.paths;
   } catch (const Error& error) {
     response = encode_error(error);
   }

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/task_runner.h"
@@ -53,8 +54,9 @@ class FileInspector {
   [[nodiscard]] Inventory build_own_inventory(const nlohmann::json& job_document, TaskRunner& task_runner,
                                               FileListMemory& memory) const;
   // Throws AbsentPathError with `refusal` if no other worker has the paths, or with their refusal if they lack memory.
+  // The other worker must also have `required_paths`.
   [[nodiscard]] Inventory delegate_inventory(const nlohmann::json& job_document, const Error& refusal,
-                                             FileListMemory& memory) const;
+                                             FileListMemory& memory, std::set<std::string> required_paths = {}) const;
   [[nodiscard]] std::vector<InputFile> inspect_shared_files(Inspection& inspection, TaskRunner& task_runner) const;
   void share_inspection(Inspection& inspection) const;
   void delegate_batches(Inspection& inspection, const WorkerIdentity& peer, size_t batch_size) const;
