@@ -281,6 +281,8 @@ uint64_t Dataset::get_stored_bytes() const {
 
 uint64_t Dataset::get_row_count() const { return implementation_->inventory_->row_count; }
 
+const Inventory& Dataset::get_inventory() const { return *implementation_->inventory_; }
+
 const std::string& Dataset::get_inventory_digest() const { return implementation_->inventory_->digest; }
 
 bool Dataset::is_remote() const { return implementation_->is_remote_; }

@@ -61,6 +61,7 @@ class Dataset {
   // Returns the total size of the files. Generated rows take none.
   [[nodiscard]] uint64_t get_stored_bytes() const;
   [[nodiscard]] const std::string& get_inventory_digest() const;
+  [[nodiscard]] const Inventory& get_inventory() const;
   // With a RowIdentity and a column name, this determines the values and whether a read is refused.
   [[nodiscard]] const std::string& get_read_rules_digest() const { return read_rules_digest_; }
   [[nodiscard]] uint32_t get_reader_version() const;

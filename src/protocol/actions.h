@@ -64,7 +64,7 @@ struct Admission {
   RangeSet readable_rows;
   RangeSet cached_rows;     // This worker's rows in its latest job on any of the files.
   RangeSet retryable_rows;  // It has failed to read them, so it gets them only if no other worker is found.
-  RangeSet changed_rows;    // It held their only copy, which has changed. So no worker can ever read them.
+  RangeSet changed_rows;    // It held their only copy, which has changed, or it finds their shared file deleted.
 };
 
 struct StoreSnapshot {

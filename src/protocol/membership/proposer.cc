@@ -164,6 +164,7 @@ void Proposer::start_poll(std::vector<WorkerIdentity> targets, std::set<Incarnat
                       state_.get_epoch());
   *request.mutable_job() = snapshot_.job;
   request.mutable_job()->set_needs_other_workers(needs_other_workers());
+  *request.mutable_job()->mutable_changed_rows() = encode_range_set(changed_rows_);
   if (state_.is_recent_poll(poll_end_time_)) request.set_stalled_address(stalled_address_);
   poll_.emplace(std::move(request),
                 group_poll_targets(std::move(targets), state_.plan.get(), state_.options.identity.incarnation,
@@ -330,11 +331,15 @@ void Proposer::finish_poll() {
     return;
   }
   if (request.candidates.empty() && !request.small_workers.empty()) return fail_for_memory();
+  const bool has_unchecked_rows = !changed_rows.compute_difference(changed_rows_).empty();
+  changed_rows_.insert(changed_rows);
   PlanProposal proposal = build_plan(request);
   if (!proposal.plan) {
     return handle_unreachable_rows(proposal.unreachable_rows,
                                    proposal.unreachable_rows.compute_intersection(changed_rows));
   }
+  // A worker offers the rows of a shared file without looking for it, unless the poll names them.
+  if (has_unchecked_rows && is_required()) return fail_attempt({PlanBlocker::Kind::kRowsUnreachable, changed_rows});
   if (proposal.is_needed) {
     phase_ = Phase::kStoring;
     wire::Message cancellation;
@@ -373,7 +378,12 @@ void Proposer::handle_unreachable_rows(const RangeSet& rows, const RangeSet& cha
     outage->last_time = state_.now;
     if (state_.now - outage->start_time > timeout) return suspend_job();
   }
-  fail_attempt({PlanBlocker::Kind::kRowsUnreachable, rows, changed_rows});
+  const bool was_admitted = std::ranges::any_of(
+      poll_->get_replies(), [](const auto& entry) { return entry.second.reply.status() == wire::PollReply::READY; });
+  fail_attempt({.kind = PlanBlocker::Kind::kRowsUnreachable,
+                .unreachable_rows = rows,
+                .changed_rows = has_polled_all_workers ? changed_rows : RangeSet(),
+                .was_admitted = was_admitted});
 }
 
 void Proposer::suspend_job() {

@@ -15,8 +15,9 @@ struct PlanBlocker {
   enum class Kind { kNone, kStoreUnavailable, kWorkersBusy, kNoMajority, kRowsUnreachable, kWorkersTooSmall };
   Kind kind = Kind::kNone;
   RangeSet unreachable_rows;
-  RangeSet changed_rows;  // Those of unreachable_rows that cannot return: see Admission.
-  bool is_final = false;  // With kWorkersTooSmall: the pool has no larger worker, so the host refuses the job.
+  RangeSet changed_rows;      // Those of unreachable_rows that cannot return: see Admission.
+  bool is_final = false;      // With kWorkersTooSmall: the pool has no larger worker, so the host refuses the job.
+  bool was_admitted = false;  // With kRowsUnreachable: a worker had reserved memory for the attempt.
 };
 
 // In increasing urgency.
@@ -112,6 +113,7 @@ class Proposer {
   bool needs_memory_survey_ = false;
   bool has_busy_replacement_ = false;
   std::optional<Seconds> memory_shortage_time_;  // The store_uptime since which all leased workers are too small.
+  RangeSet changed_rows_;                        // Of all replies so far.
   PlanBlocker blocker_;
   StoreSnapshot snapshot_;
   std::optional<WorkerPoll> poll_;

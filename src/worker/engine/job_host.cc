@@ -5,6 +5,7 @@
 #include "common/hash.h"
 #include "common/release.h"
 #include "input/dataset.h"
+#include "input/inventory/absent_files.h"
 #include "input/inventory/blocked_paths.h"
 #include "input/io/file_uri.h"
 #include "jobs/apply/output_directory.h"
@@ -42,14 +43,15 @@ bool keeps_queue_position(const PlanPointer& plan) {
   return plan && (plan->get_content().is_requeued() || plan->get_epoch() == plan->get_content().job().restart_epoch());
 }
 
-// Other suspended jobs enter the queue at `adoption_time_ms`, so that jobs without input do not take turns ahead of
-// others.
+// Other suspended jobs enter the queue at `adoption_time_ms`, and any job enters it again at `requeue_time_ms`, so that
+// jobs without input do not take turns ahead of others.
 int64_t get_queue_time(const Participant& participant, const PlanPointer& latest_plan, const JobRecord& record,
-                       int64_t adoption_time_ms) {
+                       int64_t adoption_time_ms, std::optional<int64_t> requeue_time_ms) {
   if (participant.get_state().is_member()) return kRunningJobQueueTime;
-  if (keeps_queue_position(latest_plan)) return record.submission_time_ms;
+  if (keeps_queue_position(latest_plan) && !requeue_time_ms) return record.submission_time_ms;
   const bool is_queued = participant.get_proposer().get_blocker().kind == PlanBlocker::Kind::kWorkersBusy;
   if (!is_queued) return kNewJobQueueTime;
+  if (requeue_time_ms) return std::max(*requeue_time_ms, record.submission_time_ms);
   return participant.get_state().is_suspended() ? adoption_time_ms : record.submission_time_ms;
 }
 
@@ -228,8 +230,9 @@ void JobHost::check_stored_outcome() {
 void JobHost::check_changed_rows() {
   const RangeSet& rows = participant_.get_proposer().get_blocker().changed_rows;
   if (rows.empty() || std::exchange(has_changed_rows_, true)) return;
-  throw_refused("cannot read {}: the only copy changed after it was pinned; run `exactsplit inventory` again",
-                loader_->describe_rows(rows));
+  const std::string description = loader_->describe_rows(rows);
+  throw_refused("cannot read {}: {} after it was pinned; run `exactsplit inventory` again", description,
+                description.find(kLocalScheme) != std::string::npos ? "the only copy changed" : "the file was deleted");
 }
 
 void JobHost::check_pool_memory() {
@@ -353,15 +356,22 @@ void JobHost::answer_poll() {
   // Without a stored manifest, other files would give other bin edges.
   const bool searches_history = history && cached_rows.empty() && polled_job_.cites_manifest();
   const bool is_local = polled_job_.has_local_input();
-  if ((!is_local && !searches_history) || !admission_.get_capacity())
+  const RangeSet polled_rows = decode_range_set(polled_job_.changed_rows());
+  RangeSet checked_rows = absent_file_rows_;
+  checked_rows.insert(polled_rows);
+  if ((!is_local && !searches_history && checked_rows.empty()) || !admission_.get_capacity())
     return create_reply_poster()(create_reply(all_rows, cached_rows));
   call_store(
       [=, this, digest = polled_job_.inventory_digest(),
        assigned_rows = error_policy_.get_assigned_rows()](JobLoader& loader) -> Reply {
         const std::shared_ptr<const Dataset> dataset = loader.load_dataset(digest);
         const RangeSet rows = dataset->find_readable_rows();
-        const Reply reply = create_reply(rows, searches_history ? history->find_assigned_rows(*dataset) : cached_rows,
-                                         dataset->find_changed_rows(all_rows.compute_difference(rows)));
+        const AbsentRows absent = find_absent_rows(dataset->get_inventory(), checked_rows);
+        RangeSet changed_rows = dataset->find_changed_rows(all_rows.compute_difference(rows));
+        changed_rows.insert(absent.deleted_rows);
+        const Reply reply = create_reply(
+            rows.compute_difference(changed_rows).compute_difference(absent.all_rows.compute_intersection(polled_rows)),
+            searches_history ? history->find_assigned_rows(*dataset) : cached_rows, changed_rows);
         return [this, reply, error = find_version_error(*dataset, assigned_rows.compute_difference(rows))](
                    Participant& participant) {
           error_policy_.record_file_check(error);
@@ -384,7 +394,9 @@ void JobHost::perform_action(const LoadStoreSnapshot& action) {
         StoreSnapshot snapshot = load_snapshot(loader, action, worker, may_wait);
         if (snapshot.has_outcome) return &Participant::finish_job;
         return [this, snapshot = std::move(snapshot), record = loader.load_record()](Participant& participant) mutable {
-          snapshot.job.set_queue_time_ms(get_queue_time(participant, snapshot.latest_plan, *record, start_time_ms_));
+          if (participant.get_proposer().get_blocker().was_admitted) requeue_time_ms_ = get_unix_time_ms();
+          snapshot.job.set_queue_time_ms(
+              get_queue_time(participant, snapshot.latest_plan, *record, start_time_ms_, requeue_time_ms_));
           progress_.begin_planning();
           participant.handle_snapshot(snapshot);
         };
@@ -474,6 +486,7 @@ void JobHost::handle_task_error(StepToken token, const Error& error, RowRange sh
     // A worker that cannot load the job cannot read any of its rows.
     const RowRange rows =
         shard.empty() ? RowRange{0, participant_.get_state().plan->get_content().job().row_count()} : shard;
+    if (is_absent_file_error(error)) absent_file_rows_.insert(rows);
     // The worker may hold the only copy of the shard's other files.
     const Dataset* dataset = loader_->find_dataset();
     const RangeSet failed_rows = dataset != nullptr ? dataset->find_failed_rows(rows) : RangeSet();

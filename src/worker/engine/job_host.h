@@ -79,7 +79,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   // Finishes the job if the store has its outcome or has lost its record. JobFinished may have been lost, and the next
   // checkpoint may be hours away. The root always checks. It may lack the store, so the other members take turns.
   void check_stored_outcome();
-  // Refuses the job if a plan has failed for rows whose only copy has changed.
+  // Refuses the job if a plan has failed for rows whose only copy has changed or was deleted.
   void check_changed_rows();
   // Refuses the job if no worker of the pool has the memory for it.
   void check_pool_memory();
@@ -101,6 +101,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   ProgressTracker progress_;
 
   wire::JobSummary polled_job_;
+  RangeSet absent_file_rows_;  // Of the tasks that have not found a file.
   PlanPointer checked_plan_;
   std::optional<Error> save_error_;
   std::optional<StoreOutcome> scheduled_save_;
@@ -114,6 +115,7 @@ class JobHost : public std::enable_shared_from_this<JobHost> {
   uint64_t bytes_sent_ = 0;
   uint64_t messages_sent_ = 0;
   int64_t start_time_ms_ = get_unix_time_ms();
+  std::optional<int64_t> requeue_time_ms_;  // After the last attempt that was admitted, and found rows unreachable.
   double initial_cpu_seconds_ = measure_process().process_cpu_seconds();
 };
 

@@ -1,0 +1,107 @@
+"""Pinned input is absent: for a while, or because it was deleted."""
+
+import shutil
+import time
+
+import pyarrow.parquet
+import pytest
+from deployment import FINAL_STATES, Deployment, replace_input
+from store_backup import kill_worker
+from support.jobs import create_job, create_table
+
+FAST_TIMEOUTS = ("--failure-timeout", "0.5s")
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        yield deployment
+
+
+def pin_files(worker, job):
+    return replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+
+
+def test_jobs_without_plan_that_wait_for_holder_let_later_job_run(deployment):
+    deployment.memory_limit = "512MiB"
+    job = deployment.generate_job("--files", 1, row_count=5000, feature_count=1000)
+    holder_options = ("--data-directory", deployment.directory / "disk", *FAST_TIMEOUTS)
+    shutil.copytree(job["input"]["paths"][0], deployment.directory / "disk/rows")
+    holder, worker = deployment.start_worker(*holder_options), deployment.start_worker(*FAST_TIMEOUTS)
+    local_job = pin_files(worker, replace_input(job, paths=["local://rows"], expected_row_count=5000))
+    kill_worker(holder)
+    job_paths = [worker.submit_job(local_job) for _ in range(24)]
+    time.sleep(3)  # The intervals between their attempts grow to the maximum.
+    policy = worker.run_job(job)
+    for job_path in job_paths[1:]:
+        assert worker.request_document(job_path + "/cancel", b"")["state"] == "cancelled"
+    deployment.start_worker(*holder_options)
+    assert worker.wait_for_result(job_paths[0]) == policy
+
+
+def write_partitions(directory):
+    """Returns a job, and the paths of its two files in each of two partitions."""
+    paths = [directory / f"day={index // 2}/part{index}.parquet" for index in range(4)]
+    for seed, path in enumerate(paths):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        pyarrow.parquet.write_table(create_table(seed=seed), path)
+    return create_job(input={"paths": [str(directory)]}), paths
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+@pytest.mark.parametrize("change", ["delete_file", "replace_all_files", "delete_partition"])
+def test_refuses_deleted_file_on_shared_path(deployment, tmp_path, change, worker_count):
+    job, paths = write_partitions(tmp_path / "input")
+    worker, *_ = [deployment.start_worker() for _ in range(4)]
+    job = pin_files(worker, job)
+    if change == "delete_partition":
+        shutil.rmtree(paths[3].parent)
+    elif change == "delete_file":
+        paths[3].unlink()
+    else:
+        for path in paths:
+            path.rename(path.with_stem(path.stem + "_new"))
+    status = worker.wait_for_outcome(worker.submit_job(job, worker_count=worker_count))
+    assert status["state"] == "refused" and "deleted" in status["error"]
+    named_paths = [path for path in paths if str(path) in status["error"]]
+    assert named_paths and not any(path.exists() for path in named_paths)
+
+
+@pytest.mark.parametrize("mount_point", ["absent", "empty", "old_files", "dangling_link", "empty_partition"])
+def test_job_waits_for_mount_that_all_workers_lack(deployment, tmp_path, mount_point):
+    substitute = tmp_path / "substitute"
+    if mount_point == "dangling_link":
+        substitute.symlink_to(tmp_path / "target")
+    else:
+        substitute.mkdir()
+    if mount_point == "old_files":
+        for path in write_partitions(substitute)[1]:
+            path.rename(path.with_stem(path.stem + "_old"))
+    worker, _ = [deployment.start_worker(*FAST_TIMEOUTS) for _ in range(2)]
+    job, paths = write_partitions(tmp_path / "input")
+    job = pin_files(worker, job)
+    directory = paths[3].parent if mount_point in ("dangling_link", "empty_partition") else tmp_path / "input"
+    volume = directory.rename(tmp_path / "volume")
+    if mount_point != "absent":
+        substitute.rename(directory)
+    job_path = worker.submit_job(job)
+    assert worker.request_document(job_path + "?wait_ms=4000")["state"] not in FINAL_STATES
+    if mount_point == "old_files":
+        directory.rename(substitute)
+    volume.rename(directory.resolve())
+    assert worker.wait_for_result(job_path) == worker.run_job(job)
+
+
+def test_job_runs_on_only_worker_whose_mount_has_pinned_files(deployment, tmp_path):
+    def start_machine(name):
+        return deployment.start_worker(launcher=["env", f"--chdir={tmp_path / name}"])
+
+    job, _ = write_partitions(tmp_path / "mounted/input")
+    worker = start_machine("mounted")
+    mounted_job = pin_files(worker, replace_input(job, paths=["/proc/self/cwd/input"]))
+    for path in write_partitions(tmp_path / "unmounted/input")[1]:
+        path.rename(path.with_stem(path.stem + "_new"))
+    for _ in range(4):
+        start_machine("unmounted")
+    for worker_count in 1, 2, 5:
+        assert worker.run_job(mounted_job, worker_count=worker_count) == worker.run_job(job)
