@@ -84,9 +84,9 @@ def is_grant(frame):
     return frame.get_body_field() == STEAL_REPLY and frame.parse_header()[STEAL_REPLY] > REFUSAL_SIZE
 
 
-def run_until_grant(cluster, victim, step_index, block_reads, start_job):
+def run_until_grant(cluster, victim, step_index, block_reads, start_job, has_ended=lambda job: False):
     """Enters `block_reads` before the step reaches `victim`, which must not be the root, and leaves it once the victim
-    has given tasks away. Returns the value of `start_job`."""
+    has given tasks away, or `has_ended` is true for the job. Returns the value of `start_job`."""
     grant_event = threading.Event()
     with contextlib.ExitStack() as stack:
 
@@ -100,5 +100,5 @@ def run_until_grant(cluster, victim, step_index, block_reads, start_job):
         cluster.interceptors.insert(0, observe_frame)  # Before any that blocks the grant.
         stack.callback(cluster.interceptors.remove, observe_frame)
         job = start_job()
-        wait_until(grant_event.is_set)
+        wait_until(lambda: grant_event.is_set() or has_ended(job))
     return job

@@ -1,6 +1,7 @@
 """Faults hit a thief, a victim, a teammate, or their messages. FaultCluster checks policies and fingerprints."""
 
 import contextlib
+import functools
 import threading
 from dataclasses import replace
 
@@ -16,6 +17,14 @@ MAX_JOB_COUNT = 3
 
 def is_shard_state(frame):
     return frame.get_body_field() == SHARD_STATE and frame.payload
+
+
+def has_outcome(cluster, job):
+    return (cluster.store / "outcomes" / job.job_id).exists()
+
+
+def has_complete_first_plan(cluster):
+    return f"epoch=1 begins with worker_count={len(cluster.nodes)}," in cluster.read_logs()
 
 
 def reset_nodes(cluster):
@@ -41,11 +50,14 @@ def suspend_first_frame(cluster, predicate, start_job):
         stack.callback(release_event.set)
         for _ in range(MAX_JOB_COUNT):
             job = start_job()
-            wait_until(lambda job=job: frames or (cluster.store / "outcomes" / job.job_id).exists())
+            wait_until(lambda job=job: frames or has_outcome(cluster, job))
             if frames:
                 break
             # A stall of over the failure timeout evicts a member, whose shard state is then rebuilt instead of sent.
-            assert cluster.find_latest_epoch() > 1, "the job ended in epoch=1 without the expected frame"
+            # During the first poll, it keeps that worker out of the first plan.
+            assert cluster.find_latest_epoch() > 1 or not has_complete_first_plan(cluster), (
+                "the job ended in epoch=1 on all workers without the expected frame"
+            )
             cluster.wait_for_outcome(job)
             reset_nodes(cluster)
         assert frames, f"each of {MAX_JOB_COUNT} jobs lost a member before the expected frame"
@@ -59,7 +71,12 @@ def suspend_steal(cluster, job, file_faults, predicate):
     def start_job():
         block_reads = file_faults.enable_fault("blocked_read", "*.parquet")
         return run_until_grant(
-            cluster, nodes[2], job.step_index, block_reads, lambda: submit_stealable_job(cluster, job, nodes[0])
+            cluster,
+            nodes[2],
+            job.step_index,
+            block_reads,
+            lambda: submit_stealable_job(cluster, job, nodes[0]),
+            functools.partial(has_outcome, cluster),
         )
 
     def is_selected(frame):
@@ -99,6 +116,19 @@ def test_result_is_exact_after_fault_of_either_member(tmp_path, suspend_point, r
         inject_fault(cluster.nodes[getattr(frame, role)]),
     ):
         cluster.wait_for_epoch_after(frame.get_epoch())
+
+
+@pytest.mark.parametrize("suspend_point", ["freezing_state", "team_state"], indirect=True)
+def test_frame_is_suspended_after_first_poll_times_out(tmp_path, suspend_point):
+    with FaultCluster(tmp_path, "proxy") as cluster:
+        plan_event = threading.Event()
+
+        def delay_until_first_plan(_frame):
+            wait_until(lambda: plan_event.is_set() or "epoch=1 begins" in cluster.read_logs())
+            plan_event.set()
+
+        with intercept_frames(cluster, delay_until_first_plan), suspend_point(cluster):
+            assert plan_event.is_set()
 
 
 def corrupt_frame(frame):
