@@ -89,3 +89,7 @@ distinguish them from `pilot`. If two runs of digits differ in all examples, onl
 | The real credit defaults with a random treatment, without and with those columns | 0 and 12 of 12 | 0 and 0 |
 
 **Cost.** Each text of such a date column is searched for a year. The time was not measured.
+
+**A trade that was reversed.** The density rule certified ramp-ups along sparse serial numbers such as `100700-A`. A wrong answer is worse than the
+refusal that it removed, so a hyphenated suffix is now a unit only if sampled values repeat. One of the six hyphenated outcomes in `any_suffix` is
+refused again, and is marked as expected to fail. `-k ambiguous_column` tests the serial numbers.

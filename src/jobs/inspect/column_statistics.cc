@@ -328,7 +328,7 @@ std::optional<int> ColumnStatistics::find_serial_run_index() const {
     const auto [prefix, suffix] = split_around_run(text, *run_index);
     const bool is_zero_padded = prefix.empty() && text.starts_with('0') && text.size() > suffix.size() + 1;
     if (is_zero_padded) return run_index;
-    may_have_unit |= !suffix.empty() && !(prefix.ends_with('-') && suffix.starts_with('-'));
+    may_have_unit |= !suffix.empty() && !(suffix.starts_with('-') && (appears_unique || prefix.ends_with('-')));
   }
   return !may_have_unit || has_dense_text_numbers(*run_index) ? run_index : std::nullopt;
 }
