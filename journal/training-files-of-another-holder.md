@@ -11,3 +11,6 @@ Found by an independent tester of the operator's tools.
 **Test.** `test_local_training_files_are_recognized_on_another_holder`.
 
 **Cost.** None.
+
+The tester also suspected that a new replica would hide a training file, because its version becomes a digest. The test confirmed it. Versions of
+different kinds now match by URI, size and row count, so a rewritten file that keeps all three and gains a replica counts as a training file.

@@ -199,7 +199,8 @@ def test_draft_and_bundle_ignore_jobs_of_verify_and_of_deleted_copies(workspace)
     assert workspace.run_command("init", "--from", workspace.policy_path).stdout == draft
 
 
-def test_local_training_files_are_recognized_on_another_holder(workspace):
+@pytest.mark.parametrize("has_new_replica", [False, True])
+def test_local_training_files_are_recognized_on_another_holder(workspace, has_new_replica):
     def pin_files(path, row_count, data_directory):
         workspace.worker.stop_process()
         workspace.worker = workspace.deployment.start_worker("--data-directory", data_directory)
@@ -209,6 +210,9 @@ def test_local_training_files_are_recognized_on_another_holder(workspace):
 
     job = pin_files("local://data", 4000, workspace.directory)
     workspace.policy_path.write_bytes(workspace.worker.run_job(job))
+    if has_new_replica:
+        shutil.copytree(workspace.directory / "data", workspace.directory / "replica/data")
+        workspace.deployment.start_worker("--data-directory", workspace.directory / "replica")
     (workspace.directory / "disk").symlink_to(workspace.directory)
     job_path = write_job(
         workspace.directory, pin_files("local://data/part1.parquet", 2000, workspace.directory / "disk")

@@ -75,13 +75,18 @@ std::string fetch_inventory_digest(ClusterClient& client, const Json& status) {
 }
 
 // Returns an identity for each input file with rows. That of a stored file does not depend on its path.
-std::set<Json> list_file_identities(ClusterClient& client, const std::string& inventory_digest) {
+std::set<Json> list_file_identities(ClusterClient& client, const std::string& inventory_digest,
+                                    bool is_training_input) {
   const Json inventory = Json::parse(client.send_long_request({.path = "/v1/inventories/" + inventory_digest}));
   std::set<Json> identities;
   for (const Json& file : inventory.at("files")) {
     if (file.at("row_count") == 0) continue;
     identities.insert(Json::array(
         {remove_holder_suffix(file.at("version")), file.at(file.at("size_bytes") == 0 ? "uri" : "size_bytes")}));
+    // A local:// file's kind of version changes with its replicas. This identity matches only that of the other kind.
+    const bool has_digest = is_content_digest(file.at("version").get_ref<const std::string&>());
+    identities.insert(
+        Json::array({file.at("uri"), file.at("size_bytes"), file.at("row_count"), has_digest == is_training_input}));
   }
   return identities;
 }
@@ -119,9 +124,10 @@ bool shares_training_file(ClusterClient& client, const Json& status, const Polic
   for (const Json& training_status : list_jobs_of_policy(client, policy, kRecentJobCount))
     inventory_digests.insert(fetch_inventory_digest(client, training_status));
   if (inventory_digests.empty()) return false;
-  const std::set<Json> files = list_file_identities(client, fetch_inventory_digest(client, status));
+  const std::set<Json> files =
+      list_file_identities(client, fetch_inventory_digest(client, status), /*is_training_input=*/false);
   return std::ranges::any_of(inventory_digests, [&](const std::string& digest) {
-    return std::ranges::any_of(list_file_identities(client, digest),
+    return std::ranges::any_of(list_file_identities(client, digest, /*is_training_input=*/true),
                                [&](const Json& identity) { return files.contains(identity); });
   });
 }
