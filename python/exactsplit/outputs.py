@@ -4,6 +4,8 @@ import fnmatch
 import itertools
 import os
 import re
+import shutil
+import uuid
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,6 +16,7 @@ from .jobs import URI_PATTERN, JobArgument, PathArgument
 
 DESCRIPTOR_PREFIXES = ("/dev/std", "/dev/fd/", "/proc/self/fd/")
 LOCAL_SCHEME = "local://"
+OBJECT_MAGIC = b"exactsplit-object "
 WILDCARD_PATTERN = re.compile(r"[*?\[]")
 BRACKET_PATTERN = re.compile(r"\[([!^]?+)(\]?+(?:\[:\w+:\]|[^\]])*)\]")
 CHARACTER_CLASSES = {
@@ -185,3 +188,28 @@ def _is_listed(output: Path, input_path: str) -> bool:
             if (is_directory or selects_files) and _matches_name(component, child.name, is_directory=is_directory):
                 pending_states.append((child, index if component == "**" else index + 1))
     return False
+
+
+def write_output(path: PathArgument, content: bytes) -> None:
+    """Replaces a regular file atomically, so that a failed write leaves its previous content."""
+    output_path = Path(path).absolute()
+    if str(output_path).startswith(DESCRIPTOR_PREFIXES) or (output_path.exists() and not output_path.is_file()):
+        with output_path.open("ab") as stream:
+            stream.write(content)
+        return
+    output_path = output_path.resolve()
+    if os.access(output_path, os.R_OK):
+        with output_path.open("rb") as previous_file:
+            if previous_file.read(len(OBJECT_MAGIC)) == OBJECT_MAGIC:
+                raise RefusedError(f"cannot write {path}: it is an object of a store")
+    temporary_path = output_path.with_name(f".tmp-{uuid.uuid4().hex}")
+    try:
+        with temporary_path.open("xb") as file:
+            if output_path.exists():
+                shutil.copymode(output_path, temporary_path)
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(output_path)
+    finally:
+        temporary_path.unlink(missing_ok=True)

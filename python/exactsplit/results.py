@@ -12,7 +12,7 @@ import pandas as pd
 
 from .errors import RefusedError
 from .jobs import PathArgument
-from .outputs import PinnedInput, check_output_path
+from .outputs import PinnedInput, check_output_path, write_output
 
 COUNT_TYPES = {"row_count": "int64", "positive_count": "int64"}
 SPLIT_TYPES = {
@@ -57,7 +57,7 @@ class Policy:
         """Raises RefusedError if `path` is an input of the policy's job, or if later jobs would read it as data."""
         pinned_paths = self._pinned_input.resolve_for_output(path) if self._pinned_input else ()
         check_output_path(path, self._input_paths + pinned_paths)
-        Path(path).write_bytes(self.content)
+        write_output(path, self.content)
 
     @property
     def digest(self) -> str:

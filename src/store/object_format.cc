@@ -9,7 +9,6 @@
 namespace exactsplit {
 namespace {
 
-constexpr std::string_view kMagic = "exactsplit-object ";
 constexpr uint32_t kLatestFormatVersion = 2;
 constexpr size_t kMaxSegmentSize = 200;
 
@@ -24,7 +23,7 @@ uint64_t get_checksum_seed(uint32_t format_version) { return format_version - 1;
 std::string format_checksum(uint64_t checksum) { return fmt::format("{:016x}\n", checksum); }
 
 std::string format_first_line(uint64_t checksum, uint32_t format_version) {
-  return fmt::format("{}{} {}", kMagic, format_version, format_checksum(checksum));
+  return fmt::format("{}{} {}", kObjectMagic, format_version, format_checksum(checksum));
 }
 
 std::string format_first_line(ByteView payload, uint32_t format_version) {
@@ -73,8 +72,8 @@ Bytes encode_object_in_place(Bytes payload) {
 size_t check_object(const std::string& key, ByteView prefix, const PayloadChecksum& compute_payload_checksum) {
   const size_t line_size = prefix.find('\n') + 1;
   uint32_t version = 0;
-  if (line_size == 0 || !prefix.starts_with(kMagic) ||
-      std::from_chars(prefix.data() + kMagic.size(), prefix.data() + line_size, version).ec != std::errc()) {
+  if (line_size == 0 || !prefix.starts_with(kObjectMagic) ||
+      std::from_chars(prefix.data() + kObjectMagic.size(), prefix.data() + line_size, version).ec != std::errc()) {
     throw_internal("cannot read store object \"{}\": its header is corrupt", key);
   }
   if (has_known_layout(version, line_size) &&

@@ -16,6 +16,8 @@ void validate_key(const std::string& key);
 // Throws kRefused unless a valid key can start with `prefix`.
 void validate_key_prefix(const std::string& prefix);
 
+inline constexpr std::string_view kObjectMagic = "exactsplit-object ";
+
 // Returns the line "exactsplit-object VERSION CHECKSUM", followed by `payload`. CHECKSUM is the payload's XXH3 with the
 // seed VERSION - 1, as 16 hexadecimal digits. Release 0.4 does not end a job that needs an object of version 2.
 Bytes encode_object(ByteView payload, uint32_t format_version = 1);

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 
 import exactsplit
 import pyarrow.parquet
@@ -318,3 +319,32 @@ def test_output_to_redirected_descriptor_keeps_earlier_content(cluster, job_id, 
     with log_path.open("a") as log:
         subprocess.run([PROGRAM, "result", job_id, "--output", output_path, *cluster.arguments], stdout=log, check=True)
     assert log_path.read_text().startswith("earlier\n" + (tmp_path / "policy.json").read_text())
+
+
+def test_output_does_not_replace_an_object_of_a_store(tmp_path):
+    options = ["--store", tmp_path / "store"]
+    policy_path = tmp_path / "policy.json"
+    run_command("run", write_job(tmp_path, create_job(), [create_table()]), "--output", policy_path, *options)
+    (outcome_path,) = (tmp_path / "store/outcomes").glob("[0-9a-f]*")
+    outcome = outcome_path.read_bytes()
+    process = run_command("export", policy_path, "--bundle", "--output", outcome_path, *options, exit_code=2)
+    assert "an object of a store" in process.stderr
+    with pytest.raises(exactsplit.RefusedError, match="an object of a store"):
+        exactsplit.load_policy(policy_path).write_file(outcome_path)
+    assert outcome_path.read_bytes() == outcome
+
+
+def test_failed_write_of_python_client_keeps_the_previous_file(job_id, tmp_path):
+    (directory := tmp_path / "deployed").mkdir()
+    (directory / "current.json").write_text("previous")
+    (directory / "current.json").chmod(0o640)
+    (directory / "link.json").symlink_to("current.json")
+    script = "import exactsplit; exactsplit.load_policy('policy.json').write_file('deployed/link.json')"
+    environment = os.environ | {"PYTHONPATH": os.path.dirname(exactsplit.__path__[0])}
+    command = [sys.executable, "-B", "-c", script]
+    process = subprocess.run(["prlimit", "--fsize=100", *command], cwd=tmp_path, env=environment, capture_output=True)
+    assert b"File too large" in process.stderr
+    assert set(read_files(directory).values()) == {b"previous"}
+    exactsplit.load_policy(tmp_path / "policy.json").write_file(directory / "link.json")
+    assert (directory / "current.json").read_bytes() == (tmp_path / "policy.json").read_bytes()
+    assert (directory / "current.json").stat().st_mode & 0o777 == 0o640
