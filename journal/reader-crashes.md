@@ -13,3 +13,18 @@ concurrent workers of a pool's only machine, or after any three. After two on on
 
 **Cost.** A bad file may crash three readers instead of two. A worker that crashes three times while no other is up still refuses the
 job. Earlier releases read the new records.
+
+## A file that all members read
+
+**Found by** an independent tester (`shared_file_crash_kills_all_workers`). All six members crashed at once, and two of six restarted workers did too.
+
+**Cause.** Members read disjoint rows of the file, and crashes counted only if their rows overlapped.
+
+**Fix.** Three crashes at any rows of one file refuse the job, unless one worker, or one of several machines, may have caused all.
+
+**Test.** `test_restarted_workers_refuse_shared_file_without_reading_it`.
+
+**Open.** The first members still crash together (`test_shared_file_crashes_at_most_three_workers`). Any page may be at fault, so preventing
+that would limit a job on one file to two workers.
+
+**Cost.** Three unrelated crashes on two machines refuse a job on one file. After two crashes, a proposer decodes the file list.

@@ -375,7 +375,9 @@ S3Client::~S3Client() = default;
 
 std::vector<S3ObjectInfo> S3Client::list_objects(const S3Location& prefix, const ObjectPredicate& is_omitted) {
   const auto request = create_list_request(prefix);
-  return implementation_->collect_pages(request, implementation_->send_list(request), SIZE_MAX, is_omitted);
+  auto objects = implementation_->collect_pages(request, implementation_->send_list(request), SIZE_MAX, is_omitted);
+  record_existing_bucket(prefix.bucket);
+  return objects;
 }
 
 std::optional<S3ObjectInfo> S3Client::head_object(const S3Location& location) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
+#include <set>
 
 #include "common/error.h"
 #include "store/missing_bucket_error.h"
@@ -10,6 +12,13 @@ namespace exactsplit {
 namespace {
 
 using Aws::S3::S3Error;
+
+std::mutex existing_buckets_mutex;
+
+std::set<std::string>& get_existing_buckets() {
+  static auto* const buckets = new std::set<std::string>();  // Requests may outlast static destruction.
+  return *buckets;
+}
 
 // S3 reports an object in an archive storage class with the status 403.
 bool is_archived(const S3Error& error) { return error.GetErrorType() == Aws::S3::S3Errors::INVALID_OBJECT_STATE; }
@@ -67,6 +76,11 @@ std::string find_bucket_region(const S3Error& error) {
   return std::string(text.substr(0, text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-")));
 }
 
+void record_existing_bucket(const std::string& bucket) {
+  const std::scoped_lock lock(existing_buckets_mutex);
+  get_existing_buckets().insert(bucket);
+}
+
 void throw_request_error(const S3Error& error, std::string_view operation, const S3Location& location) {
   const int status = static_cast<int>(error.GetResponseCode());
   const bool is_denied = is_denial(error);
@@ -81,7 +95,10 @@ void throw_request_error(const S3Error& error, std::string_view operation, const
   const std::string message =
       fmt::format("cannot {} \"s3://{}/{}\": {}{}{}", operation, location.bucket, location.key,
                   status >= 300 ? fmt::format("HTTP status {}: ", status) : "", error.GetMessage(), remedy);
-  if (error.GetErrorType() == Aws::S3::S3Errors::NO_SUCH_BUCKET) throw MissingBucketError(message);
+  if (error.GetErrorType() == Aws::S3::S3Errors::NO_SUCH_BUCKET) {
+    const std::scoped_lock lock(existing_buckets_mutex);
+    throw MissingBucketError(message, get_existing_buckets().contains(location.bucket));
+  }
   throw Error(is_denied || is_transient(error) ? ErrorKind::kUnavailable : ErrorKind::kRefused, message,
               is_denied ? ErrorCause::kAccessDenied : ErrorCause::kUnspecified);
 }

@@ -25,6 +25,9 @@ Aws::S3::S3Error create_response_error(const std::string& message);
 // Returns the region that a redirect or a rejected signature names, or an empty string.
 std::string find_bucket_region(const Aws::S3::S3Error& error);
 
+// Makes MissingBucketError::has_existed true for `bucket`. Thread-safe.
+void record_existing_bucket(const std::string& bucket);
+
 // Throws kUnavailable for a denial or a transient error, and else kRefused.
 [[noreturn]] void throw_request_error(const Aws::S3::S3Error& error, std::string_view operation,
                                       const S3Location& location);

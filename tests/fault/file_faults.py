@@ -9,6 +9,7 @@ class FileFaults:
     def __init__(self, library_path, directory):
         directory.mkdir()
         self.directory = directory
+        self.library_path = library_path
         self.launcher = ["prlimit", "--core=0", "env", f"LD_PRELOAD={library_path}", f"FAULT_DIRECTORY={directory}"]
 
     @contextlib.contextmanager

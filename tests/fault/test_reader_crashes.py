@@ -6,8 +6,10 @@ from dataclasses import replace
 
 import pyarrow.parquet
 import pytest
+from deployment import Deployment, replace_input
 from fault_cluster import FaultCluster
 from faults import intercept_frames
+from file_faults import FileFaults
 from proxy import START, STEAL_REPLY
 from stalled_member import ROW_COUNT, is_grant, submit_stealable_job
 from support.program import wait_until
@@ -69,3 +71,58 @@ def test_shared_rows_crash_at_most_three_workers(tmp_path, job, file_faults, tea
         for node in nodes:
             node.is_started = False  # That third crash may follow the outcome.
     assert count_crashes() <= 3
+
+
+def start_workers(deployment, file_faults):
+    return [deployment.start_worker(launcher=file_faults.launcher) for _ in range(WORKER_COUNT)]
+
+
+def count_live_workers(workers):
+    return sum(worker.process.poll() is None for worker in workers)
+
+
+def wait_for_outcome_or_loss(deployment, workers, job_path):
+    """Waits until the job has an outcome, or all of `workers` have crashed."""
+    outcome_path = deployment.store / "outcomes" / job_path.rpartition("/")[2]
+    wait_until(lambda: outcome_path.exists() or count_live_workers(workers) == 0)
+
+
+def crash_readers_of_shared_file(deployment, file_faults):
+    """Returns the workers and the path of a job whose only file all of them read."""
+    job = deployment.generate_job(row_count=1_200_000, feature_count=10)
+    table = pyarrow.parquet.read_table(next(deployment.directory.rglob("*.parquet")))
+    pyarrow.parquet.write_table(table, deployment.directory / FAULTY_FILE, row_group_size=50_000)
+    job = replace_input(job, paths=[str(deployment.directory / FAULTY_FILE)])
+    faults = [
+        FileFaults(file_faults.library_path, deployment.directory / f"faults{index}") for index in range(WORKER_COUNT)
+    ]
+    workers = [deployment.start_worker("--failure-timeout", "60", launcher=fault.launcher) for fault in faults]
+    job = replace_input(job, inventory=workers[0].request_document("/v1/inventories", {"job": job})["digest"])
+    with contextlib.ExitStack() as blocked_reads:
+        for fault in faults:
+            deployment.enter_context(fault.enable_fault("crash_on_read", f"*/{FAULTY_FILE}"))
+            blocked_reads.enter_context(fault.enable_fault("blocked_read", f"*/{FAULTY_FILE}"))
+        job_path = workers[0].submit_job(job, worker_count=WORKER_COUNT)
+        for fault in faults:
+            fault.wait_for_injection("blocked_read")
+    wait_for_outcome_or_loss(deployment, workers, job_path)
+    return workers, job_path
+
+
+def test_restarted_workers_refuse_shared_file_without_reading_it(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        _, job_path = crash_readers_of_shared_file(deployment, file_faults)
+        (file_faults.directory / "crash_on_read").symlink_to(f"*/{FAULTY_FILE}")  # No injection is expected.
+        workers = start_workers(deployment, file_faults)
+        wait_for_outcome_or_loss(deployment, workers, job_path)
+        assert count_live_workers(workers) == WORKER_COUNT
+        status = workers[0].wait_for_outcome(job_path)
+        assert status["state"] == "refused"
+        assert FAULTY_FILE in status["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all members read their rows of the file at once")
+def test_shared_file_crashes_at_most_three_workers(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        workers, _ = crash_readers_of_shared_file(deployment, file_faults)
+        assert count_live_workers(workers) >= WORKER_COUNT - 3

@@ -4,6 +4,7 @@ import gzip
 import json
 import re
 import threading
+import time
 
 import numpy as np
 import pyarrow as pa
@@ -263,11 +264,39 @@ def test_timeout_expires_while_inventory_keeps_failing(tmp_path, proxy, deployme
     assert "no progress" in message
 
 
-def test_job_waits_for_missing_bucket(proxy, worker):
-    def report_missing_bucket(handler):
-        body = b"" if handler.command == "HEAD" else b"<Error><Code>NoSuchBucket</Code></Error>"
-        handler.wfile.write(b"HTTP/1.1 404 Not Found\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+def report_missing_bucket(handler):
+    body = b"" if handler.command == "HEAD" else b"<Error><Code>NoSuchBucket</Code></Error>"
+    handler.wfile.write(b"HTTP/1.1 404 Not Found\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
 
+
+@pytest.mark.parametrize(("is_listed", "outage_seconds"), [(False, 0.5), (True, 4)], ids=["first_listing", "later"])
+def test_inventory_waits_for_missing_bucket(proxy, worker, is_listed, outage_seconds):
+    request_times = []
+
+    def serve_request(handler):
+        if request_times or not is_listed or handler.key.endswith(".parquet"):
+            request_times.append(time.monotonic())
+        if request_times and request_times[-1] - request_times[0] < outage_seconds:
+            report_missing_bucket(handler)
+        else:
+            handler.forward_request()
+
+    proxy.put_table("table/input/a.parquet", create_table())
+    proxy.serve_request = serve_request
+    assert count_rows(worker) == 1200
+
+
+@pytest.mark.parametrize(("is_listed", "failure_timeout"), [(False, "60"), (True, "0.3")], ids=["mistyped", "deleted"])
+def test_refuses_bucket_that_stays_missing(proxy, deployment, is_listed, failure_timeout):
+    worker = deployment.start_worker("--failure-timeout", failure_timeout)
+    if is_listed:
+        proxy.put_table("table/input/a.parquet", create_table())
+        worker.request_document("/v1/inventories", {"job": JOB})
+    proxy.serve_request = report_missing_bucket
+    assert "HTTP status 404" in read_refusal(worker)
+
+
+def test_job_waits_for_missing_bucket(proxy, worker):
     proxy.put_table("table/input/a.parquet", create_table())
     job = replace_input(JOB, inventory=worker.request_document("/v1/inventories", {"job": JOB})["digest"])
     proxy.serve_request = report_missing_bucket

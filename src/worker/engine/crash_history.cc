@@ -1,6 +1,7 @@
 #include "worker/engine/crash_history.h"
 
 #include <algorithm>
+#include <map>
 
 #include "net/address.h"
 
@@ -18,6 +19,20 @@ bool has_same_host(const std::string& first_address, const std::string& second_a
          parse_address(first_address).host == parse_address(second_address).host;
 }
 
+bool has_other_host(const std::vector<WorkerIdentity>& workers, const std::string& address) {
+  return std::ranges::any_of(workers,
+                             [&](const WorkerIdentity& worker) { return !has_same_host(worker.api_address, address); });
+}
+
+// Returns false if one worker, or one of several machines, may have caused both crashes.
+bool are_independent(const wire::CrashRecord& first, const wire::CrashRecord& second,
+                     const std::vector<WorkerIdentity>& workers) {
+  const bool may_be_restart =
+      first.crash_time_ms() <= second.start_time_ms() || second.crash_time_ms() <= first.start_time_ms();
+  return !has_same_host(first.api_address(), second.api_address()) ||
+         (!may_be_restart && !has_other_host(workers, first.api_address()));
+}
+
 void assess_pair(const wire::CrashRecord& first, const wire::CrashRecord& second,
                  const std::vector<WorkerIdentity>& workers, CrashHistory& history) {
   const RangeSet rows = decode_rows(first).compute_intersection(decode_rows(second));
@@ -25,11 +40,8 @@ void assess_pair(const wire::CrashRecord& first, const wire::CrashRecord& second
   const auto is_colocated = [&first](const WorkerIdentity& worker) {
     return has_same_host(worker.api_address, first.api_address());
   };
-  const bool has_other_machine = !std::ranges::all_of(workers, is_colocated);
-  const bool may_be_restart =
-      first.crash_time_ms() <= second.start_time_ms() || second.crash_time_ms() <= first.start_time_ms();
-  if (!has_same_host(first.api_address(), second.api_address()) || (!may_be_restart && !has_other_machine))
-    return history.refused_rows.insert(rows);
+  const bool has_other_machine = has_other_host(workers, first.api_address());
+  if (are_independent(first, second, workers)) return history.refused_rows.insert(rows);
   history.refused_rows.insert(rows.compute_intersection(history.crashing_rows));
   history.crashing_rows.insert(rows);
   for (const WorkerIdentity& worker : workers) {
@@ -49,6 +61,33 @@ CrashHistory assess_crashes(const std::vector<wire::CrashRecord>& crashes, const
       assess_pair(crashes[other_index], crashes[index], workers, history);
   }
   return history;
+}
+
+RangeSet find_crashing_files(const std::vector<wire::CrashRecord>& crashes, const std::vector<WorkerIdentity>& workers,
+                             const std::vector<RowRange>& file_rows) {
+  // In a job with one large file, two crashes at different rows may be unrelated.
+  constexpr size_t kMinCrashCount = 3;
+  std::map<size_t, std::set<const wire::CrashRecord*>> crashes_by_file_index;
+  for (const wire::CrashRecord& crash : crashes) {
+    const RangeSet rows = decode_rows(crash);
+    for (const RowRange& range : rows.get_ranges()) {
+      for (auto file = std::ranges::upper_bound(file_rows, range.begin, {}, &RowRange::end);
+           file != file_rows.end() && file->begin < range.end; ++file) {
+        crashes_by_file_index[file - file_rows.begin()].insert(&crash);
+      }
+    }
+  }
+  RangeSet rows;
+  for (const auto& [file_index, file_crashes] : crashes_by_file_index) {
+    const auto has_independent_crash = [&](const wire::CrashRecord* first) {
+      return std::ranges::any_of(file_crashes, [&](const wire::CrashRecord* second) {
+        return first != second && are_independent(*first, *second, workers);
+      });
+    };
+    if (file_crashes.size() >= kMinCrashCount && std::ranges::any_of(file_crashes, has_independent_crash))
+      rows.insert(file_rows[file_index]);
+  }
+  return rows;
 }
 
 }  // namespace exactsplit

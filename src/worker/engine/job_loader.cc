@@ -14,7 +14,9 @@
 #include "input/io/cache_generation.h"
 #include "jobs/memory_demand.h"
 #include "model/policy.h"
+#include "protocol/timeouts.h"
 #include "store/content_object.h"
+#include "store/missing_bucket_error.h"
 #include "worker/api/inventory_service.h"
 #include "worker/engine/crash_history.h"
 #include "worker/job_store/job_store.h"
@@ -59,6 +61,24 @@ uint64_t estimate_unpinned_state_bytes(const JobRecord& record, const Job& job) 
 std::shared_ptr<const JobRecord> load_record_within_limit(EngineResources& resources, const std::string& job_id) {
   return resources.services.job_store.load_record(job_id, RecordContent::kComplete,
                                                   compute_max_policy_bytes(resources.memory_budget.get_cache_bytes()));
+}
+
+// Omits the files if `dataset` is null.
+std::string describe_dataset_rows(const Dataset* dataset, const RangeSet& rows) {
+  constexpr size_t kMaxListedCount = 20;
+  RangeSet listed_rows;
+  std::set<std::string> paths;
+  for (const RowRange& range : rows.get_ranges() | std::views::take(kMaxListedCount)) {
+    listed_rows.insert(range);
+    if (dataset == nullptr) continue;
+    for (const std::string& path : dataset->list_files(range)) paths.insert(path);
+  }
+  return fmt::format("{} rows, among them rows {} of the files {}", rows.size(), listed_rows.to_string(),
+                     paths | std::views::take(kMaxListedCount));
+}
+
+[[noreturn]] void throw_crash_refusal(const std::string& input_description) {
+  throw_refused("cannot read {}: 2 workers crashed while reading them; rewrite or remove the files", input_description);
 }
 
 }  // namespace
@@ -154,12 +174,29 @@ void JobLoader::run_with_file_list(const std::function<void(FileListMemory&)>& a
   const auto estimate_state_bytes = [this] { return estimate_unpinned_state_bytes(*load_record(), *load_job()); };
   FileListMemory memory(resources_.memory_budget.get_cache_bytes(), reserve_memory, estimate_state_bytes,
                         awaited_file_list_bytes_.exchange(0));
+  const auto attempt_time = std::chrono::steady_clock::now();
   try {
     memory.run_attempts(kMemoryTimeout, [&] { attempt(memory); });
   } catch (const FileListBusyError&) {
     awaited_file_list_bytes_ = memory.get_awaited_bytes();
     throw;
+  } catch (const MissingBucketError& error) {
+    if (!may_wait_for_bucket(error, attempt_time)) throw;
+    throw_unavailable("{}; waiting for the bucket", error.what());
   }
+  const std::lock_guard lock(mutex_);
+  missing_bucket_time_.reset();
+}
+
+bool JobLoader::may_wait_for_bucket(const MissingBucketError& error,
+                                    std::chrono::steady_clock::time_point attempt_time) {
+  constexpr Seconds kUnknownBucketTimeout = 2;  // Delays the refusal of a mistyped name.
+  const Timeouts timeouts{std::chrono::duration<double>(resources_.options.failure_timeout).count()};
+  const Seconds timeout = error.has_existed() ? timeouts.get_stall_timeout() : kUnknownBucketTimeout;
+  const auto now = std::chrono::steady_clock::now();
+  const std::lock_guard lock(mutex_);
+  if (!missing_bucket_time_) missing_bucket_time_ = now;
+  return attempt_time - *missing_bucket_time_ < std::chrono::duration<double>(timeout);
 }
 
 std::shared_ptr<Dataset> JobLoader::load_dataset(const std::string& inventory_digest, const Upstream& upstream) {
@@ -390,10 +427,11 @@ void JobLoader::complete_snapshot(const LoadStoreSnapshot& request, bool is_new_
   }
   const std::vector<wire::CrashRecord> crashes = get_recovery_store().load_crashes();
   CrashHistory history = assess_crashes(crashes, snapshot.leased_workers);
-  if (!history.refused_rows.empty()) {
-    load_dataset(snapshot.job.inventory_digest());
-    throw_refused("cannot read {}: 2 workers crashed while reading them; rewrite or remove the files",
-                  describe_rows(history.refused_rows));
+  if (crashes.size() > 1) {
+    const std::shared_ptr<const Dataset> dataset = load_dataset(snapshot.job.inventory_digest());
+    if (snapshot.job.reads_files())
+      history.refused_rows.insert(find_crashing_files(crashes, snapshot.leased_workers, dataset->list_file_rows()));
+    if (!history.refused_rows.empty()) throw_crash_refusal(describe_dataset_rows(dataset.get(), history.refused_rows));
   }
   snapshot.has_crashed_reader = !crashes.empty();
   snapshot.crashing_rows = std::move(history.crashing_rows);
@@ -431,17 +469,8 @@ const Dataset* JobLoader::find_dataset() const {
 }
 
 std::string JobLoader::describe_rows(const RangeSet& rows) const {
-  constexpr size_t kMaxListedCount = 20;
   const std::lock_guard lock(mutex_);
-  RangeSet listed_rows;
-  std::set<std::string> paths;
-  for (const RowRange& range : rows.get_ranges() | std::views::take(kMaxListedCount)) {
-    listed_rows.insert(range);
-    if (!dataset_) continue;
-    for (const std::string& path : dataset_->list_files(range)) paths.insert(path);
-  }
-  return fmt::format("{} rows, among them rows {} of the files {}", rows.size(), listed_rows.to_string(),
-                     paths | std::views::take(kMaxListedCount));
+  return describe_dataset_rows(dataset_.get(), rows);
 }
 
 }  // namespace exactsplit

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <future>
 #include <memory>
 #include <mutex>
@@ -18,6 +19,7 @@
 
 namespace exactsplit {
 
+class MissingBucketError;
 struct Inventory;
 
 // Reads one job's stored objects, and owns what its tasks use. Methods that load block, and throw as the store does.
@@ -100,6 +102,8 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   void prefault_pages(uint64_t size_bytes);
   // Runs `attempt` with a reservation for the file list. Throws FileListBusyError if other work holds the memory.
   void run_with_file_list(const std::function<void(FileListMemory&)>& attempt);
+  // Returns whether the bucket had been missing too briefly at `attempt_time` to refuse the job.
+  bool may_wait_for_bucket(const MissingBucketError& error, std::chrono::steady_clock::time_point attempt_time);
   std::shared_ptr<Dataset> create_dataset(const std::shared_ptr<const Inventory>& inventory);
   // Returns whether a file list may stay in memory. Requires mutex_.
   bool may_keep_file_list(uint64_t peak_bytes);
@@ -130,7 +134,8 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   std::shared_ptr<void> idle_file_list_charge_;
   bool has_context_ = false;
   std::optional<wire::JobSummary> summary_;
-  std::optional<wire::MemoryRefusal> snapshot_refusal_;  // This worker cannot plan the job.
+  std::optional<wire::MemoryRefusal> snapshot_refusal_;                       // This worker cannot plan the job.
+  std::optional<std::chrono::steady_clock::time_point> missing_bucket_time_;  // Of the first such error in a row.
   std::shared_ptr<const void> pending_write_;
   std::vector<std::string> compared_uris_;  // Of the last update_blocked_uri.
   std::optional<std::string> blocked_uri_;

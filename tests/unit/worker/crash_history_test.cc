@@ -44,6 +44,22 @@ TEST(CrashHistoryTest, RefusesRowsThatCrashIndependentReaders) {
             kRows);
 }
 
+TEST(CrashHistoryTest, RefusesFileAfterThreeCrashesUnlessOneMachineOrWorkerHasAll) {
+  const auto find_files = [](std::vector<wire::CrashRecord> crashes, const std::vector<WorkerIdentity>& workers,
+                             uint64_t file_end = 200) {
+    for (uint64_t index = 0; index < crashes.size(); ++index)
+      *crashes[index].mutable_rows(0) = encode_range({100 + 10 * index, 110 + 10 * index});
+    return find_crashing_files(crashes, workers, {{0, 100}, {100, file_end}, {file_end, 300}});
+  };
+  const std::vector concurrent{create_crash("a:1", 0), create_crash("a:2", 0), create_crash("a:3", 0)};
+  EXPECT_EQ(find_files(concurrent, kOneMachine), kRows);
+  EXPECT_EQ(find_files({concurrent[0], concurrent[1], create_crash("b:1", 0)}, kTwoMachines), kRows);
+  EXPECT_TRUE(find_files(concurrent, kOneMachine, 120).empty());
+  EXPECT_TRUE(find_files(concurrent, kTwoMachines).empty());
+  EXPECT_TRUE(find_files({concurrent[0], create_crash("b:1", 0)}, kTwoMachines).empty());
+  EXPECT_TRUE(find_files({concurrent[0], create_crash("a:1", 20), create_crash("a:1", 40)}, kOneMachine).empty());
+}
+
 TEST(CrashHistoryTest, ReadsRecordsOfEarlierReleases) {
   wire::CrashRecord crash;
   ASSERT_TRUE(crash.ParseFromString(encode_range_set(kRows).SerializeAsString()));
