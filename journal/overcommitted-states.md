@@ -9,7 +9,7 @@
 
 **Fix.** An admission guarantees a size of state: none if it overcommits the pools. The cache sums the actual states. If they would
 exceed 7/8 of it, growth beyond a guarantee is denied, and the job is queued again like a [provisionally admitted one](short-work-beside-long-jobs.md).
-If its need exceeded its estimate, it is then admitted for twice that need. Guaranteed growth instead has the overcommitted jobs
+If its need exceeded its estimate, it is then [admitted for that need](queue-blocked-by-long-job.md). Guaranteed growth instead has the overcommitted jobs
 queued again, and waits until they and overcommitted requests have freed their memory. The two loads now peak at 393 and 141 MiB.
 
 **Test.** `test_overcommitted_jobs_stay_within_limit_beside_long_job_with_large_state` and

@@ -29,10 +29,14 @@ def create_file_job(path, features):
     return {"input": {"paths": [str(path)]}, "label": {"column": "y"}, "features": features, "tree": {"max_depth": 2}}
 
 
-def start_long_job(deployment, worker, feature_count, max_depth, worker_count=1):
+def create_long_job(deployment, feature_count, max_depth):
     job = deployment.generate_job("--job-only", "--treatments", 8, row_count=10**10, feature_count=feature_count)
     job["tree"]["max_depth"] = max_depth
-    job_path = worker.submit_job(job)
+    return job
+
+
+def start_long_job(deployment, worker, feature_count, max_depth, worker_count=1):
+    job_path = worker.submit_job(create_long_job(deployment, feature_count, max_depth))
     worker.wait_for_worker_count(job_path, worker_count)
     return job_path
 
@@ -109,6 +113,23 @@ def test_jobs_whose_categories_do_not_fit_beside_long_job_wait_within_limit(depl
         worker.request_document(long_job_path + "/cancel", b"")
         for job_path in job_paths:
             worker.wait_for_result(job_path)
+
+
+@pytest.mark.parametrize("worker_count", [1, 3])
+def test_small_jobs_pass_job_that_waits_for_long_job(deployment, worker_count):
+    job = deployment.generate_job("--job-only", row_count=500_000, feature_count=20)  # Over an eighth of the cache.
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(deployment.start_checked_worker(256)) for _ in range(worker_count)]
+        worker = workers[-1]
+        long_job_path = start_long_job(deployment, worker, 20, 20, worker_count)
+        queued_job_path = worker.submit_job(create_long_job(deployment, 20, 20))
+        assert worker.request_document(queued_job_path + "?wait_ms=2000")["state"] == "queued"
+        job_paths = [worker.submit_job(job) for _ in range(3)]
+        assert len({worker.wait_for_result(job_path) for job_path in job_paths}) == 1
+        assert worker.request_document(queued_job_path)["state"] == "queued"
+        worker.request_document(long_job_path + "/cancel", b"")
+        worker.wait_for_worker_count(queued_job_path, worker_count)
+        worker.request_document(queued_job_path + "/cancel", b"")
 
 
 @pytest.mark.parametrize("file_count", [3000, 8000])

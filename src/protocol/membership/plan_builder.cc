@@ -344,8 +344,9 @@ PlanPointer build_requeued_plan(const Plan& previous, const WorkerIdentity& prop
   plan.set_reason("the job's categories need more memory than it was admitted with");
   plan.mutable_job()->set_provisional_state_bytes(
       std::max(plan.job().provisional_state_bytes(), 2 * denied_state_bytes));
-  if (denied_state_bytes > plan.job().max_state_bytes())
-    plan.mutable_job()->set_max_state_bytes(2 * denied_state_bytes);
+  // A margin could make a job that fits wait for a long job's end. The minimum growth bounds the restarts.
+  if (const uint64_t max_state_bytes = plan.job().max_state_bytes(); denied_state_bytes > max_state_bytes)
+    plan.mutable_job()->set_max_state_bytes(std::max(denied_state_bytes, max_state_bytes / 4 * 5));
   return std::make_shared<const Plan>(plan.SerializeAsString());
 }
 

@@ -1,5 +1,7 @@
 #include "worker/engine/admission_ticket.h"
 
+#include <algorithm>
+
 namespace exactsplit {
 
 AdmissionTicket::AdmissionTicket(std::string job_id, AdmissionQueue& queue, MemoryBudget& budget, JobCache& cache,
@@ -8,7 +10,7 @@ AdmissionTicket::AdmissionTicket(std::string job_id, AdmissionQueue& queue, Memo
       budget_(budget),
       cache_(cache),
       timeouts_(timeouts),
-      position_(kNewJobQueueTime, std::move(job_id)) {}
+      position_{kNewJobQueueTime, std::move(job_id)} {}
 
 void AdmissionTicket::request_admission(const wire::JobSummary& job, size_t worker_count) {
   requested_job_ = job;
@@ -24,11 +26,9 @@ void AdmissionTicket::request_admission(const wire::JobSummary& job, size_t work
 bool AdmissionTicket::take_decision() {
   if (!decision_deadline_) return false;
   if (!admission_ && requested_job_) {
-    const bool is_small_pool_only = has_predecessor() || (position_.first != kRunningJobQueueTime &&
-                                                          !budget_.try_upgrade_earlier_admissions(*requested_job_));
-    admission_ = budget_.admit_job(*requested_job_, cache_, /*is_forced=*/false, is_small_pool_only, worker_count_);
+    try_admit_job(*requested_job_);
     if (!admission_ && now_ < *decision_deadline_) return false;
-    set_queue_time(position_.first);
+    set_queue_time(position_.queue_time_ms);
   }
   decision_deadline_.reset();
   return true;
@@ -44,7 +44,7 @@ void AdmissionTicket::force_admission(const wire::JobSummary& job) {
 void AdmissionTicket::release_admission() {
   requested_job_.reset();
   admission_.reset();
-  reserve_position(position_.first);
+  reserve_position(position_.queue_time_ms);
 }
 
 void AdmissionTicket::reserve_position(int64_t queue_time_ms) {
@@ -59,14 +59,30 @@ void AdmissionTicket::advance_time(Seconds elapsed) {
   set_queue_time(kNewJobQueueTime);
 }
 
-bool AdmissionTicket::has_predecessor() const {
-  return !queue_.empty() && (position_.first == kNewJobQueueTime || *queue_.begin() < position_);
+bool AdmissionTicket::has_predecessor(bool ignores_blocked_jobs) const {
+  const auto first =
+      ignores_blocked_jobs ? std::ranges::find(queue_, false, &QueuePosition::is_blocked_by_long_job) : queue_.begin();
+  return first != queue_.end() && (position_.queue_time_ms == kNewJobQueueTime || *first < position_);
+}
+
+void AdmissionTicket::try_admit_job(const wire::JobSummary& job) {
+  const bool is_small_pool_only =
+      has_predecessor(/*ignores_blocked_jobs=*/budget_.is_small_beside_long_job(job)) ||
+      (position_.queue_time_ms != kRunningJobQueueTime && !budget_.try_upgrade_earlier_admissions(job));
+  admission_ = budget_.admit_job(job, cache_, /*is_forced=*/false, is_small_pool_only, worker_count_);
+  if (admission_ && !is_small_pool_only) {
+    // Blocked jobs try again before the next job passes, so they cannot starve.
+    for (const QueuePosition& position : queue_) position.is_blocked_by_long_job = false;
+  }
+  if (!admission_ && queue_entry_ && !has_predecessor(/*ignores_blocked_jobs=*/true) &&
+      budget_.is_idle_beside_long_job())
+    (*queue_entry_)->is_blocked_by_long_job = true;
 }
 
 void AdmissionTicket::set_queue_time(int64_t queue_time_ms) {
-  leave_queue();
-  position_.first = queue_time_ms;
-  if (is_queued() && !admission_) queue_entry_ = queue_.insert(position_);
+  if (admission_ || queue_time_ms != position_.queue_time_ms) leave_queue();
+  position_.queue_time_ms = queue_time_ms;
+  if (is_queued() && !admission_ && !queue_entry_) queue_entry_ = queue_.insert(position_);
 }
 
 void AdmissionTicket::leave_queue() {

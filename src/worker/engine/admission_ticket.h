@@ -3,22 +3,35 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 
 #include "protocol/timeouts.h"
 #include "worker/engine/memory_budget.h"
 
 namespace exactsplit {
 
+struct QueuePosition {
+  int64_t queue_time_ms = 0;
+  std::string job_id;
+  // Whether the job had no room beside a long job alone, and no job has been admitted beyond the small pool since.
+  mutable bool is_blocked_by_long_job = false;
+
+  bool operator<(const QueuePosition& other) const {
+    return std::tie(queue_time_ms, job_id) < std::tie(other.queue_time_ms, other.job_id);
+  }
+};
+
 // The jobs that wait for one worker's memory, by JobSummary::queue_time_ms and job id. A job that has found busy
 // workers polls with its submission time, so all workers see one order. Other polls have one of the two values below,
 // and do not enter the queue. A job has two equal entries while its ticket is replaced.
-using AdmissionQueue = std::multiset<std::pair<int64_t, std::string>>;
+using AdmissionQueue = std::multiset<QueuePosition>;
 
 inline constexpr int64_t kNewJobQueueTime = 0;  // Follows all queued jobs.
 // Precedes all queued jobs, which may be waiting for the memory that this job holds on other workers.
 inline constexpr int64_t kRunningJobQueueTime = -1;
 
 // One job's admission to one worker. While an earlier job waits, the job is admitted only to the room for small jobs.
+// If all earlier jobs are blocked by a long job, one small job at a time passes them without that restriction.
 // Destruction releases the admission. All tickets of a queue must be used on one thread.
 class AdmissionTicket {
  public:
@@ -48,8 +61,9 @@ class AdmissionTicket {
   [[nodiscard]] bool is_member() const { return is_member_; }
 
  private:
-  [[nodiscard]] bool is_queued() const { return position_.first > kNewJobQueueTime; }
-  [[nodiscard]] bool has_predecessor() const;
+  [[nodiscard]] bool is_queued() const { return position_.queue_time_ms > kNewJobQueueTime; }
+  [[nodiscard]] bool has_predecessor(bool ignores_blocked_jobs) const;
+  void try_admit_job(const wire::JobSummary& job);
   // Keeps the job in the queue while it is queued and not admitted.
   void set_queue_time(int64_t queue_time_ms);
   void leave_queue();
@@ -58,7 +72,7 @@ class AdmissionTicket {
   MemoryBudget& budget_;
   JobCache& cache_;
   Timeouts timeouts_;
-  AdmissionQueue::value_type position_;
+  QueuePosition position_;
   std::optional<AdmissionQueue::iterator> queue_entry_;
   std::optional<wire::JobSummary> requested_job_;  // Empty after a cancellation.
   size_t worker_count_ = 1;

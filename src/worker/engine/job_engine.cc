@@ -218,7 +218,7 @@ class JobEngine::Implementation {
     hosts_[job_id] = std::make_shared<JobHost>(resources, admission_queue_, job_id,
                                                [this](const JobHost& host) { handle_update(host); });
     if (const auto entry = reserved_positions_by_job_.extract(job_id)) {
-      hosts_[job_id]->reserve_queue_position(entry.mapped().position->first);
+      hosts_[job_id]->reserve_queue_position(entry.mapped().position->queue_time_ms);
       admission_queue_.erase(entry.mapped().position);
     }
     hosts_[job_id]->update_participant([&](Participant& participant) {
@@ -231,8 +231,8 @@ class JobEngine::Implementation {
   void admit_queued_jobs() {
     while (!admission_queue_.empty()) {
       const auto position = *admission_queue_.begin();
-      if (reserved_positions_by_job_.contains(position.second)) return;
-      hosts_.at(position.second)->update_participant([](Participant&) {});
+      if (reserved_positions_by_job_.contains(position.job_id)) return;
+      hosts_.at(position.job_id)->update_participant([](Participant&) {});
       if (admission_queue_.contains(position)) return;
     }
   }
@@ -247,8 +247,8 @@ class JobEngine::Implementation {
       adopt_job(host.get_job_id(), /*record_checksum=*/0, /*is_new=*/false);
     if (is_active || hosts_.erase(host.get_job_id()) == 0) return;
     if (const std::optional<int64_t> queue_time_ms = host.find_successor_queue_time()) {
-      reserved_positions_by_job_[host.get_job_id()] = {.position =
-                                                           admission_queue_.emplace(*queue_time_ms, host.get_job_id())};
+      reserved_positions_by_job_[host.get_job_id()] = {
+          .position = admission_queue_.insert({*queue_time_ms, host.get_job_id()})};
     }
     if (host.get_status() != Participant::Status::kFinished) return;
     finished_job_ids_.push_front(host.get_job_id());

@@ -108,7 +108,7 @@ std::optional<JobAdmission> MemoryBudget::admit_job(const wire::JobSummary& job,
     cache.set_state_limit(UINT64_MAX);
     return admission;
   }
-  if (job.provisional_state_bytes() == 0 || !has_long_job() || !is_small_beside_admitted_jobs(job)) return std::nullopt;
+  if (job.provisional_state_bytes() == 0 || !is_small_beside_long_job(job)) return std::nullopt;
   const uint64_t limit_bytes = std::max(job.provisional_state_bytes(), job.min_state_bytes());
   if (limit_bytes >= job.max_state_bytes()) return std::nullopt;
   cache.set_state_limit(limit_bytes);
@@ -228,6 +228,16 @@ std::shared_ptr<void> MemoryBudget::charge_queued_record(uint64_t size_bytes) {
 bool MemoryBudget::has_long_job() {
   const std::lock_guard lock(pool_mutex_);
   return !admitted_cell_counts_.empty() && *admitted_cell_counts_.rbegin() >= kMinLongJobCellCount;
+}
+
+bool MemoryBudget::is_small_beside_long_job(const wire::JobSummary& job) {
+  return has_long_job() && is_small_beside_admitted_jobs(job);
+}
+
+bool MemoryBudget::is_idle_beside_long_job() {
+  if (!has_long_job()) return false;
+  const std::lock_guard lock(pool_mutex_);
+  return small_job_bytes_ == passing_job_bytes_;
 }
 
 bool MemoryBudget::is_small_beside_admitted_jobs(const wire::JobSummary& job) {

@@ -64,6 +64,10 @@ class MemoryBudget {
   // one has no room.
   bool try_upgrade_earlier_admissions(const wire::JobSummary& job);
 
+  [[nodiscard]] bool is_small_beside_long_job(const wire::JobSummary& job);
+  // Returns whether a long job is admitted, and no small job other than with `is_small_pool_only`.
+  [[nodiscard]] bool is_idle_beside_long_job();
+
   // Charges memory that is no job's, such as an HTTP request's, up to compute_max_state_bytes, to the budget and to
   // `cache`. Returns null if there is no room. If `is_short_lived`, it may overcommit the pools beside a long job.
   std::shared_ptr<void> try_reserve_memory(uint64_t size_bytes, Cache& cache, bool is_short_lived = false);

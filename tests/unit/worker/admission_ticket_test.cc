@@ -12,8 +12,10 @@ constexpr uint64_t kLargeStateBytes = UINT64_MAX;  // Only one such job fits.
 class AdmissionTicketTest : public testing::Test {
  protected:
   // Returns whether the job is admitted at once.
-  bool poll_worker(const std::string& job_id, int64_t queue_time_ms, uint64_t state_bytes = kLargeStateBytes) {
+  bool poll_worker(const std::string& job_id, int64_t queue_time_ms, uint64_t state_bytes = kLargeStateBytes,
+                   uint64_t row_count = 0) {
     wire::JobSummary job;
+    job.set_row_count(row_count);
     job.set_queue_time_ms(queue_time_ms);
     job.set_max_state_bytes(state_bytes);
     AdmissionTicket& ticket =
@@ -52,6 +54,20 @@ TEST_F(AdmissionTicketTest, SmallJobsPassQueuedJobWithoutTakingItsRoom) {
   while (poll_worker(std::to_string(small_job_count), kNewJobQueueTime, 0)) ++small_job_count;
   EXPECT_GE(small_job_count, 20);
   EXPECT_TRUE(poll_worker("large", 10));
+}
+
+TEST_F(AdmissionTicketTest, OneSmallJobPassesForEachAttemptOfJobThatLongJobBlocks) {
+  const auto poll_small_job = [this](const std::string& job_id) {
+    return poll_worker(job_id, kNewJobQueueTime, 0, /*row_count=*/50'000'000);
+  };
+  ASSERT_TRUE(poll_worker("long", kNewJobQueueTime, kLargeStateBytes, /*row_count=*/1'000'000'000));
+  ASSERT_FALSE(poll_worker("blocked", 10, kLargeStateBytes, /*row_count=*/1'000'000'000));
+  EXPECT_TRUE(poll_small_job("first"));
+  EXPECT_FALSE(tickets_.at("blocked").take_decision());
+  tickets_.erase("first");
+  EXPECT_FALSE(poll_small_job("second"));
+  EXPECT_FALSE(tickets_.at("blocked").take_decision());
+  EXPECT_TRUE(poll_small_job("second"));
 }
 
 TEST_F(AdmissionTicketTest, KeepsPositionBetweenPollsUntilTheyStop) {
