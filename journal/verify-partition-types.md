@@ -17,7 +17,7 @@ any job, a directory now also equals a filter's string that is spelled like it.
 **Found by** another independent tester of operations. The input had `rate=1.50/` and `rate=2.25/`, and later gained `rate=3.125/` in a month
 that the filter removes. The column became text, and `verify --input` exited with 4.
 
-**Fix.** With `--input` and a filter, `verify` names the columns whose type changed a spelling in `input.typed_partitions`. If their values have
-no common type, each has its own.
+**Fix.** With `--input` and a filter, `verify` names the directories whose type changed their spelling in `input.typed_partitions`. If their
+column has no type, each has its own. A first version named whole columns. An independent tester showed that it took `1.10` for the bundle's `1.1`.
 
 **Test.** `test_verify_ignores_type_of_partition_that_the_filter_removes`.

@@ -94,8 +94,9 @@ std::vector<PartitionColumn> parse_partition_columns(std::string_view uri) {
 }
 
 PartitionValues::PartitionValues(const Inventory& inventory, std::span<const std::string> text_names,
-                                 std::span<const std::string> typed_names)
-    : reader_version_(inventory.reader_version) {
+                                 std::span<const std::string> typed_directories)
+    : reader_version_(inventory.reader_version),
+      typed_directories_(typed_directories.begin(), typed_directories.end()) {
   std::set<std::pair<std::string, std::string>> values;
   for (const InputFile& file : inventory.files) {
     for (auto& [name, text] : parse_partition_columns(file.uri)) {
@@ -118,14 +119,9 @@ PartitionValues::PartitionValues(const Inventory& inventory, std::span<const std
     types.is_float =
         has_printed_exponent(text) && (first_text == text || parse_rational(first_text) == parse_rational(text));
   }
-  for (const std::string& name : typed_names) {
-    PossibleTypes& types = types_by_name_[name];
-    types.has_individual_types = !types.is_boolean && !types.is_float && !types.decimal_scale;
-  }
   for (const std::string& name : text_names) types_by_name_[name] = {.is_boolean = false, .is_float = false};
   for (const auto& [name, text] : values) {
-    if ((respelled_names_.empty() || respelled_names_.back() != name) && normalize_text(name, text) != text)
-      respelled_names_.push_back(name);
+    if (normalize_text(name, text) != text) respelled_directories_.push_back(fmt::format("{}={}", name, text));
   }
 }
 
@@ -161,7 +157,8 @@ std::string PartitionValues::normalize_text(const std::string& column_name, cons
   if (reader_version_ == 1) return text;
   if (is_null(text, reader_version_)) return "";
   PossibleTypes types = types_by_name_.at(column_name);
-  if (types.has_individual_types) {
+  if (!types.is_boolean && !types.is_float && !types.decimal_scale &&
+      typed_directories_.contains(fmt::format("{}={}", column_name, text))) {
     types = {.is_boolean = is_boolean(text),
              .is_float = is_float(text) && has_printed_exponent(text),
              .decimal_scale = find_decimal_scale(text, reader_version_),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -23,15 +24,15 @@ std::vector<PartitionColumn> parse_partition_columns(std::string_view uri);
 // so that a value has the text that it would have inside a Parquet file. Immutable.
 class PartitionValues {
  public:
-  // The columns `text_names` are read as spelled, whatever their values. If the values of one of `typed_names` have no
-  // common type, each has its own.
+  // The columns `text_names` are read as spelled, whatever their values. Each NAME=VALUE of `typed_directories` has its
+  // own type if its column has none.
   explicit PartitionValues(const Inventory& inventory, std::span<const std::string> text_names = {},
-                           std::span<const std::string> typed_names = {});
+                           std::span<const std::string> typed_directories = {});
 
   // Returns the columns that are read as spelled, but would have a type without some of their values, in byte order.
   [[nodiscard]] std::vector<std::string> list_mixed_columns() const;
-  // Returns the columns with a value that is not read as spelled, in byte order.
-  [[nodiscard]] const std::vector<std::string>& list_respelled_columns() const { return respelled_names_; }
+  // Returns each NAME=VALUE that is not read as spelled.
+  [[nodiscard]] const std::vector<std::string>& list_respelled_directories() const { return respelled_directories_; }
 
   // Returns nullopt unless a directory of the inventory's file `uri` supplies the column. Throws kRefused if two do.
   [[nodiscard]] std::optional<std::string> find_text(const std::string& uri, const std::string& column_name) const;
@@ -50,11 +51,11 @@ class PartitionValues {
     std::optional<size_t> decimal_scale;
     bool is_integer = true;
     bool has_typed_value = false;  // Whether any value is a boolean or a number.
-    bool has_individual_types = false;
   };
 
   uint32_t reader_version_;
-  std::vector<std::string> respelled_names_;
+  std::set<std::string> typed_directories_;
+  std::vector<std::string> respelled_directories_;
   std::unordered_map<std::string, PossibleTypes> types_by_name_;
 };
 

@@ -25,7 +25,7 @@ struct JobInput {
   std::optional<std::string> inventory;  // Digest of a stored file list. The parser does not require it for local://.
   CsvOptions csv;
   std::vector<std::string> text_partitions;        // Partition columns that are read as spelled.
-  std::vector<std::string> typed_partitions;       // Those whose values need no common type.
+  std::vector<std::string> typed_partitions;       // NAME=VALUE that keep their type beside text.
   uint32_t reader_version = kLatestReaderVersion;  // For a new inventory. A stored inventory keeps its own.
   bool names_reader_version = false;
   // The job repeats one of a release that did not compare files with their partition directories, pages with their

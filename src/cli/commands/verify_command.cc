@@ -76,7 +76,7 @@ nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory&
   };
   add_partitions("text_partitions", partitions.list_mixed_columns());
   if (!options.input_paths.empty() && input.contains("filter"))
-    add_partitions("typed_partitions", partitions.list_respelled_columns());
+    add_partitions("typed_partitions", partitions.list_respelled_directories());
   nlohmann::json original_paths = std::exchange(input.at("paths"), options.input_paths);
   if (options.input_paths.empty()) {
     for (const InputFile& file : inventory.files) input.at("paths").push_back(file.uri);
