@@ -12,3 +12,5 @@ restore has lost may have written it.
 **Test.** `test_resumed_job_of_release_0_2_0_keeps_its_pinned_files`.
 
 **Cost.** One more read for such a job.
+
+An independent tester of the fix found that an empty directory among the paths counted as a disagreement. Such paths are now ignored.

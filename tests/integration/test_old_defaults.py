@@ -78,7 +78,8 @@ def test_resumed_job_of_release_0_2_0_keeps_its_pinned_files(tmp_path, is_pin_of
     for name in ["data", "lost"]:
         (tmp_path / name).mkdir()
         pyarrow.parquet.write_table(create_table(), tmp_path / name / "0.parquet")
-    job = create_job(input={"paths": [str(tmp_path / "data")]})
+    (tmp_path / "empty").mkdir()
+    job = create_job(input={"paths": [str(tmp_path / "data"), str(tmp_path / "empty")]})
     pinned_job = replace_input(
         job, reader_version=1, paths=[str(tmp_path / ("lost" if is_pin_of_lost_job else "data"))]
     )

@@ -4,6 +4,7 @@
 
 #include "common/canonical_json.h"
 #include "input/inventory/inventory_agreement.h"
+#include "input/inventory/path_index.h"
 #include "input/io/file_uri.h"
 #include "model/job.h"
 #include "store/content_object.h"
@@ -39,6 +40,9 @@ void check_absolute_paths(const JobInput& input) {
 
 bool is_in_agreement(const Inventory& inventory, JobInput input) {
   input.is_replay = false;  // A replay's paths are not compared.
+  // Release 0.2.0 accepted empty directories.
+  while (const auto path = PathIndex(input.paths, inventory.reader_version).find_path_without_files(inventory.files))
+    std::erase(input.paths, std::string(*path));
   try {
     check_inventory_agreement(inventory, input);
     return true;
