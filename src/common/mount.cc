@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 namespace {
 
 // Returns the device and the mount of `path`, or nothing if it is absent. A bind mount can have its parent's device.
+// The mount is empty if `path` cannot be opened.
 std::optional<std::pair<dev_t, std::string>> identify_mount(const fs::path& path) {
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0) return std::nullopt;
@@ -86,7 +87,8 @@ fs::path find_mount_point(const fs::path& directory) {
   std::optional<std::pair<dev_t, std::string>> mount;
   for (fs::path path = find_existing_ancestor(directory);; path = path.parent_path()) {
     if (const auto path_mount = identify_mount(path)) {
-      if (mount && path_mount != mount) break;
+      const bool has_mount_ids = mount && !mount->second.empty() && !path_mount->second.empty();
+      if (mount && (has_mount_ids ? path_mount != mount : path_mount->first != mount->first)) break;
       mount = path_mount;
       mount_point = path;
     }

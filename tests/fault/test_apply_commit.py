@@ -15,6 +15,7 @@ from file_faults import FileFaults
 from s3_fault_proxy import run_fault_proxy
 from s3_servers import BUCKET
 from support.program import wait_until
+from test_old_defaults import write_object
 
 ROW_COUNT = 300_000  # Two parts, or three on a worker with 64 MiB.
 S3_OUTPUT = f"s3://{BUCKET}/output"
@@ -337,3 +338,30 @@ def test_refuses_server_that_ignores_if_none_match(s3_scenario):
 
     s3_scenario.proxy.serve_request = serve_request
     assert "ignores If-None-Match" in s3_scenario.writer.wait_for_outcome(s3_scenario.submit_job())["error"]
+
+
+def test_job_that_release_0_4_1_cancels_during_its_inventory_writes_nothing(scenario):
+    store = scenario.deployment.store
+    outcome = json.loads(next(store.glob("outcomes/[0-9a-f]*")).read_bytes().split(b"\n")[1])
+    job = scenario.deployment.generate_job(row_count=1000)
+    with scenario.file_faults.enable_fault("blocked_read", "*.parquet"):
+        job_path = scenario.submit_job(job=job)
+        scenario.file_faults.wait_for_injection("blocked_read")
+        # That release stores only the outcome, and no abort of the output.
+        job_id = job_path.rpartition("/")[2]
+        checksum = (store / "records" / job_id).read_bytes().split()[2].decode()
+        outcome |= {"state": "cancelled", "error": "cancelled", "record_checksum": checksum, "result_digest": ""}
+        del outcome["save_id"]
+        write_object(store / "outcomes" / job_id, json.dumps(outcome).encode() + b"\n")
+    scenario.wait_for_idle_writer()
+    scenario.assert_state(scenario.writer.request_document(job_path), "cancelled")
+
+
+def test_outage_of_output_during_submission_is_not_taken_for_a_mount(scenario):
+    scenario.output = scenario.deployment.directory / "decisions/today"
+    scenario.output.parent.mkdir()
+    with scenario.file_faults.enable_fault("disconnected_mount", "*/decisions"):
+        job_path = scenario.submit_job()
+    record = (scenario.deployment.store / "records" / job_path.rpartition("/")[2]).read_bytes().split(b"\n")[1]
+    assert json.loads(record)["output_volume"]["mount_point"] != str(scenario.output.parent)
+    scenario.assert_state(scenario.writer.wait_for_outcome(job_path), "succeeded")
