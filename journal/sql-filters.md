@@ -17,6 +17,11 @@ A later tester found that DuckDB evaluated this filter after all conversions, so
 (`sql_fails_on_filtered_row`). The filter is now a column, and only its own conversions precede it. Those yield NaN for a text
 that is no number, so another condition can still remove the row (`sql_fails_on_removed_cell_of_filter_column`).
 
+Another tester found 13 of 124 text timestamps that the query decided and `apply` refuses, such as `2023-07-01T00:00:00` under
+`< "2023-07-01 12:00:00"`. The query compared any text that it could parse by its time, whereas a job also requires byte order to agree.
+The query now requires that too, and no longer parses the hour 24. Its former decisions were chronologically right, and three tests
+expected them. The seeded test's minimum of decided date cases became a comparison with a job on each layout: the query fails exactly if that is refused.
+
 **Tests.** `tests/integration/test_sql_filters.py`, with a seeded comparison over types, spellings, operators and layouts.
 
 **Cost.** Several regular expressions for each cell of a date filter; not measured. The query fails for a Parquet string that spells the

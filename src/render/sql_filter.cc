@@ -27,7 +27,7 @@ constexpr std::string_view kIntegerOrderFormat =
 // to microseconds, and prints the offset of a zone without its seconds.
 constexpr std::string_view kTimeFormat = R"(CASE
       WHEN typeof({cell}) = 'TIMESTAMP WITH TIME ZONE' THEN 1000 * CAST(epoch_us(TRY_CAST({cell} AS TIMESTAMPTZ)) AS HUGEINT)
-      WHEN {text} SIMILAR TO '\d{{4}}(-\d\d-|/\d\d/|\.\d\d\.)\d\d([T ]\d\d(:\d\d(:\d\d(\.\d{{1,9}})?)?)?(Z|[-+]\d\d(:?\d\d)?| UTC)?)?'
+      WHEN {text} SIMILAR TO '\d{{4}}(-\d\d-|/\d\d/|\.\d\d\.)\d\d([T ]([01]\d|2[0-3])(:\d\d(:\d\d(\.\d{{1,9}})?)?)?(Z|[-+]([01]\d|2[0-3])(:?[0-5]\d)?| UTC)?)?'
       THEN 1000 * CAST(epoch_us(TRY_CAST(concat({text}[:4], '-', {text}[6:7], '-', {text}[9:10], ' ',
           rpad(regexp_extract({text}[12:], '^[\d:]*'), 8, if(length({text}) > 10, ':00', '00:')),
           regexp_extract({text}[12:], '\.\d+'),
@@ -201,8 +201,12 @@ class ConditionBuilder {
                       fmt::arg("earliest", fmt::format("({0} - if({0} > 0, 0, 999))", time)),
                       fmt::arg("latest", fmt::format("({0} + if({0} < 0, 0, 999))", time)));
       add_case(lost_nanoseconds_, "NULL");
-      add_case(fmt::format("{} OR ({} IS NOT NULL AND {}[5] = {}[5])", is_temporal, time, value_, operand_),
-               fmt::format("{} {} {}", time, comparison_, format_time(*operand_time)));
+      const std::string time_comparison = fmt::format("{} {} {}", time, comparison_, format_time(*operand_time));
+      add_case(is_temporal, time_comparison);
+      add_case(fmt::format("({}) != ({})", time_comparison, format_byte_comparison()), "NULL");
+      if (parse_timestamp(text_))
+        add_case(fmt::format("{0} IS NOT NULL AND {1}[5] = '-' AND {1} NOT LIKE '% UTC'", time, value_),
+                 time_comparison);
     }
     if (is_sortable_date(text_)) add_sortable_date_case();
     if (!is_ordering()) add_date_equality_cases();

@@ -259,9 +259,9 @@ def test_sql_filter_compares_date_text_by_time_or_fails(cluster, tmp_path):
         return write_job(tmp_path, create_job(input={"filter": conditions}), [create_table(day=list(days) * 300)])
 
     policy_text = cluster.compute_policy(write_days("2023-06-30", "2023-07-01", "2023-07-02", None))
-    write_days("2023-07-01 00:00:00", "2023-07-01 09:00:00", "n/a", None)
+    write_days("2023-06-30 23:00:00", "2023-07-01 09:00:00", "n/a", None)
     assert len(query_decisions(tmp_path, policy_text)) == 300
-    for day in ("08/31/2024", "20230101", "2023/01/01"):
+    for day in ("08/31/2024", "20230101", "2023/01/01", "2023-07-01 00:00:00"):
         write_days(day, None, None, None)
         with pytest.raises(duckdb.Error, match=f'"{day}", which cannot be compared with the date 2023-07-01'):
             query_decisions(tmp_path, policy_text)

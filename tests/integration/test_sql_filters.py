@@ -67,6 +67,13 @@ def write_cells(directory, cells, **columns):
         (">=", "2022-04-01", "2022-04"),
         (">=", "2022-Q2", "2022Q1"),
         ("<", "03/31/2022", "12/31/2021"),
+        ("<", "2023-07-01T14", "2023-07-01 15:00:00 UTC"),
+        ("<", "2023-07-01T14", "2023-07-01T15:00+02"),
+        ("<", "2023-07-01 12:00:00", "2023-07-01T00:00:00"),
+        ("<", "2023-07-01", "2023-06-30T23:00:00-05:00"),
+        (">=", "2023-07-01T12:00:00Z", "2023-07-02 24:00:00"),
+        (">=", "2023-07-01T12:00:00Z", "2023-07-02 12:00:00 UTC"),
+        ("!=", "2023-07-01 13:00:00", "2023-07-01 08:00:00-05"),
         ("!=", "02134", 2134),
         ("!=", "2134", "02134"),
         ("!=", "123E4567E89B12D3A456426614174000", "123e4567-e89b-12d3-a456-426614174000"),
@@ -94,9 +101,10 @@ def test_sql_fails_for_cell_in_another_notation(tmp_path, policy, operator, oper
         (
             "<",
             "2023-07-01T14",
-            ["2023-07-01T13", "2023-07-01 13:59", "2023-07-01 15:00:00 UTC", "2023-07-01T15:00+02"],
+            ["2023-07-01T13", "2023-07-01 13:59", "2023-07-01T15:00:00Z", "2023-07-01T13:00+02"],
             3,
         ),
+        ("<", "2023-07-01 14:00:00", ["2023-07-01 13:00:00 UTC", "2023-07-01 15:00:00 UTC"], 1),
         (
             "<",
             "1880-01-01T00:00:01",
@@ -128,6 +136,11 @@ def test_sql_fails_for_respelled_missing_number(tmp_path, policy):
     assert count_query_rows(tmp_path, policy, conditions, write_cells(tmp_path, ["9.9", "9.91"]), ["9.9"]) == 1
 
 
+def has_zoned_timestamps(directory, layout):
+    cell_type = pyarrow.parquet.read_schema(directory / "rows.parquet").field("cell").type
+    return layout["paths"] == ["rows.parquet"] and pa.types.is_timestamp(cell_type) and cell_type.tz is not None
+
+
 @pytest.mark.parametrize("type_name", COLUMN_TYPES)
 def test_sql_keeps_the_right_rows_of_each_layout_or_fails(cluster, tmp_path, type_name):
     column_type = COLUMN_TYPES[type_name]
@@ -145,7 +158,7 @@ def test_sql_keeps_the_right_rows_of_each_layout_or_fails(cluster, tmp_path, typ
             for index, value in enumerate(column_type.values)
             if value not in missing_values and OPERATORS[operator](value, operand)
         )
-        csv_input, *_ = write_layouts(directory, column_type, generator)
+        layouts = write_layouts(directory, column_type, generator)
         job = {
             "input": {"paths": ["rows.parquet"], "filter": [{"column": "cell", "op": operator, "value": literals[0]}]},
             "label": {"column": "accepted"},
@@ -161,13 +174,19 @@ def test_sql_keeps_the_right_rows_of_each_layout_or_fails(cluster, tmp_path, typ
             continue
         sources = [f"'{directory}/rows.parquet'"]
         sources.append(f"read_parquet('{directory}/partitions/*/*.parquet', hive_types_autocast=false)")
-        if not csv_input["csv"]:
+        if not layouts[0]["csv"]:
             sources.append(f"read_csv('{directory}/rows.csv', all_varchar=true)")
-        for source in sources:
+        for source, layout in zip(sources, [*layouts[1:], layouts[0]], strict=False):
             row_count = run_exported_query(directory, source)
             assert row_count in (None, expected_row_count), (source, job)
             accepted_count += row_count is not None
-    assert accepted_count >= CASE_COUNT // 2
+            if type_name in ("date", "timestamp") and not has_zoned_timestamps(directory, layout):
+                (directory / "job.json").write_text(json.dumps(job | {"input": job["input"] | layout}))
+                process = start_command("run", directory / "job.json", *cluster.arguments)
+                _, message = process.communicate()
+                assert process.returncode == (2 if row_count is None else 0), (source, job, message)
+    # A job refuses most of the date cases, and the query must decide exactly the others.
+    assert accepted_count > 0 if type_name == "date" else accepted_count >= CASE_COUNT // 2
 
 
 @pytest.mark.parametrize("operand", ["(-1, 90]", "(-1.0, 90.0]"])
