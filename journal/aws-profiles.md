@@ -8,6 +8,9 @@
 | Rotated keys were unused for 5 minutes, and those of a `credential_process` for ever (`rotated_aws_keys_unused`) | The SDK's reload interval | The files are reread each second, and a denial reruns the process, at most every 10 s |
 | A `credential_process` that hung blocked all S3 requests | The SDK runs it without a timeout | It is killed after 30 s, and the request is unavailable with that cause |
 | A profile's `endpoint_url` was requested as `BUCKET.HOST` | Only an endpoint from the environment selected path-style requests | So does the profile's, unless it sets `addressing_style = virtual` |
+| A `credential_process` in the credentials file and upper-case key names were ignored (`aws_profile_forms_ignored`, from a tester of the clients) | botocore merges both files and ignores case. The SDK does neither | Each name is looked up in both files, in lower and upper case |
+| `[profile "loans"]` gave a 403 without a cause | The SDK's parser skips that section | Not read, because that needs a parser of our own. The denial names the profile and the expected form, also for names in mixed case |
+| A process ran for each request if its `Expiration` had the offset -05:00 or was after 2262, and expired keys with +05:30 were kept | The SDK's `DateTime` ignores the offset, and overflows | The parser of the AWS Common Runtime, with an upper bound |
 
 The suspicion that `endpoint_url` is ignored was refuted: 0.4.1 reached that server.
 

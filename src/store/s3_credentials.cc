@@ -2,14 +2,16 @@
 
 #include <aws/core/auth/AWSCredentialsProviderChain.h>
 #include <aws/core/config/AWSConfigFileProfileConfigLoader.h>
-#include <aws/core/config/ConfigAndCredentialsCacheManager.h>
+#include <aws/core/utils/StringUtils.h>
 #include <aws/core/utils/json/JsonSerializer.h>
+#include <aws/crt/DateTime.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <optional>
@@ -78,6 +80,14 @@ std::optional<std::string> run_command(std::string command, std::chrono::millise
   return output;
 }
 
+// Returns the current time for invalid `text`. Aws::Utils::DateTime ignores a UTC offset, and overflows after 2262.
+Aws::Utils::DateTime parse_expiration(const std::string& text) {
+  constexpr uint64_t kMaxEpochMilliseconds = 9'000'000'000'000;
+  const Aws::Crt::DateTime time(text.c_str(), Aws::Crt::DateFormat::ISO_8601);
+  if (!time) return Aws::Utils::DateTime::Now();
+  return {static_cast<int64_t>(std::min(time.Millis(), kMaxEpochMilliseconds))};
+}
+
 // Returns empty credentials for invalid `output`.
 AWSCredentials parse_process_output(const std::string& output) {
   const Aws::Utils::Json::JsonValue document(output);
@@ -85,26 +95,72 @@ AWSCredentials parse_process_output(const std::string& output) {
   if (!document.WasParseSuccessful() || !fields.KeyExists("Version") || fields.GetInteger("Version") != 1) return {};
   AWSCredentials credentials(fields.GetString("AccessKeyId"), fields.GetString("SecretAccessKey"),
                              fields.GetString("SessionToken"));
-  if (fields.ValueExists("Expiration")) {
-    const Aws::Utils::DateTime time(fields.GetString("Expiration"), Aws::Utils::DateFormat::ISO_8601);
-    credentials.SetExpiration(time.WasParseSuccessful() ? time : Aws::Utils::DateTime::Now());
-  }
+  if (fields.ValueExists("Expiration")) credentials.SetExpiration(parse_expiration(fields.GetString("Expiration")));
   return credentials;
 }
 
-AWSCredentials load_profile_keys(const std::string& path, bool is_config_file) {
-  Aws::Config::AWSConfigFileProfileConfigLoader loader(path, /*useProfilePrefix=*/is_config_file);
-  loader.Load();
-  const auto profile = loader.GetProfiles().find(Aws::Auth::GetConfigProfileName());
-  return profile == loader.GetProfiles().end() ? AWSCredentials() : profile->second.GetCredentials();
+// The section of the selected profile in the config file or the credentials file.
+class ProfileSection {
+ public:
+  explicit ProfileSection(bool is_config_file) {
+    Aws::Config::AWSConfigFileProfileConfigLoader loader(
+        is_config_file ? Aws::Auth::GetConfigProfileFilename()
+                       : Aws::Auth::ProfileConfigFileAWSCredentialsProvider::GetCredentialsProfileFilename(),
+        /*useProfilePrefix=*/is_config_file);
+    loader.Load();
+    const auto entry = loader.GetProfiles().find(Aws::Auth::GetConfigProfileName());
+    if (entry != loader.GetProfiles().end()) profile_ = entry->second;
+  }
+
+  [[nodiscard]] bool is_present() const { return profile_.has_value(); }
+  [[nodiscard]] std::string get_process_command() const { return get_value("credential_process"); }
+  [[nodiscard]] AWSCredentials get_keys() const {
+    const std::string key_id = get_value("aws_access_key_id");
+    if (key_id.empty()) return {};
+    return {key_id, get_value("aws_secret_access_key"), get_value("aws_session_token")};
+  }
+
+ private:
+  // The AWS CLI ignores the case of `name`, but the SDK can only look up an exact spelling.
+  [[nodiscard]] std::string get_value(const char* name) const {
+    if (!profile_) return {};
+    const std::string value = profile_->GetValue(name);
+    return value.empty() ? profile_->GetValue(Aws::Utils::StringUtils::ToUpper(name)) : value;
+  }
+
+  std::optional<Aws::Config::Profile> profile_;
+};
+
+// As in the AWS CLI, the credentials file overrides the config file.
+std::string load_process_command() {
+  const std::string command = ProfileSection(/*is_config_file=*/false).get_process_command();
+  return command.empty() ? ProfileSection(/*is_config_file=*/true).get_process_command() : command;
 }
 
 }  // namespace
 
+std::string describe_unusable_profile() {
+  if (!Aws::Auth::EnvironmentAWSCredentialsProvider().GetAWSCredentials().IsEmpty()) return {};
+  bool is_present = false;
+  for (const bool is_config_file : {false, true}) {
+    const ProfileSection section(is_config_file);
+    if (!section.get_keys().IsEmpty() || !section.get_process_command().empty()) return {};
+    is_present |= section.is_present();
+  }
+  const std::string name = Aws::Auth::GetConfigProfileName();
+  if (is_present)
+    return fmt::format(
+        "the AWS profile {:?} has neither aws_access_key_id nor credential_process, in lower or upper case", name);
+  if (name == "default") return {};
+  return fmt::format(
+      "the AWS profile {0:?} was not found: expected [{0}] in the credentials file or [profile {0}] in the "
+      "config file, without quotes or spaces in the name",
+      name);
+}
+
 S3CredentialsProvider::S3CredentialsProvider(std::chrono::milliseconds process_timeout,
                                              bool allows_instance_credentials)
-    : process_timeout_(process_timeout),
-      process_command_(Aws::Config::GetCachedConfigProfile(Aws::Auth::GetConfigProfileName()).GetCredentialProcess()) {
+    : process_timeout_(process_timeout), process_command_(load_process_command()) {
   // The SDK's chain would run the credential_process without a timeout.
   if (allows_instance_credentials && process_command_.empty())
     instance_provider_ = std::make_unique<Aws::Auth::DefaultAWSCredentialsProviderChain>();
@@ -147,11 +203,10 @@ AWSCredentials S3CredentialsProvider::find_static_credentials() {
     return credentials;
   const std::lock_guard lock(credentials_mutex_);
   if (Clock::now() >= next_reload_time_) {
-    file_credentials_ = load_profile_keys(
-        Aws::Auth::ProfileConfigFileAWSCredentialsProvider::GetCredentialsProfileFilename(), /*is_config_file=*/false);
+    file_credentials_ = ProfileSection(/*is_config_file=*/false).get_keys();
     // As in the AWS CLI, a credential_process precedes the keys in the config file.
     if (file_credentials_.IsEmpty() && process_command_.empty())
-      file_credentials_ = load_profile_keys(Aws::Auth::GetConfigProfileFilename(), /*is_config_file=*/true);
+      file_credentials_ = ProfileSection(/*is_config_file=*/true).get_keys();
     next_reload_time_ = Clock::now() + kFileReloadInterval;
   }
   return file_credentials_;

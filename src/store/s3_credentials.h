@@ -9,6 +9,10 @@
 
 namespace exactsplit {
 
+// Returns why the selected AWS profile supplies no credentials. The result is empty if it or the environment does, or
+// if no profile is configured. The SDK must be initialized.
+std::string describe_unusable_profile();
+
 // Provides the first credentials that it finds: in the environment, the credentials file or the config file, from the
 // profile's credential_process, or, if allowed, from the SDK's sources that need a request. The SDK must be
 // initialized. Thread-safe.

@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "store/missing_bucket_error.h"
+#include "store/s3_credentials.h"
 
 namespace exactsplit {
 namespace {
@@ -84,13 +85,14 @@ void record_existing_bucket(const std::string& bucket) {
 void throw_request_error(const S3Error& error, std::string_view operation, const S3Location& location) {
   const int status = static_cast<int>(error.GetResponseCode());
   const bool is_denied = is_denial(error);
-  std::string_view remedy = is_archived(error) ? "; the object is archived: restore it, or exclude it" : "";
+  std::string remedy = is_archived(error) ? "; the object is archived: restore it, or exclude it" : "";
   if (is_unexplained_not_found(error))
     remedy = "; the response has no S3 error code: check AWS_ENDPOINT_URL and its gateway";
   if (is_denied) {
     remedy =
         "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance "
         "credentials";
+    if (const std::string cause = describe_unusable_profile(); !cause.empty()) remedy.insert(0, "; " + cause);
   }
   const std::string message =
       fmt::format("cannot {} \"s3://{}/{}\": {}{}{}", operation, location.bucket, location.key,

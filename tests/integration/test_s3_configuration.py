@@ -5,6 +5,7 @@ import os
 import shlex
 import subprocess
 import sys
+from datetime import datetime, timedelta, timezone
 
 import pytest
 from deployment import Deployment
@@ -54,6 +55,48 @@ def test_job_outlives_credential_process_that_hangs_once(tmp_path, proxy):
         worker = deployment.start_worker()
         assert json.loads(worker.run_job(JOB))["row_count"] == 1200
         assert "did not finish within 30 s" in worker.log_path.read_text()
+
+
+@pytest.mark.parametrize(
+    ("file_name", "text"),
+    [
+        ("keys", "credential_process = cat {directory}/output"),
+        ("keys", "AWS_ACCESS_KEY_ID={key}\nAWS_SECRET_ACCESS_KEY={key}"),
+        ("config", "CREDENTIAL_PROCESS = cat {directory}/output"),
+    ],
+)
+def test_reads_profile_forms_of_aws_cli(tmp_path, proxy, file_name, text):
+    (tmp_path / "output").write_text(PROCESS_OUTPUT.replace("KEY", ACCESS_KEY))
+    (tmp_path / file_name).write_text(f"[default]\n{text.format(directory=tmp_path, key=ACCESS_KEY)}\n")
+    with Deployment(tmp_path, variables=proxy.variables) as deployment:
+        assert json.loads(deployment.start_worker().run_job(JOB))["row_count"] == 1200
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_message"),
+    [
+        ('[profile "loans"]\ncredential_process = true\n', "without quotes"),
+        ("[profile loans]\nAws_Access_Key_Id = a\n", "has neither aws_access_key_id nor credential_process"),
+    ],
+)
+def test_denial_names_unreadable_profile(tmp_path, proxy, text, expected_message):
+    (tmp_path / "config").write_text(text)
+    with Deployment(tmp_path, variables=proxy.variables | {"AWS_PROFILE": "loans"}) as deployment:
+        worker = deployment.start_worker()
+        worker.submit_job(JOB)
+        wait_until(lambda: expected_message in worker.log_path.read_text())
+        assert 'AWS profile "loans"' in worker.log_path.read_text().replace("\\", "")
+
+
+@pytest.mark.parametrize(("offset_hours", "valid_hours"), [(-5, 1), (5.5, -1), (0, 1), (0, 400 * 365 * 24)])
+def test_credential_process_runs_again_only_after_expiration(tmp_path, proxy, offset_hours, valid_hours):
+    expiration = datetime.now(timezone(timedelta(hours=offset_hours))) + timedelta(hours=valid_hours)
+    document = json.loads(PROCESS_OUTPUT.replace("KEY", ACCESS_KEY)) | {"Expiration": expiration.isoformat()}
+    (tmp_path / "process.sh").write_text(f"echo $$ >> {tmp_path}/runs\necho {shlex.quote(json.dumps(document))}\n")
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = sh {tmp_path}/process.sh\n")
+    with Deployment(tmp_path, variables=proxy.variables) as deployment:
+        deployment.start_worker().run_job(JOB)
+    assert (len((tmp_path / "runs").read_text().split()) == 1) == (valid_hours > 0)
 
 
 SERVER_SCRIPT = """
