@@ -1,8 +1,11 @@
 """Lists the files of a Delta Lake snapshot, through the optional package `deltalake`."""
 
+import contextlib
 import os
 import re
-from collections.abc import Mapping
+import tempfile
+from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import TYPE_CHECKING
 from urllib.parse import unquote
 
@@ -41,16 +44,34 @@ def list_delta_files(
     except ImportError as error:
         raise RefusedError(f"{operation}: {error}; install the package deltalake") from error
     try:
-        table = DeltaTable(table_uri, version, dict(storage_options or {}))
-        _check_features(table)
-        actions = pa.table(table.get_add_actions())
-        paths = [_resolve_path(table.table_uri, path) for path in actions["path"].to_pylist()]
-        _check_partitions(table, paths, actions)
+        with _alias_escaped_directory(os.fspath(table_uri)) as (readable_uri, original_uri):
+            table = DeltaTable(readable_uri, version, dict(storage_options or {}))
+            _check_features(table)
+            actions = pa.table(table.get_add_actions())
+            paths = [_resolve_path(original_uri or table.table_uri, path) for path in actions["path"].to_pylist()]
+            _check_partitions(table, paths, actions)
     except (DeltaError, ValueError) as error:
         raise RefusedError(f"{operation}: {error}") from error
     except OSError as error:
         raise UnavailableError(f"{operation}: {error}") from error
     return sorted(paths)
+
+
+@contextlib.contextmanager
+def _alias_escaped_directory(table_uri: str) -> Iterator[tuple[str, str | None]]:
+    """Yields the URI that deltalake must open and, if that is an alias, the table's own.
+
+    deltalake 1.5 percent-decodes a directory's real path, so it would read the log of `a b` for the table `a%20b`.
+    """
+    path = unquote(convert_hadoop_uri(table_uri)) if table_uri.startswith("file:") else table_uri
+    directory = None if "://" in path else Path(os.path.realpath(os.path.expanduser(path)))
+    if directory is None or not re.search("%[0-9A-Fa-f]{2}", str(directory)) or not directory.is_dir():
+        yield table_uri, None
+        return
+    with tempfile.TemporaryDirectory(prefix="exactsplit-") as alias:
+        for entry in directory.iterdir():
+            Path(alias, entry.name).symlink_to(entry)
+        yield alias, directory.as_uri()
 
 
 def _check_features(table: "DeltaTable") -> None:

@@ -117,3 +117,15 @@ def test_resolves_absolute_paths_of_shallow_clone(tmp_path, uri, expected):
     write_deltalake(tmp_path, pa.table({"x": [1]}))
     update_actions(tmp_path, "add", path=uri)
     assert list_delta_files(tmp_path) == [expected]
+
+
+@pytest.mark.parametrize("is_uri", [False, True])
+@pytest.mark.parametrize("has_decoded_sibling", [False, True])
+def test_lists_table_whose_directory_has_percent_escape(tmp_path, has_decoded_sibling, is_uri):
+    write_deltalake(tmp_path / "new", pa.table({"x": [1], "channel": ["c d"]}), partition_by=["channel"])
+    directory = (tmp_path / "new").rename(tmp_path / "a%20b")
+    if has_decoded_sibling:
+        write_deltalake(tmp_path / "a b", pa.table({"x": [2]}))
+    expected = [str(path) for path in directory.glob("*/*.parquet")]
+    assert list_delta_files(directory.as_uri() if is_uri else directory) == expected
+    assert [str(path) for path in directory.glob("*/*.parquet")] == expected
