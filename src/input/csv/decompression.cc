@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kChunkBytes = uint64_t{1} << 20;
 // Hadoop's io.compression.codec.lz4.buffersize is 256 KiB by default.
 constexpr uint64_t kMaxHadoopChunkBytes = uint64_t{16} << 20;
+constexpr uint32_t kLegacyLz4Magic = 0x184C2102;
+constexpr int kMaxZstdWindowLog = 27;  // The default limit of libzstd.
 
 const uint8_t* get_unsigned_bytes(ByteView bytes) { return reinterpret_cast<const uint8_t*>(bytes.data()); }
 
@@ -33,8 +35,16 @@ class FileDecompressor {
     reader_.throw_invalid("the compressed stream is corrupt or truncated: " + reason);
   }
 
+  [[noreturn]] void throw_large_window() const {
+    reader_.throw_invalid(
+        fmt::format("a zstd frame needs a window of over {} MiB; compress the file with --long={} or less",
+                    1 << (kMaxZstdWindowLog - 20), kMaxZstdWindowLog));
+  }
+
   void check_status(const arrow::Status& status) const {
-    if (!status.ok()) throw_corrupt(status.message());
+    if (status.ok()) return;
+    if (status.message().ends_with("Frame requires too much memory for decoding")) throw_large_window();
+    throw_corrupt(status.message());
   }
 
   template <typename Value>
@@ -56,7 +66,7 @@ class FileDecompressor {
   }
 
   ByteView take_input(uint64_t size) {
-    if (!fill_input(size)) throw_corrupt("it ends inside a Hadoop LZ4 block, or is not LZ4");
+    if (!fill_input(size)) throw_corrupt("it ends inside an LZ4 block, or is not LZ4");
     return std::exchange(input_, input_.substr(size)).substr(0, size);
   }
 
@@ -67,7 +77,11 @@ class FileDecompressor {
     constexpr uint32_t kSkippableFrameMagic = 0x184D2A50;  // With any lowest 4 bits.
     if (!fill_input(sizeof(uint32_t))) return true;
     const auto magic = ByteReader(input_).read_fixed<uint32_t>();
-    return magic == kFrameMagic || magic >> 4 == kSkippableFrameMagic >> 4;
+    return magic == kFrameMagic || magic == kLegacyLz4Magic || magic >> 4 == kSkippableFrameMagic >> 4;
+  }
+
+  bool begins_with_magic(uint32_t magic) {
+    return fill_input(sizeof(magic)) && ByteReader(input_).read_fixed<uint32_t>() == magic;
   }
 
   // Arrow's CompressedInputStream fails after a bzip2 stream that has no content.
@@ -75,15 +89,65 @@ class FileDecompressor {
     const auto codec = take_value(arrow::util::Codec::Create(compression));
     const auto decompressor = take_value(codec->MakeDecompressor());
     Bytes output(kChunkBytes, '\0');
-    while (fill_input(1) || !decompressor->IsFinished()) {
-      if (decompressor->IsFinished()) check_status(decompressor->Reset());
-      const auto result = take_value(decompressor->Decompress(input_.size(), get_unsigned_bytes(input_), output.size(),
-                                                              reinterpret_cast<uint8_t*>(output.data())));
-      input_.remove_prefix(result.bytes_read);
-      if (result.bytes_written > 0 && !consume_(ByteView(output).substr(0, result.bytes_written))) return;
-      if (result.bytes_read == 0 && result.bytes_written == 0 && (!input_.empty() || !decompressor->IsFinished()))
-        throw_corrupt("it has no end marker");
+    while (true) {
+      const bool is_window_reduced = compression == arrow::Compression::ZSTD && reduce_zstd_window();
+      const bool needs_more = compression == arrow::Compression::LZ4_FRAME && begins_with_magic(kLegacyLz4Magic)
+                                  ? decompress_legacy_lz4_frame()
+                                  : decompress_stream(*decompressor, output, is_window_reduced);
+      if (!needs_more || !fill_input(1)) return;
+      if (compression == arrow::Compression::GZIP && input_.front() == 0)
+        return check_gzip_padding(reader_, offset_ - input_.size());
+      check_status(decompressor->Reset());
     }
+  }
+
+  // Returns whether the consumer needs more.
+  bool decompress_stream(arrow::util::Decompressor& decompressor, Bytes& output, bool is_window_reduced) {
+    for (int64_t content_size = 0;;) {
+      fill_input(1);
+      const auto result = take_value(decompressor.Decompress(input_.size(), get_unsigned_bytes(input_), output.size(),
+                                                             reinterpret_cast<uint8_t*>(output.data())));
+      input_.remove_prefix(result.bytes_read);
+      content_size += result.bytes_written;
+      if (is_window_reduced && content_size > int64_t{1} << kMaxZstdWindowLog) throw_large_window();
+      if (result.bytes_written > 0 && !consume_(ByteView(output).substr(0, result.bytes_written))) return false;
+      if (result.bytes_read == 0 && result.bytes_written == 0 && (!input_.empty() || !decompressor.IsFinished()))
+        throw_corrupt("it has no end marker");
+      if (decompressor.IsFinished()) return true;
+    }
+  }
+
+  // A frame from a pipe declares its whole window, whatever its size. This lowers the next frame's Window_Descriptor
+  // (RFC 8878) to the limit, which changes no content within that limit. Returns whether it was higher.
+  bool reduce_zstd_window() {
+    constexpr uint32_t kFrameMagic = 0xFD2FB528;
+    constexpr size_t kFlagsIndex = 4;
+    constexpr size_t kWindowIndex = 5;
+    constexpr uint8_t kSingleSegmentFlag = 0x20;  // Such a frame has no Window_Descriptor.
+    constexpr uint8_t kMaxWindowDescriptor = (kMaxZstdWindowLog - 10) << 3;
+    if (!begins_with_magic(kFrameMagic) || !fill_input(kWindowIndex + 1)) return false;
+    const uint8_t* const header = get_unsigned_bytes(input_);
+    if ((header[kFlagsIndex] & kSingleSegmentFlag) != 0 || header[kWindowIndex] <= kMaxWindowDescriptor) return false;
+    buffer_[buffer_.size() - input_.size() + kWindowIndex] = static_cast<char>(kMaxWindowDescriptor);
+    return true;
+  }
+
+  // `lz4 -l` writes size-prefixed raw blocks, up to the next frame or the end of the file. Returns whether the consumer
+  // needs more.
+  bool decompress_legacy_lz4_frame() {
+    constexpr int64_t kMaxBlockBytes = int64_t{8} << 20;
+    const auto codec = take_value(arrow::util::Codec::Create(arrow::Compression::LZ4));
+    Bytes output(kMaxBlockBytes, '\0');
+    take_input(sizeof(kLegacyLz4Magic));
+    while (fill_input(sizeof(uint32_t)) && !begins_with_lz4_frame()) {
+      const auto block_size = ByteReader(take_input(sizeof(uint32_t))).read_fixed<uint32_t>();
+      if (block_size == 0 || block_size > codec->MaxCompressedLen(kMaxBlockBytes, nullptr))
+        throw_corrupt(fmt::format("a legacy LZ4 block has the invalid size {}", block_size));
+      const int64_t size = take_value(codec->Decompress(block_size, get_unsigned_bytes(take_input(block_size)),
+                                                        output.size(), reinterpret_cast<uint8_t*>(output.data())));
+      if (size > 0 && !consume_(ByteView(output).substr(0, size))) return false;
+    }
+    return true;
   }
 
   // Each block has its uncompressed size, followed by size-prefixed raw LZ4 chunks. Hadoop writes an empty block only
@@ -120,6 +184,14 @@ class FileDecompressor {
 
 void decompress_file(const FileReader& reader, arrow::Compression::type compression, const ChunkConsumer& consume) {
   FileDecompressor(reader, consume).decompress_content(compression);
+}
+
+void check_gzip_padding(const FileReader& reader, uint64_t offset) {
+  for (; offset < reader.get_size(); offset += kChunkBytes) {
+    if (reader.read_bytes(offset, std::min(kChunkBytes, reader.get_size() - offset)).find_first_not_of('\0') !=
+        Bytes::npos)
+      reader.throw_invalid("corrupt gzip stream: data follows the zero bytes after a member");
+  }
 }
 
 }  // namespace exactsplit

@@ -12,7 +12,10 @@ namespace exactsplit {
 using ChunkConsumer = std::function<bool(ByteView chunk)>;
 
 // Passes the decompressed content of a file to `consume`. The file may hold several concatenated streams, and for
-// LZ4_FRAME also Hadoop's block format. Throws kRefused if it is corrupt or truncated.
+// LZ4_FRAME also the legacy format or Hadoop's block format. Throws kRefused if it is corrupt or truncated.
 void decompress_file(const FileReader& reader, arrow::Compression::type compression, const ChunkConsumer& consume);
+
+// Throws kRefused unless all bytes from `offset`, which is the end of a gzip member, to the end of the file are zero.
+void check_gzip_padding(const FileReader& reader, uint64_t offset);
 
 }  // namespace exactsplit

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "input/csv/csv_limits.h"
+#include "input/csv/decompression.h"
 
 namespace exactsplit {
 
@@ -31,6 +32,12 @@ class GzipIndex::Decompressor {
       if (stream_.avail_in == 0) refill_input(reader);
       if (stream_.avail_in == 0) {
         if (!is_between_members_) reader.throw_invalid("the gzip stream is truncated");
+        break;
+      }
+      if (is_between_members_ && *stream_.next_in == 0) {
+        check_gzip_padding(reader, input_offset_ - stream_.avail_in);
+        input_offset_ = reader.get_size();
+        stream_.avail_in = 0;
         break;
       }
       const int status = inflate(&stream_, Z_NO_FLUSH);
