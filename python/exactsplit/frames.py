@@ -41,11 +41,12 @@ def convert_frame(
             continue
         if name in columns:
             raise RefusedError(f"cannot convert the DataFrame: two columns have the name {name!r}")
+        column = data.iloc[:, index]
         try:
-            values = _convert_column(data.iloc[:, index])
+            values = _convert_column(_replace_mixed_booleans(column) if name in indicator_names else column)
         except (pa.ArrowException, TypeError, ValueError) as error:
             raise RefusedError(f"cannot convert column {name!r} of the DataFrame: {error}") from error
-        if has_intervals(data.iloc[:, index]):
+        if has_intervals(column):
             values = match_document_spellings(values, name, documents, has_distinct_spellings=has_distinct_spellings)
         columns[name] = values.cast(pa.int8()) if name in indicator_names and values.type == pa.bool_() else values
     return columns
@@ -90,6 +91,13 @@ def _list_indicator_columns(settings: Mapping[str, Any]) -> list[str]:
         case {"column": name, "values": list(values)}:
             declarations.append((name, values))
     return [name for name, values in declarations if {str(value).removesuffix(".0") for value in values} == {"0", "1"}]
+
+
+def _replace_mixed_booleans(column: pd.Series) -> pd.Series:
+    """Returns `column` with 0 and 1 for the booleans among objects of several types."""
+    if column.dtype != object or not pd.api.types.infer_dtype(column).startswith("mixed"):
+        return column
+    return pd.Series([int(value) if isinstance(value, bool | np.bool_) else value for value in column], dtype=object)
 
 
 def _convert_other_column(column: pd.Series) -> Column:

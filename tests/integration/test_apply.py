@@ -123,6 +123,14 @@ def test_refuses_timestamp_key_if_files_differ_in_unit(tmp_path, run_apply):
     assert "its files have 2 different types" in run_apply("time", exit_code=2).stderr
 
 
+@pytest.mark.parametrize("key_type", [pa.date32(), pa.time32("ms"), pa.uint64(), pa.float64(), pa.bool_()], ids=str)
+def test_key_keeps_its_type_beside_file_with_null_type(tmp_path, run_apply, key_type):
+    expected = pa.array([None, 1], pa.int32()).cast(key_type)
+    write_job(tmp_path, {}, [pa.table({"id": keys, "x": [0]}) for keys in [pa.nulls(1), expected[1:]]])
+    run_apply("id")
+    assert pyarrow.parquet.read_table(tmp_path / "output")["id"].combine_chunks() == expected
+
+
 def test_writes_key_as_text_if_files_differ_in_type(tmp_path, run_apply):
     write_job(tmp_path, {}, [pa.table({"id": [2**62 + 1], "x": [0]})], [pa.table({"id": ["007"], "x": [1]})])
     run_apply("id")

@@ -244,6 +244,12 @@ def test_integer_column_names_are_text(data):
     assert compute_decisions(policy, renamed).leaf.value_counts().to_dict() == expected
 
 
+@pytest.mark.parametrize("types", [(bool, int), (int, np.bool_), (float, bool), (bool, str)])
+def test_label_may_mix_booleans_with_numbers(data, policy, types):
+    labels = pd.Series([types[index % 2](value) for index, value in enumerate(data.accepted)], dtype=object)
+    assert train_policy(data.assign(accepted=labels)) == policy
+
+
 def test_declared_boolean_labels_stay_booleans(data, policy):
     label = {"column": "accepted", "negative": False, "positive": True}
     pd.testing.assert_frame_equal(train_policy(data.astype({"accepted": bool}), label=label).leaves, policy.leaves)

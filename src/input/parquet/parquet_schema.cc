@@ -69,10 +69,10 @@ ParquetSchema convert_schema(const parquet::SchemaDescriptor& schema) {
     columns.types.emplace_back();
     if (is_flat) {
       const parquet::ColumnDescriptor& column = *schema.Column(leaf_index);
-      columns.types.back() = {classify_column(column),  static_cast<uint8_t>(column.physical_type()),
-                              field.is_optional(),      column.type_length(),
-                              column.type_scale(),      column.type_precision(),
-                              get_temporal_type(column)};
+      columns.types.back() = {classify_column(column),   static_cast<uint8_t>(column.physical_type()),
+                              field.is_optional(),       column.type_length(),
+                              column.type_scale(),       column.type_precision(),
+                              get_temporal_type(column), column.logical_type()->is_null()};
     }
     while (leaf_index < schema.num_columns() && schema.GetColumnRoot(leaf_index) == &field) ++leaf_index;
   }

@@ -31,6 +31,7 @@ struct ParquetColumnType {
   int32_t decimal_scale = 0;
   int32_t decimal_precision = 0;
   ValueType temporal_type = ValueType::kUnsupported;  // Set if the kind is kTemporal.
+  bool has_null_type = false;                         // The logical type allows only nulls.
 };
 
 // The columns of a Parquet file, which are the top-level fields of its schema.

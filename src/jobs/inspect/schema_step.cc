@@ -41,9 +41,9 @@ void add_encoded_schema(ByteView encoded, InputSchema& schema) {
 
 InputSchema read_file_schema(const Dataset& dataset, RowRange file_rows) {
   InputSchema schema;
-  for (const auto& [name, type, has_long_values] : dataset.describe_file(file_rows.begin)) {
-    const auto [entry, is_new] =
-        schema.try_emplace(name, SchemaColumn{SchemaColumn::get_type_bit(type), 1, has_long_values});
+  for (const auto& [name, type, has_long_values, has_null_type] : dataset.describe_file(file_rows.begin)) {
+    const auto [entry, is_new] = schema.try_emplace(
+        name, SchemaColumn{has_null_type ? 0 : SchemaColumn::get_type_bit(type), 1, has_long_values});
     if (!is_new) entry->second.file_count = 0;
   }
   return schema;
