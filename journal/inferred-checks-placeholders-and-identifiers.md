@@ -93,3 +93,22 @@ distinguish them from `pilot`. If two runs of digits differ in all examples, onl
 **A trade that was reversed.** The density rule certified ramp-ups along sparse serial numbers such as `100700-A`. A wrong answer is worse than the
 refusal that it removed, so a hyphenated suffix is now a unit only if sampled values repeat. One of the six hyphenated outcomes in `any_suffix` is
 refused again, and is marked as expected to fail. `-k ambiguous_column` tests the serial numbers.
+
+## Those rules were mostly undone
+
+A fifth independent tester found that they certified rows which the lists had refused.
+
+| Find | Cause | Fix | Test (`-k`) |
+|---|---|---|---|
+| `pilot_wave_removed_as_placeholder` | A pilot's batch such as `pilot` or 100001 was an outlier among values that resembled dates | Only the listed values are placeholders again | `pilot` |
+| `listed_placeholders_refuse_randomized_rows` | The placeholders outnumbered the dates, or alone had a year of four digits | The same | `beside_one_date` |
+| `consecutive_serial_with_varied_affix_unchecked` | The density rule gave up on many affixes, as in `J100006/2024` | The earlier pattern of a trailing number suffices again | `trailing_number` |
+| By reading: a ramp-up along the batch of `C837261-002` | Only the number that varies most was checked | The trailing number is checked too | `trailing_number` |
+| By reading: a pilot dated 1900-01-01 | A listed date was left out whatever its rows | Unless they record the treatment or the label, the column is checked both with and without them | `pilot_whose_date` |
+
+**Open again**, with tests that are expected to fail: false refusals for unlisted placeholders (`ignores_distant`) and hyphenated units (`any_suffix`).
+Evidence from the rows cannot replace the list: an uncontacted group and a pilot before a full rollout both have the whole control and some treated rows.
+So such a pilot still passes if its value is a listed placeholder.
+
+**Cost.** A text column with two such numbers is read once more. The time was not measured. An outcome date whose listed placeholder has both labels,
+and some but not all of the control, may now need `--exclude`.

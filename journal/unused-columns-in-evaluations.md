@@ -15,7 +15,11 @@
 
 An unused text column with large Parquet pages refused an evaluation that 0.4.1 ran (`unused_text_column_exceeds_memory_limit`). At 128 MiB, that
 happened for DuckDB's files with cells of 1,000 bytes, and for pyarrow's with 50,000. CSV was unaffected. Skipping a column that does not fit would make
-the checks depend on the limit. So the footer decides: a column with over 160 bytes a row, in a chunk of over 2 MiB, is no identifier unless it is named like one.
-Repeated customers that only such a column reveals now pass. Test: `test_input_memory.py -k unused`.
+the checks depend on the limit. A rule on the footer was tried: over 160 bytes a row, in a chunk of over 2 MiB, meant free text.
 
-**Open.** Shorter cells may be identifiers, so they are read even from one page of 100 MB. The refusal names the limit instead.
+Another independent tester showed that it certified a ramp-up (`categorical_identifier_skipped_as_free_text`): Arrow writes all categories into
+each row group, so a small one made a 12-byte serial number look long. Long identifiers passed too. The rule was undone.
+Test: `test_refuses_ramp_up_along_categorical_serial_number`.
+
+**Open.** Any text may be an identifier, so it is read even from one page of 100 MB. The refusal names the limit, and `--exclude` avoids it.
+`test_input_memory.py -k unused` is expected to fail.

@@ -340,16 +340,14 @@ def test_refuses_ramp_up_along_text_with_gaps_under_any_name(evaluate_rows, temp
 @pytest.mark.parametrize("template", ["{}-KRW", "{}-pts", "{:,} pts", "{}.50 pts", "spent {} pts"])
 @pytest.mark.parametrize("scale", [3000, 10_000, 100_000])
 def test_accepts_outcome_with_any_suffix(evaluate_rows, request, template, scale):
-    if (template, scale) == ("{}-pts", 100_000):
-        request.applymarker(
-            pytest.mark.xfail(strict=True, reason="the sampled amounts are unique, like serial numbers")
-        )
+    if template.startswith("{}-"):
+        request.applymarker(pytest.mark.xfail(strict=True, reason="a hyphenated unit may be a serial number's suffix"))
     rows = create_rows(uplift=0.2)
     amounts = np.random.default_rng(1).integers(scale, 9 * scale, ROW_COUNT) + 4 * scale * rows.accepted
     evaluate_rows(rows.assign(spend=amounts.map(template.format)))
 
 
-@pytest.mark.parametrize(
+UNLISTED_PLACEHOLDER_CASES = pytest.mark.parametrize(
     ("date_format", "placeholder"),
     [
         *(("%Y-%m-%d", text) for text in ["2049-12-01", "2262-04-01", "1677-09-01", "1969-12-31", "not yet"]),
@@ -364,12 +362,21 @@ def test_accepts_outcome_with_any_suffix(evaluate_rows, request, template, scale
         ("%s", "253402214400"),
     ],
 )
+
+
+@pytest.mark.xfail(strict=True, reason="a pilot before a full rollout has the same rows")
+@UNLISTED_PLACEHOLDER_CASES
 def test_ignores_distant_value_in_any_notation(evaluate_rows, date_format, placeholder):
     is_reachable = np.random.default_rng(1).random(ROW_COUNT) < 0.7
     rows = create_rows(uplift=0.3 * is_reachable)
     dates = DATES.dt.strftime(date_format)
     evaluate_rows(rows.assign(contact_month=dates.where(is_reachable & (rows.offer == 1), placeholder)))
-    rows = create_ramp_up().assign(contact_month=dates.where(is_reachable, placeholder))
+
+
+@UNLISTED_PLACEHOLDER_CASES
+def test_refuses_ramp_up_beside_distant_value_in_any_notation(evaluate_rows, date_format, placeholder):
+    is_reachable = np.random.default_rng(1).random(ROW_COUNT) < 0.7
+    rows = create_ramp_up().assign(contact_month=DATES.dt.strftime(date_format).where(is_reachable, placeholder))
     assert 'depends on column "contact_month"' in evaluate_rows(rows, exit_code=2)
 
 
@@ -382,6 +389,12 @@ def test_ignores_distant_value_in_any_notation(evaluate_rows, date_format, place
         ["pilot", "W1", "W2", "W3"],
         ["B-1001", "B-2001", "B-2002", "B-2003"],
         [1, 60, 61, 62],
+        ["pilot", "2026-01", "2026-02", "2026-03"],
+        ["2010-01-01", "2026-03-01", "2026-03-02", "2026-03-03"],
+        ["4711-1", "4730-1", "4730-2", "4730-3"],
+        [100_001, 200_001, 200_002, 200_003],
+        [1001, 2001, 2002, 2003],
+        [900, 1, 2, 3],
     ],
     ids=str,
 )
@@ -391,6 +404,54 @@ def test_refuses_pilot_with_one_value_before_rollout(evaluate_rows, values, late
     rows = create_rows(np.where(is_late, late_share, 0.5), np.where(is_late, 0.5, 0.2))
     rows["period"] = np.array(values)[is_late * (1 + ROW_INDICES % 3)]
     assert 'depends on column "period"' in evaluate_rows(rows, exit_code=2)
+
+
+@pytest.mark.parametrize("placeholder", ["1900-01-01", "-"])
+def test_refuses_pilot_whose_date_is_a_placeholder(evaluate_rows, placeholder):
+    values = [placeholder, "2026-03-01", "2026-03-02", "2026-03-03"]
+    test_refuses_pilot_with_one_value_before_rollout(evaluate_rows, values, 0.9)
+
+
+@pytest.mark.parametrize(
+    ("date_format", "placeholders"),
+    [
+        ("%m/%d/%y", ["12/31/9999"]),
+        ("20260301", ["19000101", "99991231"]),
+        ("2026-03-01", ["1900-01-01", "0000-00-00"]),
+    ],
+)
+def test_accepts_placeholders_beside_one_date_or_short_years(evaluate_rows, date_format, placeholders):
+    is_reachable = np.random.default_rng(1).random(ROW_COUNT) < 0.7
+    rows = create_rows(uplift=0.3 * is_reachable)
+    dates = DATES.dt.strftime(date_format).where(is_reachable & (rows.offer == 1), np.resize(placeholders, ROW_COUNT))
+    evaluate_rows(rows.assign(contact_date=dates))
+
+
+@pytest.mark.parametrize(
+    "template", ["{number}-{letter}", "{letter}{number}/2024", "{branch}/{number}/2024", "C{customer}-{batch:03}"]
+)
+def test_refuses_ramp_up_along_trailing_number_with_varied_affixes(evaluate_rows, template):
+    customers = 100_000 + np.random.default_rng(1).permutation(ROW_COUNT)
+    texts = [
+        template.format(
+            number=100_001 + index,
+            letter=chr(65 + index % 26),
+            branch=300 + index % 26,
+            customer=customer,
+            batch=index // 1000,
+        )
+        for index, customer in enumerate(customers)
+    ]
+    assert 'depends on column "application"' in evaluate_rows(create_ramp_up().assign(application=texts), exit_code=2)
+    evaluate_rows(create_rows(uplift=0.2).assign(application=texts))
+
+
+def test_refuses_ramp_up_along_categorical_serial_number(evaluate_rows):
+    """The first file has 1,000 rows, but its dictionary page has all 200,000 categories."""
+    progress = np.linspace(0, 1, 200_000)
+    rows = create_rows(0.1 + 0.8 * progress, 0.1 + 0.4 * progress, row_count=len(progress))
+    rows["application"] = pd.Categorical(f"APP-{index:08}" for index in rows.index)
+    assert 'depends on column "application"' in evaluate_rows(rows, exit_code=2)
 
 
 MAY_FOLLOW_OUTCOME = pytest.mark.xfail(strict=True, reason="the same column may result from an outcome")

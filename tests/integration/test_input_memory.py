@@ -77,11 +77,12 @@ def test_parquet_pages_are_charged(deployment, compression, is_dictionary):
     assert check_named_limit(deployment, 128, job)["row_count"] == row_count
 
 
-READS_SHORT_TEXT = pytest.mark.xfail(strict=True, reason="a short text may be an identifier, and a page is read whole")
+READS_UNUSED_TEXT = pytest.mark.xfail(strict=True, reason="any text may be an identifier, and a page is read whole")
 
 
 @pytest.mark.parametrize(
-    ("name", "length"), [("note", 1000), ("customer_id", 1000), pytest.param("note", 100, marks=READS_SHORT_TEXT)]
+    ("name", "length"),
+    [("customer_id", 1000), *(pytest.param("note", length, marks=READS_UNUSED_TEXT) for length in (100, 1000))],
 )
 def test_evaluation_reads_unused_long_text_only_under_the_name_of_an_identifier(deployment, name, length):
     row_indices = np.arange(10**8 // length)

@@ -62,10 +62,6 @@ std::unique_ptr<Step> InferredChecks::create_profile_step(const InputSchema& sch
         trimmed_name == trim_text(settings.treatment.column.value()) || options_.excluded_columns.contains(name) ||
         column.file_count != file_count || !column.has_cell_keys() || !context_.dataset->is_column_unambiguous(name))
       continue;
-    // Free text is no identifier or time, and its Parquet pages may need more memory than the rest of the job.
-    if (column.has_long_values && !named_columns_.contains(name) && name != settings.treatment.strata &&
-        !ColumnStatistics{.name = name}.is_named_identifier())
-      continue;
     names.push_back(name);
     if (column.has_temporal_type()) date_typed_columns_.insert(name);
   }
@@ -81,13 +77,22 @@ void InferredChecks::apply_profile_decision(const ResultEntries& decision) {
       continue;
     }
     const bool is_named = named_columns_.contains(column.name);
-    const std::optional<int> serial_run_index =
-        column.has_serial_numbers() && column.has_close_large_integers() ? -1 : column.find_serial_run_index();
+    const std::optional<int> trailing_run_index =
+        column.has_serial_numbers() && column.has_close_large_integers() ? -1 : column.find_trailing_run_index();
+    const std::optional<int> varying_run_index = column.find_serial_run_index();
+    const std::optional<int> serial_run_index = varying_run_index ? varying_run_index : trailing_run_index;
     const bool precedes_treatment = column.precedes_treatment() && !column.nearly_determines_label();
-    if (serial_run_index || (!is_named && (column.has_serial_numbers() || precedes_treatment))) {
+    const bool has_default_check =
+        trailing_run_index || (!is_named && (column.has_serial_numbers() || precedes_treatment));
+    if (has_default_check || varying_run_index) {
       allocation_check_.column_names.push_back(column.name);
       allocation_check_.inferred_columns[column.name] = {.may_record_treatment = !column.has_assignment_dates(),
                                                          .serial_run_index = serial_run_index};
+      // In "837261-002", the allocation may depend on either number.
+      if (has_default_check && serial_run_index != trailing_run_index) {
+        allocation_check_.alternative_conversions[column.name] = allocation_check_.inferred_columns[column.name];
+        allocation_check_.alternative_conversions[column.name].serial_run_index = trailing_run_index;
+      }
       if (!precedes_treatment && column.repetition.treatment_agreement == 0)
         numbering_columns_[column.name] = allocation_check_.inferred_columns[column.name];
     }

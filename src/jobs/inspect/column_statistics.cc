@@ -318,11 +318,30 @@ bool ColumnStatistics::has_dense_text_numbers(int run_index) const {
   return appears_unique ? density >= kMinUniqueDensity : appears_nearly_unique && density >= kMinSerialDensity;
 }
 
+bool ColumnStatistics::has_text_identifiers() const {
+  if (text_count <= number_count || !has_row_identifiers()) return false;
+  return is_named_identifier() || (!has_quantity_name(name) && std::ranges::none_of(text_examples, has_number_symbol));
+}
+
+std::optional<int> ColumnStatistics::find_trailing_run_index() const {
+  static const std::regex year_pattern(R"(.*\d/(19|20)\d\d\D{0,4})");
+  static const std::regex serial_pattern(R"(.*\d{3}(-[A-Za-z]{1,3})?)");
+  static const std::regex suffixed_pattern(R"(.*\d{3}\D{0,4})");
+  const auto count_matches = [this](const std::regex& pattern) -> size_t {
+    return std::ranges::count_if(text_examples,
+                                 [&](const std::string& text) { return std::regex_match(text, pattern); });
+  };
+  if (!has_text_identifiers()) return std::nullopt;
+  // Only the name distinguishes the suffix of "1001 A" from the unit of "1001 KRW".
+  if (count_matches(is_named_identifier() ? suffixed_pattern : serial_pattern) < text_examples.size())
+    return std::nullopt;
+  return 2 * count_matches(year_pattern) > text_examples.size() ? -2 : -1;
+}
+
 std::optional<int> ColumnStatistics::find_serial_run_index() const {
-  if (text_count <= number_count || !has_row_identifiers()) return std::nullopt;
+  if (!has_text_identifiers()) return std::nullopt;
   const std::optional<int> run_index = find_varying_run_index(text_examples);
   if (!run_index || is_named_identifier()) return run_index;
-  if (has_quantity_name(name) || std::ranges::any_of(text_examples, has_number_symbol)) return std::nullopt;
   bool may_have_unit = false;
   for (const std::string& text : text_examples) {
     const auto [prefix, suffix] = split_around_run(text, *run_index);

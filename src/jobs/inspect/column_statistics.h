@@ -65,6 +65,8 @@ struct ColumnStatistics {
   [[nodiscard]] bool has_serial_numbers() const;
   // If they have such numbers within texts, as in "L-0042-01", returns their index for find_digit_run.
   [[nodiscard]] std::optional<int> find_serial_run_index() const;
+  // Returns that index of a number that ends every text, apart from a short suffix or a year.
+  [[nodiscard]] std::optional<int> find_trailing_run_index() const;
   // Returns whether the column has integers beyond 2^53 that are too close together to be ordered as float64.
   [[nodiscard]] bool has_close_large_integers() const;
   // Returns whether the name rules out an effect of the treatment: a time of assignment, or an attribute such as age.
@@ -81,6 +83,7 @@ struct ColumnStatistics {
   [[nodiscard]] bool has_row_identifiers() const;
   [[nodiscard]] bool is_integer_identifier() const;
   [[nodiscard]] bool has_dense_numbers() const;
+  [[nodiscard]] bool has_text_identifiers() const;
   [[nodiscard]] bool has_dense_text_numbers(int run_index) const;
   [[nodiscard]] bool has_day_numbers() const;
   [[nodiscard]] bool has_unix_times() const;

@@ -159,32 +159,6 @@ class CellKeySink final : public ColumnSink {
 
 CellKey compute_text_key(std::string_view text) { return convert_dated_text(text, '.'); }
 
-std::optional<double> find_key_year(CellKey key) {
-  constexpr double kDaysPerYear = 365.2425;
-  constexpr double kSecondsPerYear = 86400 * kDaysPerYear;
-  const CellKind kind = get_cell_kind(key);
-  const uint64_t payload = key - create_key(kind, 0);
-  if (kind == CellKind::kTime)
-    return 1970 + (static_cast<double>(payload >> kHourBitCount) - kDayOffset) / kDaysPerYear;
-  if (kind == CellKind::kText && payload >> kTextYearShift != 0) return payload >> kTextYearShift;
-  if (kind != CellKind::kNumber) return std::nullopt;
-  // The year of 0 and the units per year: of YYYY to YYYYMMDDhhmmss, of spreadsheet days, and of Unix times.
-  constexpr auto kScales = std::to_array<std::pair<double, double>>({{0, 1},
-                                                                     {0, 1e2},
-                                                                     {0, 1e4},
-                                                                     {0, 1e10},
-                                                                     {1900, kDaysPerYear},
-                                                                     {1970, kSecondsPerYear},
-                                                                     {1970, 1e3 * kSecondsPerYear},
-                                                                     {1970, 1e6 * kSecondsPerYear},
-                                                                     {1970, 1e9 * kSecondsPerYear}});
-  for (const auto& [epoch_year, units_per_year] : kScales) {
-    const double year = epoch_year + decode_number_key(key) / units_per_year;
-    if (is_recent_year(year)) return year;
-  }
-  return std::nullopt;
-}
-
 double decode_number_key(CellKey key) {
   const uint64_t ordered_bits = key << 2;
   return std::bit_cast<double>((ordered_bits & kSignBit) != 0 ? ordered_bits ^ kSignBit : ~ordered_bits);

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <span>
 #include <string>
 
@@ -29,11 +28,6 @@ inline CellKind get_cell_kind(CellKey key) { return static_cast<CellKind>(key >>
 
 // Returns the key that read_dated_keys gives to a cell with the trimmed `text`.
 CellKey compute_text_key(std::string_view text);
-
-inline bool is_recent_year(double year) { return year >= 1990 && year < 2040; }
-
-// Returns the approximate year of a key of read_dated_keys. A number has one only if it encodes a recent date.
-std::optional<double> find_key_year(CellKey key);
 
 // Returns the least number that has `key`.
 double decode_number_key(CellKey key);

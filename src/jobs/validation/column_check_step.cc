@@ -33,9 +33,8 @@ std::optional<Bytes> check_column(const std::string& column_name, const std::vec
   return std::nullopt;
 }
 
-std::optional<Bytes> check_inferred_column(const std::string& column_name, const InferredColumn& column,
-                                           std::vector<KeyBin> bins) {
-  remove_placeholder_bins(bins);
+std::optional<Bytes> check_inferred_bins(const std::string& column_name, const InferredColumn& column,
+                                         const std::vector<KeyBin>& bins) {
   if (bins.empty()) return std::nullopt;
   if (column.may_record_treatment && !has_randomized_ranges(bins, kRangeCount)) return std::nullopt;
   std::vector<ClassCounts> groups;
@@ -46,17 +45,35 @@ std::optional<Bytes> check_inferred_column(const std::string& column_name, const
       column_name, groups, column.serial_run_index ? RangeAdvice() : find_constant_allocation(column_name, bins));
 }
 
-// One tile for each column. Its partial sums are CellKeyHistograms with a counter for each stratum and class.
+// Placeholders can hide a ramp-up in the other rows, or be the rows of its first wave.
+std::optional<Bytes> check_inferred_column(const std::string& column_name, const InferredColumn& column,
+                                           std::vector<KeyBin> bins) {
+  const std::optional<KeyBin> unconfirmed_bin = remove_placeholder_bins(bins);
+  std::optional<Bytes> entry = check_inferred_bins(column_name, column, bins);
+  if (entry || !unconfirmed_bin) return entry;
+  bins.insert(bins.begin(), *unconfirmed_bin);
+  return check_inferred_bins(column_name, column, bins);
+}
+
+// One tile for each column and key conversion. Its partial sums are CellKeyHistograms with a counter for each stratum
+// and class.
 class ColumnCheckStep final : public Step {
  public:
   ColumnCheckStep(const JobContext& context, ColumnCheck check, ProgressRange progress)
       : context_(context),
         check_(std::move(check)),
         progress_(progress),
-        column_indices_(context.dataset->sort_by_storage_order(check_.column_names)),
         class_count_(context.job->settings.get_class_count()),
         counter_count_(check_.strata.size() * class_count_),
         max_bin_count_(std::min(CellKeyHistogram::kMaxBinCount, kMaxCounterCount / counter_count_)) {
+    for (const uint32_t index : context.dataset->sort_by_storage_order(check_.column_names)) {
+      const std::string& name = check_.column_names[index];
+      tiles_.push_back({.column_index = index});
+      if (!check_.inferred_columns.contains(name)) continue;
+      tiles_.back().inferred_column = check_.inferred_columns.at(name);
+      if (check_.alternative_conversions.contains(name))
+        tiles_.push_back({index, check_.alternative_conversions.at(name)});
+    }
     ByteWriter writer;
     writer.write_string(compute_class_rules_digest(context));
     writer.write_string(context.job->settings.treatment.strata.value_or(""));
@@ -67,7 +84,7 @@ class ColumnCheckStep final : public Step {
   [[nodiscard]] StepLayout get_layout() const override {
     StepLayout layout{.phase = "confounding", .progress_begin = progress_.begin, .progress_end = progress_.end};
     const uint64_t partial_bytes = max_bin_count_ * (sizeof(CellKey) + counter_count_ * sizeof(uint16_t));
-    for (uint32_t index = 0; index < column_indices_.size(); ++index) {
+    for (uint32_t index = 0; index < tiles_.size(); ++index) {
       layout.tiles.push_back({.group_index = index, .partial_bytes = partial_bytes});
     }
     return layout;
@@ -75,7 +92,7 @@ class ColumnCheckStep final : public Step {
 
   Bytes compute_partial(const TileTask& task, RowRange shard) override {
     return *context_.cache->find_or_create_object<const Bytes>(get_cache_key(task.tile_index, shard), [&] {
-      const auto partial = std::make_shared<const Bytes>(count_shard(get_column_name(task.tile_index), shard));
+      const auto partial = std::make_shared<const Bytes>(count_shard(task.tile_index, shard));
       return SizedObject<const Bytes>{partial, partial->capacity()};
     });
   }
@@ -99,15 +116,14 @@ class ColumnCheckStep final : public Step {
         if (count_rows(counts) > 0) stratum_bins.push_back({bin.first_key, {counts.begin(), counts.end()}});
       }
       const std::string& name = get_column_name(task.tile_index);
-      const auto inferred = check_.inferred_columns.find(name);
-      if (auto entry = inferred == check_.inferred_columns.end()
-                           ? check_column(name, stratum_bins)
-                           : check_inferred_column(name, inferred->second, std::move(stratum_bins))) {
+      const std::optional<InferredColumn>& inferred = tiles_[task.tile_index].inferred_column;
+      if (auto entry = inferred ? check_inferred_column(name, *inferred, std::move(stratum_bins))
+                                : check_column(name, stratum_bins)) {
         result.entries[kFirstStratumKey + index] = *std::move(entry);
         break;  // Only the first refused stratum is reported.
       }
     }
-    if (check_.summarize_column) result.entries[column_indices_[task.tile_index]] = check_.summarize_column(bins);
+    if (check_.summarize_column) result.entries[tiles_[task.tile_index].column_index] = check_.summarize_column(bins);
     return result;
   }
 
@@ -116,27 +132,33 @@ class ColumnCheckStep final : public Step {
   }
 
  private:
+  struct ColumnTile {
+    uint32_t column_index = 0;
+    std::optional<InferredColumn> inferred_column;
+  };
+
   [[nodiscard]] const std::string& get_column_name(uint32_t tile_index) const {
-    return check_.column_names[column_indices_[tile_index]];
+    return check_.column_names[tiles_[tile_index].column_index];
   }
 
-  [[nodiscard]] std::string describe_key_conversion(const std::string& column_name) const {
-    const auto column = check_.inferred_columns.find(column_name);
-    if (column == check_.inferred_columns.end()) return "named";
-    const std::optional<int> run_index = column->second.serial_run_index;
+  [[nodiscard]] std::string describe_key_conversion(uint32_t tile_index) const {
+    const std::optional<InferredColumn>& column = tiles_[tile_index].inferred_column;
+    if (!column) return "named";
+    const std::optional<int> run_index = column->serial_run_index;
     return run_index ? std::to_string(*run_index) : "dated";
   }
 
   [[nodiscard]] CacheKey get_cache_key(uint32_t tile_index, RowRange shard) const {
-    return {fmt::format("{}/{}/{}/{}", cache_prefix_, describe_key_conversion(get_column_name(tile_index)),
+    return {fmt::format("{}/{}/{}/{}", cache_prefix_, describe_key_conversion(tile_index),
                         context_.dataset->identify_rows(shard)->digest, get_column_name(tile_index))};
   }
 
-  [[nodiscard]] Bytes count_shard(const std::string& column_name, RowRange shard) const {
+  [[nodiscard]] Bytes count_shard(uint32_t tile_index, RowRange shard) const {
+    const std::string& column_name = get_column_name(tile_index);
     const auto classes = get_row_classes(context_, shard);
     const std::vector<uint8_t> stratum_indices = check_.list_stratum_indices(context_, shard);
     CellKeyHistogram histogram(counter_count_, max_bin_count_);
-    const bool is_inferred = check_.inferred_columns.contains(column_name);
+    const std::optional<InferredColumn> inferred = tiles_[tile_index].inferred_column;
     const CellKeyConsumer count_keys = [&](uint64_t offset, std::span<const CellKey> keys) {
       const uint8_t* row_classes = classes->data() + offset;
       const uint8_t* row_strata = stratum_indices.empty() ? nullptr : stratum_indices.data() + offset;
@@ -149,12 +171,12 @@ class ColumnCheckStep final : public Step {
         row_count += row_classes[row] != kFilteredRowClass;
       }
       for (const size_t row : std::span(rows).first(row_count)) {
-        const CellKey key = is_inferred ? normalize_placeholder(keys[row]) : keys[row];
+        const CellKey key = inferred ? normalize_placeholder(keys[row]) : keys[row];
         ++histogram.get_counters(key)[(row_strata == nullptr ? 0 : row_strata[row] * class_count) + row_classes[row]];
       }
     };
-    if (is_inferred) {
-      check_.inferred_columns.at(column_name).read_keys(*context_.dataset, column_name, shard, count_keys);
+    if (inferred) {
+      inferred->read_keys(*context_.dataset, column_name, shard, count_keys);
     } else {
       read_cell_keys(*context_.dataset, column_name, shard, count_keys);
     }
@@ -170,7 +192,7 @@ class ColumnCheckStep final : public Step {
   const JobContext& context_;
   ColumnCheck check_;
   ProgressRange progress_;
-  std::vector<uint32_t> column_indices_;  // By tile index.
+  std::vector<ColumnTile> tiles_;
   size_t class_count_;
   size_t counter_count_;
   size_t max_bin_count_;

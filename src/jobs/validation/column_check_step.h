@@ -27,10 +27,12 @@ struct ColumnCheck {
   std::vector<std::string> column_names;
   std::vector<std::optional<std::string>> strata;  // Of all rows, in byte order. One nullopt without treatment.strata.
   std::map<std::string, InferredColumn> inferred_columns;  // Some of column_names.
+  // Other key conversions of some of inferred_columns. Either conversion can refuse the rows.
+  std::map<std::string, InferredColumn> alternative_conversions;
   // Optional. Reduces the bins of a column, whose counters are by stratum and class, to an entry of the decision.
   std::function<Bytes(std::span<const KeyBin>)> summarize_column;
 
-  // Returns the step that reads each column once, or null if there is none. It follows the validation step. `context`
+  // Returns the step that reads the columns, or null if there is none. It follows the validation step. `context`
   // must outlive it.
   [[nodiscard]] std::unique_ptr<Step> create_step(const JobContext& context, ProgressRange progress) const;
 

@@ -1,10 +1,7 @@
 #include "jobs/validation/placeholders.h"
 
 #include <algorithm>
-#include <array>
-#include <cmath>
 #include <set>
-#include <tuple>
 
 #include "jobs/validation/constant_allocation.h"
 #include "scoring/class_counts.h"
@@ -15,15 +12,35 @@ namespace {
 // Of CellKind::kMissing, with the highest bit of the payload, so that its bin is not merged with that of missing cells.
 constexpr CellKey kPlaceholderKey = CellKey{1} << (kCellKindShift - 1);
 
-// Dates that are further apart do not belong to one experiment.
-constexpr double kMaxGapYears = 10;
-// Further outliers are real values, such as dates in another notation.
-constexpr size_t kMaxPlaceholderCount = 4;
+std::set<CellKey> convert_texts(std::initializer_list<std::string_view> texts) {
+  std::set<CellKey> keys;
+  for (const std::string_view text : texts) keys.insert(compute_text_key(text));
+  return keys;
+}
 
-struct DatedKey {
-  double year = 0;
-  CellKey key = 0;
-};
+// Other distant dates may be shifted or of another calendar. A time zone moves a date by at most one day.
+bool is_sentinel_time(CellKey key) {
+  constexpr CellKey kKeysPerDay = CellKey{1} << kHourBitCount;
+  static const std::set<CellKey> keys =
+      convert_texts({"0001-01-01", "1000-01-01", "1601-01-01", "1677-09-21", "1753-01-01", "1800-01-01", "1899-01-01",
+                     "1899-12-01", "1899-12-30", "1900-01-01", "1901-01-01", "2099-01-01", "2099-12-31", "2100-12-31",
+                     "2199-12-31", "2262-04-11", "2999-01-01", "2999-12-31", "3000-12-31", "4712-12-31"});
+  static const CellKey last_year_key = compute_text_key("9998-12-31");
+  if (key >= last_year_key) return true;
+  const auto sentinel = keys.upper_bound(key - 2 * kKeysPerDay);
+  return sentinel != keys.end() && *sentinel <= key + kKeysPerDay;
+}
+
+// Such a number may also be a real wave or day, so only its rows can show that it is a placeholder.
+bool may_be_placeholder_number(CellKey key) {
+  static const std::set<CellKey> keys = convert_texts({"0", "-1", "-9", "-99", "-999", "-9999", "99", "999", "9999"});
+  return keys.contains(key);
+}
+
+bool has_control_and_treated_rows(CountSpan counts) {
+  const uint64_t control_row_count = count_treatment_rows(counts, 0);
+  return control_row_count > 0 && control_row_count < count_rows(counts);
+}
 
 // Returns whether `bin` has treated rows, and either only one label or all control rows of `totals`. The latter does
 // not suffice for 0, which may be an experiment that preceded a full rollout.
@@ -35,97 +52,37 @@ bool records_treatment_or_label(const KeyBin& bin, CountSpan totals) {
   return control_row_count == count_treatment_rows(totals, 0) && bin.first_key != compute_text_key("0");
 }
 
-// Splits the dates of `bins` at gaps of over kMaxGapYears, and returns the period with the most values.
-std::vector<DatedKey> find_main_period(std::span<const KeyBin> bins) {
-  std::vector<DatedKey> dates;
-  for (const KeyBin& bin : bins) {
-    if (const std::optional<double> year = find_key_year(bin.first_key)) dates.push_back({*year, bin.first_key});
-  }
-  std::ranges::stable_sort(dates, {}, &DatedKey::year);
-  std::vector<std::vector<DatedKey>> periods;
-  for (const DatedKey& date : dates) {
-    if (periods.empty() || date.year - periods.back().back().year > kMaxGapYears) periods.emplace_back();
-    periods.back().push_back(date);
-  }
-  if (periods.empty()) return {};
-  // Placeholders may have as many values as a short experiment.
-  return std::ranges::max(periods, {}, [](const std::vector<DatedKey>& period) {
-    return std::tuple(std::max(period.size(), kMaxPlaceholderCount), is_recent_year(period.back().year), period.size());
-  });
-}
-
-// Returns the most frequent keys outside the main period, if `bins` are those of dates.
-std::set<CellKey> find_date_placeholders(std::span<const KeyBin> bins, CountSpan totals) {
-  constexpr size_t kMinDatesPerOutlier = 3;
-  constexpr double kMinDateNumber = 1e5;  // A year or a day number may also be the number of a batch.
-  const std::vector<DatedKey> period = find_main_period(bins);
-  if (period.empty()) return {};
-  const DatedKey& last_date = period.back();
-  const CellKind kind = get_cell_kind(last_date.key);
-  if (period.size() == 1 && !is_recent_year(last_date.year) && kind == CellKind::kTime) return {last_date.key};
-  std::vector<const KeyBin*> outliers;
-  for (const KeyBin& bin : bins) {
-    if (std::ranges::count(period, bin.first_key, &DatedKey::key) == 0) outliers.push_back(&bin);
-  }
-  const bool has_dates = period.size() >= kMinDatesPerOutlier * outliers.size() &&
-                         (kind != CellKind::kNumber || decode_number_key(last_date.key) >= kMinDateNumber);
-  const bool may_have_dates = period.size() >= outliers.size() && is_recent_year(last_date.year);
-  std::ranges::stable_sort(outliers, std::greater(), [](const KeyBin* bin) { return count_rows(bin->counters); });
-  outliers.resize(std::min(outliers.size(), kMaxPlaceholderCount));
-  std::set<CellKey> keys;
-  for (const KeyBin* bin : outliers) {
-    const bool is_distant_time = kind == CellKind::kTime && get_cell_kind(bin->first_key) == kind;
-    if (has_dates || is_distant_time || (may_have_dates && records_treatment_or_label(*bin, totals)))
-      keys.insert(bin->first_key);
-  }
-  return keys;
-}
-
-// Returns the extreme numbers that are outside the scale of the others. Such a number may also be a
-// real wave or day, so its rows must show that it is a placeholder.
-std::set<CellKey> find_number_placeholders(std::span<const KeyBin> bins, CountSpan totals) {
-  constexpr double kMinOutlierRatio = 50;
-  constexpr double kMinFieldMaximum = 99;
-  bins = std::ranges::equal_range(bins, CellKind::kNumber, {},
-                                  [](const KeyBin& bin) { return get_cell_kind(bin.first_key); });
-  std::set<CellKey> keys;
-  for (size_t index = 0; index < bins.size(); ++index) {
-    const double number = decode_number_key(bins[index].first_key);
-    const double previous_number = index == 0 ? 0 : decode_number_key(bins[index - 1].first_key);
-    const bool is_low = number <= 0 && index < kMaxPlaceholderCount;
-    const bool is_field_maximum =
-        number >= kMinFieldMaximum && number + 1 == std::pow(10, std::round(std::log10(number)));
-    const bool is_high = is_field_maximum ? index + kMaxPlaceholderCount >= bins.size()
-                                          : index > 0 && index + 1 == bins.size() && previous_number > 0 &&
-                                                number >= kMinOutlierRatio * previous_number;
-    if ((is_low || is_high) && records_treatment_or_label(bins[index], totals)) keys.insert(bins[index].first_key);
-  }
-  return keys;
-}
-
 }  // namespace
 
 CellKey normalize_placeholder(CellKey key) {
-  // Among the names of waves, only their meaning distinguishes these from a name such as "pilot".
-  static const std::array keys = {compute_text_key("never"), compute_text_key("Never"), compute_text_key("NEVER"),
-                                  compute_text_key("-")};
-  return std::ranges::count(keys, key) > 0 ? kPlaceholderKey : key;
+  static const std::set<CellKey> keys = convert_texts(
+      {"1970-01-01", "0000-00-00", "0000-00-00 00:00:00", "99991231", "12/31/9999", "31/12/9999", "31.12.9999",
+       "31DEC9999", "19000101", "1/1/1900", "01/01/1900", "01.01.1900", "01JAN1900", "never", "Never", "NEVER", "-"});
+  return (get_cell_kind(key) == CellKind::kTime && is_sentinel_time(key)) || keys.contains(key) ? kPlaceholderKey : key;
 }
 
-void remove_placeholder_bins(std::vector<KeyBin>& bins) {
+std::optional<KeyBin> remove_placeholder_bins(std::vector<KeyBin>& bins) {
   constexpr uint64_t kMinRowsPerMissingCell = 100;
-  if (bins.empty()) return;
+  if (bins.empty()) return std::nullopt;
   const ClassCounts totals = sum_bins(bins);
   const auto is_missing = [](const KeyBin& bin) { return get_cell_kind(bin.first_key) == CellKind::kMissing; };
   const auto exempts_column = [&](const KeyBin& bin) {
     return is_missing(bin) && bin.first_key != kPlaceholderKey &&
            kMinRowsPerMissingCell * count_rows(bin.counters) > count_rows(totals);
   };
-  if (std::ranges::any_of(bins, exempts_column)) return bins.clear();
-  std::erase_if(bins, is_missing);
-  std::set<CellKey> keys = find_date_placeholders(bins, totals);
-  keys.merge(find_number_placeholders(bins, totals));
-  std::erase_if(bins, [&](const KeyBin& bin) { return keys.contains(bin.first_key); });
+  if (std::ranges::any_of(bins, exempts_column)) {
+    bins.clear();
+    return std::nullopt;
+  }
+  std::optional<KeyBin> unconfirmed_bin;
+  const auto placeholder_bin = std::ranges::find(bins, kPlaceholderKey, &KeyBin::first_key);
+  if (placeholder_bin != bins.end() && has_control_and_treated_rows(placeholder_bin->counters) &&
+      !records_treatment_or_label(*placeholder_bin, totals))
+    unconfirmed_bin = *placeholder_bin;
+  std::erase_if(bins, [&](const KeyBin& bin) {
+    return is_missing(bin) || (may_be_placeholder_number(bin.first_key) && records_treatment_or_label(bin, totals));
+  });
+  return unconfirmed_bin;
 }
 
 }  // namespace exactsplit
