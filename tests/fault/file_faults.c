@@ -15,6 +15,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -99,6 +100,10 @@ int mkdir(const char* path, mode_t mode) {
   if (match_path("disconnected_mount", path) != kNone) return return_error(ENOTCONN);
   if (match_path("denied_access", path) != kNone) return return_error(EACCES);
   return syscall(SYS_mkdirat, AT_FDCWD, path, mode);
+}
+
+int stat(const char* restrict path, struct stat* restrict status) {
+  return match_path("stale_status", path) != kNone ? return_error(ESTALE) : fstatat(AT_FDCWD, path, status, 0);
 }
 
 int unlink(const char* path) {

@@ -56,3 +56,14 @@ def test_directory_that_is_empty_on_all_workers_is_skipped(deployment, job, is_p
     if is_peer_killed:
         peer.process.kill()
     assert worker.run_job(job) == expected
+
+
+def test_io_error_on_linked_directory_does_not_refuse_job(deployment, job, file_faults):
+    worker = deployment.start_worker(launcher=file_faults.launcher)
+    directory = deployment.directory / "links"
+    directory.mkdir()
+    (directory / "archive").symlink_to(job["input"]["paths"][0])
+    with file_faults.enable_fault("stale_status", "*/links/archive"):
+        job_path = worker.submit_job(replace_input(job, paths=[str(directory)]))
+        file_faults.wait_for_injection("stale_status")
+    assert worker.wait_for_result(job_path) == worker.run_job(job)
