@@ -1,4 +1,4 @@
-# `apply` refuses keys that fit a low memory limit (open)
+# `apply` refuses keys that fit a low memory limit
 
 **Found by** an independent tester of the core's fixes: `apply_refused_at_low_limit`.
 
@@ -7,6 +7,9 @@ Before [all columns were charged](apply-numeric-key-memory.md), these jobs succe
 
 **Cause.** `add_key_columns` charges the fixed-width arrays, and adds `kWriterCodeBytes` to any excess over the scratch memory.
 
-**Fix.** None has been tried, for lack of time. Use the limit that the refusal names.
+**Fix.** A new output's parts have at most one row for each 128 bytes of the job's cache, but at least a quarter of a shard. These jobs then peak at
+53 to 56 MiB. `_JOB` stores the size, so all members, plans and restarts agree. An output that release 0.4.1 or earlier claimed keeps the old size.
 
-**Test.** `test_narrow_keys_of_apply_fit_the_minimum_limit` is expected to fail.
+**Test.** `test_narrow_keys_of_apply_fit_the_minimum_limit` and `test_directory_that_an_earlier_release_claimed_keeps_its_part_size`.
+
+**Cost.** A job that is planned for a cache of under 32 MiB writes up to four times as many files. A small job beside a large one is planned for a quarter of the cache.

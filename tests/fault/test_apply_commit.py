@@ -17,7 +17,7 @@ from s3_servers import BUCKET
 from support.program import wait_until
 from test_old_defaults import write_object
 
-ROW_COUNT = 300_000  # Two parts, or three on a worker with 64 MiB.
+ROW_COUNT = 300_000  # Two parts, or more on a worker with 64 MiB.
 S3_OUTPUT = f"s3://{BUCKET}/output"
 
 
@@ -170,6 +170,18 @@ def test_resumes_directory_that_an_earlier_release_claimed(scenario, has_same_id
     identity = {"format": 1, "job_id": job_path.split("/")[-1] if has_same_id else "0" * 24, "request_digest": "0" * 64}
     (scenario.output / "_JOB").write_text(json.dumps(identity))
     scenario.assert_state(scenario.start_worker().wait_for_outcome(job_path), expected_state)
+
+
+def test_directory_that_an_earlier_release_claimed_keeps_its_part_size(scenario):
+    scenario.writer.stop_process()
+    scenario.deployment.memory_limit = "64MiB"
+    scenario.writer = scenario.start_worker(launcher=scenario.file_faults.launcher)
+    job_path = scenario.submit_and_stop("stop_after_link", "*/output/_JOB")
+    scenario.kill_writer()
+    identity = {"format": 1, "job_id": job_path.split("/")[-1], "request_digest": "0" * 64}
+    (scenario.output / "_JOB").write_text(json.dumps(identity))
+    scenario.assert_state(scenario.start_worker().wait_for_outcome(job_path), "succeeded")
+    assert pyarrow.parquet.read_metadata(scenario.output / "part-00000000.parquet").num_rows == 2**17
 
 
 def test_earlier_releases_cannot_resume_job_once_its_directory_is_claimed(scenario):

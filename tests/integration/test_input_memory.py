@@ -183,7 +183,6 @@ def test_decision_columns_of_apply_are_charged(deployment):
     assert pq.read_table(check_named_apply_limit(deployment, job, parameters), columns=["x"]).num_rows == row_count
 
 
-@pytest.mark.xfail(strict=True, reason="the reservation for a part overestimates its memory at low limits")
 @pytest.mark.parametrize("key_names", [["code"], ["id", "branch"]])
 def test_narrow_keys_of_apply_fit_the_minimum_limit(deployment, key_names):
     ids = np.arange(800_000)

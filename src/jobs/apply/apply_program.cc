@@ -1,5 +1,6 @@
 #include "jobs/apply/apply_program.h"
 
+#include <bit>
 #include <mutex>
 
 #include "common/canonical_json.h"
@@ -68,6 +69,19 @@ ApplyParameters parse_parameters(const nlohmann::json& document) {
   return parameters;
 }
 
+// Releases up to 0.4.1 always wrote parts of this size.
+uint64_t compute_max_part_row_count(const ClusterShape& cluster) {
+  return std::min(kRoutingChunkRows, cluster.shard_rows);
+}
+
+// A small cache cannot hold what a part needs beyond the scratch memory, which grows with shard_rows.
+uint64_t compute_part_row_count(const ClusterShape& cluster) {
+  constexpr uint64_t kCacheBytesPerRow = 128;
+  constexpr uint64_t kMaxShardDivisor = 4;
+  return std::min(compute_max_part_row_count(cluster), std::max(std::bit_floor(cluster.cache_bytes / kCacheBytesPerRow),
+                                                                cluster.shard_rows / kMaxShardDivisor));
+}
+
 // Returns the rows of each output file, which are the same in all epochs. Workers hold different local:// files, so a
 // part does not span those.
 std::vector<RowRange> list_parts(const JobContext& context, uint64_t part_row_count) {
@@ -86,7 +100,7 @@ class ApplyProgram final : public StagedProgram {
         router_(parameters_.policy, parameters_.spelling_variants, *context.store),
         output_(parameters_.output,
                 {context.job_id, context.record_checksum, context.dataset->get_inventory_digest(),
-                 std::min(kRoutingChunkRows, context.cluster.shard_rows)},
+                 compute_part_row_count(context.cluster)},
                 context.output_volume),
         commit_(*context.store, context.job_id, context.record_checksum, parameters_.output,
                 [this] {
@@ -130,6 +144,7 @@ class ApplyProgram final : public StagedProgram {
   }
 
   void select_parts(uint64_t part_row_count) {
+    if (part_row_count == 0) part_row_count = compute_max_part_row_count(context_.cluster);
     output_.set_part_row_count(part_row_count);
     parts_ = list_parts(context_, part_row_count);
     const size_t thread_count = size_t{context_.cluster.worker_count} * context_.cluster.thread_count;

@@ -215,7 +215,7 @@ uint64_t OutputDirectory::store_identity() const {
     if (names.empty() || std::ranges::all_of(list_names(), is_temporary_name)) create_identity();
   }
   const std::optional<OutputIdentity> stored = read_identity();
-  if (stored && is_format_1(*stored) && stored->job_id == identity_.job_id) return identity_.part_row_count;
+  if (stored && is_format_1(*stored) && stored->job_id == identity_.job_id) return 0;
   OutputIdentity expected = identity_;
   if (stored) expected.part_row_count = stored->part_row_count;
   if (stored != expected) {

@@ -44,7 +44,8 @@ class OutputDirectory {
   void set_part_row_count(uint64_t part_row_count) { identity_.part_row_count = part_row_count; }
 
   // Reserves the directory, which must be absent, empty or already reserved by this job. Returns the part_row_count of
-  // the first claim. Throws kRefused if the file system or server cannot create files atomically.
+  // the first claim, or 0 if release 0.4.1 or earlier made it. Throws kRefused if the file system or server cannot
+  // create files atomically.
   [[nodiscard]] uint64_t claim_directory() const;
 
   // Creates a part durably, unless it exists with the same rows.

@@ -97,7 +97,7 @@ TEST(OutputDirectoryTest, AddsNoPartToCompleteOutputOfEarlierRelease) {
   const TemporaryDirectory directory;
   replace_file(directory.get_path() / "_JOB", R"({"format":1,"job_id":"job","request_digest":"0"})");
   const OutputDirectory output(directory.get_path(), {"job", 1, "a", 8});
-  EXPECT_EQ(output.claim_directory(), 8);
+  EXPECT_EQ(output.claim_directory(), 0);
   output.write_part(0, "1");
   output.write_summary("summary", [] {});
   output.write_part(0, "1");
