@@ -102,7 +102,8 @@ int mkdir(const char* path, mode_t mode) {
   return syscall(SYS_mkdirat, AT_FDCWD, path, mode);
 }
 
-int stat(const char* restrict path, struct stat* restrict status) {
+// The environment's libstdc++ calls this instead of stat.
+int __xstat(int version, const char* path, struct stat* status) {
   return match_path("stale_status", path) != kNone ? return_error(ESTALE) : fstatat(AT_FDCWD, path, status, 0);
 }
 
