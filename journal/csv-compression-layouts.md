@@ -21,8 +21,8 @@ A tester of the clients found three more valid files that were called corrupt. T
 
 | File | Cause | Fix |
 |---|---|---|
-| gzip with zero padding | The zeros were read as a member's header | Zeros from a complete member to the end of the file are skipped, as by `gzip -d`. Data after them is refused |
+| gzip with zero padding | The zeros were read as a member's header | The refusal names the zeros, and the remedy |
 | `lz4 -l` | Its magic number was read as a Hadoop block's size | The legacy frame is read, also between other frames |
 | `zstd --long=31` from a pipe | The frame declares a 2 GiB window, and libzstd allows 128 MiB | The declared window is lowered, which is exact for up to 128 MiB of content. A larger frame is refused for its window, which `--memory-limit` does not reserve |
 
-**Cost.** If the last members of a gzip file are entirely zero-filled, their loss is no longer detected, just as a cut between members never was.
+**Undone.** The zeros were first skipped, as by `gzip -d`. A power loss during an append leaves the same bytes, so that would have lost rows silently.

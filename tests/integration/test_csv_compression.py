@@ -74,7 +74,7 @@ def test_refuses_zero_filled_lz4(cluster, tmp_path, written_size, zero_count):
 
 
 @pytest.mark.parametrize("csv_options", [{}, {"encoding": "utf-16"}], ids=str)
-def test_gzip_may_have_zero_bytes_only_at_its_end(cluster, clean_policy, tmp_path, csv_options):  # noqa: F811
+def test_refusal_names_zero_bytes_after_gzip_member(cluster, tmp_path, csv_options):
     stream = compress_stream(CONTENT.decode().encode(csv_options.get("encoding", "utf-8")), "gz")
     job_path = write_compressed_job(tmp_path, "gz", b"")
     job = json.loads(job_path.read_text())
@@ -82,9 +82,9 @@ def test_gzip_may_have_zero_bytes_only_at_its_end(cluster, clean_policy, tmp_pat
     job_path.write_text(json.dumps(job))
     for zero_count in [1, 512, 3 << 20]:
         (tmp_path / "data/a.csv.gz").write_bytes(stream + bytes(zero_count))
-        assert cluster.compute_policy(job_path) == clean_policy
+        assert "zero bytes follow a gzip member" in cluster.read_refusal(job_path)
         (tmp_path / "data/a.csv.gz").write_bytes(stream + bytes(zero_count) + stream)
-        assert "data follows the zero bytes" in cluster.read_refusal(job_path)
+        assert "zero bytes follow a gzip member" in cluster.read_refusal(job_path)
     for content in [bytes(512), stream[:-8] + bytes(512)]:
         (tmp_path / "data/a.csv.gz").write_bytes(content)
         assert "corrupt" in cluster.read_refusal(job_path)

@@ -95,8 +95,7 @@ class FileDecompressor {
                                   ? decompress_legacy_lz4_frame()
                                   : decompress_stream(*decompressor, output, is_window_reduced);
       if (!needs_more || !fill_input(1)) return;
-      if (compression == arrow::Compression::GZIP && input_.front() == 0)
-        return check_gzip_padding(reader_, offset_ - input_.size());
+      if (compression == arrow::Compression::GZIP && input_.front() == 0) throw_zero_filled_gzip(reader_);
       check_status(decompressor->Reset());
     }
   }
@@ -186,12 +185,10 @@ void decompress_file(const FileReader& reader, arrow::Compression::type compress
   FileDecompressor(reader, consume).decompress_content(compression);
 }
 
-void check_gzip_padding(const FileReader& reader, uint64_t offset) {
-  for (; offset < reader.get_size(); offset += kChunkBytes) {
-    if (reader.read_bytes(offset, std::min(kChunkBytes, reader.get_size() - offset)).find_first_not_of('\0') !=
-        Bytes::npos)
-      reader.throw_invalid("corrupt gzip stream: data follows the zero bytes after a member");
-  }
+void throw_zero_filled_gzip(const FileReader& reader) {
+  reader.throw_invalid(
+      "zero bytes follow a gzip member, so the file is padded, or corrupt after an interrupted append; compress it "
+      "again if it has all rows");
 }
 
 }  // namespace exactsplit

@@ -15,7 +15,7 @@ using ChunkConsumer = std::function<bool(ByteView chunk)>;
 // LZ4_FRAME also the legacy format or Hadoop's block format. Throws kRefused if it is corrupt or truncated.
 void decompress_file(const FileReader& reader, arrow::Compression::type compression, const ChunkConsumer& consume);
 
-// Throws kRefused unless all bytes from `offset`, which is the end of a gzip member, to the end of the file are zero.
-void check_gzip_padding(const FileReader& reader, uint64_t offset);
+// Padding after a gzip member cannot be told from a lost member.
+[[noreturn]] void throw_zero_filled_gzip(const FileReader& reader);
 
 }  // namespace exactsplit

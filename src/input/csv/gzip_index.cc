@@ -34,12 +34,7 @@ class GzipIndex::Decompressor {
         if (!is_between_members_) reader.throw_invalid("the gzip stream is truncated");
         break;
       }
-      if (is_between_members_ && *stream_.next_in == 0) {
-        check_gzip_padding(reader, input_offset_ - stream_.avail_in);
-        input_offset_ = reader.get_size();
-        stream_.avail_in = 0;
-        break;
-      }
+      if (is_between_members_ && *stream_.next_in == 0) throw_zero_filled_gzip(reader);
       const int status = inflate(&stream_, Z_NO_FLUSH);
       if (status != Z_OK && status != Z_STREAM_END) {
         reader.throw_invalid(
