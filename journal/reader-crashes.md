@@ -28,3 +28,18 @@ job. Earlier releases read the new records.
 that would limit a job on one file to two workers.
 
 **Cost.** Three unrelated crashes on two machines refuse a job on one file. After two crashes, a proposer decodes the file list.
+
+## Crashes during the inventory
+
+**Found by** an independent tester (`footer_crash_kills_all_workers`). One footer crashed all six workers, each when it adopted the job.
+
+**Cause.** A crash was recorded only while a thread read rows.
+
+**Fix.** A job's inventory runs in a `ReadingScope` too, on its I/O threads and on the peers that inspect files for it. The record names the
+file, and the rules for rows apply. Only the process's own fatal signal writes one, so a kill or a loss of power does not count.
+
+**Tests.** Those with `inventory` in their name in `tests/fault/test_reader_crashes.py`.
+
+**Open.** `POST /v1/inventories` has no job to record a crash for (`test_inventory_requests_crash_at_most_three_workers`).
+
+**Cost.** One field in the record, two in an inspection request, and one listing for each inventory attempt but the acceptor's first.

@@ -7,6 +7,8 @@
 #include <thread>
 #include <vector>
 
+#include "common/reading_scope.h"
+
 namespace exactsplit {
 
 bool try_start_thread(std::vector<std::jthread>& threads, const std::function<void()>& function) {
@@ -21,7 +23,8 @@ bool try_start_thread(std::vector<std::jthread>& threads, const std::function<vo
 void IoTaskRunner::run_parallel(size_t count, const std::function<void(size_t)>& function) {
   std::atomic<size_t> next_index = 0;
   std::vector<std::exception_ptr> errors(count);
-  const auto run_tasks = [&] {
+  const auto run_tasks = [&, caller_scope = ReadingScope::get_current()] {
+    const auto scope = continue_reading_scope(caller_scope);
     for (size_t index = next_index++; index < count; index = next_index++) {
       try {
         function(index);

@@ -1,6 +1,7 @@
 """Rows that crash their readers end few workers, although members share their tasks."""
 
 import contextlib
+import signal
 import threading
 from dataclasses import replace
 
@@ -125,4 +126,68 @@ def test_restarted_workers_refuse_shared_file_without_reading_it(tmp_path, file_
 def test_shared_file_crashes_at_most_three_workers(tmp_path, file_faults):
     with Deployment(tmp_path) as deployment:
         workers, _ = crash_readers_of_shared_file(deployment, file_faults)
+        assert count_live_workers(workers) >= WORKER_COUNT - 3
+
+
+def wait_for_exit(worker):
+    wait_until(lambda: worker.process.poll() is not None)
+
+
+@pytest.mark.parametrize(
+    ("host", "state"), [("127.0.0.2", "succeeded"), ("127.0.0.3", "refused")], ids=["one_machine", "two_machines"]
+)
+def test_inventory_crashes_refuse_job_only_on_two_machines(tmp_path, file_faults, host, state):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job()
+        path = next(tmp_path.rglob("*.parquet"))
+        worker = deployment.start_worker("--listen", "127.0.0.2:0", launcher=file_faults.launcher)
+        with file_faults.enable_fault("crash_on_read", path):
+            with file_faults.enable_fault("blocked_read", path):
+                job_path = worker.submit_job(job)
+                file_faults.wait_for_injection("blocked_read")
+            wait_for_exit(worker)
+            wait_for_exit(deployment.start_worker("--listen", f"{host}:0", launcher=file_faults.launcher))
+        status = deployment.start_worker().wait_for_outcome(job_path)
+        assert status["state"] == state
+        assert state == "succeeded" or str(path) in status["error"]
+
+
+def test_crash_of_peer_that_builds_inventory_counts(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job()
+        path = next(tmp_path.rglob("*.parquet"))
+        script = 'mount -t tmpfs none "$0" && exec "$@"'
+        acceptor = deployment.start_worker(
+            launcher=["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(path.parent)]
+        )
+        workers = start_workers(deployment, file_faults)
+        with file_faults.enable_fault("crash_on_read", path):
+            job_path = acceptor.submit_job(job)
+            wait_for_outcome_or_loss(deployment, workers, job_path)
+        assert f'{path}"]: 2 workers crashed' in acceptor.wait_for_outcome(job_path)["error"]
+
+
+def test_signals_during_inventory_do_not_count(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        job, job_path = deployment.generate_job(), None
+        for index, signal_number in enumerate([signal.SIGKILL, signal.SIGABRT] * 2):
+            file_faults.reset_faults()
+            with file_faults.enable_fault("blocked_read", "*.parquet"):
+                worker = deployment.start_worker("--listen", f"127.0.0.{2 + index}:0", launcher=file_faults.launcher)
+                job_path = job_path or worker.submit_job(job)
+                file_faults.wait_for_injection("blocked_read")
+                worker.process.send_signal(signal_number)
+                wait_for_exit(worker)
+        assert deployment.start_worker().wait_for_outcome(job_path)["state"] == "succeeded"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crash is recorded only for a job")
+def test_inventory_requests_crash_at_most_three_workers(tmp_path, file_faults):
+    with Deployment(tmp_path) as deployment:
+        job = deployment.generate_job()
+        workers = start_workers(deployment, file_faults)
+        with file_faults.enable_fault("crash_on_read", "*.parquet"):
+            for worker in workers:
+                with contextlib.suppress(ConnectionError, AssertionError):
+                    worker.request_document("/v1/inventories", {"job": job})
         assert count_live_workers(workers) >= WORKER_COUNT - 3

@@ -12,6 +12,7 @@
 #include "common/canonical_json.h"
 #include "common/error_json.h"
 #include "common/io_task_runner.h"
+#include "common/reading_scope.h"
 #include "input/inventory/blocked_paths.h"
 #include "input/inventory/column_order.h"
 #include "input/inventory/duplicate_files.h"
@@ -25,6 +26,7 @@
 #include "model/json_field.h"
 #include "protocol/timeouts.h"
 #include "worker/api/missing_mounts.h"
+#include "worker/job_store/job_record.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
 
@@ -169,6 +171,13 @@ uint64_t estimate_collected_memory(const std::vector<InputFile>& files) {
 
 [[noreturn]] void throw_unreachable_holders(std::string_view refusal, const std::vector<std::string>& addresses) {
   throw_unavailable("{}; cannot get the local:// files of workers [{}]", refusal, fmt::join(addresses, ", "));
+}
+
+// Names the calling thread's job, for which the peer records a crash.
+Bytes encode_request(nlohmann::json request) {
+  if (const ReadingScope* scope = ReadingScope::get_current())
+    request.update({{"job_id", scope->get_job_id()}, {"record_checksum", scope->get_record_checksum()}});
+  return request.dump();
 }
 
 Bytes encode_response(const nlohmann::json& response) {
@@ -319,6 +328,7 @@ std::vector<InputFile> FileInspector::inspect_shared_files(Inspection& inspectio
     // This loop throws once the job has ended.
     task_runner.run_parallel(1, [&](size_t) {
       const std::string& uri = inspection.uris[index];
+      const auto scope = continue_reading_scope(ReadingScope::get_current(), uri);
       TaskRunner& runner = is_remote ? block_runner : task_runner;
       const auto status = inspection.statuses.find(uri);
       inspection.files[index] = status != inspection.statuses.end()
@@ -332,7 +342,8 @@ std::vector<InputFile> FileInspector::inspect_shared_files(Inspection& inspectio
     });
   });
   const std::shared_future<void> own_result = own_share.get_future();
-  auto peer_result = std::async(std::launch::async, [&, own_result] {
+  auto peer_result = std::async(std::launch::async, [&, own_result, caller_scope = ReadingScope::get_current()] {
+    const auto scope = continue_reading_scope(caller_scope);
     if (own_result.wait_for(kSharingDelay) == std::future_status::timeout && 2 * inspection.next_index < file_count) {
       share_inspection(inspection);
     }
@@ -493,8 +504,8 @@ nlohmann::json FileInspector::send_request(const WorkerIdentity& peer, const nlo
       throw_unavailable("the inspection has exceeded its timeout");
     body.append(chunk);
   };
-  peer_client_.download_response(peer, {.method = "POST", .path = kRoute, .body = request.dump()}, append_chunk,
-                                 kKeepAliveInterval);
+  peer_client_.download_response(peer, {.method = "POST", .path = kRoute, .body = encode_request(request)},
+                                 append_chunk, kKeepAliveInterval);
   auto response = nlohmann::json::parse(body);
   if (response.contains("missing_paths")) throw MissingMountError(peer, response.at("missing_paths").get<PathSet>());
   if (!response.contains("error")) return response;
@@ -524,7 +535,12 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
   const auto pin_files = [&](const std::vector<std::string>& uris, const ListedStatuses& /*statuses*/) {
     memory.reserve_bytes(
         std::transform_reduce(uris.begin(), uris.end(), uint64_t{0}, std::plus(), estimate_file_memory));
-    return inspect_files(uris, job.input.csv, data_directory_, task_runner, pin);
+    std::vector<InputFile> files(uris.size());
+    task_runner.run_parallel(uris.size(), [&](size_t index) {
+      const auto scope = continue_reading_scope(ReadingScope::get_current(), uris[index]);
+      files[index] = inspect_file(uris[index], job.input.csv, data_directory_, task_runner, pin);
+    });
+    return files;
   };
   std::vector<std::string> paths = select_paths(job, /*is_local=*/true);
   auto absent_paths = request.value("literal_paths", std::set<std::string>());
@@ -574,6 +590,9 @@ nlohmann::json FileInspector::answer_request(const nlohmann::json& request, File
 
 Bytes FileInspector::serve_inspection(const nlohmann::json& request, const MemoryFactory& create_memory) const {
   FileListMemory memory = create_memory();
+  const auto job_id = request.value("job_id", std::string());
+  std::optional<ReadingScope> scope;
+  if (is_job_id(job_id)) scope.emplace(job_id, RowRange{}, request.value("record_checksum", uint64_t{0}));
   nlohmann::json response;
   try {
     // The sender of a shared batch can inspect it itself.

@@ -63,6 +63,22 @@ CrashHistory assess_crashes(const std::vector<wire::CrashRecord>& crashes, const
   return history;
 }
 
+InventoryCrashHistory assess_inventory_crashes(std::vector<wire::CrashRecord> crashes,
+                                               const std::vector<WorkerIdentity>& workers) {
+  std::erase_if(crashes, [](const wire::CrashRecord& crash) { return !crash.rows().empty(); });
+  // Each file counts as one row, whose number is the index of its first crash.
+  for (wire::CrashRecord& crash : crashes) {
+    const uint64_t index = std::ranges::find(crashes, crash.uri(), &wire::CrashRecord::uri) - crashes.begin();
+    *crash.add_rows() = encode_range({index, index + 1});
+  }
+  CrashHistory row_history = assess_crashes(crashes, workers);
+  InventoryCrashHistory history{.suspected_readers = std::move(row_history.suspected_readers)};
+  for (const RowRange& range : row_history.refused_rows.get_ranges()) {
+    for (uint64_t index = range.begin; index < range.end; ++index) history.refused_uris.push_back(crashes[index].uri());
+  }
+  return history;
+}
+
 RangeSet find_crashing_files(const std::vector<wire::CrashRecord>& crashes, const std::vector<WorkerIdentity>& workers,
                              const std::vector<RowRange>& file_rows) {
   // In a job with one large file, two crashes at different rows may be unrelated.

@@ -20,6 +20,15 @@ struct CrashHistory {
 // A machine is the host of a worker's address. Each record that names no address counts as another machine.
 CrashHistory assess_crashes(const std::vector<wire::CrashRecord>& crashes, const std::vector<WorkerIdentity>& workers);
 
+struct InventoryCrashHistory {
+  std::vector<std::string> refused_uris;  // An empty one stands for crashes outside the inspection of a file.
+  std::set<Incarnation> suspected_readers;
+};
+
+// Applies the rules of assess_crashes to the files whose inspection has crashed.
+InventoryCrashHistory assess_inventory_crashes(std::vector<wire::CrashRecord> crashes,
+                                               const std::vector<WorkerIdentity>& workers);
+
 // Returns those of `file_rows`, which has the rows of each file, that have crashed three readers, at any rows. Two of
 // them must be independent, as for refused_rows.
 RangeSet find_crashing_files(const std::vector<wire::CrashRecord>& crashes, const std::vector<WorkerIdentity>& workers,

@@ -15,7 +15,6 @@ constexpr std::array kCrashSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT};
 constexpr int kReportTimeoutMs = 3000;
 constexpr int kPollIntervalMs = 10;
 
-thread_local const ReadingScope* current_scope = nullptr;
 std::atomic<const ReadingScope*> crashed_scope = nullptr;
 std::atomic<bool> is_reported = false;
 sem_t report_requested;
@@ -24,6 +23,7 @@ std::array<struct sigaction, NSIG> previous_actions;
 // Uses only async-signal-safe calls.
 void handle_crash_signal(int signal_number, siginfo_t* information, void* /*context*/) {
   const bool is_own_fault = information->si_code > 0 || information->si_pid == getpid();
+  const ReadingScope* current_scope = ReadingScope::get_current();
   const ReadingScope* no_scope = nullptr;
   if (is_own_fault && current_scope != nullptr && crashed_scope.compare_exchange_strong(no_scope, current_scope)) {
     sem_post(&report_requested);
@@ -37,15 +37,6 @@ void handle_crash_signal(int signal_number, siginfo_t* information, void* /*cont
 }
 
 }  // namespace
-
-ReadingScope::ReadingScope(const std::string& job_id, RowRange rows, uint64_t record_checksum)
-    : job_id_(job_id), rows_(rows), record_checksum_(record_checksum), enclosing_(current_scope) {
-  current_scope = this;
-}
-
-ReadingScope::~ReadingScope() { current_scope = enclosing_; }
-
-const ReadingScope* ReadingScope::get_current() { return current_scope; }
 
 CrashReporter::CrashReporter(std::function<void(const ReadingScope&)> report_crash) {
   sem_init(&report_requested, 0, 0);

@@ -268,10 +268,14 @@ class JobEngine::Implementation {
   }
 
   void report_crash(const ReadingScope& scope) const {
-    log_error(scope.get_job_id(), "crashed while reading rows {}", RangeSet(scope.get_rows()).to_string());
+    if (scope.get_rows().size() == 0) {
+      log_error(scope.get_job_id(), "crashed while building the inventory, at uri={:?}", scope.get_uri());
+    } else {
+      log_error(scope.get_job_id(), "crashed while reading rows {}", RangeSet(scope.get_rows()).to_string());
+    }
     try {
       RecoveryStore(resources.services.store, scope.get_job_id(), scope.get_record_checksum())
-          .store_crash(resources.options.identity, start_time_ms_, scope.get_rows());
+          .store_crash(resources.options.identity, start_time_ms_, scope.get_rows(), scope.get_uri());
     } catch (const Error& error) {
       log_error(scope.get_job_id(), "cannot record the crash: {}", error.what());
     }

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "common/hash.h"
+#include "common/reading_scope.h"
 #include "input/dataset.h"
 #include "input/inventory/blocked_paths.h"
 #include "input/inventory/inventory.h"
@@ -28,6 +29,11 @@ namespace {
 
 // The row sums, nodes and pending bins of a typical team, for each row of one member. Cached bins take more.
 constexpr uint64_t kMaxPrefaultedRowBytes = 64;
+constexpr size_t kMaxListedCount = 20;
+
+Seconds get_stall_timeout(const EngineOptions& options) {
+  return Timeouts{std::chrono::duration<double>(options.failure_timeout).count()}.get_stall_timeout();
+}
 
 uint64_t compute_location_checksum(const Dataset& dataset) {
   const std::string first_uri = dataset.locate_row(0).uri;
@@ -65,7 +71,6 @@ std::shared_ptr<const JobRecord> load_record_within_limit(EngineResources& resou
 
 // Omits the files if `dataset` is null.
 std::string describe_dataset_rows(const Dataset* dataset, const RangeSet& rows) {
-  constexpr size_t kMaxListedCount = 20;
   RangeSet listed_rows;
   std::set<std::string> paths;
   for (const RowRange& range : rows.get_ranges() | std::views::take(kMaxListedCount)) {
@@ -191,8 +196,7 @@ void JobLoader::run_with_file_list(const std::function<void(FileListMemory&)>& a
 bool JobLoader::may_wait_for_bucket(const MissingBucketError& error,
                                     std::chrono::steady_clock::time_point attempt_time) {
   constexpr Seconds kUnknownBucketTimeout = 2;  // Delays the refusal of a mistyped name.
-  const Timeouts timeouts{std::chrono::duration<double>(resources_.options.failure_timeout).count()};
-  const Seconds timeout = error.has_existed() ? timeouts.get_stall_timeout() : kUnknownBucketTimeout;
+  const Seconds timeout = error.has_existed() ? get_stall_timeout(resources_.options) : kUnknownBucketTimeout;
   const auto now = std::chrono::steady_clock::now();
   const std::lock_guard lock(mutex_);
   if (!missing_bucket_time_) missing_bucket_time_ = now;
@@ -339,6 +343,34 @@ void JobLoader::prefault_pages(uint64_t size_bytes) {
   task_queue_.submit_task(UINT64_MAX, prefault_page);
 }
 
+void JobLoader::check_inventory_crashes() {
+  std::vector<wire::CrashRecord> crashes = get_recovery_store().load_crashes();
+  if (crashes.size() < 2) return;
+  const std::vector<WorkerIdentity> workers = resources_.services.worker_directory.list_workers({});
+  InventoryCrashHistory history = assess_inventory_crashes(std::move(crashes), workers);
+  if (!history.refused_uris.empty()) {
+    std::erase(history.refused_uris, "");
+    if (history.refused_uris.empty()) history.refused_uris = load_job()->input.paths;
+    throw_crash_refusal(fmt::format("the files {}", history.refused_uris | std::views::take(kMaxListedCount)));
+  }
+  if (!history.suspected_readers.contains(resources_.options.identity.incarnation) ||
+      history.suspected_readers.size() == workers.size()) {
+    return;
+  }
+  const auto now = std::chrono::steady_clock::now();
+  const std::lock_guard lock(mutex_);
+  if (!suspicion_time_) suspicion_time_ = now;
+  if (now - *suspicion_time_ < std::chrono::duration<double>(get_stall_timeout(resources_.options)))
+    throw_unavailable(
+        "cannot build the inventory: it has crashed 2 workers of this machine; waiting for another worker");
+}
+
+void JobLoader::run_inventory_attempt(bool is_new_job, const std::function<void(FileListMemory&)>& attempt) {
+  if (!is_new_job) check_inventory_crashes();
+  const ReadingScope scope(job_id_, {}, record_checksum_);
+  run_with_file_list(attempt);
+}
+
 wire::JobSummary JobLoader::summarize_job(bool is_new_job) {
   InventoryService& inventories = resources_.services.inventory_service;
   std::unique_lock lock(mutex_);
@@ -346,7 +378,7 @@ wire::JobSummary JobLoader::summarize_job(bool is_new_job) {
   lock.unlock();
   // A queued job must not decode its file list for each poll.
   if (summary && inventories.has_inventory(summary->inventory_digest())) return *summary;
-  run_with_file_list([&](FileListMemory& memory) {
+  run_inventory_attempt(is_new_job, [&](FileListMemory& memory) {
     summary = create_summary(inventories.pin_inventory(*load_record(), *load_job(), task_queue_, memory, is_new_job));
   });
   lock.lock();
@@ -422,8 +454,9 @@ void JobLoader::complete_snapshot(const LoadStoreSnapshot& request, bool is_new_
   InventoryService& inventories = resources_.services.inventory_service;
   if (const std::string& digest = snapshot.job.inventory_digest(); !inventories.has_inventory(digest)) {
     restore_inventory();
-    run_with_file_list(
-        [&](FileListMemory& memory) { inventories.restore_inventory(*load_record(), digest, task_queue_, memory); });
+    run_inventory_attempt(is_new_job, [&](FileListMemory& memory) {
+      inventories.restore_inventory(*load_record(), digest, task_queue_, memory);
+    });
   }
   const std::vector<wire::CrashRecord> crashes = get_recovery_store().load_crashes();
   CrashHistory history = assess_crashes(crashes, snapshot.leased_workers);

@@ -107,6 +107,10 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   std::shared_ptr<Dataset> create_dataset(const std::shared_ptr<const Inventory>& inventory);
   // Returns whether a file list may stay in memory. Requires mutex_.
   bool may_keep_file_list(uint64_t peak_bytes);
+  // Runs an `attempt` that may build the job's inventory, so that a crash in it is recorded.
+  void run_inventory_attempt(bool is_new_job, const std::function<void(FileListMemory&)>& attempt);
+  // Throws kRefused if a file has crashed its inspectors, and kUnavailable while another worker should try first.
+  void check_inventory_crashes();
   wire::JobSummary summarize_job(bool is_new_job);
   wire::JobSummary create_summary(const std::shared_ptr<const Inventory>& inventory);
   // Adds what planning needs to `snapshot`. Its latest_plan, if there is one, is set.
@@ -136,6 +140,8 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   std::optional<wire::JobSummary> summary_;
   std::optional<wire::MemoryRefusal> snapshot_refusal_;                       // This worker cannot plan the job.
   std::optional<std::chrono::steady_clock::time_point> missing_bucket_time_;  // Of the first such error in a row.
+  std::optional<std::chrono::steady_clock::time_point>
+      suspicion_time_;  // When inventory crashes first implicated this worker.
   std::shared_ptr<const void> pending_write_;
   std::vector<std::string> compared_uris_;  // Of the last update_blocked_uri.
   std::optional<std::string> blocked_uri_;

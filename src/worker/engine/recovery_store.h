@@ -31,7 +31,7 @@ class RecoveryStore {
 
   [[nodiscard]] std::vector<wire::CrashRecord> load_crashes() const;
   // `start_time_ms` is the Unix time at which `worker` started.
-  void store_crash(const WorkerIdentity& worker, int64_t start_time_ms, RowRange rows) const;
+  void store_crash(const WorkerIdentity& worker, int64_t start_time_ms, RowRange rows, std::string_view uri = {}) const;
 
  private:
   // Returns null if the plan is skipped.

@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "common/error.h"
+#include "common/reading_scope.h"
 #include "common/stopwatch.h"
 #include "input/io/read_statistics.h"
-#include "worker/engine/crash_reporter.h"
 
 namespace exactsplit {
 namespace {
@@ -330,7 +330,7 @@ void TaskQueue::run_parallel(size_t count, const std::function<void(size_t)>& fu
   const ReadingScope* caller_scope = ReadingScope::get_current();
   const auto loop = std::make_shared<ParallelLoop>(count, [&](size_t index) {
     if (state_->is_cancelled) throw_unavailable("cannot run a task: the job has ended on this worker");
-    const auto scope = caller_scope != nullptr ? std::optional(*caller_scope) : std::nullopt;
+    const auto scope = continue_reading_scope(caller_scope);
     yield_to_small_jobs();
     function(index);
   });

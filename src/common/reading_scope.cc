@@ -1,0 +1,25 @@
+#include "common/reading_scope.h"
+
+namespace exactsplit {
+namespace {
+
+thread_local const ReadingScope* current_scope = nullptr;
+
+}  // namespace
+
+ReadingScope::ReadingScope(const std::string& job_id, RowRange rows, uint64_t record_checksum, std::string_view uri)
+    : job_id_(job_id), rows_(rows), record_checksum_(record_checksum), uri_(uri), enclosing_(current_scope) {
+  current_scope = this;
+}
+
+ReadingScope::~ReadingScope() { current_scope = enclosing_; }
+
+const ReadingScope* ReadingScope::get_current() { return current_scope; }
+
+std::optional<ReadingScope> continue_reading_scope(const ReadingScope* scope, std::string_view uri) {
+  if (scope == nullptr) return std::nullopt;
+  return std::make_optional<ReadingScope>(scope->get_job_id(), scope->get_rows(), scope->get_record_checksum(),
+                                          uri.empty() ? scope->get_uri() : uri);
+}
+
+}  // namespace exactsplit
