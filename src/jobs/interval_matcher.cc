@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "jobs/policy_index.h"
 #include "model/cell_rules.h"
 #include "model/manifest_encoding.h"
 #include "model/text.h"
@@ -21,8 +22,7 @@ const std::string* IntervalMatcher::FeatureIntervals::find_respelled_category(co
   return entry == categories_by_short_text.end() ? nullptr : &entry->second;
 }
 
-IntervalMatcher::IntervalMatcher(const Policy& policy, Store& store)
-    : store_(store), manifest_digest_(policy.manifest) {
+IntervalMatcher::IntervalMatcher(const Policy& policy, Store& store) : store_(store), policy_(policy) {
   for (const PolicyNode& node : policy.nodes) {
     if (node.split && node.split->category && is_interval(*node.split->category))
       split_intervals_[node.split->feature].add_category(*node.split->category);
@@ -55,8 +55,9 @@ const IntervalMatcher::IntervalsByFeature& IntervalMatcher::load_manifest_interv
   constexpr size_t kChunkBytes = size_t{1} << 20;
   const std::lock_guard lock(mutex_);
   if (manifest_intervals_) return *manifest_intervals_;
+  if (!has_matched_intervals(store_, policy_)) return manifest_intervals_.emplace();
   IntervalsByFeature intervals;
-  if (const auto object = verify_content_object(store_, get_manifest_key(manifest_digest_), kChunkBytes)) {
+  if (const auto object = verify_content_object(store_, get_manifest_key(policy_.manifest), kChunkBytes)) {
     ObjectReader reader(store_, *object, kChunkBytes);
     const ManifestSource read_bytes = std::bind_front(&ObjectReader::read_bytes, &reader);
     for (uint64_t remaining_count = read_manifest_column_count(read_bytes); remaining_count != 0; --remaining_count) {

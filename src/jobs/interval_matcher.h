@@ -13,15 +13,15 @@ namespace exactsplit {
 
 class Store;
 
-// Matches a cell such as "(0.0, 5.0]" with a split's category "(0, 5]" if training gives them one bin. Only the
-// policy's manifest tells whether it does, so that is read when the first such cell occurs. Thread-safe.
+// Matches a cell such as "(0.0, 5.0]" with a split's category "(0, 5]" if training gave them one bin. Only the
+// policy's manifest and has_matched_intervals tell that, so they are read when the first such cell occurs. Thread-safe.
 class IntervalMatcher {
  public:
-  // `store` must outlive the matcher.
+  // `policy` and `store` must outlive the matcher.
   IntervalMatcher(const Policy& policy, Store& store);
 
   // Returns `batch` with each such text replaced by its category, or nothing if there is none or if the store lacks the
-  // manifest. Its texts need not be distinct. Throws as Store does.
+  // manifest or the marker. Its texts need not be distinct. Throws as Store does.
   std::optional<TextColumn> respell_batch(const std::string& feature, const TextColumn& batch);
 
  private:
@@ -38,7 +38,7 @@ class IntervalMatcher {
   const IntervalsByFeature& load_manifest_intervals();
 
   Store& store_;
-  const std::string manifest_digest_;
+  const Policy& policy_;
   IntervalsByFeature split_intervals_;
   std::mutex mutex_;
   std::optional<IntervalsByFeature> manifest_intervals_;  // Set once, under mutex_.

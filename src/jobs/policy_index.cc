@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "common/hash.h"
+#include "model/text.h"
 #include "store/content_object.h"
 
 namespace exactsplit {
@@ -13,6 +17,10 @@ std::string get_policy_prefix(const std::string& counts_digest) {
   return fmt::format("{}policies/sha256={}/", kRetainedPrefix, counts_digest);
 }
 
+std::string get_interval_marker_prefix(const std::string& result_digest) {
+  return fmt::format("{}matched_intervals/sha256={}/", kRetainedPrefix, result_digest);
+}
+
 }  // namespace
 
 void put_policy_entry(Store& store, const std::string& counts_digest, const PolicyEntry& entry) {
@@ -21,6 +29,18 @@ void put_policy_entry(Store& store, const std::string& counts_digest, const Poli
 
 void mark_policy_search(Store& store, const std::string& counts_digest) {
   store.put_without_barrier(get_policy_prefix(counts_digest) + kSearchMarkerName, "");
+}
+
+void mark_intervals_matched(Store& store, const Policy& policy, const PolicyEntry& entry) {
+  const auto splits_on_interval = [](const PolicyNode& node) {
+    return node.split && node.split->category && is_interval(*node.split->category);
+  };
+  if (std::ranges::any_of(policy.nodes, splits_on_interval))
+    store.put_without_barrier(get_interval_marker_prefix(entry.digest) + entry.job_id, "");
+}
+
+bool has_matched_intervals(Store& store, const Policy& policy) {
+  return !store.list(get_interval_marker_prefix(compute_sha256(encode_policy(policy)))).empty();
 }
 
 PolicyListing list_policy_entries(Store& store, const std::string& counts_digest) {

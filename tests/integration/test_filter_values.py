@@ -302,12 +302,45 @@ def test_policy_on_manifest_with_other_interval_spelling_applies_to_its_training
         job = {"label": {"column": "accepted"}, "features": ["band"], "categorical": ["band"], "tree": {}}
         return write_job(tmp_path / name, job | members, [table])
 
-    job_path = write_band_job("short", ["(0, 5]", "(5, 9]"], features=frozen_features)
+    bound = 7300 + len(frozen_features)  # No other test may put the policy's manifest into the shared store.
+    job_path = write_band_job("short", ["(0, 5]", f"(5, {bound}]"], features=frozen_features)
     manifest = json.loads(cluster.compute_policy(job_path))["manifest"]
-    job_path = write_band_job("long", ["(0.0, 5.0]", "(5.0, 9.0]"], manifest=manifest)
+    job_path = write_band_job("long", ["(0.0, 5.0]", f"(5.0, {bound}.0]"], manifest=manifest)
     (tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
     options = ["--key=band", "--output", tmp_path / "output", *cluster.arguments]
     run_command("apply", tmp_path / "policy.json", tmp_path / "long/data", *options)
+
+
+@pytest.mark.parametrize("reader_version", [3, 4])
+def test_respelled_interval_is_routed_only_if_training_matched_it(cluster, tmp_path, reader_version):
+    job = {"label": {"column": "accepted"}, "features": ["band"], "categorical": ["band"], "tree": {"max_depth": 1}}
+    tables = [
+        pa.table({"band": ["(0, 5]", "(5, 9]"] * 2000, "accepted": [1, 0] * 2000}),
+        pa.table({"band": ["(0.0, 5.0]", "(5.0, 9.0]"] * 200, "accepted": [0] * 400}),
+    ]
+    job["manifest"] = json.loads(cluster.compute_policy(write_job(tmp_path / "first", job, tables[:1])))["manifest"]
+    job_path = write_job(tmp_path, job, tables)
+    job = json.loads(job_path.read_text())
+    job["input"]["reader_version"] = reader_version
+    job_path.write_text(json.dumps(job))
+    (policy_path := tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
+    arguments = [
+        "apply",
+        policy_path,
+        tmp_path / "data",
+        "--key=band",
+        "--output",
+        tmp_path / "output",
+        *cluster.arguments,
+    ]
+    if reader_version == 3:
+        assert "spells its category" in run_command(*arguments, exit_code=2).stderr
+        arguments[arguments.index("--output") + 1] = tmp_path / "distinct_output"
+        arguments.append("--distinct-spellings")
+    run_command(*arguments)
+    leaves = pyarrow.parquet.read_table(arguments[arguments.index("--output") + 1])["leaf"].to_pylist()
+    for node in json.loads(policy_path.read_text())["nodes"][1:]:
+        assert leaves.count(node["id"]) == sum(node["counts"][0])
 
 
 def test_refuses_other_spelling_of_a_uuid(cluster, tmp_path):

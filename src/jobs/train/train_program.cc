@@ -1,6 +1,7 @@
 #include "jobs/train/train_program.h"
 
 #include "common/hash.h"
+#include "input/dataset.h"
 #include "jobs/freeze/freeze_program.h"
 #include "jobs/memory_demand.h"
 #include "jobs/policy_index.h"
@@ -78,8 +79,11 @@ class TrainProgram final : public StagedProgram {
                   .nodes = build_policy_nodes(job.settings, strata_, *tree_->get_tree(), tree_->get_runner_ups()),
                   .cutoffs = cutoffs_->list_cutoffs()};
     output.result = encode_policy(policy);
-    put_policy_entry(*context_.store, compute_counts_digest(std::move(policy)),
-                     {compute_sha256(output.result), context_.job_id});
+    const PolicyEntry entry{compute_sha256(output.result), context_.job_id};
+    // A job's own manifest has each of its texts.
+    if (!job.manifest || context_.dataset->get_reader_version() >= 4)
+      mark_intervals_matched(*context_.store, policy, entry);
+    put_policy_entry(*context_.store, compute_counts_digest(std::move(policy)), entry);
     return output;
   }
 

@@ -36,11 +36,15 @@ std::shared_ptr<const Outcome> load_unindexed_outcome(JobStore& job_store, const
   return outcome && outcome->state == OutcomeState::kSucceeded ? outcome : nullptr;
 }
 
+// A large outcome is loaded without its job.
+bool may_cite_manifest(const Outcome& outcome) {
+  return outcome.large_object || outcome.job_document.contains("manifest");
+}
+
 // A policy names the digest of its own columns, and an outcome that of the whole manifest. They can differ only if the
-// job cited a manifest. A large outcome is loaded without its job.
+// job cited a manifest.
 bool may_have_manifest(const Outcome& outcome, const std::string& policy_manifest_digest) {
-  return outcome.large_object || outcome.job_document.contains("manifest") ||
-         outcome.details.value("manifest", "") == policy_manifest_digest;
+  return may_cite_manifest(outcome) || outcome.details.value("manifest", "") == policy_manifest_digest;
 }
 
 Policy load_policy(ApiContext& context, const Outcome& outcome) {
@@ -61,7 +65,9 @@ void index_earlier_results(ApiContext& context, const PolicyQuery& query) {
     if (!outcome || !may_have_manifest(*outcome, query.manifest_digest)) return std::nullopt;
     const std::scoped_lock lock(parsing_mutex);
     if (compute_counts_digest(load_policy(context, *outcome)) != query.counts_digest) return std::nullopt;
-    return PolicyEntry{outcome->result_digest, job_id};
+    PolicyEntry entry{outcome->result_digest, job_id};
+    if (!may_cite_manifest(*outcome)) mark_intervals_matched(store, load_policy(context, *outcome), entry);
+    return entry;
   };
   std::vector<std::optional<PolicyEntry>> entries(job_ids.size());
   IoTaskRunner().run_parallel(job_ids.size(), [&](size_t index) {
