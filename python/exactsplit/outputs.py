@@ -51,11 +51,15 @@ class PinnedInput:
             for file in self.files
             if file["uri"].startswith(LOCAL_SCHEME)
         ]
-        directories = [
-            str(path)
-            for path in {*Path(output_path).absolute().parents, *target.parents}
-            if any(_parse_inode(file) and _matches_pinned_file(path / name, file) for name, file in files)
-        ]
+        directories = []
+        is_copy = False  # A copy may be a third replica, so its files are never replaced.
+        target_identity = _find_identity(target)
+        for path in {*Path(output_path).absolute().parents, *target.parents}:
+            matches = [(name, file) for name, file in files if _matches_pinned_file(path / name, file)]
+            if any(_parse_inode(file) or not self._has_replicas(name, file) for name, file in matches):
+                directories.append(str(path))
+            elif matches and target_identity:
+                is_copy |= any(_find_identity(path / name) == target_identity for name, _ in files)
         directories += [
             directory
             for directory in self.data_directories
@@ -63,9 +67,16 @@ class PinnedInput:
         ]
         paths = list_input_paths(self.job, None, lambda: directories)
         # No ancestor is the data directory if that reaches the file through a symbolic link.
-        if any(Path(name).suffix == target.suffix and _matches_pinned_file(target, file) for name, file in files):
+        if is_copy or any(
+            Path(name).suffix == target.suffix and _matches_pinned_file(target, file) for name, file in files
+        ):
             return (*paths, str(target))
         return paths
+
+    def _has_replicas(self, name: str, file: Mapping[str, Any]) -> bool:
+        """Returns whether the recorded directories hold two distinct replicas of the inventory entry `file`."""
+        paths = [Path(directory, name) for directory in self.data_directories]
+        return len({_find_identity(path) for path in paths if _matches_pinned_file(path, file)}) > 1
 
 
 def list_input_paths(

@@ -65,6 +65,20 @@ bool matches_pinned_file(const fs::path& path, const nlohmann::json& file) {
   return !is_inode_pinned(file) || has_inode(file, status.st_ino);
 }
 
+// Returns whether `directories` hold two distinct replicas of the local:// entry `file`. They then explain why it pins
+// no inode, and a further match may be a user's copy.
+bool has_replicas(const std::vector<fs::path>& directories, const nlohmann::json& file) {
+  fs::path first_path;
+  for (const fs::path& directory : directories) {
+    const fs::path path = resolve_file_path(file.at("uri").get<std::string>(), directory);
+    if (!matches_pinned_file(path, file)) continue;
+    if (first_path.empty()) first_path = path;
+    std::error_code error;
+    if (!fs::equivalent(first_path, path, error) && !error) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::vector<std::string> InputPaths::resolve_for_output(const fs::path& output) const {
@@ -79,13 +93,23 @@ std::vector<std::string> InputPaths::resolve_for_output(const fs::path& output) 
   for (const fs::path& directory : input.data_directories)
     std::ranges::move(resolve_local_paths(local_uris, directory), std::back_inserter(resolved_paths));
   // No record names a moved directory, a container's volume, or the directory of a worker of release 0.4.1.
+  const bool output_exists = fs::exists(output, error);
   for (const fs::path& directory : ancestors) {
-    const auto is_in_directory = [&](const nlohmann::json& file) {
+    bool has_match = false;
+    bool has_output = false;
+    for (const nlohmann::json& file : input.files) {
       const std::string uri = file.at("uri");
-      return is_local_uri(uri) && is_inode_pinned(file) && matches_pinned_file(resolve_file_path(uri, directory), file);
-    };
-    if (std::ranges::any_of(input.files, is_in_directory))
+      if (!is_local_uri(uri)) continue;
+      const fs::path path = resolve_file_path(uri, directory);
+      has_output = has_output || (output_exists && fs::equivalent(path, output, error));
+      if (!matches_pinned_file(path, file)) continue;
+      has_match = true;
+      if (!is_inode_pinned(file) && has_replicas(input.data_directories, file)) continue;
       std::ranges::move(resolve_local_paths(local_uris, directory), std::back_inserter(resolved_paths));
+      break;
+    }
+    // A copy may be a third replica, so its files are never replaced.
+    if (has_match && has_output) resolved_paths.push_back(fs::absolute(output));
   }
   // No ancestor is the data directory if that reaches the file through a symbolic link.
   const fs::path target = fs::canonical(output, error);

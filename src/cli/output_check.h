@@ -20,7 +20,8 @@ struct PinnedInput {
 
 struct InputPaths {
   // Returns `paths`, and the local:// input below recorded data directories and below ancestors of `output` that hold a
-  // pinned inode. That needs no response from the worker that holds it.
+  // pinned file, unless two recorded directories have replicas of that. That needs no response from the worker that
+  // holds it.
   [[nodiscard]] std::vector<std::string> resolve_for_output(const std::filesystem::path& output) const;
 
   std::vector<std::string> paths;

@@ -247,6 +247,61 @@ def test_output_is_written_beside_copy_of_replica(tmp_path):
     assert json.loads(output_path.read_text())["row_count"] == 1200
 
 
+@contextlib.contextmanager
+def run_replicated_job(directory, replica_count):
+    """Yields a function for each client that writes the policy to a path. The replicas' workers are stopped."""
+    disks = [directory / f"disk{index}" for index in range(replica_count)]
+    for disk in disks:
+        write_job(disk, {}, [create_table(seed=seed) for seed in range(2)])
+    job = create_job(input={"paths": ["local://data/"], "expected_row_count": 2400})
+    with Deployment(directory) as deployment:
+        holders = [deployment.start_worker("--data-directory", disk) for disk in disks]
+        worker = deployment.start_worker()
+        job = replace_input(job, inventory=worker.request_document("/v1/inventories", {"job": job})["digest"])
+        job_id = worker.wait_for_outcome(worker.submit_job(job))["id"]
+        for holder in holders:
+            holder.stop_process()
+
+        def write_with_program(path):
+            options = ["--cluster", worker.address, "--credentials", deployment.credentials_path, "--output", path]
+            process = subprocess.run([PROGRAM, "result", job_id, *options], capture_output=True, text=True)
+            if process.returncode == 2:
+                raise exactsplit.RefusedError(process.stderr)
+            process.check_returncode()
+
+        def write_with_client(path):
+            client = exactsplit.Client(worker.address, credentials=deployment.credentials_path)
+            client.wait_for_job(job_id).policy.write_file(path)
+
+        yield write_with_program, write_with_client
+
+
+@pytest.mark.parametrize(("replica_count", "names"), [(2, ["part1.parquet", "new.parquet"]), (3, ["part1.parquet"])])
+def test_clients_keep_replica_in_unrecorded_directory(tmp_path, replica_count, names):
+    with run_replicated_job(tmp_path, replica_count) as writers:
+        directory = (tmp_path / "disk0").rename(tmp_path / "moved")
+        pyarrow.parquet.write_table(create_table(900), directory / "data/part1.parquet")
+        for write_policy in writers:
+            for name in names:
+                with pytest.raises(exactsplit.RefusedError, match="cannot write"):
+                    write_policy(directory / "data" / name)
+            write_policy(directory / "policy.json")
+    assert pyarrow.parquet.read_table(directory / "data/part1.parquet").num_rows == 900
+
+
+LACKS_REPLICAS = pytest.mark.xfail(strict=True, raises=exactsplit.RefusedError, reason="a copy equals a moved replica")
+
+
+@pytest.mark.parametrize("has_visible_replicas", [True, pytest.param(False, marks=LACKS_REPLICAS)])
+def test_clients_write_beside_copy_of_stopped_replica(tmp_path, has_visible_replicas):
+    with run_replicated_job(tmp_path, 2) as writers:
+        shutil.copytree(tmp_path / "disk0", tmp_path / "project")
+        if not has_visible_replicas:
+            (tmp_path / "disk0").rename(tmp_path / "other_machine")
+        for write_policy in writers:
+            write_policy(tmp_path / "project/data/policy.json")
+
+
 @pytest.mark.parametrize("has_link", [False, True])
 def test_clients_keep_replaced_local_input_of_stopped_worker(tmp_path, has_link):
     directory = tmp_path / ("volume" if has_link else "disk")
