@@ -59,3 +59,17 @@ def test_new_cluster_keeps_worker_of_moved_cluster_with_same_store(start_worker,
     start_worker(cluster)
     cluster.stop_workers()
     assert is_running()
+
+
+def test_new_cluster_keeps_worker_after_move_by_copy(start_worker, tmp_path):
+    cluster, moved_cluster = Cluster(tmp_path / "cluster", 1), Cluster(tmp_path / "moved", 1)
+    cluster.options += ("--store", tmp_path / "store")
+    is_running = start_worker(cluster)
+    cluster.directory.rename(tmp_path / "source")
+    shutil.copytree(tmp_path / "source", moved_cluster.directory)
+    shutil.rmtree(tmp_path / "source")
+    is_new_worker_running = start_worker(cluster)
+    cluster.stop_workers()
+    assert (is_running(), is_new_worker_running()) == (True, False)
+    moved_cluster.stop_workers()
+    assert not is_running()

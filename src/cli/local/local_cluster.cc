@@ -155,6 +155,8 @@ void LocalCluster::load_state() {
   for (const nlohmann::json& worker : state.at("workers")) {
     workers_.push_back({worker.at("address"), {worker.at("pid"), worker.at("start_time")}});
   }
+  for (const nlohmann::json& worker : state.value("foreign_workers", nlohmann::json::array()))
+    foreign_workers_.push_back({worker.at("pid"), worker.at("start_time")});
   cluster_id_ = state.value("cluster_id", "");
   has_started_ = state.value("has_started", false) ||
                  std::ranges::any_of(workers_, [](const Worker& worker) { return !worker.address.empty(); });
@@ -214,6 +216,8 @@ void LocalCluster::save_state() const {
   for (const auto& [address, process] : workers_) {
     state["workers"].push_back({{"address", address}, {"pid", process.pid}, {"start_time", process.start_time}});
   }
+  for (const ProcessIdentity& process : foreign_workers_)
+    state["foreign_workers"].push_back({{"pid", process.pid}, {"start_time", process.start_time}});
   replace_file(directory_ / kStateFileName, state.dump(2) + "\n");
 }
 
@@ -255,6 +259,8 @@ void LocalCluster::start_workers(uint32_t worker_count, const WorkerArguments& a
   check_no_job_is_stranded(credentials, arguments_["--store"], cluster_id_);
   const std::string cluster_id = register_credentials(
       credentials, arguments_["--store"], has_started_ ? StoreCreation::kNever : StoreCreation::kUnlessUnmounted);
+  if (workers_.empty() && has_external_store())
+    foreign_workers_ = find_worker_processes(directory_, arguments_["--store"]);
   const bool has_new_credentials = !cluster_id_.empty() && cluster_id_ != cluster_id;
   stop_workers(has_relocated_paths_ || has_new_credentials ? 0 : worker_count);
   if (has_relocated_store_) remove_leases(arguments_["--store"]);
@@ -303,18 +309,16 @@ void LocalCluster::stop_workers(size_t first_index) const {
   stop_processes(stopped_processes, kStopGracePeriod);
 }
 
+bool LocalCluster::has_external_store() const { return !find_relative_path(arguments_.at("--store"), directory_); }
+
 std::vector<ProcessIdentity> LocalCluster::find_unlisted_workers() const {
-  const std::string& store = arguments_.at("--store");
-  const bool has_external_store = !find_relative_path(store, directory_);
-  std::vector<ProcessIdentity> processes = find_worker_processes(directory_, store);
+  std::vector<ProcessIdentity> processes = find_worker_processes(directory_, arguments_.at("--store"));
   std::erase_if(processes, [&](const ProcessIdentity& process) {
-    const auto is_listed = [&](const Worker& worker) {
-      return worker.process.pid == process.pid && worker.process.start_time == process.start_time;
-    };
     // A cluster that was moved from this path keeps the workers of an external store.
     const std::filesystem::path log_directory = process.find_log_path().parent_path();
-    return std::ranges::any_of(workers_, is_listed) ||
-           (has_external_store && is_other_cluster(log_directory, directory_) &&
+    return std::ranges::count(workers_, process, &Worker::process) != 0 ||
+           std::ranges::count(foreign_workers_, process) != 0 ||
+           (has_external_store() && is_other_cluster(log_directory, directory_) &&
             has_worker(read_other_state(log_directory), process));
   });
   return processes;

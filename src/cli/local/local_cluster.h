@@ -49,6 +49,7 @@ class LocalCluster {
   void save_state() const;
   void merge_arguments(const WorkerArguments& arguments);
   void start_stopped_workers(WorkerArguments arguments);
+  [[nodiscard]] bool has_external_store() const;
   [[nodiscard]] std::vector<ProcessIdentity> find_unlisted_workers() const;
   [[nodiscard]] std::filesystem::path get_log_path(size_t index) const;
 
@@ -56,6 +57,8 @@ class LocalCluster {
   std::unique_ptr<FILE, int (*)(FILE*)> lock_file_{nullptr, std::fclose};
   WorkerArguments arguments_;
   std::vector<Worker> workers_;
+  // Those that an earlier cluster at this path had started on the same external store when this one was created.
+  std::vector<ProcessIdentity> foreign_workers_;
   std::string cluster_id_;            // Of the workers' credentials. Empty if it is unknown.
   bool has_started_ = false;          // Whether a worker has been ready, so that the store must exist.
   bool has_relocated_paths_ = false;  // Whether running workers have the paths of another directory.

@@ -29,6 +29,8 @@ struct ProcessIdentity {
   [[nodiscard]] bool is_running() const;
   // Returns the current path of the process's standard error, which follows a rename. Empty if it is unknown.
   [[nodiscard]] std::filesystem::path find_log_path() const;
+
+  bool operator==(const ProcessIdentity&) const = default;
 };
 
 // Returns the running workers of `store` that a WorkerProcess started with a log in `directory`, even if that directory
