@@ -102,6 +102,36 @@ def test_refuses_second_header_among_checkbox_rows(cluster, tmp_path, header):
     assert "is a second header" in message
 
 
+def format_preference_table(unchecked_text):
+    names = ["email", "sms", "phone", "post", "fax"]
+    choices = itertools.product(names, *([name, unchecked_text] for name in names), ["yes", "no"])
+    rows = [[f"L{index}", *cells] for index, cells in enumerate(choices)]
+    return format_unquoted([["id", "preferred", *names, "accepted"], *rows], ",")
+
+
+@pytest.mark.parametrize("unchecked_text", ["", "No"])
+def test_checkboxes_beside_other_values_are_rows(cluster, tmp_path, unchecked_text):
+    job_path = write_checkbox_job(tmp_path, format_preference_table(unchecked_text))
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 320
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "id,preferred,email,sms,phone,post,fax,accepted",
+        "key,choice,email,sms,phone,post,fax,y",
+        "key,choice,email,sms,phone,post,No,accepted",
+        ",,email,sms,phone,post,fax,",
+    ],
+)
+def test_refuses_repeated_header_among_checkboxes_beside_other_values(cluster, tmp_path, header):
+    text = format_preference_table("No")
+    rows = text.partition("\n")[2]
+    message = cluster.read_refusal(write_checkbox_job(tmp_path, text + f"{header}\n{rows}" * 3))
+    assert "row_index=320," in message
+    assert "is a second header" in message
+
+
 @pytest.mark.parametrize("delimiter", [",", ";", "\t", "|"])
 @pytest.mark.parametrize("column_index", [0, 1, 3])
 @pytest.mark.parametrize("distance", [1, 20_000])

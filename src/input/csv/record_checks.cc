@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "common/hash.h"
 #include "input/csv/csv_limits.h"
 #include "input/csv/formatted_number.h"
 #include "input/value_text.h"
@@ -68,27 +69,51 @@ HeaderMatcher::HeaderMatcher(std::span<const std::string> names, const CsvConten
   min_match_count_ = std::max<size_t>(2, text_name_count_ / 2 + 1);
 }
 
-const std::vector<std::string>& HeaderMatcher::load_checkbox_names() const {
+const std::vector<HeaderMatcher::ColumnSample>& HeaderMatcher::load_column_samples() const {
+  constexpr size_t kMaxValueCount = 32;
   const std::lock_guard lock(mutex_);
-  if (checkbox_names_) return *checkbox_names_;
-  std::vector<std::string> names = column_names_;
+  if (column_samples_) return *column_samples_;
+  std::vector<ColumnSample> samples(column_names_.size());
   const Bytes rows = content_.read_bytes(data_offset_, kMaxCsvRecordBytes);
   CsvTokenizer tokenizer(rows, dialect_, data_offset_ + rows.size() == content_.get_size());
   for (CsvToken token = tokenizer.read_token(); token != CsvToken::kEnd; token = tokenizer.read_token()) {
-    if (token != CsvToken::kRecord || tokenizer.get_field_count() != names.size()) continue;
-    for (size_t index = 0; index < names.size(); ++index) {
-      if (names[index].empty()) continue;
+    if (token != CsvToken::kRecord || tokenizer.get_field_count() != samples.size()) continue;
+    const bool is_row = match_names(tokenizer).size() < min_match_count_;
+    for (size_t index = 0; index < samples.size(); ++index) {
       const std::string text = tokenizer.get_field_text(index);
-      if (!text.empty() && std::ranges::count(kNullTokens, text) == 0 &&
-          !std::ranges::binary_search(names_, convert_to_lower_case(text)))
-        names[index].clear();
+      if (text.empty() || std::ranges::count(kNullTokens, text) != 0) continue;
+      ColumnSample& sample = samples[index];
+      sample.has_only_names = sample.has_only_names && is_name(text);
+      if (is_row && sample.value_checksums.size() < kMaxValueCount && !sample.has_value(text))
+        sample.value_checksums.push_back(compute_checksum(text));
     }
   }
-  return checkbox_names_.emplace(std::move(names));
+  return column_samples_.emplace(std::move(samples));
 }
 
-bool HeaderMatcher::is_header(const CsvTokenizer& tokenizer) const {
-  std::map<std::string, size_t> matches;  // The first field index of each name.
+bool HeaderMatcher::ColumnSample::has_value(const std::string& text) const {
+  return std::ranges::count(value_checksums, compute_checksum(text)) != 0;
+}
+
+bool HeaderMatcher::is_name(const std::string& text) const {
+  return std::ranges::binary_search(names_, convert_to_lower_case(text));
+}
+
+bool HeaderMatcher::has_sampled_values(const CsvTokenizer& tokenizer, std::span<const ColumnSample> samples) const {
+  bool has_other_value = false;
+  for (size_t index = 0; index < samples.size(); ++index) {
+    const std::string text = tokenizer.get_field_text(index);
+    if (!is_name(text)) {
+      has_other_value = has_other_value || samples[index].has_value(text);
+    } else if (!samples[index].has_value(text)) {
+      return false;
+    }
+  }
+  return has_other_value;
+}
+
+std::map<std::string, size_t> HeaderMatcher::match_names(const CsvTokenizer& tokenizer) const {
+  std::map<std::string, size_t> matches;
   const size_t field_count = tokenizer.get_field_count();
   for (size_t index = 0; index < field_count && matches.size() + field_count - index >= min_match_count_; ++index) {
     const std::string_view text = trim_text(strip_quotes(tokenizer.get_raw_field(index)));
@@ -101,12 +126,20 @@ bool HeaderMatcher::is_header(const CsvTokenizer& tokenizer) const {
         continue;
       }
     }
-    if (std::isdigit(character) != 0) return false;
+    if (std::isdigit(character) != 0) return {};
   }
+  return matches;
+}
+
+bool HeaderMatcher::is_header(const CsvTokenizer& tokenizer) const {
+  const std::map<std::string, size_t> matches = match_names(tokenizer);
   if (matches.size() < min_match_count_) return false;
-  if (matches.size() == text_name_count_ || field_count != column_names_.size()) return true;
-  const std::vector<std::string>& checkbox_names = load_checkbox_names();
-  return std::ranges::any_of(matches, [&](const auto& match) { return checkbox_names[match.second] != match.first; });
+  if (matches.size() == text_name_count_ || tokenizer.get_field_count() != column_names_.size()) return true;
+  const std::vector<ColumnSample>& samples = load_column_samples();
+  const auto is_checkbox = [&](const auto& match) {
+    return samples[match.second].has_only_names && column_names_[match.second] == match.first;
+  };
+  return !std::ranges::all_of(matches, is_checkbox) && !has_sampled_values(tokenizer, samples);
 }
 
 bool resembles_merged_rows(const CsvTokenizer& tokenizer, const CsvDialect& dialect) {

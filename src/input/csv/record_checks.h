@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -21,12 +22,26 @@ class HeaderMatcher {
 
   // Returns whether the last record of `tokenizer` holds at least two, and more than half, of the names that are not
   // numbers, in any order and case, and no other field that begins with a digit. Unless it holds all names, one of them
-  // must not be in its own checkbox column: one whose first rows hold nothing but names and nulls.
+  // must not be in its own checkbox column: one whose first rows hold nothing but names and nulls. A record that
+  // satisfies has_sampled_values is also a row.
   [[nodiscard]] bool is_header(const CsvTokenizer& tokenizer) const;
 
  private:
-  // Returns the lower-case name of each checkbox column, and the empty string for any other. The first call reads.
-  const std::vector<std::string>& load_checkbox_names() const;
+  // The non-null cells of a column's first rows.
+  struct ColumnSample {
+    bool has_only_names = true;
+    std::vector<uint64_t> value_checksums;  // Of the first distinct texts in records that cannot be headers.
+
+    [[nodiscard]] bool has_value(const std::string& text) const;
+  };
+
+  // The first call reads.
+  const std::vector<ColumnSample>& load_column_samples() const;
+  [[nodiscard]] bool is_name(const std::string& text) const;
+  // Returns whether each name in the last record, and at least one other field, is in the sample of its column.
+  [[nodiscard]] bool has_sampled_values(const CsvTokenizer& tokenizer, std::span<const ColumnSample> samples) const;
+  // Returns the first field index of each name in the last record, or fewer than min_match_count_ if it is no header.
+  [[nodiscard]] std::map<std::string, size_t> match_names(const CsvTokenizer& tokenizer) const;
 
   const CsvContent& content_;
   CsvDialect dialect_;
@@ -37,7 +52,7 @@ class HeaderMatcher {
   size_t text_name_count_;
   size_t min_match_count_;
   mutable std::mutex mutex_;
-  mutable std::optional<std::vector<std::string>> checkbox_names_;  // Set once, under mutex_.
+  mutable std::optional<std::vector<ColumnSample>> column_samples_;  // Set once, under mutex_.
 };
 
 // Returns whether each quoted field with line breaks in the last record of `tokenizer` may be the result of two stray
