@@ -8,6 +8,10 @@ second set of workers, and `cluster down` left the first running.
 **Fix.** Each worker's environment names the directory that started it. `cluster up` and `cluster down` search `/proc` for
 unlisted workers with their own directory and store, and stop them. The store alone does not suffice, because a copy may share it.
 
+**Regression.** A tester found that a new cluster stopped the workers of one that had been moved from its path by copy and deletion, if both had one
+external store. A new cluster now lists the workers that precede it as `foreign_workers` in `cluster.json`, and never stops them.
+A backup that is restored at that path still stops them, because it is the same cluster.
+
 **Test.** `tests/integration/test_unlisted_workers.py`.
 
 **Limits.** Workers that release 0.4.1 started lack the variable. If the store is external and the replaced directory still exists,

@@ -13,6 +13,11 @@ non-numeric names, in any order and case, and no other field that begins with a 
 some name is now a row if each of its names is in its own column, and that column has only names and nulls in the first 4 MiB. Those are read
 again only if such a record occurs. So a second header passes if it renames all other columns. Test: `-k checkbox`.
 
+Another tester found checkboxes refused if unchecked is `No`, or beside a column that holds one of their names (`checkbox_csv_still_refused`).
+A record that lacks some name is now also a row if each of its names, and one other field, is among the first 32 values of its column. Records that
+could be headers give no values, so a repeated header does not exempt itself. To pass, a header would have to keep only names that are values of their
+columns, and rename another column to one of its values. Test: `-k other_values`.
+
 **Limit.** A header that shares at most half of its names with the first equals a row of text.
 
 **Test.** `test_csv_structure.py`, also with valid rows whose values are column names.

@@ -36,6 +36,11 @@ had both as two categories, and only its manifest shows that. So `IntervalMatche
 the category that training would. Without the manifest, and in SQL, the cell is still refused. No policy changes.
 Tests: `test_changed_columns.py -k respelled_interval`, which replace a case that expected the refusal, and the two that were expected to fail.
 
+An independent tester found that this routed an old policy unlike its training (`old_policy_routes_respelled_interval_unlike_training`): before reader version 4,
+a job that cited a manifest counted another spelling as any other text. Neither the policy nor the manifest shows that. So a job now stores a marker
+if it has reader version 4 or its own manifest, and the search for results of release 0.4.1 adds one for the latter. Without a marker the cell is refused.
+Test: `test_respelled_interval_is_routed_only_if_training_matched_it`. Cost: one empty object for each job whose policy splits on an interval.
+
 **Open.** A policy names the digest of its own columns. If it cited a manifest with more, the store has no such manifest, so the refusal stays.
 Its test is expected to fail.
 
@@ -46,4 +51,4 @@ released format, and silently merged texts such as `(v2.0)` and `(v2)`. Two refu
 **Test.** `test_interval_equals_its_other_spelling`, `test_intervals_are_ordered_by_their_bounds` and
 `test_text_that_resembles_an_interval_is_compared_as_bytes`, for jobs and for SQL, `test_respelled_filter_is_no_holdout` and `test_python_frames.py`.
 
-**Cost.** None in format or protocol.
+**Cost.** None in a policy's format or the protocol.

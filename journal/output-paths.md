@@ -73,3 +73,17 @@ Both clients protect each recorded directory of their machine that has a path of
 
 **Cost.** One more request, for which a worker reads every record. No record names a directory that was moved, that has another path in the
 client's container, or that only releases up to 0.4.1 used. There, only files that still match the inventory show the directory.
+
+## A replica in an unrecorded directory
+
+**Found by** an independent tester of that fix: `output_overwrites_replica_in_unrecorded_directory`. An output replaced a `local://` file in a moved directory.
+
+**Cause.** An ancestor counted only by a pinned inode, which no replica has.
+
+**Fix.** An ancestor counts by a replica's size again, unless two recorded directories of this machine hold distinct replicas of that file. Even then,
+no file at a path of the inventory is replaced there, because it may be a third replica.
+
+**Test.** `test_clients_keep_replica_in_unrecorded_directory`.
+
+**Open.** If the replicas are on other machines, a user's copy cannot be told from a moved directory, so outputs beside it are refused again.
+A case of `test_clients_write_beside_copy_of_stopped_replica` is expected to fail. A new file is accepted beside an unrecorded third replica.
