@@ -224,6 +224,26 @@ paths:
                 properties:
                   workers: {type: array, items: {$ref: "#/components/schemas/Worker"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/data-directories:
+    get:
+      operationId: list_data_directories
+      summary: List each data directory that a worker of this store has had
+      responses:
+        "200":
+          description: The directories and their hosts
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  data_directories:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        host: {type: string}
+                        path: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/workers/self:
     get:
       operationId: describe_self
