@@ -92,7 +92,8 @@ def test_requeued_job_precedes_later_long_job(proxy, deployment, is_requeued_bef
     if not is_requeued_before_cancellation:
         worker.request_document(later_job_path + "?wait_ms=8000")  # Gives it the time to take the memory.
         release_event.set()
-        assert worker.request_document(job_path + "?wait_ms=20000")["state"] == "succeeded"
+        wait_until(lambda: count_plans(deployment, later_job_path) > 0)
+        assert worker.request_document(job_path)["state"] == "succeeded"
     worker.wait_for_result(job_path)
     worker.wait_for_worker_count(later_job_path, 1)
 
