@@ -12,3 +12,7 @@ no part in that round, so its history was always lost. The first guess, that the
 **Test.** `test_report_keeps_plans_of_member_that_only_announces_the_next_plan`. The test that failed is unchanged.
 
 **Cost.** The history's bytes in each announcement.
+
+**A second cause.** The new test failed once on an overloaded machine. A draining member waited for its successor only as long as for an optional
+worker, a twelfth of the failure timeout, and then left without a handover. New workers are now optional only if a member remains. The test
+also pauses the successor for 0.7 s.

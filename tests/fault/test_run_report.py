@@ -1,5 +1,9 @@
 """The run report is complete whichever member saves the outcome."""
 
+import signal
+import time
+
+import pytest
 from deployment import Deployment, replace_input
 from support.program import wait_until
 
@@ -40,7 +44,10 @@ def test_report_keeps_phases_and_plans_when_all_members_are_replaced(tmp_path, n
         assert sum(phase["seconds"] for phase in report["phases"]) > report["plans"][1]["begin_seconds"] > 0
 
 
-def test_report_keeps_plans_of_member_that_only_announces_the_next_plan(tmp_path, near_tie_case, file_faults):
+@pytest.mark.parametrize("pause_seconds", [0, 0.7])
+def test_report_keeps_plans_of_member_that_only_announces_the_next_plan(
+    tmp_path, near_tie_case, file_faults, pause_seconds
+):
     with Deployment(tmp_path) as deployment, file_faults.enable_fault("blocked_read", "*.parquet"):
         old_worker = deployment.start_worker(launcher=file_faults.launcher)
         inspector = deployment.start_worker("--pool", "inventory")
@@ -48,7 +55,10 @@ def test_report_keeps_plans_of_member_that_only_announces_the_next_plan(tmp_path
         job_path = old_worker.submit_job(replace_input(near_tie_case.job, inventory=inventory), worker_count=1)
         file_faults.wait_for_injection("blocked_read")
         new_worker = deployment.start_worker()
+        new_worker.process.send_signal(signal.SIGSTOP)
         old_worker.process.terminate()
+        time.sleep(pause_seconds)
+        new_worker.process.send_signal(signal.SIGCONT)
         assert new_worker.wait_for_result(job_path).decode() == near_tie_case.policy
         report = new_worker.request_document(job_path + "/report")
         assert report["epochs"] >= 2

@@ -138,7 +138,7 @@ void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
              !(needs_workers && unavailable_workers_.contains(member.incarnation));
     });
     for (WorkerIdentity& worker : select_new_workers(available_count)) {
-      if (!needs_workers) optional_targets.insert(worker.incarnation);
+      if (!needs_workers && available_count != 0) optional_targets.insert(worker.incarnation);
       join_policy_.record_attempt(worker.incarnation);
       targets.push_back(std::move(worker));
     }
