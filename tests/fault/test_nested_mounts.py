@@ -1,7 +1,11 @@
 """Some workers lack a volume below the job's input path."""
 
+import shutil
+import signal
+
 import pytest
 from deployment import Deployment, replace_input
+from support.program import UNSHARE, wait_until
 from test_worker_views import MOUNT_PATH, list_files, start_machine
 
 
@@ -67,3 +71,56 @@ def test_io_error_on_linked_directory_does_not_refuse_job(deployment, job, file_
         job_path = worker.submit_job(replace_input(job, paths=[str(directory)]))
         file_faults.wait_for_injection("stale_status")
     assert worker.wait_for_result(job_path) == worker.run_job(job)
+
+
+def get_mount_point(deployment, machine_index, volume_index):
+    return deployment.directory / f"machine{machine_index}/mount/volume{volume_index}"
+
+
+@pytest.mark.parametrize(
+    "entry",
+    [
+        "_NOT_MOUNTED",
+        "other/",
+        pytest.param(None, marks=pytest.mark.xfail(strict=True, reason="the listing shows no sign of the volume")),
+    ],
+)
+def test_job_counts_volume_whatever_is_at_its_mount_point(deployment, job, entry):
+    worker, _ = (start_with_volumes(deployment, job, each) for each in ([0, 1], [0, 1, 2]))
+    mount_point = get_mount_point(deployment, 0, 2)
+    if entry is None:
+        shutil.rmtree(mount_point)
+    elif entry.endswith("/"):
+        (mount_point / entry).mkdir()
+    else:
+        (mount_point / entry).write_text("not mounted")
+    assert worker.run_job(replace_input(job, paths=[MOUNT_PATH])) == worker.run_job(job)
+
+
+def test_job_waits_for_paused_workers_that_have_the_volume(deployment, job):
+    worker, peer = (start_with_volumes(deployment, job, each) for each in ([0, 1], [0, 1, 2]))
+    expected = worker.run_job(job, worker_count=1)
+    peer.process.send_signal(signal.SIGSTOP)
+    job_path = worker.submit_job(replace_input(job, paths=[MOUNT_PATH]))
+    wait_until(lambda: "about the input's empty directories" in worker.log_path.read_text())
+    peer.process.send_signal(signal.SIGCONT)
+    assert worker.wait_for_result(job_path) == expected
+
+
+def test_worker_with_only_other_files_does_not_list_the_input(deployment, job):
+    worker, _ = (start_with_volumes(deployment, job, each) for each in ([0, 1], [2]))
+    for index in (0, 1):
+        shutil.rmtree(get_mount_point(deployment, 1, index))
+    status = worker.wait_for_outcome(worker.submit_job(replace_input(job, paths=[MOUNT_PATH])))
+    assert status["state"] == "refused" and f"{MOUNT_PATH}/volume2" in status["error"]
+
+
+def test_file_below_mount_point_of_another_worker_is_ignored(deployment, job):
+    volume, mount_point = list_files(job)[0].parent, deployment.directory / "mount"
+    (mount_point / "incoming").mkdir(parents=True)
+    shutil.copy(list_files(job)[0], mount_point / "incoming")
+    (volume / "incoming").mkdir()
+    script = 'mount --bind "$1" "$2"; shift 2; exec "$@"'
+    worker = deployment.start_worker(launcher=[*UNSHARE, "--mount", "sh", "-ec", script, "sh", volume, mount_point])
+    deployment.start_worker()
+    assert worker.run_job(replace_input(job, paths=[str(mount_point)])) == worker.run_job(job)

@@ -2,6 +2,9 @@
 
 #include <ranges>
 
+#include "common/canonical_json.h"
+#include "common/error.h"
+#include "input/inventory/path_pattern.h"
 #include "input/io/file_operation.h"
 #include "input/value_text.h"
 
@@ -9,14 +12,35 @@ namespace exactsplit {
 
 namespace fs = std::filesystem;
 
-bool is_path_present(const fs::path& path) {
-  const FileOperationScope scope(path.native());
-  std::error_code error;
-  if (fs::is_regular_file(path, error)) return true;
-  for (fs::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
-    if (!entry->path().filename().native().starts_with('.')) return true;
+namespace {
+
+bool has_data_file(const fs::path& directory) {
+  for (const auto& entry : fs::directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
+    FileOperationScope::record_progress();
+    const std::string name = entry.path().filename();
+    if (name.starts_with('.') || (name.starts_with('_') && !is_partition_name(name))) continue;
+    // A link to a directory is not followed, because links could cycle.
+    if (entry.is_directory() ? (entry.is_symlink() ? !fs::is_empty(entry) : has_data_file(entry))
+                             : entry.is_regular_file() && entry.file_size() != 0) {
+      return true;
+    }
   }
   return false;
+}
+
+}  // namespace
+
+bool is_path_present(const fs::path& path) {
+  const FileOperationScope scope(path.native());
+  try {
+    const fs::file_status status = fs::status(path);
+    return fs::is_directory(status) ? has_data_file(path) : fs::is_regular_file(status);
+  } catch (const fs::filesystem_error& error) {
+    if (const int code = error.code().value();
+        code == ENOENT || code == EACCES || code == ELOOP || code == ENAMETOOLONG)
+      return false;
+    throw_unavailable("cannot list input path {}: {}", quote_text(path.native()), error.code().message());
+  }
 }
 
 void AbsentPaths::add_path(const std::string& path) {

@@ -7,10 +7,12 @@
 
 namespace exactsplit {
 
-// Returns whether `path` is a file, or a directory with an entry whose name does not begin with a dot.
+// Returns whether `path` is a file, or a directory in which a listing would find a file that is not empty. Throws
+// kUnavailable for an I/O error.
 bool is_path_present(const std::filesystem::path& path);
 
-// The empty directories and the broken links that a listing has met. Each may be a mount that this machine lacks.
+// The directories without data and the broken links that a listing has met. Each may be a mount that this machine
+// lacks.
 class AbsentPaths {
  public:
   // Keeps only the 1,024 shortest paths, because every worker is asked about them.

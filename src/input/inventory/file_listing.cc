@@ -240,7 +240,6 @@ class FileLister {
                     quote_text(selection.root_uri + relative_path));
     }
     ancestors_.push_back(canonical_path);
-    const size_t previous_entry_count = entry_count_;
     for (const fs::directory_entry& child : fs::directory_iterator(canonical_path)) {
       FileOperationScope::record_progress();
       std::error_code error;  // A broken link is reported below, if it is selected.
@@ -272,7 +271,7 @@ class FileLister {
       }
     }
     ancestors_.pop_back();
-    if (absent_paths_ == nullptr || entry_count_ != previous_entry_count) return;
+    if (absent_paths_ == nullptr) return;
     if (const std::string path = selection.root_uri + relative_path; !is_path_present(path))
       absent_paths_->add_path(path);
   }

@@ -281,16 +281,22 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
     return inspect_shared_files(inspection, task_runner);
   };
   AbsentPaths absent_paths;
+  std::vector<InputFile> files;
   const auto check_mounts = [&] {
     const PathSet paths = absent_paths.list_paths();
-    check_absent_paths(paths, worker_directory_, [&](const WorkerIdentity& peer) {
-      // An earlier release takes the request for one to inspect no files.
-      const nlohmann::json request{
-          {"job", job_document}, {"uris", nlohmann::json::array()}, {"finds_paths", true}, {"absent_paths", paths}};
-      return send_request(peer, request).value("present_paths", PathSet());
-    });
+    check_absent_paths(
+        paths, files, worker_directory_, 10 * peer_client_.get_timeout(), [&](const WorkerIdentity& peer) {
+          // An earlier release takes the request for one to inspect no files.
+          const nlohmann::json request{
+              {"job", job_document}, {"uris", nlohmann::json::array()}, {"finds_paths", true}, {"absent_paths", paths}};
+          const Deadline deadline = steady_clock::now() + 2 * peer_client_.get_timeout();
+          try {
+            return send_request(peer, request, &deadline).value("present_paths", VolumesByPath());
+          } catch (const EarlierReleaseError&) {
+            return VolumesByPath();
+          }
+        });
   };
-  std::vector<InputFile> files;
   try {
     files = pin_input_snapshot(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, pin_files, &memory,
                                {}, &absent_paths);
@@ -507,7 +513,8 @@ nlohmann::json FileInspector::send_request(const WorkerIdentity& peer, const nlo
   peer_client_.download_response(peer, {.method = "POST", .path = kRoute, .body = encode_request(request)},
                                  append_chunk, kKeepAliveInterval);
   auto response = nlohmann::json::parse(body);
-  if (response.contains("missing_paths")) throw MissingMountError(peer, response.at("missing_paths").get<PathSet>());
+  if (response.contains("missing_paths"))
+    throw MissingMountError(response.at("error"), response.at("missing_paths").get<PathSet>());
   if (!response.contains("error")) return response;
   // This worker has accepted the same field.
   if (response.at("error").get_ref<const std::string&>().starts_with("invalid job at $.input.reader_version:"))
@@ -568,11 +575,8 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
 }
 
 nlohmann::json FileInspector::answer_request(const nlohmann::json& request, FileListMemory& memory) const {
-  if (request.contains("absent_paths")) {
-    auto paths = request.at("absent_paths").get<PathSet>();
-    std::erase_if(paths, std::not_fn(is_path_present));
-    return {{"present_paths", paths}};
-  }
+  if (request.contains("absent_paths"))
+    return {{"present_paths", find_present_paths(request.at("absent_paths").get<PathSet>())}};
   if (request.contains("finds_paths")) {
     const JobInput input = parse_job(request.at("job")).input;
     bool has_paths = has_files_at_paths(input.paths) &&

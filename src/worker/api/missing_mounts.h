@@ -1,26 +1,38 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
+#include <map>
 #include <set>
+#include <span>
 #include <string>
 
 #include "common/error.h"
+#include "common/mount.h"
+#include "input/inventory/input_file.h"
 #include "worker/membership/worker_directory.h"
 
 namespace exactsplit {
 
 using PathSet = std::set<std::string>;
 
-// A worker's listing is incomplete, because `paths` are absent on it and present on another worker.
+// A worker's listing lacks files that another worker has. A complete one is taken where all of `paths` are present.
 struct MissingMountError : Error {
-  MissingMountError(const WorkerIdentity& worker, PathSet missing_paths);
+  MissingMountError(const std::string& message, PathSet required_paths)
+      : Error(ErrorKind::kRefused, message), paths(std::move(required_paths)) {}
 
   PathSet paths;
 };
 
-// Throws MissingMountError if a reachable peer has one of this worker's `absent_paths`. `find_present_paths` asks one
-// peer, and is called concurrently.
-void check_absent_paths(const PathSet& absent_paths, WorkerDirectory& worker_directory,
-                        const std::function<PathSet(const WorkerIdentity&)>& find_present_paths);
+using VolumesByPath = std::map<std::string, Volume>;
+
+// Returns those of `paths` that are present on this worker.
+VolumesByPath find_present_paths(const PathSet& paths);
+
+// Throws MissingMountError if a peer has one of the `absent_paths` of the listing that gave `files`. `ask_peer` returns
+// a peer's find_present_paths, and is called concurrently. Retries for `timeout` until most of the pool has answered.
+void check_absent_paths(const PathSet& absent_paths, std::span<const InputFile> files,
+                        WorkerDirectory& worker_directory, std::chrono::milliseconds timeout,
+                        const std::function<VolumesByPath(const WorkerIdentity&)>& ask_peer);
 
 }  // namespace exactsplit
