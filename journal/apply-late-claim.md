@@ -1,4 +1,4 @@
-# A cancelled job's late _JOB refuses the next job (open)
+# A cancelled job's late _JOB refuses the next job
 
 **Found by** an independent tester of the core's fixes: `late_claim_of_cancelled_job`.
 
@@ -7,6 +7,8 @@ Release 0.4.1 does the same.
 
 **Cause.** The running `store_identity` writes `_JOB` after the deletion, and nothing removes it.
 
-**Fix.** None has been tried, for lack of time. Delete the output again, or name another.
+**Fix.** A job replaces a `_JOB` that is the directory's only permanent file, if the store has an abort for its record.
 
-**Test.** `test_late_claim_of_cancelled_job_does_not_refuse_next_job` is expected to fail.
+**Test.** `test_late_claim_of_cancelled_job_does_not_refuse_next_job` and `test_claim_without_parts_is_replaced_only_after_its_job_has_ended`.
+
+**Cost.** The removal is not atomic with its check. If it is delayed past another worker's claim, it removes that claim, and an unfinished job is refused.

@@ -11,6 +11,9 @@ does not wait in the first epoch of its first run, so invalid input is still ref
 
 **Test.** `test_refusal_of_restored_job_waits_for_its_output` and `test_new_job_with_invalid_input_is_refused_without_its_output`.
 
-**Cost.** Other refusals wait for the output, and remain cancellable. Only one worker of a job can withdraw, and only from a plan.
+**Cost.** Other refusals wait for the output, and remain cancellable. A worker can withdraw only from a plan.
+
+**Follow-up.** A tester who read the source found that EPERM also passed for an absent `_SUCCESS`. It is now treated like EACCES, which the
+first test covers. Other errors of an invalid path, such as ENOTDIR, count only on a worker that has the output's volume.
 
 **Tried.** Exempting the acceptor's whole process failed `test_refusal_after_live_restore_waits_for_the_output`.

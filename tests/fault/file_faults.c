@@ -93,7 +93,13 @@ int open(const char* path, int flags, ...) {
   snprintf(opened_directory, PATH_MAX, "%s", flags & O_DIRECTORY ? path : "");
   if (!is_revalidated && match_path("cached_absence", path) != kNone) return return_error(ENOENT);
   if (match_path("disconnected_mount", path) != kNone) return return_error(ENOTCONN);
+  if (match_path("forbidden_access", path) != kNone) return return_error(EPERM);
   return openat(AT_FDCWD, path, flags, mode);
+}
+
+int access(const char* path, int mode) {
+  if (match_path("forbidden_access", path) != kNone) return return_error(EPERM);
+  return syscall(SYS_faccessat, AT_FDCWD, path, mode);
 }
 
 int mkdir(const char* path, mode_t mode) {

@@ -1,6 +1,8 @@
 """An outage of an `apply` job's output delays the job, and only a permanent error refuses it."""
 
+import json
 import shutil
+import signal
 import threading
 
 import pytest
@@ -74,7 +76,12 @@ def test_output_is_refused_if_no_worker_has_permission(scenario, tmp_path, mode,
 
 @pytest.mark.parametrize("has_healthy_peer", [False, True])
 @pytest.mark.parametrize("expected_state", ["succeeded", "refused"])
-def test_refusal_of_restored_job_waits_for_its_output(scenario, tmp_path, expected_state, has_healthy_peer):
+@pytest.mark.parametrize(
+    ("fault", "expected_detail"), [("disconnected_mount", "not connected"), ("forbidden_access", "not permitted")]
+)
+def test_refusal_of_restored_job_waits_for_its_output(
+    scenario, tmp_path, expected_state, has_healthy_peer, fault, expected_detail
+):
     job_path = scenario.submit_and_stop("stop_before_link", "*/output/_JOB")
     shutil.copytree(scenario.deployment.store, tmp_path / "backup")
     if expected_state == "succeeded":
@@ -84,9 +91,9 @@ def test_refusal_of_restored_job_waits_for_its_output(scenario, tmp_path, expect
     shutil.rmtree(scenario.deployment.store)
     (tmp_path / "backup").rename(scenario.deployment.store)
     overwrite_input(scenario)
-    with scenario.file_faults.enable_fault("disconnected_mount", f"{scenario.output}*"):
+    with scenario.file_faults.enable_fault(fault, f"{scenario.output}*"):
         worker = scenario.start_worker(launcher=scenario.file_faults.launcher)
-        wait_for_missing_volume(worker, job_path, "not connected")
+        wait_for_missing_volume(worker, job_path, expected_detail)
         if has_healthy_peer:
             scenario.start_worker().wait_for_outcome(job_path)
     scenario.assert_state(worker.wait_for_outcome(job_path), expected_state)
@@ -120,7 +127,6 @@ def test_refusal_after_live_restore_waits_for_the_output(scenario, tmp_path):
     scenario.assert_state(scenario.start_observer().wait_for_outcome(job_path), "succeeded")
 
 
-@pytest.mark.xfail(strict=True, reason="nothing removes the _JOB that a cancelled job writes late")
 def test_late_claim_of_cancelled_job_does_not_refuse_next_job(s3_scenario):
     has_claim, is_released, is_forwarded = threading.Event(), threading.Event(), threading.Event()
 
@@ -146,6 +152,22 @@ def test_late_claim_of_cancelled_job_does_not_refuse_next_job(s3_scenario):
     s3_scenario.wait_for_idle_writer()
     status = worker.wait_for_outcome(s3_scenario.submit_job())
     assert status["state"] == "succeeded", status["error"]
+
+
+def test_claim_without_parts_is_replaced_only_after_its_job_has_ended(scenario):
+    worker = scenario.writer
+    with scenario.file_faults.enable_fault("full_disk", f"{scenario.output}/*"):
+        job_path = scenario.submit_job()
+        wait_for_missing_volume(worker, job_path, "No space")
+        (directory,) = scenario.deployment.store.glob(f"jobs/{job_path.split('/')[-1]}/{'?' * 16}")
+        identity = {"format": 2, "job_id": directory.parent.name, "record_checksum": directory.name}
+        worker.process.send_signal(signal.SIGSTOP)
+        (scenario.output / "_JOB").write_text(json.dumps(identity | {"inventory": "", "part_row_count": 1}))
+        other_worker = scenario.deployment.start_worker("--pool", "other")
+        assert "it is not empty" in other_worker.wait_for_outcome(scenario.submit_job(other_worker))["error"]
+        scenario.kill_writer()
+    assert other_worker.request_document(job_path + "/cancel", {})["state"] == "cancelled"
+    scenario.assert_state(other_worker.wait_for_outcome(scenario.submit_job(other_worker)), "succeeded")
 
 
 def test_refusal_moves_from_second_worker_without_the_output(scenario):

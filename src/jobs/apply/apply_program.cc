@@ -203,7 +203,7 @@ class ApplyProgram final : public StagedProgram {
       std::ignore = encode_rows(first_row);  // Refuses input without the policy's columns before anything is written.
       commit_.check_undecided();
       commit_.block_earlier_releases();
-      return {output_.claim_directory()};
+      return {commit_.claim_output(output_)};
     });
   }
 

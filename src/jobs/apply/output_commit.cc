@@ -44,6 +44,20 @@ void OutputCommit::check_undecided() const {
   if (store_.contains(key_)) throw_refused("cannot write to {}: the job has ended", quote_text(output_uri_));
 }
 
+uint64_t OutputCommit::claim_output(const OutputDirectory& output) const {
+  try {
+    return output.claim_directory();
+  } catch (const Error& error) {
+    if (error.get_kind() != ErrorKind::kRefused) throw;
+    const std::optional<OutputIdentity> owner = output.find_unused_claim();
+    if (!owner) throw;
+    const auto document = OutputCommit(store_, owner->job_id, owner->record_checksum, output_uri_, {}).load_document();
+    if (!document || document->at("decision") != "abort") throw;
+    output.remove_unused_claim(*owner);
+  }
+  return output.claim_directory();
+}
+
 void OutputCommit::commit_output(const OutputDirectory& output, const Bytes& summary) const {
   // An earlier release may have completed the output, with other keys in its _SUCCESS.
   const bool is_legacy_output = !output.check_parts(get_part_count(summary)).legacy_request_digest.empty();

@@ -37,6 +37,10 @@ class OutputCommit {
   // Throws kRefused if the job has a decision, from which abort_output then gives the outcome.
   void check_undecided() const;
 
+  // Returns output.claim_directory(). Replaces the unused claim of an aborted job, whose delayed write of _JOB may
+  // follow the deletion of its output.
+  [[nodiscard]] uint64_t claim_output(const OutputDirectory& output) const;
+
   // Checks the parts, commits, and writes `summary` to _SUCCESS. Throws kRefused if the job has another decision.
   void commit_output(const OutputDirectory& output, const Bytes& summary) const;
 

@@ -126,6 +126,16 @@ uint64_t OutputDirectory::claim_directory() const {
   return run_operation(kOperationTimeout, &OutputDirectory::store_identity);
 }
 
+std::optional<OutputIdentity> OutputDirectory::find_unused_claim() const {
+  return run_operation(kOperationTimeout, &OutputDirectory::read_unused_claim);
+}
+
+void OutputDirectory::remove_unused_claim(const OutputIdentity& identity) const {
+  run_operation(kOperationTimeout, [identity](const OutputDirectory& output) {
+    if (output.read_unused_claim() == identity) output.try_remove_object(kIdentityName);
+  });
+}
+
 void OutputDirectory::write_part(size_t part_index, Bytes bytes) const {
   run_operation(kOperationTimeout, [part_index, bytes = std::move(bytes)](const OutputDirectory& output) {
     output.write_file(get_part_name(part_index), bytes);
@@ -229,9 +239,12 @@ uint64_t OutputDirectory::store_identity() const {
 }
 
 std::optional<std::pair<OutputIdentity, Bytes>> OutputDirectory::read_summary() const {
-  // No worker has written to a path that a claim refuses. ENOENT may be cached, which read_identity handles.
-  if (const std::string path = prefix_ + kIdentityName;
-      !is_s3() && ::access(path.c_str(), R_OK) != 0 && errno != ENOENT && !is_retryable(errno, volume_)) {
+  // No worker has written to a path that a claim refuses. ENOENT may be cached, which read_identity handles. EPERM
+  // hides existing files too.
+  if (const std::string path = prefix_ + kIdentityName; !is_s3() && ::access(path.c_str(), R_OK) != 0 &&
+                                                        errno != ENOENT &&
+                                                        !is_retryable(errno == EPERM ? EACCES : errno, volume_)) {
+    check_volume();  // The path may be invalid only on a worker that lacks the volume.
     return std::nullopt;
   }
   const std::optional<OutputIdentity> stored = read_identity();
@@ -259,6 +272,14 @@ std::optional<OutputIdentity> OutputDirectory::read_identity() const {
   } catch (const std::exception&) {
     return std::nullopt;
   }
+}
+
+std::optional<OutputIdentity> OutputDirectory::read_unused_claim() const {
+  if (!is_s3() && ::access((prefix_ + kIdentityName).c_str(), R_OK) != 0) return std::nullopt;
+  if (!is_s3() && ::access(prefix_.c_str(), R_OK | W_OK) != 0) return std::nullopt;
+  std::set<std::string> names = list_names();
+  names.erase(kIdentityName);
+  return std::ranges::all_of(names, is_temporary_name) ? read_identity() : std::nullopt;
 }
 
 OutputIdentity OutputDirectory::check_identity() const {

@@ -48,6 +48,11 @@ class OutputDirectory {
   // create files atomically.
   [[nodiscard]] uint64_t claim_directory() const;
 
+  // Returns the content of _JOB if the directory has no other files than temporary ones.
+  [[nodiscard]] std::optional<OutputIdentity> find_unused_claim() const;
+  // Tries to remove _JOB if find_unused_claim still gives `identity`.
+  void remove_unused_claim(const OutputIdentity& identity) const;
+
   // Creates a part durably, unless it exists with the same rows.
   void write_part(size_t part_index, Bytes bytes) const;
 
@@ -87,6 +92,7 @@ class OutputDirectory {
   [[nodiscard]] std::optional<std::pair<OutputIdentity, Bytes>> read_summary() const;
   // Returns nothing if _JOB is absent or malformed.
   [[nodiscard]] std::optional<OutputIdentity> read_identity() const;
+  [[nodiscard]] std::optional<OutputIdentity> read_unused_claim() const;
   void check_volume() const;
   void check_writable(const std::string& name) const;
   // Returns the content of _JOB.
