@@ -177,7 +177,8 @@ def test_concurrent_jobs_with_long_categories_stay_within_limit(deployment):
         assert len({worker.wait_for_result(job_path) for job_path in job_paths}) == 1
 
 
-def test_overcommitted_jobs_stay_within_limit_beside_long_job_with_large_state(deployment):
+@pytest.mark.parametrize("small_job_count", [1, 4])
+def test_overcommitted_jobs_stay_within_limit_beside_long_job_with_large_state(deployment, small_job_count):
     column = pa.array([f"{index:0300}" for index in range(60_000)])
     job = create_categorical_job(deployment, {f"c{index}": column for index in range(3)})
     constant_column = pa.DictionaryArray.from_arrays(np.zeros(2**22, np.int8), ["0"])
@@ -193,7 +194,7 @@ def test_overcommitted_jobs_stay_within_limit_beside_long_job_with_large_state(d
 
         def submit_until_long_job_ends():
             if all(map(is_finished, job_paths)):
-                job_paths.extend(worker.submit_job(job) for _ in range(4))
+                job_paths.extend(worker.submit_job(job) for _ in range(small_job_count))
             return is_finished(long_job_path)
 
         wait_until(submit_until_long_job_ends, timeout=400)

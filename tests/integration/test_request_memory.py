@@ -98,10 +98,13 @@ def test_limit_named_for_unparsed_policy_suffices_for_its_job(deployment):
         worker.run_job(**submission)
 
 
-def test_limit_named_for_unparsed_job_suffices_for_training(deployment):
-    job = create_deep_job(deployment, 20_000, 64, 6, 1500)
-    with start_checked_worker(deployment, fetch_limit_for_submission(deployment, 64, job=job)) as worker:
-        worker.run_job(job)
+@pytest.mark.parametrize(("cutoff_count", "limit_mib"), [(1500, 64), (12_000, 160)])
+def test_limit_named_for_unparsed_job_suffices_for_training(deployment, cutoff_count, limit_mib):
+    job = create_deep_job(deployment, 20_000, 64, 6, cutoff_count)
+    with start_checked_worker(deployment, fetch_limit_for_submission(deployment, limit_mib, job=job)) as worker:
+        job_path = worker.submit_job(job)
+        wait_until(lambda: "progress" not in worker.request_document(job_path + "?wait_ms=5000"), timeout=500)
+        worker.wait_for_result(job_path)
 
 
 def test_many_stored_jobs_are_listed_and_indexed_within_limit(deployment):
