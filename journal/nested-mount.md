@@ -15,5 +15,19 @@ that has all of them builds the inventory. If there is none, the job is refused 
 
 **Cost.** Input with an empty directory takes one request to each worker, and waits for the request timeout of any that is paused.
 
-**Limit.** A mount that no reachable worker has is the same as an empty directory. Waiting for unreachable workers would stop valid jobs during
-every partition. `input.expected_row_count` covers that case.
+**Limit.** A mount that no reachable worker has is the same as an empty directory. A mount point that is absent too leaves no sign in
+the listing. Only a listing on every worker would show it, which was not tried. `input.expected_row_count` covers both cases.
+
+## A regression and gaps
+
+An independent tester of the fix found these.
+
+| Case | Fix |
+|---|---|
+| A marker file on a worker without mounts made it list the input, so a job that 0.4.1 got right lost rows | Only files that a listing would read count, and that worker must also have a sample of 1,024 of the acceptor's files |
+| So did a stale file below its mount point | A peer's files do not count if the acceptor has a deeper mount there |
+| A marker or an empty directory in the acceptor's mount point hid it | Every listed directory is searched for its first data file |
+| The workers with the volume were paused, restarting or had I/O errors | The acceptor waits up to 10 failure timeouts for most of the pool |
+| A peer's hung mount delayed the inventory by 63 s | A request ends after two failure timeouts, and the inventory takes 6 s |
+
+Each listed directory is now opened twice, which was not timed.
