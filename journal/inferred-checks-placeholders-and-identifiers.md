@@ -112,3 +112,6 @@ So such a pilot still passes if its value is a listed placeholder.
 
 **Cost.** A text column with two such numbers is read once more. The time was not measured. An outcome date whose listed placeholder has both labels,
 and some but not all of the control, may now need `--exclude`.
+
+**Comparison.** Of 204 confounded tables with various serial numbers and date formats, 150 are refused. The program before those rules also certifies the other 54.
+26 of them have dates that are not ISO 8601, with few rows for each value. That is open (`not_iso_8601`); no fix was tried, since ordering them needs a guess of the format.

@@ -60,8 +60,7 @@ enum class ValueType : uint8_t {
 struct ColumnDescription {
   std::string name;
   ValueType type = ValueType::kFloat;
-  bool has_long_values = false;  // As in ParquetChunk, for any row group.
-  bool has_null_type = false;    // All values are null, so `type` is arbitrary.
+  bool has_null_type = false;  // All values are null, so `type` is arbitrary.
 
   bool operator==(const ColumnDescription&) const = default;
 };

@@ -454,6 +454,12 @@ def test_refuses_ramp_up_along_categorical_serial_number(evaluate_rows):
     assert 'depends on column "application"' in evaluate_rows(rows, exit_code=2)
 
 
+@pytest.mark.xfail(strict=True, reason="texts have no order, and each bin has too few rows")
+def test_refuses_ramp_up_along_times_that_are_not_iso_8601(evaluate_rows):
+    times = DATES[0] + pd.to_timedelta(ROW_INDICES * 36 // 5, "min")
+    evaluate_rows(create_ramp_up().assign(contact_date=times.strftime("%Y/%m/%d %H:%M")), exit_code=2)
+
+
 MAY_FOLLOW_OUTCOME = pytest.mark.xfail(strict=True, reason="the same column may result from an outcome")
 
 

@@ -132,8 +132,6 @@ std::vector<ColumnDescription> describe_stored_columns(const std::string& uri, c
     columns.push_back({name, is_unsupported ? ValueType::kUnsupported : get_value_type(footer.schema->types[index])});
     columns.back().has_null_type =
         csv_options.reader_version >= 4 && !is_unsupported && footer.schema->types[index].has_null_type;
-    for (size_t group_index = 0; group_index + 1 < footer.first_rows.size(); ++group_index)
-      columns.back().has_long_values |= footer.get_chunk(group_index, index).has_long_values;
   }
   return columns;
 }

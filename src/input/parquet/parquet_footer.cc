@@ -168,13 +168,6 @@ ParquetFooter create_footer(ByteView encoded_schema) {
   return {.schema = last_schema, .shares_schema = shares_schema, .first_rows = {0}};
 }
 
-bool has_long_values(uint64_t uncompressed_bytes, uint64_t row_count) {
-  constexpr uint64_t kMaxIdentifierBytes = 160;  // A SHA-512 has 128 hexadecimal digits.
-  // A dictionary is held stored, uncompressed and copied, in 6 MiB of scratch memory.
-  constexpr uint64_t kMaxUnchargedChunkBytes = uint64_t{2} << 20;
-  return uncompressed_bytes > std::max(kMaxUnchargedChunkBytes, kMaxIdentifierBytes * row_count);
-}
-
 ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size) {
   using parquet::ApplicationVersion;
   ParquetFooter footer = create_footer(metadata.encoded_schema);
@@ -195,7 +188,7 @@ ParquetFooter convert_metadata(const FileMetadata& metadata, uint64_t file_size)
       if (leaf_index < 0) continue;
       const LeafChunk& chunk = chunks[leaf_index];
       footer.chunks.back() = {locate_chunk(chunk, row_count, file_size), chunk.dictionary_size, chunk.codec,
-                              is_always_compressed, has_long_values(chunk.uncompressed_size, row_count)};
+                              is_always_compressed};
       const uint64_t max_page_bytes = std::min<uint64_t>(footer.chunks.back().bytes.size(), INT32_MAX) +
                                       std::min<uint64_t>(chunk.uncompressed_size, INT32_MAX);
       footer.max_page_bytes = std::max(footer.max_page_bytes, max_page_bytes);

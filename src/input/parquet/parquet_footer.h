@@ -16,8 +16,6 @@ struct ParquetChunk {
   uint16_t codec = 0;            // As the file stores it. 0 is no compression.
   // Arrow before 3.0 marked compressed version 2 pages as uncompressed.
   bool is_always_compressed = false;
-  // Whether the mean value is longer than any common identifier, and a page may exceed a thread's scratch memory.
-  bool has_long_values = false;
 };
 
 // What a reader needs of a Parquet footer.

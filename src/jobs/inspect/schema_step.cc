@@ -13,7 +13,6 @@ namespace {
 void merge_column(const SchemaColumn& column, SchemaColumn& total) {
   total.type_mask |= column.type_mask;
   total.file_count += column.file_count;
-  total.has_long_values |= column.has_long_values;
 }
 
 Bytes encode_schema(const InputSchema& schema) {
@@ -23,7 +22,6 @@ Bytes encode_schema(const InputSchema& schema) {
     writer.write_string(name);
     writer.write_varint(column.type_mask);
     writer.write_varint(column.file_count);
-    writer.write_varint(column.has_long_values);
   }
   return writer.take_bytes();
 }
@@ -32,18 +30,15 @@ void add_encoded_schema(ByteView encoded, InputSchema& schema) {
   ByteReader reader(encoded);
   for (uint64_t remaining_count = reader.read_varint(); remaining_count > 0; --remaining_count) {
     SchemaColumn& total = schema[std::string(reader.read_string())];
-    merge_column({.type_mask = reader.read_varint(),
-                  .file_count = reader.read_varint(),
-                  .has_long_values = reader.read_varint() != 0},
-                 total);
+    merge_column({.type_mask = reader.read_varint(), .file_count = reader.read_varint()}, total);
   }
 }
 
 InputSchema read_file_schema(const Dataset& dataset, RowRange file_rows) {
   InputSchema schema;
-  for (const auto& [name, type, has_long_values, has_null_type] : dataset.describe_file(file_rows.begin)) {
-    const auto [entry, is_new] = schema.try_emplace(
-        name, SchemaColumn{has_null_type ? 0 : SchemaColumn::get_type_bit(type), 1, has_long_values});
+  for (const auto& [name, type, has_null_type] : dataset.describe_file(file_rows.begin)) {
+    const auto [entry, is_new] =
+        schema.try_emplace(name, SchemaColumn{has_null_type ? 0 : SchemaColumn::get_type_bit(type), 1});
     if (!is_new) entry->second.file_count = 0;
   }
   return schema;

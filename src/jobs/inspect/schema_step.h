@@ -10,9 +10,8 @@ namespace exactsplit {
 
 // How the files with rows store one column.
 struct SchemaColumn {
-  uint64_t type_mask = 0;        // One bit for each ValueType that occurs.
-  uint64_t file_count = 0;       // The files that have the column exactly once.
-  bool has_long_values = false;  // As in ColumnDescription, for any file.
+  uint64_t type_mask = 0;   // One bit for each ValueType that occurs.
+  uint64_t file_count = 0;  // The files that have the column exactly once.
 
   static constexpr uint64_t get_type_bit(ValueType type) { return uint64_t{1} << static_cast<int>(type); }
   [[nodiscard]] bool has_type(ValueType type) const { return (type_mask & get_type_bit(type)) != 0; }

@@ -22,8 +22,6 @@ constexpr CellKey kMissingKey = 0;
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 constexpr int64_t kDayOffset = int64_t{1} << 40;  // Exceeds the days of any stored date, so that keys are positive.
 constexpr int64_t kHoursPerDay = 24;
-constexpr int kYearBitCount = 14;
-constexpr int kTextYearShift = kCellKindShift - kYearBitCount;
 
 constexpr CellKey create_key(CellKind kind, uint64_t payload) {
   return static_cast<uint64_t>(kind) << kCellKindShift | payload;
@@ -58,26 +56,6 @@ CellKey convert_text(std::string_view text, char decimal_separator) {
   // Timestamps in other notations, such as "07/01/2023 14:30", then share the higher bits with those of their day.
   constexpr size_t kDateBytes = 10;
   return create_key(CellKind::kText, compute_crc32(text.substr(0, kDateBytes)) >> 2 << 32 | compute_crc32(text));
-}
-
-// Returns the first number of four digits in a text such as "2024-01", "Q1 2024" or "31DEC9999".
-std::optional<uint64_t> find_text_year(std::string_view text) {
-  constexpr size_t kYearDigitCount = 4;
-  for (const int index : {0, 1, 2, -1}) {
-    const std::string_view digits = find_digit_run(text, index);
-    if (digits.size() != kYearDigitCount) continue;
-    const bool has_one_number = find_digit_run(text, 0).begin() == find_digit_run(text, -1).begin();
-    if (has_one_number && !resembles_date(std::string(text))) break;
-    return std::stoul(std::string(digits));
-  }
-  return std::nullopt;
-}
-
-CellKey convert_dated_text(std::string_view text, char decimal_separator) {
-  const CellKey key = convert_text(text, decimal_separator);
-  if (get_cell_kind(key) != CellKind::kText) return key;
-  const uint64_t hash = (key - create_key(CellKind::kText, 0)) >> kYearBitCount;
-  return create_key(CellKind::kText, find_text_year(text).value_or(0) << kTextYearShift | hash);
 }
 
 CellKey convert_serial_text(std::string_view text, int run_index) {
@@ -157,7 +135,7 @@ class CellKeySink final : public ColumnSink {
 
 }  // namespace
 
-CellKey compute_text_key(std::string_view text) { return convert_dated_text(text, '.'); }
+CellKey compute_text_key(std::string_view text) { return convert_text(text, '.'); }
 
 double decode_number_key(CellKey key) {
   const uint64_t ordered_bits = key << 2;
@@ -176,12 +154,6 @@ std::string format_cell_key(CellKey key) {
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                     const CellKeyConsumer& consume, const NumericConsumer& consume_numbers) {
   CellKeySink sink(consume, consume_numbers, convert_text);
-  dataset.read_cells(column_name, rows, sink);
-}
-
-void read_dated_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
-                     const CellKeyConsumer& consume) {
-  CellKeySink sink(consume, {}, convert_dated_text);
   dataset.read_cells(column_name, rows, sink);
 }
 

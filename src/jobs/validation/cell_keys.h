@@ -26,7 +26,7 @@ inline constexpr size_t kMaxCellKeyBatchRows = 1024;
 
 inline CellKind get_cell_kind(CellKey key) { return static_cast<CellKind>(key >> kCellKindShift); }
 
-// Returns the key that read_dated_keys gives to a cell with the trimmed `text`.
+// Returns the key of a cell with the trimmed `text`.
 CellKey compute_text_key(std::string_view text);
 
 // Returns the least number that has `key`.
@@ -43,10 +43,6 @@ using CellKeyConsumer = std::function<void(uint64_t offset, std::span<const Cell
 // Thread-safe.
 void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                     const CellKeyConsumer& consume, const NumericConsumer& consume_numbers = {});
-
-// The same, but the key of a text such as "12/31/2024" has the year in its highest bits.
-void read_dated_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
-                     const CellKeyConsumer& consume);
 
 // The same, but a cell has the key of the last 15 digits of find_digit_run(text, run_index).
 void read_serial_keys(const Dataset& dataset, const std::string& column_name, RowRange rows, int run_index,

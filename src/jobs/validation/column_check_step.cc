@@ -145,7 +145,7 @@ class ColumnCheckStep final : public Step {
     const std::optional<InferredColumn>& column = tiles_[tile_index].inferred_column;
     if (!column) return "named";
     const std::optional<int> run_index = column->serial_run_index;
-    return run_index ? std::to_string(*run_index) : "dated";
+    return run_index ? std::to_string(*run_index) : "inferred";
   }
 
   [[nodiscard]] CacheKey get_cache_key(uint32_t tile_index, RowRange shard) const {
@@ -204,7 +204,7 @@ class ColumnCheckStep final : public Step {
 void InferredColumn::read_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                                const CellKeyConsumer& consume) const {
   if (serial_run_index) return read_serial_keys(dataset, column_name, rows, *serial_run_index, consume);
-  read_dated_keys(dataset, column_name, rows, consume);
+  read_cell_keys(dataset, column_name, rows, consume);
 }
 
 std::unique_ptr<Step> ColumnCheck::create_step(const JobContext& context, ProgressRange progress) const {
