@@ -150,3 +150,18 @@ def test_only_plain_http_needs_second_response(tmp_path, uses_tls, fetch_count):
         proxy.serve_request = record_size
         deployment.start_worker().run_job(JOB)
         assert sum(sizes) == fetch_count * proxy.file_system.get_file_info(f"{BUCKET}/input/a.csv").size
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one error status of a write is final")
+@pytest.mark.parametrize("name", ["part-", "_JOB", "_SUCCESS"])
+def test_corrupt_status_of_write_does_not_refuse_apply(proxy, worker, name):
+    def change_status(handler, response):
+        is_affected = handler.operation == "PUT" and name in handler.key
+        return response.replace(b"HTTP/1.1 200", b"HTTP/1.1 300", 1) if is_affected else response
+
+    proxy.put_table("input/a.parquet", TABLE)
+    parameters = {"policy": json.loads(worker.run_job(JOB)), "keys": ["x"], "output": f"s3://{BUCKET}/output"}
+    keys = corrupt_first_responses(proxy, change_status)
+    worker.run_job(JOB, kind="apply", parameters=parameters)
+    assert keys
+    assert pyarrow.parquet.read_table(f"{BUCKET}/output", filesystem=proxy.file_system).num_rows == TABLE.num_rows
