@@ -49,3 +49,15 @@ keep their bounds, for each of the two requests.
 
 **Cost.** Over plain HTTP, twice the requests and bytes for input. The time was not measured. Nothing changes with TLS. Counting a read only after its second
 response made a throttled job show no progress for 3 s, so each response counts when it arrives.
+
+## A corrupt status of a write
+
+**Found by** an independent tester (`corrupt_put_status_refuses_apply`): the status 200 of one PUT became 300, which refused an `apply` job.
+
+**Cause.** Only reads were confirmed.
+
+**Fix.** Over plain HTTP, a put, copy or deletion whose status would refuse it is repeated until two further consecutive responses agree.
+
+**Test.** `test_corrupt_status_of_write_does_not_refuse_apply`.
+
+**Cost.** Two more requests after such a status. None for a successful write.

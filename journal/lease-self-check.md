@@ -14,4 +14,17 @@ A takeover by the scanner was not built, because new plans would still have chos
 
 **Cost.** One read and one listing for each such renewal. New plans cannot use the `local://` files of a worker that fails the check.
 
-**Limit.** The check does not detect a worker that is denied only the reads of some other keys.
+## One unreadable prefix
+
+**Found by** an independent tester of that fix: `store_prefix_denied_on_member` and `only_member_cannot_save_outcome`. A worker that could not read
+`records/` or `outcomes/` kept its one-member jobs.
+
+**Cause.** The check read only the marker, and a failed save requested no check.
+
+**Fix.** The check also looks up and reads an absent key below both prefixes. A failed save requests it, unless the output of `apply` failed.
+
+**Test.** `test_jobs_succeed_beside_worker_that_cannot_read_prefix`.
+
+**Cost.** Four more store calls for each check.
+
+**Limit.** The check does not detect a worker that is denied only existing objects, or other prefixes.

@@ -326,8 +326,22 @@ class S3Client::Implementation {
     return outcome.GetResultWithOwnership();
   }
 
+  // Like send_with_retries, but see S3Options::confirms_responses. Callers confirm the status 412 with a HEAD request,
+  // and the body's error code confirms the status 404.
+  template <typename Function>
+  auto send_write(const std::string& bucket, const Function& send_attempt) {
+    const auto send_request = [&] { return send_with_retries(bucket, send_attempt); };
+    auto outcome = send_request();
+    if (outcome.IsSuccess() || !needs_confirmation() || is_transient(outcome.GetError()) ||
+        is_denial(outcome.GetError()) || has_not_found_code(outcome) ||
+        has_error_status(outcome, HttpResponseCode::PRECONDITION_FAILED)) {
+      return outcome;
+    }
+    return send_until_confirmed(send_request, [](const auto& /*result*/) { return uint64_t{0}; });
+  }
+
   s3::PutObjectOutcome send_put(s3::PutObjectRequest request, ByteView bytes) {
-    return send_with_retries(request.GetBucket(), [&](auto& client) {
+    return send_write(request.GetBucket(), [&](auto& client) {
       request.SetBody(std::make_shared<std::stringstream>(Bytes(bytes)));
       return client.PutObject(request);
     });
@@ -499,14 +513,13 @@ bool S3Client::put_object_if_absent(const S3Location& location, ByteView bytes) 
 bool S3Client::copy_object(const S3Location& source, const S3Location& destination) {
   auto request = create_request<s3::CopyObjectRequest>(destination);
   request.SetCopySource(source.bucket + '/' + source.key);
-  const auto outcome =
-      implementation_->send_with_retries(request.GetBucket(), [&](auto& client) -> s3::CopyObjectOutcome {
-        s3::CopyObjectOutcome attempt = client.CopyObject(request);
-        // The server sends the status 200 before it has finished.
-        if (attempt.IsSuccess() && !attempt.GetResult().GetCopyObjectResultDetails().LastModifiedHasBeenSet())
-          return create_response_error("the response is no CopyObjectResult with LastModified");
-        return attempt;
-      });
+  const auto outcome = implementation_->send_write(request.GetBucket(), [&](auto& client) -> s3::CopyObjectOutcome {
+    s3::CopyObjectOutcome attempt = client.CopyObject(request);
+    // The server sends the status 200 before it has finished.
+    if (attempt.IsSuccess() && !attempt.GetResult().GetCopyObjectResultDetails().LastModifiedHasBeenSet())
+      return create_response_error("the response is no CopyObjectResult with LastModified");
+    return attempt;
+  });
   if (is_object_absent(outcome)) return false;
   check_outcome(outcome, "copy to", destination);
   return true;
@@ -514,8 +527,8 @@ bool S3Client::copy_object(const S3Location& source, const S3Location& destinati
 
 void S3Client::delete_object(const S3Location& location) {
   const auto request = create_request<s3::DeleteObjectRequest>(location);
-  const auto outcome = implementation_->send_with_retries(request.GetBucket(),
-                                                          [&](auto& client) { return client.DeleteObject(request); });
+  const auto outcome =
+      implementation_->send_write(request.GetBucket(), [&](auto& client) { return client.DeleteObject(request); });
   if (!is_object_absent(outcome)) check_outcome(outcome, "delete", location);
 }
 

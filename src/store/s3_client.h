@@ -47,7 +47,7 @@ struct S3Options {
       10000};  // Aborts a connection attempt, or a transfer below the minimum speed.
   std::chrono::milliseconds credential_process_timeout{30000};
   // Whether a read over plain HTTP is repeated until two consecutive responses agree. It throws kUnavailable if none
-  // do, except for a listing, whose objects may keep changing.
+  // do, except for a listing, whose objects may keep changing. A write is repeated if its status would refuse it.
   bool confirms_responses = false;
 };
 

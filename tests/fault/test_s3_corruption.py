@@ -152,7 +152,6 @@ def test_only_plain_http_needs_second_response(tmp_path, uses_tls, fetch_count):
         assert sum(sizes) == fetch_count * proxy.file_system.get_file_info(f"{BUCKET}/input/a.csv").size
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one error status of a write is final")
 @pytest.mark.parametrize("name", ["part-", "_JOB", "_SUCCESS"])
 def test_corrupt_status_of_write_does_not_refuse_apply(proxy, worker, name):
     def change_status(handler, response):

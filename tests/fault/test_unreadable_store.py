@@ -1,7 +1,7 @@
 """One worker can write its lease, but cannot read the store."""
 
 import pytest
-from deployment import FINAL_STATES, Deployment
+from deployment import Deployment
 from s3_fault_proxy import FaultHandler, run_fault_proxy
 from s3_servers import BUCKET, get_client_variables
 from support.program import wait_until
@@ -28,7 +28,6 @@ def test_jobs_succeed_beside_worker_that_cannot_read_store(tmp_path, denied_oper
         wait_until(lambda: denied_worker.address in worker.list_worker_addresses())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the self-check reads only the marker and the lease")
 @pytest.mark.parametrize("denied_prefix", ["records", "outcomes"])
 def test_jobs_succeed_beside_worker_that_cannot_read_prefix(tmp_path, denied_prefix):
     def serve_request(handler):
@@ -46,7 +45,6 @@ def test_jobs_succeed_beside_worker_that_cannot_read_prefix(tmp_path, denied_pre
         worker = deployment.start_worker("--failure-timeout", "1s")
         proxy.serve_request = serve_request
         job_paths = [worker.submit_job(job, worker_count=1) for job in jobs]
-        wait_until(lambda: all(worker.request_document(path)["state"] in FINAL_STATES for path in job_paths), 30)
         for job_path in job_paths:
             worker.wait_for_result(job_path)
         proxy.serve_request = FaultHandler.forward_request

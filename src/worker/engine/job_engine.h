@@ -57,7 +57,7 @@ struct JobProgress {
   uint64_t epoch = 0;
   uint64_t worker_count = 0;
   uint64_t row_count = 0;
-  bool needs_self_check = false;  // This worker is stalled, or the store calls of its proposal fail.
+  bool needs_self_check = false;  // This worker is stalled, or the store calls of its proposal or save fail.
 };
 
 struct EngineStatistics {

@@ -201,6 +201,7 @@ std::optional<JobProgress> JobHost::get_progress() const {
   progress->state = "waiting";
   progress->detail = save_error_->what();
   progress->cause = save_error_->get_cause();
+  progress->needs_self_check |= !is_output_error(*save_error_);
   return progress;
 }
 
