@@ -31,3 +31,11 @@ An independent tester of the fix found these.
 | A peer's hung mount delayed the inventory by 63 s | A request ends after two failure timeouts, and the inventory takes 6 s |
 
 Each listed directory is now opened twice, which was not timed.
+
+A second independent tester found five more, which the same test file covers:
+
+| Case | Fix |
+|---|---|
+| A file that the job's pattern excludes hid a mount point, or on a peer got the job refused. An I/O error on an excluded link blocked the job | The search for a data file follows the pattern |
+| An unrelated mount above the input made the acceptor ignore the file server's files | A peer is ignored only if it also lacks one of the acceptor's files |
+| The only worker with the volume had an I/O error, and the others were a majority | The acceptor also waits for such a peer, for up to 10 failure timeouts |

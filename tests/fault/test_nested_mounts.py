@@ -20,9 +20,9 @@ def job(deployment):
     return deployment.generate_job("--files", 3)
 
 
-def start_with_volumes(deployment, job, volume_indices, has_links=False):
+def start_with_volumes(deployment, job, volume_indices, has_links=False, launcher=()):
     """Each file is on its own volume. An absent volume is an empty directory or a broken link."""
-    worker, directory = start_machine(deployment, [])
+    worker, directory = start_machine(deployment, [], launcher=launcher)
     for index, path in enumerate(list_files(job)):
         mount_point = directory / f"volume{index}"
         volume = directory.parent / mount_point.name if has_links else mount_point
@@ -73,6 +73,11 @@ def test_io_error_on_linked_directory_does_not_refuse_job(deployment, job, file_
     assert worker.wait_for_result(job_path) == worker.run_job(job)
 
 
+def start_with_bind_mount(deployment, volume, mount_point):
+    script = 'mount --bind "$1" "$2"; shift 2; exec "$@"'
+    return deployment.start_worker(launcher=[*UNSHARE, "--mount", "sh", "-ec", script, "sh", volume, mount_point])
+
+
 def get_mount_point(deployment, machine_index, volume_index):
     return deployment.directory / f"machine{machine_index}/mount/volume{volume_index}"
 
@@ -120,7 +125,48 @@ def test_file_below_mount_point_of_another_worker_is_ignored(deployment, job):
     (mount_point / "incoming").mkdir(parents=True)
     shutil.copy(list_files(job)[0], mount_point / "incoming")
     (volume / "incoming").mkdir()
-    script = 'mount --bind "$1" "$2"; shift 2; exec "$@"'
-    worker = deployment.start_worker(launcher=[*UNSHARE, "--mount", "sh", "-ec", script, "sh", volume, mount_point])
+    worker = start_with_bind_mount(deployment, volume, mount_point)
     deployment.start_worker()
     assert worker.run_job(replace_input(job, paths=[str(mount_point)])) == worker.run_job(job)
+
+
+def test_file_that_the_pattern_excludes_is_no_sign_of_a_volume(deployment, job):
+    workers = [start_with_volumes(deployment, job, each) for each in ([0, 1], [0, 1, 2])]
+    for machine_index in (0, 1):
+        get_mount_point(deployment, machine_index, 3).mkdir()
+    for volume_index in (2, 3):
+        (get_mount_point(deployment, 0, volume_index) / "NOT_MOUNTED.txt").write_text("not mounted")
+    for worker in workers:
+        assert worker.run_job(replace_input(job, paths=[MOUNT_PATH + "/**/*.parquet"])) == worker.run_job(job)
+
+
+def test_io_error_on_unselected_link_does_not_delay_job(deployment, job, file_faults):
+    worker = deployment.start_worker(launcher=file_faults.launcher)
+    expected, directory = worker.run_job(job), list_files(job)[0].parent
+    for index in range(100):
+        (directory / f"link{index}").symlink_to(deployment.store)
+    with file_faults.enable_fault("stale_status", f"{directory}/link*"):
+        job_path = worker.submit_job(replace_input(job, paths=[f"{directory}/*.parquet"]))
+        wait_until(lambda: worker.request_document(job_path)["state"] in ("succeeded", "waiting"))
+        assert worker.send_request("GET", job_path + "/result").body == expected
+
+
+def test_job_waits_for_volume_with_io_error_on_a_minority(deployment, job, file_faults):
+    worker, _ = (start_with_volumes(deployment, job, [0, 1]) for _ in range(2))
+    start_with_volumes(deployment, job, [0, 1, 2], launcher=file_faults.launcher)
+    with file_faults.enable_fault("stale_status", "*/volume2/"):
+        job_path = worker.submit_job(replace_input(job, paths=[MOUNT_PATH]))
+        file_faults.wait_for_injection("stale_status")
+    assert worker.wait_for_result(job_path) == worker.run_job(job)
+
+
+def test_mount_above_the_input_does_not_hide_a_missing_volume(deployment, job):
+    directory, disk = list_files(job)[0].parent, deployment.directory / "disk"
+    for index, path in enumerate(list_files(job)):
+        target = path.rename(deployment.directory / path.name)
+        for root in (directory, disk):
+            (root / f"volume{index}").mkdir(parents=True)
+            if root == directory or index == 0:
+                (root / f"volume{index}" / path.name).symlink_to(target)
+    server = deployment.start_worker()
+    assert start_with_bind_mount(deployment, disk, directory).run_job(job) == server.run_job(job)

@@ -14,14 +14,14 @@ namespace fs = std::filesystem;
 
 namespace {
 
-bool has_data_file(const fs::path& directory) {
+bool has_data_file(const fs::path& directory, const PathPattern& pattern) {
   for (const auto& entry : fs::directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
     FileOperationScope::record_progress();
-    const std::string name = entry.path().filename();
-    if (name.starts_with('.') || (name.starts_with('_') && !is_partition_name(name))) continue;
+    const std::string& path = entry.path().native();
+    if (!pattern.selects_descendant(path + '/')) continue;
     // A link to a directory is not followed, because links could cycle.
-    if (entry.is_directory() ? (entry.is_symlink() ? !fs::is_empty(entry) : has_data_file(entry))
-                             : entry.is_regular_file() && entry.file_size() != 0) {
+    if (entry.is_directory() ? (entry.is_symlink() ? !fs::is_empty(entry) : has_data_file(entry, pattern))
+                             : pattern.selects(path) && entry.is_regular_file() && entry.file_size() != 0) {
       return true;
     }
   }
@@ -30,27 +30,27 @@ bool has_data_file(const fs::path& directory) {
 
 }  // namespace
 
-bool is_path_present(const fs::path& path) {
-  const FileOperationScope scope(path.native());
+bool is_path_present(const SelectedPath& path) {
+  const FileOperationScope scope(path.first);
   try {
-    const fs::file_status status = fs::status(path);
-    return fs::is_directory(status) ? has_data_file(path) : fs::is_regular_file(status);
+    const fs::file_status status = fs::status(path.first);
+    return fs::is_directory(status) ? has_data_file(path.first, PathPattern(path.second)) : fs::is_regular_file(status);
   } catch (const fs::filesystem_error& error) {
     if (const int code = error.code().value();
         code == ENOENT || code == EACCES || code == ELOOP || code == ENAMETOOLONG)
       return false;
-    throw_unavailable("cannot list input path {}: {}", quote_text(path.native()), error.code().message());
+    throw_unavailable("cannot list input path {}: {}", quote_text(path.first), error.code().message());
   }
 }
 
-void AbsentPaths::add_path(const std::string& path) {
+void AbsentPaths::add_path(const SelectedPath& path) {
   constexpr size_t kMaxPathCount = 1024;
-  if (!is_valid_utf8(path)) return;  // Files below it would be refused.
-  paths_by_size_.emplace(path.size(), path);
+  if (!is_valid_utf8(path.first)) return;  // Files below it would be refused.
+  paths_by_size_.emplace(path.first.size(), path);
   if (paths_by_size_.size() > kMaxPathCount) paths_by_size_.erase(std::prev(paths_by_size_.end()));
 }
 
-std::set<std::string> AbsentPaths::list_paths() const {
+PathSet AbsentPaths::list_paths() const {
   const auto paths = std::views::values(paths_by_size_);
   return {paths.begin(), paths.end()};
 }

@@ -130,6 +130,7 @@ class FileLister {
   struct Selection {
     std::string root_uri;  // Ends in "/".
     PathPattern pattern;
+    std::string absolute_pattern;
   };
 
   // The path of a directory ends in "/".
@@ -204,7 +205,8 @@ class FileLister {
     probe_ancestors(entry);
     used_directories_.insert(append_slash(entry.path()));
     const std::string pattern = uri.substr(root.size()) + (has_final_slash && root != uri ? "/" : "");
-    add_directory({append_slash(root_uri), PathPattern(pattern, reader_version_)}, "", entry);
+    add_directory({append_slash(root_uri), PathPattern(pattern, reader_version_), append_slash(root_uri) + pattern}, "",
+                  entry);
   }
 
   void probe_ancestors(const fs::path& canonical_path) {
@@ -256,7 +258,8 @@ class FileLister {
         throw_refused("cannot list input.paths: more than {} files and directories", kMaxListedEntryCount);
       }
       if (error) {
-        if (absent_paths_ != nullptr) absent_paths_->add_path(selection.root_uri + child_path);
+        if (absent_paths_ != nullptr)
+          absent_paths_->add_path({selection.root_uri + child_path, selection.absolute_pattern});
         throw fs::filesystem_error("status", child.path(), error);
       }
       const fs::directory_entry target = child.is_symlink() ? fs::directory_entry(fs::canonical(child)) : child;
@@ -272,7 +275,7 @@ class FileLister {
     }
     ancestors_.pop_back();
     if (absent_paths_ == nullptr) return;
-    if (const std::string path = selection.root_uri + relative_path; !is_path_present(path))
+    if (const SelectedPath path{selection.root_uri + relative_path, selection.absolute_pattern}; !is_path_present(path))
       absent_paths_->add_path(path);
   }
 

@@ -283,9 +283,9 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
   AbsentPaths absent_paths;
   std::vector<InputFile> files;
   const auto check_mounts = [&] {
-    const PathSet paths = absent_paths.list_paths();
     check_absent_paths(
-        paths, files, worker_directory_, 10 * peer_client_.get_timeout(), [&](const WorkerIdentity& peer) {
+        absent_paths.list_paths(), files, worker_directory_, 10 * peer_client_.get_timeout(),
+        [&](const WorkerIdentity& peer, const PathSet& paths) {
           // An earlier release takes the request for one to inspect no files.
           const nlohmann::json request{
               {"job", job_document}, {"uris", nlohmann::json::array()}, {"finds_paths", true}, {"absent_paths", paths}};

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/task_runner.h"
+#include "input/inventory/absent_paths.h"
 #include "input/inventory/file_inspection.h"
 #include "input/inventory/file_list_memory.h"
 #include "net/http/http_server.h"
@@ -56,7 +57,7 @@ class FileInspector {
   // Throws AbsentPathError with `refusal` if no other worker has the paths, or with their refusal if they lack memory.
   // The other worker must also have `required_paths`.
   [[nodiscard]] Inventory delegate_inventory(const nlohmann::json& job_document, const Error& refusal,
-                                             FileListMemory& memory, std::set<std::string> required_paths = {}) const;
+                                             FileListMemory& memory, PathSet required_paths = {}) const;
   [[nodiscard]] std::vector<InputFile> inspect_shared_files(Inspection& inspection, TaskRunner& task_runner) const;
   void share_inspection(Inspection& inspection) const;
   void delegate_batches(Inspection& inspection, const WorkerIdentity& peer, size_t batch_size) const;
