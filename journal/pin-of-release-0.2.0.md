@@ -13,4 +13,5 @@ restore has lost may have written it.
 
 **Cost.** One more read for such a job.
 
-An independent tester of the fix found that an empty directory among the paths counted as a disagreement. Such paths are now ignored.
+An independent tester of the fix found that an empty directory among the paths counted as a disagreement. Such paths are now ignored,
+but only while they are empty: another tester showed that a lost job's pin otherwise omitted a whole path.

@@ -108,3 +108,15 @@ def test_cancellation_by_release_0_2_0_ends_only_an_earlier_submission(tmp_path,
         outcome_path.unlink()
         write_object(outcome_path, json.dumps(outcome).encode() + b"\n")
         assert deployment.start_worker().wait_for_outcome(job_path)["state"] == expected_state
+
+
+def test_pin_of_release_0_2_0_without_one_of_the_paths_is_ignored(tmp_path):
+    paths = [str(tmp_path / f"{seed}.parquet") for seed in range(2)]
+    for seed, path in enumerate(paths):
+        pyarrow.parquet.write_table(create_table(seed=seed), path)
+    with Deployment(tmp_path) as deployment:
+        request = {"job": create_job(input={"paths": paths[:1], "reader_version": 1})}
+        digest = deployment.start_worker("--pool", "inventory").request_document("/v1/inventories", request)["digest"]
+        write_job_of_release(deployment.store, create_job(input={"paths": paths}), "")
+        write_object(deployment.store / "jobs" / JOB_ID / "inventory", digest.encode())
+        assert json.loads(deployment.start_worker().wait_for_result(f"/v1/jobs/{JOB_ID}"))["row_count"] == 2400

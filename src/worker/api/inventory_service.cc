@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/canonical_json.h"
+#include "input/inventory/absent_paths.h"
 #include "input/inventory/inventory_agreement.h"
 #include "input/inventory/path_index.h"
 #include "input/io/file_uri.h"
@@ -41,8 +42,11 @@ void check_absolute_paths(const JobInput& input) {
 bool is_in_agreement(const Inventory& inventory, JobInput input) {
   input.is_replay = false;  // A replay's paths are not compared.
   // Release 0.2.0 accepted empty directories.
-  while (const auto path = PathIndex(input.paths, inventory.reader_version).find_path_without_files(inventory.files))
-    std::erase(input.paths, std::string(*path));
+  while (const auto path = PathIndex(input.paths, inventory.reader_version).find_path_without_files(inventory.files)) {
+    const std::string directory(*path);
+    if (is_uri(directory) || is_path_present({directory, directory})) return false;
+    std::erase(input.paths, directory);
+  }
   try {
     check_inventory_agreement(inventory, input);
     return true;
