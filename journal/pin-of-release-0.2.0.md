@@ -15,3 +15,5 @@ restore has lost may have written it.
 
 An independent tester of the fix found that an empty directory among the paths counted as a disagreement. Such paths are now ignored,
 but only while they are empty: another tester showed that a lost job's pin otherwise omitted a whole path.
+
+**Open.** If the lost job also stored a plan, the resumed job takes that plan's inventory, as in 0.4.1. No fix was tried.

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from deployment import Deployment
 from support.program import wait_until
+from test_old_defaults import write_object
 
 STORES_DIRECTORY = Path(__file__).parent.parent / "golden/stores"
 REQUEST_IDS = ["accepted", "planned", "finished"]  # The latest first.
@@ -41,3 +42,14 @@ def test_unfinished_jobs_of_earlier_release_finish_with_its_result(tmp_path, rel
         assert [job["request_id"] for job in worker.request_document("/v1/jobs")["jobs"]] == REQUEST_IDS
         wait_until(lambda: not any(store.glob("active/*")))
     assert (store / "outcomes" / get_job_id("finished")).read_bytes() == finished_outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plan of release 0.2.0 does not name its record")
+def test_job_of_release_0_2_0_does_not_inherit_the_plan_of_a_lost_job(tmp_path):
+    store = shutil.copytree(STORES_DIRECTORY / "0.2.0", tmp_path / "store", copy_function=shutil.copyfile)
+    job_id = get_job_id("planned")
+    record = (store / "records" / job_id).read_bytes().split(b"\n")[1].replace(b"rows=2000", b"rows=3000")
+    write_object(store / "records" / job_id, record)
+    shutil.rmtree(store / "active")
+    with Deployment(tmp_path) as deployment:
+        assert json.loads(deployment.start_worker().wait_for_result(f"/v1/jobs/{job_id}"))["row_count"] == 3000
