@@ -7,8 +7,8 @@
 **Cause.** deltalake 1.5 decodes the table's path twice when it reads the log. Passing a `file:` URI does not help.
 
 **Fix.** If the real path has a percent escape, deltalake opens a temporary directory with symbolic links to the table's entries.
-Tables on S3 are unchanged, and were not tested with such a prefix.
+On S3, a later tester got the other table's files (`delta_s3_percent_lists_other_table`). S3 has no links, so such a prefix is refused.
 
-**Test.** `test_lists_table_whose_directory_has_percent_escape`.
+**Test.** `test_lists_table_whose_directory_has_percent_escape` and `test_refuses_s3_prefix_with_percent_escape`.
 
-**Cost.** One temporary link for each top-level entry of such a table.
+**Cost.** One temporary link for each top-level entry of such a table. The S3 prefix `a b` must be written with its space.

@@ -44,6 +44,13 @@ Test: `test_respelled_interval_is_routed_only_if_training_matched_it`. Cost: one
 **Open.** A policy names the digest of its own columns. If it cited a manifest with more, the store has no such manifest, so the refusal stays.
 Its test is expected to fail.
 
+So are the tests of two wrong decisions that an independent tester found. No fix was run for either.
+
+| Find | Cause | Why the small fix is unsafe | Test |
+|---|---|---|---|
+| `distinct_spellings_unmatches_trained_intervals` | `--distinct-spellings` also disables `IntervalMatcher` | With the matcher, `apply` would silently differ from SQL and from another store | `test_distinct_spellings_matches_intervals_that_training_matched` |
+| `dataframe_matches_untrained_interval` | `match_document_spellings` respells without the marker | Without respelling, correct policies from another store would be refused | `test_python_client_does_not_match_intervals_that_training_distinguished` |
+
 **Tried and undone.** All spellings shared one bin, and a policy that split on an interval had a new key, which routing and SQL followed. That
 removed this refusal and the one of `compare_policies`. But it changed the digest of every correct policy on a `pd.cut` column, added a key to a
 released format, and silently merged texts such as `(v2.0)` and `(v2)`. Two refusals that name their cause are the smaller harm.

@@ -27,6 +27,7 @@ KNOWN_READER_FEATURES = {
     "vacuumProtocolCheck",
     "variantType",
 }
+PERCENT_ESCAPE_PATTERN = re.compile("%[0-9A-Fa-f]{2}")
 
 
 def list_delta_files(
@@ -62,10 +63,16 @@ def _alias_escaped_directory(table_uri: str) -> Iterator[tuple[str, str | None]]
     """Yields the URI that deltalake must open and, if that is an alias, the table's own.
 
     deltalake 1.5 percent-decodes a directory's real path, so it would read the log of `a b` for the table `a%20b`.
+    Raises ValueError for such a prefix on S3, which can have no alias.
     """
+    if convert_hadoop_uri(table_uri).startswith("s3://") and (escape := PERCENT_ESCAPE_PATTERN.search(table_uri)):
+        raise ValueError(
+            f"table_uri has the percent escape {escape[0]!r}, which deltalake decodes but a job reads literally; "
+            "write the character itself, or copy the table to a prefix without a percent escape"
+        )
     path = unquote(convert_hadoop_uri(table_uri)) if table_uri.startswith("file:") else table_uri
     directory = None if "://" in path else Path(os.path.realpath(os.path.expanduser(path)))
-    if directory is None or not re.search("%[0-9A-Fa-f]{2}", str(directory)) or not directory.is_dir():
+    if directory is None or not PERCENT_ESCAPE_PATTERN.search(str(directory)) or not directory.is_dir():
         yield table_uri, None
         return
     with tempfile.TemporaryDirectory(prefix="exactsplit-") as alias:

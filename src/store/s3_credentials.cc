@@ -113,10 +113,14 @@ class ProfileSection {
   }
 
   [[nodiscard]] bool is_present() const { return profile_.has_value(); }
-  [[nodiscard]] std::string get_process_command() const { return get_value("credential_process"); }
+  // If a profile has several sections, get_value sees only the last, but the SDK's typed getters see all of them.
+  [[nodiscard]] std::string get_process_command() const {
+    const std::string command = get_value("credential_process");
+    return command.empty() && profile_ ? profile_->GetCredentialProcess() : command;
+  }
   [[nodiscard]] AWSCredentials get_keys() const {
     const std::string key_id = get_value("aws_access_key_id");
-    if (key_id.empty()) return {};
+    if (key_id.empty()) return profile_ ? profile_->GetCredentials() : AWSCredentials();
     return {key_id, get_value("aws_secret_access_key"), get_value("aws_session_token")};
   }
 

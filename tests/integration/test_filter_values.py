@@ -6,11 +6,13 @@ from decimal import Decimal
 from uuid import UUID
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
+from exactsplit import RefusedError, apply_policy
 from support.jobs import create_job, create_table, replace_values, write_job
-from support.program import REPOSITORY, read_json, read_line, run_command
+from support.program import PROGRAM, REPOSITORY, read_json, read_line, run_command
 from support.reference import run_reference
 
 LIMIT = 10**18
@@ -311,8 +313,8 @@ def test_policy_on_manifest_with_other_interval_spelling_applies_to_its_training
     run_command("apply", tmp_path / "policy.json", tmp_path / "long/data", *options)
 
 
-@pytest.mark.parametrize("reader_version", [3, 4])
-def test_respelled_interval_is_routed_only_if_training_matched_it(cluster, tmp_path, reader_version):
+def train_on_two_interval_spellings(cluster, tmp_path, reader_version):
+    """Returns the policy's path. The job cites a manifest that has only the first spelling."""
     job = {"label": {"column": "accepted"}, "features": ["band"], "categorical": ["band"], "tree": {"max_depth": 1}}
     tables = [
         pa.table({"band": ["(0, 5]", "(5, 9]"] * 2000, "accepted": [1, 0] * 2000}),
@@ -324,6 +326,17 @@ def test_respelled_interval_is_routed_only_if_training_matched_it(cluster, tmp_p
     job["input"]["reader_version"] = reader_version
     job_path.write_text(json.dumps(job))
     (policy_path := tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
+    return policy_path
+
+
+def assert_training_leaf_counts(policy_path, leaves):
+    for node in json.loads(policy_path.read_text())["nodes"][1:]:
+        assert leaves.count(node["id"]) == sum(node["counts"][0])
+
+
+@pytest.mark.parametrize("reader_version", [3, 4])
+def test_respelled_interval_is_routed_only_if_training_matched_it(cluster, tmp_path, reader_version):
+    policy_path = train_on_two_interval_spellings(cluster, tmp_path, reader_version)
     arguments = [
         "apply",
         policy_path,
@@ -339,8 +352,28 @@ def test_respelled_interval_is_routed_only_if_training_matched_it(cluster, tmp_p
         arguments.append("--distinct-spellings")
     run_command(*arguments)
     leaves = pyarrow.parquet.read_table(arguments[arguments.index("--output") + 1])["leaf"].to_pylist()
-    for node in json.loads(policy_path.read_text())["nodes"][1:]:
-        assert leaves.count(node["id"]) == sum(node["counts"][0])
+    assert_training_leaf_counts(policy_path, leaves)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--distinct-spellings compares bytes in all columns")
+def test_distinct_spellings_matches_intervals_that_training_matched(cluster, tmp_path):
+    policy_path = train_on_two_interval_spellings(cluster, tmp_path, reader_version=4)
+    options = ["--key=band", "--distinct-spellings", "--output", tmp_path / "output", *cluster.arguments]
+    run_command("apply", policy_path, tmp_path / "data", *options)
+    assert_training_leaf_counts(policy_path, pyarrow.parquet.read_table(tmp_path / "output")["leaf"].to_pylist())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client cannot tell whether training matched them")
+def test_python_client_does_not_match_intervals_that_training_distinguished(cluster, tmp_path):
+    policy_path = train_on_two_interval_spellings(cluster, tmp_path, reader_version=3)
+    columns = [pd.cut([1, 6] * 2000, [0, 5, 9]), pd.cut([1, 6] * 200, [0.0, 5.0, 9.0])]
+    try:
+        decisions = [apply_policy(policy_path, pd.DataFrame({"band": column}), program=PROGRAM) for column in columns]
+    except RefusedError as error:
+        if "spells its category" not in str(error):
+            raise
+    else:
+        assert_training_leaf_counts(policy_path, pd.concat(decisions).leaf.tolist())
 
 
 def test_refuses_other_spelling_of_a_uuid(cluster, tmp_path):

@@ -474,6 +474,34 @@ def test_accepts_placeholder_near_the_dates(evaluate_rows):
     test_accepts_placeholder_in_uncontacted_rows(evaluate_rows, "contact_date", "2030-12-31")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a placeholder must be in every control row")
+def test_accepts_placeholder_with_one_contacted_control_row(evaluate_rows):
+    is_reachable = np.random.default_rng(1).random(ROW_COUNT) < 0.7
+    rows = create_rows(uplift=0.3 * is_reachable)
+    control_index = rows.query("offer == 0 and holdout == 1").index[0]
+    is_contacted = (is_reachable & (rows.offer == 1)) | (rows.index == control_index)
+    evaluate_rows(rows.assign(contact_date=DATES.dt.strftime("%Y-%m-%d").where(is_contacted, "9999-12-31")))
+
+
+HAS_SHORT_NUMBER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a last number needs 3 digits")
+
+
+@pytest.mark.parametrize("digit_count", [pytest.param(2, marks=HAS_SHORT_NUMBER), 3])
+def test_refuses_ramp_up_along_batch_number_after_customer_number(evaluate_rows, digit_count):
+    customers = 100_000 + np.random.default_rng(1).permutation(ROW_COUNT)
+    texts = [f"C{customer}-{1 + index // 1000:0{digit_count}}" for index, customer in enumerate(customers)]
+    rows = create_ramp_up().assign(application_id=texts)
+    assert 'depends on column "application_id"' in evaluate_rows(rows, exit_code=2)
+
+
+@pytest.mark.parametrize("name", [pytest.param("antrag", marks=MAY_FOLLOW_OUTCOME), "application_id"])
+@pytest.mark.parametrize(("suffixes", "increment"), [("J", 100), ("ABCDEFGHJKLMNPQRSTUVWXY", 1)])
+def test_refuses_ramp_up_along_serial_number_whose_suffix_may_be_a_unit(evaluate_rows, name, suffixes, increment):
+    texts = [f"{100_001 + increment * index} {suffixes[index % len(suffixes)]}" for index in ROW_INDICES]
+    rows = create_ramp_up().assign(**{name: texts})
+    assert f'depends on column "{name}"' in evaluate_rows(rows, exit_code=2)
+
+
 def test_accepts_restarted_numbering_in_small_holdout(evaluate_rows):
     rows = create_rows(0.8, 0.1, 0.3, row_count=60_000).sort_values("offer", kind="stable")
     is_holdout = np.random.default_rng(9).random(len(rows)) < 0.03

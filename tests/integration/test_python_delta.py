@@ -129,3 +129,10 @@ def test_lists_table_whose_directory_has_percent_escape(tmp_path, has_decoded_si
     expected = [str(path) for path in directory.glob("*/*.parquet")]
     assert list_delta_files(directory.as_uri() if is_uri else directory) == expected
     assert [str(path) for path in directory.glob("*/*.parquet")] == expected
+
+
+@pytest.mark.parametrize("table_uri", ["s3://bucket/a%20b", "s3a://bucket/a%2Fb/table"])
+def test_refuses_s3_prefix_with_percent_escape(monkeypatch, table_uri):
+    monkeypatch.setattr("deltalake.DeltaTable", lambda uri, *_: pytest.fail(f"deltalake would decode {uri!r}"))
+    with pytest.raises(RefusedError, match="has the percent escape '%2"):
+        list_delta_files(table_uri)

@@ -63,6 +63,8 @@ def test_job_outlives_credential_process_that_hangs_once(tmp_path, proxy):
         ("keys", "credential_process = cat {directory}/output"),
         ("keys", "AWS_ACCESS_KEY_ID={key}\nAWS_SECRET_ACCESS_KEY={key}"),
         ("config", "CREDENTIAL_PROCESS = cat {directory}/output"),
+        ("config", "aws_access_key_id={key}\naws_secret_access_key={key}\n[profile default]\nregion = us-east-1"),
+        ("config", "credential_process = cat {directory}/output\n[profile default]\nregion = us-east-1"),
     ],
 )
 def test_reads_profile_forms_of_aws_cli(tmp_path, proxy, file_name, text):

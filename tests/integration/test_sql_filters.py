@@ -185,8 +185,9 @@ def test_sql_keeps_the_right_rows_of_each_layout_or_fails(cluster, tmp_path, typ
                 process = start_command("run", directory / "job.json", *cluster.arguments)
                 _, message = process.communicate()
                 assert process.returncode == (2 if row_count is None else 0), (source, job, message)
+                assert row_count is not None or "cannot be compared" in message, (source, job, message)
     # A job refuses most of the date cases, and the query must decide exactly the others.
-    assert accepted_count > 0 if type_name == "date" else accepted_count >= CASE_COUNT // 2
+    assert accepted_count >= (5 if type_name == "date" else CASE_COUNT // 2)
 
 
 @pytest.mark.parametrize("operand", ["(-1, 90]", "(-1.0, 90.0]"])
