@@ -39,8 +39,13 @@ def is_minio_ready(address):
 def run_minio(directory, address=None, has_bucket=True):
     """Runs MinIO on the volume `directory`, with the bucket BUCKET."""
     if not address:
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            address = f"127.0.0.1:{listener.getsockname()[1]}"
+        # A bound socket that does not listen keeps the port from other processes, and still lets MinIO bind it.
+        with socket.socket() as reservation:
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            with run_minio(directory, f"127.0.0.1:{reservation.getsockname()[1]}", has_bucket) as variables:
+                yield variables
+        return
     (directory / "data" / (BUCKET if has_bucket else "")).mkdir(parents=True, exist_ok=True)
     environment = os.environ | dict.fromkeys(["MINIO_ROOT_USER", "MINIO_ROOT_PASSWORD"], ACCESS_KEY)
     environment |= dict.fromkeys(["MINIO_UPDATE", "MINIO_CALLHOME_ENABLE", "MINIO_BROWSER"], "off")
