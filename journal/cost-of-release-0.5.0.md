@@ -13,3 +13,13 @@ Release 0.4.1 (c9b95c4) against 8a1cc5a, alternately, on 16 of the 32 vCPUs of a
 | `apply` | The main job's | 0.25 (0.24 to 0.29) | 0.23 (0.22 to 0.24) | 0.92 |
 
 The costs were not attributed to single fixes. No cluster, and no job on S3 or `local://`, was timed.
+
+A second series, of 86d9f7f, used the default criterion. Its policies were equal too.
+
+| Command | Input | 0.4.1 | 0.5.0 | Ratio |
+|---|---|---|---|---|
+| `run` | The main job's | 1.54 (1.45 to 1.59) | 1.56 (1.51 to 1.60) | Within the noise |
+| `run --workers 8` | The main job's | 2.59 (2.49 to 2.64) | 2.61 (2.55 to 2.81) | Within the noise |
+| `run` | The large CSV file | 0.91 (0.86 to 0.95) | 0.93 (0.88 to 0.97) | Within the noise |
+| `run` | The 10,000 files | 0.89 (0.87 to 0.90) | 1.00 (0.95 to 1.06) | 1.13 |
+| `evaluate` | The main job's | 2.49 (2.35 to 2.56) | 4.11 (3.82 to 4.15) | 1.65 |
