@@ -13,3 +13,11 @@ Before [all columns were charged](apply-numeric-key-memory.md), these jobs succe
 **Test.** `test_narrow_keys_of_apply_fit_the_minimum_limit` and `test_directory_that_an_earlier_release_claimed_keeps_its_part_size`.
 
 **Cost.** A job that is planned for a cache of under 32 MiB writes up to four times as many files. A small job beside a large one is planned for a quarter of the cache.
+
+## Open: a refusal at a higher limit
+
+**Found by** an independent tester of this fix: `apply_refused_at_higher_limit`. With an integer key and a 36-byte key, `apply` succeeds at 64 MiB and is refused at 96 MiB.
+
+**Cause.** `compute_part_row_count` doubles the part size regardless of the keys' width.
+
+**Test.** `test_apply_that_fits_the_minimum_limit_fits_a_higher_limit` is expected to fail. No fix was tried.

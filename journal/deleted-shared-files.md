@@ -15,4 +15,19 @@ One worker's view does not suffice, because its mount point may contain other da
 **Cost.** A new field in polls. The refusal of a one-member job takes one poll for each worker.
 
 **Limit.** An inventory records no mounts. So a job still waits if the whole directory was emptied or removed, which a missing mount also causes.
-It is refused if no reachable worker has the mount, and one has newer data at the same path below its mount point.
+It is refused if no leased worker has the mount for the stall timeout, and one has newer data at the same path below its mount point.
+
+## A paused or restarting worker's file was refused as deleted
+
+**Found by** an independent tester of this fix: `paused_holder_refused_as_deleted`.
+
+**Symptom.** The only worker with a volume paused or restarted. The job was refused after 6.4 s or 0.2 s, although no file was deleted.
+
+**Cause.** A silent worker counted as polled, and a restart had no grace period.
+
+**Fix.** The refusal needs an answer from each leased worker, and the stall timeout must have passed since the first report and the last lost lease.
+A job that waits for an answer is suspended, as for other unreachable rows.
+
+**Test.** `test_job_waits_for_only_worker_whose_mount_has_pinned_files`.
+
+**Cost.** A deleted file is refused after 20 failure timeouts, 60 s by default. So `test_refuses_deleted_file_on_shared_path` sets a failure timeout of 0.5 s.

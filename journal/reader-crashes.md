@@ -43,3 +43,11 @@ file, and the rules for rows apply. Only the process's own fatal signal writes o
 **Open.** `POST /v1/inventories` has no job to record a crash for (`test_inventory_requests_crash_at_most_three_workers`).
 
 **Cost.** One field in the record, two in an inspection request, and one listing for each inventory attempt but the acceptor's first.
+
+## Open: inventory crashes on different files
+
+**Found by** an independent tester of the fixes: `all_footers_crash_many_workers`. With 64 files that each crash their reader, 4 to 6 of 6 workers ended.
+
+**Cause.** `assess_inventory_crashes` pairs only crashes with the same URI, and parallel inspections crash on different files.
+
+**Test.** `test_inventory_crashes_on_different_files_end_at_most_three_workers` is expected to fail. No fix was tried.

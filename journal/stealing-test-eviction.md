@@ -19,4 +19,4 @@ round admits no further members, so it ends in epoch 1, without teams. That is t
 **Fix.** The test was wrong to require a second epoch. An incomplete first plan now also leads to a check of the result and to another job,
 and the wait for a grant ends with the job. The fault must still be injected at the frame within three jobs.
 
-**Test.** `test_frame_is_suspended_after_first_poll_times_out` holds all frames until the first plan begins.
+**Test.** `test_frame_is_suspended_after_first_poll_times_out` holds all frames until the first plan begins, and asserts that it omits a worker.

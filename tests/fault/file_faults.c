@@ -114,6 +114,7 @@ int __xstat(int version, const char* path, struct stat* status) {
 }
 
 int unlink(const char* path) {
+  if (match_path("stop_before_unlink", path) == kFirst) raise(SIGSTOP);
   return match_path("unlink_error", path) != kNone ? return_error(EIO) : unlinkat(AT_FDCWD, path, 0);
 }
 

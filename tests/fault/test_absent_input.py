@@ -1,6 +1,7 @@
 """Pinned input is absent: for a while, or because it was deleted."""
 
 import shutil
+import signal
 import time
 
 import pyarrow.parquet
@@ -52,7 +53,7 @@ def write_partitions(directory):
 @pytest.mark.parametrize("change", ["delete_file", "replace_all_files", "delete_partition"])
 def test_refuses_deleted_file_on_shared_path(deployment, tmp_path, change, worker_count):
     job, paths = write_partitions(tmp_path / "input")
-    worker, *_ = [deployment.start_worker() for _ in range(4)]
+    worker, *_ = [deployment.start_worker(*FAST_TIMEOUTS) for _ in range(4)]
     job = pin_files(worker, job)
     if change == "delete_partition":
         shutil.rmtree(paths[3].parent)
@@ -105,3 +106,28 @@ def test_job_runs_on_only_worker_whose_mount_has_pinned_files(deployment, tmp_pa
         start_machine("unmounted")
     for worker_count in 1, 2, 5:
         assert worker.run_job(mounted_job, worker_count=worker_count) == worker.run_job(job)
+
+
+@pytest.mark.parametrize("fault", ["pause", "restart"])
+def test_job_waits_for_only_worker_whose_mount_has_pinned_files(deployment, tmp_path, fault):
+    def start_machine(name):
+        return deployment.start_worker(launcher=["env", f"--chdir={tmp_path / name}"])
+
+    job, _ = write_partitions(tmp_path / "mounted/input")
+    holder = start_machine("mounted")
+    mounted_job = pin_files(holder, replace_input(job, paths=["/proc/self/cwd/input"]))
+    for path in write_partitions(tmp_path / "unmounted/input")[1]:
+        path.rename(path.with_stem(path.stem + "_new"))
+    worker = start_machine("unmounted")
+    if fault == "pause":
+        holder.process.send_signal(signal.SIGSTOP)
+    else:
+        holder.stop_process()
+    job_path = worker.submit_job(mounted_job)
+    status = worker.request_document(job_path + "?wait_ms=12000")
+    if fault == "pause":
+        holder.process.send_signal(signal.SIGCONT)
+    else:
+        start_machine("mounted")
+    assert status["state"] not in FINAL_STATES, status
+    assert worker.wait_for_result(job_path) == worker.run_job(job)

@@ -170,6 +170,35 @@ def test_claim_without_parts_is_replaced_only_after_its_job_has_ended(scenario):
     scenario.assert_state(other_worker.wait_for_outcome(scenario.submit_job(other_worker)), "succeeded")
 
 
+def test_claim_with_invalid_job_id_refuses_job(scenario):
+    identity = {"format": 2, "job_id": "", "record_checksum": "0", "inventory": "", "part_row_count": 1}
+    scenario.output.mkdir()
+    (scenario.output / "_JOB").write_text(json.dumps(identity))
+    status = scenario.writer.wait_for_outcome(scenario.submit_job())
+    assert status["state"] == "refused" and "it is not empty" in status["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the removal of a claim is not atomic with its check")
+def test_late_removal_of_unused_claim_keeps_new_claim(scenario):
+    file_faults = scenario.file_faults
+    cancelled_job_path = scenario.submit_and_stop("stop_after_link", "*/output/_JOB")
+    observer = scenario.start_observer()
+    assert observer.request_document(cancelled_job_path + "/cancel", {})["state"] == "cancelled"
+    scenario.kill_writer()
+    file_faults.reset_faults()
+    scenario.writer = scenario.start_worker(launcher=file_faults.launcher)
+    job_path = scenario.submit_and_stop("stop_before_unlink", "*/output/_JOB")
+    with file_faults.enable_fault("stop_after_link", "*/commit"):
+        with file_faults.enable_fault("blocked_read", "*.parquet"):  # The start must precede the stop.
+            successor = scenario.start_worker(launcher=file_faults.launcher)
+        file_faults.wait_for_injection("stop_after_link")
+    successor.process.kill()
+    successor.process.wait()
+    scenario.resume_writer()
+    scenario.assert_state(observer.wait_for_outcome(job_path), "succeeded")
+    assert (scenario.output / "_JOB").exists()
+
+
 def test_refusal_moves_from_second_worker_without_the_output(scenario):
     def start_worker(**members):  # The stall timeout, 200 s, exceeds every timeout of this test.
         return scenario.deployment.start_worker("--failure-timeout", "10s", **members)

@@ -191,3 +191,20 @@ def test_inventory_requests_crash_at_most_three_workers(tmp_path, file_faults):
                 with contextlib.suppress(ConnectionError, AssertionError):
                     worker.request_document("/v1/inventories", {"job": job})
         assert count_live_workers(workers) >= WORKER_COUNT - 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only inventory crashes on the same file count")
+def test_inventory_crashes_on_different_files_end_at_most_three_workers(tmp_path, file_faults):
+    """If all files crash their readers, a parallel inspection crashes on any of them. This test selects the file."""
+    with Deployment(tmp_path) as deployment:
+        job, job_path, workers = deployment.generate_job("--files", 4), None, []
+        for index, path in enumerate(sorted(tmp_path.rglob("*.parquet"))):
+            file_faults.reset_faults()
+            (file_faults.directory / "crash_on_read").symlink_to(path)  # The last injection is not expected.
+            workers.append(deployment.start_worker("--listen", f"127.0.0.{2 + index}:0", launcher=file_faults.launcher))
+            if job_path is None:
+                with file_faults.enable_fault("blocked_read", path):
+                    job_path = workers[0].submit_job(job)
+                    file_faults.wait_for_injection("blocked_read")
+            wait_for_outcome_or_loss(deployment, workers, job_path)
+        assert count_live_workers(workers) >= len(workers) - 3

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import re
 import threading
 from dataclasses import replace
 
@@ -121,14 +122,14 @@ def test_result_is_exact_after_fault_of_either_member(tmp_path, suspend_point, r
 @pytest.mark.parametrize("suspend_point", ["freezing_state", "team_state"], indirect=True)
 def test_frame_is_suspended_after_first_poll_times_out(tmp_path, suspend_point):
     with FaultCluster(tmp_path, "proxy") as cluster:
-        plan_event = threading.Event()
+        worker_counts = []
 
         def delay_until_first_plan(_frame):
-            wait_until(lambda: plan_event.is_set() or "epoch=1 begins" in cluster.read_logs())
-            plan_event.set()
+            pattern = r"epoch=1 begins with worker_count=(\d+),"
+            worker_counts.append(wait_until(lambda: worker_counts or re.findall(pattern, cluster.read_logs()))[0])
 
         with intercept_frames(cluster, delay_until_first_plan), suspend_point(cluster):
-            assert plan_event.is_set()
+            assert int(worker_counts[0]) < len(cluster.nodes)
 
 
 def corrupt_frame(frame):

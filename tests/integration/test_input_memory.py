@@ -192,3 +192,16 @@ def test_narrow_keys_of_apply_fit_the_minimum_limit(deployment, key_names):
     with deployment.start_checked_worker(64) as worker:
         status = worker.wait_for_outcome(worker.submit_job(job, kind="apply", parameters=parameters))
         assert status["state"] == "succeeded", status["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the part size doubles regardless of the keys' width")
+def test_apply_that_fits_the_minimum_limit_fits_a_higher_limit(deployment):
+    ids = np.arange(800_000)
+    job, parameters = create_apply_submission(deployment, {"id": ids, "code": create_texts(ids, 36)})
+    for limit_mib in 64, 96:
+        deployment.memory_limit = f"{limit_mib}MiB"
+        parameters["output"] = str(deployment.directory / f"decisions{limit_mib}")
+        worker = deployment.start_worker()
+        status = worker.wait_for_outcome(worker.submit_job(job, kind="apply", parameters=parameters))
+        worker.stop_process()
+        assert status["state"] == "succeeded", f"limit_mib={limit_mib}: {status['error']}"

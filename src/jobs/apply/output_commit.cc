@@ -1,6 +1,7 @@
 #include "jobs/apply/output_commit.h"
 
 #include "common/canonical_json.h"
+#include "common/job_id.h"
 #include "model/json_field.h"
 #include "store/object_format.h"
 #include "store/store.h"
@@ -50,7 +51,7 @@ uint64_t OutputCommit::claim_output(const OutputDirectory& output) const {
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;
     const std::optional<OutputIdentity> owner = output.find_unused_claim();
-    if (!owner) throw;
+    if (!owner || !is_job_id(owner->job_id)) throw;
     const auto document = OutputCommit(store_, owner->job_id, owner->record_checksum, output_uri_, {}).load_document();
     if (!document || document->at("decision") != "abort") throw;
     output.remove_unused_claim(*owner);

@@ -15,6 +15,13 @@ bool has_withdrawn(const PlanPointer& plan, Incarnation worker) {
          });
 }
 
+bool has_lost_lease(const StoreSnapshot& previous, const StoreSnapshot& current) {
+  std::set<Incarnation> lost_workers;
+  for (const WorkerIdentity& worker : previous.leased_workers) lost_workers.insert(worker.incarnation);
+  for (const WorkerIdentity& worker : current.leased_workers) lost_workers.erase(worker.incarnation);
+  return !lost_workers.empty();
+}
+
 }  // namespace
 
 void Proposer::schedule_proposal(Seconds delay, ProposalPurpose purpose) {
@@ -113,6 +120,7 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
 }
 
 void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
+  if (deletion_time_ && has_lost_lease(snapshot_, snapshot)) deletion_time_ = state_.store_uptime;
   snapshot_ = snapshot;
   if (state_.plan) state_.memory_survey.record_plan(state_.plan->get_content());
   state_.memory_survey.record_pool_size(snapshot.leased_workers.size());
@@ -270,8 +278,10 @@ void Proposer::fail_for_memory() {
 }
 
 void Proposer::finish_poll() {
-  for (const auto& [incarnation, candidate] : poll_->get_replies())
+  for (const auto& [incarnation, candidate] : poll_->get_replies()) {
     state_.memory_survey.record_reply(incarnation, candidate.reply);
+    unresponsive_workers_.erase(incarnation);
+  }
   if (is_memory_survey_) return fail_for_memory();
   PlanRequest request{.job_id = state_.options.job_id,
                       .job = snapshot_.job,
@@ -290,7 +300,10 @@ void Proposer::finish_poll() {
   RangeSet changed_rows;
   has_blocked_member_ =
       std::ranges::any_of(poll_->get_replies(), [](const auto& entry) { return entry.second.reply.is_blocked(); });
-  for (const auto& [incarnation, worker] : poll_->get_pending_targets()) unavailable_workers_.insert(incarnation);
+  for (const auto& [incarnation, worker] : poll_->get_pending_targets()) {
+    unavailable_workers_.insert(incarnation);
+    unresponsive_workers_.insert(incarnation);
+  }
   poll_end_time_ = state_.now;
   stalled_address_.clear();
   for (const auto& [incarnation, candidate] : poll_->get_replies()) {
@@ -333,6 +346,7 @@ void Proposer::finish_poll() {
   if (request.candidates.empty() && !request.small_workers.empty()) return fail_for_memory();
   const bool has_unchecked_rows = !changed_rows.compute_difference(changed_rows_).empty();
   changed_rows_.insert(changed_rows);
+  if (has_unchecked_rows && !deletion_time_) deletion_time_ = state_.store_uptime;
   PlanProposal proposal = build_plan(request);
   if (!proposal.plan) {
     return handle_unreachable_rows(proposal.unreachable_rows,
@@ -371,7 +385,8 @@ void Proposer::handle_unreachable_rows(const RangeSet& rows, const RangeSet& cha
   }
   // The members forget which rows they have failed to read, so the search for another reader must be complete.
   const bool has_polled_all_workers = snapshot_.job.has_local_input() || is_selection_exhausted();
-  if (is_required() && state_.is_member() && changed_rows.empty() && has_polled_all_workers) {
+  if (is_required() && state_.is_member() && (changed_rows.empty() || has_unresponsive_worker()) &&
+      has_polled_all_workers) {
     const Seconds timeout = state_.get_timeouts().get_stall_timeout();
     std::optional<InputOutage>& outage = state_.input_outage;
     if (!outage || state_.now - outage->last_time > timeout) outage = {.start_time = state_.now};
@@ -383,7 +398,18 @@ void Proposer::handle_unreachable_rows(const RangeSet& rows, const RangeSet& cha
   fail_attempt({.kind = PlanBlocker::Kind::kRowsUnreachable,
                 .unreachable_rows = rows,
                 .changed_rows = has_polled_all_workers ? changed_rows : RangeSet(),
-                .was_admitted = was_admitted});
+                .was_admitted = was_admitted,
+                .is_deletion_confirmed = is_deletion_confirmed()});
+}
+
+bool Proposer::has_unresponsive_worker() const {
+  return std::ranges::any_of(snapshot_.leased_workers,
+                             [this](const auto& worker) { return unresponsive_workers_.contains(worker.incarnation); });
+}
+
+bool Proposer::is_deletion_confirmed() const {
+  return deletion_time_ && state_.store_uptime - *deletion_time_ >= state_.get_timeouts().get_stall_timeout() &&
+         !has_unresponsive_worker();
 }
 
 void Proposer::suspend_job() {

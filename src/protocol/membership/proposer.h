@@ -18,6 +18,7 @@ struct PlanBlocker {
   RangeSet changed_rows;      // Those of unreachable_rows that cannot return: see Admission.
   bool is_final = false;      // With kWorkersTooSmall: the pool has no larger worker, so the host refuses the job.
   bool was_admitted = false;  // With kRowsUnreachable: a worker had reserved memory for the attempt.
+  bool is_deletion_confirmed = false;  // With changed_rows: no worker that may have their shared files is awaited.
 };
 
 // In increasing urgency.
@@ -88,6 +89,10 @@ class Proposer {
   void finish_poll();
   // Suspends the job once `rows` have been unreachable for the stall timeout, so that its members release their memory.
   void handle_unreachable_rows(const RangeSet& rows, const RangeSet& changed_rows);
+  // Returns whether a leased worker has not answered its last poll.
+  [[nodiscard]] bool has_unresponsive_worker() const;
+  // A worker that has the files may be restarting, so this waits for the stall timeout after deletion_time_.
+  [[nodiscard]] bool is_deletion_confirmed() const;
   void suspend_job();
   bool check_majority();
   [[nodiscard]] bool is_selection_exhausted() const;
@@ -114,6 +119,8 @@ class Proposer {
   bool has_busy_replacement_ = false;
   std::optional<Seconds> memory_shortage_time_;  // The store_uptime since which all leased workers are too small.
   RangeSet changed_rows_;                        // Of all replies so far.
+  std::optional<Seconds> deletion_time_;  // The store_uptime of the first changed_rows_, or of a later lost lease.
+  std::set<Incarnation> unresponsive_workers_;  // Have not answered their last poll.
   PlanBlocker blocker_;
   StoreSnapshot snapshot_;
   std::optional<WorkerPoll> poll_;

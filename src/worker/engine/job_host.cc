@@ -229,11 +229,14 @@ void JobHost::check_stored_outcome() {
 }
 
 void JobHost::check_changed_rows() {
-  const RangeSet& rows = participant_.get_proposer().get_blocker().changed_rows;
-  if (rows.empty() || std::exchange(has_changed_rows_, true)) return;
-  const std::string description = loader_->describe_rows(rows);
+  const PlanBlocker& blocker = participant_.get_proposer().get_blocker();
+  if (blocker.changed_rows.empty() || has_changed_rows_) return;
+  const std::string description = loader_->describe_rows(blocker.changed_rows);
+  const bool is_local = description.find(kLocalScheme) != std::string::npos;
+  if (!is_local && !blocker.is_deletion_confirmed) return;
+  has_changed_rows_ = true;
   throw_refused("cannot read {}: {} after it was pinned; run `exactsplit inventory` again", description,
-                description.find(kLocalScheme) != std::string::npos ? "the only copy changed" : "the file was deleted");
+                is_local ? "the only copy changed" : "the file was deleted");
 }
 
 void JobHost::check_pool_memory() {

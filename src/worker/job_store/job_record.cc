@@ -91,10 +91,6 @@ std::string create_job_id(const std::string& request_id) {
   return compute_sha256(request_id).substr(0, kJobIdSize);
 }
 
-bool is_job_id(std::string_view text) {
-  return text.size() == kJobIdSize && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
-}
-
 int64_t get_unix_time_ms() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
 }

@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "common/error.h"
+#include "common/job_id.h"
 #include "common/mount.h"
 #include "common/worker_identity.h"
 #include "model/job.h"
@@ -15,7 +16,6 @@
 namespace exactsplit {
 
 inline const std::string kRecordPrefix = "records/";
-inline constexpr size_t kJobIdSize = 24;
 
 // A record's job_document and parameters may be large, and a status needs neither. A cancellation does not need the
 // policies among the parameters.
@@ -86,8 +86,6 @@ bool is_outcome_of(const Outcome& outcome, const JobRecord& record);
 
 // Returns 24 hexadecimal digits: a function of `request_id`, or random if it is empty.
 std::string create_job_id(const std::string& request_id);
-
-bool is_job_id(std::string_view text);
 
 int64_t get_unix_time_ms();
 
