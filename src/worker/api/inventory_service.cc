@@ -43,9 +43,8 @@ bool is_in_agreement(const Inventory& inventory, JobInput input) {
   input.is_replay = false;  // A replay's paths are not compared.
   // Release 0.2.0 accepted empty directories.
   while (const auto path = PathIndex(input.paths, inventory.reader_version).find_path_without_files(inventory.files)) {
-    const std::string directory(*path);
-    if (is_uri(directory) || is_path_present({directory, directory})) return false;
-    std::erase(input.paths, directory);
+    if (is_uri(*path) || is_path_present({*path, *path})) return false;
+    std::erase(input.paths, *path);
   }
   try {
     check_inventory_agreement(inventory, input);
