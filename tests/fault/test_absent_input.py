@@ -93,32 +93,32 @@ def test_job_waits_for_mount_that_all_workers_lack(deployment, tmp_path, mount_p
     assert worker.wait_for_result(job_path) == worker.run_job(job)
 
 
-def test_job_runs_on_only_worker_whose_mount_has_pinned_files(deployment, tmp_path):
-    def start_machine(name):
-        return deployment.start_worker(launcher=["env", f"--chdir={tmp_path / name}"])
+def start_machine(deployment, name):
+    return deployment.start_worker(launcher=["env", f"--chdir={deployment.directory / name}"])
 
-    job, _ = write_partitions(tmp_path / "mounted/input")
-    worker = start_machine("mounted")
-    mounted_job = pin_files(worker, replace_input(job, paths=["/proc/self/cwd/input"]))
-    for path in write_partitions(tmp_path / "unmounted/input")[1]:
+
+def pin_mounted_files(deployment):
+    """Returns the holder, a job that every worker can read, and the same job on the holder's mount."""
+    job, _ = write_partitions(deployment.directory / "mounted/input")
+    holder = start_machine(deployment, "mounted")
+    mounted_job = pin_files(holder, replace_input(job, paths=["/proc/self/cwd/input"]))
+    for path in write_partitions(deployment.directory / "unmounted/input")[1]:
         path.rename(path.with_stem(path.stem + "_new"))
+    return holder, job, mounted_job
+
+
+def test_job_runs_on_only_worker_whose_mount_has_pinned_files(deployment):
+    worker, job, mounted_job = pin_mounted_files(deployment)
     for _ in range(4):
-        start_machine("unmounted")
+        start_machine(deployment, "unmounted")
     for worker_count in 1, 2, 5:
         assert worker.run_job(mounted_job, worker_count=worker_count) == worker.run_job(job)
 
 
 @pytest.mark.parametrize("fault", ["pause", "restart"])
-def test_job_waits_for_only_worker_whose_mount_has_pinned_files(deployment, tmp_path, fault):
-    def start_machine(name):
-        return deployment.start_worker(launcher=["env", f"--chdir={tmp_path / name}"])
-
-    job, _ = write_partitions(tmp_path / "mounted/input")
-    holder = start_machine("mounted")
-    mounted_job = pin_files(holder, replace_input(job, paths=["/proc/self/cwd/input"]))
-    for path in write_partitions(tmp_path / "unmounted/input")[1]:
-        path.rename(path.with_stem(path.stem + "_new"))
-    worker = start_machine("unmounted")
+def test_job_waits_for_only_worker_whose_mount_has_pinned_files(deployment, fault):
+    holder, job, mounted_job = pin_mounted_files(deployment)
+    worker = start_machine(deployment, "unmounted")
     if fault == "pause":
         holder.process.send_signal(signal.SIGSTOP)
     else:
@@ -128,6 +128,6 @@ def test_job_waits_for_only_worker_whose_mount_has_pinned_files(deployment, tmp_
     if fault == "pause":
         holder.process.send_signal(signal.SIGCONT)
     else:
-        start_machine("mounted")
+        start_machine(deployment, "mounted")
     assert status["state"] not in FINAL_STATES, status
     assert worker.wait_for_result(job_path) == worker.run_job(job)
