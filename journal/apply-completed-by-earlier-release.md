@@ -28,3 +28,18 @@ For reader versions up to 3, the 503 is unavoidable. This job's `_SUCCESS` and a
 
 **Cost.** The cache key encodings of four releases stay in the source. Such a cancellation or refusal inspects the input up to twice.
 If the input was deleted, or contradicts `expected_row_count`, the job waits until its output is moved.
+
+## Input that is only partly mounted
+
+**Found by** a review of the source, and reproduced with a worker of 0.4.1.
+
+**Symptom.** A job without a pin or `expected_row_count` was `cancelled` beside its own `_SUCCESS`, by a worker with an empty mount point below the input path.
+
+**Cause.** Another inventory digest, or invalid content, counted as proof that the `_SUCCESS` was a lost job's.
+
+**Fix.** `_SUCCESS` names its inventory, so the request is now compared without the input. If the request differs, the job is cancelled at once. If it is equal,
+only an equal inventory decides, and anything else gets 503. Comparing the time of `_JOB` with the submission's was rejected, because the clocks differ.
+
+**Test.** `test_cancellation_without_pin_waits_if_the_worker_finds_only_part_of_the_input` and `test_cancellation_beside_output_of_another_request_needs_no_input`.
+
+**Cost.** If the input has changed, the job cannot be cancelled until a worker has resumed and pinned it, or the output is moved.

@@ -141,3 +141,18 @@ def test_job_of_this_release_is_cancelled_while_its_input_is_denied(job):
     job.proxy.serve_request = deny_input
     job.replace_input(f"s3://{BUCKET}/denied", default_reader_version=4)
     assert job.cancel_job().request_document(job.job_path)["state"] == "cancelled"
+
+
+def test_cancellation_without_pin_waits_if_the_worker_finds_only_part_of_the_input(job):
+    job.replace_input("synthetic://loans?rows=100&features=2&treatments=2&seed=1")
+    worker = job.deployment.start_worker("--pool", "other")
+    response = worker.send_request("POST", job.job_path + "/cancel", {})
+    assert response.status == 503 and "other input files" in response.document["error"]
+    job.delete_output()
+    assert worker.request_document(job.job_path + "/cancel", {})["state"] == "cancelled"
+
+
+def test_cancellation_beside_output_of_another_request_needs_no_input(job, tmp_path):
+    job.replace_input(tmp_path / "unmounted")
+    job.write_file("_JOB", json.dumps(json.loads(job.files["_JOB"]) | {"request_digest": "0" * 64}).encode())
+    assert job.cancel_job().request_document(job.job_path)["state"] == "cancelled"

@@ -103,9 +103,10 @@ class ApplyProgram final : public StagedProgram {
                  compute_part_row_count(context.cluster)},
                 context.output_volume),
         commit_(*context.store, context.job_id, context.record_checksum, parameters_.output,
-                [this] {
+                [this](const std::string& request_digest, const Bytes& /*summary*/) {
                   return compute_legacy_request_digests(context_.dataset->get_inventory_digest(),
-                                                        context_.job->settings, context_.parameters);
+                                                        context_.job->settings, context_.parameters)
+                      .contains(request_digest);
                 }),
         columns_{.has_reasons = parameters_.has_reasons} {
     add_stage([this] { return create_schema_step(context_); },

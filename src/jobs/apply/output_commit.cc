@@ -28,12 +28,12 @@ size_t get_part_count(const Bytes& summary) { return Json::parse(summary).at("fi
 }  // namespace
 
 OutputCommit::OutputCommit(Store& store, std::string job_id, uint64_t record_checksum, std::string output_uri,
-                           LegacyDigestLoader load_legacy_digests)
+                           LegacyOutputMatcher matches_legacy_output)
     : store_(store),
       identity_{std::move(job_id), record_checksum},
       output_uri_(std::move(output_uri)),
       key_(fmt::format("jobs/{}/{:016x}/commit", identity_.job_id, record_checksum)),
-      load_legacy_digests_(std::move(load_legacy_digests)) {}
+      matches_legacy_output_(std::move(matches_legacy_output)) {}
 
 // Those releases read all of a job's crash records before they resume it, and wait for an object of a later version.
 void OutputCommit::block_earlier_releases() const {
@@ -120,7 +120,7 @@ std::optional<Json> OutputCommit::find_commit(const OutputDirectory& output) con
 std::optional<Json> OutputCommit::match_summary(const OutputDirectory& output, const OutputIdentity& identity,
                                                 const Bytes& summary) const {
   if (identity.record_checksum != identity_.record_checksum &&
-      !load_legacy_digests_().contains(identity.legacy_request_digest)) {
+      !matches_legacy_output_(identity.legacy_request_digest, summary)) {
     return std::nullopt;
   }
   return std::make_optional(create_commit(output, identity, summary));

@@ -23,12 +23,13 @@ class OutputCommit {
     nlohmann::json abort_reason;   // Otherwise that of the first call of abort_output.
   };
 
-  // Returns the job's compute_legacy_request_digests, or nothing if it has no inventory yet.
-  using LegacyDigestLoader = std::function<std::set<std::string>()>;
+  // Returns whether the _JOB with `request_digest` and the _SUCCESS with `summary`, both of release 0.4.1 or earlier,
+  // are the job's. Throws kUnavailable if that cannot be decided yet.
+  using LegacyOutputMatcher = std::function<bool(const std::string& request_digest, const Bytes& summary)>;
 
   // `store` must outlive the object. Performs no I/O.
   OutputCommit(Store& store, std::string job_id, uint64_t record_checksum, std::string output_uri,
-               LegacyDigestLoader load_legacy_digests);
+               LegacyOutputMatcher matches_legacy_output);
 
   // Makes workers of release 0.4.1 and earlier wait instead of resuming the job: they know no commit point, and refuse
   // a directory that this release has written to. Call it before the first write to the output.
@@ -66,7 +67,7 @@ class OutputCommit {
   OutputIdentity identity_;  // Only its job_id and record_checksum are set.
   std::string output_uri_;
   std::string key_;
-  LegacyDigestLoader load_legacy_digests_;
+  LegacyOutputMatcher matches_legacy_output_;
 };
 
 }  // namespace exactsplit

@@ -12,26 +12,33 @@
 namespace exactsplit {
 namespace {
 
-// Only invalid content shows that the input has changed. Any other error, such as an absent path, may be temporary.
-std::string build_current_inventory(const InventoryBuilder& build_inventory, const nlohmann::json& job_document,
-                                    const std::string& output) {
-  try {
-    return build_inventory(job_document);
-  } catch (const Error& error) {
-    if (error.get_cause() == ErrorCause::kInputContent) throw;
-    throw_unavailable(
-        "cannot end the job: the output {:?} has a _SUCCESS of release 0.4.1 or earlier, which is this job's if its "
-        "input is unchanged; make the input readable, or move the output directory, and retry: {}",
-        output, error.what());
+// Throws kUnavailable unless the input has `expected_digest` in one of `reader_versions`. Other input does not show
+// that the output is a lost job's: this worker may lack a volume, or a file may have changed after the job.
+void check_current_inventory(const InventoryBuilder& build_inventory, nlohmann::json job_document,
+                             const std::vector<uint32_t>& reader_versions, const std::string& expected_digest,
+                             const std::string& output) {
+  std::string reason = "this worker finds other input files than those of inventory=" + expected_digest;
+  for (const uint32_t reader_version : reader_versions) {
+    job_document["input"]["reader_version"] = reader_version;
+    try {
+      if (build_inventory(job_document) == expected_digest) return;
+    } catch (const Error& error) {
+      reason = error.what();
+      if (error.get_cause() != ErrorCause::kInputContent) break;
+    }
   }
+  throw_unavailable(
+      "cannot end the job: the output {:?} has a _SUCCESS of release 0.4.1 or earlier, which is this job's if its "
+      "input is unchanged; make all of the input readable, or move the output directory, and retry: {}",
+      output, reason);
 }
 
 // Without a pin, a _SUCCESS may be from a lost job with the same request and earlier input.
-std::set<std::string> load_legacy_request_digests(Store& store, JobStore& job_store, const JobRecord& record,
-                                                  const RecordLoader& load_record,
-                                                  const InventoryBuilder& build_inventory) {
+bool matches_legacy_output(Store& store, JobStore& job_store, const JobRecord& record, const RecordLoader& load_record,
+                           const InventoryBuilder& build_inventory, const std::string& request_digest,
+                           const Bytes& summary) {
   const auto complete_record = load_record();
-  if (!complete_record || complete_record->checksum != record.checksum) return {};
+  if (!complete_record || complete_record->checksum != record.checksum) return false;
   if (const uint64_t policy_bytes = complete_record->omitted_policy_bytes; policy_bytes != 0) {
     throw_unavailable(
         "cannot end the job: the output has a _SUCCESS of release 0.4.1 or earlier, and comparing it with the job's "
@@ -43,20 +50,23 @@ std::set<std::string> load_legacy_request_digests(Store& store, JobStore& job_st
   std::optional<std::string> inventory_digest = job.input.inventory;
   if (!inventory_digest) inventory_digest = store.get_without_barrier(get_pin_key(record));
   if (!inventory_digest) inventory_digest = store.get_without_barrier(get_pin_key_of_release_0_2_0(record));
-  const auto compute_digests = [&](const std::string& digest) {
-    return compute_legacy_request_digests(digest, job.settings, complete_record->parameters);
+  const auto matches_request = [&](const std::string& digest) {
+    return compute_legacy_request_digests(digest, job.settings, complete_record->parameters).contains(request_digest);
   };
-  if (inventory_digest) return compute_digests(*inventory_digest);
+  if (inventory_digest) return matches_request(*inventory_digest);
   // The inventory's digest covers its reader version, and releases up to 0.4.1 lack version 4.
-  if (job.input.reader_version >= 4) return {};
-  const std::string output = record.parameters.at("output");
-  std::set<std::string> digests = compute_digests(build_current_inventory(build_inventory, job_document, output));
+  if (job.input.reader_version >= 4) return false;
+  const auto document = nlohmann::json::parse(summary, nullptr, /*allow_exceptions=*/false);
+  const auto summary_digest = document.find("inventory");
+  if (summary_digest == document.end() || !summary_digest->is_string() || !matches_request(*summary_digest))
+    return false;
+  std::vector<uint32_t> reader_versions = {job.input.reader_version};
   // Only a worker of the job's pool can tell a record of release 0.3.0, which implies reader version 2.
-  if (job.input.reader_version == 3 && !complete_record->job_document.at("input").contains("reader_version")) {
-    job_document["input"]["reader_version"] = 2;
-    digests.merge(compute_digests(build_current_inventory(build_inventory, job_document, output)));
-  }
-  return digests;
+  if (job.input.reader_version == 3 && !complete_record->job_document.at("input").contains("reader_version"))
+    reader_versions.push_back(2);
+  check_current_inventory(build_inventory, std::move(job_document), reader_versions, *summary_digest,
+                          record.parameters.at("output"));
+  return true;
 }
 
 }  // namespace
@@ -65,9 +75,11 @@ Outcome resolve_outcome(Store& store, JobStore& job_store, const JobRecord& reco
                         const RecordLoader& load_record, const InventoryBuilder& build_inventory,
                         bool requires_output) {
   if (record.kind != "apply" || outcome.state == OutcomeState::kSucceeded) return outcome;
-  const OutputCommit commit(store, record.id, record.checksum, record.parameters.at("output"), [&] {
-    return load_legacy_request_digests(store, job_store, record, load_record, build_inventory);
-  });
+  const OutputCommit commit(store, record.id, record.checksum, record.parameters.at("output"),
+                            [&](const std::string& request_digest, const Bytes& summary) {
+                              return matches_legacy_output(store, job_store, record, load_record, build_inventory,
+                                                           request_digest, summary);
+                            });
   OutputCommit::Decision decision;
   try {
     decision = commit.abort_output(
