@@ -6,8 +6,8 @@ Found by independent testers of the operator's tools and the store (`k3_inherite
 
 **Cause.** Both were keyed by the job id alone. A plan of 0.2.0, which names no record, also passed for any job's.
 
-**Fix.** The keys of crash records and the recorders of traces name the record's checksum. A plan without one applies only to a record of
-0.4.1 or earlier.
+**Fix.** The keys of crash records and the recorders of traces name the record's checksum. A plan without one is
+[skipped](pin-of-release-0.2.0.md).
 
 **Tests.** `tests/fault/test_live_backup.py`.
 

@@ -16,4 +16,19 @@ restore has lost may have written it.
 An independent tester of the fix found that an empty directory among the paths counted as a disagreement. Such paths are now ignored,
 but only while they are empty: another tester showed that a lost job's pin otherwise omitted a whole path.
 
-**Open.** If the lost job also stored a plan, the resumed job takes that plan's inventory, as in 0.4.1. No fix was tried.
+## The plan of a lost job
+
+**Found by** an independent tester of the fixes. If the lost job had also stored a plan, the resumed job counted that plan's files.
+
+**Cause.** A plan of 0.2.0 names no record, and passed for any record of 0.4.1 or earlier, so the pin was not checked.
+
+**Fix.** Such plans are skipped, and the job is planned again from its pin or cited inventory. No work is lost, because checkpoints belong to one release.
+A pin that is older than both the record and its submission time is ignored even if its paths agree. Plans had kept a job's files when an empty
+directory gained some. The pin now does, if the store has its original modification times and those files changed after the submission.
+
+**Tests.** `test_job_of_release_0_2_0_does_not_inherit_the_plan_of_a_lost_job` and `test_modification_times_attribute_pin_of_release_0_2_0`.
+
+**Cost.** Two listings for such a job. Beside running members of a plan of 0.2.0, a new worker repeats their work.
+
+**Open.** A lost job's pin of the same paths equals a job's own pin, if it was written or copied after the submission. Nothing in the store tells them apart,
+so `lost_job_with_same_paths_in_copied_store` is expected to fail. Ignoring every such pin would change the files of valid jobs.

@@ -2,7 +2,9 @@
 
 import ctypes
 import json
+import os
 import sys
+import time
 
 import pyarrow.parquet
 import pytest
@@ -22,10 +24,10 @@ def write_object(path, document):
     )
 
 
-def write_job_of_release(store, job, index_prefix):
+def write_job_of_release(store, job, index_prefix, submission_time_ms=1):
     """Stores an acknowledged job as releases up to 0.4.1 did."""
     record = {"format": 1, "id": JOB_ID, "request_id": "", "kind": "train", "job": job, "parameters": {}}
-    record |= {"worker_count": 0, "acceptor": 1, "submission_time_ms": 1}
+    record |= {"worker_count": 0, "acceptor": 1, "submission_time_ms": submission_time_ms}
     (cluster_path,) = store.glob("clusters/*")
     write_object(store / "records" / JOB_ID, record)
     write_object(store / f"active/{cluster_path.name}.default,{index_prefix}{JOB_ID}", record)
@@ -110,13 +112,56 @@ def test_cancellation_by_release_0_2_0_ends_only_an_earlier_submission(tmp_path,
         assert deployment.start_worker().wait_for_outcome(job_path)["state"] == expected_state
 
 
-def test_pin_of_release_0_2_0_without_one_of_the_paths_is_ignored(tmp_path):
+@pytest.mark.parametrize("is_store_copied", [True, False])
+def test_pin_of_release_0_2_0_without_one_of_the_paths_is_ignored(tmp_path, is_store_copied):
     paths = [str(tmp_path / f"{seed}.parquet") for seed in range(2)]
     for seed, path in enumerate(paths):
         pyarrow.parquet.write_table(create_table(seed=seed), path)
     with Deployment(tmp_path) as deployment:
         request = {"job": create_job(input={"paths": paths[:1], "reader_version": 1})}
         digest = deployment.start_worker("--pool", "inventory").request_document("/v1/inventories", request)["digest"]
-        write_job_of_release(deployment.store, create_job(input={"paths": paths}), "")
+        submission_time_ms = 1 if is_store_copied else time.time_ns() // 10**6
+        write_job_of_release(deployment.store, create_job(input={"paths": paths}), "", submission_time_ms)
         write_object(deployment.store / "jobs" / JOB_ID / "inventory", digest.encode())
         assert json.loads(deployment.start_worker().wait_for_result(f"/v1/jobs/{JOB_ID}"))["row_count"] == 2400
+
+
+@pytest.mark.parametrize(
+    ("record_delay", "pin_delay", "new_path", "expected_row_count"),
+    [
+        pytest.param(0, -60, "data/1.parquet", 2400, id="lost_job_with_same_paths"),
+        pytest.param(0, 1, "empty/1.parquet", 1200, id="directory_filled_after_pin"),
+        pytest.param(600, 599, "data/1.parquet", 1200, id="pin_copied_first"),
+        pytest.param(600, 601, "empty/1.parquet", 2400, id="record_copied_first"),
+        pytest.param(-600, -599, "data/1.parquet", 1200, id="store_clock_is_behind"),
+        pytest.param(
+            600,
+            600,
+            "data/1.parquet",
+            2400,
+            id="lost_job_with_same_paths_in_copied_store",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the store equals one with the job's own pin"
+            ),
+        ),
+    ],
+)
+def test_modification_times_attribute_pin_of_release_0_2_0(
+    tmp_path, record_delay, pin_delay, new_path, expected_row_count
+):
+    """The delays are the seconds from the submission time to each object's modification time."""
+    submission_time = 1_700_000_000
+    for name in ["data", "empty"]:
+        (tmp_path / name).mkdir()
+    pyarrow.parquet.write_table(create_table(), tmp_path / "data/0.parquet")
+    job = create_job(input={"paths": [str(tmp_path / "data"), str(tmp_path / "empty")]})
+    with Deployment(tmp_path) as deployment:
+        request = {"job": replace_input(job, reader_version=1, paths=[str(tmp_path / "data")])}
+        digest = deployment.start_worker("--pool", "inventory").request_document("/v1/inventories", request)["digest"]
+        write_job_of_release(deployment.store, job, "", submission_time * 1000)
+        write_object(deployment.store / "jobs" / JOB_ID / "inventory", digest.encode())
+        for key, delay in [(f"records/{JOB_ID}", record_delay), (f"jobs/{JOB_ID}/inventory", pin_delay)]:
+            os.utime(deployment.store / key, (submission_time + delay,) * 2)
+        pyarrow.parquet.write_table(create_table(seed=1), tmp_path / new_path)
+        policy = json.loads(deployment.start_worker().wait_for_result(f"/v1/jobs/{JOB_ID}"))
+        assert policy["row_count"] == expected_row_count

@@ -44,7 +44,6 @@ def test_unfinished_jobs_of_earlier_release_finish_with_its_result(tmp_path, rel
     assert (store / "outcomes" / get_job_id("finished")).read_bytes() == finished_outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plan of release 0.2.0 does not name its record")
 def test_job_of_release_0_2_0_does_not_inherit_the_plan_of_a_lost_job(tmp_path):
     store = shutil.copytree(STORES_DIRECTORY / "0.2.0", tmp_path / "store", copy_function=shutil.copyfile)
     job_id = get_job_id("planned")

@@ -4,6 +4,7 @@
 
 #include "common/canonical_json.h"
 #include "input/inventory/absent_paths.h"
+#include "input/inventory/file_listing.h"
 #include "input/inventory/inventory_agreement.h"
 #include "input/inventory/path_index.h"
 #include "input/io/file_uri.h"
@@ -39,11 +40,41 @@ void check_absolute_paths(const JobInput& input) {
   }
 }
 
-bool is_in_agreement(const Inventory& inventory, JobInput input) {
+std::chrono::system_clock::time_point get_submission_time(const JobRecord& record) {
+  return std::chrono::system_clock::time_point(std::chrono::milliseconds(record.submission_time_ms));
+}
+
+enum class PinOrder { kUnknown, kBeforeRecord, kAfterRecord };
+
+// Compares the modification times of `record` and of its pin of release 0.2.0. A copy of the store may have replaced
+// them, so they count only if record.submission_time_ms confirms them.
+PinOrder load_pin_order(Store& store, const JobRecord& record) {
+  constexpr std::chrono::seconds kMaxRecordDelay{2};
+  const std::vector<StoreEntry> records = store.list(kRecordPrefix + record.id);
+  const std::vector<StoreEntry> pins = store.list(get_pin_key_of_release_0_2_0(record));
+  if (records.empty() || pins.empty()) return PinOrder::kUnknown;
+  const auto submission_time = get_submission_time(record);
+  const auto record_time = records.front().modification_time;
+  const auto pin_time = pins.front().modification_time;
+  if (pin_time < record_time) return pin_time < submission_time ? PinOrder::kBeforeRecord : PinOrder::kUnknown;
+  return std::chrono::abs(record_time - submission_time) <= kMaxRecordDelay ? PinOrder::kAfterRecord
+                                                                            : PinOrder::kUnknown;
+}
+
+// Returns whether `path` is known to have had no files when `record` was submitted.
+bool was_path_empty(const std::string& path, uint32_t reader_version, const JobRecord& record, PinOrder pin_order) {
+  if (!is_uri(path) && !is_path_present({path, path})) return true;
+  if (pin_order != PinOrder::kAfterRecord || (is_uri(path) && !path.starts_with(kS3Scheme))) return false;
+  return std::ranges::all_of(list_input_files({path}, {}, reader_version), [&](const std::string& uri) {
+    return fetch_file_status(uri, {}).change_time > get_submission_time(record);
+  });
+}
+
+bool is_in_agreement(const Inventory& inventory, JobInput input, const JobRecord& record, PinOrder pin_order) {
   input.is_replay = false;  // A replay's paths are not compared.
   // Release 0.2.0 accepted empty directories.
   while (const auto path = PathIndex(input.paths, inventory.reader_version).find_path_without_files(inventory.files)) {
-    if (is_uri(*path) || is_path_present({*path, *path})) return false;
+    if (!was_path_empty(*path, inventory.reader_version, record, pin_order)) return false;
     std::erase(input.paths, *path);
   }
   try {
@@ -92,9 +123,10 @@ std::shared_ptr<const Inventory> InventoryService::pin_inventory(const JobRecord
   std::shared_ptr<const Inventory> inventory;
   if (const auto digest =
           record.has_default_format && !is_new_job ? store_.get(get_pin_key_of_release_0_2_0(record)) : std::nullopt) {
-    inventory = load_pinned_inventory(*digest);
     // That key does not name the record, so a job that a restore has lost may have written it.
-    if (!is_in_agreement(*inventory, job.input)) inventory.reset();
+    const PinOrder pin_order = load_pin_order(store_, record);
+    if (pin_order != PinOrder::kBeforeRecord) inventory = load_pinned_inventory(*digest);
+    if (inventory && !is_in_agreement(*inventory, job.input, record, pin_order)) inventory.reset();
   }
   if (!inventory) inventory = create_job_inventory(record, task_runner, memory);
   // A job that loses its pin and its plans starts again.

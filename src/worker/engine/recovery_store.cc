@@ -45,13 +45,9 @@ PlanPointer RecoveryStore::read_plan(const std::string& key) const {
     log_debug(job_id_, "plan with key={} skipped: {}", key, error.what());
     return nullptr;
   }
-  const uint64_t record_checksum = plan->get_content().job().record_checksum();
-  return record_checksum == record_checksum_ || (record_checksum == 0 && has_record_without_release()) ? plan : nullptr;
-}
-
-bool RecoveryStore::has_record_without_release() const {
-  const std::optional<Bytes> bytes = store_.get_without_barrier(kRecordPrefix + job_id_);
-  return bytes && decode_job_record(*bytes).release.empty();
+  // A plan of release 0.2.0 has record_checksum=0, and may be that of a lost job. Its job is planned again from its
+  // pin.
+  return plan->get_content().job().record_checksum() == record_checksum_ ? plan : nullptr;
 }
 
 PlanPointer RecoveryStore::load_latest_plan() const {

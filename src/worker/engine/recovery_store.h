@@ -36,8 +36,6 @@ class RecoveryStore {
  private:
   // Returns null if the plan is skipped.
   [[nodiscard]] PlanPointer read_plan(const std::string& key) const;
-  // A plan of release 0.2.0 names no record, so it cannot belong to one that names a release.
-  [[nodiscard]] bool has_record_without_release() const;
   [[nodiscard]] std::string get_crash_suffix() const;
   [[nodiscard]] std::string get_checkpoint_prefix(const Plan& plan) const;
 
