@@ -1,6 +1,8 @@
 #include "cli/command_line.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <charconv>
@@ -57,6 +59,17 @@ Units create_size_units() {
     for (const char* suffix : {"", "b", "ib"}) units[prefix + suffix] = factor;
   }
   return units;
+}
+
+// Otherwise the next file or socket would get the number of a closed descriptor, and receive its output.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) >= 0) continue;
+    // Writes to the standard output must still fail, also through /dev/stdout.
+    const char* path = descriptor == STDOUT_FILENO ? "/dev/full" : "/dev/null";
+    if (::open(path, descriptor == STDERR_FILENO ? O_WRONLY : O_RDONLY) != descriptor)
+      throw_internal("descriptor {} is closed, and {} cannot replace it", descriptor, path);
+  }
 }
 
 }  // namespace
@@ -140,6 +153,7 @@ bool declares_command(void (*add_commands)(CommandLine), const std::string& name
 int run_command_line(int argument_count, const char* const* arguments, void (*add_commands)(CommandLine)) {
   CLI::App app("Exact, reproducible uplift trees and score cutoffs on a cluster.", "exactsplit");
   try {
+    reserve_standard_descriptors();
     app.get_formatter()->enable_footer_formatting(false);
     app.set_version_flag("--version", fmt::format("exactsplit {}", get_release()));
     app.footer(

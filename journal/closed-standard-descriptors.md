@@ -1,0 +1,13 @@
+# A command with closed standard output exited with 0
+
+**Found by** an independent tester of operations.
+
+**Symptom.** `run JOB >&-` reported success, but the policy went nowhere. With all three standard descriptors closed, `run --output FILE` failed.
+
+**Cause.** The next file or pipe that the program opened got the free number, and with it the output.
+
+**Fix.** Each command first fills the closed descriptors. Writes to the standard output still fail, and those to standard error are discarded.
+
+**Test.** `tests/integration/test_closed_descriptors.py`.
+
+**Cost.** Three system calls at the start.
