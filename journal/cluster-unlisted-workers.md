@@ -12,6 +12,9 @@ unlisted workers with their own directory and store, and stop them. The store al
 external store. A new cluster now lists the workers that precede it as `foreign_workers` in `cluster.json`, and never stops them.
 A backup that is restored at that path still stops them, because it is the same cluster.
 
+**Links.** A tester replaced the directory by a symbolic link to its backup, and `cluster down` missed the workers, because it compared
+the stores' paths as text. It now compares their identity too.
+
 **Test.** `tests/integration/test_unlisted_workers.py`.
 
 **Limits.** Workers that release 0.4.1 started lack the variable. If the store is external and the replaced directory still exists,

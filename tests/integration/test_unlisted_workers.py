@@ -51,6 +51,18 @@ def test_restored_cluster_stops_only_its_own_unlisted_worker(start_worker, tmp_p
     assert (is_original_running(), is_copy_running()) == (False, True)
 
 
+def test_cluster_restored_by_link_stops_unlisted_worker(start_worker, tmp_path):
+    cluster = Cluster(tmp_path / "cluster", 1)
+    start_worker(cluster)
+    cluster.stop_workers()
+    shutil.copytree(cluster.directory, tmp_path / "backup")
+    is_running = start_worker(cluster)
+    cluster.directory.rename(tmp_path / "replaced")
+    cluster.directory.symlink_to(tmp_path / "backup")
+    cluster.stop_workers()
+    assert not is_running()
+
+
 def test_new_cluster_keeps_worker_of_moved_cluster_with_same_store(start_worker, tmp_path):
     cluster = Cluster(tmp_path / "cluster", 1)
     cluster.options += ("--store", tmp_path / "store")

@@ -120,20 +120,24 @@ std::filesystem::path ProcessIdentity::find_log_path() const {
 }
 
 std::vector<ProcessIdentity> find_worker_processes(const std::filesystem::path& directory, const std::string& store) {
-  const std::array<std::string, 2> store_option = {"--store", store};
   std::vector<ProcessIdentity> processes;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
     const std::string name = entry.path().filename();
     if (name.find_first_not_of("0123456789") != std::string::npos) continue;
     const std::vector<std::string> command = read_null_terminated_strings(entry.path() / "cmdline");
-    if (command.size() < 2 || command[1] != "worker" || std::ranges::search(command, store_option).empty()) continue;
+    const auto store_option = std::ranges::find(command, "--store");
+    if (command.end() - store_option < 2 || command[1] != "worker") continue;
+    // In another mount namespace, the same path may name a copy.
+    const auto is_equivalent = [&](const std::string& worker_path, const std::filesystem::path& path) {
+      return std::filesystem::equivalent(entry.path() / ("root" + worker_path), path, error);
+    };
     const ProcessIdentity process{std::stoi(name), read_start_time(std::stoi(name))};
     for (const std::string& variable : read_null_terminated_strings(entry.path() / "environ")) {
-      if (!variable.starts_with(kDirectoryVariablePrefix)) continue;
-      // In another mount namespace, the same path may name a copy.
-      const std::string path = entry.path() / ("root" + variable.substr(kDirectoryVariablePrefix.size()));
-      if (std::filesystem::equivalent(path, directory, error)) processes.push_back(process);
+      if (variable.starts_with(kDirectoryVariablePrefix) &&
+          is_equivalent(variable.substr(kDirectoryVariablePrefix.size()), directory) &&
+          (store_option[1] == store || is_equivalent(store_option[1], store)))
+        processes.push_back(process);
     }
   }
   return processes;
