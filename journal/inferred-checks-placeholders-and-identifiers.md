@@ -114,12 +114,11 @@ So such a pilot still passes if its value is a listed placeholder.
 and some but not all of the control, may now need `--exclude`.
 
 **Comparison.** Of 204 confounded tables with various serial numbers and date formats, 150 are refused. The program before those rules also certifies the other 54.
-26 of them have dates that are not ISO 8601, with few rows for each value. That is open (`not_iso_8601`); no fix was tried, since ordering them needs a guess of the format.
+26 of them have dates that are not ISO 8601, with few rows for each value. Such dates are [now parsed](ramp-up-along-text-dates.md).
 
-**Also open**, with tests that are expected to fail. No fix was tried. An independent tester found the first two.
+**Also open**, with tests that are expected to fail. No fix was tried. An independent tester found the first.
 
 | Find | Cause | Test |
 |---|---|---|
-| `short_last_number_unchecked`: a ramp-up along the batch of `C104233-07` | A trailing number needs three digits | `batch_number_after_customer_number` |
 | `one_control_date_refuses_placeholder` | The placeholder must be in every control row | `one_contacted_control_row` |
 | A ramp-up along `100001 J` with wide gaps or many suffixes | Unless its name is like `id`, it may be an amount | `suffix_may_be_a_unit` |

@@ -2,6 +2,7 @@
 
 #include "input/csv/formatted_number.h"
 #include "input/date_text.h"
+#include "jobs/validation/date_order.h"
 #include "shard/text_order.h"
 
 // None of these functions may throw.
@@ -9,6 +10,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace exactsplit;
   const std::string text(reinterpret_cast<const char*>(data), size);
   suggest_number_format({&text, 1});
+  infer_date_order({&text, 1});
   for (const char* prefix : {"", "2024-02-29", "2024-02-29T23:59:59"}) {
     parse_timestamp(prefix + text);
     resembles_date(prefix + text);

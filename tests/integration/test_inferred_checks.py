@@ -364,9 +364,10 @@ UNLISTED_PLACEHOLDER_CASES = pytest.mark.parametrize(
 )
 
 
-@pytest.mark.xfail(strict=True, reason="a pilot before a full rollout has the same rows")
 @UNLISTED_PLACEHOLDER_CASES
-def test_ignores_distant_value_in_any_notation(evaluate_rows, date_format, placeholder):
+def test_ignores_distant_value_in_any_notation(evaluate_rows, request, date_format, placeholder):
+    if placeholder not in {"9999/12/31", "31.12.4712"}:
+        request.applymarker(pytest.mark.xfail(strict=True, reason="a pilot before a full rollout has the same rows"))
     is_reachable = np.random.default_rng(1).random(ROW_COUNT) < 0.7
     rows = create_rows(uplift=0.3 * is_reachable)
     dates = DATES.dt.strftime(date_format)
@@ -406,10 +407,14 @@ def test_refuses_pilot_with_one_value_before_rollout(evaluate_rows, values, late
     assert 'depends on column "period"' in evaluate_rows(rows, exit_code=2)
 
 
+MAY_BE_UNCONTACTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="uncontacted rows are the same")
+
+
+@pytest.mark.parametrize("late_share", [0.9, pytest.param(1, marks=MAY_BE_UNCONTACTED)])
 @pytest.mark.parametrize("placeholder", ["1900-01-01", "-"])
-def test_refuses_pilot_whose_date_is_a_placeholder(evaluate_rows, placeholder):
+def test_refuses_pilot_whose_date_is_a_placeholder(evaluate_rows, placeholder, late_share):
     values = [placeholder, "2026-03-01", "2026-03-02", "2026-03-03"]
-    test_refuses_pilot_with_one_value_before_rollout(evaluate_rows, values, 0.9)
+    test_refuses_pilot_with_one_value_before_rollout(evaluate_rows, values, late_share)
 
 
 @pytest.mark.parametrize(
@@ -454,10 +459,60 @@ def test_refuses_ramp_up_along_categorical_serial_number(evaluate_rows):
     assert 'depends on column "application"' in evaluate_rows(rows, exit_code=2)
 
 
-@pytest.mark.xfail(strict=True, reason="texts have no order, and each bin has too few rows")
-def test_refuses_ramp_up_along_times_that_are_not_iso_8601(evaluate_rows):
-    times = DATES[0] + pd.to_timedelta(ROW_INDICES * 36 // 5, "min")
-    evaluate_rows(create_ramp_up().assign(contact_date=times.strftime("%Y/%m/%d %H:%M")), exit_code=2)
+TIME_FORMATS = pytest.mark.parametrize(
+    "time_format",
+    [
+        "%Y/%m/%d %H:%M",
+        "%Y-%m-%d %H:%M:%S UTC",
+        "%-m/%-d/%Y %-I:%M %p",
+        "%d.%m.%Y %H:%M",
+        "%m/%d/%y %H:%M",
+        "%d/%m/%y %H:%M",
+        "%y/%m/%d %H:%M",
+        "%d%^b%Y:%H:%M:%S",
+        "%a, %B %-d, %Y %H:%M",
+    ],
+)
+
+
+def create_times(day_count):
+    return pd.Series(DATES[0] + pd.to_timedelta(ROW_INDICES * day_count * 86400 // ROW_COUNT, "s"))
+
+
+@TIME_FORMATS
+@pytest.mark.parametrize("day_count", [1, 60, 900])
+def test_refuses_ramp_up_along_times_that_are_not_iso_8601(evaluate_rows, time_format, day_count):
+    times = create_times(day_count).dt.strftime(time_format)
+    assert 'depends on column "contact_date"' in evaluate_rows(create_ramp_up().assign(contact_date=times), exit_code=2)
+    evaluate_rows(create_rows(uplift=0.2).assign(contact_date=times))
+
+
+@TIME_FORMATS
+def test_accepts_placeholder_among_times_that_are_not_iso_8601(evaluate_rows, time_format):
+    is_reachable = np.random.default_rng(1).random(ROW_COUNT) < 0.7
+    rows = create_rows(uplift=0.3 * is_reachable)
+    times = create_times(60).where(is_reachable & (rows.offer == 1))
+    placeholder = pd.Timestamp("1900-01-01").strftime(time_format.replace("%y", "%Y"))
+    evaluate_rows(rows.assign(contact_date=times.dt.strftime(time_format).fillna(placeholder)))
+
+
+@pytest.mark.parametrize("time_format", ["%Y-%m-%d", "%Y-%m-%d %H:%M", "%d.%m.%Y"])
+def test_refuses_allocation_that_alternates_between_days(evaluate_rows, time_format):
+    times = create_times(320)
+    is_odd = (times - times[0]).dt.days % 2
+    column = {"date": times.dt.strftime(time_format)}
+    rows = create_rows(0.3 + 0.4 * is_odd, 0.2 + 0.3 * is_odd)
+    assert 'depends on column "date"' in evaluate_rows(rows.assign(**column), exit_code=2)
+    evaluate_rows(create_rows(uplift=0.2).assign(**column))
+
+
+@TIME_FORMATS
+@pytest.mark.parametrize("day_count", [1, 60, 900])
+def test_refuses_ramp_up_along_checked_times_that_are_not_iso_8601(evaluate_rows, monkeypatch, time_format, day_count):
+    monkeypatch.setitem(JOB["treatment"], "check_columns", ["zeitpunkt"])
+    rows = create_rows(0.25 + 0.5 * ROW_INDICES / ROW_COUNT, 0.15 + 0.3 * ROW_INDICES / ROW_COUNT)
+    rows["zeitpunkt"] = create_times(day_count).dt.strftime(time_format)
+    assert "treatment assignment depends on" in evaluate_rows(rows, exit_code=2)
 
 
 MAY_FOLLOW_OUTCOME = pytest.mark.xfail(strict=True, reason="the same column may result from an outcome")
@@ -483,10 +538,12 @@ def test_accepts_placeholder_with_one_contacted_control_row(evaluate_rows):
     evaluate_rows(rows.assign(contact_date=DATES.dt.strftime("%Y-%m-%d").where(is_contacted, "9999-12-31")))
 
 
-HAS_SHORT_NUMBER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a last number needs 3 digits")
+def test_accepts_identifier_that_ends_with_the_treatment(evaluate_rows):
+    rows = create_rows(uplift=0.2)
+    evaluate_rows(rows.assign(application_id=[f"C{100_000 + index}-0{offer}" for index, offer in rows.offer.items()]))
 
 
-@pytest.mark.parametrize("digit_count", [pytest.param(2, marks=HAS_SHORT_NUMBER), 3])
+@pytest.mark.parametrize("digit_count", [1, 2, 3])
 def test_refuses_ramp_up_along_batch_number_after_customer_number(evaluate_rows, digit_count):
     customers = 100_000 + np.random.default_rng(1).permutation(ROW_COUNT)
     texts = [f"C{customer}-{1 + index // 1000:0{digit_count}}" for index, customer in enumerate(customers)]

@@ -82,18 +82,25 @@ void InferredChecks::apply_profile_decision(const ResultEntries& decision) {
     const std::optional<int> varying_run_index = column.find_serial_run_index();
     const std::optional<int> serial_run_index = varying_run_index ? varying_run_index : trailing_run_index;
     const bool precedes_treatment = column.precedes_treatment() && !column.nearly_determines_label();
+    const std::optional<DateOrder> date_order =
+        (precedes_treatment || is_named) && column.has_dates() ? infer_date_order(column.text_examples) : std::nullopt;
     const bool has_default_check =
-        trailing_run_index || (!is_named && (column.has_serial_numbers() || precedes_treatment));
+        trailing_run_index || date_order || (!is_named && (column.has_serial_numbers() || precedes_treatment));
     if (has_default_check || varying_run_index) {
       allocation_check_.column_names.push_back(column.name);
       allocation_check_.inferred_columns[column.name] = {.may_record_treatment = !column.has_assignment_dates(),
-                                                         .serial_run_index = serial_run_index};
+                                                         .serial_run_index = serial_run_index,
+                                                         .date_order = date_order};
+      InferredColumn alternative = allocation_check_.inferred_columns[column.name];
       // In "837261-002", the allocation may depend on either number.
-      if (has_default_check && serial_run_index != trailing_run_index) {
-        allocation_check_.alternative_conversions[column.name] = allocation_check_.inferred_columns[column.name];
-        allocation_check_.alternative_conversions[column.name].serial_run_index = trailing_run_index;
+      if (has_default_check) {
+        alternative.serial_run_index = trailing_run_index;
+      } else if (column.is_named_identifier()) {
+        alternative.serial_run_index = -1;
       }
-      if (!precedes_treatment && column.repetition.treatment_agreement == 0)
+      if (alternative != allocation_check_.inferred_columns[column.name])
+        allocation_check_.alternative_conversions[column.name] = alternative;
+      if (!precedes_treatment && !date_order && column.repetition.treatment_agreement == 0)
         numbering_columns_[column.name] = allocation_check_.inferred_columns[column.name];
     }
     if (!options_.has_independent_rows && (is_named || !column.may_record_offer()) && column.may_identify_units())

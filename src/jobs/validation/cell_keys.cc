@@ -166,4 +166,15 @@ void read_serial_keys(const Dataset& dataset, const std::string& column_name, Ro
   dataset.read_cells(column_name, rows, sink);
 }
 
+void read_date_keys(const Dataset& dataset, const std::string& column_name, RowRange rows, DateOrder order,
+                    const CellKeyConsumer& consume) {
+  const auto convert = [order](std::string_view text, char decimal_separator) {
+    const CellKey key = convert_text(text, decimal_separator);
+    const auto time = get_cell_kind(key) == CellKind::kText ? parse_date_hour(text, order) : std::nullopt;
+    return time ? convert_time(*time) : key;
+  };
+  CellKeySink sink(consume, {}, convert);
+  dataset.read_cells(column_name, rows, sink);
+}
+
 }  // namespace exactsplit

@@ -7,6 +7,7 @@
 
 #include "common/range_set.h"
 #include "input/column_values.h"
+#include "jobs/validation/date_order.h"
 
 namespace exactsplit {
 
@@ -47,5 +48,9 @@ void read_cell_keys(const Dataset& dataset, const std::string& column_name, RowR
 // The same, but a cell has the key of the last 15 digits of find_digit_run(text, run_index).
 void read_serial_keys(const Dataset& dataset, const std::string& column_name, RowRange rows, int run_index,
                       const CellKeyConsumer& consume);
+
+// As read_cell_keys, but a text that parse_date_hour accepts has the key of that time.
+void read_date_keys(const Dataset& dataset, const std::string& column_name, RowRange rows, DateOrder order,
+                    const CellKeyConsumer& consume);
 
 }  // namespace exactsplit

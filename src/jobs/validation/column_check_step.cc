@@ -33,16 +33,33 @@ std::optional<Bytes> check_column(const std::string& column_name, const std::vec
   return std::nullopt;
 }
 
+// Each bin that is not of times is a group of its own.
+std::vector<ClassCounts> sum_days(const std::vector<KeyBin>& bins) {
+  const auto get_day = [](const KeyBin& bin) {
+    return get_cell_kind(bin.first_key) == CellKind::kTime ? bin.first_key >> kHourBitCount << kHourBitCount
+                                                           : bin.first_key;
+  };
+  std::vector<ClassCounts> groups;
+  for (auto begin = bins.begin(), end = begin; begin != bins.end(); begin = end) {
+    end = std::ranges::upper_bound(bins, get_day(*begin), {}, get_day);
+    groups.push_back(sum_bins({begin, end}));
+  }
+  return groups;
+}
+
 std::optional<Bytes> check_inferred_bins(const std::string& column_name, const InferredColumn& column,
                                          const std::vector<KeyBin>& bins) {
   if (bins.empty()) return std::nullopt;
   if (column.may_record_treatment && !has_randomized_ranges(bins, kRangeCount)) return std::nullopt;
   std::vector<ClassCounts> groups;
   for (KeyBin& range : merge_into_ranges(bins, kRangeCount)) groups.push_back(std::move(range.counters));
+  // An allocation may also differ on single days, such as weekends.
+  if (!column.may_record_treatment && !compute_confounding_excess(groups)) groups = sum_days(bins);
   if (!compute_confounding_excess(groups)) return std::nullopt;
-  // No filter can select a range of the numbers within texts.
+  // No filter can select a range of the numbers within texts, or of dates in every notation.
   return create_confounding_entry(
-      column_name, groups, column.serial_run_index ? RangeAdvice() : find_constant_allocation(column_name, bins));
+      column_name, groups,
+      column.serial_run_index || column.date_order ? RangeAdvice() : find_constant_allocation(column_name, bins));
 }
 
 // Placeholders can hide a ramp-up in the other rows, or be the rows of its first wave.
@@ -144,6 +161,7 @@ class ColumnCheckStep final : public Step {
   [[nodiscard]] std::string describe_key_conversion(uint32_t tile_index) const {
     const std::optional<InferredColumn>& column = tiles_[tile_index].inferred_column;
     if (!column) return "named";
+    if (column->date_order) return fmt::format("date{}", fmt::underlying(*column->date_order));
     const std::optional<int> run_index = column->serial_run_index;
     return run_index ? std::to_string(*run_index) : "inferred";
   }
@@ -204,6 +222,7 @@ class ColumnCheckStep final : public Step {
 void InferredColumn::read_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                                const CellKeyConsumer& consume) const {
   if (serial_run_index) return read_serial_keys(dataset, column_name, rows, *serial_run_index, consume);
+  if (date_order) return read_date_keys(dataset, column_name, rows, *date_order, consume);
   read_cell_keys(dataset, column_name, rows, consume);
 }
 

@@ -17,9 +17,12 @@ namespace exactsplit {
 struct InferredColumn {
   bool may_record_treatment = true;  // As row numbers do that were given after sorting by the treatment or the label.
   std::optional<int> serial_run_index;  // If set, its cells are read by read_serial_keys.
+  std::optional<DateOrder> date_order;  // If set, they are read by read_date_keys.
 
   void read_keys(const Dataset& dataset, const std::string& column_name, RowRange rows,
                  const CellKeyConsumer& consume) const;
+
+  bool operator==(const InferredColumn&) const = default;
 };
 
 // The confounding check of columns that have no manifest, and whose cells may have any type.

@@ -1,0 +1,90 @@
+#include "jobs/validation/date_order.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <chrono>
+#include <vector>
+
+#include "input/date_text.h"
+#include "input/digit_runs.h"
+
+namespace exactsplit {
+namespace {
+
+// `word` has only lowercase ASCII letters.
+bool contains_word(std::string_view text, std::string_view word) {
+  constexpr char kLowercaseBit = 'a' - 'A';
+  return !std::ranges::search(text, word, {}, [](char character) { return character | kLowercaseBit; }).empty();
+}
+
+// Returns 0 if `text` names no month.
+unsigned find_named_month(std::string_view text) {
+  static constexpr std::array<std::string_view, 12> kNames = {"jan", "feb", "mar", "apr", "may", "jun",
+                                                              "jul", "aug", "sep", "oct", "nov", "dec"};
+  for (unsigned index = 0; index < kNames.size(); ++index) {
+    if (contains_word(text, kNames[index])) return index + 1;
+  }
+  return 0;
+}
+
+// Returns 0 unless `digits` has 1 to 4 digits.
+unsigned parse_field(std::string_view digits) {
+  unsigned value = 0;
+  if (digits.size() <= 4) std::from_chars(digits.begin(), digits.end(), value);
+  return value;
+}
+
+}  // namespace
+
+std::optional<Timestamp> parse_date_hour(std::string_view text, DateOrder order) {
+  unsigned month = find_named_month(text);
+  const auto take_field = [&text] {
+    const std::string_view digits = find_digit_run(text, 0);
+    text = {digits.end(), text.end()};
+    return digits;
+  };
+  const std::string_view first_field = take_field();
+  const std::string_view middle_field = month == 0 ? take_field() : "";
+  const std::string_view last_field = take_field();
+  if (last_field.empty()) return std::nullopt;
+  const bool is_year_first = first_field.size() == 4 || (last_field.size() < 4 && order == DateOrder::kYearFirst);
+  const std::string_view year_field = is_year_first ? first_field : last_field;
+  int year = static_cast<int>(parse_field(year_field));
+  if (year_field.size() <= 2) year += year < 69 ? 2000 : 1900;  // As POSIX defines %y.
+  unsigned day = parse_field(is_year_first ? last_field : first_field);
+  if (month == 0) {
+    month = parse_field(middle_field);
+    if (!is_year_first && order == DateOrder::kMonthFirst) std::swap(month, day);
+  }
+  if (year == 0 || month > 12 || day > 31) return std::nullopt;
+  const std::chrono::year_month_day date = std::chrono::year(year) / std::chrono::month(month) / std::chrono::day(day);
+  unsigned hour = parse_field(take_field());
+  if (!date.ok() || hour > 24) return std::nullopt;
+  if (hour == 12 && contains_word(text, "am")) hour = 0;
+  if (hour < 12 && contains_word(text, "pm")) hour += 12;
+  const std::chrono::sys_seconds time = std::chrono::sys_days(date) + std::chrono::hours(hour);
+  return Timestamp{time.time_since_epoch().count()} * std::nano::den;
+}
+
+std::optional<DateOrder> infer_date_order(std::span<const std::string> texts) {
+  std::optional<DateOrder> best_order;
+  std::pair<size_t, Timestamp> best_score;
+  for (const DateOrder order : {DateOrder::kYearFirst, DateOrder::kMonthFirst, DateOrder::kDayFirst}) {
+    std::vector<Timestamp> times;
+    for (const std::string& text : texts) {
+      const std::optional<Timestamp> time = parse_date_hour(text, order);
+      if (time && !parse_timestamp(text)) times.push_back(*time);
+    }
+    if (times.empty()) continue;
+    std::ranges::sort(times);
+    const size_t outlier_count = times.size() / 4;  // On each side, so that placeholders do not count.
+    const std::pair score(times.size(), times[outlier_count] - times[times.size() - 1 - outlier_count]);
+    if (score <= best_score) continue;
+    best_score = score;
+    best_order = order;
+  }
+  return best_order;
+}
+
+}  // namespace exactsplit
