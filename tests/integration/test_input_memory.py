@@ -194,11 +194,10 @@ def test_narrow_keys_of_apply_fit_the_minimum_limit(deployment, key_names):
         assert status["state"] == "succeeded", status["error"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the part size doubles regardless of the keys' width")
 def test_apply_that_fits_the_minimum_limit_fits_a_higher_limit(deployment):
     ids = np.arange(800_000)
     job, parameters = create_apply_submission(deployment, {"id": ids, "code": create_texts(ids, 36)})
-    for limit_mib in 64, 96:
+    for limit_mib in 64, 96, 134:
         deployment.memory_limit = f"{limit_mib}MiB"
         parameters["output"] = str(deployment.directory / f"decisions{limit_mib}")
         worker = deployment.start_worker()

@@ -1,6 +1,6 @@
 #include "jobs/apply/apply_program.h"
 
-#include <bit>
+#include <algorithm>
 #include <mutex>
 
 #include "common/canonical_json.h"
@@ -74,12 +74,12 @@ uint64_t compute_max_part_row_count(const ClusterShape& cluster) {
   return std::min(kRoutingChunkRows, cluster.shard_rows);
 }
 
-// A small cache cannot hold what a part needs beyond the scratch memory, which grows with shard_rows.
+// Until parts have their maximum size, a row has the same memory at every limit. So keys that fit one limit fit a
+// higher one.
 uint64_t compute_part_row_count(const ClusterShape& cluster) {
-  constexpr uint64_t kCacheBytesPerRow = 128;
-  constexpr uint64_t kMaxShardDivisor = 4;
-  return std::min(compute_max_part_row_count(cluster), std::max(std::bit_floor(cluster.cache_bytes / kCacheBytesPerRow),
-                                                                cluster.shard_rows / kMaxShardDivisor));
+  constexpr uint64_t kBytesPerRow = 320;
+  return std::clamp<uint64_t>(compute_max_decision_file_memory(cluster) / kBytesPerRow, 1,
+                              compute_max_part_row_count(cluster));
 }
 
 // Returns the rows of each output file, which are the same in all epochs. Workers hold different local:// files, so a

@@ -143,6 +143,14 @@ uint64_t compute_bits_per_row(const Settings& settings, const DecisionColumns& c
   return bit_count;
 }
 
+// The least memory limits have no room for the resident code of Arrow's writer beside a large file.
+constexpr uint64_t kWriterCodeBytes = 4 * kMebibyte;
+
+// The pages that are read and written take the constant part of the scratch memory.
+uint64_t compute_file_scratch_bytes(const ClusterShape& cluster) {
+  return compute_thread_scratch_bytes(cluster.shard_rows) - compute_thread_scratch_bytes(0);
+}
+
 // Adds the keys to `table`, and returns the reservation of the whole file. If their text exceeds that of earlier files,
 // it is measured first, and read again.
 Reservation add_key_columns(const JobContext& context, const Settings& settings, const DecisionColumns& columns,
@@ -150,11 +158,7 @@ Reservation add_key_columns(const JobContext& context, const Settings& settings,
   // The array and the file. An array of text also doubles as it grows.
   constexpr uint64_t kFixedWidthCopyCount = 2;
   constexpr uint64_t kTextCopyCount = 3;
-  // The least memory limits have no room for the resident code of Arrow's writer beside a large file.
-  constexpr uint64_t kWriterCodeBytes = 4 * kMebibyte;
-  // The pages that are read and written take the constant part of the scratch memory.
-  const uint64_t scratch_bytes =
-      compute_thread_scratch_bytes(context.cluster.shard_rows) - compute_thread_scratch_bytes(0);
+  const uint64_t scratch_bytes = compute_file_scratch_bytes(context.cluster);
   const uint64_t fixed_width_bytes = kFixedWidthCopyCount * rows.size() * compute_bits_per_row(settings, columns) / 8;
   const uint64_t uncharged_text_bytes = (scratch_bytes - std::min(scratch_bytes, fixed_width_bytes)) / kTextCopyCount;
   // A worker with more memory writes more rows to each file.
@@ -203,6 +207,11 @@ std::vector<std::string> list_decision_columns(const Settings& settings, bool ha
   }
   if (has_reasons) names.emplace_back(kReasonColumn);
   return names;
+}
+
+uint64_t compute_max_decision_file_memory(const ClusterShape& cluster) {
+  return compute_file_scratch_bytes(cluster) +
+         std::max(compute_max_state_bytes(cluster.cache_bytes), kWriterCodeBytes) - kWriterCodeBytes;
 }
 
 DecisionFile encode_decision_file(const JobContext& context, const Policy& policy, const PolicyRouter& router,

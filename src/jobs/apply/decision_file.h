@@ -29,6 +29,9 @@ struct DecisionColumns {
 // Returns the names of the output columns that follow the keys.
 std::vector<std::string> list_decision_columns(const Settings& settings, bool has_reasons);
 
+// Returns the most memory, in bytes, that encode_decision_file can get for one file's columns.
+uint64_t compute_max_decision_file_memory(const ClusterShape& cluster);
+
 // Returns a Parquet file with the keys and decisions of those `rows` that pass input.filter, in input order. Its bytes
 // depend only on the arguments. `router` is that of `policy`. Throws as Dataset's reads do, and kRefused if the file
 // does not fit in memory. Thread-safe.
