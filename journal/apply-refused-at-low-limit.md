@@ -14,10 +14,15 @@ Before [all columns were charged](apply-numeric-key-memory.md), these jobs succe
 
 **Cost.** A job that is planned for a cache of under 32 MiB writes up to four times as many files. A small job beside a large one is planned for a quarter of the cache.
 
-## Open: a refusal at a higher limit
+## A refusal at a higher limit
 
 **Found by** an independent tester of this fix: `apply_refused_at_higher_limit`. With an integer key and a 36-byte key, `apply` succeeds at 64 MiB and is refused at 96 MiB.
 
 **Cause.** `compute_part_row_count` doubles the part size regardless of the keys' width.
 
-**Test.** `test_apply_that_fits_the_minimum_limit_fits_a_higher_limit` is expected to fail. No fix was tried.
+**Fix.** Until a part has its maximum size, it has one row for each 320 bytes that its columns can get. The former rule left between 156 and about 300.
+Sizing parts by the keys of the first part was rejected: it reads them twice, and later keys may be wider.
+
+**Test.** `test_apply_that_fits_the_minimum_limit_fits_a_higher_limit`. An integer and an 86-byte key also succeeded within each of 12 limits from 64 to 256 MiB.
+
+**Cost.** Below about 230 MiB a job writes more files: at 64 MiB, one for each 18,022 rows instead of 32,768.

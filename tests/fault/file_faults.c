@@ -67,6 +67,7 @@ static void record_write(const char* path) {
 }
 
 int rename(const char* source, const char* destination) {
+  if (match_path("stop_before_unlink", destination) == kFirst) raise(SIGSTOP);  // It unlinks the destination.
   if (renameat(AT_FDCWD, source, AT_FDCWD, destination) != 0) return -1;
   record_write(destination);
   return 0;

@@ -178,7 +178,6 @@ def test_claim_with_invalid_job_id_refuses_job(scenario):
     assert status["state"] == "refused" and "it is not empty" in status["error"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the removal of a claim is not atomic with its check")
 def test_late_removal_of_unused_claim_keeps_new_claim(scenario):
     file_faults = scenario.file_faults
     cancelled_job_path = scenario.submit_and_stop("stop_after_link", "*/output/_JOB")
@@ -217,3 +216,27 @@ def test_refusal_moves_from_second_worker_without_the_output(scenario):
         wait_for_missing_volume(second_worker, job_path, "not connected")
         healthy_worker = start_worker()
         wait_until(lambda: healthy_worker.request_document(job_path)["state"] == "refused", timeout=20)
+
+
+def test_job_waits_for_the_status_of_a_missing_parent_directory(scenario, tmp_path):
+    scenario.output = tmp_path / "today/output"
+    with scenario.file_faults.enable_fault("stale_status", "*/today"):
+        job_path = scenario.submit_job()
+        wait_for_missing_volume(scenario.writer, job_path, "Stale file handle")
+    scenario.assert_state(scenario.writer.wait_for_outcome(job_path), "succeeded")
+
+
+def test_late_part_of_cancelled_job_does_not_follow_the_replacement_of_its_claim(scenario):
+    scenario.job = scenario.deployment.generate_job(row_count=2000)
+    job_path = scenario.submit_and_stop("stop_before_link", "*/output/part-*")
+    observer = scenario.start_observer()
+    assert observer.request_document(job_path + "/cancel", {})["state"] == "cancelled"
+    scenario.file_faults.reset_faults()
+    late_writer = scenario.writer
+    scenario.writer = scenario.start_worker("--pool", "third", launcher=scenario.file_faults.launcher)
+    scenario.job = scenario.deployment.generate_job(row_count=1000)
+    job_path = scenario.submit_and_stop("stop_before_link", "*/output/part-*")
+    late_writer.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: late_writer.request_document("/v1/workers/self")["active_job_count"] == 0)
+    scenario.resume_writer()
+    scenario.assert_state(observer.wait_for_outcome(job_path), "succeeded", row_count=1000)

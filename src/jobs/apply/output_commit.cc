@@ -50,13 +50,24 @@ uint64_t OutputCommit::claim_output(const OutputDirectory& output) const {
     return output.claim_directory();
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::kRefused) throw;
-    const std::optional<OutputIdentity> owner = output.find_unused_claim();
-    if (!owner || !is_job_id(owner->job_id)) throw;
-    const auto document = OutputCommit(store_, owner->job_id, owner->record_checksum, output_uri_, {}).load_document();
-    if (!document || document->at("decision") != "abort") throw;
-    output.remove_unused_claim(*owner);
   }
-  return output.claim_directory();
+  if (const std::optional<OutputIdentity> owner = output.find_unused_claim(); owner && is_aborted(*owner)) {
+    check_undecided();
+    try {
+      output.replace_unused_claim(*owner);
+    } catch (const Error& error) {
+      // Without permission to delete, the next call refuses the directory.
+      if (error.get_cause() != ErrorCause::kAccessDenied) throw;
+    }
+  }
+  return output.claim_directory();  // Another worker of this job may have replaced the claim.
+}
+
+bool OutputCommit::is_aborted(const OutputIdentity& identity) const {
+  if (!is_job_id(identity.job_id)) return false;
+  const auto document =
+      OutputCommit(store_, identity.job_id, identity.record_checksum, output_uri_, {}).load_document();
+  return document && document->at("decision") == "abort";
 }
 
 void OutputCommit::commit_output(const OutputDirectory& output, const Bytes& summary) const {

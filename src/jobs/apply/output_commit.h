@@ -51,6 +51,7 @@ class OutputCommit {
   [[nodiscard]] Decision abort_output(const nlohmann::json& reason, const Volume& volume, bool requires_output) const;
 
  private:
+  [[nodiscard]] bool is_aborted(const OutputIdentity& identity) const;
   [[nodiscard]] std::optional<nlohmann::json> load_document() const;
   // Returns the first document that was stored.
   [[nodiscard]] nlohmann::json store_document(const nlohmann::json& document) const;

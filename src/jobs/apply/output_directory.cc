@@ -1,5 +1,6 @@
 #include "jobs/apply/output_directory.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -47,6 +48,8 @@ std::string get_part_name(size_t part_index) { return fmt::format("part-{:08}.pa
 // accepted by the id, and write_file compares each existing part.
 bool is_format_1(const OutputIdentity& identity) { return identity.part_row_count == 0; }
 
+Bytes encode_identity(const OutputIdentity& identity) { return encode_canonical_json(identity) + "\n"; }
+
 // Returns whether another worker, or a later attempt, may succeed in spite of `error_number`.
 bool is_retryable(int error_number, const Volume& volume) {
   constexpr std::array kInvalidPathErrors = {EEXIST,       EILSEQ, EINVAL, EISDIR,  ELOOP,   EMLINK,
@@ -55,11 +58,37 @@ bool is_retryable(int error_number, const Volume& volume) {
   return std::ranges::count(kInvalidPathErrors, error_number) == 0;
 }
 
+// Reports errno after an `operation` on an existing file.
+[[noreturn]] void throw_entry_error(std::string_view operation, const std::string& path, const Volume& volume) {
+  const std::error_code error(errno, std::generic_category());
+  if (is_retryable(error.value(), volume))
+    throw_unavailable("cannot {} {}: {}", operation, quote_text(path), error.message());
+  throw_refused("cannot {} {}: {}; name a new directory", operation, quote_text(path), error.message());
+}
+
+// Returns 0 for a directory, or an error number.
+int probe_directory(const fs::path& path) {
+  std::error_code error;
+  if (fs::is_directory(path, error)) return 0;
+  return error ? error.value() : ENOTDIR;
+}
+
+// Returns 0, or an error number. fs::create_directories takes an ancestor for present if its status is unreadable, and
+// then reports ENOENT.
+int try_create_directories(const fs::path& path) {
+  if (const int error_number = probe_directory(path); error_number != ENOENT || !path.has_relative_path())
+    return error_number;
+  if (const int error_number = try_create_directories(path.parent_path())) return error_number;
+  if (::mkdir(path.c_str(), ACCESSPERMS) == 0) return 0;
+  if (errno != EEXIST) return errno;
+  const int error_number = probe_directory(path);
+  return error_number == ENOENT ? EEXIST : error_number;  // ENOENT means a dangling link.
+}
+
 // Waiting would not make an invalid path writable, so this refuses what a later write reports as unavailable.
 void create_writable_directory(const fs::path& directory, const Volume& volume) {
   revalidate_ancestors(directory);
-  std::error_code error;
-  fs::create_directories(directory, error);
+  std::error_code error(try_create_directories(directory), std::generic_category());
   if (!error && ::access(directory.c_str(), R_OK | W_OK | X_OK) != 0) error.assign(errno, std::generic_category());
   if (error) {
     throw Error(is_retryable(error.value(), volume) ? ErrorKind::kUnavailable : ErrorKind::kRefused,
@@ -130,9 +159,13 @@ std::optional<OutputIdentity> OutputDirectory::find_unused_claim() const {
   return run_operation(kOperationTimeout, &OutputDirectory::read_unused_claim);
 }
 
-void OutputDirectory::remove_unused_claim(const OutputIdentity& identity) const {
-  run_operation(kOperationTimeout, [identity](const OutputDirectory& output) {
-    if (output.read_unused_claim() == identity) output.try_remove_object(kIdentityName);
+void OutputDirectory::replace_unused_claim(const OutputIdentity& owner) const {
+  // The owner's writers accept its _JOB until the first replacement. The second removes their temporary files.
+  OutputIdentity tombstone = owner;
+  tombstone.inventory_digest.clear();
+  run_operation(kOperationTimeout, [owner, tombstone](const OutputDirectory& output) {
+    if (owner != tombstone) output.replace_identity(owner, tombstone);
+    output.replace_identity(tombstone, output.identity_);
   });
 }
 
@@ -211,7 +244,7 @@ void OutputDirectory::check_ancestor_inodes(const std::vector<std::string>& expe
 }
 
 uint64_t OutputDirectory::store_identity() const {
-  const auto create_identity = [this, bytes = encode_canonical_json(identity_) + "\n"] {
+  const auto create_identity = [this, bytes = encode_identity(identity_)] {
     if (!is_s3()) return create_file_if_absent(prefix_ + kIdentityName, bytes);
     return get_s3_client().put_object_if_absent(parse_s3_uri(prefix_ + kIdentityName), bytes);
   };
@@ -275,11 +308,24 @@ std::optional<OutputIdentity> OutputDirectory::read_identity() const {
 }
 
 std::optional<OutputIdentity> OutputDirectory::read_unused_claim() const {
-  if (!is_s3() && ::access((prefix_ + kIdentityName).c_str(), R_OK) != 0) return std::nullopt;
-  if (!is_s3() && ::access(prefix_.c_str(), R_OK | W_OK) != 0) return std::nullopt;
+  const std::string path = prefix_ + kIdentityName;
+  const bool is_accessible =
+      is_s3() || (::access(path.c_str(), R_OK) == 0 && ::access(prefix_.c_str(), R_OK | W_OK) == 0);
+  if (!is_accessible && !is_retryable(errno, volume_)) return std::nullopt;
   std::set<std::string> names = list_names();
   names.erase(kIdentityName);
   return std::ranges::all_of(names, is_temporary_name) ? read_identity() : std::nullopt;
+}
+
+void OutputDirectory::replace_identity(const OutputIdentity& expected, const OutputIdentity& replacement) const {
+  const std::string temporary_name = stage_file(kIdentityName, encode_identity(replacement));
+  const std::set<std::string> names = list_names();
+  const bool is_expected = read_unused_claim() == expected;
+  for (const std::string& name : names) {
+    if (is_expected && is_temporary_name(name) && name != temporary_name) remove_object(name);
+  }
+  if (is_expected && read_unused_claim() == expected) overwrite_file(temporary_name, kIdentityName);
+  try_remove_object(temporary_name);
 }
 
 OutputIdentity OutputDirectory::check_identity() const {
@@ -339,11 +385,23 @@ bool OutputDirectory::publish_file(const std::string& temporary_name, const std:
   if (!is_s3()) {
     is_created = link_if_absent(prefix_ + temporary_name, prefix_ + name);
     sync_parent_directory(prefix_ + name);
-  } else if (!get_s3_client().copy_object(parse_s3_uri(prefix_ + temporary_name), parse_s3_uri(prefix_ + name))) {
-    throw_unavailable("cannot write {}: the temporary object {} was removed", name, temporary_name);
+  } else {
+    overwrite_file(temporary_name, name);
   }
   try_remove_object(temporary_name);
   return is_created;
+}
+
+void OutputDirectory::overwrite_file(const std::string& temporary_name, const std::string& name) const {
+  const std::string source = prefix_ + temporary_name;
+  const std::string destination = prefix_ + name;
+  if (is_s3()) {
+    if (get_s3_client().copy_object(parse_s3_uri(source), parse_s3_uri(destination))) return;
+  } else {
+    if (::rename(source.c_str(), destination.c_str()) == 0) return sync_parent_directory(destination);
+    if (errno != ENOENT) throw_entry_error("replace", destination, volume_);
+  }
+  throw_unavailable("cannot write {}: the temporary object {} was removed", name, temporary_name);
 }
 
 bool OutputDirectory::has_s3_object(const std::string& name) const {
@@ -380,11 +438,7 @@ std::optional<Bytes> OutputDirectory::read_object(const std::string& name) const
 void OutputDirectory::remove_object(const std::string& name) const {
   if (is_s3()) return get_s3_client().delete_object(parse_s3_uri(prefix_ + name));
   const std::string path = prefix_ + name;
-  if (::unlink(path.c_str()) == 0 || errno == ENOENT) return;
-  const std::error_code error(errno, std::generic_category());
-  if (is_retryable(error.value(), volume_))
-    throw_unavailable("cannot remove {}: {}", quote_text(path), error.message());
-  throw_refused("cannot remove {}: {}; name a new directory", quote_text(path), error.message());
+  if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw_entry_error("remove", path, volume_);
 }
 
 void OutputDirectory::try_remove_object(const std::string& name) const {

@@ -50,8 +50,8 @@ class OutputDirectory {
 
   // Returns the content of _JOB if the directory has no other files than temporary ones.
   [[nodiscard]] std::optional<OutputIdentity> find_unused_claim() const;
-  // Tries to remove _JOB if find_unused_claim still gives `identity`.
-  void remove_unused_claim(const OutputIdentity& identity) const;
+  // Replaces _JOB with this job's, if find_unused_claim still gives `owner`. That job must have ended.
+  void replace_unused_claim(const OutputIdentity& owner) const;
 
   // Creates a part durably, unless it exists with the same rows.
   void write_part(size_t part_index, Bytes bytes) const;
@@ -93,6 +93,9 @@ class OutputDirectory {
   // Returns nothing if _JOB is absent or malformed.
   [[nodiscard]] std::optional<OutputIdentity> read_identity() const;
   [[nodiscard]] std::optional<OutputIdentity> read_unused_claim() const;
+  // Replaces _JOB if read_unused_claim gives `expected`. It first removes the temporary files of other writers, so
+  // their delayed writes fail.
+  void replace_identity(const OutputIdentity& expected, const OutputIdentity& replacement) const;
   void check_volume() const;
   void check_writable(const std::string& name) const;
   // Returns the content of _JOB.
@@ -103,6 +106,8 @@ class OutputDirectory {
   [[nodiscard]] std::string stage_file(const std::string& name, ByteView bytes) const;
   // Returns false if `name` exists. On S3 the caller checks that, because a copy replaces its destination.
   [[nodiscard]] bool publish_file(const std::string& temporary_name, const std::string& name) const;
+  // Throws kUnavailable if the temporary file was removed. On S3, that file remains.
+  void overwrite_file(const std::string& temporary_name, const std::string& name) const;
   [[nodiscard]] bool has_s3_object(const std::string& name) const;
   [[nodiscard]] bool is_s3() const;
   [[nodiscard]] std::set<std::string> list_names(const std::string& name_prefix = "") const;
