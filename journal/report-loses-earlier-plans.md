@@ -16,3 +16,7 @@ no part in that round, so its history was always lost. The first guess, that the
 **A second cause.** The new test failed once on an overloaded machine. A draining member waited for its successor only as long as for an optional
 worker, a twelfth of the failure timeout, and then left without a handover. New workers are now optional only if a member remains. The test
 also pauses the successor for 0.7 s.
+
+**Open.** The history is lost if every worker that knows it ends before a handover. An independent tester of faults saw that after two SIGTERMs.
+It repeated in 5 of 48 runs: in the one examined, the successor exited before the announcement reached it. A kill of a job's only member
+always shows it (`test_report_keeps_plans_when_no_member_survives`). A fix needs the history in the store, and was not tried. The result is not affected.

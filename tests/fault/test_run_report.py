@@ -8,6 +8,14 @@ from deployment import Deployment, replace_input
 from support.program import wait_until
 
 
+def submit_blocked_job(deployment, worker, job, file_faults, worker_count):
+    inspector = deployment.start_worker("--pool", "inventory")
+    inventory = inspector.request_document("/v1/inventories", {"job": job})["digest"]
+    job_path = worker.submit_job(replace_input(job, inventory=inventory), worker_count=worker_count)
+    file_faults.wait_for_injection("blocked_read")
+    return job_path
+
+
 def test_report_has_activities_when_root_fails_before_it_saves(tmp_path, near_tie_case, file_faults):
     with Deployment(tmp_path) as deployment:
         workers = [deployment.start_worker(launcher=file_faults.launcher) for _ in range(3)]
@@ -30,10 +38,7 @@ def test_report_has_activities_when_root_fails_before_it_saves(tmp_path, near_ti
 def test_report_keeps_phases_and_plans_when_all_members_are_replaced(tmp_path, near_tie_case, file_faults):
     with Deployment(tmp_path) as deployment, file_faults.enable_fault("blocked_read", "*.parquet"):
         old_worker = deployment.start_worker(launcher=file_faults.launcher)
-        inspector = deployment.start_worker("--pool", "inventory")
-        inventory = inspector.request_document("/v1/inventories", {"job": near_tie_case.job})["digest"]
-        job_path = old_worker.submit_job(replace_input(near_tie_case.job, inventory=inventory), worker_count=2)
-        file_faults.wait_for_injection("blocked_read")
+        job_path = submit_blocked_job(deployment, old_worker, near_tie_case.job, file_faults, worker_count=2)
         new_worker = deployment.start_worker()
         wait_until(lambda: "begins with worker_count=2" in new_worker.log_path.read_text())
         wait_until(lambda: new_worker.request_document(job_path)["progress"]["phase"] == "validate")
@@ -50,10 +55,7 @@ def test_report_keeps_plans_of_member_that_only_announces_the_next_plan(
 ):
     with Deployment(tmp_path) as deployment, file_faults.enable_fault("blocked_read", "*.parquet"):
         old_worker = deployment.start_worker(launcher=file_faults.launcher)
-        inspector = deployment.start_worker("--pool", "inventory")
-        inventory = inspector.request_document("/v1/inventories", {"job": near_tie_case.job})["digest"]
-        job_path = old_worker.submit_job(replace_input(near_tie_case.job, inventory=inventory), worker_count=1)
-        file_faults.wait_for_injection("blocked_read")
+        job_path = submit_blocked_job(deployment, old_worker, near_tie_case.job, file_faults, worker_count=1)
         new_worker = deployment.start_worker()
         new_worker.process.send_signal(signal.SIGSTOP)
         old_worker.process.terminate()
@@ -63,3 +65,14 @@ def test_report_keeps_plans_of_member_that_only_announces_the_next_plan(
         report = new_worker.request_document(job_path + "/report")
         assert report["epochs"] >= 2
         assert [plan["epoch"] for plan in report["plans"]] == list(range(1, report["epochs"] + 1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="earlier epochs are only in the members' memory")
+def test_report_keeps_plans_when_no_member_survives(tmp_path, near_tie_case, file_faults):
+    with Deployment(tmp_path) as deployment, file_faults.enable_fault("blocked_read", "*.parquet"):
+        old_worker = deployment.start_worker(launcher=file_faults.launcher)
+        job_path = submit_blocked_job(deployment, old_worker, near_tie_case.job, file_faults, worker_count=1)
+        old_worker.process.kill()
+        new_worker = deployment.start_worker()
+        assert new_worker.wait_for_result(job_path).decode() == near_tie_case.policy
+        assert new_worker.request_document(job_path + "/report")["plans"][0]["epoch"] == 1
