@@ -34,35 +34,48 @@ def match_document_spellings(
 ) -> Column:
     """Spells each interval of a column as the jobs or policies in `documents` do.
 
-    Unless `has_distinct_spellings` is set, the program matches a split's category in another document's spelling, or
-    refuses the rows.
+    A column on which a policy splits keeps its texts or is refused, because only the program can tell whether training
+    distinguished two spellings. With `has_distinct_spellings` it does not check that.
     """
-    spellings: dict[str, str] = {}
-    category_spellings: dict[str, str] = {}
+    has_split = False
+    declared_texts = []
     for document in documents:
-        document_spellings: dict[str, str] = {}
-        for key, text in _iterate_document_texts(document, column_name):
-            short_text = _shorten_bounds(text)
-            other_text = document_spellings.setdefault(short_text, text)
-            if key == "category" and not has_distinct_spellings:
-                category_spellings.setdefault(short_text, text)
-            elif other_text == text:
-                other_text = spellings.setdefault(short_text, text)
-            if other_text != text:
-                raise RefusedError(
-                    f"one interval of column {column_name!r} is spelled both {other_text!r} and {text!r} in the job or "
-                    "the policies; use one spelling, or train the policies on the same kind of bounds"
-                )
-    texts = values.drop_null().unique()
-    short_texts = pa.array(map(_shorten_bounds, texts.to_pylist()), values.type)
-    short_values = short_texts.take(pyarrow.compute.index_in(values, texts))
-    has_two_spellings = len(short_texts.unique()) < len(texts)
-    if has_two_spellings or any(_has_earlier_reader(document) for document in documents):
-        values = short_values
-    for short_text, text in (category_spellings | spellings).items():
-        is_match = pyarrow.compute.equal(short_values, short_text)
-        values = pyarrow.compute.if_else(is_match, pa.scalar(text, values.type), values)
-    return values
+        categories = set(_iterate_categories(document.get("nodes"), column_name))
+        has_split |= bool(categories)
+        if "nodes" not in document:
+            categories = set(_iterate_categories(document, column_name))
+        elif not has_distinct_spellings:
+            categories = set()
+        declared_texts.append(_group_spellings({*categories, *_iterate_declared_texts(document, column_name)}))
+    unique_values = values.drop_null().unique()
+    texts = unique_values.to_pylist()
+    merges_spellings = not has_split and len(_group_spellings(texts)) < len(texts)
+    uses_short_texts = merges_spellings or any(map(_has_earlier_reader, documents))
+
+    def choose_spelling(text: str) -> str:
+        short_text = _shorten_bounds(text)
+        groups = [entry[short_text] for entry in declared_texts if short_text in entry]
+        spellings = {text if text in group else min(group) for group in groups}
+        spellings = spellings or {short_text if uses_short_texts else text}
+        if has_split:
+            spellings.add(text)
+        if len(spellings) > 1:
+            raise RefusedError(
+                f"one interval of column {column_name!r} is spelled both {min(spellings)!r} and {max(spellings)!r} in "
+                "the DataFrame, the job or the policies; use one spelling, or train again on the same kind of bounds"
+            )
+        return spellings.pop()
+
+    return pa.array(list(map(choose_spelling, texts)), values.type).take(
+        pyarrow.compute.index_in(values, unique_values)
+    )
+
+
+def _group_spellings(texts: Collection[str]) -> dict[str, set[str]]:
+    groups: dict[str, set[str]] = {}
+    for text in texts:
+        groups.setdefault(_shorten_bounds(text), set()).add(text)
+    return groups
 
 
 def _has_earlier_reader(document: Mapping[str, Any]) -> bool:
@@ -77,26 +90,23 @@ def _shorten_bounds(text: str) -> str:
     return re.sub(WHOLE_BOUND_PATTERN, r"\1", text) if INTERVAL_PATTERN.fullmatch(text) else text
 
 
-def _iterate_document_texts(document: Mapping[str, Any], column_name: str) -> Iterator[tuple[str, str]]:
-    """Yields the key and text of each category, stratum, declared class and missing value of one column."""
-    settings = get_settings(document)
-    match settings.get("missing_values"):
-        case dict(entries):
-            lists = [texts for key in (column_name, "*") if isinstance(texts := entries.get(key), list)]
-            # Of two spellings that are both missing, either serves.
-            spellings = {_shorten_bounds(str(text)): str(text) for texts in lists for text in texts}
-            yield from (("missing_values", text) for text in spellings.values())
-    treatment = settings.get("treatment")
+def _iterate_categories(value: object, column_name: str) -> Iterator[str]:
+    for member in _iterate_objects(value):
+        if member.get("feature") == column_name and isinstance(member.get("category"), str):
+            yield member["category"]
+
+
+def _iterate_declared_texts(document: Mapping[str, Any], column_name: str) -> Iterator[str]:
+    """Yields each stratum and declared class of one column."""
+    treatment = get_settings(document).get("treatment")
     is_strata_column = isinstance(treatment, dict) and treatment.get("strata") == column_name
     for member in _iterate_objects(document):
         keys = ["stratum"] if is_strata_column else []
-        if member.get("feature") == column_name:
-            keys.append("category")
         if member.get("column") == column_name:
             keys += ["negative", "positive"]
             if isinstance(declared_values := member.get("values"), list):
-                yield from (("values", text) for text in declared_values if isinstance(text, str))
-        yield from ((key, member[key]) for key in keys if isinstance(member.get(key), str))
+                yield from (text for text in declared_values if isinstance(text, str))
+        yield from (member[key] for key in keys if isinstance(member.get(key), str))
 
 
 def _iterate_objects(value: object) -> Iterator[dict[str, Any]]:

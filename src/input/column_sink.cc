@@ -160,6 +160,11 @@ void TextSink::append_indices(std::span<const uint32_t> indices) {
 uint32_t TextSink::handle_invalid_text(std::string_view text, size_t index) {
   const uint64_t row_offset = taken_row_count_ + index;
   if (is_ignored_ && is_ignored_(row_offset)) return intern_text("");
+  if (rules_.is_respelled_missing_interval(text)) {
+    throw InvalidValueError(
+        row_offset, fmt::format("value {} is an interval which missing_values spells differently; add this spelling",
+                                quote_excerpt(text)));
+  }
   if (loses_thousands(text, rules_)) {
     throw InvalidValueError(row_offset, fmt::format("value {} has a thousands point, but would be the category {}; use "
                                                     "the column as a number, or write it without separators",
@@ -178,6 +183,7 @@ uint32_t TextSink::intern_text(std::string_view text) {
   const std::optional<double> number = parse_formatted_category(text, rules_);
   if (!is_valid_utf8(text) || (!number && rules_.checks_missing_spellings && rules_.is_respelled_missing_number(text)))
     return kNoCode;
+  if (rules_.checks_missing_spellings && rules_.is_respelled_missing_interval(text)) return kNoCode;
   const bool is_missing = number ? std::ranges::binary_search(rules_.missing_numbers, *number) ||
                                        std::ranges::binary_search(rules_.missing_texts, text)
                                  : rules_.is_missing_text(text);

@@ -38,6 +38,11 @@ bool CellRules::is_respelled_missing_number(std::string_view text) const {
                              [&](const std::string& entry) { return parse_spelled_number(entry) == number; });
 }
 
+bool CellRules::is_respelled_missing_interval(std::string_view text) const {
+  if (non_numeric_missing_texts.empty() || !is_interval(text) || is_missing_text(text)) return false;
+  return std::ranges::count(non_numeric_missing_texts, shorten_interval_bounds(text), shorten_interval_bounds) > 0;
+}
+
 std::span<const std::string> CellRules::get_texts_to_match() const {
   return non_numeric_missing_texts.empty() ? std::span<const std::string>() : missing_texts;
 }

@@ -33,6 +33,8 @@ struct CellRules {
   [[nodiscard]] bool is_missing_text(std::string_view text) const;
   // Returns whether `text` is not a missing text, but has a fraction and equals a missing number, as 9.90 does 9.9.
   [[nodiscard]] bool is_respelled_missing_number(std::string_view text) const;
+  // Returns whether `text` is not a missing text, but spells the interval of one, as (0.0, 5.0] does (0, 5].
+  [[nodiscard]] bool is_respelled_missing_interval(std::string_view text) const;
   // Returns missing_texts, or nothing if missing_numbers suffice for a numeric column.
   [[nodiscard]] std::span<const std::string> get_texts_to_match() const;
 };

@@ -7,6 +7,7 @@
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "model/text.h"
 
 namespace exactsplit {
 namespace {
@@ -36,9 +37,8 @@ constexpr std::string_view kCategoryFormat = R"((CASE
 constexpr std::string_view kDecimalDigitsFormat =
     R"(regexp_replace(CAST({} AS VARCHAR), '\.0+$|(\.\d*[1-9])0+$', '\1'))";
 
-// As CellRules::is_respelled_missing_number.
 constexpr std::string_view kRespelledMissingFormat = R"(CASE WHEN {category} IN ({missing_texts}) THEN NULL
-      WHEN contains({category}, '.') AND TRY_CAST({category} AS DOUBLE) IN ({missing_numbers})
+      WHEN {is_respelled}
       THEN error(concat('column ', {name}, ' has the value "', {category}, '", which missing_values spells differently'))
       ELSE {category} END)";
 
@@ -92,6 +92,26 @@ std::string format_number_conversion(std::string_view cell, std::string_view tex
                   fmt::arg("missing_texts", format_list(kMissingNumberTexts, format_sql_text)),
                   fmt::arg("declared_missing_case", declared_missing_case), fmt::arg("invalid_value", invalid_value));
   return mask_values(number, format_list(rules.missing_numbers, format_sql_number));
+}
+
+// As CellRules::is_respelled_missing_number and is_respelled_missing_interval.
+std::vector<std::string> list_respelled_missing_conditions(std::string_view category, const CellRules& rules) {
+  std::vector<double> numbers;
+  std::vector<std::string> intervals;
+  for (const std::string& entry : rules.missing_texts) {
+    if (const std::optional<double> number = parse_spelled_number(entry)) numbers.push_back(*number);
+    if (is_interval(entry)) intervals.push_back(shorten_interval_bounds(entry));
+  }
+  std::vector<std::string> conditions;
+  if (!numbers.empty()) {
+    conditions.push_back(fmt::format("contains({0}, '.') AND TRY_CAST({0} AS DOUBLE) IN ({1})", category,
+                                     format_list(numbers, format_sql_number)));
+  }
+  if (!intervals.empty()) {
+    conditions.push_back(fmt::format(R"(regexp_replace({}, '\.0([,)\]])', '\1', 'g') IN ({}))", category,
+                                     format_list(intervals, format_sql_text)));
+  }
+  return conditions;
 }
 
 }  // namespace
@@ -159,14 +179,11 @@ std::string format_sql_conversion(std::string_view column, ColumnKind kind, cons
       fmt::arg("text", rules.normalizes_categories ? fmt::format(kNormalizedTextFormat, text) : text),
       fmt::arg("digits", fmt::format(kDecimalDigitsFormat, cell)),
       fmt::arg("number_text", fmt::format(kNumberTextFormat, format_number_conversion(cell, text, {}, error))));
-  std::vector<double> missing_numbers;
-  for (const std::string& entry : rules.missing_texts) {
-    if (const std::optional<double> number = parse_spelled_number(entry)) missing_numbers.push_back(*number);
-  }
+  const std::vector<std::string> conditions = list_respelled_missing_conditions(category, rules);
   const std::string missing_list = format_list(rules.missing_texts, format_sql_text);
-  if (missing_numbers.empty()) return mask_values(category, missing_list);
+  if (conditions.empty()) return mask_values(category, missing_list);
   return fmt::format(kRespelledMissingFormat, fmt::arg("category", category), fmt::arg("missing_texts", missing_list),
-                     fmt::arg("missing_numbers", format_list(missing_numbers, format_sql_number)),
+                     fmt::arg("is_respelled", fmt::join(conditions, " OR ")),
                      fmt::arg("name", format_sql_text(column)));
 }
 

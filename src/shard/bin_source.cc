@@ -6,8 +6,10 @@
 
 #include "binning/categorical_binner.h"
 #include "binning/numeric_binner.h"
+#include "common/canonical_json.h"
 #include "input/dataset.h"
 #include "input/text_batches.h"
+#include "input/value_text.h"
 #include "model/job.h"
 #include "model/text.h"
 #include "shard/row_strata.h"
@@ -53,29 +55,42 @@ void bin_numbers(const NumericBinner& binner, NumericBatch batch, size_t first_r
   std::visit(bin_values, batch);
 }
 
-// Gives a text that is no category the bin of the first category that spells the same interval.
-void bin_respelled_intervals(std::span<const std::string> categories, std::span<const std::string> texts,
-                             std::span<uint16_t> bins) {
-  std::map<std::string, uint16_t> bins_by_interval;
-  for (size_t index = 0; index < texts.size(); ++index) {
-    if (bins[index] != categories.size() || !is_interval(texts[index])) continue;
-    if (bins_by_interval.empty()) {
-      for (size_t bin = 0; bin < categories.size(); ++bin)
-        bins_by_interval.try_emplace(shorten_interval_bounds(categories[bin]), bin);
+std::vector<uint16_t> find_text_bins(const ManifestColumn& column, std::span<const std::string> texts) {
+  const CategoricalBinner binner(column.categories);
+  std::vector<uint16_t> bins(texts.size());
+  std::ranges::transform(texts, bins.begin(), [&](const std::string& text) { return binner.find_bin(text); });
+  return bins;
+}
+
+// Throws kRefused if a row of `batch` has the bin of any other text only because it spells a category's interval
+// differently. `is_ignored` may be empty, and takes `first_offset` for the first row.
+void check_interval_spellings(const ManifestColumn& column, const TextColumn& batch,
+                              std::span<const uint16_t> code_bins, uint64_t first_offset,
+                              const RowPredicate& is_ignored) {
+  std::map<std::string, std::string_view> categories_by_short_text;
+  std::map<uint32_t, std::string_view> categories_by_code;
+  for (uint32_t code = 0; code < batch.texts.size(); ++code) {
+    if (code_bins[code] != column.categories.size() || !is_interval(batch.texts[code])) continue;
+    if (categories_by_short_text.empty()) {
+      for (const std::string& category : column.categories)
+        categories_by_short_text.try_emplace(shorten_interval_bounds(category), category);
     }
-    if (const auto entry = bins_by_interval.find(shorten_interval_bounds(texts[index]));
-        entry != bins_by_interval.end())
-      bins[index] = entry->second;
+    const auto entry = categories_by_short_text.find(shorten_interval_bounds(batch.texts[code]));
+    if (entry != categories_by_short_text.end()) categories_by_code.emplace(code, entry->second);
+  }
+  if (categories_by_code.empty()) return;
+  for (size_t index = 0; index < batch.codes.size(); ++index) {
+    const auto entry = categories_by_code.find(batch.codes[index]);
+    if (entry == categories_by_code.end() || (is_ignored && is_ignored(first_offset + index))) continue;
+    throw_refused(
+        "cannot bin column {}: it has the value {}, but the manifest spells that interval {}; spell the values as the "
+        "manifest does, or freeze it again",
+        quote_text(column.name), quote_excerpt(batch.texts[entry->first]), quote_excerpt(entry->second));
   }
 }
 
-void bin_texts(const ManifestColumn& column, const TextColumn& texts, uint32_t reader_version, size_t first_row,
+void bin_texts(const TextColumn& texts, std::span<const uint16_t> code_bins, size_t first_row,
                const RowSelection* selection, const BinConsumer& consume) {
-  const CategoricalBinner binner(column.categories);
-  std::vector<uint16_t> code_bins(texts.texts.size());
-  std::ranges::transform(texts.texts, code_bins.begin(),
-                         [&](const std::string& text) { return binner.find_bin(text); });
-  if (reader_version >= 4) bin_respelled_intervals(column.categories, texts.texts, code_bins);
   alignas(64) BinChunk bins;
   alignas(64) std::array<uint16_t, kChunkRowCount + RowSelection::kPaddingCount> selected_bins;
   for (size_t offset = 0; offset < texts.codes.size(); offset += bins.size()) {
@@ -238,10 +253,14 @@ void BinSource::bin_input(RowRange shard, const ManifestColumn& column, const Ro
       };
       context_.dataset->read_numbers(column.name, range, bin_batch, ignore_filtered_rows(context_, shard, range));
     } else {
+      const RowPredicate is_ignored = ignore_filtered_rows(context_, shard, range);
       const auto bin_batch = [&](uint64_t offset, const TextColumn& batch) {
-        bin_texts(column, batch, context_.dataset->get_reader_version(), first_row + offset, selection, consume);
+        const std::vector<uint16_t> code_bins = find_text_bins(column, batch.texts);
+        if (context_.dataset->get_reader_version() >= 4)
+          check_interval_spellings(column, batch, code_bins, offset, is_ignored);
+        bin_texts(batch, code_bins, first_row + offset, selection, consume);
       };
-      read_text_batches(*context_.dataset, column.name, range, bin_batch, ignore_filtered_rows(context_, shard, range));
+      read_text_batches(*context_.dataset, column.name, range, bin_batch, is_ignored);
     }
     first_row += range.size();
   }

@@ -113,6 +113,20 @@ def test_refuses_respelled_interval_if_training_distinguishes_spellings(saved_po
     saved_policy.assert_spelling_refused(["(180.0, inf]"])
 
 
+@pytest.mark.parametrize(("missing_text", "variant"), [("(0, 5]", "(0.0, 5.0]"), ("(0.0, 5.0]", "(0, 5]")])
+def test_refuses_respelled_missing_interval_until_it_is_listed(saved_policy, missing_text, variant):
+    rows = (["a", missing_text, "b", "c", "d"], [1, 1, 0, 0, 0])
+    saved_policy.train_policy(*rows, missing_values={"x": [missing_text, 99]})
+    saved_policy.write_batch([missing_text, "(0.0, 50.0]", "[0, 5]"])
+    assert saved_policy.apply_policy() == saved_policy.query_leaves() == [2, 3, 3]
+    saved_policy.write_batch([variant])
+    assert "which missing_values spells differently" in saved_policy.apply_policy(exit_code=2)
+    with pytest.raises(duckdb.Error, match="which missing_values spells differently"):
+        saved_policy.query_leaves()
+    saved_policy.train_policy(*rows, missing_values={"x": [missing_text, variant]})
+    assert saved_policy.apply_policy() == saved_policy.query_leaves() == [2]
+
+
 @pytest.mark.parametrize("token", ["\\N", "NULL", "NA", "<NA>", "None", "nan"])
 def test_refuses_null_token_unless_it_is_declared_missing(saved_policy, token):
     rows = (["a", None, "b", "c", "d"], [1, 1, 0, 0, 0])

@@ -292,39 +292,37 @@ def test_respelled_filter_is_no_holdout(cluster, tmp_path, cells, operands):
     assert evaluation["training_overlap"] == "shared_files"
 
 
-LACKS_MANIFEST = pytest.mark.xfail(strict=True, reason="the policy names a subset of the manifest, which is not stored")
-
-
-@pytest.mark.parametrize("frozen_features", [["band"], pytest.param(["band", "x"], marks=LACKS_MANIFEST)])
-def test_policy_on_manifest_with_other_interval_spelling_applies_to_its_training_file(
-    cluster, tmp_path, frozen_features
-):
-    def write_band_job(name, bands, **members):
-        table = pa.table({"band": bands * 200, "accepted": [0, 1] * 200, "x": range(400)})
-        job = {"label": {"column": "accepted"}, "features": ["band"], "categorical": ["band"], "tree": {}}
-        return write_job(tmp_path / name, job | members, [table])
-
-    bound = 7300 + len(frozen_features)  # No other test may put the policy's manifest into the shared store.
-    job_path = write_band_job("short", ["(0, 5]", f"(5, {bound}]"], features=frozen_features)
-    manifest = json.loads(cluster.compute_policy(job_path))["manifest"]
-    job_path = write_band_job("long", ["(0.0, 5.0]", f"(5.0, {bound}.0]"], manifest=manifest)
-    (tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
-    options = ["--key=band", "--output", tmp_path / "output", *cluster.arguments]
-    run_command("apply", tmp_path / "policy.json", tmp_path / "long/data", *options)
-
-
-def train_on_two_interval_spellings(cluster, tmp_path, reader_version):
-    """Returns the policy's path. The job cites a manifest that has only the first spelling."""
+def write_two_spelling_job(cluster, tmp_path, frozen_features, **input_members):
+    """Unless `frozen_features` is empty, the job cites their manifest, which has only the first spelling."""
     job = {"label": {"column": "accepted"}, "features": ["band"], "categorical": ["band"], "tree": {"max_depth": 1}}
     tables = [
-        pa.table({"band": ["(0, 5]", "(5, 9]"] * 2000, "accepted": [1, 0] * 2000}),
-        pa.table({"band": ["(0.0, 5.0]", "(5.0, 9.0]"] * 200, "accepted": [0] * 400}),
+        pa.table({"band": ["(0, 5]", "(5, 9]"] * 2000, "accepted": [1, 0] * 2000, "x": [0] * 4000}),
+        pa.table({"band": ["(0.0, 5.0]", "(5.0, 9.0]"] * 200, "accepted": [0] * 400, "x": [1] * 400}),
     ]
-    job["manifest"] = json.loads(cluster.compute_policy(write_job(tmp_path / "first", job, tables[:1])))["manifest"]
-    job_path = write_job(tmp_path, job, tables)
-    job = json.loads(job_path.read_text())
-    job["input"]["reader_version"] = reader_version
-    job_path.write_text(json.dumps(job))
+    if frozen_features:
+        job_path = write_job(tmp_path / "first", job | {"features": frozen_features}, tables[:1])
+        job["manifest"] = json.loads(cluster.compute_policy(job_path))["manifest"]
+    return write_job(tmp_path, job | {"input": input_members}, tables)
+
+
+@pytest.mark.parametrize("frozen_features", [["band"], ["band", "x"]])
+def test_refuses_manifest_with_other_interval_spelling(cluster, tmp_path, frozen_features):
+    message = cluster.read_refusal(write_two_spelling_job(cluster, tmp_path, frozen_features))
+    assert "but the manifest spells that interval" in message
+
+
+def test_manifest_accepts_new_intervals_and_filtered_spellings(cluster, tmp_path):
+    job_path = write_two_spelling_job(cluster, tmp_path, ["band"], filter=create_conditions(("x", "==", 0)))
+    table = pa.table({"band": ["(0.0, 5.0]", "(9.0, 12.0]"], "accepted": [0, 0], "x": [1, 0]})
+    pyarrow.parquet.write_table(table, tmp_path / "data/later.parquet")
+    assert json.loads(cluster.compute_policy(job_path))["row_count"] == 4001
+
+
+@pytest.fixture(params=[(["band"], 3), ([], 3), ([], 4)], ids=str)
+def two_spelling_policy_path(cluster, tmp_path, request):
+    """Each kind of job that accepts both spellings."""
+    frozen_features, reader_version = request.param
+    job_path = write_two_spelling_job(cluster, tmp_path, frozen_features, reader_version=reader_version)
     (policy_path := tmp_path / "policy.json").write_text(cluster.compute_policy(job_path))
     return policy_path
 
@@ -334,46 +332,24 @@ def assert_training_leaf_counts(policy_path, leaves):
         assert leaves.count(node["id"]) == sum(node["counts"][0])
 
 
-@pytest.mark.parametrize("reader_version", [3, 4])
-def test_respelled_interval_is_routed_only_if_training_matched_it(cluster, tmp_path, reader_version):
-    policy_path = train_on_two_interval_spellings(cluster, tmp_path, reader_version)
-    arguments = [
-        "apply",
-        policy_path,
-        tmp_path / "data",
-        "--key=band",
-        "--output",
-        tmp_path / "output",
-        *cluster.arguments,
-    ]
-    if reader_version == 3:
-        assert "spells its category" in run_command(*arguments, exit_code=2).stderr
-        arguments[arguments.index("--output") + 1] = tmp_path / "distinct_output"
-        arguments.append("--distinct-spellings")
-    run_command(*arguments)
-    leaves = pyarrow.parquet.read_table(arguments[arguments.index("--output") + 1])["leaf"].to_pylist()
-    assert_training_leaf_counts(policy_path, leaves)
+def test_two_interval_spellings_are_refused_or_routed_as_in_training(cluster, tmp_path, two_spelling_policy_path):
+    arguments = ["apply", two_spelling_policy_path, tmp_path / "data", "--key=band", *cluster.arguments]
+    assert "spells its category" in run_command(*arguments, "--output", tmp_path / "refused", exit_code=2).stderr
+    run_command(*arguments, "--distinct-spellings", "--output", tmp_path / "output")
+    leaves = pyarrow.parquet.read_table(tmp_path / "output")["leaf"].to_pylist()
+    assert_training_leaf_counts(two_spelling_policy_path, leaves)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--distinct-spellings compares bytes in all columns")
-def test_distinct_spellings_matches_intervals_that_training_matched(cluster, tmp_path):
-    policy_path = train_on_two_interval_spellings(cluster, tmp_path, reader_version=4)
-    options = ["--key=band", "--distinct-spellings", "--output", tmp_path / "output", *cluster.arguments]
-    run_command("apply", policy_path, tmp_path / "data", *options)
-    assert_training_leaf_counts(policy_path, pyarrow.parquet.read_table(tmp_path / "output")["leaf"].to_pylist())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client cannot tell whether training matched them")
-def test_python_client_does_not_match_intervals_that_training_distinguished(cluster, tmp_path):
-    policy_path = train_on_two_interval_spellings(cluster, tmp_path, reader_version=3)
-    columns = [pd.cut([1, 6] * 2000, [0, 5, 9]), pd.cut([1, 6] * 200, [0.0, 5.0, 9.0])]
-    try:
-        decisions = [apply_policy(policy_path, pd.DataFrame({"band": column}), program=PROGRAM) for column in columns]
-    except RefusedError as error:
-        if "spells its category" not in str(error):
-            raise
-    else:
-        assert_training_leaf_counts(policy_path, pd.concat(decisions).leaf.tolist())
+@pytest.mark.parametrize("options", [[], ["--distinct-spellings"]], ids=str)
+def test_python_client_does_not_match_intervals_that_training_distinguished(two_spelling_policy_path, options):
+    frames = [pd.DataFrame({"band": pd.cut([1, 6] * 200, bounds)}) for bounds in ([0, 5, 9], [0.0, 5.0, 9.0])]
+    assert (
+        apply_policy(two_spelling_policy_path, frames[0], program=PROGRAM, options=options).leaf.tolist()
+        == [2, 3] * 200
+    )
+    for rows in (frames[1], pd.concat([frame.astype(object) for frame in frames])):
+        with pytest.raises(RefusedError, match=r"spells its category|is spelled both"):
+            apply_policy(two_spelling_policy_path, rows, program=PROGRAM, options=options)
 
 
 def test_refuses_other_spelling_of_a_uuid(cluster, tmp_path):

@@ -104,15 +104,22 @@ def test_intervals_match_options_and_missing_values(interval_frames, tmp_path, f
         train_policy(rows, features=["x"], categorical=[]), rows, "--allow-drift", f"--job={job_path}"
     ).index.equals(decisions.index)
     masked_policy = train_policy(rows.assign(channel=rows.channel.mask(rows.x > 0)), features=["channel"])
-    policy = train_policy(rows, features=["channel"], missing_values={"channel": [text]})
+    missing_texts = [text]
+    if (frame_text := str(rows.channel.cat.categories[1])) != text:
+        with pytest.raises(RefusedError, match="which missing_values spells differently"):
+            train_policy(rows, features=["channel"], missing_values={"channel": missing_texts})
+        missing_texts.append(frame_text)
+    policy = train_policy(rows, features=["channel"], missing_values={"channel": missing_texts})
     pd.testing.assert_frame_equal(policy.nodes, masked_policy.nodes)
 
 
 @pytest.mark.parametrize("frozen_index", [0, 1])
-def test_intervals_match_categories_of_a_cited_manifest(interval_frames, frozen_index):
+def test_intervals_must_have_the_spelling_of_a_cited_manifest(interval_frames, frozen_index):
     policy = train_policy(interval_frames[frozen_index], features=["channel"])
     manifest = policy.document["manifest"]
-    assert train_policy(interval_frames[1 - frozen_index], features=["channel"], manifest=manifest) == policy
+    assert train_policy(interval_frames[frozen_index], features=["channel"], manifest=manifest) == policy
+    with pytest.raises(RefusedError, match="but the manifest spells that interval"):
+        train_policy(interval_frames[1 - frozen_index], features=["channel"], manifest=manifest)
 
 
 def test_equal_intervals_of_two_batches_are_one_category(interval_frames):
@@ -168,10 +175,10 @@ def test_compares_policies_with_two_spellings_of_an_interval(interval_frames):
 
 def test_refuses_to_compare_policies_with_two_spellings_of_a_missing_interval(interval_frames):
     policies = [
-        train_policy(interval_frames[0], features=["channel"], missing_values={"channel": [text]})
-        for text in ("(0, 9]", "(0.0, 9.0]")
+        train_policy(rows, features=["channel"], missing_values={"channel": [text]})
+        for rows, text in zip(interval_frames, ("(0, 9]", "(0.0, 9.0]"), strict=True)
     ]
-    with pytest.raises(RefusedError, match="one interval of column 'channel' is spelled both"):
+    with pytest.raises(RefusedError, match="which missing_values spells differently"):
         compare_policies(*policies, interval_frames[0], program=PROGRAM, options=OPTIONS)
 
 

@@ -173,6 +173,8 @@ class CellReader:
         for category in sorted(set(categories.values()) - set(missing_values)):
             if "." in category and NUMBER_PATTERN.fullmatch(category.lower()) and float(category) in missing_numbers:
                 raise InputError(f"column {name!r}: category {category!r} is another spelling of a missing number")
+            if self.reader_version >= 4 and shorten_interval(category) in map(shorten_interval, missing_values):
+                raise InputError(f"column {name!r}: category {category!r} is another spelling of a missing interval")
         return ["" if categories[text] in missing_values else categories[text] for text in texts]
 
 
@@ -206,9 +208,8 @@ class Binner:
         indices = {text: index for index, text in enumerate(categories)} | {"": len(categories) + 1}
         texts = self.reader.read_categories(self.tables, name)
         if self.reader.reader_version >= 4:
-            first_indices = {shorten_interval(text): indices[text] for text in reversed(categories)}
-            indices = {
-                text: first_indices.get(shorten_interval(text), len(categories)) for text in set(texts)
-            } | indices
+            short_texts = set(map(shorten_interval, categories))
+            if any(shorten_interval(text) in short_texts for text in set(texts) - set(indices)):
+                raise InputError(f"column {name!r}: the manifest spells an interval differently")
         bins = [indices.get(text, len(categories)) for text in texts]
         return Column(name, True, categories, np.array(bins, np.uint16))
