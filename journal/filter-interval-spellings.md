@@ -13,7 +13,7 @@ A later tester found three more places, which are fixed too:
 | Find | Symptom | Now |
 |---|---|---|
 | `respelled_filter_certifies_training_rows` | Two spellings of one operand passed for disjoint filters, so `diff` promoted a policy on its training rows | Such conditions are not disjoint, also for numbers and booleans |
-| `python_interval_misses_manifest` | Under a cited manifest with the other spelling, every row was "any other text", and the tree lost its splits | The cell has that category's bin |
+| `python_interval_misses_manifest` | Under a cited manifest with the other spelling, every row was "any other text", and the tree lost its splits | The job is refused |
 | `python_mixed_interval_column_not_matched`, `python_job_filter_conflicts_with_policy` | The client missed intervals beside text, and refused a respelled filter | It looks for any interval, and leaves filters to the program |
 
 A third tester found that orderings still compared bytes, that two batches in one object column gave two categories, and that declared
@@ -39,17 +39,18 @@ Tests: `test_changed_columns.py -k respelled_interval`, which replace a case tha
 An independent tester found that this routed an old policy unlike its training (`old_policy_routes_respelled_interval_unlike_training`): before reader version 4,
 a job that cited a manifest counted another spelling as any other text. Neither the policy nor the manifest shows that. So a job now stores a marker
 if it has reader version 4 or its own manifest, and the search for results of release 0.4.1 adds one for the latter. Without a marker the cell is refused.
-Test: `test_respelled_interval_is_routed_only_if_training_matched_it`. Cost: one empty object for each job whose policy splits on an interval.
+Test: `test_two_interval_spellings_are_refused_or_routed_as_in_training`. Cost: one empty object for each job whose policy splits on an interval.
 
-**Open.** A policy names the digest of its own columns. If it cited a manifest with more, the store has no such manifest, so the refusal stays.
-Its test is expected to fail.
+Independent testers found three more. In each, one place matched spellings where another could not follow. Those places no longer match.
 
-So are the tests of two wrong decisions that an independent tester found. No fix was run for either.
-
-| Find | Cause | Why the small fix is unsafe | Test |
+| Find | Cause | Now | Test |
 |---|---|---|---|
-| `distinct_spellings_unmatches_trained_intervals` | `--distinct-spellings` also disables `IntervalMatcher` | With the matcher, `apply` would silently differ from SQL and from another store | `test_distinct_spellings_matches_intervals_that_training_matched` |
-| `dataframe_matches_untrained_interval` | `match_document_spellings` respells without the marker | Without respelling, correct policies from another store would be refused | `test_python_client_does_not_match_intervals_that_training_distinguished` |
+| `distinct_spellings_unmatches_trained_intervals`, and a refusal of the training rows after a cited manifest with more columns | A job gave a respelled interval the bin of the cited manifest's category | The job is refused, so comparing bytes always routes as training did | `test_refuses_manifest_with_other_interval_spelling` |
+| `dataframe_matches_untrained_interval` | The client respelled a column to fit a policy's splits | It leaves that to `IntervalMatcher`. With `--distinct-spellings` it refuses | `test_python_client_does_not_match_intervals_that_training_distinguished` |
+| The same mistake, found by reading | Only the client respelled a column to fit `missing_values` | Jobs and SQL refuse the other spelling until it is listed, as for numbers | `test_refuses_respelled_missing_interval_until_it_is_listed` |
+
+The price is refusals. A policy that 0.4.1 trained on a DataFrame with float bounds now refuses that DataFrame in another store: it cannot be told
+from a policy whose training distinguished the spellings. `IntervalMatcher` stays, because without it that refusal would also occur in the same store.
 
 **Tried and undone.** All spellings shared one bin, and a policy that split on an interval had a new key, which routing and SQL followed. That
 removed this refusal and the one of `compare_policies`. But it changed the digest of every correct policy on a `pd.cut` column, added a key to a
