@@ -10,7 +10,7 @@
 lease and starts four threads. Until that succeeds, it renews nothing, so others resume its jobs as after a crash. A fault of one job passes the check.
 A takeover by the scanner was not built, because new plans would still have chosen the worker.
 
-**Tests.** `test_jobs_succeed_beside_worker_that_cannot_read_store` and `test_jobs_succeed_beside_worker_at_thread_limit`.
+**Tests.** `test_jobs_succeed_beside_worker_with_denied_store_requests` and `test_jobs_succeed_beside_worker_at_thread_limit`.
 
 **Cost.** One read and one listing for each such renewal. New plans cannot use the `local://` files of a worker that fails the check.
 
@@ -19,12 +19,16 @@ A takeover by the scanner was not built, because new plans would still have chos
 **Found by** an independent tester of that fix: `store_prefix_denied_on_member` and `only_member_cannot_save_outcome`. A worker that could not read
 `records/` or `outcomes/` kept its one-member jobs.
 
-**Cause.** The check read only the marker, and a failed save requested no check.
+A reader of the source then found the same for `inventories/` and `jobs/`, because the first fix named only those two prefixes.
 
-**Fix.** The check also looks up and reads an absent key below both prefixes. A failed save requests it, unless the output of `apply` failed.
+**Cause.** The check did not make the calls that had failed, and a failed save requested no check.
 
-**Test.** `test_jobs_succeed_beside_worker_that_cannot_read_prefix`.
+**Fix.** A worker's store records the operation and the directory of each failed call that a proposal may need, and the check repeats those with a new key.
+A failed save requests it, unless the output of `apply` failed.
 
-**Cost.** Four more store calls for each check.
+**Test.** The same, with one case for each prefix.
 
-**Limit.** The check does not detect a worker that is denied only existing objects, or other prefixes.
+**Cost.** One call for each kind that has failed, until it succeeds. A repeated put leaves an empty object below `jobs/self-check/` if its removal fails.
+
+**Open.** The check passes on a worker that is denied only existing objects, so that case of the test is expected to fail. Repeating the failed key was
+rejected: one object that no worker can read would then end every lease.

@@ -97,6 +97,10 @@ class Store {
 
   // Throws kUnavailable unless the marker can be read. Tells an outage from the failure of one object.
   virtual void check_readable() = 0;
+
+  // Repeats each kind of call that was unavailable, until it has succeeded once, and throws as that call does. It uses
+  // a new key with the same prefix, so a fault of one object passes. Does nothing without store/monitored_store.h.
+  virtual void check_failed_calls() {}
 };
 
 // Returns the PATH of "file://PATH" or "PATH", and nothing for "s3://...". Throws kRefused for another scheme.

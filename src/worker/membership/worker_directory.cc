@@ -97,11 +97,7 @@ bool WorkerDirectory::has_overdue_write() {
 void WorkerDirectory::run_self_check() {
   constexpr size_t kThreadsPerProposal = 4;
   store_.check_readable();
-  // Every job reads below these prefixes. The keys are absent, so a fault of one job's object does not fail the check.
-  for (const char* key : {"records/self-check", "outcomes/self-check"}) {
-    std::ignore = store_.probe_object(key);
-    std::ignore = store_.get_without_barrier(key);
-  }
+  store_.check_failed_calls();
   std::ignore = store_.probe_prefix(key_prefix_ + format_incarnation(identity_.incarnation));
   std::mutex exit_mutex;
   std::array<std::jthread, kThreadsPerProposal> threads;

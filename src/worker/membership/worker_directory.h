@@ -55,8 +55,9 @@ class WorkerDirectory {
   // than `timeout`, the lease is not renewed, so that other workers resume this worker's jobs. Does not block.
   [[nodiscard]] std::shared_ptr<const void> register_pending_write(std::chrono::milliseconds timeout);
 
-  // Suspends the renewals until this worker has read and listed the store, and started as many threads as a proposal
-  // needs. If it cannot, other workers resume its jobs, and new plans omit it. Does not block.
+  // Suspends the renewals until this worker has read and listed the store, passed Store::check_failed_calls, and
+  // started as many threads as a proposal needs. If it cannot, other workers resume its jobs, and new plans omit it.
+  // Does not block.
   void request_self_check() { needs_self_check_ = true; }
 
   // Returns the live workers in order of api_address, from a listing that began at most `max_age` before the call.

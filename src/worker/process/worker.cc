@@ -11,7 +11,7 @@
 #include "input/inventory/content_digest.h"
 #include "net/address.h"
 #include "net/peer/transport.h"
-#include "store/store.h"
+#include "store/monitored_store.h"
 #include "worker/api/file_inspector.h"
 #include "worker/api/inventory_service.h"
 #include "worker/api/request_memory.h"
@@ -41,6 +41,9 @@ constexpr timespec kParentCheckInterval{.tv_sec = 0, .tv_nsec = 250'000'000};
 constexpr std::chrono::milliseconds kDataDirectoryRecordInterval = std::chrono::minutes(1);
 // Each cache of the services gets this fraction of --memory-limit.
 constexpr uint64_t kServiceCacheDivisor = 64;
+// The store calls of a proposal, without which a member can neither continue its job nor hand it over.
+const MonitoredPrefixes kProposalPrefixes{.reads = {"records/", "jobs/", "inventories/", "manifests/", "outcomes/"},
+                                          .puts = {"jobs/"}};
 
 // Returns the delay until the next call. Trimming locks one arena after the other, so it gets little of the time.
 std::chrono::milliseconds trim_worker_heap(uint64_t memory_limit) {
@@ -58,7 +61,7 @@ class Worker {
   explicit Worker(const WorkerOptions& options)
       : credentials_(load_credentials(options.credentials_path)),
         pool_id_(get_pool_id(credentials_.cluster_id, options.pool_name)),
-        store_(open_cluster_store(options.store_uri, credentials_.cluster_id)),
+        store_(monitor_store(open_cluster_store(options.store_uri, credentials_.cluster_id), kProposalPrefixes)),
         server_(options.listen_address, credentials_),
         transport_(format_address({parse_address(options.listen_address).host, options.peer_port}), credentials_,
                    {.record_timeout = 10 * options.failure_timeout}),
