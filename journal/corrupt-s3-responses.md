@@ -47,7 +47,8 @@ and HEAD responses are not repeated: leases and the job index change between any
 **Test.** `tests/fault/test_s3_corruption.py`. The tests of the restart now corrupt two consecutive responses. Tests of bytes and requests over plain HTTP
 keep their bounds, for each of the two requests.
 
-**Cost.** Over plain HTTP, twice the requests and bytes for input. The time was not measured. Nothing changes with TLS. Counting a read only after its second
+**Cost.** Over plain HTTP, twice the requests and bytes for input. In three alternating series of the job in docs/performance.md, the medians were
+5.47 to 6.43 s at 5a68efc, and 3.53 to 3.96 s at c9b95c4, with equal policies. Nothing changes with TLS. Counting a read only after its second
 response made a throttled job show no progress for 3 s, so each response counts when it arrives.
 
 ## A corrupt status of a write
