@@ -12,16 +12,20 @@ Found by an independent tester of the clients (`sql_selects_signed_nan`, `k8_sql
 
 **Cost.** One regular expression for each text or decimal cell of a numeric column. Not measured.
 
-## No fix: decimals with a precision over 38
+## Decimals with a precision over 38
 
-DuckDB 1.5 gives such a Parquet column the type `DOUBLE`, with wrong values. So a `decimal(40, 2)` column that holds 1.25, and a float64
-column that holds the 9.007e16 which DuckDB makes of it, are the same table to a query, and need different decisions. After
-`CREATE TABLE AS`, nothing tells them apart. Refusing the type in `apply` would hide the difference, but would leave the query
-wrong and take away the one right result. `test_sql_reads_decimal_with_precision_over_38` is expected to fail until DuckDB reads the type.
+**Cause.** DuckDB 1.5 gives such a Parquet column the type `DOUBLE`, with wrong values: 1.25 in a `decimal(40, 2)` becomes 9.007e16.
+Of 1,000 values in a `decimal(76, 38)`, 255 were not the nearest float64. Neither `typeof` nor `stats` tells it from a valid float64 column.
 
-The values give no reason to raise an error: `typeof` gives `DOUBLE`, and the minimum and maximum of `stats` are misread like the values.
+**Fix.** The query reaches the schema behind a view. `json_serialize_plan` is folded to a constant, so `query()` can pass the first file of each
+Parquet scan to `parquet_schema`. The query fails if the scan yields such a column under a name that the policy reads. An earlier prototype read
+every footer, and refused a view that replaces the column. The optimized plan shows that such a column is not read. Encrypted files are skipped.
 
-A second review found that a query can reach the schema behind a view. `json_serialize_plan('FROM input')` is folded to a constant, so
-`query()` can pass the files that it lists to `parquet_schema`. A prototype raised an error for such a view, and passed other Parquet files, CSV, Arrow and
-pandas. It was not adopted: every exported query would need DuckDB's JSON extension, its internal plan format and every file's footer. It also
-refused a view that replaces the column, and missed a copied table.
+**Test.** `test_sql_values.py -k decimal`.
+
+**Cost.** Each query needs DuckDB's JSON extension, as those with categories did, and reads one footer again. On 4.8 million rows, three runs took
+0.37 to 0.40 s with the check, and 0.37 to 0.43 s without.
+
+**Open.** After `CREATE TABLE AS`, the table equals one with valid float64 values that need other decisions, so no query can be right for both.
+`test_sql_reads_table_copied_from_decimal_with_precision_over_38` is expected to fail. The check also misses a view that renames the column:
+checking all names would refuse a join on a wide key. Refusing the type in `apply` would only take away the one right result.

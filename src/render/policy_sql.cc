@@ -7,12 +7,14 @@
 #include <functional>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "common/canonical_json.h"
 #include "model/category_spelling.h"
 #include "model/null_tokens.h"
 #include "render/output_columns.h"
 #include "render/sql_category_check.h"
+#include "render/sql_decimal_check.h"
 #include "render/sql_filter.h"
 #include "render/sql_values.h"
 
@@ -64,7 +66,7 @@ constexpr std::string_view kQueryFormat = R"(WITH exactsplit_filter_values AS (
 {decisions}    r.* EXCLUDE ({derived_columns})
   FROM exactsplit_routed_rows AS r LEFT JOIN exactsplit_leaves AS l ON l.id = r.exactsplit_leaf{stratum_match}{check}
 )
-SELECT * FROM exactsplit_decisions
+SELECT * FROM exactsplit_decisions{decimal_check}
 )";
 
 // Moves each row of a split node to its child.
@@ -124,8 +126,7 @@ void check_name_is_distinct(const std::string& name, const Settings& settings) {
 class QueryBuilder {
  public:
   QueryBuilder(const Policy& policy, SqlChecks checks) : policy_(policy), checks_spellings_(checks.checks_spellings) {
-    for (const FilterCondition& condition : policy.settings.filter)
-      check_name_is_distinct(condition.column, policy.settings);
+    for (const FilterCondition& condition : policy.settings.filter) add_source_column(condition.column);
     filter_ = format_sql_filter(policy.settings, {std::bind_front(&QueryBuilder::add_conversion, this),
                                                   std::bind_front(&QueryBuilder::add_expression, this)});
     filter_conversions_ = std::exchange(conversions_, {});
@@ -150,6 +151,9 @@ class QueryBuilder {
     for (const auto part : std::views::split(table, '.'))
       table_parts.push_back(quote_sql_identifier({part.begin(), part.end()}));
     if (table_parts.empty()) throw_refused("cannot export SQL: the table name is empty");
+    const std::string quoted_table = fmt::to_string(fmt::join(table_parts, "."));
+    const std::string decimal_check =
+        source_columns_.empty() ? "" : "\nWHERE " + format_sql_decimal_check(quoted_table, source_columns_);
     std::string derived_columns = "exactsplit_leaf, exactsplit_is_kept";
     const auto add_columns = [&derived_columns](const std::map<std::string, std::string>& expressions_by_name) {
       std::string text;
@@ -166,7 +170,7 @@ class QueryBuilder {
     return fmt::format(
         kQueryFormat, fmt::arg("filter_conversions", filter_conversions), fmt::arg("conversions", conversions),
         fmt::arg("folded_spellings", folded_spellings), fmt::arg("spelling_aliases", spelling_aliases),
-        fmt::arg("table", fmt::join(table_parts, ".")), fmt::arg("tree", tree_),
+        fmt::arg("table", quoted_table), fmt::arg("decimal_check", decimal_check), fmt::arg("tree", tree_),
         fmt::arg("joined_levels", fmt::join(joined_levels_, "")), fmt::arg("joined_level_count", joined_levels_.size()),
         fmt::arg("filter", filter_), fmt::arg("leaf_columns", get_key_columns() + leaf_columns_),
         fmt::arg("stratum_match", format_stratum_match("l")),
@@ -189,11 +193,16 @@ class QueryBuilder {
     return has_strata() ? fmt::format(" AND {}.stratum = coalesce(r.{}, '')", table, stratum_alias_) : "";
   }
 
+  void add_source_column(const std::string& column) {
+    check_name_is_distinct(column, policy_.settings);
+    source_columns_.insert(column);
+  }
+
   // Returns the name of the derived column that holds `column` read as `kind`.
   std::string add_conversion(const std::string& column, ColumnKind kind) {
     std::string alias = quote_sql_identifier(column + (kind == ColumnKind::kNumeric ? " as number" : " as text"));
     if (!conversions_.contains(alias) && !filter_conversions_.contains(alias)) {
-      check_name_is_distinct(column, policy_.settings);
+      add_source_column(column);
       conversions_[alias] = format_sql_conversion(column, kind, create_cell_rules(policy_.settings, column));
     }
     return alias;
@@ -334,6 +343,7 @@ class QueryBuilder {
 
   const Policy& policy_;
   bool checks_spellings_;
+  std::set<std::string> source_columns_;
   std::map<std::string, std::string> conversions_;  // By the quoted name of the derived column.
   std::map<std::string, std::string> filter_conversions_;
   std::map<std::string, std::string> folded_spellings_;

@@ -5,6 +5,7 @@ from decimal import Decimal
 
 import duckdb
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from support.jobs import write_job
 from support.program import run_command
@@ -52,7 +53,47 @@ def test_sql_ignores_text_in_a_row_that_the_filter_removes(tmp_path, threshold_p
             connection.sql(query).fetchall()
 
 
-@pytest.mark.xfail(strict=True, reason="DuckDB 1.5 misreads Parquet decimals with a precision over 38")
-def test_sql_reads_decimal_with_precision_over_38(tmp_path, threshold_policy):
+@pytest.mark.parametrize("decimal_type", [pa.decimal256(39, 2), pa.decimal256(40, 2), pa.decimal256(76, 38)], ids=str)
+def test_sql_fails_for_decimal_with_precision_over_38(tmp_path, threshold_policy, decimal_type):
+    with pytest.raises(duckdb.InvalidInputException, match="column x is a Parquet decimal with a precision over 38"):
+        query_leaves(tmp_path, threshold_policy, pa.array([Decimal("0.5"), Decimal(2)], decimal_type))
+
+
+def query_wide_decimal_file(directory, policy, statement):
+    """`statement` creates `input` from the view `file`, whose column X has a precision over 38."""
     cells = pa.array([Decimal("0.5"), Decimal(2)], pa.decimal256(40, 2))
-    assert query_leaves(tmp_path, threshold_policy, cells) == [2, 3]
+    columns = {"X": cells, "y": cells.cast(pa.decimal128(38, 2)), "z": [0.5, 2]}
+    path = directory / "part=1" / "it's.parquet"
+    path.parent.mkdir()
+    pq.write_table(pa.table(columns), path)
+    (directory / "policy.json").write_text(policy)
+    query = run_command("export", directory / "policy.json", "--sql", "--training-filter").stdout
+    with duckdb.connect(config={"autoinstall_known_extensions": False}) as connection:
+        connection.read_parquet(str(path), hive_partitioning=True).create_view("file")
+        connection.sql(statement)
+        return sorted(connection.sql(query).to_arrow_table()["leaf"].to_pylist())
+
+
+@pytest.mark.parametrize(
+    ("view_query", "expected"),
+    [
+        ("SELECT * REPLACE (z AS x) FROM file", [2, 3]),
+        ("SELECT y AS x, file.X AS unused FROM file WHERE z > 0", [2, 3]),
+        ("SELECT z AS x FROM file WHERE file.X IS NOT NULL", [2, 3]),
+        ("FROM file WHERE part = 2", []),
+    ],
+)
+def test_sql_ignores_wide_decimal_that_decides_nothing(tmp_path, threshold_policy, view_query, expected):
+    assert query_wide_decimal_file(tmp_path, threshold_policy, f"CREATE VIEW input AS {view_query}") == expected
+
+
+def test_sql_fails_for_wide_decimal_in_a_filter_that_keeps_no_row(tmp_path, threshold_policy):
+    policy = json.loads(threshold_policy.replace('"x"', '"z"')) | {"filtered_row_count": 0}
+    policy["settings"]["filter"] = [{"column": "x", "op": "<", "number": "9"}]
+    with pytest.raises(duckdb.InvalidInputException, match="column X is a Parquet decimal"):
+        query_wide_decimal_file(tmp_path, json.dumps(policy), "CREATE VIEW input AS FROM file WHERE z > 0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB 1.5 stores wrong DOUBLE values in the table")
+def test_sql_reads_table_copied_from_decimal_with_precision_over_38(tmp_path, threshold_policy):
+    assert query_wide_decimal_file(tmp_path, threshold_policy, "CREATE TABLE input AS FROM file") == [2, 3]
