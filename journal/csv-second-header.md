@@ -18,6 +18,10 @@ A record that lacks some name is now also a row if each of its names, and one ot
 could be headers give no values, so a repeated header does not exempt itself. To pass, a header would have to keep only names that are values of their
 columns, and rename another column to one of its values. Test: `-k other_values`.
 
+A third tester found cumulative checkboxes refused: the last is checked only in records that could be headers, so its name was never a value.
+Such a name may now instead be in its own column, if that has at most one value. The record must still lack a name and hold another column's value,
+which a repeated header never does. Test: `-k cumulative`.
+
 **Limit.** A header that shares at most half of its names with the first equals a row of text.
 
 **Test.** `test_csv_structure.py`, also with valid rows whose values are column names.

@@ -132,6 +132,37 @@ def test_refuses_repeated_header_among_checkboxes_beside_other_values(cluster, t
     assert "is a second header" in message
 
 
+def format_cumulative_table():
+    names = ["email", "sms", "phone", "post"]
+    choices = itertools.product(range(len(names) + 1), ["yes", "no"])
+    rows = [
+        [f"L{index}", *names[:count], *["No"] * (len(names) - count), label]
+        for index, (count, label) in enumerate(choices)
+    ]
+    return format_unquoted([["id", *names, "accepted"], *rows], ",")
+
+
+def test_cumulative_checkboxes_are_rows(cluster, tmp_path):
+    assert (
+        json.loads(cluster.compute_policy(write_checkbox_job(tmp_path, format_cumulative_table())))["row_count"] == 10
+    )
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "id,email,sms,phone,post,accepted",
+        "No,email,sms,phone,No,accepted",
+        "key,email,sms,phone,post,y",
+        "key,email,sms,post,phone,no",
+    ],
+)
+def test_refuses_second_header_among_cumulative_checkboxes(cluster, tmp_path, header):
+    message = cluster.read_refusal(write_checkbox_job(tmp_path, f"{format_cumulative_table()}{header}\n"))
+    assert "row_index=10," in message
+    assert "is a second header" in message
+
+
 @pytest.mark.parametrize("delimiter", [",", ";", "\t", "|"])
 @pytest.mark.parametrize("column_index", [0, 1, 3])
 @pytest.mark.parametrize("distance", [1, 20_000])

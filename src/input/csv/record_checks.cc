@@ -105,9 +105,12 @@ bool HeaderMatcher::has_sampled_values(const CsvTokenizer& tokenizer, std::span<
     const std::string text = tokenizer.get_field_text(index);
     if (!is_name(text)) {
       has_other_value = has_other_value || samples[index].has_value(text);
-    } else if (!samples[index].has_value(text)) {
-      return false;
+      continue;
     }
+    // A checkbox that implies the others is checked only in records that give no values.
+    const bool is_checkbox =
+        samples[index].value_checksums.size() <= 1 && column_names_[index] == convert_to_lower_case(text);
+    if (!is_checkbox && !samples[index].has_value(text)) return false;
   }
   return has_other_value;
 }

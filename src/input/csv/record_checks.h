@@ -39,6 +39,7 @@ class HeaderMatcher {
   const std::vector<ColumnSample>& load_column_samples() const;
   [[nodiscard]] bool is_name(const std::string& text) const;
   // Returns whether each name in the last record, and at least one other field, is in the sample of its column.
+  // A name may instead be in its own column if that sample has at most one value.
   [[nodiscard]] bool has_sampled_values(const CsvTokenizer& tokenizer, std::span<const ColumnSample> samples) const;
   // Returns the first field index of each name in the last record, or fewer than min_match_count_ if it is no header.
   [[nodiscard]] std::map<std::string, size_t> match_names(const CsvTokenizer& tokenizer) const;
