@@ -21,3 +21,13 @@ that the filter removes. The column became text, and `verify --input` exited wit
 column has no type, each has its own. A first version named whole columns. An independent tester showed that it took `1.10` for the bundle's `1.1`.
 
 **Test.** `test_verify_ignores_type_of_partition_that_the_filter_removes`.
+
+## Numbers above 2^53
+
+**Found by** an independent tester of that fix. With `rate=9007199254740993.0/` beside `rate=1.25/`, `verify --input` still exited with 4.
+
+**Cause.** A value's own type need not be the one that its column had, and a column of floats rounds what one of integers or decimals keeps.
+
+**Fix.** `input.typed_partitions` now maps each directory whose text depends on the type to the text that the bundle's job read. No release has written the key.
+
+**Test.** Four more cases of the same test.

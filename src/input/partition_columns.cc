@@ -94,9 +94,8 @@ std::vector<PartitionColumn> parse_partition_columns(std::string_view uri) {
 }
 
 PartitionValues::PartitionValues(const Inventory& inventory, std::span<const std::string> text_names,
-                                 std::span<const std::string> typed_directories)
-    : reader_version_(inventory.reader_version),
-      typed_directories_(typed_directories.begin(), typed_directories.end()) {
+                                 std::map<std::string, std::string> pinned_texts)
+    : reader_version_(inventory.reader_version), pinned_texts_(std::move(pinned_texts)) {
   std::set<std::pair<std::string, std::string>> values;
   for (const InputFile& file : inventory.files) {
     for (auto& [name, text] : parse_partition_columns(file.uri)) {
@@ -121,7 +120,11 @@ PartitionValues::PartitionValues(const Inventory& inventory, std::span<const std
   }
   for (const std::string& name : text_names) types_by_name_[name] = {.is_boolean = false, .is_float = false};
   for (const auto& [name, text] : values) {
-    if (normalize_text(name, text) != text) respelled_directories_.push_back(fmt::format("{}={}", name, text));
+    std::string normalized_text = normalize_text(name, text);
+    const PossibleTypes& types = types_by_name_.at(name);
+    // A column of floats rounds the integers and decimals that other columns read as spelled.
+    if (normalized_text != text || ((types.is_float || types.decimal_scale) && normalize_number(text, true) != text))
+      type_dependent_texts_.emplace(fmt::format("{}={}", name, text), std::move(normalized_text));
   }
 }
 
@@ -156,14 +159,11 @@ Bytes PartitionValues::encode_texts(const std::string& uri) const {
 std::string PartitionValues::normalize_text(const std::string& column_name, const std::string& text) const {
   if (reader_version_ == 1) return text;
   if (is_null(text, reader_version_)) return "";
-  PossibleTypes types = types_by_name_.at(column_name);
-  if (!types.is_boolean && !types.is_float && !types.decimal_scale &&
-      typed_directories_.contains(fmt::format("{}={}", column_name, text))) {
-    types = {.is_boolean = is_boolean(text),
-             .is_float = is_float(text) && has_printed_exponent(text),
-             .decimal_scale = find_decimal_scale(text, reader_version_),
-             .is_integer = is_integer(text)};
+  if (!pinned_texts_.empty()) {
+    const auto entry = pinned_texts_.find(fmt::format("{}={}", column_name, text));
+    if (entry != pinned_texts_.end()) return entry->second;
   }
+  const PossibleTypes& types = types_by_name_.at(column_name);
   if (types.is_boolean) return parse_number(text) == 1 ? "true" : "false";
   const bool is_scientific_float = types.is_float && text.find('E') != std::string::npos;
   if (types.decimal_scale && reader_version_ >= 3 && !is_scientific_float)

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -24,15 +24,17 @@ std::vector<PartitionColumn> parse_partition_columns(std::string_view uri);
 // so that a value has the text that it would have inside a Parquet file. Immutable.
 class PartitionValues {
  public:
-  // The columns `text_names` are read as spelled, whatever their values. Each NAME=VALUE of `typed_directories` has its
-  // own type if its column has none.
+  // The columns `text_names` are read as spelled, whatever their values. Each NAME=VALUE of `pinned_texts` is read as
+  // its entry, whatever its column's type.
   explicit PartitionValues(const Inventory& inventory, std::span<const std::string> text_names = {},
-                           std::span<const std::string> typed_directories = {});
+                           std::map<std::string, std::string> pinned_texts = {});
 
   // Returns the columns that are read as spelled, but would have a type without some of their values, in byte order.
   [[nodiscard]] std::vector<std::string> list_mixed_columns() const;
-  // Returns each NAME=VALUE that is not read as spelled.
-  [[nodiscard]] const std::vector<std::string>& list_respelled_directories() const { return respelled_directories_; }
+  // Returns the text of each NAME=VALUE that could be read differently beside other directories. Empty means missing.
+  [[nodiscard]] const std::map<std::string, std::string>& get_type_dependent_texts() const {
+    return type_dependent_texts_;
+  }
 
   // Returns nullopt unless a directory of the inventory's file `uri` supplies the column. Throws kRefused if two do.
   [[nodiscard]] std::optional<std::string> find_text(const std::string& uri, const std::string& column_name) const;
@@ -54,8 +56,8 @@ class PartitionValues {
   };
 
   uint32_t reader_version_;
-  std::set<std::string> typed_directories_;
-  std::vector<std::string> respelled_directories_;
+  std::map<std::string, std::string> pinned_texts_;
+  std::map<std::string, std::string> type_dependent_texts_;
   std::unordered_map<std::string, PossibleTypes> types_by_name_;
 };
 

@@ -34,8 +34,12 @@ JobInput parse_input(const JsonField& field) {
   if (const auto member = field.find_member("inventory")) input.inventory = parse_digest(*member);
   if (const auto member = field.find_member("csv")) input.csv = parse_csv_options(*member);
   if (const auto member = field.find_member("text_partitions")) input.text_partitions = parse_distinct_strings(*member);
-  if (const auto member = field.find_member("typed_partitions"))
-    input.typed_partitions = parse_distinct_strings(*member);
+  if (const auto member = field.find_member("typed_partitions")) {
+    for (const std::string& directory : member->list_keys()) {
+      const std::optional<JsonField> text = member->get_nullable_member(directory);
+      input.typed_partitions[directory] = text ? text->get_string() : "";
+    }
+  }
   if (const auto member = field.find_member("reader_version")) {
     input.reader_version = member->get_integer(1, kLatestReaderVersion);
     input.csv.reader_version = input.reader_version;

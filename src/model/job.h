@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
@@ -24,9 +25,9 @@ struct JobInput {
   std::optional<uint64_t> expected_row_count;
   std::optional<std::string> inventory;  // Digest of a stored file list. The parser does not require it for local://.
   CsvOptions csv;
-  std::vector<std::string> text_partitions;        // Partition columns that are read as spelled.
-  std::vector<std::string> typed_partitions;       // NAME=VALUE that keep their type beside text.
-  uint32_t reader_version = kLatestReaderVersion;  // For a new inventory. A stored inventory keeps its own.
+  std::vector<std::string> text_partitions;             // Partition columns that are read as spelled.
+  std::map<std::string, std::string> typed_partitions;  // By NAME=VALUE: its text, whatever the column's type is.
+  uint32_t reader_version = kLatestReaderVersion;       // For a new inventory. A stored inventory keeps its own.
   bool names_reader_version = false;
   // The job repeats one of a release that did not compare files with their partition directories, pages with their
   // offset index, or a cited inventory with its job. So those checks are off.

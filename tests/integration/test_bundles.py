@@ -191,7 +191,17 @@ def test_verify_keeps_unnamed_field_of_job_that_cites_an_inventory(tmp_path):
 
 @pytest.mark.parametrize(
     ("values", "later_value"),
-    [(["1.50", "2.25"], "3.125"), (["1.50", "2.25"], "unknown"), (["1e-07", "2.5"], "n"), (["1.1", "1.0"], "1.10")],
+    [
+        (["1.50", "2.25"], "3.125"),
+        (["1.50", "2.25"], "unknown"),
+        (["1e-07", "2.5"], "n"),
+        (["1.1", "1.0"], "1.10"),
+        (["1.0", "nan"], "unknown"),
+        ([str(10**23), "1.5"], "unknown"),
+        ([str(10**23), "1"], "3.5"),
+        ([f"{2**53 + 1}.0", "1.25"], "unknown"),
+        ([f"{2**53 + 1}.5", "1.5"], "1.25"),
+    ],
 )
 def test_verify_ignores_type_of_partition_that_the_filter_removes(tmp_path, values, later_value):
     def write_partition(month, value):

@@ -64,19 +64,13 @@ nlohmann::json create_rerun_job(const OutcomeSummary& original, const Inventory&
   const bool is_replay = inventory.reader_version <= kMaxReplayReaderVersion;
   if (is_replay) input["replay"] = true;
   // Other files may lack or add directories that keep a column from being read as numbers.
-  const PartitionValues partitions(inventory);
   const JobInput original_input = parse_job(original.job_document).input;
-  const auto add_partitions = [&](const char* key, const std::vector<std::string>& names) {
-    for (const std::string& name : names) {
-      if (std::ranges::count(original_input.text_partitions, name) +
-              std::ranges::count(original_input.typed_partitions, name) ==
-          0)
-        input[key].push_back(name);
-    }
-  };
-  add_partitions("text_partitions", partitions.list_mixed_columns());
-  if (!options.input_paths.empty() && input.contains("filter"))
-    add_partitions("typed_partitions", partitions.list_respelled_directories());
+  const PartitionValues partitions(inventory, original_input.text_partitions, original_input.typed_partitions);
+  for (const std::string& name : partitions.list_mixed_columns()) input["text_partitions"].push_back(name);
+  if (!options.input_paths.empty() && input.contains("filter")) {
+    for (const auto& [directory, text] : partitions.get_type_dependent_texts())
+      input["typed_partitions"][directory] = text.empty() ? nlohmann::json() : nlohmann::json(text);
+  }
   nlohmann::json original_paths = std::exchange(input.at("paths"), options.input_paths);
   if (options.input_paths.empty()) {
     for (const InputFile& file : inventory.files) input.at("paths").push_back(file.uri);
