@@ -27,5 +27,5 @@ every footer, and refused a view that replaces the column. The optimized plan sh
 0.37 to 0.40 s with the check, and 0.37 to 0.43 s without.
 
 **Open.** After `CREATE TABLE AS`, the table equals one with valid float64 values that need other decisions, so no query can be right for both.
-`test_sql_reads_table_copied_from_decimal_with_precision_over_38` is expected to fail. The check also misses a view that renames the column:
+`test_sql_reads_copied_or_renamed_wide_decimal` is expected to fail. The check also misses a view that renames the column:
 checking all names would refuse a join on a wide key. Refusing the type in `apply` would only take away the one right result.

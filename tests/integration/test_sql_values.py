@@ -94,6 +94,10 @@ def test_sql_fails_for_wide_decimal_in_a_filter_that_keeps_no_row(tmp_path, thre
         query_wide_decimal_file(tmp_path, json.dumps(policy), "CREATE VIEW input AS FROM file WHERE z > 0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB 1.5 stores wrong DOUBLE values in the table")
-def test_sql_reads_table_copied_from_decimal_with_precision_over_38(tmp_path, threshold_policy):
-    assert query_wide_decimal_file(tmp_path, threshold_policy, "CREATE TABLE input AS FROM file") == [2, 3]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the query cannot trace the wrong DOUBLE to its file")
+@pytest.mark.parametrize(
+    ("column_name", "statement"),
+    [("x", "CREATE TABLE input AS FROM file"), ("w", "CREATE VIEW input AS SELECT x AS w FROM file")],
+)
+def test_sql_reads_copied_or_renamed_wide_decimal(tmp_path, threshold_policy, column_name, statement):
+    assert query_wide_decimal_file(tmp_path, threshold_policy.replace('"x"', f'"{column_name}"'), statement) == [2, 3]
