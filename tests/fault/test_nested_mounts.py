@@ -1,5 +1,6 @@
 """Some workers lack a volume below the job's input path."""
 
+import json
 import shutil
 import signal
 
@@ -82,14 +83,7 @@ def get_mount_point(deployment, machine_index, volume_index):
     return deployment.directory / f"machine{machine_index}/mount/volume{volume_index}"
 
 
-@pytest.mark.parametrize(
-    "entry",
-    [
-        "_NOT_MOUNTED",
-        "other/",
-        pytest.param(None, marks=pytest.mark.xfail(strict=True, reason="the listing shows no sign of the volume")),
-    ],
-)
+@pytest.mark.parametrize("entry", ["_NOT_MOUNTED", "other/", None])
 def test_job_counts_volume_whatever_is_at_its_mount_point(deployment, job, entry):
     worker, _ = (start_with_volumes(deployment, job, each) for each in ([0, 1], [0, 1, 2]))
     mount_point = get_mount_point(deployment, 0, 2)
@@ -170,3 +164,80 @@ def test_mount_above_the_input_does_not_hide_a_missing_volume(deployment, job):
                 (root / f"volume{index}" / path.name).symlink_to(target)
     server = deployment.start_worker()
     assert start_with_bind_mount(deployment, disk, directory).run_job(job) == server.run_job(job)
+
+
+def start_without_mount_points(deployment, job, volume_indices, launcher=()):
+    worker = start_with_volumes(deployment, job, volume_indices, launcher=launcher)
+    for index in {0, 1, 2} - set(volume_indices):
+        shutil.rmtree(get_mount_point(deployment, deployment.worker_count - 1, index))
+    return worker
+
+
+@pytest.mark.parametrize("suffix", ["", "/*/loans", "/**/*.parquet"])
+def test_every_kind_of_request_counts_volumes_without_mount_points(deployment, job, suffix):
+    workers = [start_without_mount_points(deployment, job, each) for each in ([], [0], [0, 1], [1, 2], [0, 1, 2])]
+    policy = json.loads(workers[0].run_job(job))
+    job = replace_input(job, paths=[MOUNT_PATH + suffix])
+    for index, worker in enumerate(workers):
+        assert worker.request_document("/v1/inventories", {"job": job})["row_count"] == 6000
+        assert json.loads(worker.run_job(job)) == policy
+        assert json.loads(worker.run_job(job, kind="evaluate", parameters={"policy": policy}))["row_count"] == 6000
+        parameters = {"policy": policy, "keys": ["risk_score"], "output": str(deployment.directory / f"output{index}")}
+        job_path = worker.submit_job({key: job[key] for key in ("input", "label")}, kind="apply", parameters=parameters)
+        assert worker.wait_for_outcome(job_path)["details"]["row_count"] == 6000
+
+
+def test_job_is_refused_if_no_worker_has_all_mount_points(deployment, job):
+    worker, _ = (start_without_mount_points(deployment, job, each) for each in ([0, 1], [1, 2]))
+    status = worker.wait_for_outcome(worker.submit_job(replace_input(job, paths=[MOUNT_PATH])))
+    assert status["state"] == "refused" and f"{MOUNT_PATH}/volume2" in status["error"]
+
+
+def test_absent_mount_point_is_found_among_many_entries(deployment, job):
+    worker, _ = (start_without_mount_points(deployment, job, each) for each in ([0, 1], [0, 1, 2]))
+    for machine_index in (0, 1):
+        for index in range(3, 1500):
+            get_mount_point(deployment, machine_index, index).mkdir()
+    assert worker.run_job(replace_input(job, paths=[MOUNT_PATH])) == worker.run_job(job)
+
+
+def run_with_change_after_listing(worker, peer, job, change_input):
+    peer.process.send_signal(signal.SIGSTOP)
+    job_path = worker.submit_job(job)
+    wait_until(lambda: "about the input's empty directories" in worker.log_path.read_text())
+    change_input()
+    peer.process.send_signal(signal.SIGCONT)
+    return worker.wait_for_result(job_path)
+
+
+def test_job_counts_mount_point_that_appears_after_the_listing(deployment, job):
+    worker, peer = (start_without_mount_points(deployment, job, each) for each in ([0, 1], [1, 2]))
+    expected = worker.run_job(job, worker_count=1)
+    assert expected == run_with_change_after_listing(
+        worker,
+        peer,
+        replace_input(job, paths=[MOUNT_PATH]),
+        lambda: get_mount_point(deployment, 0, 2).symlink_to(get_mount_point(deployment, 1, 2)),
+    )
+
+
+def test_file_added_to_shared_directory_is_no_sign_of_a_volume(deployment, job):
+    worker, peer = deployment.start_worker(), deployment.start_worker()
+    expected, path = worker.run_job(job, worker_count=1), list_files(job)[0].with_name("incomplete.parquet")
+    assert run_with_change_after_listing(worker, peer, job, lambda: path.write_text("PAR1")) == expected
+
+
+def test_stale_copy_below_mount_point_decides_no_result(deployment, job):
+    volume, mount_point = list_files(job)[0].parent, deployment.directory / "mount"
+    shutil.copytree(volume, mount_point)
+    shutil.copy(list_files(job)[0], mount_point / "stale.parquet")
+    worker = start_with_bind_mount(deployment, volume, mount_point)
+    deployment.start_worker()
+    assert worker.run_job(replace_input(job, paths=[str(mount_point)])) == worker.run_job(job)
+
+
+def test_job_is_refused_if_a_copy_of_the_input_has_more_files(deployment, job):
+    (worker, _), (peer, _) = (start_machine(deployment, list_files(job)[:count]) for count in (2, 3))
+    status = worker.wait_for_outcome(worker.submit_job(replace_input(job, paths=[MOUNT_PATH])))
+    assert status["state"] == "refused" and peer.address in status["error"]
+    assert list_files(job)[2].name in status["error"]

@@ -26,3 +26,24 @@ def test_inventory_uses_readable_replica(tmp_path, denied_path):
         digest = worker.request_document("/v1/inventories", {"job": job})["digest"]
         expected_policy = privileged_worker.run_job(replace_input(job, paths=[str(tmp_path / "first/data")]))
         assert worker.run_job(replace_input(job, inventory=digest)) == expected_policy
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root reads a directory with mode 0")
+@pytest.mark.parametrize("mode", [0, 0o444])
+@pytest.mark.parametrize(
+    "paths", [["local://rows"], ["local://rows/*/data"], ["local://rows/a/data", "local://rows/b/data"]]
+)
+def test_denied_directory_hides_no_other_file_of_its_worker(tmp_path, paths, mode):
+    for name, seed in [("first/rows/a", 0), ("first/rows/b", 1), ("second/rows/a", 0)]:
+        write_job(tmp_path / name, {}, [create_table(seed=seed)]).unlink()
+    (tmp_path / "first/rows/a").chmod(mode)
+    job = create_job(input={"paths": paths, "expected_row_count": 2400})
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker("--data-directory", tmp_path / "first", launcher=["unshare", "--user"])
+        response = worker.send_request("POST", "/v1/inventories", {"job": job})
+        assert response.status == 400
+        assert re.search(f"{worker.address}.*rows/a.*Permission denied", response.document["error"])
+        privileged_worker = deployment.start_worker("--data-directory", tmp_path / "second")
+        digest = worker.request_document("/v1/inventories", {"job": job})["digest"]
+        expected_policy = privileged_worker.run_job(replace_input(job, paths=[str(tmp_path / "first/rows")]))
+        assert worker.run_job(replace_input(job, inventory=digest)) == expected_policy

@@ -1,58 +1,50 @@
 #include "input/inventory/absent_paths.h"
 
+#include <algorithm>
 #include <ranges>
 
-#include "common/canonical_json.h"
-#include "common/error.h"
-#include "input/inventory/path_pattern.h"
-#include "input/io/file_operation.h"
+#include "common/hash.h"
 #include "input/value_text.h"
 
 namespace exactsplit {
-
-namespace fs = std::filesystem;
-
 namespace {
 
-bool has_data_file(const fs::path& directory, const PathPattern& pattern) {
-  for (const auto& entry : fs::directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
-    FileOperationScope::record_progress();
-    const std::string& path = entry.path().native();
-    if (!pattern.selects_descendant(path + '/')) continue;
-    // A link to a directory is not followed, because links could cycle.
-    if (entry.is_directory() ? (entry.is_symlink() ? !fs::is_empty(entry) : has_data_file(entry, pattern))
-                             : pattern.selects(path) && entry.is_regular_file() && entry.file_size() != 0) {
-      return true;
-    }
-  }
-  return false;
+std::pair<size_t, SelectedPath> prepend_depth(const SelectedPath& path) {
+  return {split_path(path.first).size(), path};
 }
 
 }  // namespace
 
-bool is_path_present(const SelectedPath& path) {
-  const FileOperationScope scope(path.first);
-  try {
-    const fs::file_status status = fs::status(path.first);
-    return fs::is_directory(status) ? has_data_file(path.first, PathPattern(path.second)) : fs::is_regular_file(status);
-  } catch (const fs::filesystem_error& error) {
-    if (const int code = error.code().value();
-        code == ENOENT || code == EACCES || code == ELOOP || code == ENAMETOOLONG)
-      return false;
-    throw_unavailable("cannot list input path {}: {}", quote_text(path.first), error.code().message());
-  }
-}
-
 void AbsentPaths::add_path(const SelectedPath& path) {
-  constexpr size_t kMaxPathCount = 1024;
   if (!is_valid_utf8(path.first)) return;  // Files below it would be refused.
-  paths_by_size_.emplace(path.first.size(), path);
-  if (paths_by_size_.size() > kMaxPathCount) paths_by_size_.erase(std::prev(paths_by_size_.end()));
+  paths_by_depth_.insert(prepend_depth(path));
+  if (paths_by_depth_.size() > kMaxComparedPathCount) paths_by_depth_.erase(std::prev(paths_by_depth_.end()));
 }
 
 PathSet AbsentPaths::list_paths() const {
-  const auto paths = std::views::values(paths_by_size_);
+  const auto paths = std::views::values(paths_by_depth_);
   return {paths.begin(), paths.end()};
+}
+
+void AbsentPaths::add_directory(const SelectedPath& path, ListedDirectory directory) {
+  if (!is_valid_utf8(path.first)) return;
+  std::ranges::sort(directory.name_checksums);
+  directories_by_depth_[prepend_depth(path)] = std::move(directory);
+  if (directories_by_depth_.size() > kMaxComparedPathCount)
+    directories_by_depth_.erase(std::prev(directories_by_depth_.end()));
+}
+
+DirectorySummaries AbsentPaths::summarize_directories() const {
+  DirectorySummaries summaries;
+  for (const auto& [key, directory] : directories_by_depth_) summaries[key.second] = directory.compute_summary();
+  return summaries;
+}
+
+bool AbsentPaths::is_unlisted_entry(const SelectedPath& path) const {
+  const size_t name_offset = path.first.rfind('/') + 1;
+  const auto parent = directories_by_depth_.find(prepend_depth({path.first.substr(0, name_offset), path.second}));
+  return parent != directories_by_depth_.end() && name_offset < path.first.size() &&
+         !std::ranges::binary_search(parent->second.name_checksums, compute_checksum(path.first.substr(name_offset)));
 }
 
 }  // namespace exactsplit

@@ -9,10 +9,13 @@
 
 #include "common/canonical_json.h"
 #include "common/error.h"
+#include "common/hash.h"
 #include "common/io_task_runner.h"
+#include "common/mount.h"
 #include "input/inventory/commit_files.h"
 #include "input/inventory/directory_markers.h"
 #include "input/inventory/path_pattern.h"
+#include "input/inventory/path_presence.h"
 #include "input/inventory/staged_partitions.h"
 #include "input/io/file_operation.h"
 #include "input/io/file_uri.h"
@@ -33,11 +36,6 @@ std::string append_slash(const std::string& prefix) {
 }
 
 std::string get_bucket_uri(const std::string& bucket) { return fmt::format("{}{}/", kS3Scheme, bucket); }
-
-bool is_permanent(const fs::filesystem_error& error) {
-  const int code = error.code().value();
-  return code == ENOENT || code == ENOTDIR || code == EACCES || code == ELOOP || code == ENAMETOOLONG;
-}
 
 // Keeps the names of links, which select the format and the partition columns, unless ".." follows a link.
 fs::path normalize_path(const fs::path& path, const fs::path& canonical_path) {
@@ -242,6 +240,9 @@ class FileLister {
                     quote_text(selection.root_uri + relative_path));
     }
     ancestors_.push_back(canonical_path);
+    const SelectedPath path{selection.root_uri + relative_path, selection.absolute_pattern};
+    const bool is_compared = absent_paths_ != nullptr;
+    ListedDirectory directory{.version = is_compared ? find_path_version(path.first) : ""};
     for (const fs::directory_entry& child : fs::directory_iterator(canonical_path)) {
       FileOperationScope::record_progress();
       std::error_code error;  // A broken link is reported below, if it is selected.
@@ -257,6 +258,7 @@ class FileLister {
       if (++entry_count_ > kMaxListedEntryCount) {
         throw_refused("cannot list input.paths: more than {} files and directories", kMaxListedEntryCount);
       }
+      if (is_compared) directory.name_checksums.push_back(compute_checksum(name));
       if (error) {
         if (absent_paths_ != nullptr)
           absent_paths_->add_path({selection.root_uri + child_path, selection.absolute_pattern});
@@ -275,8 +277,11 @@ class FileLister {
     }
     ancestors_.pop_back();
     if (absent_paths_ == nullptr) return;
-    if (const SelectedPath path{selection.root_uri + relative_path, selection.absolute_pattern}; !is_path_present(path))
+    if (!is_path_present(path)) {
       absent_paths_->add_path(path);
+    } else if (is_compared) {
+      absent_paths_->add_directory(path, std::move(directory));
+    }
   }
 
   // Lists the directories that would mark an ancestor of `root`, except those that an earlier call listed.

@@ -1,10 +1,9 @@
 #include "input/inventory/path_presence.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <filesystem>
 
+#include "common/canonical_json.h"
 #include "common/error.h"
 #include "input/inventory/file_listing.h"
 #include "input/inventory/path_pattern.h"
@@ -16,31 +15,46 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool is_readable_file(const fs::path& path) {
-  std::error_code error;
-  return fs::is_regular_file(path, error) && ::access(path.c_str(), R_OK) == 0;
-}
-
-bool has_file(fs::path path) {
-  std::error_code error;
-  while (has_wildcard(path.string()) && !fs::exists(path, error)) path = path.parent_path();
-  if (!fs::is_directory(path, error)) return is_readable_file(path);
-  // A link to a directory counts as a file, because following links could cycle.
-  for (fs::recursive_directory_iterator entry(path, fs::directory_options::skip_permission_denied, error), end;
-       !error && entry != end; entry.increment(error)) {
-    FileOperationScope::record_progress();
-    std::error_code entry_error;
-    if (is_readable_file(*entry) || (entry->is_symlink(entry_error) && entry->is_directory(entry_error))) return true;
-  }
-  return false;
+bool has_child_with_data(const fs::path& directory, const PathPattern& pattern) {
+  return std::ranges::any_of(fs::directory_iterator(directory, fs::directory_options::skip_permission_denied),
+                             [&](const fs::directory_entry& child) { return has_data(child, pattern); });
 }
 
 }  // namespace
 
+bool is_permanent(const fs::filesystem_error& error) {
+  const int code = error.code().value();
+  return code == ENOENT || code == ENOTDIR || code == EACCES || code == ELOOP || code == ENAMETOOLONG;
+}
+
+bool has_data(const fs::directory_entry& entry, const PathPattern& pattern) {
+  FileOperationScope::record_progress();
+  const std::string& path = entry.path().native();
+  if (!pattern.selects_descendant(path + '/')) return false;
+  if (!entry.is_directory()) return pattern.selects(path) && entry.is_regular_file() && entry.file_size() != 0;
+  // A link to a directory is not followed, because links could cycle.
+  return entry.is_symlink() ? !fs::is_empty(entry) : has_child_with_data(entry, pattern);
+}
+
+bool is_path_present(const SelectedPath& path) {
+  const FileOperationScope scope(path.first);
+  try {
+    const fs::file_status status = fs::status(path.first);
+    return fs::is_directory(status) ? has_child_with_data(path.first, PathPattern(path.second))
+                                    : fs::is_regular_file(status);
+  } catch (const fs::filesystem_error& error) {
+    if (is_permanent(error)) return false;
+    throw_unavailable("cannot list input path {}: {}", quote_text(path.first), error.code().message());
+  }
+}
+
 bool has_files_at_paths(const std::vector<std::string>& paths) {
   return std::ranges::all_of(paths, [](const std::string& path) {
+    if (is_uri(path)) return true;
     const FileOperationScope scope(path);
-    return is_uri(path) || has_file(path);
+    fs::path root = path;
+    for (std::error_code error; has_wildcard(root.native()) && !fs::exists(root, error);) root = root.parent_path();
+    return is_path_present({root, root});
   });
 }
 

@@ -37,9 +37,15 @@ bool has_stable_inodes(int descriptor) {
          std::ranges::count(kFuseCifsAndSmb2, static_cast<uint32_t>(status.f_type)) == 0;
 }
 
-std::string erase_inode(std::string version) {
+// Returns the part of `version` that has the form of kUnknownInode, or "".
+std::string_view find_inode_field(std::string_view version) {
   const size_t begin = version.find(",inode=");
-  if (begin != std::string::npos) version.replace(begin, version.find(',', begin + 1) + 1 - begin, kUnknownInode);
+  return begin == std::string_view::npos ? "" : version.substr(begin, version.find(',', begin + 1) + 1 - begin);
+}
+
+std::string erase_inode(std::string version) {
+  const std::string_view field = find_inode_field(version);
+  if (!field.empty()) version.replace(field.data() - version.data(), field.size(), kUnknownInode);
   return version;
 }
 
@@ -238,6 +244,12 @@ bool is_same_version(const std::string& version, const std::string& expected_ver
   }
   return version == expected_version || erase_inode(version) == expected_version ||
          version == erase_inode(expected_version);
+}
+
+bool may_have_same_inode(std::string_view version, std::string_view other_version) {
+  const std::string_view field = find_inode_field(version);
+  const std::string_view other_field = find_inode_field(other_version);
+  return field == other_field || field == kUnknownInode || other_field == kUnknownInode;
 }
 
 void check_same_version(const std::string& uri, const std::string& version, const std::string& expected_version) {

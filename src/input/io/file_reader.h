@@ -83,6 +83,9 @@ bool is_provisional_version(std::string_view version);
 
 bool is_same_version(const std::string& version, const std::string& expected_version);
 
+// Returns whether two versions of file-system paths have the same inode, or either has none.
+bool may_have_same_inode(std::string_view version, std::string_view other_version);
+
 // Throws if the versions differ: kUnavailable for local://, of which another worker may have a replica, else kRefused.
 void check_same_version(const std::string& uri, const std::string& version, const std::string& expected_version);
 

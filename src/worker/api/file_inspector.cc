@@ -266,6 +266,12 @@ Inventory FileInspector::delegate_inventory(const nlohmann::json& job_document, 
       last_refusal = Error(ErrorKind::kRefused, fmt::format("worker={}: {}", holder->api_address, error.what()));
       std::erase(peers, *holder);
       continue;
+    } catch (const Error& error) {
+      if (error.get_kind() != ErrorKind::kRefused || error.get_cause() != ErrorCause::kAccessDenied) throw;
+      last_refusal = error;
+      request["checks_permission"] = true;
+      std::erase(peers, *holder);
+      continue;
     }
     memory.reserve_bytes(estimate_encoded_file_list_memory(bytes));
     return decode_inventory(bytes);
@@ -283,24 +289,21 @@ Inventory FileInspector::build_own_inventory(const nlohmann::json& job_document,
   AbsentPaths absent_paths;
   std::vector<InputFile> files;
   const auto check_mounts = [&] {
-    check_absent_paths(
-        absent_paths.list_paths(), files, worker_directory_, 10 * peer_client_.get_timeout(),
-        [&](const WorkerIdentity& peer, const PathSet& paths) {
-          // An earlier release takes the request for one to inspect no files.
-          const nlohmann::json request{
-              {"job", job_document}, {"uris", nlohmann::json::array()}, {"finds_paths", true}, {"absent_paths", paths}};
-          const Deadline deadline = steady_clock::now() + 2 * peer_client_.get_timeout();
-          try {
-            return send_request(peer, request, &deadline).value("present_paths", VolumesByPath());
-          } catch (const EarlierReleaseError&) {
-            return VolumesByPath();
-          }
-        });
+    check_absent_paths(absent_paths, files, worker_directory_, 10 * peer_client_.get_timeout(),
+                       [&](const WorkerIdentity& peer, nlohmann::json request) {
+                         request["compares_mounts"] = true;
+                         // The route requires this member. The job's document may have megabytes, and the peer does not
+                         // need it.
+                         request["job"]["input"] = nlohmann::json::object();
+                         const Deadline deadline = steady_clock::now() + 2 * peer_client_.get_timeout();
+                         return send_request(peer, request, &deadline);
+                       });
   };
   try {
     files = pin_input_snapshot(select_paths(job, /*is_local=*/false), {}, job.input.reader_version, pin_files, &memory,
                                {}, &absent_paths);
   } catch (const Error& error) {
+    absent_paths.clear_directories();  // A further entry on a peer would not remove the cause of the error.
     if (error.get_kind() == ErrorKind::kRefused) check_mounts();
     throw;
   }
@@ -575,8 +578,7 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
 }
 
 nlohmann::json FileInspector::answer_request(const nlohmann::json& request, FileListMemory& memory) const {
-  if (request.contains("absent_paths"))
-    return {{"present_paths", find_present_paths(request.at("absent_paths").get<PathSet>())}};
+  if (request.contains("compares_mounts")) return answer_mount_request(request);
   if (request.contains("finds_paths")) {
     const JobInput input = parse_job(request.at("job")).input;
     bool has_paths = has_files_at_paths(input.paths) &&
@@ -613,14 +615,17 @@ Bytes FileInspector::serve_inspection(const nlohmann::json& request, const Memor
 }
 
 std::optional<Error> FileInspector::find_blocked_input_error(const nlohmann::json& request) const {
-  // The sender of a shared batch can inspect it itself. Other requests wait as long as a job waits for a member.
-  const bool is_optional = request.value("is_shared_batch", false);
+  // The sender of a shared batch or a comparison has a deadline. Other requests wait as long as a job waits for a
+  // member.
+  const bool compares_mounts = request.contains("compares_mounts");
+  const bool is_optional = compares_mounts || request.value("is_shared_batch", false);
   const Timeouts timeouts{std::chrono::duration<double>(peer_client_.get_timeout()).count()};
   const auto timeout = std::chrono::round<milliseconds>(
       std::chrono::duration<double>(is_optional ? timeouts.failure : timeouts.get_stall_timeout()));
   const std::vector<std::string> blocked_uris = list_blocked_uris(timeout);
   if (blocked_uris.empty()) return std::nullopt;
-  const Job job = parse_job(request.at("job"));
+  Job job = compares_mounts ? Job() : parse_job(request.at("job"));
+  if (compares_mounts) job.input.paths = list_requested_paths(request);
   const bool is_local = !is_optional && !request.contains("finds_paths") && !request.contains("builds_inventory");
   const auto uri = find_blocked_uri(blocked_uris, select_paths(job, is_local), job.input.reader_version);
   if (!uri) return std::nullopt;

@@ -6,11 +6,15 @@
 
 #include "common/canonical_json.h"
 #include "common/io_task_runner.h"
+#include "common/mount.h"
+#include "input/io/file_reader.h"
 #include "model/job.h"
 #include "worker/process/log.h"
 
 namespace exactsplit {
 namespace {
+
+using VolumesByPath = std::map<SelectedPath, Volume>;
 
 [[noreturn]] void throw_missing_mount(PathSet paths, std::span<const InputFile> files, const WorkerIdentity& worker) {
   const std::string message = fmt::format(
@@ -24,8 +28,7 @@ namespace {
   throw MissingMountError(message, std::move(paths));
 }
 
-}  // namespace
-
+// Returns those of `paths` that are present on this worker, and with an unknown volume those that give an I/O error.
 VolumesByPath find_present_paths(const PathSet& paths) {
   VolumesByPath volumes;
   for (const SelectedPath& path : paths) {
@@ -38,47 +41,120 @@ VolumesByPath find_present_paths(const PathSet& paths) {
   return volumes;
 }
 
-void check_absent_paths(const PathSet& absent_paths, std::span<const InputFile> files,
+// Returns the first of the sorted `files` below the deepest ancestor of `path` that has any, or null.
+const InputFile* find_nearest_file(std::span<const InputFile> files, std::string path) {
+  while (path.size() > 1) {
+    path.resize(path.rfind('/', path.size() - 2) + 1);
+    const auto file = std::ranges::lower_bound(files, path, {}, &InputFile::uri);
+    if (file != files.end() && file->uri.starts_with(path)) return &*file;
+  }
+  return nullptr;
+}
+
+struct PeerComparison {
+  PathSet missing_paths;
+  bool has_io_error = false;
+  std::optional<Error> error;  // Takes precedence over `missing_paths`.
+};
+
+PeerComparison compare_with_peer(const AbsentPaths& absent_paths, const PathSet& empty_paths,
+                                 std::span<const InputFile> files, const WorkerIdentity& peer,
+                                 const VolumesByPath& peer_volumes,
+                                 const std::function<std::string(const std::string& uri)>& fetch_peer_version) {
+  PeerComparison comparison;
+  std::map<const InputFile*, std::string> peer_versions;
+  for (const auto& [path, volume] : peer_volumes) {
+    const bool is_unlisted = absent_paths.is_unlisted_entry(path);
+    if (!is_unlisted && !empty_paths.contains(path)) continue;
+    // A writer may have filled an empty directory since the listing. An automounter adds an entry at its first lookup.
+    if (is_path_present(path)) {
+      if (is_unlisted) {
+        comparison.error =
+            Error(ErrorKind::kUnavailable,
+                  fmt::format("cannot pin the input: path {} appeared after the listing", quote_text(path.first)));
+      }
+      continue;
+    }
+    if (volume.mount_point.empty()) {
+      comparison.has_io_error = true;
+      continue;
+    }
+    if (const InputFile* file = find_nearest_file(files, path.first)) {
+      if (!peer_versions.contains(file)) peer_versions[file] = fetch_peer_version(file->uri);
+      if (!is_same_version(peer_versions[file], file->version)) {
+        // The peer lacks this worker's volume, and has files below the mount point.
+        if (is_mounted_below(find_volume(path.first), volume)) continue;
+        if (is_unlisted && !peer_versions[file].empty()) {
+          comparison.error =
+              Error(ErrorKind::kRefused,
+                    fmt::format("cannot list input path {}: only some workers have it, and worker={} has another "
+                                "version of file {}; mount the same files on every worker, or use local:// for copies",
+                                quote_text(path.first), peer.api_address, quote_text(file->uri)));
+        }
+      }
+    }
+    comparison.missing_paths.insert(path);
+  }
+  return comparison;
+}
+
+}  // namespace
+
+nlohmann::json answer_mount_request(const nlohmann::json& request) {
+  if (request.contains("pinned_uri")) return {{"version", find_path_version(request.at("pinned_uri"))}};
+  PathSet paths;
+  for (const auto& [directory, summary] : request.at("directories").get<DirectorySummaries>())
+    collect_unlisted_entries(directory, summary, paths);
+  paths.merge(request.at("absent_paths").get<PathSet>());
+  return {{"present_paths", find_present_paths(paths)}};
+}
+
+std::vector<std::string> list_requested_paths(const nlohmann::json& request) {
+  if (request.contains("pinned_uri")) return {request.at("pinned_uri").get<std::string>()};
+  std::vector<std::string> paths;
+  for (const SelectedPath& path : request.at("absent_paths").get<PathSet>()) paths.push_back(path.first);
+  for (const auto& [directory, summary] : request.at("directories").get<DirectorySummaries>())
+    paths.push_back(directory.first);
+  return paths;
+}
+
+void check_absent_paths(const AbsentPaths& absent_paths, std::span<const InputFile> files,
                         WorkerDirectory& worker_directory, std::chrono::milliseconds timeout,
-                        const std::function<VolumesByPath(const WorkerIdentity&, const PathSet&)>& ask_peer) {
-  if (absent_paths.empty()) return;
-  const auto own_file = std::ranges::find_if(files, [](const InputFile& file) { return !is_uri(file.uri); });
-  PathSet requested_paths = absent_paths;
-  if (own_file != files.end()) requested_paths.emplace(own_file->uri, "");
+                        const std::function<nlohmann::json(const WorkerIdentity&, nlohmann::json request)>& ask_peer) {
+  const PathSet empty_paths = absent_paths.list_paths();
+  const nlohmann::json request{{"absent_paths", empty_paths}, {"directories", absent_paths.summarize_directories()}};
+  if (empty_paths.empty() && request.at("directories").empty()) return;
   constexpr int kMaxAttemptCount = 20;
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (;; std::this_thread::sleep_for(timeout / kMaxAttemptCount)) {
     std::vector<WorkerIdentity> peers = worker_directory.list_workers(std::chrono::milliseconds(0));
     std::erase(peers, worker_directory.get_identity());
-    PathSet missing_paths;
-    size_t answer_count = 1;
-    std::atomic<bool> has_io_error = false;
+    PeerComparison total;
+    std::atomic<size_t> answer_count = 1;
     std::mutex mutex;
     IoTaskRunner().run_parallel(peers.size(), [&](size_t index) {
+      const WorkerIdentity& peer = peers[index];
       try {
-        PathSet paths;
-        const VolumesByPath volumes = ask_peer(peers[index], requested_paths);
-        const bool lacks_own_file = own_file != files.end() && !volumes.contains({own_file->uri, ""});
-        for (const auto& [path, volume] : volumes) {
-          // A writer may have filled the directory since the listing.
-          if (!absent_paths.contains(path) || is_path_present(path)) continue;
-          const bool is_below_mount_point = lacks_own_file && is_mounted_below(find_volume(path.first), volume);
-          if (volume.mount_point.empty()) {
-            has_io_error = true;
-          } else if (!is_below_mount_point) {
-            paths.insert(path);
-          }
-        }
+        PeerComparison comparison = compare_with_peer(
+            absent_paths, empty_paths, files, peer, ask_peer(peer, request).value("present_paths", VolumesByPath()),
+            [&](const std::string& uri) { return ask_peer(peer, {{"pinned_uri", uri}}).value("version", ""); });
         const std::scoped_lock lock(mutex);
-        missing_paths.merge(paths);
+        total.missing_paths.merge(comparison.missing_paths);
+        total.has_io_error |= comparison.has_io_error;
+        if (comparison.error) total.error = comparison.error;
         ++answer_count;
       } catch (const Error& error) {
-        log_info({}, "cannot ask worker={} about the input's empty directories: {}", peers[index].api_address,
+        log_info({}, "cannot ask worker={} about the input's empty directories and mount points: {}", peer.api_address,
                  error.what());
+        // An earlier release refuses the request, and would do so again.
+        if (error.get_kind() == ErrorKind::kRefused) ++answer_count;
       }
     });
-    if (!missing_paths.empty()) throw_missing_mount(std::move(missing_paths), files, worker_directory.get_identity());
-    if ((2 * answer_count > peers.size() + 1 && !has_io_error) || std::chrono::steady_clock::now() > deadline) return;
+    if (total.error) throw Error(*total.error);
+    if (!total.missing_paths.empty())
+      throw_missing_mount(std::move(total.missing_paths), files, worker_directory.get_identity());
+    if ((2 * answer_count > peers.size() + 1 && !total.has_io_error) || std::chrono::steady_clock::now() > deadline)
+      return;
   }
 }
 

@@ -2,12 +2,12 @@
 
 #include <chrono>
 #include <functional>
-#include <map>
+#include <nlohmann/json.hpp>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "common/error.h"
-#include "common/mount.h"
 #include "input/inventory/absent_paths.h"
 #include "input/inventory/input_file.h"
 #include "worker/membership/worker_directory.h"
@@ -22,16 +22,20 @@ struct MissingMountError : Error {
   PathSet paths;
 };
 
-using VolumesByPath = std::map<SelectedPath, Volume>;
+// Returns this worker's response to a request of check_absent_paths.
+nlohmann::json answer_mount_request(const nlohmann::json& request);
 
-// Returns those of `paths` that are present on this worker, and with an unknown volume those that give an I/O error.
-VolumesByPath find_present_paths(const PathSet& paths);
+// Returns the paths that answer_mount_request examines.
+std::vector<std::string> list_requested_paths(const nlohmann::json& request);
 
-// Throws MissingMountError if a peer has one of the `absent_paths` of the listing that gave `files`. `ask_peer` returns
-// a peer's find_present_paths, and is called concurrently. Retries for `timeout` until most of the pool has answered,
-// and nobody with an I/O error.
-void check_absent_paths(const PathSet& absent_paths, std::span<const InputFile> files,
+// Compares the listing that gave `absent_paths` and `files` with the peers' views. `ask_peer` returns a peer's
+// answer_mount_request, and is called concurrently. Retries for `timeout` until most of the pool has answered, and
+// nobody with an I/O error. If a peer has data that the listing lacked, throws one of:
+//   kUnavailable: this worker now has it too.
+//   kRefused: the peer has another version of a listed file, so either view may be a stale copy.
+//   MissingMountError: otherwise.
+void check_absent_paths(const AbsentPaths& absent_paths, std::span<const InputFile> files,
                         WorkerDirectory& worker_directory, std::chrono::milliseconds timeout,
-                        const std::function<VolumesByPath(const WorkerIdentity&, const PathSet&)>& ask_peer);
+                        const std::function<nlohmann::json(const WorkerIdentity&, nlohmann::json request)>& ask_peer);
 
 }  // namespace exactsplit

@@ -1,0 +1,68 @@
+#include "input/inventory/directory_summary.h"
+
+#include <functional>
+
+#include "common/error.h"
+#include "common/hash.h"
+#include "common/mount.h"
+#include "input/io/file_operation.h"
+#include "input/io/file_reader.h"
+#include "input/value_text.h"
+
+namespace exactsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+void visit_selected_entries(const std::string& directory, const PathPattern& pattern,
+                            const std::function<void(const fs::directory_entry&, uint64_t name_checksum)>& visit) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error)) {
+    FileOperationScope::record_progress();
+    if (pattern.selects_descendant(entry->path().native() + '/'))
+      visit(*entry, compute_checksum(entry->path().filename().native()));
+  }
+}
+
+}  // namespace
+
+DirectorySummary ListedDirectory::compute_summary() const {
+  constexpr size_t kNamesPerBucket = 32;
+  std::vector<uint64_t> bucket_checksums(name_checksums.size() / kNamesPerBucket + 1);
+  for (const uint64_t checksum : name_checksums) bucket_checksums[checksum % bucket_checksums.size()] += checksum;
+  return {version, std::move(bucket_checksums)};
+}
+
+std::string find_path_version(const std::string& path) {
+  try {
+    return fetch_file_status(path, {}).version;
+  } catch (const Error&) {
+    return "";
+  }
+}
+
+void collect_unlisted_entries(const SelectedPath& directory, const DirectorySummary& summary, PathSet& paths) {
+  const FileOperationScope scope(directory.first);
+  const std::string version = find_path_version(directory.first);
+  if (summary.bucket_checksums.empty() || is_same_version(version, summary.version)) return;
+  const PathPattern pattern(directory.second);
+  std::vector<uint64_t> differences = summary.bucket_checksums;
+  visit_selected_entries(directory.first, pattern, [&](const fs::directory_entry&, uint64_t checksum) {
+    differences[checksum % differences.size()] -= checksum;
+  });
+  // Writers and caches explain other entries in a shared directory. Copies of a disk image also have equal inodes.
+  const bool may_be_shared = may_have_same_inode(version, summary.version);
+  visit_selected_entries(directory.first, pattern, [&](const fs::directory_entry& entry, uint64_t checksum) {
+    if (differences[checksum % differences.size()] == 0 || paths.size() >= kMaxComparedPathCount) return;
+    try {
+      if (may_be_shared && (!entry.is_directory() || find_mount_point(entry) == find_mount_point(directory.first)))
+        return;
+      if (!has_data(entry, pattern)) return;
+    } catch (const fs::filesystem_error& error) {
+      if (is_permanent(error)) return;
+    }
+    if (is_valid_utf8(entry.path().native())) paths.emplace(entry.path(), directory.second);
+  });
+}
+
+}  // namespace exactsplit
