@@ -15,8 +15,7 @@ that has all of them builds the inventory. If there is none, the job is refused 
 
 **Cost.** Input with an empty directory takes one request to each worker, and waits for the request timeout of any that is paused.
 
-**Limit.** A mount that no reachable worker has is the same as an empty directory. A mount point that is absent too leaves no sign in
-the listing. Only a listing on every worker would show it, which was not tried. `input.expected_row_count` covers both cases.
+**Limit.** A mount that no reachable worker has is the same as an empty directory. Only `input.expected_row_count` reveals it.
 
 ## A regression and gaps
 
@@ -39,3 +38,41 @@ A second independent tester found five more, which the same test file covers:
 | A file that the job's pattern excludes hid a mount point, or on a peer got the job refused. An I/O error on an excluded link blocked the job | The search for a data file follows the pattern |
 | An unrelated mount above the input made the acceptor ignore the file server's files | A peer is ignored only if it also lacks one of the acceptor's files |
 | The only worker with the volume had an I/O error, and the others were a majority | The acceptor also waits for such a peer, for up to 10 failure timeouts |
+
+## The mount point was absent too
+
+The first tester of the fix found this as well. The listing has no sign of such a volume, so jobs succeeded without its rows.
+
+**Fix.** The listing records each directory's version, and one checksum for about 32 of its names. A peer with another version reads its own
+directory, and reports the entries with data whose checksum differs. One that the listing lacked counts as a missing volume, except in these cases:
+
+| Case | Result |
+|---|---|
+| Both directories have the same inode, or one is on FUSE or SMB | Only an entry on another mount counts, because a writer or a cache explains any other |
+| The acceptor has a deeper mount, and the peer lacks the version of the nearest pinned file | The peer's files are below its mount point, and are ignored |
+| The peer has another version of that file, without such a mount | Refused, because either view may be a stale copy |
+| The acceptor now has the entry, as with an automounter | The inventory starts again |
+
+An empty marker file on the acceptor no longer has to exist on the worker that lists instead. `has_file` and `has_data_file` became `has_data`.
+
+**Rejected.** A full listing on every worker would be less code. But 1,000 workers and 100,000 files would send 10^8 requests to the file server for
+each job, no deadline could tell a long listing from a hung mount, and a worker with a broken link has no listing to compare.
+
+**Tests.** `test_every_kind_of_request_counts_volumes_without_mount_points` and the tests after it.
+
+**Cost.** Every inventory of a directory that is not on a network file system now lists the leases, and sends one request to each worker.
+These are times of `POST /v1/inventories` on one loaded machine:
+
+| Pool | Before | After |
+|---|---|---|
+| 1 or 2 workers | 2 to 7 ms | 2 to 6 ms |
+| 32 workers, 4 directories | 14 to 32 ms | 44 to 90 ms |
+| 32 workers, 1,101 directories | 0.17 to 0.19 s | 0.37 to 0.45 s |
+| 1 of 3 killed | 3 to 7 ms | 3 to 11 ms |
+| 1 of 3 paused | under 0.1 s | 3.3 s, while it has a lease |
+| 1 of 2 killed or paused | under 0.1 s | 9 to 9.5 s once, until its lease expires |
+| 1 of 3 has a hung mount | not timed | 6 s once |
+
+By extrapolation, 1,000 workers add 1 to 2 s, or 8 s with 1,024 directories.
+
+**Limit.** Only the 1,024 shallowest directories are compared, and a peer reports at most 1,024 entries. Network file systems and FUSE were not tested.

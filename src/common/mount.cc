@@ -53,13 +53,6 @@ bool is_write_denied(const fs::path& directory) {
   return ::access(ancestor.c_str(), W_OK | X_OK) != 0 && errno == EACCES;
 }
 
-bool is_network_file_system(const fs::path& path) {
-  // NFS, CIFS, SMB2, Ceph, Lustre and GPFS.
-  constexpr std::array<uint32_t, 6> kTypes = {0x6969, 0xff534d42, 0xfe534d42, 0x00c36400, 0x0bd00bd0, 0x47504653};
-  struct statfs status{};
-  return ::statfs(path.c_str(), &status) == 0 && std::ranges::count(kTypes, static_cast<uint32_t>(status.f_type)) > 0;
-}
-
 // Returns "" if `path` is unreadable.
 std::string read_first_line(const char* path) {
   std::ifstream stream(path);
@@ -104,6 +97,13 @@ std::vector<std::string> list_ancestor_inodes(const fs::path& directory) {
     inodes.push_back(std::to_string(find_inode(path)));
     if (path == mount_point || !path.has_relative_path()) return inodes;
   }
+}
+
+bool is_network_file_system(const fs::path& path) {
+  // NFS, CIFS, SMB2, Ceph, Lustre and GPFS.
+  constexpr std::array<uint32_t, 6> kTypes = {0x6969, 0xff534d42, 0xfe534d42, 0x00c36400, 0x0bd00bd0, 0x47504653};
+  struct statfs status{};
+  return ::statfs(path.c_str(), &status) == 0 && std::ranges::count(kTypes, static_cast<uint32_t>(status.f_type)) > 0;
 }
 
 std::string compute_file_system_id(const fs::path& directory) {

@@ -18,6 +18,8 @@ std::filesystem::path find_mount_point(const std::filesystem::path& directory);
 // Returns the inodes, in decimal, of find_existing_ancestor(directory) and its ancestors up to their mount point.
 std::vector<std::string> list_ancestor_inodes(const std::filesystem::path& directory);
 
+bool is_network_file_system(const std::filesystem::path& path);
+
 // Returns a digest that is equal for two processes if the same file system holds `directory`, or would hold it. It
 // tells apart the local disks of different machines, but not two network file systems.
 std::string compute_file_system_id(const std::filesystem::path& directory);

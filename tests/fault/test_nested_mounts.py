@@ -83,7 +83,7 @@ def get_mount_point(deployment, machine_index, volume_index):
     return deployment.directory / f"machine{machine_index}/mount/volume{volume_index}"
 
 
-@pytest.mark.parametrize("entry", ["_NOT_MOUNTED", "other/", None])
+@pytest.mark.parametrize("entry", ["_NOT_MOUNTED", "EMPTY", "other/", None])
 def test_job_counts_volume_whatever_is_at_its_mount_point(deployment, job, entry):
     worker, _ = (start_with_volumes(deployment, job, each) for each in ([0, 1], [0, 1, 2]))
     mount_point = get_mount_point(deployment, 0, 2)
@@ -92,7 +92,7 @@ def test_job_counts_volume_whatever_is_at_its_mount_point(deployment, job, entry
     elif entry.endswith("/"):
         (mount_point / entry).mkdir()
     else:
-        (mount_point / entry).write_text("not mounted")
+        (mount_point / entry).write_text("" if entry == "EMPTY" else "not mounted")
     assert worker.run_job(replace_input(job, paths=[MOUNT_PATH])) == worker.run_job(job)
 
 
@@ -227,13 +227,14 @@ def test_file_added_to_shared_directory_is_no_sign_of_a_volume(deployment, job):
     assert run_with_change_after_listing(worker, peer, job, lambda: path.write_text("PAR1")) == expected
 
 
-def test_stale_copy_below_mount_point_decides_no_result(deployment, job):
+def test_stale_copy_below_mount_point_is_not_pinned(deployment, job):
     volume, mount_point = list_files(job)[0].parent, deployment.directory / "mount"
     shutil.copytree(volume, mount_point)
     shutil.copy(list_files(job)[0], mount_point / "stale.parquet")
     worker = start_with_bind_mount(deployment, volume, mount_point)
     deployment.start_worker()
-    assert worker.run_job(replace_input(job, paths=[str(mount_point)])) == worker.run_job(job)
+    job = replace_input(job, paths=[str(mount_point)])
+    assert worker.request_document("/v1/inventories", {"job": job})["file_count"] == 3
 
 
 def test_job_is_refused_if_a_copy_of_the_input_has_more_files(deployment, job):

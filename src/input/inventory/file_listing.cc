@@ -241,7 +241,8 @@ class FileLister {
     }
     ancestors_.push_back(canonical_path);
     const SelectedPath path{selection.root_uri + relative_path, selection.absolute_pattern};
-    const bool is_compared = absent_paths_ != nullptr;
+    // A directory on a network file system has the same entries on every machine.
+    const bool is_compared = absent_paths_ != nullptr && !is_network_file_system(canonical_path);
     ListedDirectory directory{.version = is_compared ? find_path_version(path.first) : ""};
     for (const fs::directory_entry& child : fs::directory_iterator(canonical_path)) {
       FileOperationScope::record_progress();

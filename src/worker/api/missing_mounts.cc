@@ -23,7 +23,8 @@ using VolumesByPath = std::map<SelectedPath, Volume>;
       quote_text(paths.begin()->first), worker.api_address);
   constexpr size_t kMaxSampleSize = 1024;
   for (size_t index = 0; index < files.size(); index += files.size() / kMaxSampleSize + 1) {
-    if (!is_uri(files[index].uri)) paths.emplace(files[index].uri, "");
+    // An empty file may be a marker in a mount point.
+    if (!is_uri(files[index].uri) && files[index].size_bytes != 0) paths.emplace(files[index].uri, "");
   }
   throw MissingMountError(message, std::move(paths));
 }
@@ -41,12 +42,14 @@ VolumesByPath find_present_paths(const PathSet& paths) {
   return volumes;
 }
 
-// Returns the first of the sorted `files` below the deepest ancestor of `path` that has any, or null.
+// Returns the first non-empty one of the sorted `files` below the deepest ancestor of `path` that has any, or null.
 const InputFile* find_nearest_file(std::span<const InputFile> files, std::string path) {
   while (path.size() > 1) {
     path.resize(path.rfind('/', path.size() - 2) + 1);
-    const auto file = std::ranges::lower_bound(files, path, {}, &InputFile::uri);
-    if (file != files.end() && file->uri.starts_with(path)) return &*file;
+    for (auto file = std::ranges::lower_bound(files, path, {}, &InputFile::uri);
+         file != files.end() && file->uri.starts_with(path); ++file) {
+      if (file->size_bytes != 0) return &*file;
+    }
   }
   return nullptr;
 }

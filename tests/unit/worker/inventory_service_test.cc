@@ -60,6 +60,8 @@ class InventoryServiceTest : public testing::Test {
 };
 
 TEST_F(InventoryServiceTest, KeepsPinnedInventoryWhenFileIsAdded) {
+  node_.inspector.add_routes(node_.server);
+  node_.start_serving();
   const std::string digest = node_.service.pin_inventory(record_, job_, task_runner_, memory_)->digest;
   write_file(40);
   InventoryNode other(store_directory_.get_path());
