@@ -17,5 +17,32 @@ queued again, and waits until they and overcommitted requests have freed their m
 the limit without the fix depends on timing, so `OvercommittedJobTest` checks both orders of growth.
 
 **Cost.** A job that is denied or loses memory restarts from its first step. That includes a long job with long categories, and one
-that a worker has joined by overcommitting. Growth waits at most 10 s, because a blocked read or a slow client can hold memory
-indefinitely. After that, the worker can still exceed its limit.
+that a worker has joined by overcommitting.
+
+## Blocked reads held the memory for over 10 s
+
+**Found by** a developer, from the limit that the fix above had documented.
+
+| Symptom, at a limit of 512 MiB | Cause | Peak now |
+|---|---|---|
+| A long job with large categories beside an overcommitted job whose reads block: 524 MiB | Growth went ahead after 10 s | 384 to 393 MiB |
+| The same if the reads block during validation | A cited manifest was loaded at the start, but reserved only after validation | 384 to 393 MiB |
+| Four jobs with manifests of 87 MB, each cancelled while its reads block: 564 to 578 MiB | A job's admission ended with the job, although a blocked thread kept its state | 378 MiB |
+| With those fixed, 529 MiB after the reads returned | The last large manifest stayed cached outside every budget | 384 to 393 MiB |
+
+**Fix.** The state of an ended job counts as revoked. Growth that needs memory which is still held 10 s after its revocation is undone, and
+fails as unavailable. So it holds no thread, keeps the job's decisions, and is retried like a failed read. Requests and file lists wait for revoked
+memory too. A job reserves twice its cited manifest's stored size before it loads that. An unused large manifest is evicted while the states
+exceed 3/8 of the cache. The queued tasks of an ended job are discarded while growth waits, because all compute threads may be the ones that wait.
+
+**What failed.** At first the waiting job filled the states' 7/8, and a job of 1 MiB starved beside it. States and requests of up to a sixteenth of the
+cache may now use a further sixteenth.
+
+**Rejected by reasoning.** An unlimited wait takes the compute threads from all jobs. Queuing the long job again loses its steps. Keeping an
+ended job's admission would let one cancelled deep tree on a hung mount stop all large jobs.
+
+**Test.** `tests/fault/test_blocked_memory.py`, `OvercommittedJobTest`, `TaskPoolTest.DiscardsOnlyCancelledTasksWhileAllThreadsWait` and
+`LruCacheTest.FindsOversizedValueOnlyWhileItIsUnused`.
+
+**Cost.** A job that needs the held memory waits until the read returns, with an epoch about every 6 s, unless other workers take its rows. Beside
+large states, a job decodes a large manifest again that an earlier job had cited.

@@ -15,8 +15,7 @@ that write no edges as JSON reserve less, because categories are now hashed with
 
 **Test.** `tests/integration/test_memory_overcommit.py`, and `MemoryBudgetTest.OvercommitsOnlyUnusedMemoryOfLongJobsForShortWork`.
 
-**Cost.** The long job's growth does not wait. If it reaches its bound while overcommitted work really uses its own, the worker can
-exceed its limit until that work ends.
+**Cost.** The long job's growth did not wait, so the worker could exceed its limit. [A later fix](overcommitted-states.md) ended that.
 
 ## Many categorical columns beside a wide job
 

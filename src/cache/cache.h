@@ -179,13 +179,23 @@ class JobCache {
   // cannot hold them. `max_size_bytes` is what the state may grow to.
   void reserve_state(uint64_t size_bytes, uint64_t max_size_bytes);
 
+  // Makes later calls of reserve_state charge at least `size_bytes`, up to the state limit. That refuses no job.
+  void set_min_state_bytes(uint64_t size_bytes) { min_state_bytes_ = size_bytes; }
   // Makes reserve_state throw an error with the cause kMemoryLimit if its `size_bytes` exceed `limit_bytes`.
   void set_state_limit(uint64_t limit_bytes) { state_limit_bytes_ = limit_bytes; }
   // Makes a state beyond `size_bytes` overcommitted. If the states have no room, reserve_state denies overcommitted
-  // growth as it does beyond the state limit. Other growth blocks for some seconds, until overcommitted states end.
+  // growth as it does beyond the state limit. Other growth revokes overcommitted states, and blocks until they are
+  // freed. It throws kUnavailable if it needs memory that is still held 10 s after its revocation.
   void set_guaranteed_state_bytes(uint64_t size_bytes) { guaranteed_state_bytes_ = size_bytes; }
-  // Returns the size of this job's state if it is overcommitted and blocks the growth of another, or else 0.
+  // Returns the size of this job's state if it is revoked, or else 0.
   [[nodiscard]] uint64_t get_revoked_state_bytes() const;
+  // Revokes the whole state. Call it when the job's admission ends, because a blocked task may keep the state for
+  // longer.
+  void abandon_state();
+  // Returns whether `size_bytes` have no room while a revoked state is still allocated.
+  [[nodiscard]] bool needs_revoked_memory(uint64_t size_bytes) const;
+  // Returns whether reserve_state of any job waits for revoked memory.
+  [[nodiscard]] bool has_waiting_reservation() const;
   // Returns the greatest size that reserve_state has denied, or 0.
   [[nodiscard]] uint64_t get_denied_state_bytes() const { return denied_state_bytes_; }
 
@@ -212,8 +222,9 @@ class JobCache {
   std::atomic<uint64_t> state_bytes_ = 0;
   std::atomic<uint64_t> state_limit_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> guaranteed_state_bytes_ = UINT64_MAX;
-  std::atomic<uint64_t> overcommitted_bytes_ = 0;
+  std::atomic<uint64_t> min_state_bytes_ = 0;
   std::atomic<uint64_t> denied_state_bytes_ = 0;
+  bool is_abandoned_ = false;  // Guarded by the Cache's state_mutex.
   mutable std::mutex state_mutex_;
   StateOverhead overhead_;
   // These two include overhead_.file_list_bytes.

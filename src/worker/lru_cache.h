@@ -5,6 +5,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <unordered_map>
 
@@ -35,6 +36,7 @@ class LruCache {
       used_bytes_ -= entries_.back().charged_bytes;
       positions_.erase(entries_.back().key);
     }
+    if (size_bytes > charged_bytes) oversized_key_ = key;
     entries_.push_front({key, std::move(value), charged_bytes});
     positions_.emplace(key, entries_.begin());
     return entries_.front().value;
@@ -46,6 +48,13 @@ class LruCache {
     if (!position) return;
     used_bytes_ -= position.mapped()->charged_bytes;
     entries_.erase(position.mapped());
+  }
+
+  // Returns the key of the oversized value, if only the cache references that.
+  std::optional<std::string> find_unused_oversized_key() {
+    const std::scoped_lock lock(mutex_);
+    const auto position = oversized_key_ ? positions_.find(*oversized_key_) : positions_.end();
+    return position != positions_.end() && position->second->value.use_count() == 1 ? oversized_key_ : std::nullopt;
   }
 
  private:
@@ -60,7 +69,8 @@ class LruCache {
   const uint64_t capacity_bytes_;
   std::mutex mutex_;
   uint64_t used_bytes_ = 0;
-  std::list<Entry> entries_;  // The most recently used first.
+  std::optional<std::string> oversized_key_;  // The latest one inserted.
+  std::list<Entry> entries_;                  // The most recently used first.
   std::unordered_map<std::string, typename std::list<Entry>::iterator> positions_;
 };
 

@@ -122,10 +122,10 @@ class Deployment(contextlib.ExitStack):
         return Worker(process, address, {"Authorization": f"Bearer {token}"}, log_path)
 
     @contextlib.contextmanager
-    def start_checked_worker(self, limit_mib, *options):
+    def start_checked_worker(self, limit_mib, *options, launcher=()):
         """Yields a worker, and then checks its peak memory and stops it."""
         self.memory_limit = f"{limit_mib}MiB"
-        worker = self.start_worker(*options)
+        worker = self.start_worker(*options, launcher=launcher)
         yield worker
         peak_kib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{worker.process.pid}/status").read_text())[1])
         worker.stop_process()

@@ -18,6 +18,7 @@
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
 #include "worker/process/log.h"
+#include "worker/relay/object_relay.h"
 
 namespace exactsplit {
 namespace {
@@ -95,6 +96,14 @@ StoreSnapshot load_snapshot(JobLoader& loader, const LoadStoreSnapshot& request,
   }
 }
 
+void free_memory_of_ended_jobs(EngineResources& resources, const JobCache& cache) {
+  if (!cache.has_room_for_state(cache.get_capacity_bytes() / 2))
+    resources.services.object_relay.evict_unused_manifest();
+  // Every compute thread may be waiting for memory that the queued tasks of an ended job hold.
+  if (cache.has_waiting_reservation())
+    resources.event_loop.run_blocking([&task_pool = resources.task_pool] { task_pool.discard_cancelled_tasks(); });
+}
+
 }  // namespace
 
 JobHost::JobHost(EngineResources& resources, AdmissionQueue& admission_queue, const std::string& job_id,
@@ -125,6 +134,7 @@ JobHost::~JobHost() {
   TaskQueue& task_queue = loader_->get_task_queue();
   resources_.job_classifier.remove_job(task_queue);
   task_queue.cancel_loops();
+  loader_->get_cache().abandon_state();
   // Freeing the program's memory may take long, so a compute thread drops the last references.
   task_queue.submit_task(0, [loader = loader_, executor = std::move(executor_)] {});
 }
@@ -172,6 +182,7 @@ void JobHost::handle_tick(Seconds elapsed) {
     perform_action(*std::exchange(scheduled_save_, std::nullopt));
   if (participant_.get_state().is_member() && participant_.get_state().now >= outcome_check_time_)
     check_stored_outcome();
+  if (executor_) free_memory_of_ended_jobs(resources_, loader_->get_cache());
   update_participant([this, elapsed](Participant& participant) {
     loader_->update_blocked_uri();
     const uint64_t revoked_bytes = loader_->get_cache().get_revoked_state_bytes();

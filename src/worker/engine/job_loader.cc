@@ -275,9 +275,11 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
       record->kind == "train" ? std::min<uint64_t>(kMaxPrefaultedRowBytes, job->columns.size()) : 0;
   const uint64_t prefaulted_bytes = plan.get_member_count() > 1 ? row_bytes * plan.count_rows(slot) : 0;
   ManifestLoader load_manifest;
-  if (job->manifest)
+  if (job->manifest) {
+    reserve_manifest_memory(content.job());
     load_manifest =
         start_manifest_load(*job->manifest, find_manifest_upstream(plan, slot, record->acceptor), prefaulted_bytes);
+  }
   // A member that relays the manifest needs its cores for that.
   if (!job->manifest || plan.get_topology().get_decision_links(slot).children.empty()) prefault_pages(prefaulted_bytes);
   const std::shared_ptr<Dataset> dataset = load_dataset(content.job().inventory_digest(), upstream);
@@ -310,6 +312,17 @@ JobContext JobLoader::load_context(const Plan& plan, Slot slot) {
           .task_runner = &task_queue_};
 }
 
+void JobLoader::reserve_manifest_memory(const wire::JobSummary& job) {
+  // The stored bytes and the decoded ones. min_state_bytes includes the former.
+  constexpr uint64_t kBytesPerStoredByte = 2;
+  const StateOverhead overhead = resources_.memory_budget.compute_state_overhead(job);
+  const uint64_t stored_bytes = job.min_state_bytes() - std::min(job.min_state_bytes(), overhead.file_list_bytes);
+  uint64_t available_bytes = compute_max_state_bytes(cache_.get_capacity_bytes());
+  available_bytes -= std::min(available_bytes, overhead.file_list_bytes + overhead.worker_bytes);
+  cache_.set_min_state_bytes(std::min({kBytesPerStoredByte * stored_bytes, job.max_state_bytes(), available_bytes}));
+  cache_.reserve_state(0, job.max_state_bytes());
+}
+
 JobLoader::ManifestLoader JobLoader::start_manifest_load(const std::string& digest, const Upstream& upstream,
                                                          uint64_t prefaulted_bytes) {
   const auto load_manifest = [&relay = resources_.services.object_relay, digest, upstream] {
@@ -321,7 +334,8 @@ JobLoader::ManifestLoader JobLoader::start_manifest_load(const std::string& dige
     prefault_pages(prefaulted_bytes);
     return manifest;
   });
-  return [=] {
+  return [=, this] {
+    cache_.set_min_state_bytes(0);  // The program now reserves the manifest's actual size.
     try {
       return first_attempt.get();
     } catch (const Error&) {

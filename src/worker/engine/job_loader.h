@@ -97,6 +97,8 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   // Returns the record that the loader holds, which is `record` unless it already had one.
   std::shared_ptr<const JobRecord> keep_record(const std::shared_ptr<const JobRecord>& record);
   std::shared_ptr<const Job> load_job(const Upstream& upstream = {});
+  // Reserves an estimate for the cited manifest, which is loaded during the steps before the program reserves it.
+  void reserve_manifest_memory(const wire::JobSummary& job);
   ManifestLoader start_manifest_load(const std::string& digest, const Upstream& upstream, uint64_t prefaulted_bytes);
   // Lets idle threads fault in the cache's pages until it has `size_bytes` of them.
   void prefault_pages(uint64_t size_bytes);

@@ -210,6 +210,8 @@ std::shared_ptr<void> MemoryBudget::try_reserve_memory(uint64_t size_bytes, Cach
   if (is_overcommitted) pool_charge = try_overcommit_memory(size_bytes);
   if (!pool_charge) return nullptr;
   const auto reservation = std::make_shared<std::pair<std::shared_ptr<void>, JobCache>>(std::move(pool_charge), cache);
+  // The pools omit what blocked tasks of ended jobs hold.
+  if (is_short_lived && reservation->second.needs_revoked_memory(size_bytes)) return nullptr;
   reservation->second.resize_state_reservation(size_bytes, is_overcommitted ? size_bytes : 0);
   return reservation;
 }

@@ -122,6 +122,12 @@ void ObjectRelay::decode_object(const std::string& key, const std::optional<Work
   }
 }
 
+void ObjectRelay::evict_unused_manifest() {
+  if (const auto key = manifests_.find_unused_oversized_key()) manifests_.erase(*key);
+  const auto key = objects_.find_unused_oversized_key();
+  if (key && key->starts_with("manifests/") && !manifests_.find(*key)) objects_.erase(*key);
+}
+
 void ObjectRelay::cache_object(const std::string& key, Bytes bytes) {
   const auto object = std::make_shared<const Bytes>(std::move(bytes));
   objects_.insert(key, object, object->size());

@@ -117,6 +117,33 @@ TEST_F(OvercommittedJobTest, IsRevokedBeforeTheLongJobGrows) {
   growth.get();
 }
 
+TEST_F(OvercommittedJobTest, MakesGrowthUnavailableWhileItsMemoryIsOverdue) {
+  small_job_cache_->reserve_state(state_bytes_, state_bytes_);
+  EXPECT_THROW(long_job_cache_.reserve_state(state_bytes_, state_bytes_), Error);
+  EXPECT_THROW(long_job_cache_.reserve_state(state_bytes_, state_bytes_), Error);
+  EXPECT_EQ(long_job_cache_.get_denied_state_bytes(), 0);
+  long_job_cache_.reserve_state(state_bytes_ / 5, state_bytes_);
+  small_admission_ = {};
+  small_job_cache_.reset();
+  long_job_cache_.reserve_state(state_bytes_, state_bytes_);
+}
+
+TEST_F(OvercommittedJobTest, IsNotRevokedIfAnAbandonedStateFreesEnough) {
+  auto ended_job_cache = std::make_unique<JobCache>(cache_);
+  ended_job_cache->reserve_state(state_bytes_, state_bytes_);
+  small_job_cache_->reserve_state(state_bytes_ / 5, state_bytes_);
+  EXPECT_FALSE(long_job_cache_.needs_revoked_memory(state_bytes_));
+  ended_job_cache->abandon_state();
+  EXPECT_TRUE(long_job_cache_.needs_revoked_memory(state_bytes_));
+  EXPECT_FALSE(long_job_cache_.needs_revoked_memory(kMebibyte));
+  auto growth = std::async(std::launch::async, [this] { long_job_cache_.reserve_state(state_bytes_, state_bytes_); });
+  while (!long_job_cache_.has_waiting_reservation())
+    ASSERT_EQ(growth.wait_for(std::chrono::milliseconds(1)), std::future_status::timeout);
+  EXPECT_EQ(small_job_cache_->get_revoked_state_bytes(), 0);
+  ended_job_cache.reset();
+  growth.get();
+}
+
 TEST(MemoryBudgetTest, LeavesHalfOfTheCacheToALargeJobBesideAnyNumberOfSmallOnes) {
   MemoryBudget budget(400 * kMebibyte, 4);
   Cache cache({.memory_bytes = budget.get_cache_bytes()});

@@ -89,6 +89,17 @@ TEST(ObjectTransferTest, StreamsBeforeCompletionAndContinuesFromFallback) {
   EXPECT_EQ(*downstream.finish_stream(), "0123456789abcdef");
 }
 
+TEST(LruCacheTest, FindsOversizedValueOnlyWhileItIsUnused) {
+  LruCache<int> cache(10'000);
+  auto value = cache.insert("large", std::make_shared<int>(), 20'000);
+  cache.insert("small", std::make_shared<int>(), 10);
+  EXPECT_EQ(cache.find_unused_oversized_key(), std::nullopt);
+  value.reset();
+  EXPECT_EQ(cache.find_unused_oversized_key(), "large");
+  cache.erase("large");
+  EXPECT_EQ(cache.find_unused_oversized_key(), std::nullopt);
+}
+
 TEST(LruCacheTest, EvictsLeastRecentlyUsedAndHoldsOneOversizedValue) {
   LruCache<int> cache(10'000);
   const auto value = std::make_shared<int>(1);

@@ -32,6 +32,29 @@ TEST(TaskPoolTest, RunsASmallJobBeforeTheBacklogOfALargeOne) {
   EXPECT_THAT(order, testing::ElementsAre(9, 1, 2));
 }
 
+TEST(TaskPoolTest, DiscardsOnlyCancelledTasksWhileAllThreadsWait) {
+  std::latch started(1);
+  std::latch released(1);
+  const auto state = std::make_shared<int>();
+  {
+    TaskPool pool(1);
+    TaskQueue running_job(pool, std::make_shared<ActivityRecorder>(1));
+    TaskQueue ended_job(pool, std::make_shared<ActivityRecorder>(1));
+    running_job.submit_task(0, [&] {
+      started.count_down();
+      released.wait();
+    });
+    started.wait();
+    running_job.submit_task(0, [&] { ++*state; });
+    ended_job.submit_task(0, [state] { ++*state; });
+    ended_job.cancel_loops();
+    pool.discard_cancelled_tasks();
+    EXPECT_EQ(state.use_count(), 1);
+    released.count_down();
+  }
+  EXPECT_EQ(*state, 1);
+}
+
 TEST(TaskPoolTest, ReplacesABlockedThreadOnlyForUnblockedQueuesAndThenFreesItsMemory) {
   std::latch released(1);
   std::atomic<bool> has_started = false;
