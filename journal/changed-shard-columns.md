@@ -9,6 +9,12 @@
 **Test.** `test_changed_shard_reads_no_column_of_its_unchanged_files`.
 
 **Open.** A column in `treatment.check_columns` is cached as one histogram for a shard, from which no file can be subtracted. It is still read again, which
-that test shows as an expected failure. A histogram for each file was not tried.
+that test shows as an expected failure. Three fixes were rejected by reasoning, and none was built:
+
+| Cached instead | Why not |
+|---|---|
+| A histogram for each file of a shard | It would pass the test, but shards are cut by row number, so a file that spans a moved boundary is still read. A histogram also has up to 2^18 counters, which for many small files would evict the bins |
+| Each row's histogram bin | The remaining rows may need finer bins than the old shard had, so a refusal would depend on the cache |
+| Each row's key | It is exact, but takes 8 bytes for each row and column, and needs the admission and spilling rules of bins |
 
 **Cost.** One search of the shard history for each shard whose classes or strata are not cached.

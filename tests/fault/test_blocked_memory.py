@@ -1,7 +1,5 @@
 """Memory that blocked reads keep allocated is not given to another job."""
 
-import json
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
