@@ -4,7 +4,7 @@ import contextlib
 import os
 import re
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING
 from urllib.parse import unquote
@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from .errors import RefusedError, UnavailableError
 from .jobs import PathArgument, convert_hadoop_uri
-from .partitions import check_directory_value, check_strings_keep_type, parse_directories
+from .partitions import check_directory_value, check_partition_column, parse_directories
 
 if TYPE_CHECKING:
     from deltalake import DeltaTable
@@ -31,12 +31,19 @@ PERCENT_ESCAPE_PATTERN = re.compile("%[0-9A-Fa-f]{2}")
 
 
 def list_delta_files(
-    table_uri: PathArgument, *, version: int | None = None, storage_options: Mapping[str, str] | None = None
+    table_uri: PathArgument,
+    *,
+    version: int | None = None,
+    storage_options: Mapping[str, str] | None = None,
+    noncategorical_partitions: Collection[str] = (),
 ) -> list[str]:
     """Returns the files of one version of a Delta table, by default the latest, for a job's `input.paths`.
 
     Raises RefusedError if the files differ from the table: with deletion vectors, column mapping, an unknown reader
     feature, or partition values that the paths do not give. `storage_options` are those of deltalake.DeltaTable.
+
+    A job reads the integer directory month=01 as the category "01". Such a column is refused unless it is in
+    `noncategorical_partitions`, which lists those that the job uses only as numbers, as timestamps or not at all.
     """
     operation = f"cannot list the files of the Delta table {os.fspath(table_uri)!r}"
     try:
@@ -50,7 +57,7 @@ def list_delta_files(
             _check_features(table)
             actions = pa.table(table.get_add_actions())
             paths = [_resolve_path(original_uri or table.table_uri, path) for path in actions["path"].to_pylist()]
-            _check_partitions(table, paths, actions)
+            _check_partitions(table, paths, actions, noncategorical_partitions)
     except (DeltaError, ValueError) as error:
         raise RefusedError(f"{operation}: {error}") from error
     except OSError as error:
@@ -97,15 +104,18 @@ def _resolve_path(table_uri: str, path: str) -> str:
     return unquote(convert_hadoop_uri(uri))
 
 
-def _check_partitions(table: "DeltaTable", paths: list[str], actions: pa.Table) -> None:
+def _check_partitions(
+    table: "DeltaTable", paths: list[str], actions: pa.Table, noncategorical_partitions: Collection[str]
+) -> None:
     partition_names = table.metadata().partition_columns
     column_names = {field.name for field in table.schema().fields}
+    values_by_name: dict[str, dict[str, pa.Scalar]] = {name: {} for name in partition_names}
     for index, path in enumerate(paths):
         directories = [(name, text) for name, text in parse_directories(path) if name in column_names]
         if (names := sorted(name for name, _ in directories)) != sorted(partition_names):
             raise ValueError(f"the directories of {path!r} supply the columns {names}, expected {partition_names}")
         for name, text in directories:
-            check_directory_value(path, name, text, actions["partition"][index][name])
-    for name in partition_names if paths else []:
-        values = actions["partition"].combine_chunks().field(name).drop_null().unique().to_pylist()
-        check_strings_keep_type(name, [value for value in values if value != ""])
+            values_by_name[name][text] = value = actions["partition"][index][name]
+            check_directory_value(path, name, text, value)
+    for name, values_by_text in values_by_name.items():
+        check_partition_column(name, values_by_text, may_be_categorical=name not in noncategorical_partitions)

@@ -10,7 +10,7 @@ import pyarrow.parquet
 
 from .errors import RefusedError, UnavailableError
 from .jobs import convert_hadoop_uri
-from .partitions import check_directory_value, check_strings_keep_type, parse_directories
+from .partitions import check_directory_value, check_partition_column, parse_directories
 
 if TYPE_CHECKING:
     from pyiceberg.manifest import DataFile
@@ -21,7 +21,11 @@ MAX_REQUEST_COUNT = 32
 
 
 def list_iceberg_files(
-    table: "Table", *, snapshot_id: int | None = None, columns: Collection[str] | None = None
+    table: "Table",
+    *,
+    snapshot_id: int | None = None,
+    columns: Collection[str] | None = None,
+    noncategorical_partitions: Collection[str] = (),
 ) -> list[str]:
     """Returns the files of one snapshot of `table`, by default the current one, for a job's `input.paths`.
 
@@ -30,6 +34,7 @@ def list_iceberg_files(
 
     Files keep a dropped column, and the old name of a renamed one, which a job could read. Such files are refused
     unless `columns` lists the columns that the job uses, all of which the table must have.
+    `noncategorical_partitions` is that of list_delta_files.
     """
     if not hasattr(table, "scan"):
         raise RefusedError(f"invalid table of type {type(table).__name__}: expected a pyiceberg.table.Table")
@@ -38,7 +43,9 @@ def list_iceberg_files(
         scan = table.scan(snapshot_id=snapshot_id)
         tasks = list(scan.plan_files())
         paths = sorted(map(_get_parquet_path, tasks))
-        _check_files(table, scan.projection().as_arrow(), [task.file for task in tasks], columns)
+        values_by_name = _check_files(table, scan.projection().as_arrow(), [task.file for task in tasks], columns)
+        for name, values_by_text in values_by_name.items():
+            check_partition_column(name, values_by_text, may_be_categorical=name not in noncategorical_partitions)
         return paths
     except ValueError as error:  # PyIceberg also raises it for equality deletes and for an unknown snapshot_id.
         raise RefusedError(f"{operation}: {error}") from error
@@ -46,15 +53,20 @@ def list_iceberg_files(
         raise UnavailableError(f"{operation}: {error}") from error
 
 
-def _check_files(table: "Table", schema: pa.Schema, files: list["DataFile"], columns: Collection[str] | None) -> None:
-    """Iceberg identifies a column by its field id, and a job by its name."""
+def _check_files(
+    table: "Table", schema: pa.Schema, files: list["DataFile"], columns: Collection[str] | None
+) -> dict[str, dict[str, pa.Scalar]]:
+    """Returns the values that directories supply, by column name and directory text.
+
+    Iceberg identifies a column by its field id, and a job by its name.
+    """
     fields = {field.name: field for field in schema}
     if absent_names := sorted(set(columns or ()) - fields.keys()):
         raise ValueError(f"it has no column {absent_names[0]!r}")
     mapped_ids = {name: field.field_id for field in table.name_mapping() or [] for name in field.names}
 
-    def check_file(file: "DataFile") -> dict[str, object]:
-        """Returns the values that the directories of `file` supply."""
+    def check_file(file: "DataFile") -> list[tuple[str, str, pa.Scalar]]:
+        """Returns the name, text and value of each directory that supplies a column of `file`."""
         with table.io.new_input(file.file_path).open() as stream:
             stored_schema = pyarrow.parquet.read_schema(stream)
         stored_ids = {field.name: _get_field_id(field) for field in stored_schema}
@@ -71,21 +83,20 @@ def _check_files(table: "Table", schema: pa.Schema, files: list["DataFile"], col
                 f"{file.file_path!r} has the column {absent_names[0]!r}, which the table has dropped or renamed; list "
                 "the job's columns in the argument `columns`, or rewrite the data files"
             )
-        values = {}
+        values = []
         for name, text in parse_directories(file.file_path):
             if name in fields and name not in stored_ids:
                 value = _get_partition_value(table, file, fields[name])
                 check_directory_value(file.file_path, name, text, value)
-                values[name] = value.as_py()
+                values.append((name, text, value))
         return values
 
-    values_by_name = defaultdict(set)
+    values_by_name: dict[str, dict[str, pa.Scalar]] = defaultdict(dict)
     with ThreadPoolExecutor(MAX_REQUEST_COUNT) as executor:
         for values in executor.map(check_file, files):
-            for name, value in values.items():
-                values_by_name[name].add(value)
-    for name, distinct_values in values_by_name.items():
-        check_strings_keep_type(name, distinct_values - {None, ""})
+            for name, text, value in values:
+                values_by_name[name][text] = value
+    return values_by_name
 
 
 def _get_field_id(field: pa.Field) -> int | None:

@@ -1,8 +1,10 @@
 """Checks that the directories of a table's files supply the partition values of its metadata."""
 
 import re
-from collections.abc import Collection
+from collections import Counter
+from collections.abc import Collection, Mapping
 from datetime import UTC, datetime
+from decimal import Decimal
 from urllib.parse import unquote
 
 import pyarrow as pa
@@ -11,6 +13,13 @@ NULL_DIRECTORY_PATTERN = re.compile("|(?i:null)|__HIVE_DEFAULT_PARTITION__")
 # The program infers a partition column's type from its texts, and normalizes those of numbers and booleans.
 TYPED_TEXT_PATTERN = re.compile(r"-?((0|[1-9]\d*)(\.\d+)?(e[+-]?\d+)?|inf|infinity|nan)|true|false", re.IGNORECASE)
 CANONICAL_TEXT_PATTERN = re.compile(r"0|-?[1-9]\d*|true|false")
+# The texts that is_boolean, is_float and find_decimal_scale accept in src/input/partition_columns.cc.
+BOOLEAN_PATTERN = re.compile("[tT]rue|[fF]alse")
+FLOAT_PATTERN = re.compile(
+    r"-?((0|[1-9]\d*)(\.(0|\d*[1-9]))?|inf|Infinity|nan|NaN"
+    r"|[1-9](\.\d+)?([eE][+-]\d+|e(1[6-9]|[2-9]\d|[1-3]\d\d))|[1-9]\.\d+E([7-9]|[1-9]\d+))"
+)
+DECIMAL_PATTERN = re.compile(r"-?(0|[1-9]\d*)\.\d+|(0|-?[1-9](\.\d+)?)E-([7-9]|[1-9]\d)")
 
 
 def parse_directories(path: str) -> list[tuple[str, str]]:
@@ -25,7 +34,41 @@ def check_directory_value(path: str, name: str, text: str, value: pa.Scalar) -> 
         raise ValueError(f"the path {path!r} does not represent the partition value {name}={value.as_py()!r}")
 
 
-def check_strings_keep_type(name: str, values: Collection[object]) -> None:
+def check_partition_column(name: str, values_by_text: Mapping[str, pa.Scalar], *, may_be_categorical: bool) -> None:
+    """Raises ValueError if the type that the program infers from all directories of `name` would change their values.
+
+    `values_by_text` has the value that each directory's text represents.
+    """
+    values = {text: value.as_py() for text, value in values_by_text.items() if value.as_py() not in (None, "")}
+    _check_strings_keep_type(name, values.values())
+    if may_be_categorical and (texts := _find_unnormalized_texts(values)):
+        raise ValueError(
+            f"the partition column {name!r} would be read as spelled in its directories, such as {sorted(texts)[:3]}, "
+            "which changes its categories; rewrite those files or, if the job uses the column only as a number, as a "
+            "timestamp or not at all, list it in the argument `noncategorical_partitions`"
+        )
+
+
+def _find_unnormalized_texts(values_by_text: Mapping[str, object]) -> list[str]:
+    """Returns the texts that turn a column of numbers or booleans into strings, or else the duplicates of one value."""
+    match next(iter(values_by_text.values()), None):
+        case bool():
+            pattern = BOOLEAN_PATTERN
+        case int() | float() | Decimal():
+            pattern = DECIMAL_PATTERN if _has_one_decimal_scale(values_by_text) else FLOAT_PATTERN
+        case _:
+            text_counts = Counter(values_by_text.values())
+            return [text for text, value in values_by_text.items() if text_counts[value] > 1]
+    return [text for text in values_by_text if not pattern.fullmatch(text)]
+
+
+def _has_one_decimal_scale(texts: Collection[str]) -> bool:
+    if not all(map(DECIMAL_PATTERN.fullmatch, texts)):
+        return False
+    return len({Decimal(text).as_tuple().exponent for text in texts}) == 1
+
+
+def _check_strings_keep_type(name: str, values: Collection[object]) -> None:
     """Raises ValueError if the non-null `values` of a partition column are strings that the program would normalize."""
     texts = [value for value in values if isinstance(value, str) and TYPED_TEXT_PATTERN.fullmatch(value)]
     if len(texts) == len(values) and not all(map(CANONICAL_TEXT_PATTERN.fullmatch, texts)):

@@ -4,8 +4,9 @@ import json
 import struct
 
 import pyarrow as pa
+import pyarrow.parquet
 import pytest
-from deltalake import DeltaTable, write_deltalake
+from deltalake import DeltaTable, Field, Schema, convert_to_deltalake, write_deltalake
 from exactsplit import Client, RefusedError, list_delta_files
 from support.jobs import create_job, create_table, write_job
 
@@ -99,6 +100,45 @@ def test_refuses_partition_value_that_would_change_its_type(tmp_path, values):
     write_deltalake(tmp_path, pa.table({"x": [1], "tier": values}), partition_by=["tier"])
     with pytest.raises(RefusedError, match="partition (value|column) '?tier"):
         list_delta_files(tmp_path)
+
+
+def create_converted_table(directory, type_name, texts):
+    """Returns the files of a table that keeps the directories tier=TEXT of an earlier dataset."""
+    pyarrow.parquet.write_to_dataset(pa.table({"x": range(len(texts)), "tier": texts}), directory, ["tier"])
+    convert_to_deltalake(directory, partition_by=Schema([Field("tier", type_name)]), partition_strategy="hive")
+    return sorted(map(str, directory.rglob("*.parquet")))
+
+
+@pytest.mark.parametrize(
+    ("type_name", "texts"),
+    [
+        ("integer", ["01", "1", "10"]),
+        ("integer", ["01", "02"]),
+        ("double", ["1.50", "2.5"]),
+        ("decimal(5,2)", ["01.50", "1.50"]),
+        ("boolean", ["TRUE", "false"]),
+    ],
+)
+def test_refuses_partition_spellings_that_would_change_categories(tmp_path, type_name, texts):
+    expected = create_converted_table(tmp_path, type_name, texts)
+    with pytest.raises(RefusedError, match="partition column 'tier'.*noncategorical_partitions"):
+        list_delta_files(tmp_path)
+    assert list_delta_files(tmp_path, noncategorical_partitions=["tier"]) == expected
+
+
+@pytest.mark.parametrize(
+    ("type_name", "texts"),
+    [
+        ("integer", ["-1", "0", "10"]),
+        ("double", ["1", "1.0", "1e-07", "1.0E10", "NaN", "-inf"]),
+        ("decimal(5,2)", ["1.50", "2.00"]),
+        ("boolean", ["True", "true", "False"]),
+        ("string", ["01", "1", "10"]),
+    ],
+)
+def test_accepts_partition_spellings_that_keep_categories(tmp_path, type_name, texts):
+    expected = create_converted_table(tmp_path, type_name, texts)
+    assert list_delta_files(tmp_path) == expected
 
 
 def test_accepts_partitions_of_every_common_type(tmp_path):

@@ -80,3 +80,15 @@ def test_job_cannot_read_column_that_only_the_files_have(fields):
 def test_refuses_table_that_differs_from_its_files(table, message):
     with pytest.raises(RefusedError, match=message):
         list_iceberg_files(table)
+
+
+@pytest.mark.parametrize(
+    ("partition_type", "texts"),
+    [(pa.int32(), ["00"]), (pa.timestamp("us"), ["1970-01-01 00:00:00", "1970-01-01 00:00:00.000000"])],
+)
+def test_refuses_partition_spellings_that_would_change_categories(partition_type, texts):
+    paths = sorted(f"/p={text}/0.parquet" for text in texts)
+    table = create_mock_table(*(create_file(path, [0]) for path in paths), partition_type=partition_type)
+    with pytest.raises(RefusedError, match="partition column 'p'.*noncategorical_partitions"):
+        list_iceberg_files(table)
+    assert list_iceberg_files(table, noncategorical_partitions=["p"]) == paths
