@@ -243,6 +243,7 @@ paths:
                       properties:
                         host: {type: string}
                         path: {type: string}
+                        inode: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/workers/self:
     get:

@@ -86,4 +86,18 @@ no file at a path of the inventory is replaced there, because it may be a third 
 **Test.** `test_clients_keep_replica_in_unrecorded_directory`.
 
 **Open.** If the replicas are on other machines, a user's copy cannot be told from a moved directory, so outputs beside it are refused again.
-A case of `test_clients_write_beside_copy_of_stopped_replica` is expected to fail. A new file is accepted beside an unrecorded third replica.
+A case of `test_clients_write_beside_copy_of_stopped_replica` is expected to fail.
+
+## A new file beside a moved third replica
+
+**Found by** the author of that fix, from its design. An output that the job's paths match was accepted there, because the directory counted as a user's copy.
+
+**Fix.** A record also has the directory's inode, which a rename and a container's volume keep, and a copy does not. An ancestor with a recorded inode and a replica is a data directory.
+
+**Test.** `test_clients_keep_replica_in_unrecorded_directory` with three replicas.
+
+**Cost.** A copy that reuses the inode of a deleted data directory is protected too.
+
+**Open.** A directory that moved to another file system, or that only releases up to 0.4.1 used, equals a copy in everything that a client can read.
+`test_clients_refuse_new_file_beside_third_replica_that_moved_to_another_file_system` is expected to fail. Taking every unrecorded inode for a copy would end the false refusal
+above, but would also leave such a directory unprotected when it holds one of only two replicas. A marker file would be copied with the directory.

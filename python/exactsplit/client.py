@@ -110,7 +110,7 @@ class Client:
             raise
         except ExactsplitError:
             inventory = {"files": []}  # A lost inventory must not hide a stored result.
-        return PinnedInput(job, inventory["files"], self._transport.fetch_recorded_data_directories())
+        return PinnedInput(job, inventory["files"], *self._transport.fetch_recorded_data_directories())
 
     def _request_status(self, path: str, body: Any = None) -> JobStatus:
         return JobStatus(*map(self._transport.request_json(path, body).get, STATUS_KEYS))

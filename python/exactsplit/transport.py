@@ -76,17 +76,18 @@ class Transport:
             self._addresses.rotate(-1)
         return directories - {""}
 
-    def fetch_recorded_data_directories(self) -> set[str]:
-        """Returns each existing directory that a worker on this machine has had as its --data-directory."""
+    def fetch_recorded_data_directories(self) -> tuple[set[str], set[int]]:
+        """Returns each existing --data-directory that a worker on this machine has had, and the inodes of all."""
         try:
             records = self.request_json("/v1/data-directories")["data_directories"]
         except RefusedError:
-            return set()  # Releases up to 0.4.1 lack the route.
-        return {
+            return set(), set()  # Releases up to 0.4.1 lack the route.
+        paths = {
             entry["path"]
             for entry in records
             if os.path.isdir(entry["path"]) and _is_host_of_this_machine(entry["host"])
         }
+        return paths, {int(entry["inode"]) for entry in records if "inode" in entry}
 
     def _send_request(self, path: str, body: Any, timeout: float) -> bytes:
         headers = {"Authorization": f"Bearer {self._credentials.token}", "Content-Type": "application/json"}

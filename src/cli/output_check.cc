@@ -36,6 +36,7 @@ PinnedInput fetch_pinned_input(const ClusterOptions& cluster, const std::string&
   ClusterClient client(cluster);
   PinnedInput input{.files = fetch_array(client, {.path = "/v1/inventories/" + digest}, "files")};
   for (const nlohmann::json& record : fetch_array(client, {.path = "/v1/data-directories"}, "data_directories")) {
+    input.directory_inodes.push_back(record.value("inode", ""));
     const fs::path directory = record.at("path").get<std::string>();
     std::error_code error;
     const auto is_in_directory = [&](const nlohmann::json& file) {
@@ -79,6 +80,12 @@ bool has_replicas(const std::vector<fs::path>& directories, const nlohmann::json
   return false;
 }
 
+bool has_recorded_inode(const PinnedInput& input, const fs::path& directory) {
+  struct stat status{};
+  return ::stat(directory.c_str(), &status) == 0 &&
+         std::ranges::count(input.directory_inodes, std::to_string(status.st_ino)) > 0;
+}
+
 }  // namespace
 
 std::vector<std::string> InputPaths::resolve_for_output(const fs::path& output) const {
@@ -104,7 +111,8 @@ std::vector<std::string> InputPaths::resolve_for_output(const fs::path& output) 
       has_output = has_output || (output_exists && fs::equivalent(path, output, error));
       if (!matches_pinned_file(path, file)) continue;
       has_match = true;
-      if (!is_inode_pinned(file) && has_replicas(input.data_directories, file)) continue;
+      if (!is_inode_pinned(file) && has_replicas(input.data_directories, file) && !has_recorded_inode(input, directory))
+        continue;
       std::ranges::move(resolve_local_paths(local_uris, directory), std::back_inserter(resolved_paths));
       break;
     }

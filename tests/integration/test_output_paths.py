@@ -276,17 +276,27 @@ def run_replicated_job(directory, replica_count):
         yield write_with_program, write_with_client
 
 
-@pytest.mark.parametrize(("replica_count", "names"), [(2, ["part1.parquet", "new.parquet"]), (3, ["part1.parquet"])])
-def test_clients_keep_replica_in_unrecorded_directory(tmp_path, replica_count, names):
+@pytest.mark.parametrize("replica_count", [2, 3])
+def test_clients_keep_replica_in_unrecorded_directory(tmp_path, replica_count):
     with run_replicated_job(tmp_path, replica_count) as writers:
         directory = (tmp_path / "disk0").rename(tmp_path / "moved")
         pyarrow.parquet.write_table(create_table(900), directory / "data/part1.parquet")
         for write_policy in writers:
-            for name in names:
+            for name in "part1.parquet", "new.parquet":
                 with pytest.raises(exactsplit.RefusedError, match="cannot write"):
                     write_policy(directory / "data" / name)
             write_policy(directory / "policy.json")
     assert pyarrow.parquet.read_table(directory / "data/part1.parquet").num_rows == 900
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a replica equals a user's copy")
+def test_clients_refuse_new_file_beside_third_replica_that_moved_to_another_file_system(tmp_path):
+    with run_replicated_job(tmp_path, 3) as writers:
+        shutil.copytree(tmp_path / "disk0", tmp_path / "moved")
+        shutil.rmtree(tmp_path / "disk0")
+        for write_policy in writers:
+            with pytest.raises(exactsplit.RefusedError, match="cannot write"):
+                write_policy(tmp_path / "moved/data/new.parquet")
 
 
 LACKS_REPLICAS = pytest.mark.xfail(strict=True, raises=exactsplit.RefusedError, reason="a copy equals a moved replica")

@@ -1,5 +1,7 @@
 #include "worker/membership/data_directories.h"
 
+#include <sys/stat.h>
+
 #include <nlohmann/json.hpp>
 
 #include "common/hash.h"
@@ -25,9 +27,16 @@ nlohmann::json load_record(Store& store, const std::string& key) {
 
 }  // namespace
 
-void record_data_directory(Store& store, const WorkerIdentity& worker, const std::filesystem::path& data_directory) {
-  if (data_directory.empty() || !is_valid_utf8(data_directory.native())) return;
-  const nlohmann::json record = {{"host", parse_address(worker.api_address).host}, {"path", data_directory.native()}};
+nlohmann::json describe_data_directory(const WorkerIdentity& worker, const std::filesystem::path& data_directory) {
+  if (data_directory.empty() || !is_valid_utf8(data_directory.native())) return nullptr;
+  nlohmann::json record = {{"host", parse_address(worker.api_address).host}, {"path", data_directory.native()}};
+  if (struct stat status{}; ::stat(data_directory.c_str(), &status) == 0)
+    record["inode"] = std::to_string(status.st_ino);
+  return record;
+}
+
+void record_data_directory(Store& store, const nlohmann::json& record) {
+  if (record.is_null()) return;
   const Bytes bytes = record.dump();
   const std::string key = fmt::format("{}{:016x}", kKeyPrefix, compute_checksum(bytes));
   const auto is_stored = [&] { return !load_record(store, key).is_null(); };

@@ -11,10 +11,13 @@ namespace exactsplit {
 
 class Store;
 
-// Does nothing if `data_directory` is empty or not UTF-8.
-void record_data_directory(Store& store, const WorkerIdentity& worker, const std::filesystem::path& data_directory);
+// Returns the record of `data_directory`, or null if that is empty or not UTF-8. Reads the directory's status.
+nlohmann::json describe_data_directory(const WorkerIdentity& worker, const std::filesystem::path& data_directory);
 
-// Returns an array of the intact records of all pools, each with `host` and `path`.
+// Stores a result of describe_data_directory, unless it is null.
+void record_data_directory(Store& store, const nlohmann::json& record);
+
+// Returns an array of the intact records of all pools, each with `host`, `path` and an optional `inode`.
 nlohmann::json list_data_directories(Store& store);
 
 }  // namespace exactsplit

@@ -77,7 +77,7 @@ class Worker {
     heap_trimmer_.start({});
     set_digest_cache_directory(options_.cache_directory);
     configure_logging(options.log_level, options_.identity.api_address);
-    record_data_directory(*store_, options_.identity, options_.data_directory);
+    record_data_directory(*store_, data_directory_record_);
     if (!options_.data_directory.empty()) data_directory_recorder_.start(kDataDirectoryRecordInterval);
     worker_directory_.acquire_lease();
     const EngineServices services{*store_,    job_store_,  worker_directory_, object_relay_, inventory_service_,
@@ -150,8 +150,9 @@ class Worker {
   const FileInspector file_inspector_;
   InventoryService inventory_service_;
   PeriodicTask heap_trimmer_{"trim the heap", std::bind_front(trim_worker_heap, options_.memory_limit)};
+  const nlohmann::json data_directory_record_ = describe_data_directory(options_.identity, options_.data_directory);
   PeriodicTask data_directory_recorder_{"record the data directory", [this] {
-                                          record_data_directory(*store_, options_.identity, options_.data_directory);
+                                          record_data_directory(*store_, data_directory_record_);
                                           return kDataDirectoryRecordInterval;
                                         }};
   std::unique_ptr<JobEngine> engine_;
