@@ -52,6 +52,11 @@ Independent testers found three more. In each, one place matched spellings where
 The price is refusals. A policy that 0.4.1 trained on a DataFrame with float bounds now refuses that DataFrame in another store: it cannot be told
 from a policy whose training distinguished the spellings. `IntervalMatcher` stays, because without it that refusal would also occur in the same store.
 
+A lead from a review showed one more such place. The client merged two spellings in a feature, or respelled it to fit a fixed split. With `--distinct-spellings`
+and `--allow-drift`, 625 of the 2,400 rows of a mixed DataFrame's CSV file then got another leaf than in training. Such a feature is now refused, because
+two categories for equal intervals would be wrong too. Tests: `test_refuses_feature_with_two_spellings_of_an_interval`, which replaces the test of merging,
+and `test_refuses_fixed_split_with_other_spelling_of_an_interval`. A job that names reader version 3 or less keeps the spelling of its release.
+
 **Tried and undone.** All spellings shared one bin, and a policy that split on an interval had a new key, which routing and SQL followed. That
 removed this refusal and the one of `compare_policies`. But it changed the digest of every correct policy on a `pd.cut` column, added a key to a
 released format, and silently merged texts such as `(v2.0)` and `(v2)`. Two refusals that name their cause are the smaller harm.

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute
 
 from .errors import RefusedError
-from .jobs import get_settings
+from .jobs import get_settings, iterate_column_names
 
 Column: TypeAlias = pa.Array | pa.ChunkedArray
 
@@ -36,20 +36,26 @@ def match_document_spellings(
 
     A column on which a policy splits keeps its texts or is refused, because only the program can tell whether training
     distinguished two spellings. With `has_distinct_spellings` it does not check that.
+
+    A job's feature is refused unless it has one spelling, because the policy of a respelled column would route the
+    DataFrame's CSV file unlike training.
     """
-    has_split = False
+    has_split = is_feature = False
     declared_texts = []
     for document in documents:
         categories = set(_iterate_categories(document.get("nodes"), column_name))
         has_split |= bool(categories)
         if "nodes" not in document:
+            feature_names = iterate_column_names(document.get("features"), "features")
+            is_feature |= column_name in feature_names and not _has_earlier_reader(document)
             categories = set(_iterate_categories(document, column_name))
         elif not has_distinct_spellings:
             categories = set()
         declared_texts.append(_group_spellings({*categories, *_iterate_declared_texts(document, column_name)}))
     unique_values = values.drop_null().unique()
     texts = unique_values.to_pylist()
-    merges_spellings = not has_split and len(_group_spellings(texts)) < len(texts)
+    column_spellings = _group_spellings(texts)
+    merges_spellings = not has_split and len(column_spellings) < len(texts)
     uses_short_texts = merges_spellings or any(map(_has_earlier_reader, documents))
 
     def choose_spelling(text: str) -> str:
@@ -59,10 +65,13 @@ def match_document_spellings(
         spellings = spellings or {short_text if uses_short_texts else text}
         if has_split:
             spellings.add(text)
+        if is_feature:
+            spellings |= column_spellings[short_text]
         if len(spellings) > 1:
             raise RefusedError(
                 f"one interval of column {column_name!r} is spelled both {min(spellings)!r} and {max(spellings)!r} in "
-                "the DataFrame, the job or the policies; use one spelling, or train again on the same kind of bounds"
+                "the DataFrame, the job or the policies; use one spelling, as .astype('interval[float64]') gives a "
+                "column, or train again on the same kind of bounds"
             )
         return spellings.pop()
 

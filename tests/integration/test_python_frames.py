@@ -122,10 +122,28 @@ def test_intervals_must_have_the_spelling_of_a_cited_manifest(interval_frames, f
         train_policy(interval_frames[1 - frozen_index], features=["channel"], manifest=manifest)
 
 
-def test_equal_intervals_of_two_batches_are_one_category(interval_frames):
+def test_refuses_feature_with_two_spellings_of_an_interval(interval_frames):
     rows = pd.concat([frame.astype({"channel": object}) for frame in interval_frames])
-    expected_policy = train_policy(pd.concat([interval_frames[0]] * 2), features=["channel"])
-    assert train_policy(rows, features=["channel"]) == expected_policy
+    with pytest.raises(RefusedError, match="one interval of column 'channel' is spelled both"):
+        train_policy(rows, features=["channel"])
+    expected_policy = train_policy(pd.concat([interval_frames[1]] * 2), features=["channel"])
+    assert train_policy(rows.astype({"channel": "interval[float64]"}), features=["channel"]) == expected_policy
+
+
+def test_two_spellings_of_an_interval_are_one_stratum(interval_frames):
+    rows = pd.concat([frame.astype({"channel": object}) for frame in interval_frames])
+    members = {"features": ["x"], "categorical": [], "treatment": create_job()["treatment"] | {"strata": "channel"}}
+    assert train_policy(rows, **members) == train_policy(pd.concat([interval_frames[0]] * 2), **members)
+
+
+def test_refuses_fixed_split_with_other_spelling_of_an_interval(interval_frames):
+    tree = {
+        "max_depth": 1,
+        "fixed_splits": [{"node": 1, "feature": "channel", "category": "(0, 9]", "missing": "right"}],
+    }
+    assert train_policy(interval_frames[0], features=["channel"], tree=tree).nodes.category[0] == "(0, 9]"
+    with pytest.raises(RefusedError, match="one interval of column 'channel' is spelled both"):
+        train_policy(interval_frames[1], features=["channel"], tree=tree)
 
 
 def test_intervals_match_declared_treatments(interval_frames):
