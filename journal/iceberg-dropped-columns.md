@@ -8,3 +8,11 @@ The function now refuses files with a name that the schema lacks, unless the new
 columns, which it checks against the schema. Cost: callers with such a table must pass `columns`.
 
 Test: `test_job_cannot_read_column_that_only_the_files_have`.
+
+## Escaped names
+
+A later independent tester found that this refused tables without schema changes (`iceberg_escaped_name_refused`), because
+Iceberg stores `loan amount` as `loan_x20amount`. An escaped name now counts as its column, with the same check of the field id.
+A job must use the stored name, which the error gives if `columns` has the other. With `columns`, only their directories are checked.
+
+Tests: `test_accepts_escaped_column_name` and `test_checks_directory_of_escaped_column_only_if_job_may_read_it`. Cost: none.

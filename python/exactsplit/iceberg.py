@@ -60,7 +60,7 @@ def _check_files(
 
     Iceberg identifies a column by its field id, and a job by its name.
     """
-    fields = {field.name: field for field in schema}
+    fields = {_escape_column_name(field.name): field for field in schema} | {field.name: field for field in schema}
     if absent_names := sorted(set(columns or ()) - fields.keys()):
         raise ValueError(f"it has no column {absent_names[0]!r}")
     mapped_ids = {name: field.field_id for field in table.name_mapping() or [] for name in field.names}
@@ -85,10 +85,16 @@ def _check_files(
             )
         values = []
         for name, text in parse_directories(file.file_path):
-            if name in fields and name not in stored_ids:
+            if name in (fields if columns is None else columns) and name not in stored_ids:
                 value = _get_partition_value(table, file, fields[name])
                 check_directory_value(file.file_path, name, text, value)
                 values.append((name, text, value))
+        for name in sorted(set(columns or ()) - stored_ids.keys() - {name for name, _, _ in values}):
+            if (escaped_name := _escape_column_name(name)) in stored_ids:
+                raise ValueError(
+                    f"{file.file_path!r} stores the column {name!r} as {escaped_name!r}; use that name in the job and "
+                    "in the argument `columns`"
+                )
         return values
 
     values_by_name: dict[str, dict[str, pa.Scalar]] = defaultdict(dict)
@@ -97,6 +103,14 @@ def _check_files(
             for name, text, value in values:
                 values_by_name[name][text] = value
     return values_by_name
+
+
+def _escape_column_name(name: str) -> str:
+    """Returns the Avro-compatible name under which Iceberg's writers store the column `name`."""
+    escaped_name = "".join(
+        character if character.isalnum() or character == "_" else f"_x{ord(character):X}" for character in name
+    )
+    return f"_{escaped_name}" if name[:1].isdigit() else escaped_name
 
 
 def _get_field_id(field: pa.Field) -> int | None:

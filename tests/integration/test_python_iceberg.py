@@ -21,10 +21,12 @@ def create_file(uri="/data/0.parquet", partition=(), file_format="PARQUET", dele
     return Mock(file=file, delete_files=delete_files)
 
 
-def create_mock_table(*files, stored_field_id=1, mapped_field_id=None, transform="identity", partition_type=STRING):
-    """The table has the columns x and p, and is partitioned by p. Its files have only x."""
+def create_mock_table(
+    *files, stored_name="x", stored_field_id=1, mapped_field_id=None, transform="identity", partition_type=STRING
+):
+    """The table has the columns x and p, and is partitioned by p. Its files have only `stored_name`."""
     footer = pa.BufferOutputStream()
-    pyarrow.parquet.write_metadata(pa.schema([create_field("x", stored_field_id)]), footer)
+    pyarrow.parquet.write_metadata(pa.schema([create_field(stored_name, stored_field_id)]), footer)
     content = footer.getvalue()
     table = Mock()
     table.io.new_input().open = lambda: pa.BufferReader(content)
@@ -92,3 +94,29 @@ def test_refuses_partition_spellings_that_would_change_categories(partition_type
     with pytest.raises(RefusedError, match="partition column 'p'.*noncategorical_partitions"):
         list_iceberg_files(table)
     assert list_iceberg_files(table, noncategorical_partitions=["p"]) == paths
+
+
+@pytest.mark.parametrize(
+    ("name", "stored_name"),
+    [("loan amount", "loan_x20amount"), ("30_day_late", "_30_day_late"), ("%größe: 0", "_x25größe_x3A_x200")],
+)
+def test_accepts_escaped_column_name(name, stored_name):
+    table = create_mock_table(stored_name=stored_name)
+    table.scan().projection().as_arrow.return_value = [create_field(name, 1)]
+    assert list_iceberg_files(table) == list_iceberg_files(table, columns=[stored_name]) == ["/data/0.parquet"]
+    with pytest.raises(RefusedError, match=f"stores the column '{name}' as '{stored_name}'"):
+        list_iceberg_files(table, columns=[name])
+    table.scan().projection().as_arrow.return_value = [create_field(name, 4)]
+    with pytest.raises(RefusedError, match="identifies another column"):
+        list_iceberg_files(table, columns=[stored_name])
+
+
+def test_checks_directory_of_escaped_column_only_if_job_may_read_it():
+    table = create_mock_table(
+        create_file("/loan-type=a+b/0.parquet", ["a b"]), stored_name="loan_x2Dtype", stored_field_id=2
+    )
+    table.scan().projection().as_arrow.return_value = [create_field("loan-type", 2)]
+    for columns in (None, ["loan-type"]):
+        with pytest.raises(RefusedError, match="partition value loan-type='a b'"):
+            list_iceberg_files(table, columns=columns)
+    assert list_iceberg_files(table, columns=["loan_x2Dtype"]) == ["/loan-type=a+b/0.parquet"]
