@@ -12,3 +12,14 @@ On S3, a later tester got the other table's files (`delta_s3_percent_lists_other
 **Test.** `test_lists_table_whose_directory_has_percent_escape` and `test_refuses_s3_prefix_with_percent_escape`.
 
 **Cost.** One temporary link for each top-level entry of such a table. The S3 prefix `a b` must be written with its space.
+
+## Characters that a URL parser removes
+
+**Found by** an independent tester of that fix (`delta_s3_hash_prefix_unlistable`). No spelling listed the S3 prefix `wave#2`, and `t ` gave the files of `t`.
+Trying other characters showed that the directory `a\b` gave the file names of the table `a/b`.
+
+**Cause.** deltalake parses the literal prefix as a URL.
+
+**Fix.** The client percent-encodes `#`, `?`, spaces and control characters in an S3 prefix. A directory with a backslash gets an alias.
+
+**Test.** `test_reads_s3_prefix_literally` and `test_lists_table_whose_directory_has_backslash`.

@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING
-from urllib.parse import unquote
+from urllib.parse import quote, unquote
 
 import pyarrow as pa
 
@@ -28,6 +28,7 @@ KNOWN_READER_FEATURES = {
     "variantType",
 }
 PERCENT_ESCAPE_PATTERN = re.compile("%[0-9A-Fa-f]{2}")
+UNSUPPORTED_PATH_PATTERN = re.compile(rf"{PERCENT_ESCAPE_PATTERN.pattern}|\\")
 
 
 def list_delta_files(
@@ -70,22 +71,31 @@ def _alias_escaped_directory(table_uri: str) -> Iterator[tuple[str, str | None]]
     """Yields the URI that deltalake must open and, if that is an alias, the table's own.
 
     deltalake 1.5 percent-decodes a directory's real path, so it would read the log of `a b` for the table `a%20b`.
-    Raises ValueError for such a prefix on S3, which can have no alias.
+    It also replaces a backslash with a slash.
     """
-    if convert_hadoop_uri(table_uri).startswith("s3://") and (escape := PERCENT_ESCAPE_PATTERN.search(table_uri)):
-        raise ValueError(
-            f"table_uri has the percent escape {escape[0]!r}, which deltalake decodes but a job reads literally; "
-            "write the character itself, or copy the table to a prefix without a percent escape"
-        )
+    if convert_hadoop_uri(table_uri).startswith("s3://"):
+        yield _encode_s3_uri(table_uri), None
+        return
     path = unquote(convert_hadoop_uri(table_uri)) if table_uri.startswith("file:") else table_uri
     directory = None if "://" in path else Path(os.path.realpath(os.path.expanduser(path)))
-    if directory is None or not PERCENT_ESCAPE_PATTERN.search(str(directory)) or not directory.is_dir():
+    if directory is None or not UNSUPPORTED_PATH_PATTERN.search(str(directory)) or not directory.is_dir():
         yield table_uri, None
         return
     with tempfile.TemporaryDirectory(prefix="exactsplit-") as alias:
         for entry in directory.iterdir():
             Path(alias, entry.name).symlink_to(entry)
         yield alias, directory.as_uri()
+
+
+def _encode_s3_uri(table_uri: str) -> str:
+    """Returns the URL of a literal prefix. Raises ValueError for a percent escape, because S3 can have no alias."""
+    if escape := PERCENT_ESCAPE_PATTERN.search(table_uri):
+        raise ValueError(
+            f"table_uri has the percent escape {escape[0]!r}, which deltalake decodes but a job reads literally; "
+            "write the character itself, or copy the table to a prefix without a percent escape"
+        )
+    # A URL parser ends the path at "#" or "?", and removes control characters and trailing spaces.
+    return re.sub(r"[#?\x00-\x20]", lambda match: quote(match[0]), table_uri)
 
 
 def _check_features(table: "DeltaTable") -> None:

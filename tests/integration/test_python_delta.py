@@ -4,10 +4,12 @@ import json
 import struct
 
 import pyarrow as pa
+import pyarrow.fs
 import pyarrow.parquet
 import pytest
 from deltalake import DeltaTable, Field, Schema, convert_to_deltalake, write_deltalake
 from exactsplit import Client, RefusedError, list_delta_files
+from s3_servers import BUCKET, run_minio
 from support.jobs import create_job, create_table, write_job
 
 Z85_ALPHABET = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#"
@@ -176,3 +178,30 @@ def test_refuses_s3_prefix_with_percent_escape(monkeypatch, table_uri):
     monkeypatch.setattr("deltalake.DeltaTable", lambda uri, *_: pytest.fail(f"deltalake would decode {uri!r}"))
     with pytest.raises(RefusedError, match="has the percent escape '%2"):
         list_delta_files(table_uri)
+
+
+def test_lists_table_whose_directory_has_backslash(tmp_path):
+    write_deltalake(tmp_path / "a/b", pa.table({"x": [2]}))
+    write_deltalake(tmp_path / "new", pa.table({"x": [1]}))
+    directory = (tmp_path / "new").rename(tmp_path / "a\\b")
+    assert list_delta_files(directory) == [str(path) for path in directory.glob("*.parquet")]
+
+
+def test_reads_s3_prefix_literally(tmp_path):
+    with run_minio(tmp_path / "minio") as variables:
+        file_system = pyarrow.fs.S3FileSystem(
+            endpoint_override=variables["AWS_ENDPOINT_URL"],
+            access_key=variables["AWS_ACCESS_KEY_ID"],
+            secret_key=variables["AWS_SECRET_ACCESS_KEY"],
+            region=variables["AWS_REGION"],
+        )
+        for index, prefix in enumerate(["t", "t#2", "t?2", "t ", "a b/é=1+2", "100%", "t%#2"]):
+            directory = tmp_path / f"table-{index}"
+            write_deltalake(directory, pa.table({"x": [1], "channel": ["c d"]}), partition_by=["channel"])
+            keys = {path: f"{BUCKET}/{prefix}/{path.relative_to(directory)}" for path in directory.glob("*/*")}
+            for path, key in keys.items():
+                with file_system.open_output_stream(key) as stream:
+                    stream.write(path.read_bytes())
+            expected = [f"s3://{key}" for key in keys.values() if key.endswith(".parquet")]
+            for uri in (f"s3://{BUCKET}/{prefix}", f"s3a://{BUCKET}/{prefix}/"):
+                assert list_delta_files(uri, storage_options=variables | {"AWS_ALLOW_HTTP": "true"}) == expected
