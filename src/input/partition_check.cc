@@ -50,7 +50,7 @@ void PartitionCheckSink::set_dictionary(std::span<const std::string_view> texts,
 
 void PartitionCheckSink::append_indices(std::span<const uint32_t> indices) {
   for (const uint32_t index : indices) {
-    check_cell(matched_indices_[index] || matches_text(trim_text(dictionary_[index])));
+    check_cell(matched_indices_[index] || matches_text(dictionary_[index]));
     matched_indices_[index] = true;
   }
 }
@@ -66,6 +66,8 @@ bool PartitionCheckSink::matches_text(std::string_view text) const {
   const auto is_equal = [](char cell, char directory) {
     return cell == directory || (cell == ' ' && directory == '+');
   };
+  if (std::ranges::equal(text, directory_text_, is_equal)) return true;
+  text = trim_text(text);
   if (std::ranges::equal(text, trim_text(directory_text_), is_equal)) return true;
   if (directory_timestamp_ && parse_timestamp(text) == directory_timestamp_) return true;
   const std::optional<double> number = parse_number(text, decimal_separator_);

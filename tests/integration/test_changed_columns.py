@@ -337,9 +337,10 @@ NOON = pa.array(["2024-01-01", "2024-01-01 12:00:00"]).cast(pa.timestamp("ms"))
         ("__HIVE_DEFAULT_PARTITION__", [None, 1.0], {}),
         ("300000.1", pa.array([300000.1] * 2, pa.float32()), {}),
         ("north", ["north", "North"], {"categorical": ["x"]}),
+        ("a%2B", ["a+", "a"], {"categorical": ["x"]}),
         ("2024-01-01", NOON, {"features": ["id"], "input": DAY_FILTER}),
     ],
-    ids=["number", "null cell", "null directory", "float32", "text", "filtered time"],
+    ids=["number", "null cell", "null directory", "float32", "text", "plus sign", "filtered time"],
 )
 def test_refuses_file_whose_column_contradicts_its_directory(cluster, tmp_path, value, cells, members):
     job_path = write_partitions(tmp_path, {value: cells}, **members)
@@ -353,11 +354,12 @@ def test_refuses_file_whose_column_contradicts_its_directory(cluster, tmp_path, 
     [
         ({"1.0": [1, 1], "2": [2, 2], "NULL": pa.array([None], pa.int64())}, {}),
         ({"New+York": ["New York"] * 2, "a%2Fb": ["a/b"], "NULL": ["NULL"], "null": [""]}, {"categorical": ["x"]}),
+        ({"+36+months": [" 36 months"] * 2, "a++": ["a  "], "+": [" "], "a%2B": ["a+"]}, {"categorical": ["x"]}),
         ({"True": [True] * 2, "0.7": pa.array([0.7], pa.float32())}, {"categorical": ["x"]}),
         ({"2024-01-01": NOON.cast(pa.date32(), safe=False)}, {"features": ["id"], "input": DAY_FILTER}),
         ({"2024-01-01": NOON}, {"features": ["id"]}),
     ],
-    ids=["numbers", "texts", "other types", "date", "unused column"],
+    ids=["numbers", "texts", "padded texts", "other types", "date", "unused column"],
 )
 def test_accepts_file_that_repeats_its_directory(cluster, tmp_path, cells_by_value, members):
     policy = json.loads(cluster.compute_policy(write_partitions(tmp_path, cells_by_value, **members)))
