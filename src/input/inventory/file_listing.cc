@@ -37,6 +37,10 @@ std::string append_slash(const std::string& prefix) {
 
 std::string get_bucket_uri(const std::string& bucket) { return fmt::format("{}{}/", kS3Scheme, bucket); }
 
+std::string describe_error(const fs::filesystem_error& error) {
+  return fmt::format("cannot list input path {}: {}", quote_text(error.path1().string()), error.code().message());
+}
+
 // Keeps the names of links, which select the format and the partition columns, unless ".." follows a link.
 fs::path normalize_path(const fs::path& path, const fs::path& canonical_path) {
   const fs::path normalized = fs::absolute(path).lexically_normal();
@@ -50,12 +54,13 @@ bool may_hold_rows(std::string_view name, uint64_t size_bytes) { return size_byt
 class FileLister {
  public:
   FileLister(fs::path data_directory, uint32_t reader_version, ListedStatuses* statuses, FileListMemory& memory,
-             AbsentPaths* absent_paths)
+             AbsentPaths* absent_paths, std::string* denial_message)
       : data_directory_(std::move(data_directory)),
         reader_version_(reader_version),
         statuses_(statuses),
         memory_(memory),
-        absent_paths_(absent_paths) {}
+        absent_paths_(absent_paths),
+        denial_message_(denial_message) {}
 
   // Call before add_path. Requests run in parallel, because `paths` may name every file of a table.
   void probe_s3_objects(const std::vector<std::string>& paths) {
@@ -85,7 +90,9 @@ class FileLister {
     } else if (is_local_uri(path)) {
       const std::string uri = normalize_local_uri(path);
       const FileOperationScope scope(path);
-      if (!data_directory_.empty() && fs::exists(data_directory_)) add_file_system_path(uri, path.ends_with('/'));
+      run_unless_denied([&] {
+        if (!data_directory_.empty() && fs::exists(data_directory_)) add_file_system_path(uri, path.ends_with('/'));
+      });
     } else if (is_uri(path)) {
       throw_refused("cannot list input path {}: unknown scheme; expected s3://, local:// or synthetic://",
                     quote_text(path));
@@ -130,6 +137,17 @@ class FileLister {
     PathPattern pattern;
     std::string absolute_pattern;
   };
+
+  void run_unless_denied(const auto& list_path) {
+    const size_t ancestor_count = ancestors_.size();
+    try {
+      list_path();
+    } catch (const fs::filesystem_error& error) {
+      if (denial_message_ == nullptr || error.code().value() != EACCES) throw;
+      *denial_message_ = describe_error(error);
+      ancestors_.resize(ancestor_count);
+    }
+  }
 
   // The path of a directory ends in "/".
   [[nodiscard]] bool is_selected(const PathPattern& pattern, const std::string& relative_path) const {
@@ -260,21 +278,23 @@ class FileLister {
         throw_refused("cannot list input.paths: more than {} files and directories", kMaxListedEntryCount);
       }
       if (is_compared) directory.name_checksums.push_back(compute_checksum(name));
-      if (error) {
-        if (absent_paths_ != nullptr)
-          absent_paths_->add_path({selection.root_uri + child_path, selection.absolute_pattern});
-        throw fs::filesystem_error("status", child.path(), error);
-      }
-      const fs::directory_entry target = child.is_symlink() ? fs::directory_entry(fs::canonical(child)) : child;
-      if (is_directory) {
-        if (child.is_symlink()) probe_ancestors(target);
-        add_directory(selection, child_path, target);
-      } else {
-        used_directories_.insert(append_slash(canonical_path));
-        add_regular_file(selection.root_uri + child_path, target);
-        markers_.add_data_file(child.path().native());
-        has_content_ = has_content_ || may_hold_rows(name, target.file_size());
-      }
+      run_unless_denied([&] {
+        if (error) {
+          if (absent_paths_ != nullptr)
+            absent_paths_->add_path({selection.root_uri + child_path, selection.absolute_pattern});
+          throw fs::filesystem_error("status", child.path(), error);
+        }
+        const fs::directory_entry target = child.is_symlink() ? fs::directory_entry(fs::canonical(child)) : child;
+        if (is_directory) {
+          if (child.is_symlink()) probe_ancestors(target);
+          add_directory(selection, child_path, target);
+        } else {
+          used_directories_.insert(append_slash(canonical_path));
+          add_regular_file(selection.root_uri + child_path, target);
+          markers_.add_data_file(child.path().native());
+          has_content_ = has_content_ || may_hold_rows(name, target.file_size());
+        }
+      });
     }
     ancestors_.pop_back();
     if (absent_paths_ == nullptr) return;
@@ -379,6 +399,7 @@ class FileLister {
   ListedStatuses* statuses_;
   FileListMemory& memory_;
   AbsentPaths* absent_paths_;
+  std::string* denial_message_;
   uint64_t file_bytes_ = 0;     // The memory of the selected files.
   uint64_t object_bytes_ = 0;   // That of the longest S3 listing.
   uint64_t omitted_bytes_ = 0;  // That of the S3 objects that were not kept, if all are selected.
@@ -401,20 +422,18 @@ class FileLister {
 
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths, const fs::path& data_directory,
                                           uint32_t reader_version, ListedStatuses* statuses, FileListMemory* memory,
-                                          AbsentPaths* absent_paths) {
+                                          AbsentPaths* absent_paths, std::string* denial_message) {
   FileListMemory unlimited_memory;
   FileLister lister(data_directory, reader_version, statuses, memory != nullptr ? *memory : unlimited_memory,
-                    absent_paths);
+                    absent_paths, denial_message);
   try {
     lister.probe_s3_objects(paths);
     for (const std::string& path : paths) lister.add_path(path);
     lister.check_memory();
     lister.check_commits();
   } catch (const fs::filesystem_error& error) {
-    throw Error(
-        is_permanent(error) ? ErrorKind::kRefused : ErrorKind::kUnavailable,
-        fmt::format("cannot list input path {}: {}", quote_text(error.path1().string()), error.code().message()),
-        error.code().value() == EACCES ? ErrorCause::kAccessDenied : ErrorCause::kUnspecified);
+    throw Error(is_permanent(error) ? ErrorKind::kRefused : ErrorKind::kUnavailable, describe_error(error),
+                error.code().value() == EACCES ? ErrorCause::kAccessDenied : ErrorCause::kUnspecified);
   }
   return lister.list_uris();
 }

@@ -22,11 +22,12 @@ using ListedStatuses = std::unordered_map<std::string, FileStatus>;
 //     that DirectoryMarkers recognizes.
 //   kUnavailable: an I/O error or an S3 outage.
 // If `memory` has no room for the files, it counts the rest without keeping them, and calls throw_shortage.
-// `absent_paths` is also filled before an error.
+// `absent_paths` is also filled before an error. With `denial_message`, a path that gives EACCES is skipped, and its
+// error message is stored there.
 std::vector<std::string> list_input_files(const std::vector<std::string>& paths,
                                           const std::filesystem::path& data_directory,
                                           uint32_t reader_version = kLatestReaderVersion,
                                           ListedStatuses* statuses = nullptr, FileListMemory* memory = nullptr,
-                                          AbsentPaths* absent_paths = nullptr);
+                                          AbsentPaths* absent_paths = nullptr, std::string* denial_message = nullptr);
 
 }  // namespace exactsplit

@@ -22,6 +22,6 @@ std::vector<InputFile> pin_input_snapshot(const std::vector<std::string>& paths,
                                           const std::filesystem::path& data_directory, uint32_t reader_version,
                                           const FilePinner& pin_files, FileListMemory* memory = nullptr,
                                           const std::function<bool(const std::string&)>& is_omitted = {},
-                                          AbsentPaths* absent_paths = nullptr);
+                                          AbsentPaths* absent_paths = nullptr, std::string* denial_message = nullptr);
 
 }  // namespace exactsplit

@@ -184,6 +184,14 @@ Bytes encode_response(const nlohmann::json& response) {
   return response.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
+std::vector<InputFile> decode_files(const WorkerIdentity& peer, const nlohmann::json& response) {
+  if (!response.contains("checksums")) throw_unavailable("worker={} runs an earlier release", peer.api_address);
+  auto files = response.at("files").get<std::vector<InputFile>>();
+  for (size_t index = 0; index < files.size(); ++index)
+    files[index].partial_checksum = response.at("checksums").at(index);
+  return files;
+}
+
 nlohmann::json encode_error(const Error& error) {
   return {{"error", error.what()},
           {"kind", error.get_kind()},
@@ -385,9 +393,8 @@ void FileInspector::delegate_batches(Inspection& inspection, const WorkerIdentit
     for (size_t begin = inspection.next_index.fetch_add(batch_size); begin < uris.size();
          begin = inspection.next_index.fetch_add(batch_size)) {
       const auto batch = uris.subspan(begin, std::min(batch_size, uris.size() - begin));
-      std::vector<InputFile> files =
-          request_inspection(peer, {{"job", inspection.job_document}, {"uris", batch}, {"is_shared_batch", true}},
-                             &inspection.peer_deadline);
+      const nlohmann::json request{{"job", inspection.job_document}, {"uris", batch}, {"is_shared_batch", true}};
+      std::vector<InputFile> files = decode_files(peer, send_request(peer, request, &inspection.peer_deadline));
       if (!std::ranges::equal(files, batch, {}, &InputFile::uri)) throw_internal("the response names other files");
       std::ranges::move(files, inspection.files.begin() + begin);
       log_debug({}, "worker={} inspected file_count={}", peer.api_address, batch.size());
@@ -404,14 +411,17 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
   std::vector<std::string> unreachable_addresses;
   std::mutex mutex;
   std::string listing_denial;
-  // Returns an empty result for an unreachable worker, or one that may not list a directory.
+  const auto record_denial = [&](const WorkerIdentity& worker, const std::string& message) {
+    const std::scoped_lock lock(mutex);
+    listing_denial = fmt::format("worker={}: {}", worker.api_address, message);
+  };
+  // Returns an empty result for an unreachable worker, or one whose whole request fails for a permission.
   const auto call_worker = [&](const WorkerIdentity& worker, const auto& send) {
     try {
       return send();
     } catch (const Error& error) {
       if (error.get_cause() == ErrorCause::kAccessDenied) {
-        const std::scoped_lock lock(mutex);
-        listing_denial = fmt::format("worker={}: {}", worker.api_address, error.what());
+        record_denial(worker, error.what());
         return decltype(send())();
       }
       if (error.get_kind() == ErrorKind::kRefused) throw_refused("worker={}: {}", worker.api_address, error.what());
@@ -424,7 +434,11 @@ std::vector<std::string> FileInspector::collect_local_files(const nlohmann::json
     }
   };
   const auto request_files = [&](const WorkerIdentity& worker, const nlohmann::json& request) {
-    return call_worker(worker, [&] { return request_inspection(worker, request); });
+    return call_worker(worker, [&] {
+      const nlohmann::json response = send_request(worker, request);
+      if (response.contains("listing_denial")) record_denial(worker, response.at("listing_denial"));
+      return decode_files(worker, response);
+    });
   };
   IoTaskRunner task_runner(workers.size());
   // A path that exists on any worker is a pattern on none. A replay names the files of its bundle.
@@ -527,16 +541,6 @@ nlohmann::json FileInspector::send_request(const WorkerIdentity& peer, const nlo
               response.value("cause", ErrorCause::kUnspecified));
 }
 
-std::vector<InputFile> FileInspector::request_inspection(const WorkerIdentity& peer, const nlohmann::json& request,
-                                                         const Deadline* deadline) const {
-  const nlohmann::json response = send_request(peer, request, deadline);
-  if (!response.contains("checksums")) throw_unavailable("worker={} runs an earlier release", peer.api_address);
-  auto files = response.at("files").get<std::vector<InputFile>>();
-  for (size_t index = 0; index < files.size(); ++index)
-    files[index].partial_checksum = response.at("checksums").at(index);
-  return files;
-}
-
 // Inspects request.uris, or else this worker's files under the local:// paths of request.job.
 nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& request, FileListMemory& memory) const {
   const Job job = parse_job(request.at("job"));
@@ -567,13 +571,16 @@ nlohmann::json FileInspector::inspect_requested_files(const nlohmann::json& requ
     omitted_versions_by_uri[uri] = is_deferred ? kUninspectedVersion : kDeniedVersion;
     return true;
   };
+  std::string listing_denial;
   std::vector<InputFile> files =
       request.contains("uris")
           ? pin_files(request.at("uris").get<std::vector<std::string>>(), {})
-          : pin_input_snapshot(paths, data_directory_, job.input.reader_version, pin_files, &memory, is_omitted);
+          : pin_input_snapshot(paths, data_directory_, job.input.reader_version, pin_files, &memory, is_omitted,
+                               /*absent_paths=*/nullptr, reports_denied_files ? &listing_denial : nullptr);
   for (const auto& [uri, version] : omitted_versions_by_uri) files.push_back({.uri = uri, .version = version});
   nlohmann::json response = {{"files", files}, {"checksums", nlohmann::json::array()}};
   for (const InputFile& file : files) response["checksums"].push_back(file.partial_checksum);
+  if (!listing_denial.empty()) response["listing_denial"] = listing_denial;
   return response;
 }
 

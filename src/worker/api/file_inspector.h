@@ -65,9 +65,7 @@ class FileInspector {
   // Files that may be replicas are inspected again, and pinned by content.
   std::vector<std::string> collect_local_files(const nlohmann::json& job_document, const JobInput& input,
                                                std::vector<InputFile>& files, FileListMemory& memory) const;
-  // These two throw kUnavailable once `*deadline` has passed. Another thread may change it.
-  [[nodiscard]] std::vector<InputFile> request_inspection(const WorkerIdentity& peer, const nlohmann::json& request,
-                                                          const Deadline* deadline = nullptr) const;
+  // Throws kUnavailable once `*deadline` has passed. Another thread may change it.
   [[nodiscard]] nlohmann::json send_request(const WorkerIdentity& peer, const nlohmann::json& request,
                                             const Deadline* deadline = nullptr) const;
   // Returns the error of a request that needs a file on which a system call of this worker is blocked.
