@@ -31,3 +31,24 @@ A job that waits for an answer is suspended, as for other unreachable rows.
 **Test.** `test_job_waits_for_only_worker_whose_mount_has_pinned_files`.
 
 **Cost.** A deleted file is refused after 20 failure timeouts, 60 s by default. So `test_refuses_deleted_file_on_shared_path` sets a failure timeout of 0.5 s.
+
+## The only worker with a file was absent for over 20 failure timeouts
+
+**Found by** a reader of the source, and reproduced: the job was refused as "deleted", although it should wait for that worker.
+
+**Cause.** The remaining worker lacks a partition's directory, and has a pinned file of another partition below the same parent. That was taken as proof
+that the parent is the pinned directory.
+
+**Fix, in part.** That file must be on the parent's mount. Only their devices were compared, and a bind mount, as in a container, can have its parent's.
+
+**Open.** The job is still refused if the remaining worker has the other partition on the parent's mount, as the machine that exports it does, or has
+a newer file below an unmounted mount point. Compare a cluster with one shared directory, in which the partition is deleted and the same worker is
+removed for good. The store, the leases and the remaining worker's files are the same, but that job must be refused. So no rule over those can be
+right in both, and a longer timeout only moves the limit.
+
+More stored data could separate them: the inodes of the pinning worker's directories. That was not implemented. They cannot be part of the inventory,
+because workers with the same volumes have different directories above them, and a restore requires any worker to rebuild the same digest.
+
+**Test.** `test_job_waits_for_long_absent_holder_of_a_partition`, whose second case is expected to fail.
+
+**Cost.** If each partition is a bind mount and one is removed for good, the job waits, as it does for volumes on other devices.

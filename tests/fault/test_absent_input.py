@@ -9,6 +9,7 @@ import pytest
 from deployment import FINAL_STATES, Deployment, replace_input
 from store_backup import kill_worker
 from support.jobs import create_job, create_table
+from support.program import UNSHARE
 
 FAST_TIMEOUTS = ("--failure-timeout", "0.5s")
 
@@ -131,3 +132,36 @@ def test_job_waits_for_only_worker_whose_mount_has_pinned_files(deployment, faul
         start_machine(deployment, "mounted")
     assert status["state"] not in FINAL_STATES, status
     assert worker.wait_for_result(job_path) == worker.run_job(job)
+
+
+@pytest.mark.parametrize(
+    "is_partition_mounted",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="a deletion leaves the same directory")),
+    ],
+)
+def test_job_waits_for_long_absent_holder_of_a_partition(deployment, tmp_path, is_partition_mounted):
+    # Both workers have day=0, from one directory. Only the holder has day=1, or a mount point for it.
+    job, _ = write_partitions(tmp_path / "input")
+    (tmp_path / "holder_view/day=0").mkdir(parents=True)
+    (tmp_path / "input/day=1").rename(tmp_path / "holder_view/day=1")
+
+    def start_worker(mount_script):
+        script = f'(cd "$1"; {mount_script}); shift; exec "$@"'
+        return deployment.start_worker(
+            *FAST_TIMEOUTS, launcher=[*UNSHARE, "--mount", "sh", "-ec", script, "sh", tmp_path]
+        )
+
+    holder_script = "mount --bind input/day=0 holder_view/day=0; mount --rbind holder_view input"
+    holder = start_worker(holder_script)
+    job = pin_files(holder, job)
+    holder.stop_process()
+    worker = start_worker("mount --bind input/day=0 input/day=0" if is_partition_mounted else "true")
+    job_path = worker.submit_job(job)
+    # A refusal would follow after 20 failure timeouts, which are 10 s.
+    for _ in range(1 if is_partition_mounted else 4):
+        status = worker.request_document(job_path + "?wait_ms=20000")
+        assert status["state"] not in FINAL_STATES, status
+    start_worker(holder_script)
+    assert worker.wait_for_outcome(job_path)["details"]["row_count"] == 4800

@@ -7,6 +7,7 @@
 #include <set>
 #include <sstream>
 
+#include "common/mount.h"
 #include "input/io/file_operation.h"
 #include "input/io/file_reader.h"
 
@@ -21,27 +22,28 @@ std::optional<struct stat> find_status(const fs::path& path) {
   return ::lstat(path.c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
 }
 
-bool has_pinned_version(const InputFile& file, dev_t device) {
+bool has_pinned_version(const InputFile& file, const fs::path& mount_point) {
   const auto status = find_status(file.uri);
   try {
-    return status && S_ISREG(status->st_mode) && status->st_dev == device &&
-           is_same_version(fetch_file_status(file.uri, {}).version, file.version);
+    return status && S_ISREG(status->st_mode) &&
+           is_same_version(fetch_file_status(file.uri, {}).version, file.version) &&
+           find_mount_point(file.uri) == mount_point;
   } catch (const Error&) {
     return false;
   }
 }
 
-// Checks a sample of the pinned files at any depth below `directory`.
+// Checks a sample of the pinned files at any depth below `directory`, and on its mount.
 bool has_pinned_file(const fs::path& directory, const std::vector<InputFile>& files) {
   constexpr ptrdiff_t kMaxSampleSize = 256;
-  const auto status = find_status(directory / ".");
+  const fs::path mount_point = find_mount_point(directory);
   const std::string prefix = directory / "";
   const auto begin = std::ranges::lower_bound(files, prefix, {}, &InputFile::uri);
   const ptrdiff_t file_count =
       std::partition_point(begin, files.end(), [&](const InputFile& file) { return file.uri.starts_with(prefix); }) -
       begin;
-  for (ptrdiff_t index = 0; status && index < file_count; index += 1 + file_count / kMaxSampleSize) {
-    if (has_pinned_version(begin[index], status->st_dev)) return true;
+  for (ptrdiff_t index = 0; index < file_count; index += 1 + file_count / kMaxSampleSize) {
+    if (has_pinned_version(begin[index], mount_point)) return true;
   }
   return false;
 }
