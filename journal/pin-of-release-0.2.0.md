@@ -32,3 +32,9 @@ directory gained some. The pin now does, if the store has its original modificat
 
 **Open.** A lost job's pin of the same paths equals a job's own pin, if it was written or copied after the submission. Nothing in the store tells them apart,
 so `lost_job_with_same_paths_in_copied_store` is expected to fail. Ignoring every such pin would change the files of valid jobs.
+
+## Paths with only skipped files
+
+**Found by** an independent tester of the operator's tools (`upgrade_drops_pin_with_empty_path`). A job lost its own pin if a path held only
+`_batch=1/`, or on S3 only `_SUCCESS`, because emptiness was judged by the rules of reader version 4. The job's own listing now decides.
+The test is the `skipped` case of `test_resumed_job_of_release_0_2_0_keeps_its_pinned_files`. It costs one listing for each such path.

@@ -60,6 +60,22 @@ def test_new_record_names_its_default_reader_version(tmp_path):
         assert json.loads(record_path.read_text().splitlines()[1])["default_reader_version"] == 4
 
 
+@pytest.mark.parametrize("reader_version", [3, 4])
+def test_only_reader_version_4_names_the_holder_of_a_file(tmp_path, reader_version):
+    """Release 0.4.1 compares a pinned version as text with its own, which names no holder."""
+    (tmp_path / "disk").mkdir()
+    pyarrow.parquet.write_table(create_table(), tmp_path / "disk/0.parquet")
+    job = create_job(
+        input={"paths": ["local://0.parquet"], "expected_row_count": 1200, "reader_version": reader_version}
+    )
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker("--data-directory", tmp_path / "disk")
+        digest = worker.request_document("/v1/inventories", {"job": job})["digest"]
+        (file,) = worker.request_document(f"/v1/inventories/{digest}")["files"]
+        assert ",inode=" in file["version"]
+        assert (",holder=" in file["version"]) == (reader_version == 4)
+
+
 def test_release_0_4_cannot_pin_a_new_job_once_its_record_exists(tmp_path):
     """That release reads the pin before it lists the input, and waits if the object has a later version."""
     with Deployment(tmp_path) as deployment:
@@ -76,11 +92,12 @@ def test_release_0_4_cannot_pin_a_new_job_once_its_record_exists(tmp_path):
 
 
 @pytest.mark.parametrize("is_pin_of_lost_job", [False, True])
-def test_resumed_job_of_release_0_2_0_keeps_its_pinned_files(tmp_path, is_pin_of_lost_job):
-    for name in ["data", "lost"]:
+@pytest.mark.parametrize("skipped_directories", [[], ["empty/_batch=1"]], ids=["empty", "skipped"])
+def test_resumed_job_of_release_0_2_0_keeps_its_pinned_files(tmp_path, is_pin_of_lost_job, skipped_directories):
+    (tmp_path / "empty").mkdir()
+    for name in ["data", "lost", *skipped_directories]:
         (tmp_path / name).mkdir()
         pyarrow.parquet.write_table(create_table(), tmp_path / name / "0.parquet")
-    (tmp_path / "empty").mkdir()
     job = create_job(input={"paths": [str(tmp_path / "data"), str(tmp_path / "empty")]})
     pinned_job = replace_input(
         job, reader_version=1, paths=[str(tmp_path / ("lost" if is_pin_of_lost_job else "data"))]

@@ -151,7 +151,8 @@ InputFile inspect_file(const std::string& uri, const CsvOptions& csv_options,
     if (!is_local_uri(uri)) return file;
     const bool pins_copy = pin == LocalPin::kCopy && try_sync_input_file(uri, data_directory);
     file.version = (pins_copy ? compute_copy_version : compute_content_digest)(uri, status, data_directory);
-    if (pins_copy) file.version += format_holder_suffix(data_directory);
+    // Release 0.4.1 may store the version in its own inventory, and could not match the suffix.
+    if (pins_copy && csv_options.reader_version >= 4) file.version += format_holder_suffix(data_directory);
     file.partial_checksum = compute_sample_checksum(uri, status, data_directory);
     return file;
   } catch (const Error&) {

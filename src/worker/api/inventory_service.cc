@@ -61,20 +61,28 @@ PinOrder load_pin_order(Store& store, const JobRecord& record) {
                                                                             : PinOrder::kUnknown;
 }
 
-// Returns whether `path` is known to have had no files when `record` was submitted.
-bool was_path_empty(const std::string& path, uint32_t reader_version, const JobRecord& record, PinOrder pin_order) {
+// Returns whether `path`, one of input.paths, is known to have had no files when `record` was submitted.
+bool was_path_empty(const std::string& path, const JobInput& input, const JobRecord& record, PinOrder pin_order) {
   if (!is_uri(path) && !is_path_present({path, path})) return true;
-  if (pin_order != PinOrder::kAfterRecord || (is_uri(path) && !path.starts_with(kS3Scheme))) return false;
-  return std::ranges::all_of(list_input_files({path}, {}, reader_version), [&](const std::string& uri) {
-    return fetch_file_status(uri, {}).change_time > get_submission_time(record);
-  });
+  if (is_uri(path) && !path.starts_with(kS3Scheme)) return false;
+  // A listing of `path` alone is refused if it selects no file.
+  std::vector<InputFile> files;
+  for (std::string& uri : list_input_files(input.paths, {}, input.reader_version))
+    files.push_back({.uri = std::move(uri)});
+  const std::vector<bool> is_selected = PathIndex({path}, input.reader_version).find_selected_files(files);
+  for (size_t index = 0; index < files.size(); ++index) {
+    if (is_selected[index] && (pin_order != PinOrder::kAfterRecord ||
+                               fetch_file_status(files[index].uri, {}).change_time <= get_submission_time(record)))
+      return false;
+  }
+  return true;
 }
 
 bool is_in_agreement(const Inventory& inventory, JobInput input, const JobRecord& record, PinOrder pin_order) {
   input.is_replay = false;  // A replay's paths are not compared.
   // Release 0.2.0 accepted empty directories.
   while (const auto path = PathIndex(input.paths, inventory.reader_version).find_path_without_files(inventory.files)) {
-    if (!was_path_empty(*path, inventory.reader_version, record, pin_order)) return false;
+    if (!was_path_empty(*path, input, record, pin_order)) return false;
     std::erase(input.paths, *path);
   }
   try {
