@@ -60,8 +60,17 @@ def test_clients_skip_first_address_with_other_credentials(deployment, foreign_w
     assert exactsplit.Client(addresses, credentials=deployment.credentials_path).discover_workers() == [worker.address]
 
 
-def test_clients_refuse_if_all_addresses_have_other_credentials(deployment, foreign_worker):
+def test_clients_skip_most_addresses_with_other_credentials(deployment, foreign_worker):
+    worker = deployment.start_worker()
+    addresses = f"{foreign_worker.address},{create_proxy(deployment, foreign_worker)},{worker.address}"
+    assert json.loads(deployment.read_output("list", "--json", "--cluster", addresses)) == {"jobs": []}
+    assert exactsplit.Client(addresses, credentials=deployment.credentials_path).list_jobs().empty
+
+
+@pytest.mark.parametrize("has_stopped_worker", [False, True])
+def test_clients_refuse_if_all_addresses_have_other_credentials(deployment, foreign_worker, has_stopped_worker):
     addresses = f"{foreign_worker.address},{create_proxy(deployment, foreign_worker)}"
+    addresses += f",{PUBLIC_HOST}:{next(PORTS)}" if has_stopped_worker else ""
     assert "authenticate" in run_command("list", "--cluster", addresses, env=deployment.environment, exit_code=2).stderr
     client = exactsplit.Client(addresses, credentials=deployment.credentials_path, timeout=30)
     for _ in range(2):
