@@ -11,3 +11,6 @@
 **Test.** `test_output_to_redirected_descriptor_keeps_earlier_content`.
 
 **Cost.** None.
+
+A second tester found that the check of the output's directory still resolved the descriptor, and failed for an unlinked file.
+It is now skipped for descriptors (`test_output_to_descriptor_of_unlinked_file`).

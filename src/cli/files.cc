@@ -25,14 +25,6 @@ void write_stream(std::ostream& stream, const std::string& name, ByteView bytes)
   if (!(stream << bytes << std::flush)) throw_internal("cannot write {}: {}", name, std::strerror(errno));
 }
 
-// Returns the descriptor of this process that `path` names, as /dev/stdout does. `path` must exist.
-std::optional<int> find_descriptor(fs::path path) {
-  for (std::error_code error; fs::is_symlink(path, error); path = path.parent_path() / fs::read_symlink(path)) {
-    if (fs::equivalent(path.parent_path(), "/proc/self/fd", error)) return std::stoi(path.filename());
-  }
-  return std::nullopt;
-}
-
 void write_descriptor(int descriptor, const fs::path& path, ByteView bytes) {
   const std::unique_ptr<FILE, int (*)(FILE*)> file(::fdopen(::dup(descriptor), "w"), std::fclose);
   if (!file || std::fwrite(bytes.data(), 1, bytes.size(), file.get()) != bytes.size() || std::fflush(file.get()) != 0)
@@ -79,6 +71,15 @@ nlohmann::json load_job_file(const fs::path& path) {
   return resolve_input_paths(parse_job_document(read_user_file(path, kMaxJobBytes)), path.parent_path());
 }
 
+std::optional<int> find_descriptor(fs::path path) {
+  if (!fs::exists(path)) return std::nullopt;
+  path = fs::absolute(path);
+  for (std::error_code error; fs::is_symlink(path, error); path = path.parent_path() / fs::read_symlink(path)) {
+    if (fs::equivalent(path.parent_path(), "/proc/self/fd", error)) return std::stoi(path.filename());
+  }
+  return std::nullopt;
+}
+
 void write_output(const fs::path& path, ByteView bytes) {
   if (path.empty()) return write_stream(std::cout, "standard output", bytes);
   const fs::file_status status = fs::status(path);
@@ -87,8 +88,7 @@ void write_output(const fs::path& path, ByteView bytes) {
     return write_stream(device, path.string(), bytes);
   }
   // Replacing the file of a shell's redirection would delete its earlier content.
-  if (const auto descriptor = fs::exists(status) ? find_descriptor(fs::absolute(path)) : std::nullopt)
-    return write_descriptor(*descriptor, path, bytes);
+  if (const auto descriptor = find_descriptor(path)) return write_descriptor(*descriptor, path, bytes);
   FileOptions options;
   if (fs::exists(status)) options.mode = static_cast<mode_t>(status.permissions() & fs::perms::all);
   replace_file(fs::weakly_canonical(fs::absolute(path)), bytes, options);

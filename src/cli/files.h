@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string_view>
 
 #include "common/bytes.h"
@@ -23,6 +24,9 @@ Bytes read_user_file(const std::filesystem::path& path, size_t max_bytes = SIZE_
 
 // Returns a validated job document whose input paths are absolute. Throws kRefused.
 nlohmann::json load_job_file(const std::filesystem::path& path);
+
+// Returns the open descriptor of this process that `path` names, as /dev/stdout does.
+std::optional<int> find_descriptor(std::filesystem::path path);
 
 // Writes to standard output if `path` is empty. Replaces a regular file atomically and durably.
 void write_output(const std::filesystem::path& path, ByteView bytes);

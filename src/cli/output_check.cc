@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "cli/client/cluster_client.h"
+#include "cli/files.h"
 #include "common/hash.h"
 #include "input/inventory/content_digest.h"
 #include "input/inventory/output_overlap.h"
@@ -163,6 +164,7 @@ void check_output_path(const fs::path& path, const InputPaths& input_paths) {
   std::string prefix(kObjectMagic.size(), '\0');
   std::ifstream(path, std::ios::binary).read(prefix.data(), std::ssize(prefix));
   if (prefix == kObjectMagic) throw_refused("cannot write {}: it is an object of a store", path.string());
+  if (find_descriptor(path)) return;
   const fs::path directory = fs::weakly_canonical(fs::absolute(path)).parent_path();
   if (access(directory.c_str(), W_OK | X_OK) != 0) {
     throw_refused("cannot write {}: directory {}: {}", path.string(), directory.string(), std::strerror(errno));

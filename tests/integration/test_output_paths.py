@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
 import sys
 
 import exactsplit
@@ -384,6 +385,13 @@ def test_output_to_redirected_descriptor_keeps_earlier_content(cluster, job_id, 
     with log_path.open("a") as log:
         subprocess.run([PROGRAM, "result", job_id, "--output", output_path, *cluster.arguments], stdout=log, check=True)
     assert log_path.read_text().startswith("earlier\n" + (tmp_path / "policy.json").read_text())
+
+
+def test_output_to_descriptor_of_unlinked_file(cluster, job_id, tmp_path):
+    with tempfile.TemporaryFile() as log:
+        subprocess.run([PROGRAM, "result", job_id, "--output=/dev/stdout", *cluster.arguments], stdout=log, check=True)
+        log.seek(0)
+        assert log.read().startswith((tmp_path / "policy.json").read_bytes())
 
 
 def test_output_does_not_replace_an_object_of_a_store(tmp_path):
