@@ -90,6 +90,14 @@ constexpr std::string_view kNullCheckFormat = R"(
       THEN error(concat('column ', {name}, ' has the value "', {cell}, '", but the policy decides differently for another ',
         'spelling of null; spell the values as in training, or export with --distinct-spellings')))";
 
+// A job normalizes the texts of partition directories, such as nan for the missing stratum, but DuckDB does not.
+constexpr std::string_view kStratumCheckFormat = R"(
+    ELSE if({folded_cell} IN ({folded_strata}) OR CASE TRY_CAST({cell} AS DOUBLE)
+        WHEN DOUBLE 'nan' THEN '' WHEN DOUBLE 'inf' THEN 'infinity' WHEN DOUBLE '-inf' THEN '-infinity' END IN ({folded_strata}),
+      error(concat('column ', {name}, ' has the value "', {cell}, '", but the policy spells that stratum differently; ',
+        'spell the values as in training, set hive_types for a partition column, or export with --distinct-spellings')),
+      NULL))";
+
 // SQL expressions for a split's category, its CategorySpelling and its AmbiguousNulls.
 struct CategoryOperands {
   std::string category = "s.category";
@@ -249,11 +257,21 @@ class QueryBuilder {
   // A row of an unknown stratum gets NULL, which joins no node.
   void append_trees() {
     if (!has_strata()) return append_subtree(std::nullopt, 1);
-    stratum_alias_ = add_conversion(*policy_.settings.treatment.strata, ColumnKind::kCategorical);
+    const std::string& column = *policy_.settings.treatment.strata;
+    const bool is_version = is_version_column(column);
+    stratum_alias_ = add_conversion(column, ColumnKind::kCategorical);
     tree_ = fmt::format("CASE coalesce({}, '')", stratum_alias_);
+    std::set<std::string> folded_strata;
     for (const PolicyNode* root : policy_.list_roots()) {
       tree_ += fmt::format("\n    WHEN {} THEN ", format_sql_text(*root->stratum));
       append_subtree(root->stratum, 1);
+      folded_strata.insert(format_sql_text(CategorySpelling(*root->stratum, is_version).folded_text));
+    }
+    if (checks_spellings_) {
+      tree_ +=
+          fmt::format(kStratumCheckFormat, fmt::arg("cell", stratum_alias_), fmt::arg("name", format_sql_text(column)),
+                      fmt::arg("folded_cell", format_sql_folded_spelling(stratum_alias_, is_version)),
+                      fmt::arg("folded_strata", fmt::join(folded_strata, ", ")));
     }
     tree_ += " END";
   }

@@ -159,6 +159,12 @@ class ConditionBuilder {
     static const std::regex code_pattern(R"(\d+[eE]\d+)");
     add_interval_case();
     add_case(fmt::format("{} = {}", value_, operand_), fmt::to_string(comparison_ == "="));
+    // DuckDB reads an Iceberg directory, where a space is '+', instead of the stored cell. "A+" is no spelling of "A".
+    if (text_.find(' ') != std::string::npos) {
+      add_case(
+          fmt::format("contains({0}, '+') AND trim({0}, '+') = trim(replace({1}, ' ', '+'), '+')", value_, operand_),
+          "NULL");
+    }
     if (const std::optional<std::string> digits = parse_uuid_digits(text_))
       add_case(fmt::format("replace(lower({}), '-', '') = {}", value_, format_sql_text(*digits)), "NULL");
     if (text_.find_first_not_of("0123456789") == std::string::npos)

@@ -265,3 +265,48 @@ def test_sql_filter_compares_date_text_by_time_or_fails(cluster, tmp_path):
         write_days(day, None, None, None)
         with pytest.raises(duckdb.Error, match=f'"{day}", which cannot be compared with the date 2023-07-01'):
             query_decisions(tmp_path, policy_text)
+
+
+@pytest.mark.parametrize(
+    ("stratum", "text"),
+    [(np.nan, "nan"), (None, "NaN"), (0, "-0"), (1e-7, "1e-07"), (np.inf, "inf"), (1.5, "1.50")],
+)
+def test_sql_fails_for_partition_spelling_of_stratum(cluster, tmp_path, stratum, text):
+    job = create_job(features=["x"], categorical=[])
+    job["treatment"]["strata"] = "term"
+    policy_text = cluster.compute_policy(write_job(tmp_path, job, [create_table(term=[36.0, stratum] * 600)]))
+    write_job(tmp_path, job, [create_table(term=["36", "48", "other"] * 400)])
+    assert Counter(row["stratum"] for row in query_decisions(tmp_path, policy_text)) == {"36": 400, None: 800}
+    write_job(tmp_path, job, [create_table(term=["36", text] * 600)])
+    with pytest.raises(duckdb.Error, match=f'has the value "{text}", but the policy spells that stratum differently'):
+        query_decisions(tmp_path, policy_text)
+    rows = query_decisions(tmp_path, policy_text, flags=["--distinct-spellings"])
+    assert Counter(row["stratum"] for row in rows) == {"36": 600, None: 600}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "36 months",
+        " 36 months",
+        pytest.param(
+            "A ",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="a query cannot tell it from the grade A+"
+            ),
+        ),
+    ],
+)
+def test_sql_filter_fails_for_iceberg_directory_of_its_operand(cluster, tmp_path, text):
+    job = create_job(input={"filter": [{"column": "term", "op": "!=", "value": text.strip()}]})
+    policy_text = cluster.compute_policy(
+        write_job(tmp_path, job, [create_table(term=[text, "A+", "36 months+"] * 400)])
+    )
+    assert len(query_decisions(tmp_path, policy_text)) == 800
+    directory = tmp_path / f"term={text.replace(' ', '+')}"
+    write_job(directory, job, [create_table(term=[text] * 1200)])
+    query = run_command("export", tmp_path / "policy.json", "--sql", "--training-filter").stdout
+    with duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 2}) as connection:
+        connection.read_parquet(str(directory / "data/*"), hive_partitioning=True).create_view("input")
+        with pytest.raises(duckdb.Error, match="cannot be compared"):
+            connection.sql(query).fetchall()
