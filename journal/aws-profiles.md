@@ -9,9 +9,10 @@
 | A `credential_process` that hung blocked all S3 requests | The SDK runs it without a timeout | It is killed after 30 s, and the request is unavailable with that cause |
 | A profile's `endpoint_url` was requested as `BUCKET.HOST` | Only an endpoint from the environment selected path-style requests | So does the profile's, unless it sets `addressing_style = virtual` |
 | A `credential_process` in the credentials file and upper-case key names were ignored (`aws_profile_forms_ignored`, from a tester of the clients) | botocore merges both files and ignores case. The SDK does neither | Each name is looked up in both files, in lower and upper case |
-| `[profile "loans"]` gave a 403 without a cause | The SDK's parser skips that section | Not read, because that needs a parser of our own. The denial names the profile and the expected form, also for names in mixed case |
+| `[profile "loans"]` gave a 403 without a cause | The SDK's parser skips that section | Not read. The denial names the profile and the expected form, also for names in mixed case |
 | A process ran for each request if its `Expiration` had the offset -05:00 or was after 2262, and expired keys with +05:30 were kept | The SDK's `DateTime` ignores the offset, and overflows | The parser of the AWS Common Runtime, with an upper bound |
 | After that lookup by name, `[profile default]` hid the keys or the `credential_process` of an earlier `[default]` (`aws_second_section_hides_keys`, from an independent tester) | The SDK's `GetValue` sees only a profile's last section | Its typed getters are the fallback. Upper-case names are still read only in the last section. Test: `test_reads_profile_forms_of_aws_cli` |
+| A `credential_process` with `roles[0]` was ignored, and so were the endpoint and region after it. One with a quoted ` ;` was cut (`aws_process_with_brackets_ignored`, from an independent tester) | The SDK's parser takes such a line for a section header, and ignores quotes | `AwsProfileFile` reads the command, and is the fallback for the endpoint, region and addressing style. Keys after such a line are still skipped, so the process supplies them. Tests: that one, `test_uses_endpoint_of_profile` and `test_uses_region_after_line_with_brackets` |
 
 The suspicion that `endpoint_url` is ignored was refuted: 0.4.1 reached that server.
 

@@ -18,6 +18,7 @@
 #include <system_error>
 
 #include "common/error.h"
+#include "store/aws_profile_file.h"
 
 namespace exactsplit {
 namespace {
@@ -102,7 +103,7 @@ AWSCredentials parse_process_output(const std::string& output) {
 // The section of the selected profile in the config file or the credentials file.
 class ProfileSection {
  public:
-  explicit ProfileSection(bool is_config_file) {
+  explicit ProfileSection(bool is_config_file) : is_config_file_(is_config_file) {
     Aws::Config::AWSConfigFileProfileConfigLoader loader(
         is_config_file ? Aws::Auth::GetConfigProfileFilename()
                        : Aws::Auth::ProfileConfigFileAWSCredentialsProvider::GetCredentialsProfileFilename(),
@@ -113,11 +114,11 @@ class ProfileSection {
   }
 
   [[nodiscard]] bool is_present() const { return profile_.has_value(); }
-  // If a profile has several sections, get_value sees only the last, but the SDK's typed getters see all of them.
   [[nodiscard]] std::string get_process_command() const {
-    const std::string command = get_value("credential_process");
+    const std::string command = AwsProfileFile(is_config_file_).get_value("credential_process");
     return command.empty() && profile_ ? profile_->GetCredentialProcess() : command;
   }
+  // If a profile has several sections, get_value sees only the last, but the SDK's typed getters see all of them.
   [[nodiscard]] AWSCredentials get_keys() const {
     const std::string key_id = get_value("aws_access_key_id");
     if (key_id.empty()) return profile_ ? profile_->GetCredentials() : AWSCredentials();
@@ -132,6 +133,7 @@ class ProfileSection {
     return value.empty() ? profile_->GetValue(Aws::Utils::StringUtils::ToUpper(name)) : value;
   }
 
+  bool is_config_file_;
   std::optional<Aws::Config::Profile> profile_;
 };
 

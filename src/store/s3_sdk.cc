@@ -5,12 +5,14 @@
 #include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 #include <aws/core/config/EndpointResolver.h>
 #include <aws/core/internal/AWSHttpResourceClient.h>
+#include <aws/core/utils/StringUtils.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstdlib>
 #include <mutex>
 
+#include "store/aws_profile_file.h"
 #include "store/s3_http_client.h"
 
 namespace exactsplit {
@@ -54,16 +56,37 @@ void initialize_sdk() {
 
 std::string get_endpoint_variable() { return get_first_variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}); }
 
+// As in the SDK, the file is read once, so that a process keeps its endpoint.
+const AwsProfileFile& get_config_file() {
+  static const auto* const file = new AwsProfileFile(/*is_config_file=*/true);
+  return *file;
+}
+
+// Returns the profile's region if the SDK has found none, or else an empty string.
+std::string get_fallback_region() {
+  const bool has_region = !get_first_variable({"AWS_REGION", "AWS_DEFAULT_REGION"}).empty() ||
+                          !Aws::Config::GetCachedConfigValue(Aws::Auth::GetConfigProfileName(), "region").empty();
+  return has_region ? "" : get_config_file().get_value("region");
+}
+
+bool ignores_profile_endpoint() {
+  std::string value = get_first_variable({"AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"});
+  if (value.empty()) value = get_config_file().get_value("ignore_configured_endpoint_urls");
+  return Aws::Utils::StringUtils::ToLower(value.c_str()) == "true";
+}
+
 // Returns whether the profile's server expects the bucket in the host name.
 bool requires_virtual_addressing() {
   return get_endpoint_variable().empty() &&
-         Aws::Config::GetCachedConfigValue(Aws::Auth::GetConfigProfileName(), "addressing_style") == "virtual";
+         (Aws::Config::GetCachedConfigValue(Aws::Auth::GetConfigProfileName(), "addressing_style") == "virtual" ||
+          get_config_file().get_value("s3.addressing_style") == "virtual");
 }
 
 Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options, const std::string& region) {
   Aws::S3::S3ClientConfiguration configuration(
       Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = !allows_instance_credentials()});
-  if (!region.empty()) configuration.region = region;
+  if (std::string name = region.empty() ? get_fallback_region() : region; !name.empty())
+    configuration.region = std::move(name);
   configuration.endpointOverride = options.endpoint_url.empty() ? get_configured_endpoint() : options.endpoint_url;
   configuration.useVirtualAddressing = configuration.endpointOverride.empty() || requires_virtual_addressing();
   configuration.caFile = find_ca_file();
@@ -87,7 +110,8 @@ void ensure_sdk_initialized() {
 std::string get_configured_endpoint() {
   if (std::string url = get_endpoint_variable(); !url.empty()) return url;
   ensure_sdk_initialized();
-  return Aws::Config::EndpointResolver::EndpointSource("s3", Aws::Auth::GetConfigProfileName());
+  const std::string url = Aws::Config::EndpointResolver::EndpointSource("s3", Aws::Auth::GetConfigProfileName());
+  return url.empty() && !ignores_profile_endpoint() ? get_config_file().get_s3_endpoint() : url;
 }
 
 std::shared_ptr<S3CredentialsProvider> create_credentials_provider(const S3Options& options) {

@@ -62,6 +62,12 @@ def test_job_outlives_credential_process_that_hangs_once(tmp_path, proxy):
     [
         ("keys", "credential_process = cat {directory}/output"),
         ("keys", "AWS_ACCESS_KEY_ID={key}\nAWS_SECRET_ACCESS_KEY={key}"),
+        ("config", "credential_process = env 'QUERY=roles[0]' cat {directory}/output"),
+        ("keys", "credential_process = env 'A=b ;c' \"D=e #f\" cat {directory}/output"),
+        (
+            "config",
+            "credential_process = cat {directory}/output ; it's a comment\r\n[profile b]\ncredential_process = false",
+        ),
         ("config", "CREDENTIAL_PROCESS = cat {directory}/output"),
         ("config", "aws_access_key_id={key}\naws_secret_access_key={key}\n[profile default]\nregion = us-east-1"),
         ("config", "credential_process = cat {directory}/output\n[profile default]\nregion = us-east-1"),
@@ -105,6 +111,7 @@ SERVER_SCRIPT = """
 import fcntl, http.server, socket, struct, subprocess, sys, threading
 class Handler(http.server.BaseHTTPRequestHandler):
     def do_HEAD(self):
+        print(self.headers["Authorization"], file=sys.stderr)
         self.send_error(418)
     do_GET = do_PUT = do_HEAD
 SIOCSIFFLAGS, IFF_UP = 0x8914, 1
@@ -112,6 +119,17 @@ fcntl.ioctl(socket.socket(), SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP)
 threading.Thread(target=http.server.HTTPServer(("127.0.0.1", 9000), Handler).serve_forever, daemon=True).start()
 subprocess.run(sys.argv[1:])
 """
+
+
+def log_profile_requests(tmp_path, config_text):
+    """Runs in a network namespace without a route, where a request to the default endpoint cannot leave."""
+    (tmp_path / "config").write_text(config_text)
+    environment = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
+    environment |= {"AWS_CONFIG_FILE": str(tmp_path / "config"), "AWS_EC2_METADATA_DISABLED": "true"}
+    environment["AWS_SHARED_CREDENTIALS_FILE"] = str(tmp_path / "keys")
+    command = [PROGRAM, "cluster", "credentials", "--store", f"s3://{BUCKET}/store"]
+    launcher = [*UNSHARE, "--net", sys.executable, "-c", SERVER_SCRIPT]
+    return subprocess.run([*launcher, *command], env=environment, capture_output=True, text=True).stderr
 
 
 @pytest.mark.parametrize(
@@ -122,13 +140,13 @@ subprocess.run(sys.argv[1:])
         ("endpoint_url = http://localhost:9000\ns3 =\n  addressing_style = virtual", "/store/"),
     ],
 )
-def test_uses_endpoint_of_profile(tmp_path, setting, expected_path):
-    """Runs in a network namespace without a route, where a request to the default endpoint cannot leave."""
-    (tmp_path / "config").write_text(f"[default]\nregion = us-east-1\n{setting}\n")
-    environment = {name: value for name, value in os.environ.items() if not name.startswith("AWS_")}
-    environment |= {"AWS_CONFIG_FILE": str(tmp_path / "config"), "AWS_EC2_METADATA_DISABLED": "true"}
-    environment["AWS_SHARED_CREDENTIALS_FILE"] = str(tmp_path / "keys")
-    command = [PROGRAM, "cluster", "credentials", "--store", f"s3://{BUCKET}/store"]
-    launcher = [*UNSHARE, "--net", sys.executable, "-c", SERVER_SCRIPT]
-    messages = subprocess.run([*launcher, *command], env=environment, capture_output=True, text=True).stderr
+@pytest.mark.parametrize("previous_line", ["", "credential_process = true 'roles[0]'\n"])
+def test_uses_endpoint_of_profile(tmp_path, previous_line, setting, expected_path):
+    messages = log_profile_requests(tmp_path, f"[default]\nregion = us-east-1\n{previous_line}{setting}\n")
     assert f" {expected_path}" in messages
+
+
+def test_uses_region_after_line_with_brackets(tmp_path):
+    (tmp_path / "keys").write_text(PROFILE_TEXT)
+    settings = "credential_process = true 'roles[0]'\nregion = eu-west-3\nendpoint_url = http://localhost:9000"
+    assert "/eu-west-3/s3/aws4_request" in log_profile_requests(tmp_path, f"[default]\n{settings}\n")
