@@ -50,7 +50,13 @@ paths:
       summary: Return the exact result bytes, such as the policy
       parameters: [$ref: "#/components/parameters/JobId"]
       responses:
-        "200": {$ref: "#/components/responses/Document"}
+        "200":
+          description: A JSON document or, for a freeze job, the manifest's digest and a newline
+          content:
+            application/json:
+              schema: {type: object}
+            text/plain:
+              schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{id}/outcome:
     get:

@@ -1,6 +1,8 @@
 """The HTTP API of docs/api.md, on three workers."""
 
+import contextlib
 import hashlib
+import http.client
 import json
 import re
 from concurrent.futures import ThreadPoolExecutor
@@ -232,3 +234,12 @@ def test_metrics_and_log_record_accepted_job(worker, job):
     assert set(re.findall(r"`exactsplit_(\w+)", (REPOSITORY / "docs/deployment.md").read_text())) == set(metrics)
     record = next(record for record in worker.read_log_records() if record.get("job_id") == job_id)
     assert set(record) == {"time", "level", "worker", "job_id", "message"}
+
+
+@pytest.mark.parametrize(("kind", "expected"), [("train", "application/json"), ("freeze", "text/plain")])
+def test_result_has_content_type_of_its_bytes(worker, job, kind, expected):
+    job_path = worker.submit_job(job, kind=kind)
+    worker.wait_for_result(job_path)
+    with contextlib.closing(http.client.HTTPConnection(worker.address, timeout=60)) as connection:
+        connection.request("GET", job_path + "/result", headers=worker.authorization)
+        assert connection.getresponse().getheader("Content-Type") == expected

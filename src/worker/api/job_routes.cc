@@ -217,7 +217,11 @@ HttpResponse get_result(ApiContext& context, const HttpRequest& request) {
   auto outcome = find_outcome(context, request);
   if (outcome->state != OutcomeState::kSucceeded)
     return create_error_response(outcome->state == OutcomeState::kRefused ? 400 : 500, outcome->error);
-  if (!outcome->large_object) return {.body = outcome->result};
+  if (!outcome->large_object) {
+    HttpResponse response{.body = outcome->result};
+    if (!outcome->result.starts_with('{')) response.content_type = "text/plain";  // The digest from a freeze job.
+    return response;
+  }
   const VerifiedObject object = *outcome->large_object;
   const uint64_t header_size = outcome->header_size;
   outcome.reset();  // A request that waits must hold no memory.
