@@ -61,7 +61,8 @@ def _check_files(
     Iceberg identifies a column by its field id, and a job by its name.
     """
     fields = {_escape_column_name(field.name): field for field in schema} | {field.name: field for field in schema}
-    if absent_names := sorted(set(columns or ()) - fields.keys()):
+    job_names = set(() if columns is None else columns)
+    if absent_names := sorted(job_names - fields.keys()):
         raise ValueError(f"it has no column {absent_names[0]!r}")
     mapped_ids = {name: field.field_id for field in table.name_mapping() or [] for name in field.names}
 
@@ -85,11 +86,11 @@ def _check_files(
             )
         values = []
         for name, text in parse_directories(file.file_path):
-            if name in (fields if columns is None else columns) and name not in stored_ids:
+            if name in (fields if columns is None else job_names) and name not in stored_ids:
                 value = _get_partition_value(table, file, fields[name])
                 check_directory_value(file.file_path, name, text, value)
                 values.append((name, text, value))
-        for name in sorted(set(columns or ()) - stored_ids.keys() - {name for name, _, _ in values}):
+        for name in sorted(job_names - stored_ids.keys() - {name for name, _, _ in values}):
             if (escaped_name := _escape_column_name(name)) in stored_ids:
                 raise ValueError(
                     f"{file.file_path!r} stores the column {name!r} as {escaped_name!r}; use that name in the job and "

@@ -4,6 +4,7 @@ from datetime import date
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
@@ -120,3 +121,7 @@ def test_checks_directory_of_escaped_column_only_if_job_may_read_it():
         with pytest.raises(RefusedError, match="partition value loan-type='a b'"):
             list_iceberg_files(table, columns=columns)
     assert list_iceberg_files(table, columns=["loan_x2Dtype"]) == ["/loan-type=a+b/0.parquet"]
+
+
+def test_columns_may_be_a_pandas_index():
+    assert list_iceberg_files(create_mock_table(), columns=pd.Index(["x", "p"])) == ["/data/0.parquet"]
