@@ -237,6 +237,10 @@ std::vector<Lease> WorkerDirectory::list_fresh_leases(const std::string& name_pr
   const Clock::time_point now = Clock::now();
   const milliseconds allowance = get_outage_allowance() + std::chrono::duration_cast<milliseconds>(now - start_time);
   const std::scoped_lock lock(mutex_);
+  for (auto& [incarnation, termination] : terminations_) {
+    for (const auto& [name, removal_time] : termination.removal_times)
+      termination.has_renewed |= removal_time < start_time && std::ranges::count(entries, name, &StoreEntry::key) != 0;
+  }
   LeaseListing listing = lease_classifier_.classify_leases(std::move(entries), name_prefix, now, allowance);
   std::ranges::sample(listing.obsolete_names, std::back_inserter(obsolete_names_), kMaxRemovalsPerListing,
                       std::minstd_rand(std::random_device()()));
@@ -287,12 +291,11 @@ void WorkerDirectory::remove_lease(const WorkerIdentity& identity) {
 void WorkerDirectory::schedule_removals() {
   std::erase_if(fresh_leases_, [this](const Lease& lease) {
     const auto termination = terminations_.find(lease.identity.incarnation);
-    if (termination == terminations_.end()) return false;
+    if (termination == terminations_.end() || termination->second.has_renewed) return false;
     const auto [removal, is_new] =
         termination->second.removal_times.try_emplace(encode_lease_name(lease), Clock::time_point::max());
     if (is_new) obsolete_names_.push_back(removal->first);
-    // A lease that is listed after its removal was renewed, so its holder lives.
-    return removal->second >= listing_time_;
+    return true;
   });
   if (!obsolete_names_.empty()) maintenance_task_.wake();
 }

@@ -85,6 +85,7 @@ class WorkerDirectory {
     Clock::time_point time;
     // By lease name. The maximum while the removal is pending.
     std::map<std::string, Clock::time_point> removal_times;
+    bool has_renewed = false;  // One of those names was listed after its removal, so the worker is alive.
   };
 
   // These return the delay until their next call.

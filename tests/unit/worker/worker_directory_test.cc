@@ -168,6 +168,20 @@ TEST_F(WorkerDirectoryTest, ListsTerminatedPeerAgainOnceItRenewsItsLease) {
   EXPECT_TRUE(wait_until([&] { return workers_.list_workers(0ms).size() == 2; }));
 }
 
+TEST_F(WorkerDirectoryTest, KeepsNewKeyOfTerminatedPeerThatHasRenewedItsLease) {
+  workers_.acquire_lease();
+  const Lease lease{kPeerLease.identity, 3600s};
+  write_lease(lease);
+  ASSERT_EQ(workers_.list_workers(0ms).size(), 2);
+  workers_.remove_lease(lease.identity);
+  ASSERT_TRUE(wait_until([&] { return !store_->contains("leases/pool," + encode_lease_name(lease)); }));
+  write_lease(lease);
+  ASSERT_TRUE(wait_until([&] { return workers_.list_workers(0ms).size() == 2; }));
+  write_lease({lease.identity, 1800s});
+  store_->remove("leases/pool," + encode_lease_name(lease));
+  EXPECT_EQ(workers_.list_workers(0ms).size(), 2);
+}
+
 TEST_F(WorkerDirectoryTest, GivesFirstWorkerOfLargeSampleALowRank) {
   for (int index = 0; index < 10; ++index) write_lease({create_identity(UINT64_MAX - index, 1 + index), 3600s});
   WorkerDirectory workers(*store_, "pool", create_identity(UINT64_MAX - 100, 99));
