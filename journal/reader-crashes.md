@@ -25,7 +25,8 @@ job. Earlier releases read the new records.
 **Test.** `test_restarted_workers_refuse_shared_file_without_reading_it`.
 
 **Open.** The first members still crash together (`test_shared_file_crashes_at_most_three_workers`). Any page may be at fault, so preventing
-that would limit a job on one file to two workers.
+that would limit a job on one file to two workers. Two designs were rejected without building them. A first read by one member misses a fault in
+any other page. A worker that survived its fatal signal might count with corrupt memory. What remains is to run readers in processes of their own.
 
 **Cost.** Three unrelated crashes on two machines refuse a job on one file. After two crashes, a proposer decodes the file list.
 
@@ -44,10 +45,14 @@ file, and the rules for rows apply. Only the process's own fatal signal writes o
 
 **Cost.** One field in the record, two in an inspection request, and one listing for each inventory attempt but the acceptor's first.
 
-## Open: inventory crashes on different files
+## Inventory crashes on different files
 
 **Found by** an independent tester of the fixes: `all_footers_crash_many_workers`. With 64 files that each crash their reader, 4 to 6 of 6 workers ended.
 
-**Cause.** `assess_inventory_crashes` pairs only crashes with the same URI, and parallel inspections crash on different files.
+**Cause.** `assess_inventory_crashes` paired only crashes with the same URI, and parallel inspections crash on different files.
 
-**Test.** `test_inventory_crashes_on_different_files_end_at_most_three_workers` is expected to fail. No fix was tried.
+**Fix.** Any three crashes during one job's inventory refuse it, with all their files. After two on one machine, other workers try first.
+
+**Test.** `test_inventory_crashes_on_different_files_end_at_most_three_workers`.
+
+**Limit.** Peers that already share an inspection can crash together, as the members that share a file do.

@@ -20,7 +20,22 @@ Without a team, each shard goes to one thief in a step. After a crash, no teams 
 
 **Test.** `tests/fault/test_reader_crashes.py`, and `StealingTest.FormsNoTeamsAfterAReaderHasCrashed`.
 
-**Limit.** A third worker gets the rows if the next plan precedes the record of the second crash. The bound is for one shard: a file that is divided
+**Limit.** The bound is for one shard: a file that is divided
 among many members can crash each, and preventing that would leave a job on one file two workers.
 
 **Cost.** One protocol field. Uncached passes over a shared mount may send more tables, and a member with one shard gets help from only one other. Neither was timed.
+
+## A third crash
+
+**Found by** a review of the promises. The second member of a team crashed during the poll after the first crash, and the plan gave the rows to a third worker.
+
+**Cause.** The proposer read the crash records only before its poll.
+
+**Fix.** After a crash, it reads them again before it stores a plan.
+
+**Test.** `test_rows_of_team_crash_only_two_workers`.
+
+**Cost.** Two listings and the reads of the records, for each plan of a job with a crash.
+
+**Open.** A second reader may crash after the plan, so the case `after_plan` is expected to fail. Waiting for it was rejected: a read that will crash
+looks like one that blocks for ever, whose rows must move.

@@ -10,6 +10,7 @@ FRAME_PREFIX = struct.Struct("<4sII12x")  # See src/net/peer/frame.cc.
 # Field numbers of Message in proto/protocol.proto.
 EPOCH = 2
 STEP_INDEX = 4
+POLL = 6
 REPORT = 14
 START = 15
 PARTIAL = 16

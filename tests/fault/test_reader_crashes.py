@@ -9,9 +9,9 @@ import pyarrow.parquet
 import pytest
 from deployment import Deployment, replace_input
 from fault_cluster import FaultCluster
-from faults import intercept_frames
+from faults import block_frames, intercept_frames
 from file_faults import FileFaults
-from proxy import START, STEAL_REPLY
+from proxy import POLL, START, STEAL_REPLY
 from stalled_member import ROW_COUNT, is_grant, submit_stealable_job
 from support.program import wait_until
 
@@ -72,6 +72,67 @@ def test_shared_rows_crash_at_most_three_workers(tmp_path, job, file_faults, tea
         for node in nodes:
             node.is_started = False  # That third crash may follow the outcome.
     assert count_crashes() <= 3
+
+
+@pytest.mark.parametrize(
+    ("second_crash_time", "failure_timeout"),
+    [
+        ("during_poll", 10),
+        pytest.param(
+            "after_plan",
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a plan does not wait for a slow reader"
+            ),
+        ),
+    ],
+)
+def test_rows_of_team_crash_only_two_workers(tmp_path, job, file_faults, second_crash_time, failure_timeout):
+    job = replace(job, case=replace(job.case, parameters={"team_size": WORKER_COUNT}))
+    faults = [FileFaults(file_faults.library_path, tmp_path / f"faults{index}") for index in range(WORKER_COUNT)]
+    with FaultCluster(tmp_path, "proxy", failure_timeout=failure_timeout) as cluster:
+        nodes = [
+            cluster.add_nodes(1, "--reduction-radix", WORKER_COUNT, launcher=fault.launcher)[0] for fault in faults
+        ]
+        lock, pass_event = threading.Lock(), threading.Event()
+
+        def enable_faults_at_pass(frame):
+            with lock:
+                is_start = frame.get_body_field() == START and frame.get_step_index() == job.step_index
+                if is_start and not pass_event.is_set():
+                    for fault in faults:
+                        (fault.directory / "blocked_read").symlink_to(f"*/{FAULTY_FILE}")
+                    pass_event.set()
+
+        def list_readers():
+            return [fault for fault in faults if fault.get_marker("blocked_read").is_symlink()]
+
+        def unblock_reads(fault):
+            (fault.directory / "blocked_read").unlink(missing_ok=True)
+
+        def count_crashes():
+            return len(list(cluster.store.glob("jobs/*/crashes/[0-9]*")))
+
+        with intercept_frames(cluster, enable_faults_at_pass):
+            submitted_job = submit_stealable_job(cluster, job, nodes[0])
+            wait_until(lambda: len(list_readers()) == 2)
+        for fault in faults:
+            (fault.directory / "crash_on_read").symlink_to(f"*/{FAULTY_FILE}")
+        first_reader, second_reader = list_readers()
+        with block_frames(cluster, lambda frame: frame.get_body_field() == POLL and count_crashes() > 0) as polls:
+            unblock_reads(first_reader)
+            wait_until(lambda: polls)
+            if second_crash_time == "during_poll":
+                unblock_reads(second_reader)
+                wait_until(lambda: count_crashes() == 2)
+        wait_until(lambda: len(list_readers()) > 2 or (cluster.store / "outcomes" / submitted_job.job_id).exists())
+        for fault in faults:
+            unblock_reads(fault)
+        wait_until(lambda: count_crashes() == len(list_readers()))
+        assert cluster.wait_for_outcome(submitted_job)["state"] == "refused"
+        for node in nodes:
+            node.is_started = False
+    assert count_crashes() == 2
 
 
 def start_workers(deployment, file_faults):
@@ -193,7 +254,6 @@ def test_inventory_requests_crash_at_most_three_workers(tmp_path, file_faults):
         assert count_live_workers(workers) >= WORKER_COUNT - 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only inventory crashes on the same file count")
 def test_inventory_crashes_on_different_files_end_at_most_three_workers(tmp_path, file_faults):
     """If all files crash their readers, a parallel inspection crashes on any of them. This test selects the file."""
     with Deployment(tmp_path) as deployment:

@@ -8,6 +8,9 @@
 namespace exactsplit {
 namespace {
 
+// Two crashes at different rows or files may be unrelated.
+constexpr size_t kMinCrashCount = 3;
+
 RangeSet decode_rows(const wire::CrashRecord& crash) {
   RangeSet rows;
   for (const wire::Range& range : crash.rows()) rows.insert(decode_range(range));
@@ -63,26 +66,33 @@ CrashHistory assess_crashes(const std::vector<wire::CrashRecord>& crashes, const
   return history;
 }
 
+bool has_independent_crashes(const std::vector<wire::CrashRecord>& crashes,
+                             const std::vector<WorkerIdentity>& workers) {
+  for (size_t index = 0; index < crashes.size(); ++index) {
+    for (size_t other_index = 0; other_index < index; ++other_index) {
+      if (are_independent(crashes[other_index], crashes[index], workers)) return true;
+    }
+  }
+  return false;
+}
+
 InventoryCrashHistory assess_inventory_crashes(std::vector<wire::CrashRecord> crashes,
                                                const std::vector<WorkerIdentity>& workers) {
   std::erase_if(crashes, [](const wire::CrashRecord& crash) { return !crash.rows().empty(); });
-  // Each file counts as one row, whose number is the index of its first crash.
+  std::set<std::string> uris;
   for (wire::CrashRecord& crash : crashes) {
-    const uint64_t index = std::ranges::find(crashes, crash.uri(), &wire::CrashRecord::uri) - crashes.begin();
-    *crash.add_rows() = encode_range({index, index + 1});
+    uris.insert(crash.uri());
+    *crash.add_rows() = encode_range({0, 1});  // The inventory counts as one row.
   }
   CrashHistory row_history = assess_crashes(crashes, workers);
   InventoryCrashHistory history{.suspected_readers = std::move(row_history.suspected_readers)};
-  for (const RowRange& range : row_history.refused_rows.get_ranges()) {
-    for (uint64_t index = range.begin; index < range.end; ++index) history.refused_uris.push_back(crashes[index].uri());
-  }
+  if (!row_history.refused_rows.empty() && (uris.size() == 1 || crashes.size() >= kMinCrashCount))
+    history.refused_uris.assign(uris.begin(), uris.end());
   return history;
 }
 
 RangeSet find_crashing_files(const std::vector<wire::CrashRecord>& crashes, const std::vector<WorkerIdentity>& workers,
                              const std::vector<RowRange>& file_rows) {
-  // In a job with one large file, two crashes at different rows may be unrelated.
-  constexpr size_t kMinCrashCount = 3;
   std::map<size_t, std::set<const wire::CrashRecord*>> crashes_by_file_index;
   for (const wire::CrashRecord& crash : crashes) {
     const RangeSet rows = decode_rows(crash);
@@ -95,12 +105,9 @@ RangeSet find_crashing_files(const std::vector<wire::CrashRecord>& crashes, cons
   }
   RangeSet rows;
   for (const auto& [file_index, file_crashes] : crashes_by_file_index) {
-    const auto has_independent_crash = [&](const wire::CrashRecord* first) {
-      return std::ranges::any_of(file_crashes, [&](const wire::CrashRecord* second) {
-        return first != second && are_independent(*first, *second, workers);
-      });
-    };
-    if (file_crashes.size() >= kMinCrashCount && std::ranges::any_of(file_crashes, has_independent_crash))
+    std::vector<wire::CrashRecord> records;
+    for (const wire::CrashRecord* crash : file_crashes) records.push_back(*crash);
+    if (records.size() >= kMinCrashCount && has_independent_crashes(records, workers))
       rows.insert(file_rows[file_index]);
   }
   return rows;

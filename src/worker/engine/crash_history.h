@@ -20,12 +20,16 @@ struct CrashHistory {
 // A machine is the host of a worker's address. Each record that names no address counts as another machine.
 CrashHistory assess_crashes(const std::vector<wire::CrashRecord>& crashes, const std::vector<WorkerIdentity>& workers);
 
+// Returns false if one worker, or one of several machines, may have caused all of `crashes`.
+bool has_independent_crashes(const std::vector<wire::CrashRecord>& crashes, const std::vector<WorkerIdentity>& workers);
+
 struct InventoryCrashHistory {
   std::vector<std::string> refused_uris;  // An empty one stands for crashes outside the inspection of a file.
   std::set<Incarnation> suspected_readers;
 };
 
-// Applies the rules of assess_crashes to the files whose inspection has crashed.
+// Applies the rules of assess_crashes to the files whose inspection has crashed. A parallel inspection may crash on
+// any of its files, so the rules for one machine and for three crashes also apply across files.
 InventoryCrashHistory assess_inventory_crashes(std::vector<wire::CrashRecord> crashes,
                                                const std::vector<WorkerIdentity>& workers);
 

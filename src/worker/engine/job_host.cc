@@ -435,7 +435,7 @@ void JobHost::perform_action(const ListWorkers& /*action*/) {
 void JobHost::perform_action(const StorePlan& action) {
   call_store(
       [action, &job_store = resources_.services.job_store](JobLoader& loader) -> Reply {
-        const PlanPointer plan = loader.get_recovery_store().store_plan(action.plan);
+        const PlanPointer plan = loader.store_plan(action.plan);
         // A cancellation by release 0.4 does not abort the output, and reaches only the members of a stored plan.
         if (plan->get_epoch() == 1 && loader.load_record()->kind == "apply" &&
             job_store.has_outcome(*loader.load_record())) {

@@ -379,6 +379,25 @@ void JobLoader::check_inventory_crashes() {
         "cannot build the inventory: it has crashed 2 workers of this machine; waiting for another worker");
 }
 
+CrashHistory JobLoader::check_row_crashes(const std::vector<wire::CrashRecord>& crashes, const wire::JobSummary& job,
+                                          const std::vector<WorkerIdentity>& workers) {
+  CrashHistory history = assess_crashes(crashes, workers);
+  if (crashes.size() < 2) return history;
+  const std::shared_ptr<const Dataset> dataset = load_dataset(job.inventory_digest());
+  if (job.reads_files()) history.refused_rows.insert(find_crashing_files(crashes, workers, dataset->list_file_rows()));
+  if (!history.refused_rows.empty()) throw_crash_refusal(describe_dataset_rows(dataset.get(), history.refused_rows));
+  return history;
+}
+
+PlanPointer JobLoader::store_plan(const PlanPointer& plan) {
+  // The second reader of the crashed rows may have crashed during the poll.
+  if (plan->get_content().has_crashed_reader() && !plan->is_suspended()) {
+    check_row_crashes(get_recovery_store().load_crashes(), plan->get_content().job(),
+                      resources_.services.worker_directory.list_workers({}));
+  }
+  return get_recovery_store().store_plan(plan);
+}
+
 void JobLoader::run_inventory_attempt(bool is_new_job, const std::function<void(FileListMemory&)>& attempt) {
   if (!is_new_job) check_inventory_crashes();
   const ReadingScope scope(job_id_, {}, record_checksum_);
@@ -473,13 +492,7 @@ void JobLoader::complete_snapshot(const LoadStoreSnapshot& request, bool is_new_
     });
   }
   const std::vector<wire::CrashRecord> crashes = get_recovery_store().load_crashes();
-  CrashHistory history = assess_crashes(crashes, snapshot.leased_workers);
-  if (crashes.size() > 1) {
-    const std::shared_ptr<const Dataset> dataset = load_dataset(snapshot.job.inventory_digest());
-    if (snapshot.job.reads_files())
-      history.refused_rows.insert(find_crashing_files(crashes, snapshot.leased_workers, dataset->list_file_rows()));
-    if (!history.refused_rows.empty()) throw_crash_refusal(describe_dataset_rows(dataset.get(), history.refused_rows));
-  }
+  CrashHistory history = check_row_crashes(crashes, snapshot.job, snapshot.leased_workers);
   snapshot.has_crashed_reader = !crashes.empty();
   snapshot.crashing_rows = std::move(history.crashing_rows);
   snapshot.suspected_readers = std::move(history.suspected_readers);

@@ -20,6 +20,7 @@
 namespace exactsplit {
 
 class MissingBucketError;
+struct CrashHistory;
 struct Inventory;
 
 // Reads one job's stored objects, and owns what its tasks use. Methods that load block, and throw as the store does.
@@ -75,6 +76,8 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
 
   // Pins the inventory if the job has no plan. Throws kRefused if the same rows have crashed two readers.
   StoreSnapshot load_snapshot(const LoadStoreSnapshot& request);
+  // Calls RecoveryStore::store_plan, unless the crashes since that snapshot refuse the job.
+  PlanPointer store_plan(const PlanPointer& plan);
 
   // Returns null if no dataset is loaded. Does not block. Before load_context, only the event loop may use the result.
   [[nodiscard]] const Dataset* find_dataset() const;
@@ -113,6 +116,9 @@ class JobLoader : public std::enable_shared_from_this<JobLoader> {
   void run_inventory_attempt(bool is_new_job, const std::function<void(FileListMemory&)>& attempt);
   // Throws kRefused if a file has crashed its inspectors, and kUnavailable while another worker should try first.
   void check_inventory_crashes();
+  // Throws kRefused if `crashes` show that some rows cannot be read.
+  CrashHistory check_row_crashes(const std::vector<wire::CrashRecord>& crashes, const wire::JobSummary& job,
+                                 const std::vector<WorkerIdentity>& workers);
   wire::JobSummary summarize_job(bool is_new_job);
   wire::JobSummary create_summary(const std::shared_ptr<const Inventory>& inventory);
   // Adds what planning needs to `snapshot`. Its latest_plan, if there is one, is set.

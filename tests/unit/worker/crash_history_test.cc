@@ -60,6 +60,17 @@ TEST(CrashHistoryTest, RefusesFileAfterThreeCrashesUnlessOneMachineOrWorkerHasAl
   EXPECT_TRUE(find_files({concurrent[0], create_crash("a:1", 20), create_crash("a:1", 40)}, kOneMachine).empty());
 }
 
+TEST(CrashHistoryTest, RefusesInventoryOnlyAfterThreeCrashesOnDifferentFiles) {
+  std::vector<wire::CrashRecord> crashes;
+  for (const std::string name : {"a", "b", "c"}) {
+    EXPECT_TRUE(assess_inventory_crashes(crashes, kTwoMachines).refused_uris.empty());
+    crashes.push_back(create_crash(name + ":1", 0));
+    crashes.back().clear_rows();
+    crashes.back().set_uri(name);
+  }
+  EXPECT_THAT(assess_inventory_crashes(crashes, kTwoMachines).refused_uris, ElementsAre("a", "b", "c"));
+}
+
 TEST(CrashHistoryTest, ReadsRecordsOfEarlierReleases) {
   wire::CrashRecord crash;
   ASSERT_TRUE(crash.ParseFromString(encode_range_set(kRows).SerializeAsString()));
