@@ -13,3 +13,6 @@ needs `x-amz-request-id`, or else a GET of one byte that gives a code. Requiring
 **Tests.** `test_gateway_404_changes_no_result`, and three cases of `S3FaultTest`.
 
 **Cost.** One GET for each absent key on a server without that header. With an endpoint that is no S3 server, a job waits instead of being refused.
+
+**Other statuses.** A second tester showed the same for a maintenance page with 405, and a redirection to one (`gateway_405_refuses_apply`).
+302, 303, 405, 410, 421 and 423 are now transient if they have neither an S3 error code nor a request id. The same test covers 302 and 405.

@@ -30,6 +30,15 @@ constexpr auto kInvalidLocationCodes =
     std::to_array<std::string_view>({"InvalidBucketName", "InvalidObjectName", "InvalidURI", "KeyTooLongError",
                                      "XMinioInvalidObjectName", "XMinioInvalidResourceName"});
 
+// Returns whether a gateway may have sent its maintenance page, or a redirection to it, in place of the server's
+// response.
+bool is_gateway_outage(const S3Error& error) {
+  constexpr std::array kStatuses = {302, 303, 405, 410, 421, 423};
+  return is_unexplained_not_found(error) ||
+         (std::ranges::count(kStatuses, static_cast<int>(error.GetResponseCode())) != 0 &&
+          error.GetExceptionName().empty() && !error.ResponseHeaderExists("x-amz-request-id"));
+}
+
 }  // namespace
 
 // The response to a HEAD request has no error code.
@@ -48,8 +57,7 @@ bool is_transient(const S3Error& error) {
   if (status == 501) return false;
   // Below 300, the connection failed or the response is incomplete. 409 reports a concurrent conditional write.
   return status < 300 || status >= 500 || status == 307 || status == 408 || status == 409 || status == 499 ||
-         error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT || is_throttling(error) ||
-         is_unexplained_not_found(error);
+         error.GetErrorType() == Aws::S3::S3Errors::REQUEST_TIMEOUT || is_throttling(error) || is_gateway_outage(error);
 }
 
 S3Error create_response_error(const std::string& message) {
@@ -86,8 +94,7 @@ void throw_request_error(const S3Error& error, std::string_view operation, const
   const int status = static_cast<int>(error.GetResponseCode());
   const bool is_denied = is_denial(error);
   std::string remedy = is_archived(error) ? "; the object is archived: restore it, or exclude it" : "";
-  if (is_unexplained_not_found(error))
-    remedy = "; the response has no S3 error code: check AWS_ENDPOINT_URL and its gateway";
+  if (is_gateway_outage(error)) remedy = "; the response has no S3 error code: check AWS_ENDPOINT_URL and its gateway";
   if (is_denied) {
     remedy =
         "; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set EXACTSPLIT_INSTANCE_CREDENTIALS=1 to use instance "

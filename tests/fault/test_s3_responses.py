@@ -108,7 +108,8 @@ def test_cut_responses_change_no_result(tmp_path, cluster, uses_tls):
         assert not cutter.list_unfinished_kinds()
 
 
-def test_gateway_404_changes_no_result(tmp_path, cluster):
+@pytest.mark.parametrize("status", [302, 404, 405])
+def test_gateway_404_changes_no_result(tmp_path, cluster, status):
     tables = [create_table(seed=seed) for seed in range(2)]
     expected_policy = cluster.compute_policy(write_job(tmp_path, create_job(), tables))
     lock, request_counts = threading.Lock(), Counter()
@@ -121,7 +122,7 @@ def test_gateway_404_changes_no_result(tmp_path, cluster):
         if has_route:
             return handler.forward_request()
         body = b"" if handler.command == "HEAD" else b"404 page not found\n"
-        return handler.wfile.write(b"HTTP/1.1 404 Not Found\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+        return handler.wfile.write(b"HTTP/1.1 %d Gateway\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
 
     with (
         run_fault_proxy(tmp_path) as proxy,
