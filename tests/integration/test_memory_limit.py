@@ -3,9 +3,11 @@
 import json
 import re
 import shutil
+import sys
 
 import numpy as np
 import pytest
+from deployment import Deployment
 from support.jobs import create_job, create_table, generate_job, write_job
 from support.program import run_command
 
@@ -77,3 +79,11 @@ def test_accepts_65535_bins_when_data_needs_little_memory(
     job = create_job(features=["value", "channel"], treatment=treatment, max_bins=65535, cutoffs=None)
     job_path = write_job(tmp_path, job, [create_table(row_count, **columns)])
     assert run_within_limit(job_path, memory_limit)["row_count"] == row_count
+
+
+def test_peak_memory_metric_omits_the_launcher(tmp_path):
+    script = "import os, sys; allocation = b'a' * (1 << 30); os.execv(sys.argv[1], sys.argv[1:])"
+    with Deployment(tmp_path) as deployment:
+        worker = deployment.start_worker(launcher=[sys.executable, "-c", script])
+        metrics = worker.send_request("GET", "/metrics").body.decode()
+        assert 0 < float(re.search(r"^\w*peak_resident_memory_bytes (\S+)$", metrics, re.MULTILINE)[1]) < 1 << 30

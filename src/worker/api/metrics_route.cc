@@ -2,10 +2,10 @@
 #include <prometheus/gauge.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
-#include <sys/resource.h>
 
 #include "net/peer/transport.h"
 #include "worker/api/handler.h"
+#include "worker/engine/run_report.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
 
@@ -44,12 +44,10 @@ void add_job_metrics(MetricSnapshot& metrics, const ApiContext& context, const E
 }
 
 void add_resource_metrics(MetricSnapshot& metrics, const EngineOptions& options, const EngineStatistics& engine) {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
   metrics.add_counter("task_seconds_total", "Time that threads spent in tasks", engine.task_seconds);
   metrics.add_gauge("threads", "The value of --threads", options.thread_count);
   metrics.add_gauge("memory_limit_bytes", "The value of --memory-limit", options.memory_limit);
-  metrics.add_gauge("peak_resident_memory_bytes", "Peak resident memory", 1024.0 * usage.ru_maxrss);
+  metrics.add_gauge("peak_resident_memory_bytes", "Peak resident memory", measure_process().peak_memory_bytes());
   metrics.add_gauge("cache_memory_bytes", "Cached data in memory", engine.cache_memory_bytes);
   metrics.add_gauge("cache_disk_bytes", "Cached data on disk", engine.cache_disk_bytes);
 }
