@@ -404,6 +404,12 @@ bool JobStore::restore_record(const IndexEntry& entry) {
   return bytes.has_value();
 }
 
+bool JobStore::restore_indexed_record(const std::string& job_id) {
+  return is_job_id(job_id) && std::ranges::any_of(list_index_entries(store_, pool_id_), [&](const IndexEntry& entry) {
+           return entry.job_id == job_id && restore_record(entry);
+         });
+}
+
 void JobStore::restore_index_entry(const JobRecord& record) {
   if (record.pool_id.empty() || store_.probe_object(get_index_key(record.pool_id, record))) return;
   put_index_entry(record.pool_id, record);
