@@ -240,3 +240,23 @@ def test_late_part_of_cancelled_job_does_not_follow_the_replacement_of_its_claim
     wait_until(lambda: late_writer.request_document("/v1/workers/self")["active_job_count"] == 0)
     scenario.resume_writer()
     scenario.assert_state(observer.wait_for_outcome(job_path), "succeeded", row_count=1000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each job keeps its memory for the stall timeout")
+def test_jobs_with_a_full_output_yield_their_memory_before_the_stall_timeout(scenario):
+    scenario.writer.stop_process()
+    scenario.deployment.memory_limit = "256MiB"
+    # The stall timeout, 160 s, exceeds every timeout of this test.
+    worker = scenario.deployment.start_worker("--failure-timeout", "8s", launcher=scenario.file_faults.launcher)
+    job_paths = []
+
+    def is_queued():
+        return "memory" in worker.request_document(job_paths[-1])["progress"]["detail"]
+
+    with scenario.file_faults.enable_fault("full_disk", f"{scenario.output}/*"):
+        while not job_paths or not is_queued():
+            job_paths.append(scenario.submit_job(worker, output=scenario.output / str(len(job_paths))))
+            wait_until(lambda: is_queued() or worker.request_document(job_paths[-1])["progress"]["epoch"] > 0)
+        job_path = worker.submit_job(scenario.job)
+        wait_until(lambda: worker.request_document(job_path)["state"] == "succeeded", timeout=100)
+    assert {worker.wait_for_outcome(job_path)["state"] for job_path in job_paths} == {"succeeded"}
