@@ -52,3 +52,32 @@ because workers with the same volumes have different directories above them, and
 **Test.** `test_job_waits_for_long_absent_holder_of_a_partition`, whose second case is expected to fail.
 
 **Cost.** If each partition is a bind mount and one is removed for good, the job waits, as it does for volumes on other devices.
+
+## A holder that declined the job counted as lacking the file
+
+**Found by** an independent tester of the core: `declining_holder_refused_as_deleted`.
+
+**Symptom.** The only worker with a partition had another release or too little memory. The job was refused as "deleted".
+
+**Cause.** Every reply counted as an answer, but only a worker that admits the job looks for the file.
+
+**Fix.** A worker that declines counts as unresponsive. One with too little memory always declines, and would prevent every refusal. So the host
+asks those for the file's path over HTTP before it refuses. They count as polled from then on, because the selection prefers all others.
+
+**Tests.** `test_job_waits_for_only_holder_with_another_release`, `test_job_waits_for_only_holder_with_too_little_memory`, and for the
+refusal `test_refuses_deleted_file_beside_worker_with_too_little_memory`.
+
+**Cost.** An internal route. A deleted file is not refused until a rolling upgrade has ended.
+
+## A restarting worker kept the job and its memory forever
+
+**Found by** the same tester: `deleted_file_holds_memory`.
+
+**Symptom.** While any worker restarted every 12 failure timeouts, the job stayed in epoch 1, and a later job stayed queued.
+
+**Cause.** Each lost lease restarted the confirmation, and a job with a deleted file was suspended only for an unresponsive worker.
+
+**Fix.** The loss of a worker that lacked the file restarts nothing. An unconfirmed job is suspended after 40 failure timeouts. A first attempt
+with 20 raced with the confirmation, which a suspension restarts: one refusal took 32 s instead of 11 s.
+
+**Test.** `test_job_on_deleted_file_releases_memory_while_another_worker_restarts`.

@@ -3,13 +3,14 @@
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import pyarrow.parquet
 import pytest
 from deployment import FINAL_STATES, Deployment, replace_input
 from store_backup import kill_worker
 from support.jobs import create_job, create_table
-from support.program import UNSHARE
+from support.program import UNSHARE, wait_until
 
 FAST_TIMEOUTS = ("--failure-timeout", "0.5s")
 
@@ -67,6 +68,67 @@ def test_refuses_deleted_file_on_shared_path(deployment, tmp_path, change, worke
     assert status["state"] == "refused" and "deleted" in status["error"]
     named_paths = [path for path in paths if str(path) in status["error"]]
     assert named_paths and not any(path.exists() for path in named_paths)
+
+
+def start_limited_worker(deployment, memory_limit, launcher=()):
+    previous_limit, deployment.memory_limit = deployment.memory_limit, memory_limit
+    worker = deployment.start_worker(*FAST_TIMEOUTS, launcher=launcher)
+    deployment.memory_limit = previous_limit
+    return worker
+
+
+def generate_wide_job(deployment):
+    """Returns a job that exceeds --memory-limit 128MiB, and the second of its two files."""
+    deployment.memory_limit = "512MiB"
+    job = deployment.generate_job("--files", 2, row_count=5000, feature_count=1000)
+    return job, max(Path(job["input"]["paths"][0]).glob("*.parquet"))
+
+
+def test_refuses_deleted_file_beside_worker_with_too_little_memory(deployment):
+    job, path = generate_wide_job(deployment)
+    worker, *_ = [deployment.start_worker(*FAST_TIMEOUTS) for _ in range(2)]
+    start_limited_worker(deployment, "128MiB")
+    job = pin_files(worker, job)
+    path.unlink()
+    status = worker.wait_for_outcome(worker.submit_job(job, worker_count=1))
+    assert status["state"] == "refused" and "deleted" in status["error"]
+
+
+def test_job_waits_for_only_holder_with_too_little_memory(deployment, tmp_path):
+    job, path = generate_wide_job(deployment)
+    (tmp_path / "unmounted/data").mkdir(parents=True)
+    holder_launcher = ["env", f"--chdir={path.parents[1]}"]
+    holder = start_limited_worker(deployment, "128MiB", launcher=holder_launcher)
+    mounted_job = pin_files(holder, replace_input(job, paths=["/proc/self/cwd/data"]))
+    shutil.copy(path, tmp_path / "unmounted/data/new.parquet")
+    worker = deployment.start_worker(*FAST_TIMEOUTS, launcher=["env", f"--chdir={tmp_path / 'unmounted'}"])
+    job_path = worker.submit_job(mounted_job)
+    status = worker.request_document(job_path + "?wait_ms=25000")
+    assert status["state"] not in FINAL_STATES, status
+    deployment.start_worker(*FAST_TIMEOUTS, launcher=holder_launcher)
+    assert worker.wait_for_result(job_path) == worker.run_job(job)
+
+
+@pytest.mark.parametrize("memory_limit", ["512MiB", "128MiB"])
+def test_job_on_deleted_file_releases_memory_while_another_worker_restarts(deployment, memory_limit):
+    job, path = generate_wide_job(deployment)
+    worker, _ = [deployment.start_worker(*FAST_TIMEOUTS) for _ in range(2)]
+    job = pin_files(worker, job)
+    path.unlink()
+    job_path = worker.submit_job(job, worker_count=2)
+    wait_until(lambda: worker.request_document(job_path)["state"] in ("waiting", "refused"))
+    epoch = worker.request_document(job_path).get("progress", {}).get("epoch", 0)
+
+    def restart_worker_and_check_job():
+        other_worker = start_limited_worker(deployment, memory_limit)
+        status = worker.request_document(job_path + "?wait_ms=4000")
+        other_worker.stop_process()
+        # A worker with too little memory may have had the file, so the job is then only suspended, in a new epoch.
+        return status["state"] == "refused" or (
+            memory_limit == "128MiB" and status.get("progress", {}).get("epoch", 0) > epoch
+        )
+
+    wait_until(restart_worker_and_check_job)
 
 
 @pytest.mark.parametrize("mount_point", ["absent", "empty", "old_files", "dangling_link", "empty_partition"])

@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from deployment import Deployment
+from deployment import FINAL_STATES, Deployment, replace_input
 from fault_cluster import FaultCluster
 from faults import stop_nodes
 from promise_check.workload import load_cases
@@ -46,6 +46,30 @@ def test_job_uses_only_workers_of_acceptor_release(tmp_path, near_tie_case, prog
         assert other_workers[0].wait_for_result(job_path).decode() == near_tie_case.policy
         assert acceptor.request_document(job_path + "/report")["worker_count"] == min(worker_count, 2)
         assert not any(map(has_joined_plan, other_workers))
+
+
+def test_job_waits_for_only_holder_with_another_release(tmp_path, other_program):
+    with Deployment(tmp_path) as deployment:
+
+        def start_worker(directory, program=PROGRAM):
+            return deployment.start_worker(
+                "--failure-timeout", "0.5s", launcher=["env", f"--chdir={directory}"], program=program
+            )
+
+        job = deployment.generate_job("--files", 1)
+        path = next(Path(job["input"]["paths"][0]).glob("*.parquet"))
+        job = replace_input(job, paths=["/proc/self/cwd/data"])
+        digest = start_worker(path.parents[1], other_program).request_document("/v1/inventories", {"job": job})[
+            "digest"
+        ]
+        (tmp_path / "unmounted/data").mkdir(parents=True)
+        shutil.copy(path, tmp_path / "unmounted/data/new.parquet")
+        worker = start_worker(tmp_path / "unmounted")
+        job_path = worker.submit_job(replace_input(job, inventory=digest))
+        status = worker.request_document(job_path + "?wait_ms=15000")
+        assert status["state"] not in FINAL_STATES, status
+        start_worker(path.parents[1])
+        assert worker.wait_for_outcome(job_path)["state"] == "succeeded"
 
 
 @pytest.mark.parametrize("stop_method", ["terminate", "kill"])

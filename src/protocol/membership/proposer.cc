@@ -15,11 +15,12 @@ bool has_withdrawn(const PlanPointer& plan, Incarnation worker) {
          });
 }
 
-bool has_lost_lease(const StoreSnapshot& previous, const StoreSnapshot& current) {
+bool has_lost_lease(const StoreSnapshot& previous, const StoreSnapshot& current,
+                    const std::set<Incarnation>& ignored_workers) {
   std::set<Incarnation> lost_workers;
   for (const WorkerIdentity& worker : previous.leased_workers) lost_workers.insert(worker.incarnation);
   for (const WorkerIdentity& worker : current.leased_workers) lost_workers.erase(worker.incarnation);
-  return !lost_workers.empty();
+  return !std::ranges::includes(ignored_workers, lost_workers);
 }
 
 }  // namespace
@@ -120,7 +121,8 @@ std::vector<WorkerIdentity> Proposer::select_new_workers(size_t member_count) co
 }
 
 void Proposer::handle_snapshot(const StoreSnapshot& snapshot) {
-  if (deletion_time_ && has_lost_lease(snapshot_, snapshot)) deletion_time_ = state_.store_uptime;
+  if (deletion_time_ && has_lost_lease(snapshot_, snapshot, workers_without_files_))
+    deletion_time_ = state_.store_uptime;
   snapshot_ = snapshot;
   if (state_.plan) state_.memory_survey.record_plan(state_.plan->get_content());
   state_.memory_survey.record_pool_size(snapshot.leased_workers.size());
@@ -277,11 +279,29 @@ void Proposer::fail_for_memory() {
   fail_attempt({PlanBlocker::Kind::kWorkersTooSmall});
 }
 
-void Proposer::finish_poll() {
+void Proposer::record_replies() {
   for (const auto& [incarnation, candidate] : poll_->get_replies()) {
-    state_.memory_survey.record_reply(incarnation, candidate.reply);
-    unresponsive_workers_.erase(incarnation);
+    const wire::PollReply& reply = candidate.reply;
+    state_.memory_survey.record_reply(incarnation, reply);
+    const bool is_offer = reply.status() == wire::PollReply::READY && !reply.is_faulty();
+    if (is_offer || (reply.status() == wire::PollReply::BUSY && state_.memory_survey.is_too_small(incarnation))) {
+      unresponsive_workers_.erase(incarnation);
+    } else {
+      unresponsive_workers_.insert(incarnation);
+    }
+    if (!is_offer || changed_rows_.empty()) continue;
+    RangeSet rows = decode_range_set(reply.readable_rows());
+    rows.insert(decode_range_set(reply.retryable_rows()));
+    if (rows.compute_intersection(changed_rows_).empty()) {
+      workers_without_files_.insert(incarnation);
+    } else {
+      workers_without_files_.erase(incarnation);
+    }
   }
+}
+
+void Proposer::finish_poll() {
+  record_replies();
   if (is_memory_survey_) return fail_for_memory();
   PlanRequest request{.job_id = state_.options.job_id,
                       .job = snapshot_.job,
@@ -385,13 +405,14 @@ void Proposer::handle_unreachable_rows(const RangeSet& rows, const RangeSet& cha
   }
   // The members forget which rows they have failed to read, so the search for another reader must be complete.
   const bool has_polled_all_workers = snapshot_.job.has_local_input() || is_selection_exhausted();
-  if (is_required() && state_.is_member() && (changed_rows.empty() || has_unresponsive_worker()) &&
-      has_polled_all_workers) {
+  if (is_required() && state_.is_member() && has_polled_all_workers) {
     const Seconds timeout = state_.get_timeouts().get_stall_timeout();
     std::optional<InputOutage>& outage = state_.input_outage;
     if (!outage || state_.now - outage->last_time > timeout) outage = {.start_time = state_.now};
     outage->last_time = state_.now;
-    if (state_.now - outage->start_time > timeout) return suspend_job();
+    // A suspension restarts the confirmation of a deletion, which takes at least `timeout` itself.
+    const bool is_refusal_expected = !changed_rows.empty() && !has_unresponsive_worker();
+    if (state_.now - outage->start_time > (is_refusal_expected ? 2 * timeout : timeout)) return suspend_job();
   }
   const bool was_admitted = std::ranges::any_of(
       poll_->get_replies(), [](const auto& entry) { return entry.second.reply.status() == wire::PollReply::READY; });
@@ -399,7 +420,14 @@ void Proposer::handle_unreachable_rows(const RangeSet& rows, const RangeSet& cha
                 .unreachable_rows = rows,
                 .changed_rows = has_polled_all_workers ? changed_rows : RangeSet(),
                 .was_admitted = was_admitted,
-                .is_deletion_confirmed = is_deletion_confirmed()});
+                .is_deletion_confirmed = is_deletion_confirmed(),
+                .small_workers = list_small_workers()});
+}
+
+std::vector<WorkerIdentity> Proposer::list_small_workers() const {
+  std::vector<WorkerIdentity> workers = snapshot_.leased_workers;
+  std::erase_if(workers, [this](const auto& worker) { return !state_.memory_survey.is_too_small(worker.incarnation); });
+  return workers;
 }
 
 bool Proposer::has_unresponsive_worker() const {
@@ -417,9 +445,11 @@ void Proposer::suspend_job() {
   state_.actions.emplace_back(StorePlan{build_suspended_plan(*state_.plan, state_.options.identity, state_.is_faulty)});
 }
 
+// Workers with too little memory are selected last, so a new round may never poll them.
 bool Proposer::is_selection_exhausted() const {
-  return std::ranges::all_of(snapshot_.leased_workers,
-                             [this](const auto& worker) { return unavailable_workers_.contains(worker.incarnation); });
+  return std::ranges::all_of(snapshot_.leased_workers, [this](const auto& worker) {
+    return unavailable_workers_.contains(worker.incarnation) || state_.memory_survey.is_too_small(worker.incarnation);
+  });
 }
 
 void Proposer::restart_exhausted_selection() {

@@ -19,6 +19,8 @@ struct PlanBlocker {
   bool is_final = false;      // With kWorkersTooSmall: the pool has no larger worker, so the host refuses the job.
   bool was_admitted = false;  // With kRowsUnreachable: a worker had reserved memory for the attempt.
   bool is_deletion_confirmed = false;  // With changed_rows: no worker that may have their shared files is awaited.
+  // With is_deletion_confirmed: these decline polls for their memory, so the host asks them for the file.
+  std::vector<WorkerIdentity> small_workers;
 };
 
 // In increasing urgency.
@@ -86,13 +88,15 @@ class Proposer {
   [[nodiscard]] bool has_lost_larger_worker() const;
   // Returns `candidate` with the readable rows that this attempt may give it.
   [[nodiscard]] PlanCandidate select_readable_rows(PlanCandidate candidate) const;
+  void record_replies();
   void finish_poll();
   // Suspends the job once `rows` have been unreachable for the stall timeout, so that its members release their memory.
   void handle_unreachable_rows(const RangeSet& rows, const RangeSet& changed_rows);
-  // Returns whether a leased worker has not answered its last poll.
+  // Returns whether a leased worker has not answered its last poll, or has declined it but not for its memory.
   [[nodiscard]] bool has_unresponsive_worker() const;
   // A worker that has the files may be restarting, so this waits for the stall timeout after deletion_time_.
   [[nodiscard]] bool is_deletion_confirmed() const;
+  [[nodiscard]] std::vector<WorkerIdentity> list_small_workers() const;
   void suspend_job();
   bool check_majority();
   [[nodiscard]] bool is_selection_exhausted() const;
@@ -119,8 +123,10 @@ class Proposer {
   bool has_busy_replacement_ = false;
   std::optional<Seconds> memory_shortage_time_;  // The store_uptime since which all leased workers are too small.
   RangeSet changed_rows_;                        // Of all replies so far.
-  std::optional<Seconds> deletion_time_;  // The store_uptime of the first changed_rows_, or of a later lost lease.
-  std::set<Incarnation> unresponsive_workers_;  // Have not answered their last poll.
+  // The store_uptime of the first changed_rows_, or of the later loss of a worker that may have had their files.
+  std::optional<Seconds> deletion_time_;
+  std::set<Incarnation> unresponsive_workers_;   // See has_unresponsive_worker.
+  std::set<Incarnation> workers_without_files_;  // Lacked all of changed_rows_ in their last offer.
   PlanBlocker blocker_;
   StoreSnapshot snapshot_;
   std::optional<WorkerPoll> poll_;

@@ -14,6 +14,7 @@
 #include "shard/shard_history.h"
 #include "store/s3_client.h"
 #include "worker/api/file_inspector.h"
+#include "worker/api/file_lookup.h"
 #include "worker/engine/outcome_writer.h"
 #include "worker/job_store/job_store.h"
 #include "worker/membership/worker_directory.h"
@@ -244,10 +245,31 @@ void JobHost::check_changed_rows() {
   if (blocker.changed_rows.empty() || has_changed_rows_) return;
   const std::string description = loader_->describe_rows(blocker.changed_rows);
   const bool is_local = description.find(kLocalScheme) != std::string::npos;
-  if (!is_local && !blocker.is_deletion_confirmed) return;
+  if (!is_local && (!blocker.is_deletion_confirmed || !check_small_workers(blocker))) return;
   has_changed_rows_ = true;
   throw_refused("cannot read {}: {} after it was pinned; run `exactsplit inventory` again", description,
                 is_local ? "the only copy changed" : "the file was deleted");
+}
+
+bool JobHost::check_small_workers(const PlanBlocker& blocker) {
+  if (blocker.small_workers.empty() || blocker.small_workers == workers_without_file_) return true;
+  const ParticipantState& state = participant_.get_state();
+  if (!state.plan || state.now < file_lookup_time_) return false;
+  file_lookup_time_ = std::numeric_limits<Seconds>::infinity();
+  const auto schedule_lookup = [this, &state] { file_lookup_time_ = state.now + state.get_timeouts().failure; };
+  call_store(
+      [this, blocker, schedule_lookup, &peer_client = resources_.services.peer_client,
+       digest = state.plan->get_content().job().inventory_digest()](JobLoader& loader) -> Reply {
+        const std::string path =
+            loader.load_dataset(digest)->list_files(blocker.changed_rows.get_ranges().front()).at(0);
+        const bool is_absent = is_file_absent_on_workers(peer_client, blocker.small_workers, path);
+        return [this, is_absent, schedule_lookup, workers = blocker.small_workers](Participant&) {
+          if (is_absent) workers_without_file_ = workers;
+          schedule_lookup();
+        };
+      },
+      [schedule_lookup](const Error&) { schedule_lookup(); });
+  return false;
 }
 
 void JobHost::check_pool_memory() {
