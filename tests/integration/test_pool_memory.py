@@ -91,11 +91,24 @@ def test_small_acceptor_passes_large_file_list_to_larger_worker(deployment, file
         assert get_row_count(small_worker, job_path) == 30_000
 
 
+def start_worker_without_directory(deployment, directory):
+    script = 'mount -t tmpfs none "$1"; shift; exec "$@"'
+    return deployment.start_worker(launcher=[*UNSHARE, "--mount", "sh", "-ec", script, "sh", directory])
+
+
+def test_job_is_refused_without_waiting_if_all_holders_of_file_list_are_too_small(deployment, file_directories):
+    large_worker = start_worker_without_directory(deployment, file_directories[0].parent)
+    deployment.memory_limit = "64MiB"
+    holders = [deployment.start_worker() for _ in range(2)]
+    status = holders[0].wait_for_outcome(holders[0].submit_job(create_file_job(file_directories[:4])))
+    assert parse_sufficient_limit(status["error"]) > 64
+    stall_timeout_ms = 60_000
+    assert status["completion_time_ms"] - status["submission_time_ms"] < stall_timeout_ms
+
+
 def test_worker_without_path_tries_all_holders_of_large_file_list(deployment, file_directories):
     job = create_file_job(file_directories[:4])
-    script = 'mount -t tmpfs none "$1"; shift; exec "$@"'
-    launcher = [*UNSHARE, "--mount", "sh", "-ec", script, "sh", file_directories[0].parent]
-    worker = deployment.start_worker(launcher=launcher)
+    worker = start_worker_without_directory(deployment, file_directories[0].parent)
     deployment.memory_limit = "64MiB"
     for _ in range(5):
         deployment.start_worker()
