@@ -67,3 +67,9 @@ counted as a recovery. Each epoch discarded the partial sums in flight.
 **Test.** `EvictionTest.RarelyReplansIfTwoOfThreeMembersSendSlowly`. The tester's job takes 63 s and 2 epochs, and 77 s if all three send slowly (one run each).
 
 **Cost.** The healthy member is still marked once, and a member whose link recovers stays marked for up to 20 failure timeouts.
+
+## The original case at full size
+
+70M x 500 generated values on 8 workers with one thread each, which shared 1 Gbit/s, took 34 and 36 s in two runs, each in one epoch.
+Jobs of 200,000 x 20 on all 8 took 0.2 s alone. In the first run they took up to 0.35 s while the large job froze its bins. During its pass, they took
+14 s in one run and 7 s in the other. The large job sent 2.6 GB, which needs 21 s of the shared link. No bandwidth is reserved for small jobs, and that was not tried.

@@ -16,3 +16,20 @@ limit did not help, because that peak takes 50 ms.
 
 **Cost.** Near the limit, trimming takes up to a sixth of one core, and reused heap pages fault again. Trimming follows
 the growth, so it is no reservation: small cache entries can still pin partly free pages.
+
+## Partly free pages, under a cap at the limit
+
+**Found by** a developer's mixed load on three workers of 256 MiB: 39 concurrent jobs with 15,000 files, 5,000 compressed files, categories, large pages,
+many features, many shards and large outcomes, beside one of 10^11 rows. A monitor killed a worker whose peak resident memory exceeded 256 MiB. No cgroup was used.
+
+**Symptom.** Two of three runs lost workers: one, and all three. The other run peaked at 251 MiB.
+
+**Cause.** The long job kept the cache full, while the heap held allocations outside the budget, and free memory that trimming did not return.
+
+**Fix.** Within 48 MiB of the limit, or 3/16 of it if that is less, cached data is evicted for the excess and stays limited until there is room. It keeps an eighth of the cache.
+Three runs then lost no worker, with peaks of 214 to 240 MiB. In each, 30 jobs succeeded, and the 9 that cannot fit were refused.
+
+**Test.** `CacheTest.EntryLimitEvictsEntriesButDoesNotLimitReservations`. The load itself failed only in some runs, so it is no regression test.
+
+**Cost.** A worker near its limit recomputes more. The runs took 37, 78 and 135 s on a loaded machine, and the one without a loss before took 68 s.
+Eviction follows a measurement, so it is no reservation.

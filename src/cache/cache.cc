@@ -170,6 +170,15 @@ CacheStatistics Cache::get_statistics() const {
           .eviction_count = memory.get_eviction_count() + disk.get_eviction_count()};
 }
 
+void Cache::lower_entry_limit(uint64_t size_bytes) {
+  size_bytes -= std::min(size_bytes, implementation_->page_pool.release_free_pages(size_bytes, /*kept_bytes=*/0));
+  if (size_bytes == 0) return;
+  implementation_->memory.lower_entry_limit(size_bytes);
+  implementation_->page_pool.release_free_pages(size_bytes, /*kept_bytes=*/0);
+}
+
+void Cache::raise_entry_limit(uint64_t size_bytes) { implementation_->memory.raise_entry_limit(size_bytes); }
+
 JobCache::JobCache(Cache& cache) : cache_(*cache.implementation_), job_number_(++cache_.started_job_count) {
   cache_.memory.start_job(job_number_);
   cache_.disk.get_table().start_job(job_number_);

@@ -49,6 +49,11 @@ class Cache {
 
   [[nodiscard]] CacheStatistics get_statistics() const;
 
+  // Frees `size_bytes` of unused pages and then of entries, and limits the entries to their remaining size. They keep
+  // an eighth of the capacity. Reservations are not limited.
+  void lower_entry_limit(uint64_t size_bytes);
+  void raise_entry_limit(uint64_t size_bytes);
+
  private:
   friend class JobCache;
   struct Implementation;

@@ -94,7 +94,7 @@ std::shared_ptr<void> EntryTable::insert_entry(const SpaceRequest& request, cons
                                                std::shared_ptr<void> value) {
   const std::lock_guard lock(mutex_);
   if (const auto found = entries_by_key_.find(key); found != entries_by_key_.end()) return found->second->value;
-  if (!make_room(request)) return nullptr;
+  if (!make_room(request, /*is_entry=*/true)) return nullptr;
   const auto charge = std::make_shared<Charge>(entry_bytes_, request.size_bytes, value);
   const OwnerIterator owner = owners_by_job_number_.at(request.job_number);
   std::list<Entry>& entries = owner->get_entries(request.priority);
@@ -129,7 +129,7 @@ std::vector<EvictedEntry> EntryTable::take_evicted_entries(uint64_t job_number) 
 
 bool EntryTable::can_make_room(const SpaceRequest& request) const {
   const std::lock_guard lock(mutex_);
-  return select_victims(request).has_value();
+  return select_victims(request, /*is_entry=*/true).has_value();
 }
 
 void EntryTable::erase_entry(const std::string& key) {
@@ -143,17 +143,43 @@ void EntryTable::erase_entries_with_prefix(const std::string& prefix) {
   while (position != entries_by_key_.end() && position->first.starts_with(prefix)) position = remove_entry(position);
 }
 
-std::optional<std::vector<const EntryTable::Entry*>> EntryTable::select_victims(const SpaceRequest& request) const {
-  const uint64_t capacity_bytes = capacity_bytes_;
+void EntryTable::lower_entry_limit(uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t entry_bytes = entry_bytes_;
+  max_entry_bytes_ = std::max(entry_bytes - std::min(entry_bytes, size_bytes), capacity_bytes_ / 8);
+  VictimSelection selection(entry_bytes - std::min(entry_bytes, max_entry_bytes_));
+  for (const Owner& owner : finished_owners_) selection.select_entries(owner, owner.size_bytes);
+  for (const Owner* owner : sort_running_owners()) selection.select_entries(*owner, owner->size_bytes);
+  for (const Entry* victim : selection.get_victims()) {
+    remove_entry(entries_by_key_.find(victim->key));
+    ++eviction_count_;
+  }
+}
+
+void EntryTable::raise_entry_limit(uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  max_entry_bytes_ += std::min(size_bytes, UINT64_MAX - max_entry_bytes_);
+}
+
+std::vector<const EntryTable::Owner*> EntryTable::sort_running_owners() const {
+  std::vector<const Owner*> owners;
+  for (const Owner& owner : running_owners_) owners.push_back(&owner);
+  std::ranges::sort(owners, std::greater{}, &Owner::size_bytes);
+  return owners;
+}
+
+std::optional<std::vector<const EntryTable::Entry*>> EntryTable::select_victims(const SpaceRequest& request,
+                                                                                bool is_entry) const {
+  uint64_t capacity_bytes = capacity_bytes_;
+  if (is_entry && max_entry_bytes_ < capacity_bytes)
+    capacity_bytes = std::min(capacity_bytes, max_entry_bytes_ + reserved_bytes_);
   if (request.size_bytes > capacity_bytes) return std::nullopt;
   VictimSelection selection(std::max(get_used_bytes() + request.size_bytes, capacity_bytes) - capacity_bytes);
   if (selection.is_complete()) return selection.get_victims();
 
   select_from_finished_jobs(selection, capacity_bytes / 4);
 
-  std::vector<const Owner*> owners;
-  for (const Owner& owner : running_owners_) owners.push_back(&owner);
-  std::ranges::sort(owners, std::greater{}, &Owner::size_bytes);
+  const std::vector<const Owner*> owners = sort_running_owners();
   const uint64_t requester_bytes = owners_by_job_number_.at(request.job_number)->size_bytes + request.size_bytes;
   for (const Owner* owner : owners) {
     if (owner->size_bytes > requester_bytes) selection.select_entries(*owner, owner->size_bytes - requester_bytes);
@@ -181,8 +207,8 @@ void EntryTable::select_from_finished_jobs(VictimSelection& selection, uint64_t 
   }
 }
 
-bool EntryTable::make_room(const SpaceRequest& request) {
-  const auto victims = select_victims(request);
+bool EntryTable::make_room(const SpaceRequest& request, bool is_entry) {
+  const auto victims = select_victims(request, is_entry);
   if (!victims) return false;
   for (const Entry* victim : *victims) {
     if (victim->spillable_value && victim->owner == owners_by_job_number_.at(request.job_number)) {

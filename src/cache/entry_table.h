@@ -60,6 +60,10 @@ class EntryTable {
   void erase_entry(const std::string& key);
   void erase_entries_with_prefix(const std::string& prefix);
 
+  // See Cache::lower_entry_limit.
+  void lower_entry_limit(uint64_t size_bytes);
+  void raise_entry_limit(uint64_t size_bytes);
+
   // Takes effect at the next request.
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   [[nodiscard]] uint64_t get_used_bytes() const { return entry_bytes_ + reserved_bytes_; }
@@ -96,13 +100,17 @@ class EntryTable {
   };
   using EntryIndex = std::map<std::string_view, std::list<Entry>::iterator>;
 
-  [[nodiscard]] std::optional<std::vector<const Entry*>> select_victims(const SpaceRequest& request) const;
+  [[nodiscard]] std::optional<std::vector<const Entry*>> select_victims(const SpaceRequest& request,
+                                                                        bool is_entry) const;
+  // Returns the largest first.
+  [[nodiscard]] std::vector<const Owner*> sort_running_owners() const;
   void select_from_finished_jobs(VictimSelection& selection, uint64_t protected_bytes) const;
-  bool make_room(const SpaceRequest& request);
+  bool make_room(const SpaceRequest& request, bool is_entry = false);
   EntryIndex::iterator remove_entry(EntryIndex::iterator position);
   void reduce_owner_size(OwnerIterator owner, uint64_t size_bytes);
 
   std::atomic<uint64_t> capacity_bytes_;
+  uint64_t max_entry_bytes_ = UINT64_MAX;
   std::atomic<uint64_t> entry_bytes_ = 0;
   std::atomic<uint64_t> reserved_bytes_ = 0;
   std::atomic<uint64_t> eviction_count_ = 0;

@@ -30,11 +30,15 @@ void trim_heap(uint64_t freed_bytes, uint64_t cache_bytes) {
   if (freed_bytes > cache_bytes / 16) malloc_trim(0);
 }
 
-void trim_heap_near_limit(uint64_t memory_limit) {
+uint64_t measure_resident_bytes() {
   uint64_t mapped_page_count = 0;
   uint64_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
-  if (resident_page_count * sysconf(_SC_PAGESIZE) > memory_limit / 4 * 3) malloc_trim(0);
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
+
+void trim_heap_near_limit(uint64_t memory_limit) {
+  if (measure_resident_bytes() > memory_limit / 4 * 3) malloc_trim(0);
 }
 
 }  // namespace exactsplit

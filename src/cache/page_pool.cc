@@ -68,10 +68,11 @@ void PagePool::free_pages(std::byte* data, size_t size) {
   free_extents_.add_extent({address, address + size});
 }
 
-void PagePool::release_free_pages(uint64_t size, uint64_t kept_bytes) {
+uint64_t PagePool::release_free_pages(uint64_t size, uint64_t kept_bytes) {
   const std::lock_guard lock(mutex_);
   const uint64_t free_bytes = free_extents_.get_total_size();
   unmap_free_pages(std::max(kept_bytes, free_bytes - std::min(size, free_bytes)));
+  return free_bytes - free_extents_.get_total_size();
 }
 
 bool PagePool::prefault_page(uint64_t total_bytes, uint64_t max_free_bytes) {

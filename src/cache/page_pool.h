@@ -24,8 +24,8 @@ class PagePool {
   // Frees whole pages, which may be part of an allocation.
   void free_pages(std::byte* data, size_t size);
 
-  // Returns up to `size` bytes of free pages to the operating system, but leaves `kept_bytes` of them.
-  void release_free_pages(uint64_t size, uint64_t kept_bytes);
+  // Unmaps up to `size` bytes of free pages, but leaves `kept_bytes` of them. Returns the unmapped size.
+  uint64_t release_free_pages(uint64_t size, uint64_t kept_bytes);
 
   // Faults in one more free huge page. Returns false instead if the pool has `total_bytes`, or its free pages would
   // exceed `max_free_bytes`.

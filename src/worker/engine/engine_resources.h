@@ -7,6 +7,7 @@
 #include "worker/engine/job_classifier.h"
 #include "worker/engine/job_engine.h"
 #include "worker/engine/memory_budget.h"
+#include "worker/engine/resident_memory_monitor.h"
 #include "worker/engine/speed_recorder.h"
 #include "worker/engine/task_pool.h"
 
@@ -19,6 +20,7 @@ struct EngineResources {
   MemoryBudget memory_budget{options.memory_limit, options.thread_count,
                              [this] { return cache.get_statistics().reserved_bytes; }};
   Cache cache{{memory_budget.get_cache_bytes(), options.disk_limit, options.cache_directory}};
+  ResidentMemoryMonitor resident_memory_monitor{cache, options.memory_limit};
   ObjectChunkCache object_chunk_cache{cache};
   SpeedRecorder speed_recorder;
   EventLoop event_loop;

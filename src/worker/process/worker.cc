@@ -16,7 +16,6 @@
 #include "worker/api/inventory_service.h"
 #include "worker/api/request_memory.h"
 #include "worker/api/routes.h"
-#include "worker/engine/speed_recorder.h"
 #include "worker/job_store/job_store.h"
 #include "worker/job_store/store_check.h"
 #include "worker/membership/data_directories.h"
@@ -45,16 +44,6 @@ constexpr uint64_t kServiceCacheDivisor = 64;
 const MonitoredPrefixes kProposalPrefixes{.reads = {"records/", "jobs/", "inventories/", "manifests/", "outcomes/"},
                                           .puts = {"jobs/"}};
 
-// Returns the delay until the next call. Trimming locks one arena after the other, so it gets little of the time.
-std::chrono::milliseconds trim_worker_heap(uint64_t memory_limit) {
-  constexpr std::chrono::milliseconds kMinInterval{20};
-  constexpr int kIntervalsPerDuration = 5;
-  const double start_seconds = get_thread_cpu_seconds();
-  trim_heap_near_limit(memory_limit);
-  const std::chrono::duration<double> duration(get_thread_cpu_seconds() - start_seconds);
-  return std::max(kMinInterval, std::chrono::ceil<std::chrono::milliseconds>(kIntervalsPerDuration * duration));
-}
-
 // All components of a running worker, in order of dependency.
 class Worker {
  public:
@@ -74,7 +63,6 @@ class Worker {
         inventory_service_(*store_, job_store_, object_relay_, file_inspector_,
                            options_.memory_limit / kServiceCacheDivisor) {
     configure_heap(options_.memory_limit);
-    heap_trimmer_.start({});
     set_digest_cache_directory(options_.cache_directory);
     configure_logging(options.log_level, options_.identity.api_address);
     record_data_directory(*store_, data_directory_record_);
@@ -149,7 +137,6 @@ class Worker {
   LeaseMonitor lease_monitor_{worker_directory_, std::bind_front(&Worker::is_reachable, this)};
   const FileInspector file_inspector_;
   InventoryService inventory_service_;
-  PeriodicTask heap_trimmer_{"trim the heap", std::bind_front(trim_worker_heap, options_.memory_limit)};
   const nlohmann::json data_directory_record_ = describe_data_directory(options_.identity, options_.data_directory);
   PeriodicTask data_directory_recorder_{"record the data directory", [this] {
                                           record_data_directory(*store_, data_directory_record_);

@@ -34,6 +34,21 @@ TEST_F(CacheTest, KeepsStableThirdWhenJobCyclesOverThreeTimesTheCapacity) {
   EXPECT_EQ(cache_.get_statistics().miss_count, 140);
 }
 
+TEST_F(CacheTest, EntryLimitEvictsEntriesButDoesNotLimitReservations) {
+  JobCache job(cache_);
+  scan_buffers(job, "a", 20);
+  cache_.lower_entry_limit(8 * kSlotBytes);
+  scan_buffers(job, "a", 20);
+  EXPECT_LT(scan_buffers(job, "a", 20), 20);
+  cache_.lower_entry_limit(UINT64_MAX);
+  scan_buffers(job, "a", 20);
+  EXPECT_EQ(scan_buffers(job, "a", 20), 2);
+  EXPECT_TRUE(job.try_reserve(19 * kSlotBytes));
+  cache_.raise_entry_limit(UINT64_MAX);
+  scan_buffers(job, "a", 20);
+  EXPECT_EQ(scan_buffers(job, "a", 20), 20);
+}
+
 TEST_F(CacheTest, EvictsLeastRecentlyUsedFinishedJobFirst) {
   const auto run_job = [&](const std::string& prefix, uint64_t buffer_count) {
     JobCache job(cache_);
