@@ -97,7 +97,7 @@ def start_worker_without_directory(deployment, directory):
 
 
 def test_job_is_refused_without_waiting_if_all_holders_of_file_list_are_too_small(deployment, file_directories):
-    large_worker = start_worker_without_directory(deployment, file_directories[0].parent)
+    start_worker_without_directory(deployment, file_directories[0].parent)
     deployment.memory_limit = "64MiB"
     holders = [deployment.start_worker() for _ in range(2)]
     status = holders[0].wait_for_outcome(holders[0].submit_job(create_file_job(file_directories[:4])))
