@@ -425,4 +425,5 @@ components:
         thread_count: {type: integer}
         memory_limit: {type: integer}
         data_directory: {type: string}
+        has_stale_lease: {type: boolean, description: The worker is busy and cannot replace its idle lease.}
         active_job_count: {type: integer}

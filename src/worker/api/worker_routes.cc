@@ -35,6 +35,7 @@ HttpResponse describe_self(ApiContext& context, const HttpRequest& /*request*/) 
                  {"thread_count", context.options.thread_count},
                  {"memory_limit", context.options.memory_limit},
                  {"data_directory", is_valid_utf8(data_directory) ? data_directory : ""},
+                 {"has_stale_lease", context.services.worker_directory.has_stale_lease()},
                  {"active_job_count", context.engine.get_statistics().active_job_count}});
   return create_json_response(worker);
 }

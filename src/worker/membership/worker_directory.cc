@@ -115,7 +115,7 @@ milliseconds WorkerDirectory::renew_lease() {
   const Lease& lease = is_idle() && idle_lease.renewal_interval > busy_lease.renewal_interval ? idle_lease : busy_lease;
   const std::string key = key_prefix_ + encode_lease_name(lease);
   own_keys_.insert(key);
-  has_idle_key_ |= lease != busy_lease;
+  if (lease != busy_lease) has_idle_key_ = true;
   const Clock::time_point start_time = Clock::now();
   // A worker that was idle must notice a store outage as early as a busy one.
   if (const std::scoped_lock lock(mutex_); renewal_deadline_)
@@ -181,6 +181,13 @@ std::vector<WorkerIdentity> WorkerDirectory::list_successors() const {
   }
   std::ranges::sort(workers, {}, [this](const auto& worker) { return worker.incarnation - identity_.incarnation; });
   return workers;
+}
+
+bool WorkerDirectory::has_stale_lease() const {
+  if (!has_idle_key_ || is_idle()) return false;
+  const Lease busy_lease{identity_, compute_renewal_interval(worker_count_, {})};
+  const std::scoped_lock lock(mutex_);
+  return renewal_deadline_ && Clock::now() > *renewal_deadline_ + busy_lease.get_expiry_age();
 }
 
 void WorkerDirectory::record_failed_probe() {

@@ -46,6 +46,10 @@ class WorkerDirectory {
   // For LeaseMonitor. Returns the other workers of this one's ring, in ring order, or none if the pool is too small for
   // idle leases. Does not block.
   [[nodiscard]] std::vector<WorkerIdentity> list_successors() const;
+  // Returns whether this worker is busy, and has failed to replace its idle lease for a busy lease's expiry age.
+  [[nodiscard]] bool has_stale_lease() const;
+  // Returns whether this worker's renewals are late, or were so recently that others may not have renewed yet.
+  [[nodiscard]] bool has_recent_outage() const { return get_outage_allowance().count() != 0; }
   void record_failed_probe();
   [[nodiscard]] bool has_recent_failed_probe() const;
   // Keeps the lease of a busy worker, which recovery counts toward a majority. Throws kUnavailable.
@@ -115,12 +119,12 @@ class WorkerDirectory {
   std::atomic<size_t> worker_count_ = 1;
   std::atomic<bool> holds_lease_ = false;
   std::atomic<bool> needs_self_check_ = false;
+  std::atomic<bool> has_idle_key_ = false;  // Until the first attempt to remove it.
 
   // Used by one thread at a time: the renewal thread while it runs.
   std::chrono::milliseconds put_latency_{0};
   std::set<std::string> own_keys_;
   std::string last_key_;
-  bool has_idle_key_ = false;  // Until the first attempt to remove it.
 
   std::mutex listing_mutex_;                  // Held during a listing. Acquired before mutex_.
   Clock::time_point next_idle_listing_time_;  // Used by the maintenance thread.

@@ -114,12 +114,13 @@ class Worker {
   }
 
  private:
-  [[nodiscard]] bool is_reachable(const WorkerIdentity& worker) const {
+  [[nodiscard]] ProbeResult probe_worker(const WorkerIdentity& worker) const {
     try {
-      return nlohmann::json::parse(peer_client_.send_request(worker, {.path = "/v1/workers/self"})).at("incarnation") ==
-             format_incarnation(worker.incarnation);
+      const auto reply = nlohmann::json::parse(peer_client_.send_request(worker, {.path = "/v1/workers/self"}));
+      if (reply.at("incarnation") != format_incarnation(worker.incarnation)) return ProbeResult::kUnreachable;
+      return reply.value("has_stale_lease", false) ? ProbeResult::kStaleLease : ProbeResult::kHealthy;
     } catch (const std::exception&) {
-      return false;
+      return ProbeResult::kUnreachable;
     }
   }
 
@@ -134,7 +135,7 @@ class Worker {
   ObjectRelay object_relay_;
   JobStore job_store_;
   WorkerDirectory worker_directory_;
-  LeaseMonitor lease_monitor_{worker_directory_, std::bind_front(&Worker::is_reachable, this)};
+  LeaseMonitor lease_monitor_{worker_directory_, std::bind_front(&Worker::probe_worker, this)};
   const FileInspector file_inspector_;
   InventoryService inventory_service_;
   const nlohmann::json data_directory_record_ = describe_data_directory(options_.identity, options_.data_directory);

@@ -213,9 +213,38 @@ TEST_F(WorkerDirectoryTest, MonitorRemovesIdleLeasesOfUnreachableSuccessors) {
     write_lease({peers.back(), index == 2 ? 2s : 64s});
   }
   workers_.acquire_lease();
-  const LeaseMonitor monitor(workers_, [&](const WorkerIdentity& worker) { return worker == peers[3]; }, 10ms);
+  const LeaseMonitor monitor(
+      workers_,
+      [&](const WorkerIdentity& worker) {
+        return worker == peers[3] ? ProbeResult::kHealthy : ProbeResult::kUnreachable;
+      },
+      10ms);
   ASSERT_TRUE(wait_until([&] { return workers_.list_workers(0ms).size() == 7; }));
   EXPECT_THAT(workers_.list_successors(), ElementsAre(peers[1], peers[3], peers[4], peers[5], peers[6], peers[7]));
+}
+
+TEST_F(WorkerDirectoryTest, MonitorRemovesIdleLeaseOfBusySuccessorWithoutStore) {
+  for (int index = 2; index <= 80; ++index) write_lease({create_identity(index, index), 3600s});
+  const std::filesystem::path link = directory_.get_path() / "link";
+  std::filesystem::create_symlink(directory_.get_path(), link);
+  const auto linked_store = open_store(link);
+  WorkerDirectory successor(*linked_store, "pool", create_identity(uint64_t{1} << 60, 99), /*idle_delay=*/1s);
+  const std::string idle_key = "leases/pool," + encode_lease_name({successor.get_identity(), 64s});
+  successor.acquire_lease();
+  workers_.acquire_lease();
+  ASSERT_TRUE(wait_until([&] { return store_->contains(idle_key); }));
+  EXPECT_FALSE(successor.has_stale_lease());
+  std::filesystem::remove(link);
+  const auto probe_worker = [&](const WorkerIdentity& worker) {
+    successor.mark_busy();
+    return worker == successor.get_identity() && successor.has_stale_lease() ? ProbeResult::kStaleLease
+                                                                             : ProbeResult::kHealthy;
+  };
+  write_lease({create_identity(uint64_t{2} << 60, 98), 3600s});
+  workers_.list_workers(0ms);
+  const LeaseMonitor monitor(workers_, probe_worker, 10ms);
+  ASSERT_TRUE(wait_until([&] { return successor.has_stale_lease(); }));
+  EXPECT_TRUE(wait_until([&] { return !store_->contains(idle_key); }));
 }
 
 TEST_F(WorkerDirectoryTest, RemovesOlderIncarnationAtOwnAddress) {
