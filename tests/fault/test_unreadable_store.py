@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from deployment import Deployment
+from deployment import FINAL_STATES, Deployment
 from s3_fault_proxy import FaultHandler, run_fault_proxy
 from s3_servers import BUCKET, get_client_variables
 from support.program import wait_until
@@ -43,7 +43,9 @@ def test_jobs_succeed_beside_worker_with_denied_store_requests(tmp_path, request
         denied_worker = deployment.start_worker("--failure-timeout", "1s", launcher=launcher)
         worker = deployment.start_worker("--failure-timeout", "1s")
         proxy.serve_request = serve_request
-        for job_path in [worker.submit_job(job, worker_count=1) for job in jobs]:
+        job_paths = [worker.submit_job(job, worker_count=1) for job in jobs]
+        wait_until(lambda: all(worker.request_document(path)["state"] in FINAL_STATES for path in job_paths), 30)
+        for job_path in job_paths:
             worker.wait_for_result(job_path)
         proxy.serve_request = FaultHandler.forward_request
         wait_until(lambda: denied_worker.address in worker.list_worker_addresses())
