@@ -20,3 +20,5 @@ The suspicion that `endpoint_url` is ignored was refuted: 0.4.1 reached that ser
 
 **Cost.** A profile with a `credential_process` no longer falls back to instance credentials. The record of a store
 now names the profile's endpoint, so such a store counts once more as used for the first time.
+
+Keys after a line with brackets were lost in the same way. `AwsProfileFile` is now the only reader of a profile's keys and process, under names in any case.

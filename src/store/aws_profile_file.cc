@@ -56,6 +56,7 @@ AwsProfileFile::AwsProfileFile(bool is_config_file)
     if (line.starts_with('[')) {
       section = parse_section_name(line);
       if (is_config_file && section == "default") section = "profile default";
+      has_profile_ |= section == profile_section_;
       parent_name.clear();
     } else if (const size_t separator_index = line.find('='); separator_index != std::string::npos) {
       std::string name = StringUtils::ToLower(trim_whitespace(line.substr(0, separator_index)).c_str());

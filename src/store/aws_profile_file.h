@@ -13,6 +13,8 @@ class AwsProfileFile {
  public:
   explicit AwsProfileFile(bool is_config_file);
 
+  [[nodiscard]] bool has_profile() const { return has_profile_; }
+
   // Returns a setting of the selected profile, or an empty string. `name` is in lower case. That of a nested setting
   // has the form "s3.addressing_style".
   [[nodiscard]] std::string get_value(const std::string& name) const;
@@ -24,6 +26,7 @@ class AwsProfileFile {
   [[nodiscard]] std::string get_section_value(const std::string& section, const std::string& name) const;
 
   std::string profile_section_;
+  bool has_profile_ = false;
   std::map<std::pair<std::string, std::string>, std::string> values_;  // By section and name.
 };
 

@@ -1,8 +1,6 @@
 #include "store/s3_credentials.h"
 
 #include <aws/core/auth/AWSCredentialsProviderChain.h>
-#include <aws/core/config/AWSConfigFileProfileConfigLoader.h>
-#include <aws/core/utils/StringUtils.h>
 #include <aws/core/utils/json/JsonSerializer.h>
 #include <aws/crt/DateTime.h>
 #include <fcntl.h>
@@ -100,47 +98,15 @@ AWSCredentials parse_process_output(const std::string& output) {
   return credentials;
 }
 
-// The section of the selected profile in the config file or the credentials file.
-class ProfileSection {
- public:
-  explicit ProfileSection(bool is_config_file) : is_config_file_(is_config_file) {
-    Aws::Config::AWSConfigFileProfileConfigLoader loader(
-        is_config_file ? Aws::Auth::GetConfigProfileFilename()
-                       : Aws::Auth::ProfileConfigFileAWSCredentialsProvider::GetCredentialsProfileFilename(),
-        /*useProfilePrefix=*/is_config_file);
-    loader.Load();
-    const auto entry = loader.GetProfiles().find(Aws::Auth::GetConfigProfileName());
-    if (entry != loader.GetProfiles().end()) profile_ = entry->second;
-  }
-
-  [[nodiscard]] bool is_present() const { return profile_.has_value(); }
-  [[nodiscard]] std::string get_process_command() const {
-    const std::string command = AwsProfileFile(is_config_file_).get_value("credential_process");
-    return command.empty() && profile_ ? profile_->GetCredentialProcess() : command;
-  }
-  // If a profile has several sections, get_value sees only the last, but the SDK's typed getters see all of them.
-  [[nodiscard]] AWSCredentials get_keys() const {
-    const std::string key_id = get_value("aws_access_key_id");
-    if (key_id.empty()) return profile_ ? profile_->GetCredentials() : AWSCredentials();
-    return {key_id, get_value("aws_secret_access_key"), get_value("aws_session_token")};
-  }
-
- private:
-  // The AWS CLI ignores the case of `name`, but the SDK can only look up an exact spelling.
-  [[nodiscard]] std::string get_value(const char* name) const {
-    if (!profile_) return {};
-    const std::string value = profile_->GetValue(name);
-    return value.empty() ? profile_->GetValue(Aws::Utils::StringUtils::ToUpper(name)) : value;
-  }
-
-  bool is_config_file_;
-  std::optional<Aws::Config::Profile> profile_;
-};
+AWSCredentials get_keys(const AwsProfileFile& file) {
+  return {file.get_value("aws_access_key_id"), file.get_value("aws_secret_access_key"),
+          file.get_value("aws_session_token")};
+}
 
 // As in the AWS CLI, the credentials file overrides the config file.
 std::string load_process_command() {
-  const std::string command = ProfileSection(/*is_config_file=*/false).get_process_command();
-  return command.empty() ? ProfileSection(/*is_config_file=*/true).get_process_command() : command;
+  const std::string command = AwsProfileFile(/*is_config_file=*/false).get_value("credential_process");
+  return command.empty() ? AwsProfileFile(/*is_config_file=*/true).get_value("credential_process") : command;
 }
 
 }  // namespace
@@ -149,18 +115,16 @@ std::string describe_unusable_profile() {
   if (!Aws::Auth::EnvironmentAWSCredentialsProvider().GetAWSCredentials().IsEmpty()) return {};
   bool is_present = false;
   for (const bool is_config_file : {false, true}) {
-    const ProfileSection section(is_config_file);
-    if (!section.get_keys().IsEmpty() || !section.get_process_command().empty()) return {};
-    is_present |= section.is_present();
+    const AwsProfileFile file(is_config_file);
+    if (!get_keys(file).IsEmpty() || !file.get_value("credential_process").empty()) return {};
+    is_present |= file.has_profile();
   }
   const std::string name = Aws::Auth::GetConfigProfileName();
-  if (is_present)
-    return fmt::format(
-        "the AWS profile {:?} has neither aws_access_key_id nor credential_process, in lower or upper case", name);
+  if (is_present) return fmt::format("the AWS profile {:?} has neither aws_access_key_id nor credential_process", name);
   if (name == "default") return {};
   return fmt::format(
       "the AWS profile {0:?} was not found: expected [{0}] in the credentials file or [profile {0}] in the "
-      "config file, without quotes or spaces in the name",
+      "config file, without quotes in the name",
       name);
 }
 
@@ -209,10 +173,10 @@ AWSCredentials S3CredentialsProvider::find_static_credentials() {
     return credentials;
   const std::lock_guard lock(credentials_mutex_);
   if (Clock::now() >= next_reload_time_) {
-    file_credentials_ = ProfileSection(/*is_config_file=*/false).get_keys();
+    file_credentials_ = get_keys(AwsProfileFile(/*is_config_file=*/false));
     // As in the AWS CLI, a credential_process precedes the keys in the config file.
     if (file_credentials_.IsEmpty() && process_command_.empty())
-      file_credentials_ = ProfileSection(/*is_config_file=*/true).get_keys();
+      file_credentials_ = get_keys(AwsProfileFile(/*is_config_file=*/true));
     next_reload_time_ = Clock::now() + kFileReloadInterval;
   }
   return file_credentials_;

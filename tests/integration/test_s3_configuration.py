@@ -68,6 +68,7 @@ def test_job_outlives_credential_process_that_hangs_once(tmp_path, proxy):
             "config",
             "credential_process = cat {directory}/output ; it's a comment\r\n[profile b]\ncredential_process = false",
         ),
+        ("keys", "roles = [a]\nAws_Access_Key_Id = {key}\naws_secret_access_key = {key} # A comment"),
         ("config", "CREDENTIAL_PROCESS = cat {directory}/output"),
         ("config", "aws_access_key_id={key}\naws_secret_access_key={key}\n[profile default]\nregion = us-east-1"),
         ("config", "credential_process = cat {directory}/output\n[profile default]\nregion = us-east-1"),
@@ -84,7 +85,7 @@ def test_reads_profile_forms_of_aws_cli(tmp_path, proxy, file_name, text):
     ("text", "expected_message"),
     [
         ('[profile "loans"]\ncredential_process = true\n', "without quotes"),
-        ("[profile loans]\nAws_Access_Key_Id = a\n", "has neither aws_access_key_id nor credential_process"),
+        ("[profile loans]\naws_access_key = a\n", "has neither aws_access_key_id nor credential_process"),
     ],
 )
 def test_denial_names_unreadable_profile(tmp_path, proxy, text, expected_message):
