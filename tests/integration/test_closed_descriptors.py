@@ -13,11 +13,16 @@ def run_with_redirection(redirection, *arguments):
     return subprocess.run(command, capture_output=True, text=True, check=False, timeout=120)
 
 
-@pytest.mark.parametrize("options", [[], ["--output", "/dev/stdout"]], ids=["default", "path"])
-def test_policy_for_closed_output_is_an_error(tmp_path, options):
-    process = run_with_redirection(">&-", "run", write_job(tmp_path, create_job(), [create_table()]), *options)
+@pytest.mark.parametrize("redirection", [">&-", "<&- >&-", "<&- >&- 2>&-"])
+@pytest.mark.parametrize("has_output_path", [False, True])
+def test_policy_for_closed_output_is_an_error(tmp_path, has_output_path, redirection):
+    link_path = tmp_path / "stdout"
+    link_path.symlink_to("/proc/self/fd/1")  # As /dev/stdout, which a failure as root would replace.
+    options = ["--output", link_path] if has_output_path else []
+    process = run_with_redirection(redirection, "run", write_job(tmp_path, create_job(), [create_table()]), *options)
+    assert link_path.is_symlink()
     assert process.returncode == 1
-    assert "cannot write" in process.stderr
+    assert ("cannot write" in process.stderr) != redirection.endswith("2>&-")
 
 
 def test_output_file_needs_no_standard_descriptor(tmp_path):

@@ -378,8 +378,10 @@ def test_drafted_job_reads_the_input_of_init(cluster, tmp_path, output):
     assert json.loads(cluster.compute_policy(directory / output))["row_count"] == 1200
 
 
-@pytest.mark.parametrize("output_path", ["/dev/stdout", "/dev/fd/1"])
+@pytest.mark.parametrize("output_path", ["stdout", "/dev/fd/1"])
 def test_output_to_redirected_descriptor_keeps_earlier_content(cluster, job_id, tmp_path, output_path):
+    (tmp_path / "stdout").symlink_to("/proc/self/fd/1")  # As /dev/stdout, which a failure as root could replace.
+    output_path = tmp_path / output_path
     log_path = tmp_path / "log"
     log_path.write_text("earlier\n")
     with log_path.open("a") as log:
@@ -389,7 +391,7 @@ def test_output_to_redirected_descriptor_keeps_earlier_content(cluster, job_id, 
 
 def test_output_to_descriptor_of_unlinked_file(cluster, job_id, tmp_path):
     with tempfile.TemporaryFile() as log:
-        subprocess.run([PROGRAM, "result", job_id, "--output=/dev/stdout", *cluster.arguments], stdout=log, check=True)
+        subprocess.run([PROGRAM, "result", job_id, "--output=/dev/fd/1", *cluster.arguments], stdout=log, check=True)
         log.seek(0)
         assert log.read().startswith((tmp_path / "policy.json").read_bytes())
 

@@ -145,7 +145,7 @@ void ResultFiles::add_options(CommandLine command) {
 void ResultFiles::check_paths(const InputPaths& input_paths) const {
   for (const std::filesystem::path& path : {output_path, report_path, trace_path}) check_output_path(path, input_paths);
   check_distinct_outputs(
-      {output_path.empty() ? NamedOutput{"/dev/stdout", "standard output"} : NamedOutput{output_path, "--output"},
+      {output_path.empty() ? NamedOutput{"/proc/self/fd/1", "standard output"} : NamedOutput{output_path, "--output"},
        {report_path, "--report"},
        {trace_path, "--trace"}});
 }
