@@ -52,7 +52,8 @@ def test_unfinished_job_of_live_backup_runs_without_any_request(tmp_path, file_f
         assert worker.wait_for_result(job_path) == worker.run_job(job)
 
 
-def test_job_is_known_at_once_if_backup_has_only_its_index_entry(tmp_path, file_faults):
+@pytest.mark.parametrize("route", ["", "/trace"])
+def test_job_is_known_at_once_if_backup_has_only_its_index_entry(tmp_path, file_faults, route):
     with Deployment(tmp_path) as deployment:
         job_path = submit_and_interrupt(deployment, file_faults, deployment.generate_job())
         backup_directory = copy_without(deployment, "records")
@@ -61,7 +62,7 @@ def test_job_is_known_at_once_if_backup_has_only_its_index_entry(tmp_path, file_
         worker = deployment.start_worker()
         assert worker.send_request("GET", job_path).status == 404
         (backup_directory / "active").rename(deployment.store / "active")
-        assert worker.send_request("GET", job_path).status == 200
+        assert worker.send_request("GET", job_path + route).status == 200
 
 
 def test_job_whose_inventory_is_lost_is_refused_if_its_input_has_changed(tmp_path, file_faults):

@@ -73,9 +73,7 @@ void validate_submission(ApiContext& context, JobRecord& record, SubmissionMemor
 
 std::shared_ptr<const JobRecord> find_record(ApiContext& context, const std::string& job_id,
                                              RecordContent content = RecordContent::kWithoutDocuments) {
-  JobStore& job_store = context.services.job_store;
-  auto record = job_store.load_record(job_id, content);
-  if (!record && job_store.restore_indexed_record(job_id)) record = job_store.load_record(job_id, content);
+  auto record = context.services.job_store.load_or_restore_record(job_id, content);
   if (!record) throw NotFoundError(fmt::format("cannot find job_id={} in the store", job_id));
   return record;
 }

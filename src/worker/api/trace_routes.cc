@@ -60,7 +60,7 @@ std::vector<size_t> append_responses(size_t count, size_t concurrent_count, cons
 
 HttpResponse get_trace(ApiContext& context, const HttpRequest& request) {
   const std::string& job_id = request.path_parameters.at("job_id");
-  const auto record = context.services.job_store.load_record(job_id, RecordContent::kWithoutDocuments);
+  const auto record = context.services.job_store.load_or_restore_record(job_id, RecordContent::kWithoutDocuments);
   if (!record) throw NotFoundError(fmt::format("cannot find job_id={} in the store", job_id));
   // Workers outside the last plan may have been in an earlier one.
   std::vector<WorkerIdentity> workers = context.engine.load_members(*record);

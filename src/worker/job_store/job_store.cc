@@ -404,10 +404,12 @@ bool JobStore::restore_record(const IndexEntry& entry) {
   return bytes.has_value();
 }
 
-bool JobStore::restore_indexed_record(const std::string& job_id) {
-  return is_job_id(job_id) && std::ranges::any_of(list_index_entries(store_, pool_id_), [&](const IndexEntry& entry) {
-           return entry.job_id == job_id && restore_record(entry);
-         });
+std::shared_ptr<const JobRecord> JobStore::load_or_restore_record(const std::string& job_id, RecordContent content) {
+  if (auto record = load_record(job_id, content); record || !is_job_id(job_id)) return record;
+  for (const IndexEntry& entry : list_index_entries(store_, pool_id_)) {
+    if (entry.job_id == job_id && restore_record(entry)) return load_record(job_id, content);
+  }
+  return nullptr;
 }
 
 void JobStore::restore_index_entry(const JobRecord& record) {

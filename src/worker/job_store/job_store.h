@@ -89,9 +89,8 @@ class JobStore {
   // Restores the entry of one unfinished job, in the index of the pool that accepted it, if the record names that.
   void restore_index_entry(const JobRecord& record);
 
-  // Restores a record that a live backup has missed from the pool's index. Returns false if that has no entry of the
-  // job.
-  bool restore_indexed_record(const std::string& job_id);
+  // As load_record, but restores a record that a live backup has missed from the pool's index.
+  std::shared_ptr<const JobRecord> load_or_restore_record(const std::string& job_id, RecordContent content);
 
   // Returns record.job_document with the reading rules of the release that accepted the job.
   nlohmann::json complete_job_document(const JobRecord& record);
