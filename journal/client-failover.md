@@ -13,5 +13,5 @@ Found by independent testers of the clients and of the store.
 **Cost.** One more connection and one request a second, during requests that take over a second.
 
 **Wrong credentials beside a stopped worker.** An independent tester of the operator's tools found that they gave exit code 3, where 0.4.1 gave 2
-(`wrong_credentials_exit_code`). Both clients now refuse once they have tried every address and most gave 401. With half or fewer, the cause may
+(`wrong_credentials_exit_code`). Both clients now refuse once they have tried every address and most gave 401. With half or fewer, or after a timeout (`paused_worker_refused_credentials`, from a tester of that fix), the cause may
 be a reused port, so the code stays 3, and the message names the credentials. The test is `test_clients_refuse_if_all_addresses_have_other_credentials`.

@@ -60,9 +60,9 @@ class Transport:
                 self._addresses.rotate(-1)
                 if time.monotonic() - start_time >= self._timeout:
                     raise failure
-            if not self._has_reached_worker and 2 * len(self._unauthorized_addresses) > len(self._addresses):
-                raise RefusedError("cannot authenticate: most addresses expect other credentials")
             may_recover = self._has_reached_worker or response_timeout > INITIAL_RESPONSE_TIMEOUT
+            if not may_recover and 2 * len(self._unauthorized_addresses) > len(self._addresses):
+                raise RefusedError("cannot authenticate: most addresses expect other credentials")
             if not may_recover and time.monotonic() - start_time >= FIRST_CONTACT_TIMEOUT:
                 raise failure
             time.sleep(RETRY_DELAY)

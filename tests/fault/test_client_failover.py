@@ -2,6 +2,7 @@
 
 import json
 import signal
+import threading
 
 import exactsplit
 import pytest
@@ -60,10 +61,17 @@ def test_clients_skip_first_address_with_other_credentials(deployment, foreign_w
     assert exactsplit.Client(addresses, credentials=deployment.credentials_path).discover_workers() == [worker.address]
 
 
-def test_clients_skip_most_addresses_with_other_credentials(deployment, foreign_worker):
+@pytest.mark.parametrize("pause_seconds", [0, 4.5])
+def test_clients_skip_most_addresses_with_other_credentials(deployment, foreign_worker, pause_seconds):
+    def pause_worker():
+        worker.process.send_signal(signal.SIGSTOP)
+        threading.Timer(pause_seconds, worker.process.send_signal, [signal.SIGCONT]).start()
+
     worker = deployment.start_worker()
     addresses = f"{foreign_worker.address},{create_proxy(deployment, foreign_worker)},{worker.address}"
+    pause_worker()
     assert json.loads(deployment.read_output("list", "--json", "--cluster", addresses)) == {"jobs": []}
+    pause_worker()
     assert exactsplit.Client(addresses, credentials=deployment.credentials_path).list_jobs().empty
 
 

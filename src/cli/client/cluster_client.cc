@@ -169,13 +169,12 @@ Bytes ClusterClient::send_request(const HttpRequest& request, milliseconds proce
       return send_to_current_worker(request, processing_time, response_timeout).body;
     } catch (const Error& error) {
       if (error.get_kind() != ErrorKind::kUnavailable) throw;
-      if (!has_reached_worker_ && attempt_count >= addresses_.size() &&
-          2 * unauthorized_addresses_.size() > addresses_.size())
-        throw_refused("cannot authenticate at {}: they expect other credentials",
-                      fmt::join(unauthorized_addresses_, ", "));
       if (Clock::now() - attempt_time >= response_timeout)
         response_timeout = std::min(2 * response_timeout, kMaxResponseTimeout);
       const bool may_recover = has_reached_worker_ || response_timeout > kInitialResponseTimeout;
+      if (!may_recover && attempt_count >= addresses_.size() && 2 * unauthorized_addresses_.size() > addresses_.size())
+        throw_refused("cannot authenticate at {}: they expect other credentials",
+                      fmt::join(unauthorized_addresses_, ", "));
       const std::chrono::duration<double> elapsed = Clock::now() - start_time;
       if (elapsed >= timeout_ ||
           (!may_recover && attempt_count >= addresses_.size() && elapsed >= kFirstContactTimeout)) {
