@@ -12,9 +12,12 @@ A wrong choice only weakens the check, since randomized rows are balanced in any
 Columns that the job names get this check too. The keys of training's check are part of the specification, and stay.
 
 Hashed dates were compared day by day, and ISO dates only in 16 ranges, which missed an allocation that alternates between days.
-Dates of assignment now get both comparisons in every notation. A date that may record the treatment, such as `contact_date`, gets only the ranges.
+Dates now get both comparisons in every notation. For a date that may record the treatment, such as `offer_date`, only days with the control,
+another treatment and both labels count. A first version skipped their days, which an independent tester found (`text_date_weekend_allocation_certified`).
 
 The last number of a named identifier is now checked whatever its length, as in `C104233-07` (`short_last_number_unchecked`).
+That tester showed that randomized rows are now refused if the number counts an outcome, such as loans. The rows do not tell that from a batch,
+and the wrong answer was worse, so the check stays. This case and the notation `20250106 09:30:00` have tests that are expected to fail.
 
 **Tests.** `tests/integration/test_inferred_checks.py -k "iso_8601 or alternates or batch_number or ends_with"`.
 None of the 420 randomized files of `EXACTSPLIT_SEED_COUNT=30` is refused.

@@ -471,6 +471,7 @@ TIME_FORMATS = pytest.mark.parametrize(
         "%y/%m/%d %H:%M",
         "%d%^b%Y:%H:%M:%S",
         "%a, %B %-d, %Y %H:%M",
+        "%a %b %d %H:%M:%S %Y",
     ],
 )
 
@@ -497,13 +498,20 @@ def test_accepts_placeholder_among_times_that_are_not_iso_8601(evaluate_rows, ti
 
 
 @pytest.mark.parametrize("time_format", ["%Y-%m-%d", "%Y-%m-%d %H:%M", "%d.%m.%Y"])
-def test_refuses_allocation_that_alternates_between_days(evaluate_rows, time_format):
+@pytest.mark.parametrize("name", ["date", "offer_date"])
+def test_refuses_allocation_that_alternates_between_days(evaluate_rows, time_format, name):
     times = create_times(320)
     is_odd = (times - times[0]).dt.days % 2
-    column = {"date": times.dt.strftime(time_format)}
+    column = {name: times.dt.strftime(time_format)}
     rows = create_rows(0.3 + 0.4 * is_odd, 0.2 + 0.3 * is_odd)
-    assert 'depends on column "date"' in evaluate_rows(rows.assign(**column), exit_code=2)
+    assert f'depends on column "{name}"' in evaluate_rows(rows.assign(**column), exit_code=2)
     evaluate_rows(create_rows(uplift=0.2).assign(**column))
+
+
+def test_accepts_contacts_on_weekdays_only(evaluate_rows):
+    rows, times = create_rows(uplift=0.2), create_times(70)
+    weekdays = np.random.default_rng(1).choice(times[times.dt.dayofweek < 5], ROW_COUNT)
+    evaluate_rows(rows.assign(contact_date=times.where(rows.offer == 0, weekdays).dt.date))
 
 
 @TIME_FORMATS
@@ -536,6 +544,18 @@ def test_accepts_placeholder_with_one_contacted_control_row(evaluate_rows):
     control_index = rows.query("offer == 0 and holdout == 1").index[0]
     is_contacted = (is_reachable & (rows.offer == 1)) | (rows.index == control_index)
     evaluate_rows(rows.assign(contact_date=DATES.dt.strftime("%Y-%m-%d").where(is_contacted, "9999-12-31")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="this notation is not recognized as a date")
+def test_refuses_ramp_up_along_compact_dates_with_times(evaluate_rows):
+    test_refuses_ramp_up_along_times_that_are_not_iso_8601(evaluate_rows, "%Y%m%d %H:%M:%S", 900)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last number may be a batch")
+def test_accepts_identifier_that_ends_with_an_outcome(evaluate_rows):
+    rows = create_rows(uplift=0.4)
+    loan_counts = 1 + np.random.default_rng(1).poisson(1, ROW_COUNT) + rows.accepted
+    evaluate_rows(rows.assign(loan_id=[f"C{100_000 + index}-{count:02}" for index, count in loan_counts.items()]))
 
 
 def test_accepts_identifier_that_ends_with_the_treatment(evaluate_rows):

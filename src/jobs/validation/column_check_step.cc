@@ -33,16 +33,21 @@ std::optional<Bytes> check_column(const std::string& column_name, const std::vec
   return std::nullopt;
 }
 
-// Each bin that is not of times is a group of its own.
-std::vector<ClassCounts> sum_days(const std::vector<KeyBin>& bins) {
-  const auto get_day = [](const KeyBin& bin) {
-    return get_cell_kind(bin.first_key) == CellKind::kTime ? bin.first_key >> kHourBitCount << kHourBitCount
-                                                           : bin.first_key;
+// Each bin that is not of times is a group of its own. If the column may record the treatment or the label, only days
+// with a control, another treatment and both labels count.
+std::vector<ClassCounts> sum_days(const std::vector<KeyBin>& bins, bool may_record_treatment) {
+  const auto is_time = [](const KeyBin& bin) { return get_cell_kind(bin.first_key) == CellKind::kTime; };
+  const auto get_day = [&](const KeyBin& bin) {
+    return is_time(bin) ? bin.first_key >> kHourBitCount << kHourBitCount : bin.first_key;
   };
   std::vector<ClassCounts> groups;
   for (auto begin = bins.begin(), end = begin; begin != bins.end(); begin = end) {
     end = std::ranges::upper_bound(bins, get_day(*begin), {}, get_day);
-    groups.push_back(sum_bins({begin, end}));
+    ClassCounts counts = sum_bins({begin, end});
+    const auto is_proper_subset = [&](uint64_t row_count) { return row_count > 0 && row_count < count_rows(counts); };
+    if (!may_record_treatment || (is_time(*begin) && is_proper_subset(count_treatment_rows(counts, 0)) &&
+                                  is_proper_subset(count_positives(counts))))
+      groups.push_back(std::move(counts));
   }
   return groups;
 }
@@ -50,12 +55,14 @@ std::vector<ClassCounts> sum_days(const std::vector<KeyBin>& bins) {
 std::optional<Bytes> check_inferred_bins(const std::string& column_name, const InferredColumn& column,
                                          const std::vector<KeyBin>& bins) {
   if (bins.empty()) return std::nullopt;
-  if (column.may_record_treatment && !has_randomized_ranges(bins, kRangeCount)) return std::nullopt;
   std::vector<ClassCounts> groups;
-  for (KeyBin& range : merge_into_ranges(bins, kRangeCount)) groups.push_back(std::move(range.counters));
+  const auto is_confounded = [&groups] { return !groups.empty() && compute_confounding_excess(groups); };
+  if (!column.may_record_treatment || has_randomized_ranges(bins, kRangeCount)) {
+    for (KeyBin& range : merge_into_ranges(bins, kRangeCount)) groups.push_back(std::move(range.counters));
+  }
   // An allocation may also differ on single days, such as weekends.
-  if (!column.may_record_treatment && !compute_confounding_excess(groups)) groups = sum_days(bins);
-  if (!compute_confounding_excess(groups)) return std::nullopt;
+  if (!is_confounded()) groups = sum_days(bins, column.may_record_treatment);
+  if (!is_confounded()) return std::nullopt;
   // No filter can select a range of the numbers within texts, or of dates in every notation.
   return create_confounding_entry(
       column_name, groups,

@@ -46,7 +46,11 @@ std::optional<Timestamp> parse_date_hour(std::string_view text, DateOrder order)
   };
   const std::string_view first_field = take_field();
   const std::string_view middle_field = month == 0 ? take_field() : "";
-  const std::string_view last_field = take_field();
+  // In "Mon Jan 06 09:30:00 2025", the time precedes the year.
+  const std::string_view last_word = text.substr(text.rfind(' ') + 1);
+  const bool ends_with_year = month != 0 && last_word.size() == 4 && find_digit_run(last_word, 0) == last_word;
+  const std::string_view last_field =
+      ends_with_year && text.find(':') != std::string_view::npos ? last_word : take_field();
   if (last_field.empty()) return std::nullopt;
   const bool is_year_first = first_field.size() == 4 || (last_field.size() < 4 && order == DateOrder::kYearFirst);
   const std::string_view year_field = is_year_first ? first_field : last_field;
